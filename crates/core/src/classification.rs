@@ -1,0 +1,158 @@
+//! Classification: what a replica's lineage says about its data.
+
+use std::fmt;
+
+use crate::{
+    lineage::{Lineage, Member},
+    record::VolumeRecord,
+    replica::ReplicaSummary,
+};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Verdict {
+    /// It has no history, and needs a full copy.
+    Blank,
+    /// No replica has supplied the head's ancestry yet.
+    Pending,
+    /// It has activated a descendant of the head.
+    MetadataOutdated,
+    Diverged(Divergence),
+    /// It is a member of the head and holds it. It is current only with a proof.
+    HoldsHead,
+    /// `common_sequence` is the last write shared with the head, if bitmaps can be trusted from it.
+    Behind {
+        common_sequence: Option<u64>,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Divergence {
+    AlreadyQuarantined,
+    ForcedBeyondHistory,
+    NotAnAncestor,
+    WritesPastFork { fork_sequence: u64 },
+    ResyncBeforeForce,
+}
+
+impl fmt::Display for Verdict {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        match self {
+            Self::Blank => write!(formatter, "blank: it has no history"),
+            Self::Pending => write!(formatter, "pending: no reachable replica holds the head"),
+            Self::MetadataOutdated => {
+                write!(formatter, "metadata outdated: it holds a descendant of the recorded head")
+            }
+            Self::Diverged(divergence) => write!(formatter, "diverged: {divergence}"),
+            Self::HoldsHead => write!(formatter, "member of the head generation"),
+            Self::Behind { common_sequence: Some(sequence) } => {
+                write!(formatter, "behind: it shares the head's writes up to sequence {sequence}")
+            }
+            Self::Behind { common_sequence: None } => {
+                write!(formatter, "behind: all its regions must be compared")
+            }
+        }
+    }
+}
+
+impl fmt::Display for Divergence {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        match self {
+            Self::AlreadyQuarantined => write!(formatter, "it is quarantined"),
+            Self::ForcedBeyondHistory => {
+                write!(formatter, "it is older than the retained history and a forced promotion")
+            }
+            Self::NotAnAncestor => {
+                write!(formatter, "its last generation is not in the head's ancestry")
+            }
+            Self::WritesPastFork { fork_sequence } => {
+                write!(formatter, "it holds writes past the fork at sequence {fork_sequence}")
+            }
+            Self::ResyncBeforeForce => {
+                write!(formatter, "it holds blocks of a history that a forced promotion replaced")
+            }
+        }
+    }
+}
+
+/// Returns the ancestry of the record's head, if `summary` holds the head, active or prepared.
+pub fn extract_ancestry(record: &VolumeRecord, summary: &ReplicaSummary) -> Option<Lineage> {
+    let mut summary = summary.clone();
+    settle_prepared(record, None, &mut summary);
+    (summary.lineage.get_last_id() == record.get_head_id()).then_some(summary.lineage)
+}
+
+/// Activates the prepared entry if it is known to be committed, and returns whether it did.
+/// Any other prepared entry is ignored: no write was acknowledged under it on this replica.
+pub fn settle_prepared(
+    record: &VolumeRecord,
+    ancestry: Option<&Lineage>,
+    summary: &mut ReplicaSummary,
+) -> bool {
+    let is_committed = summary.prepared.as_ref().is_some_and(|entry| {
+        entry.id == record.get_head_id() || ancestry.is_some_and(|chain| chain.contains(entry))
+    });
+    if is_committed {
+        summary.activate_prepared();
+    }
+    is_committed
+}
+
+/// Classifies the replica on `member`, after `settle_prepared`. The first matching rule applies.
+pub fn classify_replica(
+    record: &VolumeRecord,
+    ancestry: Option<&Lineage>,
+    member: &Member,
+    summary: &ReplicaSummary,
+) -> Verdict {
+    if summary.is_quarantined {
+        return Verdict::Diverged(Divergence::AlreadyQuarantined);
+    }
+    let last = summary.lineage.get_last();
+    if last.is_none() && summary.resync_epoch.is_none() {
+        return Verdict::Blank;
+    }
+    let is_ahead = match &record.head {
+        Some(head) => summary.lineage.find_child(head).is_some(),
+        None => last.is_some(),
+    };
+    if is_ahead || last.is_some_and(|last| last.epoch > record.epoch) {
+        return Verdict::MetadataOutdated;
+    }
+    let Some(ancestry) = ancestry else { return Verdict::Pending };
+
+    let mut common_sequence = last.map(|_| summary.sequence);
+    if let Some(last) = last.filter(|last| last.id != record.get_head_id()) {
+        let is_before_history =
+            ancestry.get_first().is_some_and(|first| last.number + 1 < first.number);
+        match ancestry.find_child(last) {
+            Some(child) => {
+                let fork_sequence = child.start_sequence;
+                if summary.sequence > fork_sequence
+                    && (child.is_forced() || summary.acked_sequence > fork_sequence)
+                {
+                    return Verdict::Diverged(Divergence::WritesPastFork { fork_sequence });
+                }
+                common_sequence = Some(summary.sequence.min(fork_sequence));
+            }
+            None if !is_before_history => return Verdict::Diverged(Divergence::NotAnAncestor),
+            None if record.last_forced_epoch > last.epoch => {
+                return Verdict::Diverged(Divergence::ForcedBeyondHistory);
+            }
+            None => common_sequence = None,
+        }
+    }
+    if summary.resync_epoch.is_some_and(|epoch| epoch < record.last_forced_epoch) {
+        return Verdict::Diverged(Divergence::ResyncBeforeForce);
+    }
+    let is_member = record.head.as_ref().is_some_and(|head| {
+        head.id == summary.lineage.get_last_id()
+            && head.find_member(&member.node).is_some_and(|named| named.disk_id == member.disk_id)
+    });
+    if is_member && summary.resync_epoch.is_none() {
+        return Verdict::HoldsHead;
+    }
+    // A promoted replica may have been partly resynced, so its position does not give its content.
+    let is_across_forced = last.is_some_and(|last| record.last_forced_epoch > last.epoch);
+    let is_bitmap_valid = !is_across_forced && !summary.is_damaged;
+    Verdict::Behind { common_sequence: common_sequence.filter(|_| is_bitmap_valid) }
+}

@@ -1,0 +1,159 @@
+//! The coordinator's inputs and outputs.
+
+use std::{sync::Arc, time::Duration};
+
+use bytes::Bytes;
+
+use crate::{
+    classification::Verdict,
+    id::Name,
+    lineage::Generation,
+    message::{NodeError, Request},
+    record::{ScrubResult, VolumeRecord},
+};
+
+#[derive(Clone, Debug)]
+pub struct CoordinatorConfig {
+    /// A request that has waited this long fails.
+    pub io_timeout: Duration,
+    /// The least time for which a member must lag behind the others before it is ejected.
+    pub eject_timeout: Duration,
+    /// How long a takeover waits for silent nodes before it continues without them.
+    pub takeover_timeout: Duration,
+    pub floor_interval: Duration,
+}
+
+impl Default for CoordinatorConfig {
+    fn default() -> Self {
+        Self {
+            io_timeout: Duration::from_secs(30),
+            eject_timeout: Duration::from_millis(150),
+            takeover_timeout: Duration::from_millis(500),
+            floor_interval: Duration::from_secs(10),
+        }
+    }
+}
+
+/// Chosen by the caller. `client` identifies a connection, and `tag` a request on it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct RequestId {
+    pub client: u64,
+    pub tag: u64,
+}
+
+/// Offsets and lengths need no alignment. The caller bounds the bytes that it has outstanding.
+#[derive(Clone, Debug)]
+pub enum IoRequest {
+    Read {
+        offset_bytes: u64,
+        length_bytes: u64,
+    },
+    Write {
+        offset_bytes: u64,
+        data: Bytes,
+    },
+    WriteZeros {
+        offset_bytes: u64,
+        length_bytes: u64,
+        keep_allocated: bool,
+    },
+    /// Describes a non-empty prefix of the range.
+    ReadAllocation {
+        offset_bytes: u64,
+        length_bytes: u64,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum IoReply {
+    /// The write is durable on every member.
+    Written,
+    /// The verified data, in consecutive parts.
+    Data(Vec<Bytes>),
+    Allocation(Vec<AllocationRun>),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct AllocationRun {
+    pub length_bytes: u64,
+    pub is_zero: bool,
+}
+
+/// For a write, any error but `OutOfRange` means that the outcome is unknown.
+#[derive(Clone, Debug, PartialEq, thiserror::Error)]
+pub enum IoError {
+    #[error("the request exceeds the volume's size")]
+    OutOfRange,
+    #[error("too few current replicas answered within the I/O timeout")]
+    Timeout,
+    #[error("block {block} has no valid copy on any current replica")]
+    Corrupt { block: u64 },
+}
+
+#[derive(Debug)]
+pub enum Action {
+    /// Sends on the link to `node`, connecting if necessary.
+    Send {
+        node: Name,
+        request: Request,
+    },
+    /// Requires exactly one call of `handle_swap_outcome`. At most one is outstanding.
+    SwapRecord {
+        expected_revision: i64,
+        record: Box<VolumeRecord>,
+    },
+    /// Starts a linearizable read. Requires exactly one call of `handle_record_read`.
+    ReadRecord,
+    Complete {
+        id: RequestId,
+        result: Result<IoReply, IoError>,
+    },
+    Report(Event),
+    /// The last action. Outstanding requests get no reply, and their clients must be disconnected.
+    Close(CloseReason),
+}
+
+/// For logs and metrics.
+#[derive(Clone, Debug)]
+pub enum Event {
+    GenerationCommitted(Arc<Generation>),
+    Classified { node: Name, verdict: Verdict },
+    Ejected { node: Name, cause: SessionFailure },
+    ResyncStarted { node: Name, source: Name },
+    ResyncFailed { node: Name, cause: SessionFailure },
+    ResyncFinished { node: Name },
+    HistoryDiscarded { node: Name },
+    CorruptionFound { node: Name, block: u64 },
+    BlockRepaired { block: u64 },
+    ScrubFinished(ScrubResult),
+}
+
+#[derive(Clone, Debug, PartialEq, thiserror::Error)]
+pub enum SessionFailure {
+    #[error("the link failed")]
+    LinkFailed,
+    #[error("it lagged behind the other replicas for {0:?}")]
+    Lagged(Duration),
+    #[error("its resync source is no longer current")]
+    SourceLost,
+    #[error("it sent an invalid reply")]
+    InvalidReply,
+    #[error(transparent)]
+    Node(NodeError),
+}
+
+#[derive(Clone, Debug, PartialEq, thiserror::Error)]
+pub enum CloseReason {
+    #[error("the volume was released")]
+    Released,
+    #[error("another owner acquired the volume first")]
+    Contended,
+    #[error("another owner took the volume over")]
+    Fenced,
+    #[error("the volume was deleted")]
+    Deleted,
+    #[error("the volume record is older than the replicas; run `mirrorvol cluster rebuild`")]
+    MetadataOutdated,
+    #[error("the replica on {node} cannot be promoted: {reason}")]
+    PromotionFailed { node: Name, reason: String },
+}

@@ -1,0 +1,16 @@
+//! The replication protocol, as state machines that consume events and emit actions.
+//!
+//! This crate has no I/O, clock, threads or global randomness. Time is a `Duration` since an
+//! arbitrary origin, supplied by the caller. The daemons and the simulator drive the same code.
+
+pub mod bitmap;
+pub mod block;
+pub mod classification;
+pub mod coordinator;
+pub mod id;
+pub mod lineage;
+pub mod message;
+pub mod node;
+pub mod record;
+pub mod replica;
+pub mod store;

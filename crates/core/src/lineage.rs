@@ -1,0 +1,192 @@
+//! Generations, and the hash chain that they form.
+
+use std::{collections::VecDeque, fmt, sync::Arc};
+
+use serde::{Deserialize, Serialize};
+
+use crate::id::{DiskId, Incarnation, Name};
+
+/// A lineage keeps this many of its newest generations.
+pub const RETAINED_GENERATION_COUNT: usize = 4096;
+
+/// A hash of a generation's other fields, and so of its whole ancestry.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct GenerationId(pub u128);
+
+impl GenerationId {
+    /// The parent of generation 1.
+    pub const NONE: Self = Self(0);
+}
+
+impl fmt::Display for GenerationId {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        write!(formatter, "{:032x}", self.0)
+    }
+}
+
+impl fmt::Debug for GenerationId {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        write!(formatter, "{:08x}", self.0 >> 96)
+    }
+}
+
+/// Replicas at equal positions have equal content, unless one of them is resyncing.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Position {
+    pub generation: GenerationId,
+    pub sequence: u64,
+}
+
+/// One node process on one disk.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Member {
+    pub node: Name,
+    pub disk_id: DiskId,
+    pub incarnation: Incarnation,
+}
+
+/// The discriminants are part of the generation hash.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ChangeReason {
+    Created = 0,
+    OwnerChanged = 1,
+    MemberRemoved = 2,
+    MemberAdded = 3,
+    MemberRestarted = 4,
+    /// An operator promoted a replica that was not proven current.
+    Forced = 5,
+}
+
+impl fmt::Display for ChangeReason {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.pad(match self {
+            Self::Created => "created",
+            Self::OwnerChanged => "owner changed",
+            Self::MemberRemoved => "member removed",
+            Self::MemberAdded => "member added",
+            Self::MemberRestarted => "member restarted",
+            Self::Forced => "forced",
+        })
+    }
+}
+
+/// A span of writes with one owner and one member set.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Generation {
+    pub id: GenerationId,
+    /// One more than the parent's. Diverged histories can reach equal numbers.
+    pub number: u64,
+    pub parent_id: GenerationId,
+    /// The last write before this generation.
+    pub start_sequence: u64,
+    pub epoch: u64,
+    /// Sorted by node name.
+    pub members: Vec<Member>,
+    pub reason: ChangeReason,
+    pub nonce: u64,
+}
+
+impl Generation {
+    /// Creates the child of `parent`, or generation 1.
+    pub fn new(
+        parent: Option<&Self>,
+        start_sequence: u64,
+        epoch: u64,
+        mut members: Vec<Member>,
+        reason: ChangeReason,
+        nonce: u64,
+    ) -> Self {
+        members.sort();
+        let (parent_id, number) =
+            parent.map_or((GenerationId::NONE, 1), |parent| (parent.id, parent.number + 1));
+        let id = GenerationId::NONE;
+        let entry = Self { id, number, parent_id, start_sequence, epoch, members, reason, nonce };
+        Self { id: entry.compute_id(), ..entry }
+    }
+
+    pub fn compute_id(&self) -> GenerationId {
+        let mut hasher = blake3::Hasher::new_derive_key("mirrorvol generation 1");
+        hasher.update(&self.parent_id.0.to_le_bytes());
+        for field in [self.number, self.start_sequence, self.epoch, self.reason as u64, self.nonce]
+        {
+            hasher.update(&field.to_le_bytes());
+        }
+        for Member { node, disk_id, incarnation } in &self.members {
+            for field in [disk_id.0, incarnation.0, node.as_str().len() as u64] {
+                hasher.update(&field.to_le_bytes());
+            }
+            hasher.update(node.as_str().as_bytes());
+        }
+        let mut id = [0; 16];
+        hasher.finalize_xof().fill(&mut id);
+        GenerationId(u128::from_le_bytes(id))
+    }
+
+    pub fn is_forced(&self) -> bool {
+        self.reason == ChangeReason::Forced
+    }
+
+    pub fn find_member(&self, node: &Name) -> Option<&Member> {
+        self.members.iter().find(|member| member.node == *node)
+    }
+}
+
+/// A chain of generations, oldest first. Clones share their entries.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Lineage(Arc<VecDeque<Generation>>);
+
+impl Lineage {
+    pub fn iter(&self) -> impl DoubleEndedIterator<Item = &Generation> {
+        self.0.iter()
+    }
+
+    pub fn get_first(&self) -> Option<&Generation> {
+        self.0.front()
+    }
+
+    pub fn get_last(&self) -> Option<&Generation> {
+        self.0.back()
+    }
+
+    pub fn get_last_id(&self) -> GenerationId {
+        self.get_last().map_or(GenerationId::NONE, |last| last.id)
+    }
+
+    fn get_by_number(&self, number: u64) -> Option<&Generation> {
+        self.0.get(usize::try_from(number.checked_sub(self.get_first()?.number)?).ok()?)
+    }
+
+    pub fn contains(&self, entry: &Generation) -> bool {
+        self.get_by_number(entry.number).is_some_and(|found| found.id == entry.id)
+    }
+
+    pub fn find_child(&self, parent: &Generation) -> Option<&Generation> {
+        self.get_by_number(parent.number.checked_add(1)?)
+            .filter(|child| child.parent_id == parent.id)
+    }
+
+    /// Returns whether `entry` is authentic and is the child of the last generation.
+    pub fn can_append(&self, entry: &Generation) -> bool {
+        entry.parent_id == self.get_last_id()
+            && entry.number.checked_sub(1) == Some(self.get_last().map_or(0, |last| last.number))
+            && entry.id == entry.compute_id()
+    }
+
+    pub fn append_generation(&mut self, entry: Generation) {
+        assert!(self.can_append(&entry), "{entry:?} does not follow {:?}", self.get_last());
+        let entries = Arc::make_mut(&mut self.0);
+        if entries.len() >= RETAINED_GENERATION_COUNT {
+            entries.pop_front();
+        }
+        entries.push_back(entry);
+    }
+
+    /// Verifies the hash chain of a lineage that came from another process.
+    pub fn is_authentic(&self) -> bool {
+        self.iter().all(|entry| entry.id == entry.compute_id() && entry.number < u64::MAX)
+            && self.iter().zip(self.iter().skip(1)).all(|(parent, child)| {
+                child.parent_id == parent.id && child.number == parent.number + 1
+            })
+    }
+}

@@ -1,0 +1,258 @@
+//! The messages that nodes receive, and their replies.
+//!
+//! A link delivers messages in order, or fails. A node handles the requests of a session in order.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    bitmap::RegionSet,
+    block::{Blocks, Checksums, Extent},
+    id::{InstanceId, Name, OwnerId, VolumeId},
+    lineage::{Generation, GenerationId, Lineage, Member},
+    record::ResyncProgress,
+    replica::{Fence, ReplicaSummary, VolumeDescriptor, VolumeLabel, Write},
+};
+
+/// One owner's conversation with one replica, on one connection. A later number ends the earlier.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct SessionId {
+    pub owner_id: OwnerId,
+    pub number: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Request {
+    /// From a gateway or a controller.
+    Owner { volume: VolumeId, session: SessionId, body: OwnerRequest },
+    /// From a resync target. `session` is the source's, which proves that it is still current.
+    /// The source waits until it has reached `min_sequence`.
+    Peer { volume: VolumeId, session: SessionId, id: u64, min_sequence: u64, body: PeerRequest },
+    /// From a controller. It needs no session.
+    Admin { id: u64, body: AdminRequest },
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Reply {
+    Owner {
+        volume: VolumeId,
+        session: SessionId,
+        body: OwnerReply,
+    },
+    /// `sequence` is the source's position when it read the answer.
+    Peer {
+        volume: VolumeId,
+        id: u64,
+        sequence: u64,
+        body: PeerReply,
+    },
+    Admin {
+        id: u64,
+        result: Result<AdminReply, NodeError>,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum OwnerRequest {
+    /// Fences the replica and starts the session. A missing replica is created blank.
+    Open {
+        volume: VolumeDescriptor,
+        label: VolumeLabel,
+        epoch: u64,
+    },
+    /// `latency_micros` is the longest latency of the writes that completed since the previous
+    /// one was sent, or 0. It drives the pacing of background I/O.
+    Write {
+        write: Arc<Write>,
+        acked_sequence: u64,
+        latency_micros: u32,
+    },
+    Read {
+        id: u64,
+        extent: Extent,
+    },
+    /// Asks whether the session is still open, and so whether no later owner has fenced it.
+    Confirm {
+        round: u64,
+    },
+    Advance {
+        acked_sequence: u64,
+        base_limit: Option<u64>,
+    },
+    Prepare(Box<Generation>),
+    Activate(GenerationId),
+    LoadRetainedWrites,
+    Resize {
+        size_bytes: u64,
+    },
+    /// Reads checksums. With `verify` it also reads the blocks, as paced background I/O.
+    Inspect {
+        id: u64,
+        extent: Extent,
+        verify: bool,
+    },
+    /// Waits for a resync slot. Lower values of either field go first.
+    RequestResync {
+        current_replica_count: usize,
+        missed_write_count: u64,
+        is_urgent: bool,
+    },
+    BeginResync(Box<ResyncPlan>),
+    FinishResync {
+        lineage: Lineage,
+        acked_sequence: u64,
+    },
+    Quarantine,
+    DiscardHistory,
+    Close,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ResyncPlan {
+    pub source: Name,
+    pub source_session: SessionId,
+    pub stream_start: u64,
+    /// The last write that both hold. `None` makes all regions dirty.
+    pub common_sequence: Option<u64>,
+    /// Whether to compare the clean regions too.
+    pub audit: bool,
+    /// Blocks without a valid copy on any current replica. The target marks them as lost.
+    pub lost_blocks: Vec<u64>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum OwnerReply {
+    /// The fence is durable. A replica that `is_full` serves reads but takes no writes.
+    Opened {
+        member: Member,
+        summary: Box<ReplicaSummary>,
+        is_full: bool,
+    },
+    /// All writes up to `sequence` are durable.
+    Durable {
+        sequence: u64,
+    },
+    Read {
+        id: u64,
+        blocks: Blocks,
+        corrupt_blocks: Vec<u64>,
+    },
+    Confirmed {
+        round: u64,
+    },
+    Prepared(GenerationId),
+    RetainedWrites(Vec<Arc<Write>>),
+    Inspected {
+        id: u64,
+        checksums: Checksums,
+        corrupt_blocks: Vec<u64>,
+    },
+    ResyncAdmitted,
+    ResyncProgress(ResyncProgress),
+    /// Only the stream remains: the target's content is that of its stream position.
+    ResyncCopied,
+    /// The session has ended.
+    Closed(NodeError),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum PeerRequest {
+    ReadBitmap,
+    /// `extents` consist of whole regions, and `digests` has one of the target's for each.
+    Compare {
+        extents: Vec<Extent>,
+        digests: Checksums,
+    },
+    Pull {
+        extents: Vec<Extent>,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum PeerReply {
+    Bitmap {
+        base: u64,
+        regions: RegionSet,
+    },
+    /// The regions whose digests differ.
+    Compared(Vec<RegionChecksums>),
+    Pulled {
+        blocks: Blocks,
+        corrupt_blocks: Vec<u64>,
+    },
+    Refused(NodeError),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct RegionChecksums {
+    /// The region's index within the request.
+    pub index: usize,
+    /// One bit per block, set if its checksum is not zero. Empty if none is zero.
+    pub presence: Bytes,
+    /// The checksums that are not zero.
+    pub checksums: Checksums,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum AdminRequest {
+    ListReplicas,
+    QueryReplica {
+        volume: VolumeId,
+    },
+    DeleteReplica {
+        volume: VolumeId,
+        instance: InstanceId,
+    },
+    /// Reads up to `MAX_MESSAGE_BLOCKS` blocks, whatever the replica's state.
+    ReadBlocks {
+        volume: VolumeId,
+        extent: Extent,
+    },
+    /// Reads up to `MAX_CHECKSUM_BLOCKS` checksums.
+    ReadChecksums {
+        volume: VolumeId,
+        extent: Extent,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum AdminReply {
+    Replicas(Vec<(VolumeId, InstanceId)>),
+    Replica(Box<ReplicaDetails>),
+    Deleted,
+    Blocks { blocks: Blocks, corrupt_blocks: Vec<u64> },
+    Checksums(Checksums),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ReplicaDetails {
+    pub member: Member,
+    pub volume: VolumeDescriptor,
+    pub label: VolumeLabel,
+    pub fence: Fence,
+    pub summary: ReplicaSummary,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum NodeError {
+    #[error("the replica is fenced at epoch {epoch}")]
+    Fenced { epoch: u64 },
+    #[error("the session is not open")]
+    SessionClosed,
+    #[error("the node holds no such replica")]
+    NoSuchReplica,
+    #[error("the node holds an unrelated replica under this volume id")]
+    Unrelated,
+    #[error("the node's file system is full")]
+    DiskFull,
+    #[error("the node's disk has failed: {0}")]
+    DiskFailed(String),
+    #[error("the resync source failed: {0}")]
+    SourceFailed(String),
+    #[error("blocks {0:?} of the resync source are corrupt")]
+    SourceCorrupt(Vec<u64>),
+    #[error("invalid request: {0}")]
+    InvalidRequest(String),
+}

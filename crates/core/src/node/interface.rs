@@ -1,0 +1,60 @@
+//! The node's inputs and outputs.
+
+use std::time::Duration;
+
+use crate::{
+    id::Name,
+    message::{Reply, Request},
+};
+
+/// Identifies an accepted connection. It is never reused within a process.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ConnectionId(pub u64);
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Pacing {
+    /// Adapts the background rate so that foreground writes stay below `latency_target`.
+    Feedback { latency_target: Duration },
+    /// Predictable, but either slower or more disruptive than `Feedback`. For links that are
+    /// billed or shared with traffic that mirrorvol cannot observe. See `journal/resync-pacing.md`.
+    FixedRate { bytes_per_second: u64 },
+}
+
+#[derive(Clone, Debug)]
+pub struct NodeConfig {
+    pub pacing: Pacing,
+    /// The most resyncs that this node receives at once, urgent ones aside.
+    pub resync_slot_count: usize,
+}
+
+impl Default for NodeConfig {
+    fn default() -> Self {
+        let pacing = Pacing::Feedback { latency_target: Duration::from_millis(5) };
+        Self { pacing, resync_slot_count: 4 }
+    }
+}
+
+#[derive(Debug)]
+pub enum NodeAction {
+    /// Dropped if the connection has closed.
+    Reply { connection: ConnectionId, reply: Reply },
+    /// Sends on the link to `node`, connecting if necessary.
+    Send { node: Name, request: Request },
+}
+
+/// Totals since the process started, and present values.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct NodeStatistics {
+    pub write_count: u64,
+    pub written_bytes: u64,
+    pub read_count: u64,
+    pub read_bytes: u64,
+    pub corrupt_block_count: u64,
+    pub resync_copied_bytes: u64,
+    pub finished_resync_count: u64,
+    pub bitmap_audit_mismatch_count: u64,
+    pub active_resync_count: u64,
+    pub queued_resync_count: u64,
+    pub remaining_resync_region_count: u64,
+    pub background_bytes_per_second: u64,
+}

@@ -1,0 +1,235 @@
+//! The volume record: the one value per volume in the metadata store.
+//!
+//! Every change is a compare-and-swap that increments `version`. The controller changes the fields
+//! up to `scrub_request`, and the owner changes the others.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    id::{Incarnation, InstanceId, Name, OwnerId},
+    lineage::{Generation, GenerationId, Position},
+    replica::{ReplicaSummary, VolumeDescriptor},
+};
+
+/// The number of replicas that a healthy volume has.
+pub const REPLICA_COUNT: usize = 3;
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Assignment {
+    pub node: Name,
+    /// The owner excludes this replica from the head once `REPLICA_COUNT` others are current.
+    pub is_retiring: bool,
+}
+
+/// Enforced by the gateway. `None` means unlimited.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct IoLimits {
+    pub requests_per_second: Option<u64>,
+    pub bytes_per_second: Option<u64>,
+}
+
+/// Identifies one replica's history, so that an operator's choice applies to nothing else.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Branch {
+    pub node: Name,
+    pub instance: InstanceId,
+    pub position: Position,
+    pub resync_epoch: Option<u64>,
+}
+
+impl Branch {
+    /// `summary` is as the node reported it. A prepared entry is ignored: it holds no writes.
+    pub fn from_summary(node: Name, summary: &ReplicaSummary) -> Self {
+        let ReplicaSummary { instance, resync_epoch, .. } = *summary;
+        Self { node, instance, position: summary.get_position(), resync_epoch }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum OwnerKind {
+    Gateway,
+    Controller,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Owner {
+    pub kind: OwnerKind,
+    pub name: Name,
+    /// The owner is live while a process with this name and incarnation is registered.
+    pub incarnation: Incarnation,
+    pub id: OwnerId,
+}
+
+/// An acknowledged position. It says nothing about any other generation.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Floor {
+    pub position: Position,
+    /// No later write was issued in this generation, and none will be.
+    pub is_sealed: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ReplicaState {
+    InSync,
+    Behind,
+    Resyncing,
+    Unproven,
+    Offline,
+    Quarantined,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ResyncProgress {
+    pub region_count: u64,
+    pub finished_region_count: u64,
+    pub copied_bytes: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ReplicaReport {
+    pub node: Name,
+    pub state: ReplicaState,
+    /// The node process that the state describes, if one answered.
+    pub incarnation: Option<Incarnation>,
+    /// Why the replica is not in sync.
+    pub reason: Option<String>,
+    pub progress: Option<ResyncProgress>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Availability {
+    /// The takeover is in progress.
+    #[default]
+    Starting,
+    Writable,
+    /// A replica is proven current, but fewer than `min_write_replicas` can take writes.
+    ReadOnly,
+    /// No reachable replica is proven current. `waiting_for` are the head's absent members.
+    Unavailable {
+        waiting_for: Vec<Name>,
+    },
+    /// A replica has seen a later epoch or generation than the record: the metadata is outdated.
+    MetadataOutdated {
+        node: Name,
+    },
+}
+
+/// The view of the present owner or, if there is none, the final view of the last one.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct OwnerReport {
+    pub availability: Availability,
+    pub replicas: Vec<ReplicaReport>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ScrubResult {
+    /// The value of `scrub_request` at the start of the scrub.
+    pub request: u64,
+    /// The number of replicas that were read throughout.
+    pub replica_count: u64,
+    pub repaired_block_count: u64,
+    /// Blocks without a valid copy, or whose valid copies disagree without a majority.
+    pub lost_block_count: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct VolumeRecord {
+    /// A decrease shows that the metadata store was rolled back.
+    pub version: u64,
+    pub name: Name,
+    pub volume: VolumeDescriptor,
+    pub min_write_replicas: usize,
+    /// A member of the head that is missing here was declared lost by an operator.
+    pub assignments: Vec<Assignment>,
+    pub limits: IoLimits,
+    /// The only gateway that may attach next. Its takeover clears this.
+    pub reserved_gateway: Option<Name>,
+    /// Gateways that may hold clients at the same time, and hand the volume to each other.
+    pub migration_gateways: Vec<Name>,
+    /// One of `migration_gateways` that asks the owner to release. Any takeover clears this.
+    pub handover_request: Option<Name>,
+    /// Diverged histories that an operator chose to discard. The owner erases and removes them.
+    pub discards: Vec<Branch>,
+    /// A scrub is due while this exceeds `last_scrub.request`. It is a Unix time in milliseconds.
+    pub scrub_request: u64,
+
+    pub epoch: u64,
+    pub owner: Option<Owner>,
+    /// `None` until generation 1 is committed, and so until the first write.
+    pub head: Option<Generation>,
+    /// The epoch of the newest forced generation, or 0.
+    pub last_forced_epoch: u64,
+    pub floor: Floor,
+    pub quarantined: Vec<Branch>,
+    pub report: OwnerReport,
+    pub last_scrub: ScrubResult,
+}
+
+impl VolumeRecord {
+    pub fn new(
+        name: Name,
+        volume: VolumeDescriptor,
+        min_write_replicas: usize,
+        nodes: impl IntoIterator<Item = Name>,
+    ) -> Self {
+        let assignments = nodes.into_iter().map(|node| Assignment { node, is_retiring: false });
+        Self {
+            version: 1,
+            name,
+            volume,
+            min_write_replicas,
+            assignments: assignments.collect(),
+            limits: IoLimits::default(),
+            reserved_gateway: None,
+            migration_gateways: Vec::new(),
+            handover_request: None,
+            discards: Vec::new(),
+            scrub_request: 0,
+            epoch: 0,
+            owner: None,
+            head: None,
+            last_forced_epoch: 0,
+            floor: Floor::default(),
+            quarantined: Vec::new(),
+            report: OwnerReport::default(),
+            last_scrub: ScrubResult::default(),
+        }
+    }
+
+    pub fn get_head_id(&self) -> GenerationId {
+        self.head.as_ref().map_or(GenerationId::NONE, |head| head.id)
+    }
+
+    /// Returns the floor if it belongs to the head.
+    pub fn get_head_floor(&self) -> Option<Floor> {
+        Some(self.floor).filter(|floor| floor.position.generation == self.get_head_id())
+    }
+
+    pub fn is_sealed(&self) -> bool {
+        self.get_head_floor().is_some_and(|floor| floor.is_sealed)
+    }
+
+    pub fn find_assignment(&self, node: &Name) -> Option<&Assignment> {
+        self.assignments.iter().find(|assignment| assignment.node == *node)
+    }
+}
+
+/// A record with the metadata store's revision of it, on which a compare-and-swap is conditional.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct StoredRecord {
+    pub revision: i64,
+    pub record: VolumeRecord,
+}
+
+/// The outcome of one compare-and-swap.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum SwapOutcome {
+    Written {
+        revision: i64,
+    },
+    /// The revision differed. This is the record at that moment, or `None` if it is deleted.
+    Conflict(Option<Box<StoredRecord>>),
+    /// A timeout or a connection error. The swap may have happened, or may still happen.
+    Unknown,
+}

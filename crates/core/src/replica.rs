@@ -1,0 +1,280 @@
+//! A replica's durable state, and the log records that change it.
+//!
+//! `Replica::apply_record` is the only transition. It runs when a record is appended and again
+//! when recovery replays it, so the state is a function of a checkpoint and the log after it.
+
+use std::{collections::VecDeque, sync::Arc};
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    bitmap::{IntentBitmap, RegionSet},
+    block::{BLOCK_BYTES, Blocks, ChecksumKey, Extent, MAX_MESSAGE_BLOCKS},
+    id::{InstanceId, Name, OwnerId, VolumeId},
+    lineage::{Generation, Lineage, Position},
+};
+
+/// The most unacknowledged writes of one volume, and so the most that a replica retains.
+pub const MAX_WINDOW_WRITES: usize = 1024;
+/// The most data in those writes.
+pub const MAX_WINDOW_BYTES: usize = 4 << 20;
+
+/// What a node needs to create a replica.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct VolumeDescriptor {
+    pub id: VolumeId,
+    /// A multiple of 512. The last block is padded with zeros.
+    pub size_bytes: u64,
+    pub checksum_key: ChecksumKey,
+}
+
+impl VolumeDescriptor {
+    pub fn get_block_count(&self) -> u64 {
+        self.size_bytes.div_ceil(BLOCK_BYTES as u64)
+    }
+
+    pub fn contains_extent(&self, extent: Extent) -> bool {
+        extent.block_count > 0 && extent.get_end() <= self.get_block_count()
+    }
+}
+
+/// The settings that a replica keeps so that a lost volume record can be rebuilt.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct VolumeLabel {
+    pub name: Name,
+    pub min_write_replicas: usize,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Content {
+    Data(Blocks),
+    /// Zeros. They become a hole unless `keep_allocated` is set.
+    Zeros {
+        keep_allocated: bool,
+    },
+}
+
+/// One entry in a volume's total order of writes.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Write {
+    pub sequence: u64,
+    pub extent: Extent,
+    pub content: Content,
+}
+
+impl Write {
+    pub fn get_data_bytes(&self) -> usize {
+        match &self.content {
+            Content::Data(blocks) => blocks.data.len(),
+            Content::Zeros { .. } => 0,
+        }
+    }
+
+    /// Checks a write that came from another process, except for its checksums.
+    pub fn is_well_formed(&self, volume: &VolumeDescriptor) -> bool {
+        let block_count = self.extent.block_count;
+        volume.contains_extent(self.extent)
+            && match &self.content {
+                Content::Data(blocks) => {
+                    block_count <= MAX_MESSAGE_BLOCKS && blocks.has_block_count(block_count)
+                }
+                Content::Zeros { .. } => true,
+            }
+    }
+}
+
+/// The newest owner that a replica has seen. It refuses all earlier ones.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Fence {
+    pub epoch: u64,
+    /// Tells apart two owners with one epoch, which only restored metadata can produce.
+    pub owner_id: OwnerId,
+}
+
+/// Everything that classification needs to know about a replica.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ReplicaSummary {
+    pub instance: InstanceId,
+    /// Empty for a blank replica.
+    pub lineage: Lineage,
+    /// Committed if it is in the head's ancestry, and torn otherwise.
+    pub prepared: Option<Generation>,
+    pub sequence: u64,
+    pub acked_sequence: u64,
+    /// Set while the content may not match the position: the epoch in which that began.
+    pub resync_epoch: Option<u64>,
+    /// The image, the checksum table and the bitmap may not describe each other.
+    pub is_damaged: bool,
+    pub is_quarantined: bool,
+}
+
+impl ReplicaSummary {
+    pub fn get_position(&self) -> Position {
+        Position { generation: self.lineage.get_last_id(), sequence: self.sequence }
+    }
+
+    /// Moves the prepared entry, which is known to be committed, into the lineage.
+    pub fn activate_prepared(&mut self) {
+        let Some(entry) = self.prepared.take() else { return };
+        if entry.is_forced() {
+            self.is_quarantined = false;
+            if self.resync_epoch < Some(entry.epoch) {
+                (self.resync_epoch, self.is_damaged) = (None, false);
+            }
+        }
+        self.lineage.append_generation(entry);
+    }
+}
+
+/// One atomic change to a replica.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum ReplicaRecord {
+    /// Changes blocks. `acked_sequence` is the owner's.
+    Write {
+        write: Arc<Write>,
+        acked_sequence: u64,
+    },
+    /// Changes blocks, outside the order of writes. Only a resyncing replica gets this.
+    Install {
+        extents: Vec<Extent>,
+        blocks: Blocks,
+    },
+    Fence(Fence),
+    Prepare(Generation),
+    Activate,
+    /// `base_limit` is a sequence that every assigned replica has reached.
+    Advance {
+        acked_sequence: u64,
+        base_limit: Option<u64>,
+    },
+    /// Grows the volume. The new blocks are zero.
+    Resize {
+        size_bytes: u64,
+    },
+    /// The stream of writes continues after `stream_start`.
+    BeginResync {
+        stream_start: u64,
+    },
+    FinishResync {
+        lineage: Lineage,
+        acked_sequence: u64,
+        source_base: u64,
+        source_regions: RegionSet,
+    },
+    Quarantine,
+    /// Makes the replica blank. Its blocks stay, so that the resync copies only differences.
+    DiscardHistory,
+    /// Storage found a damaged, missing or outdated file.
+    MarkDamaged,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Replica {
+    pub volume: VolumeDescriptor,
+    pub label: VolumeLabel,
+    pub fence: Fence,
+    pub summary: ReplicaSummary,
+    pub bitmap: IntentBitmap,
+    /// The last write received. It differs from `summary.sequence` only during a resync.
+    pub stream_sequence: u64,
+    /// Consecutive writes, ending at `stream_sequence`, that may be unacknowledged. The next owner
+    /// replays them to the other members.
+    pub retained_writes: VecDeque<Arc<Write>>,
+}
+
+impl Replica {
+    pub fn new(volume: VolumeDescriptor, label: VolumeLabel, instance: InstanceId) -> Self {
+        Self {
+            volume,
+            label,
+            fence: Fence::default(),
+            summary: ReplicaSummary { instance, ..ReplicaSummary::default() },
+            bitmap: IntentBitmap::default(),
+            stream_sequence: 0,
+            retained_writes: VecDeque::new(),
+        }
+    }
+
+    /// Applies `record` to everything but the blocks, which are the store's responsibility.
+    pub fn apply_record(&mut self, record: &ReplicaRecord) {
+        let summary = &mut self.summary;
+        match record {
+            ReplicaRecord::Write { write, acked_sequence } => {
+                assert_eq!(write.sequence, self.stream_sequence + 1, "gap in the order of writes");
+                self.stream_sequence = write.sequence;
+                if summary.resync_epoch.is_none() {
+                    summary.sequence = write.sequence;
+                }
+                self.bitmap.mark_extent(write.extent);
+                self.retained_writes.push_back(write.clone());
+                self.store_acked_sequence(*acked_sequence);
+            }
+            ReplicaRecord::Install { extents, .. } => {
+                assert!(summary.resync_epoch.is_some(), "blocks installed outside a resync");
+                extents.iter().for_each(|&extent| self.bitmap.mark_extent(extent));
+            }
+            ReplicaRecord::Fence(fence) => self.fence = *fence,
+            ReplicaRecord::Prepare(entry) => summary.prepared = Some(entry.clone()),
+            ReplicaRecord::Activate => {
+                summary.activate_prepared();
+                if summary.resync_epoch.is_none() {
+                    // Writes before a generation's start are never replayed.
+                    self.stream_sequence = summary.sequence;
+                    self.retained_writes.clear();
+                }
+            }
+            ReplicaRecord::Advance { acked_sequence, base_limit } => {
+                if let (Some(limit), None) = (*base_limit, summary.resync_epoch) {
+                    self.bitmap.advance_base(limit, summary.sequence);
+                }
+                self.store_acked_sequence(*acked_sequence);
+            }
+            ReplicaRecord::Resize { size_bytes } => self.volume.size_bytes = *size_bytes,
+            ReplicaRecord::BeginResync { stream_start } => {
+                summary.resync_epoch = Some(self.fence.epoch);
+                self.stream_sequence = *stream_start;
+                self.retained_writes.clear();
+            }
+            ReplicaRecord::FinishResync {
+                lineage,
+                acked_sequence,
+                source_base,
+                source_regions,
+            } => {
+                let sequence = self.stream_sequence;
+                *summary = ReplicaSummary {
+                    instance: summary.instance,
+                    lineage: lineage.clone(),
+                    sequence,
+                    ..ReplicaSummary::default()
+                };
+                self.bitmap.adopt_source(*source_base, source_regions, sequence);
+                self.store_acked_sequence(*acked_sequence);
+            }
+            ReplicaRecord::Quarantine => summary.is_quarantined = true,
+            ReplicaRecord::DiscardHistory => {
+                let ReplicaSummary { instance, is_damaged, .. } = *summary;
+                *summary = ReplicaSummary { instance, is_damaged, ..ReplicaSummary::default() };
+                self.bitmap = IntentBitmap::default();
+                self.stream_sequence = 0;
+                self.retained_writes.clear();
+            }
+            ReplicaRecord::MarkDamaged => {
+                summary.is_damaged = true;
+                summary.resync_epoch.get_or_insert(self.fence.epoch);
+            }
+        }
+    }
+
+    /// A resyncing replica keeps its old `acked_sequence`, which belongs to its old position.
+    fn store_acked_sequence(&mut self, acked_sequence: u64) {
+        let summary = &mut self.summary;
+        if summary.resync_epoch.is_none() {
+            summary.acked_sequence =
+                summary.acked_sequence.max(acked_sequence.min(summary.sequence));
+        }
+        while self.retained_writes.pop_front_if(|write| write.sequence <= acked_sequence).is_some()
+        {
+        }
+    }
+}

@@ -1,0 +1,74 @@
+//! What the node's protocol requires of its storage.
+
+use crate::{
+    block::{Blocks, Checksums, Extent},
+    id::{DiskId, VolumeId},
+    replica::{Replica, ReplicaRecord},
+};
+
+/// Counts appended records. Records become durable in order, and a crash keeps a prefix of them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct LogIndex(pub u64);
+
+/// Chosen by the caller, and returned with the result.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct ReadToken(pub u64);
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum StoreHealth {
+    Ready,
+    /// The file system is full. Reads and records without blocks still work, within
+    /// `has_capacity`. The store becomes `Ready` again once space is free.
+    Full,
+    /// A write or a sync failed. Nothing completes until the process restarts.
+    Failed(String),
+}
+
+#[derive(Debug)]
+pub enum ReadResult {
+    /// `corrupt_blocks` were unreadable or did not match their checksums. Their entries in
+    /// `blocks` are arbitrary.
+    Blocks { blocks: Blocks, corrupt_blocks: Vec<u64> },
+    /// An unreadable entry is `Checksum::LOST`.
+    Checksums(Checksums),
+}
+
+/// The replicas of one disk, after recovery.
+///
+/// A change is visible to `get_replica` and to new reads as soon as its call returns, and durable
+/// once `get_durable_index` reaches `get_appended_index` as of that time. A read returns the
+/// content as of its start, whatever is appended while it runs. The caller has validated all
+/// arguments, and checks `has_capacity` before each message that may append records.
+pub trait Store {
+    fn get_disk_id(&self) -> DiskId;
+
+    fn get_health(&self) -> &StoreHealth;
+
+    /// Returns whether there is log space and memory for a few more records of the largest size.
+    fn has_capacity(&self) -> bool;
+
+    fn get_replica(&self, volume: VolumeId) -> Option<&Replica>;
+
+    fn list_replicas(&self) -> impl Iterator<Item = &Replica>;
+
+    /// Adds a replica whose blocks are all zero.
+    fn create_replica(&mut self, replica: Replica);
+
+    /// Removes a replica and frees its space. Reads that have started still complete.
+    fn delete_replica(&mut self, volume: VolumeId);
+
+    /// Logs `record`, passes it to `Replica::apply_record`, and stores its blocks.
+    fn append_record(&mut self, volume: VolumeId, record: ReplicaRecord);
+
+    fn get_appended_index(&self) -> LogIndex;
+
+    fn get_durable_index(&self) -> LogIndex;
+
+    /// Reads and verifies the blocks of `extents`, which are ascending and disjoint.
+    fn read_blocks(&mut self, token: ReadToken, volume: VolumeId, extents: &[Extent]);
+
+    /// Reads the checksum table entries of `extents`, which are ascending and disjoint.
+    fn read_checksums(&mut self, token: ReadToken, volume: VolumeId, extents: &[Extent]);
+
+    fn poll_read(&mut self) -> Option<(ReadToken, ReadResult)>;
+}
