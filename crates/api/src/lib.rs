@@ -1,1 +1,15 @@
+//! The controller's HTTP API: its routes, and the types of their requests and responses.
+//!
+//! Bodies are JSON. Every route under `/v1` needs `Authorization: Bearer TOKEN`. A response with
+//! a status of 400 or more has an [`ApiError`] body. Responses may gain fields; requests refuse
+//! unknown ones. Identifiers are hexadecimal strings, because JSON numbers lose precision.
 
+mod cluster;
+mod error;
+pub mod export;
+mod lineage;
+mod node;
+pub mod routes;
+mod volume;
+
+pub use self::{cluster::*, error::*, lineage::*, node::*, volume::*};

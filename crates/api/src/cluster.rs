@@ -1,0 +1,105 @@
+//! The cluster's summary, and the rebuild of its metadata.
+
+use mirrorvol_core::id::Name;
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct ClusterStatus {
+    pub volumes: VolumeCounts,
+    pub resync: ResyncSummary,
+    pub racks: Vec<RackStatus>,
+    /// The live gateways.
+    pub gateways: Vec<GatewayStatus>,
+    /// The live controllers.
+    #[schema(value_type = Vec<String>)]
+    pub controllers: Vec<Name>,
+    #[schema(value_type = Option<String>)]
+    pub elected_controller: Option<Name>,
+    pub capacity_bytes: u64,
+    /// The sum of the sizes of all replicas.
+    pub allocated_bytes: u64,
+    /// The highest of the gateways' recent write p99, or null without load.
+    pub write_p99_micros: Option<u64>,
+    /// Conditions that need an operator, one sentence each.
+    pub warnings: Vec<String>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct VolumeCounts {
+    pub total: usize,
+    pub healthy: usize,
+    pub degraded: usize,
+    pub read_only: usize,
+    pub unavailable: usize,
+    /// Volumes with a quarantined replica, in any state.
+    pub quarantined: usize,
+    pub attached: usize,
+    /// Volumes with a retiring replica.
+    pub moving: usize,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct ResyncSummary {
+    /// Replicas that are resyncing.
+    pub running_count: usize,
+    /// Replicas on live nodes that are behind.
+    pub waiting_count: usize,
+    /// The sums over the running resyncs.
+    pub region_count: u64,
+    pub finished_region_count: u64,
+    pub copied_bytes: u64,
+    /// Over the last few seconds, from the owners' progress reports.
+    pub bytes_per_second: u64,
+    /// An estimate for the running and waiting resyncs, or null without recent progress.
+    pub remaining_seconds: Option<u64>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct RackStatus {
+    #[schema(value_type = String)]
+    pub name: Name,
+    pub node_count: usize,
+    pub up_node_count: usize,
+    pub replica_count: usize,
+    pub in_sync_replica_count: usize,
+    pub capacity_bytes: u64,
+    pub allocated_bytes: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct GatewayStatus {
+    #[schema(value_type = String)]
+    pub name: Name,
+    pub volume_count: usize,
+    pub writes_per_second: u64,
+    pub write_p99_micros: Option<u64>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct RebuildCluster {
+    /// Report what would be written, and write nothing.
+    pub is_dry_run: bool,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct RebuildReport {
+    /// The nodes that answered.
+    pub node_count: usize,
+    #[schema(value_type = Vec<String>)]
+    pub absent_nodes: Vec<Name>,
+    /// Volumes whose record already agrees with their replicas.
+    pub unchanged_volume_count: usize,
+    pub rebuilt: Vec<RebuildOutcome>,
+    /// Volumes that were left alone. The rebuild is complete when this is empty.
+    pub refused: Vec<RebuildOutcome>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct RebuildOutcome {
+    #[schema(value_type = String)]
+    pub volume: Name,
+    /// What was done or, for a refusal, the cause and the next step.
+    pub message: String,
+}

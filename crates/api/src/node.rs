@@ -1,0 +1,66 @@
+//! Storage nodes: their status, drain and maintenance.
+
+use mirrorvol_core::id::Name;
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum NodeState {
+    Up,
+    /// Its replicas serve reads but take no writes.
+    DiskFull,
+    DiskFailed,
+    Down,
+    /// An operator declared it lost.
+    Removed,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct NodeStatus {
+    #[schema(value_type = String)]
+    pub name: Name,
+    #[schema(value_type = String)]
+    pub rack: Name,
+    pub state: NodeState,
+    pub address: Option<String>,
+    pub capacity_bytes: u64,
+    /// The sum of the sizes of its replicas, which are sparse.
+    pub allocated_bytes: u64,
+    pub replica_count: usize,
+    pub in_sync_replica_count: usize,
+    pub resyncing_replica_count: usize,
+    pub is_draining: bool,
+    /// Why the drain cannot finish until the cluster changes.
+    pub drain_blocked_reason: Option<String>,
+    pub is_in_maintenance: bool,
+    /// For how long it has been down or had a failed disk.
+    pub down_seconds: Option<u64>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct SetEnabled {
+    pub is_enabled: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct RemovedNode {
+    /// The number of volumes that had a replica on it.
+    pub volume_count: usize,
+}
+
+/// Whether the nodes can be stopped now.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct StopSafety {
+    #[schema(value_type = Vec<String>)]
+    pub nodes: Vec<Name>,
+    /// All of `nodes` are in maintenance: their replicas are not replaced while they are down.
+    pub is_in_maintenance: bool,
+    /// Each of their volumes keeps `min_write_replicas` replicas in sync on other nodes.
+    pub is_safe_to_stop: bool,
+    pub blocking_volume_count: usize,
+    /// The first 100 volumes that would not.
+    #[schema(value_type = Vec<String>)]
+    pub blocking_volumes: Vec<Name>,
+}

@@ -1,0 +1,104 @@
+//! The routes, each with its request and response type.
+//!
+//! The request of a `Get` or `Delete` route is its query string; that of any other is its body.
+
+use std::marker::PhantomData;
+
+use mirrorvol_core::id::Name;
+
+use crate::*;
+
+/// The largest request body.
+pub const MAX_BODY_BYTES: usize = 2 << 20;
+/// The most names in one `CreateVolumes`.
+pub const MAX_CREATE_COUNT: usize = 20_000;
+/// The controller answers within this time, except to `CREATE_VOLUMES`, `REBUILD_CLUSTER` and
+/// `EXPORT_REPLICA`, whose duration grows with the work.
+pub const MAX_RESPONSE_SECONDS: u64 = 60;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Method {
+    Get,
+    Post,
+    Put,
+    Delete,
+}
+
+pub struct Route<Request, Response> {
+    pub method: Method,
+    /// Has one `{parameter}` per name that `format_path` takes.
+    pub path: &'static str,
+    types: PhantomData<fn(Request) -> Response>,
+}
+
+impl<Request, Response> Route<Request, Response> {
+    /// Substitutes `names` for the path's parameters, in order.
+    pub fn format_path(&self, names: &[&Name]) -> String {
+        assert_eq!(self.path.matches('{').count(), names.len(), "parameters of {}", self.path);
+        let mut names = names.iter();
+        let segments = self.path.split('/').map(|segment| {
+            let name = if segment.starts_with('{') { names.next() } else { None };
+            name.map_or(segment, |name| name.as_str())
+        });
+        segments.collect::<Vec<_>>().join("/")
+    }
+}
+
+macro_rules! define_routes {
+    ($($(#[$doc:meta])* $name:ident = $method:ident $path:literal, $request:ty => $response:ty;)*) => {$(
+        $(#[$doc])*
+        pub const $name: Route<$request, $response> =
+            Route { method: Method::$method, path: $path, types: PhantomData };
+    )*};
+}
+
+define_routes! {
+    /// Sorted by name, or by urgency if `VolumeQuery::needs_attention` is set.
+    LIST_VOLUMES = Get "/v1/volumes", VolumeQuery => Vec<VolumeStatus>;
+    /// Returns when the volumes are usable. If any name is taken, it creates none.
+    CREATE_VOLUMES = Post "/v1/volumes", CreateVolumes => CreatedVolumes;
+    GET_VOLUME = Get "/v1/volumes/{volume}", Empty => VolumeStatus;
+    /// Refused while a client is connected.
+    DELETE_VOLUME = Delete "/v1/volumes/{volume}", Empty => Empty;
+    RESIZE_VOLUME = Put "/v1/volumes/{volume}/size", ResizeVolume => VolumeStatus;
+    SET_LIMITS = Put "/v1/volumes/{volume}/limits", VolumeLimits => VolumeStatus;
+    SET_MIGRATION = Put "/v1/volumes/{volume}/migration", MigrationPermit => VolumeStatus;
+    GET_LINEAGE = Get "/v1/volumes/{volume}/lineage", Empty => VolumeLineage;
+    /// Oldest first.
+    LIST_EVENTS = Get "/v1/volumes/{volume}/events", Empty => Vec<VolumeEvent>;
+    TAKE_OVER_VOLUME = Post "/v1/volumes/{volume}/takeover", TakeOverVolume => VolumeStatus;
+    /// Returns at once. Poll `GET_VOLUME` until `last_scrub.request` reaches the returned one.
+    START_SCRUB = Post "/v1/volumes/{volume}/scrub", Empty => StartedScrub;
+    /// Shows what keeping this replica's history discards, for both of the next two routes.
+    PREVIEW_CHOICE = Get "/v1/volumes/{volume}/replicas/{node}/preview", Empty => ChoicePreview;
+    FORCE_PROMOTE = Post "/v1/volumes/{volume}/replicas/{node}/promote", ConfirmChoice => VolumeStatus;
+    /// Returns when the other histories are erased. Their resync continues.
+    RESOLVE_VOLUME = Post "/v1/volumes/{volume}/replicas/{node}/keep", ConfirmChoice => VolumeStatus;
+    /// The response is not JSON, but a stream of encoded frames.
+    EXPORT_REPLICA = Get "/v1/volumes/{volume}/replicas/{node}/image", Empty => export::ExportFrame;
+
+    LIST_NODES = Get "/v1/nodes", Empty => Vec<NodeStatus>;
+    GET_NODE = Get "/v1/nodes/{node}", Empty => NodeStatus;
+    /// Declares the node lost for good. Refused while it is up.
+    REMOVE_NODE = Delete "/v1/nodes/{node}", Empty => RemovedNode;
+    /// Returns at once. Poll `GET_NODE` until `replica_count` is 0.
+    SET_DRAIN = Put "/v1/nodes/{node}/drain", SetEnabled => NodeStatus;
+    /// `target` is a node or a rack.
+    SET_MAINTENANCE = Put "/v1/maintenance/{target}", SetEnabled => StopSafety;
+    CHECK_STOP_SAFETY = Get "/v1/maintenance/{target}", Empty => StopSafety;
+
+    GET_CLUSTER = Get "/v1/cluster", Empty => ClusterStatus;
+    REBUILD_CLUSTER = Post "/v1/cluster/rebuild", RebuildCluster => RebuildReport;
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn format_path_substitutes_names_in_order() {
+        let (volume, node) = ("vm-1".parse().unwrap(), "node-2".parse().unwrap());
+        let path = FORCE_PROMOTE.format_path(&[&volume, &node]);
+        assert_eq!(path, "/v1/volumes/vm-1/replicas/node-2/promote");
+    }
+}

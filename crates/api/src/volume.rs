@@ -1,0 +1,178 @@
+//! Volumes: their status, and the requests that change them.
+
+use mirrorvol_core::id::Name;
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
+
+pub const DEFAULT_MIN_WRITE_REPLICAS: usize = 2;
+
+/// A request or response without fields.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, ToSchema)]
+pub struct Empty {}
+
+/// Ordered by urgency, the most urgent first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum VolumeState {
+    /// No reachable replica is proven current. I/O is refused.
+    Unavailable,
+    /// Fewer than `min_write_replicas` replicas are in sync.
+    ReadOnly,
+    Degraded,
+    /// Three replicas are in sync.
+    Healthy,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum ReplicaState {
+    InSync,
+    Behind,
+    Resyncing,
+    Unproven,
+    Offline,
+    Quarantined,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct VolumeStatus {
+    #[schema(value_type = String)]
+    pub name: Name,
+    pub id: String,
+    pub size_bytes: u64,
+    pub state: VolumeState,
+    /// The gateway to which a client is connected.
+    #[schema(value_type = Option<String>)]
+    pub owner: Option<Name>,
+    /// The number of the head generation, or 0 before the first.
+    pub generation: u64,
+    pub epoch: u64,
+    pub min_write_replicas: usize,
+    pub replicas: Vec<ReplicaStatus>,
+    /// Why the volume needs attention.
+    pub reason: Option<String>,
+    /// The nodes whose return would make an unavailable or read-only volume writable.
+    #[schema(value_type = Vec<String>)]
+    pub waiting_for: Vec<Name>,
+    /// What the operator can do, one sentence each, the safest first.
+    pub options: Vec<String>,
+    pub limits: VolumeLimits,
+    /// The only gateway that may attach next, after a takeover.
+    #[schema(value_type = Option<String>)]
+    pub reserved_gateway: Option<Name>,
+    #[schema(value_type = Vec<String>)]
+    pub migration_gateways: Vec<Name>,
+    pub is_scrub_pending: bool,
+    pub last_scrub: Option<ScrubStatus>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct ReplicaStatus {
+    #[schema(value_type = String)]
+    pub node: Name,
+    /// Null, like `image_path`, for a node that has not registered since the metadata was rebuilt.
+    #[schema(value_type = Option<String>)]
+    pub rack: Option<Name>,
+    pub state: ReplicaState,
+    pub image_path: Option<String>,
+    /// It is deleted once three other replicas are in sync.
+    pub is_retiring: bool,
+    /// Why it is not in sync.
+    pub reason: Option<String>,
+    pub progress: Option<ResyncProgress>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct ResyncProgress {
+    pub region_count: u64,
+    pub finished_region_count: u64,
+    pub copied_bytes: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct ScrubStatus {
+    /// When it was requested, as a Unix time in milliseconds.
+    pub request: u64,
+    /// The number of replicas that were read throughout.
+    pub replica_count: u64,
+    pub repaired_block_count: u64,
+    /// Blocks without a valid copy. They were not repaired.
+    pub lost_block_count: u64,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[serde(default, deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct VolumeQuery {
+    /// Only volumes that are not healthy or have a quarantined replica, the most urgent first.
+    pub needs_attention: bool,
+    /// Only volumes with a replica on this node.
+    #[param(value_type = Option<String>)]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub node: Option<Name>,
+    /// Only volumes whose name contains this text.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub search: Option<String>,
+    /// At most this many volumes.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub limit: Option<usize>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct CreateVolumes {
+    #[schema(value_type = Vec<String>)]
+    pub names: Vec<Name>,
+    /// A positive multiple of 512.
+    pub size_bytes: u64,
+    /// 1 to 3. The default is 2.
+    pub min_write_replicas: Option<usize>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct CreatedVolumes {
+    pub volume_count: usize,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct ResizeVolume {
+    /// A multiple of 512, and at least the present size.
+    pub size_bytes: u64,
+}
+
+/// Null means unlimited. A request replaces both limits.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct VolumeLimits {
+    pub requests_per_second: Option<u64>,
+    pub bytes_per_second: Option<u64>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct MigrationPermit {
+    /// The two gateways that may hold clients at once. One gateway stands for itself and the
+    /// present owner. An empty list revokes the permit.
+    #[schema(value_type = Vec<String>)]
+    pub gateways: Vec<Name>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct TakeOverVolume {
+    #[schema(value_type = String)]
+    pub gateway: Name,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct StartedScrub {
+    pub request: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct VolumeEvent {
+    /// A Unix time in milliseconds.
+    pub time_millis: u64,
+    pub message: String,
+}
