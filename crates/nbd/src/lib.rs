@@ -1,1 +1,20 @@
+//! The server side of the Network Block Device (NBD) protocol.
+//!
+//! [`Server`] negotiates with a client and turns its commands into requests to an [`Export`].
+//! [`protocol`] holds the constants and layouts, which clients can use too.
 
+mod command;
+mod error;
+mod export;
+mod memory;
+mod negotiation;
+mod option;
+pub mod protocol;
+mod reply;
+mod server;
+mod transmission;
+
+pub use error::ConnectionError;
+pub use export::{Export, ExportInfo, ExportProvider, Refusal, Submission};
+pub use reply::ReplyQueue;
+pub use server::Server;

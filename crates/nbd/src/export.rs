@@ -1,0 +1,66 @@
+//! The interface between the protocol and the storage behind it.
+
+use std::sync::Arc;
+
+use mirrorvol_core::coordinator::IoRequest;
+
+use crate::ReplyQueue;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct ExportInfo {
+    pub size_bytes: u64,
+    pub can_multi_conn: bool,
+}
+
+/// Why an export is not available. The client shows the message to its user.
+#[derive(Clone, Debug, PartialEq, thiserror::Error)]
+pub enum Refusal {
+    #[error("{0}")]
+    NotFound(String),
+    #[error("{0}")]
+    Denied(String),
+}
+
+/// One request to an export. A long command becomes several.
+#[derive(Debug)]
+pub struct Submission {
+    /// The argument of `ReplyQueue::complete`.
+    pub tag: u64,
+    pub request: IoRequest,
+    /// This is not the first request of its command.
+    pub is_continuation: bool,
+}
+
+/// The exports that one connection can select. Each future may be dropped before it completes.
+pub trait ExportProvider: Send + Sync {
+    type Export: Export;
+
+    fn list_exports(&self) -> impl Future<Output = Result<Vec<String>, Refusal>> + Send;
+
+    /// Has no side effect.
+    fn describe_export(
+        &self,
+        name: &str,
+    ) -> impl Future<Output = Result<ExportInfo, Refusal>> + Send;
+
+    /// The export reports each result to `replies`.
+    fn open_export(
+        &self,
+        name: &str,
+        replies: Arc<ReplyQueue>,
+    ) -> impl Future<Output = Result<(ExportInfo, Self::Export), Refusal>> + Send;
+}
+
+/// One connection's handle of an export. Dropping it withdraws the requests that have not started.
+///
+/// A completed write must be durable and visible to every connection: the server answers a flush
+/// itself and ignores FUA.
+pub trait Export: Send {
+    /// Starts the requests in order and leaves `batch` empty. While it waits, the server reads no
+    /// further commands. After `ReplyQueue::close` it may discard them.
+    fn submit_batch(&mut self, batch: &mut Vec<Submission>) -> impl Future<Output = ()> + Send;
+
+    /// Calls `ReplyQueue::close` if the client has closed its socket. The server calls this while
+    /// it does not read from the socket, and so cannot see the end of the stream.
+    fn check_connection(&self);
+}

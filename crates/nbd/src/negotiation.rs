@@ -1,0 +1,280 @@
+//! Fixed newstyle negotiation.
+//!
+//! Nothing is read ahead, so no plaintext that follows `OPT_STARTTLS` is ever taken for an option.
+
+use std::sync::Arc;
+
+use mirrorvol_core::block::BLOCK_BYTES;
+use tokio::io::{self, AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio_rustls::TlsAcceptor;
+use zerocopy::{FromZeros, IntoBytes};
+
+use crate::{
+    ConnectionError, ExportInfo, ExportProvider, Refusal, ReplyQueue,
+    option::{ClientOption, MAX_OPTION_BYTES, OptionError, decode_option},
+    protocol::*,
+};
+
+/// The longest string that the protocol allows.
+const MAX_STRING_BYTES: usize = 4096;
+/// The padding after the reply to `OPT_EXPORT_NAME`, unless the client sets `FLAG_NO_ZEROES`.
+const EXPORT_NAME_PADDING: [u8; 124] = [0; 124];
+
+pub trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}
+
+impl<T: AsyncRead + AsyncWrite + Send + Unpin> Stream for T {}
+
+/// What the negotiation has settled.
+#[derive(Clone, Copy, Debug)]
+pub struct SessionParameters {
+    pub size_bytes: u64,
+    pub has_structured_replies: bool,
+    pub has_allocation_context: bool,
+}
+
+pub struct Session<E> {
+    pub name: String,
+    pub export: E,
+    pub replies: Arc<ReplyQueue>,
+    pub parameters: SessionParameters,
+}
+
+enum NextStep<E> {
+    ReadOption,
+    Abort,
+    StartTls,
+    Transmit(Session<E>),
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum TlsState {
+    Unavailable,
+    Required,
+    Active,
+}
+
+/// Returns `None` if the client aborts. With `tls`, the client must start TLS first.
+pub async fn negotiate_session<P: ExportProvider>(
+    mut stream: Box<dyn Stream>,
+    tls: Option<&TlsAcceptor>,
+    provider: &P,
+) -> Result<Option<(Box<dyn Stream>, Session<P::Export>)>, ConnectionError> {
+    let mut negotiation = Negotiation {
+        provider,
+        needs_padding: exchange_flags(&mut stream).await? & u32::from(FLAG_NO_ZEROES) == 0,
+        tls_state: tls.map_or(TlsState::Unavailable, |_| TlsState::Required),
+        has_structured_replies: false,
+        allocation_export: None,
+        output: Vec::new(),
+    };
+    loop {
+        let (option, data) = read_option(&mut stream).await?;
+        let step = negotiation.handle_option(option, data.as_deref()).await?;
+        stream.write_all(&std::mem::take(&mut negotiation.output)).await?;
+        stream.flush().await?;
+        match step {
+            NextStep::ReadOption => {}
+            NextStep::Abort => return Ok(stream.shutdown().await.map(|()| None)?),
+            NextStep::StartTls => {
+                let handshake = tls.expect("TLS is required").accept(stream).await;
+                stream = Box::new(handshake.map_err(ConnectionError::TlsHandshake)?);
+                // No option is accepted before this point, so there is no state to reset.
+                negotiation.tls_state = TlsState::Active;
+            }
+            NextStep::Transmit(session) => return Ok(Some((stream, session))),
+        }
+    }
+}
+
+/// Sends the greeting and returns the client's flags.
+async fn exchange_flags(stream: &mut impl Stream) -> Result<u32, ConnectionError> {
+    let flags = FLAG_FIXED_NEWSTYLE | FLAG_NO_ZEROES;
+    let greeting = Greeting {
+        init_magic: INIT_MAGIC.into(),
+        option_magic: OPTION_MAGIC.into(),
+        flags: flags.into(),
+    };
+    stream.write_all(greeting.as_bytes()).await?;
+    let client_flags = stream.read_u32().await?;
+    if client_flags & !u32::from(flags) != 0 {
+        return Err(ConnectionError::UnknownClientFlags(client_flags));
+    }
+    Ok(client_flags)
+}
+
+/// Returns the option and, unless it is too long, its data.
+async fn read_option(stream: &mut impl Stream) -> Result<(u32, Option<Vec<u8>>), ConnectionError> {
+    let mut header = OptionHeader::new_zeroed();
+    stream.read_exact(header.as_mut_bytes()).await?;
+    if header.magic != OPTION_MAGIC {
+        let actual = header.magic.get();
+        return Err(ConnectionError::InvalidMagic { expected: OPTION_MAGIC, actual });
+    }
+    let length = header.length.get();
+    if length > MAX_OPTION_BYTES {
+        io::copy(&mut stream.take(length.into()), &mut io::sink()).await?;
+        return Ok((header.option.get(), None));
+    }
+    let mut data = vec![0; length as usize];
+    stream.read_exact(&mut data).await?;
+    Ok((header.option.get(), Some(data)))
+}
+
+struct Negotiation<'a, P> {
+    provider: &'a P,
+    needs_padding: bool,
+    tls_state: TlsState,
+    has_structured_replies: bool,
+    /// The export for which the client has selected `BASE_ALLOCATION`.
+    allocation_export: Option<String>,
+    output: Vec<u8>,
+}
+
+impl<P: ExportProvider> Negotiation<'_, P> {
+    async fn handle_option(
+        &mut self,
+        option: u32,
+        data: Option<&[u8]>,
+    ) -> Result<NextStep<P::Export>, ConnectionError> {
+        if option == OPT_EXPORT_NAME {
+            return self.handle_export_name(data).await.map(NextStep::Transmit);
+        }
+        match self.execute_option(option, data).await {
+            Ok(step) => {
+                self.push_reply(option, REP_ACK, &[]);
+                Ok(step)
+            }
+            Err(error) => {
+                let message = error.to_string();
+                let message = &message[..message.floor_char_boundary(MAX_STRING_BYTES)];
+                self.push_reply(option, error.get_reply_type(), &[message.as_bytes()]);
+                Ok(NextStep::ReadOption)
+            }
+        }
+    }
+
+    /// This option has no error reply, so any failure ends the connection.
+    async fn handle_export_name(
+        &mut self,
+        name: Option<&[u8]>,
+    ) -> Result<Session<P::Export>, ConnectionError> {
+        if self.tls_state == TlsState::Required {
+            return Err(ConnectionError::TlsRequired);
+        }
+        let name = String::from_utf8_lossy(name.ok_or(ConnectionError::NameTooLong)?);
+        let (info, session) = self.open_session(&name).await?;
+        self.output.extend(self.build_details(info).as_bytes());
+        if self.needs_padding {
+            self.output.extend(EXPORT_NAME_PADDING);
+        }
+        Ok(session)
+    }
+
+    /// Pushes every reply but the final one.
+    async fn execute_option(
+        &mut self,
+        option: u32,
+        data: Option<&[u8]>,
+    ) -> Result<NextStep<P::Export>, OptionError> {
+        if self.tls_state == TlsState::Required && ![OPT_STARTTLS, OPT_ABORT].contains(&option) {
+            return Err(OptionError::TlsRequired);
+        }
+        if option == OPT_SET_META_CONTEXT {
+            // Even an invalid request replaces the earlier selection.
+            self.allocation_export = None;
+        }
+        match decode_option(option, data)? {
+            ClientOption::Abort => return Ok(NextStep::Abort),
+            ClientOption::StartTls => {
+                return match self.tls_state {
+                    TlsState::Unavailable => Err(OptionError::TlsUnavailable),
+                    TlsState::Required => Ok(NextStep::StartTls),
+                    TlsState::Active => Err(OptionError::TlsActive),
+                };
+            }
+            ClientOption::List => {
+                for name in self.provider.list_exports().await? {
+                    let length = (name.len() as u32).to_be_bytes();
+                    self.push_reply(option, REP_SERVER, &[&length, name.as_bytes()]);
+                }
+            }
+            ClientOption::Info { name } => {
+                let info = self.provider.describe_export(name).await?;
+                self.push_info(option, info);
+            }
+            ClientOption::Go { name } => {
+                let (info, session) = self.open_session(name).await?;
+                self.push_info(option, info);
+                return Ok(NextStep::Transmit(session));
+            }
+            ClientOption::StructuredReply => self.has_structured_replies = true,
+            ClientOption::ListMetaContext { matches_allocation } => {
+                if matches_allocation {
+                    self.push_allocation_context(option, 0);
+                }
+            }
+            ClientOption::SetMetaContext { name, selects_allocation } => {
+                if !self.has_structured_replies {
+                    return Err(OptionError::StructuredRepliesRequired);
+                }
+                if selects_allocation {
+                    self.allocation_export = Some(name.to_owned());
+                    self.push_allocation_context(option, BASE_ALLOCATION_ID);
+                }
+            }
+        }
+        Ok(NextStep::ReadOption)
+    }
+
+    async fn open_session(&self, name: &str) -> Result<(ExportInfo, Session<P::Export>), Refusal> {
+        let replies = Arc::new(ReplyQueue::default());
+        let (info, export) = self.provider.open_export(name, replies.clone()).await?;
+        let parameters = SessionParameters {
+            size_bytes: info.size_bytes,
+            has_structured_replies: self.has_structured_replies,
+            has_allocation_context: self.allocation_export.as_deref() == Some(name),
+        };
+        Ok((info, Session { name: name.to_owned(), export, replies, parameters }))
+    }
+
+    fn build_details(&self, info: ExportInfo) -> ExportDetails {
+        let mut flags = FLAG_HAS_FLAGS
+            | FLAG_SEND_FLUSH
+            | FLAG_SEND_FUA
+            | FLAG_SEND_TRIM
+            | FLAG_SEND_WRITE_ZEROES
+            | FLAG_SEND_FAST_ZERO;
+        if self.has_structured_replies {
+            flags |= FLAG_SEND_DF;
+        }
+        if info.can_multi_conn {
+            flags |= FLAG_CAN_MULTI_CONN;
+        }
+        ExportDetails { size_bytes: info.size_bytes.into(), flags: flags.into() }
+    }
+
+    fn push_info(&mut self, option: u32, info: ExportInfo) {
+        let details = self.build_details(info);
+        self.push_reply(option, REP_INFO, &[&INFO_EXPORT.to_be_bytes(), details.as_bytes()]);
+        // The minimum, preferred and maximum sizes.
+        let sizes = [1, BLOCK_BYTES as u32, MAX_PAYLOAD_BYTES].map(u32::to_be_bytes);
+        self.push_reply(option, REP_INFO, &[&INFO_BLOCK_SIZE.to_be_bytes(), sizes.as_flattened()]);
+    }
+
+    fn push_allocation_context(&mut self, option: u32, context_id: u32) {
+        let fields = [&context_id.to_be_bytes(), BASE_ALLOCATION.as_bytes()];
+        self.push_reply(option, REP_META_CONTEXT, &fields);
+    }
+
+    fn push_reply(&mut self, option: u32, reply_type: u32, fields: &[&[u8]]) {
+        let data = fields.concat();
+        let header = OptionReplyHeader {
+            magic: OPTION_REPLY_MAGIC.into(),
+            option: option.into(),
+            reply_type: reply_type.into(),
+            length: (data.len() as u32).into(),
+        };
+        self.output.extend(header.as_bytes());
+        self.output.extend(data);
+    }
+}
