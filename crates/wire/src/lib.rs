@@ -1,1 +1,14 @@
+//! Credentials, framing and the mutual-TLS transport to nodes. See `docs/wire-format.md`.
 
+mod connection;
+pub mod credentials;
+pub mod frame;
+mod link;
+mod listener;
+mod pool;
+mod queue;
+
+pub use connection::{LinkError, PROTOCOL_NAME};
+pub use credentials::{Authority, Credentials, CredentialsError, Identity, Role};
+pub use listener::{Listener, ListenerError, ListenerEvent, ReplySender};
+pub use pool::{AdminError, LinkConfig, LinkEvent, LinkPool};

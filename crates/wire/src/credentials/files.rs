@@ -1,0 +1,58 @@
+//! The files of a credentials directory. Only their owner can read them, and none is overwritten.
+
+use std::{
+    fs::{DirBuilder, File},
+    io::{self, Write},
+    os::unix::fs::{DirBuilderExt, OpenOptionsExt},
+    path::Path,
+};
+
+use super::CredentialsError;
+
+pub const CA_CERTIFICATE_FILE: &str = "ca-cert.pem";
+pub const CERTIFICATE_FILE: &str = "cert.pem";
+pub const KEY_FILE: &str = "key.pem";
+pub const TOKEN_FILE: &str = "api-token";
+pub(super) const CA_KEY_FILE: &str = "ca-key.pem";
+pub(super) const CLUSTER_ID_FILE: &str = "cluster-id";
+/// QEMU and libnbd look for these two names.
+pub(super) const NBD_CERTIFICATE_FILE: &str = "client-cert.pem";
+pub(super) const NBD_KEY_FILE: &str = "client-key.pem";
+
+pub(super) fn read_file(directory: &Path, name: &str) -> Result<String, CredentialsError> {
+    let path = directory.join(name);
+    std::fs::read_to_string(&path).map_err(|cause| CredentialsError::Read { path, cause })
+}
+
+/// Reads a file and parses it with `parse`, naming the file in either error.
+pub(super) fn parse_file<T, E: ToString>(
+    directory: &Path,
+    name: &str,
+    parse: impl FnOnce(&str) -> Result<T, E>,
+) -> Result<T, CredentialsError> {
+    parse(&read_file(directory, name)?).map_err(|cause| CredentialsError::Invalid {
+        path: directory.join(name),
+        reason: cause.to_string(),
+    })
+}
+
+/// Creates `directory` and the given `(name, content)` files, unless one of them exists.
+pub(super) fn write_files(
+    directory: &Path,
+    files: &[(&str, &str)],
+) -> Result<(), CredentialsError> {
+    let mut paths = files.iter().map(|(name, _)| directory.join(name));
+    if let Some(path) = paths.find(|path| path.exists()) {
+        return Err(CredentialsError::AlreadyExists { path });
+    }
+    let write_all = || -> io::Result<()> {
+        DirBuilder::new().recursive(true).mode(0o700).create(directory)?;
+        files.iter().try_for_each(|(name, content)| {
+            let mut options = File::options();
+            let mut file =
+                options.write(true).create_new(true).mode(0o600).open(directory.join(name))?;
+            file.write_all(content.as_bytes())
+        })
+    };
+    write_all().map_err(|cause| CredentialsError::Write { path: directory.into(), cause })
+}

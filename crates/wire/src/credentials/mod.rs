@@ -1,0 +1,155 @@
+//! One process's certificate and key, and the TLS configurations built from them.
+//!
+//! Each cluster has its own CA, so a verified certificate belongs to the same cluster. The
+//! configurations verify only that: a server must then check `Identity::from_peer` for the role.
+
+mod authority;
+mod files;
+mod identity;
+mod token;
+
+use std::{
+    io,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+pub use authority::Authority;
+use files::parse_file;
+pub use files::{CA_CERTIFICATE_FILE, CERTIFICATE_FILE, KEY_FILE, TOKEN_FILE};
+pub use identity::{Identity, METADATA_CLIENT_HOST_NAME, Role};
+use mirrorvol_core::id::{ClusterId, Name};
+use rustls::{
+    ClientConfig, RootCertStore, ServerConfig,
+    client::Resumption,
+    crypto::{CryptoProvider, ring},
+    pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject},
+    server::{WebPkiClientVerifier, danger::ClientCertVerifier},
+    sign::{CertifiedKey, SingleCertAndKey},
+};
+pub use token::OperatorToken;
+
+const REISSUE_HINT: &str = "issue the directory with `mirrorvol credentials`";
+
+#[derive(Debug, thiserror::Error)]
+pub enum CredentialsError {
+    #[error("cannot read {path:?} ({cause}): check its permissions, or {REISSUE_HINT}")]
+    Read { path: PathBuf, cause: io::Error },
+    #[error("cannot write credentials to {path:?}: {cause}")]
+    Write { path: PathBuf, cause: io::Error },
+    #[error("{path:?} already exists: choose a new directory")]
+    AlreadyExists { path: PathBuf },
+    #[error("{path:?} is invalid ({reason}): {REISSUE_HINT}")]
+    Invalid { path: PathBuf, reason: String },
+    #[error("the credentials are those of {actual}, not of {role} {name}: {REISSUE_HINT}")]
+    WrongIdentity { actual: Identity, role: Role, name: Name },
+    #[error("unknown role {0:?}: use node, gateway, controller, operator, etcd or nbd-client")]
+    UnknownRole(String),
+    #[error("invalid host {0:?}: use an IP address, or a DNS name outside mirrorvol.internal")]
+    InvalidHost(String),
+    #[error("cannot generate a certificate: {0}")]
+    Generate(#[from] rcgen::Error),
+}
+
+#[derive(Clone, Debug)]
+pub struct Credentials {
+    identity: Identity,
+    provider: Arc<CryptoProvider>,
+    roots: Arc<RootCertStore>,
+    key: Arc<SingleCertAndKey>,
+}
+
+impl Credentials {
+    /// Loads a directory that `Authority::issue_credentials` wrote.
+    pub fn load(directory: &Path) -> Result<Self, CredentialsError> {
+        type ParseError = Box<dyn std::error::Error>;
+        let provider = Arc::new(build_provider());
+        let roots = parse_file(directory, CA_CERTIFICATE_FILE, |text| {
+            let mut roots = RootCertStore::empty();
+            roots.add(CertificateDer::from_pem_slice(text.as_bytes())?)?;
+            Ok::<_, ParseError>(Arc::new(roots))
+        })?;
+        let (identity, certificate) = parse_file(directory, CERTIFICATE_FILE, |text| {
+            let certificate = CertificateDer::from_pem_slice(text.as_bytes())?;
+            let identity = Identity::from_certificate(&certificate);
+            Ok::<_, ParseError>((identity.ok_or("it has no mirrorvol identity")?, certificate))
+        })?;
+        let key = parse_file(directory, KEY_FILE, |text| {
+            let key = PrivateKeyDer::from_pem_slice(text.as_bytes())?;
+            Ok::<_, ParseError>(CertifiedKey::from_der(vec![certificate], key, &provider)?)
+        })?;
+        Ok(Self { identity, provider, roots, key: Arc::new(key.into()) })
+    }
+
+    /// Loads a daemon's credentials, and checks that they were issued for `role` and `name`.
+    pub fn load_for(directory: &Path, role: Role, name: &Name) -> Result<Self, CredentialsError> {
+        let credentials = Self::load(directory)?;
+        let actual = credentials.identity.clone();
+        if (actual.role, &actual.name) != (role, name) {
+            return Err(CredentialsError::WrongIdentity { actual, role, name: name.clone() });
+        }
+        Ok(credentials)
+    }
+
+    pub fn get_identity(&self) -> &Identity {
+        &self.identity
+    }
+
+    pub fn get_cluster_id(&self) -> ClusterId {
+        self.identity.cluster_id
+    }
+
+    /// Returns a TLS 1.3 client that presents this certificate and trusts only the cluster's CA.
+    pub fn build_client_config(&self) -> ClientConfig {
+        let mut config = ClientConfig::builder_with_provider(self.provider.clone())
+            .with_safe_default_protocol_versions()
+            .expect("the provider supports the default versions")
+            .with_root_certificates(self.roots.clone())
+            .with_client_cert_resolver(self.key.clone());
+        // All servers of a role share one server name, so their tickets would be confused.
+        config.resumption = Resumption::disabled();
+        config
+    }
+
+    /// Returns a server that requires a client certificate of this cluster.
+    pub fn build_server_config(&self) -> ServerConfig {
+        let builder =
+            WebPkiClientVerifier::builder_with_provider(self.roots.clone(), self.provider.clone());
+        self.build_server_config_with(builder.build().expect("there is one root certificate"))
+    }
+
+    /// Returns a server that requests no client certificate, for browsers and bearer tokens.
+    pub fn build_https_server_config(&self) -> ServerConfig {
+        self.build_server_config_with(WebPkiClientVerifier::no_client_auth())
+    }
+
+    fn build_server_config_with(&self, verifier: Arc<dyn ClientCertVerifier>) -> ServerConfig {
+        let mut config = ServerConfig::builder_with_provider(self.provider.clone())
+            .with_safe_default_protocol_versions()
+            .expect("the provider supports the default versions")
+            .with_client_cert_verifier(verifier)
+            .with_cert_resolver(self.key.clone());
+        config.ignore_client_order = true;
+        config.send_tls13_tickets = 0;
+        config
+    }
+}
+
+/// Puts AES-128-GCM first, the fastest suite on processors with AES instructions.
+#[expect(
+    deprecated,
+    reason = "ring has no post-quantum key exchange, but builds with only a C compiler"
+)]
+fn build_provider() -> CryptoProvider {
+    let mut provider = ring::default_provider();
+    let preferred = rustls::CipherSuite::TLS13_AES_128_GCM_SHA256;
+    provider.cipher_suites.sort_by_key(|suite| suite.suite() != preferred);
+    provider
+}
+
+/// Returns bytes from the operating system's cryptographic generator.
+pub fn generate_random_bytes<const N: usize>() -> [u8; N] {
+    let mut bytes = [0; N];
+    build_provider().secure_random.fill(&mut bytes).expect("getrandom succeeds");
+    bytes
+}

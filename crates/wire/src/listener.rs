@@ -1,0 +1,230 @@
+//! A node's listener, with one task per accepted connection.
+//!
+//! A connection stops reading while the event channel is full or many of its replies are unsent,
+//! and keeps sending meanwhile. An error closes only the connection that it occurred on.
+
+use std::{
+    future::poll_fn,
+    io,
+    net::SocketAddr,
+    sync::Arc,
+    task::{Context, Poll},
+    time::Duration,
+};
+
+use mirrorvol_core::{
+    message::{Reply, Request},
+    node::ConnectionId,
+};
+use tokio::{
+    net::{TcpListener, TcpSocket, TcpStream},
+    sync::mpsc,
+    task::JoinSet,
+};
+use tokio_rustls::TlsAcceptor;
+use tokio_util::sync::PollSender;
+
+use crate::{
+    Credentials, Identity, LinkError, PROTOCOL_NAME, Role,
+    connection::{Connection, configure_socket},
+    frame::Batch,
+    link::limit_duration,
+    queue::{QueueReceiver, QueueSender, create_queue},
+};
+
+const MAX_CONNECTION_COUNT: usize = 8192;
+const ACCEPT_BACKLOG: u32 = 1024;
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
+/// With this many bytes of unsent replies, a connection stops reading requests.
+const REPLY_PAUSE_BYTES: usize = 16 << 20;
+/// With this many, caused by requests that it had already read, it closes.
+const REPLY_LIMIT_BYTES: usize = 256 << 20;
+
+#[derive(Debug, thiserror::Error)]
+#[error("cannot listen on {address} ({cause}): choose a free local address")]
+pub struct ListenerError {
+    address: SocketAddr,
+    cause: io::Error,
+}
+
+/// Each connection produces `Opened`, any number of `Requests`, and `Closed`, in that order.
+pub enum ListenerEvent {
+    Opened {
+        connection: ConnectionId,
+        peer: Identity,
+        replies: ReplySender,
+    },
+    /// The peer's role permits all of `requests`. `frame_bytes` is their size on the wire.
+    Requests {
+        connection: ConnectionId,
+        requests: Vec<Request>,
+        frame_bytes: u64,
+    },
+    Closed {
+        connection: ConnectionId,
+    },
+}
+
+pub struct ReplySender(QueueSender<Reply>);
+
+impl ReplySender {
+    /// Never blocks. A reply to a closed connection is dropped.
+    pub fn send(&self, reply: Reply) {
+        self.0.push_message(reply);
+    }
+}
+
+pub struct Listener {
+    socket: TcpListener,
+    address: SocketAddr,
+    acceptor: TlsAcceptor,
+}
+
+impl Listener {
+    /// Must be called within a tokio runtime.
+    pub fn bind(address: SocketAddr, credentials: &Credentials) -> Result<Self, ListenerError> {
+        let mut config = credentials.build_server_config();
+        config.alpn_protocols = vec![PROTOCOL_NAME.into()];
+        let bind_socket = || {
+            let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+            socket.set_reuseaddr(true)?;
+            socket.bind(address)?;
+            Ok((socket.local_addr()?, socket.listen(ACCEPT_BACKLOG)?))
+        };
+        let (address, socket) = bind_socket().map_err(|cause| ListenerError { address, cause })?;
+        Ok(Self { socket, address, acceptor: Arc::new(config).into() })
+    }
+
+    pub fn get_address(&self) -> SocketAddr {
+        self.address
+    }
+
+    /// Serves until the receiver of `events` or this future is dropped, which closes all
+    /// connections.
+    pub async fn serve(self, events: mpsc::Sender<ListenerEvent>) {
+        let mut tasks = JoinSet::new();
+        for id in (0..).map(ConnectionId) {
+            let accepted = tokio::select! {
+                accepted = self.socket.accept() => accepted,
+                Some(_) = tasks.join_next() => continue,
+                () = events.closed() => return,
+            };
+            match accepted {
+                Ok((_, address)) if tasks.len() >= MAX_CONNECTION_COUNT => {
+                    tracing::warn!(%address, MAX_CONNECTION_COUNT, "too many connections");
+                }
+                Ok((socket, address)) => {
+                    let (acceptor, events) = (self.acceptor.clone(), events.clone());
+                    tasks.spawn(serve_connection(id, socket, address, acceptor, events));
+                }
+                Err(error) => {
+                    tracing::warn!(%error, "accept failed");
+                    tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
+                }
+            }
+        }
+    }
+}
+
+async fn accept_connection(
+    socket: TcpStream,
+    acceptor: TlsAcceptor,
+) -> Result<(Box<Connection>, Identity), LinkError> {
+    configure_socket(&socket)?;
+    let stream = limit_duration(HANDSHAKE_TIMEOUT, acceptor.accept(socket)).await;
+    let (socket, tls) = stream.map_err(LinkError::Handshake)?.into_inner();
+    let (connection, peer) = Connection::from_handshake(socket, tls.into())?;
+    match peer.role {
+        Role::Node | Role::Gateway | Role::Controller => Ok((Box::new(connection), peer)),
+        Role::Operator | Role::Etcd | Role::NbdClient => Err(LinkError::Forbidden(peer)),
+    }
+}
+
+async fn serve_connection(
+    id: ConnectionId,
+    socket: TcpStream,
+    address: SocketAddr,
+    acceptor: TlsAcceptor,
+    events: mpsc::Sender<ListenerEvent>,
+) {
+    // Boxed, so that the handshake's state is not a permanent part of this task.
+    let (connection, peer) = match Box::pin(accept_connection(socket, acceptor)).await {
+        Ok(accepted) => accepted,
+        Err(error) => return tracing::warn!(%address, %error, "connection refused"),
+    };
+    let (sender, queue) = create_queue(REPLY_LIMIT_BYTES);
+    let replies = ReplySender(sender);
+    let opened = ListenerEvent::Opened { connection: id, peer: peer.clone(), replies };
+    if events.send(opened).await.is_err() {
+        return;
+    }
+    let mut accepted = AcceptedConnection {
+        id,
+        peer,
+        connection,
+        queue,
+        events: PollSender::new(events.clone()),
+        undelivered_event: None,
+    };
+    let error = poll_fn(|context| match accepted.exchange_batches(context) {
+        Ok(()) => Poll::Pending,
+        Err(error) => Poll::Ready(error),
+    })
+    .await;
+    match error {
+        LinkError::Closed => tracing::debug!(%address, peer = %accepted.peer, "connection closed"),
+        _ => tracing::warn!(%address, peer = %accepted.peer, %error, "connection failed"),
+    }
+    drop(accepted);
+    let _ = events.send(ListenerEvent::Closed { connection: id }).await;
+}
+
+struct AcceptedConnection {
+    id: ConnectionId,
+    peer: Identity,
+    connection: Box<Connection>,
+    queue: QueueReceiver<Reply>,
+    events: PollSender<ListenerEvent>,
+    undelivered_event: Option<ListenerEvent>,
+}
+
+impl AcceptedConnection {
+    fn exchange_batches(&mut self, context: &mut Context) -> Result<(), LinkError> {
+        self.connection.transmit_batch(context, &mut self.queue, |_| {})?;
+        if self.poll_deliver(context)?.is_ready()
+            && self.queue.get_backlog_bytes() < REPLY_PAUSE_BYTES
+            && let Poll::Ready(batch) = self.connection.poll_receive(context)?
+        {
+            let Batch { messages: requests, frame_bytes } = batch;
+            if !requests.iter().all(|request| is_permitted(self.peer.role, request)) {
+                return Err(LinkError::Forbidden(self.peer.clone()));
+            }
+            self.undelivered_event = (!requests.is_empty()).then_some(ListenerEvent::Requests {
+                connection: self.id,
+                requests,
+                frame_bytes,
+            });
+            let _ = self.poll_deliver(context)?;
+        }
+        Ok(())
+    }
+
+    fn poll_deliver(&mut self, context: &mut Context) -> Poll<Result<(), LinkError>> {
+        if self.undelivered_event.is_none() {
+            return Poll::Ready(Ok(()));
+        }
+        self.events.poll_reserve(context).map(|reservation| {
+            let event = self.undelivered_event.take().expect("checked above");
+            reservation.and_then(|()| self.events.send_item(event)).map_err(|_| LinkError::Closed)
+        })
+    }
+}
+
+fn is_permitted(role: Role, request: &Request) -> bool {
+    match request {
+        Request::Owner { .. } => matches!(role, Role::Gateway | Role::Controller),
+        Request::Peer { .. } => role == Role::Node,
+        Request::Admin { .. } => role == Role::Controller,
+    }
+}

@@ -1,0 +1,169 @@
+//! The client's links: at most one connection per node, shared by all volumes.
+//!
+//! Invariant: a message is either delivered in its volume's order, or a `LinkEvent::Failed` for
+//! its node follows. Messages sent between a failure and the caller's handling of that event go
+//! to a new connection, on which the node knows no earlier session.
+
+use std::{
+    collections::HashMap,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
+    time::Duration,
+};
+
+use futures_util::{FutureExt, future::BoxFuture};
+use mirrorvol_core::{
+    id::Name,
+    message::{AdminReply, AdminRequest, NodeError, Reply, Request},
+};
+use parking_lot::{Mutex, RwLock};
+use tokio::{runtime::Handle, sync::oneshot};
+use tokio_rustls::TlsConnector;
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::{
+    Credentials, LinkError, PROTOCOL_NAME,
+    link::Link,
+    queue::{QueueSender, create_queue},
+};
+
+#[derive(Clone, Debug)]
+pub struct LinkConfig {
+    /// The most unsent bytes of one link. Past it the link fails.
+    pub queue_limit_bytes: usize,
+    /// A link without sessions and unanswered requests closes after one to two such periods.
+    pub idle_timeout: Duration,
+    pub admin_timeout: Duration,
+}
+
+impl Default for LinkConfig {
+    fn default() -> Self {
+        Self {
+            queue_limit_bytes: 256 << 20,
+            idle_timeout: Duration::from_secs(30),
+            admin_timeout: Duration::from_secs(10),
+        }
+    }
+}
+
+#[derive(Debug)]
+pub enum LinkEvent {
+    /// Owner and peer replies, in order. `frame_bytes` is the size of the batch on the wire.
+    Replies { replies: Vec<Reply>, frame_bytes: u64 },
+    /// A connect failed or the connection was lost. Queued messages were dropped.
+    Failed(Arc<LinkError>),
+}
+
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum AdminError {
+    #[error("node {node} is unreachable: {cause}")]
+    Unreachable { node: Name, cause: Arc<LinkError> },
+    #[error("node {node} did not answer within {timeout:?}")]
+    Timeout { node: Name, timeout: Duration },
+    #[error("node {node} refused the request: {cause}")]
+    Refused { node: Name, cause: NodeError },
+}
+
+type EventHandler = dyn Fn(&Name, LinkEvent) + Send + Sync;
+type AddressResolver = dyn Fn(Name) -> BoxFuture<'static, Option<String>> + Send + Sync;
+pub(crate) type AdminCalls = Mutex<HashMap<u64, oneshot::Sender<Result<AdminReply, AdminError>>>>;
+
+/// What all link tasks of one pool share.
+pub(crate) struct LinkContext {
+    pub config: LinkConfig,
+    pub connector: TlsConnector,
+    pub resolve_address: Box<AddressResolver>,
+    pub handle_event: Box<EventHandler>,
+}
+
+struct LinkHandle {
+    queue: QueueSender<Request>,
+    admin_calls: Arc<AdminCalls>,
+    _task: AbortOnDropHandle<()>,
+}
+
+struct PoolState {
+    context: Arc<LinkContext>,
+    runtime: Handle,
+    links: RwLock<HashMap<Name, LinkHandle>>,
+    next_admin_id: AtomicU64,
+}
+
+/// Clones share the links. Dropping the last one closes them.
+#[derive(Clone)]
+pub struct LinkPool(Arc<PoolState>);
+
+impl LinkPool {
+    /// Must be called within a tokio runtime, which then runs the links.
+    ///
+    /// `resolve_address` returns a node's `host:port`, or `None` if it is unknown at present.
+    /// `handle_event` runs on the node's link task, so one node's events never overlap. It must
+    /// not block; it may call `send`.
+    pub fn new<F: Future<Output = Option<String>> + Send + 'static>(
+        credentials: &Credentials,
+        config: LinkConfig,
+        resolve_address: impl Fn(Name) -> F + Send + Sync + 'static,
+        handle_event: impl Fn(&Name, LinkEvent) + Send + Sync + 'static,
+    ) -> Self {
+        let mut tls_config = credentials.build_client_config();
+        tls_config.alpn_protocols = vec![PROTOCOL_NAME.into()];
+        let context = LinkContext {
+            config,
+            connector: Arc::new(tls_config).into(),
+            resolve_address: Box::new(move |node| resolve_address(node).boxed()),
+            handle_event: Box::new(handle_event),
+        };
+        Self(Arc::new(PoolState {
+            context: Arc::new(context),
+            runtime: Handle::current(),
+            links: RwLock::default(),
+            next_admin_id: AtomicU64::new(0),
+        }))
+    }
+
+    /// Queues an owner or peer request, and connects if necessary. It never blocks.
+    pub fn send(&self, node: &Name, request: Request) {
+        self.access_link(node, |link| link.queue.push_message(request));
+    }
+
+    /// Sends `body` and waits for its reply. Only `Refused` proves that it was not executed.
+    pub async fn call_admin(
+        &self,
+        node: &Name,
+        body: AdminRequest,
+    ) -> Result<AdminReply, AdminError> {
+        let id = self.0.next_admin_id.fetch_add(1, Ordering::Relaxed);
+        let (sender, receiver) = oneshot::channel();
+        self.access_link(node, |link| {
+            let mut calls = link.admin_calls.lock();
+            calls.retain(|_, sender| !sender.is_closed());
+            calls.insert(id, sender);
+            link.queue.push_message(Request::Admin { id, body });
+        });
+        let timeout = self.0.context.config.admin_timeout;
+        match tokio::time::timeout(timeout, receiver).await {
+            Ok(Ok(result)) => result,
+            _ => Err(AdminError::Timeout { node: node.clone(), timeout }),
+        }
+    }
+
+    fn access_link(&self, node: &Name, operation: impl FnOnce(&LinkHandle)) {
+        if let Some(link) = self.0.links.read().get(node) {
+            return operation(link);
+        }
+        operation(
+            self.0.links.write().entry(node.clone()).or_insert_with(|| self.spawn_link(node)),
+        );
+    }
+
+    fn spawn_link(&self, node: &Name) -> LinkHandle {
+        let context = self.0.context.clone();
+        let (queue, receiver) = create_queue(context.config.queue_limit_bytes);
+        let admin_calls = Arc::<AdminCalls>::default();
+        let link = Link::new(node.clone(), context, receiver, admin_calls.clone());
+        let task = AbortOnDropHandle::new(self.0.runtime.spawn(link.run_link()));
+        LinkHandle { queue, admin_calls, _task: task }
+    }
+}
