@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use mirrorvol_core::block::BLOCK_BYTES;
 use tokio::io::{self, AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
-use tokio_rustls::TlsAcceptor;
+use tokio_rustls::{TlsAcceptor, rustls::ServerConnection};
 use zerocopy::{FromZeros, IntoBytes};
 
 use crate::{
@@ -23,6 +23,14 @@ const EXPORT_NAME_PADDING: [u8; 124] = [0; 124];
 pub trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}
 
 impl<T: AsyncRead + AsyncWrite + Send + Unpin> Stream for T {}
+
+/// Makes STARTTLS mandatory.
+#[derive(Clone)]
+pub struct TlsPolicy {
+    pub acceptor: TlsAcceptor,
+    /// Decides after the handshake whether the client may use the exports.
+    pub authorize_client: fn(&ServerConnection) -> Result<(), Refusal>,
+}
 
 /// What the negotiation has settled.
 #[derive(Clone, Copy, Debug)]
@@ -46,17 +54,17 @@ enum NextStep<E> {
     Transmit(Session<E>),
 }
 
-#[derive(Clone, Copy, PartialEq)]
 enum TlsState {
     Unavailable,
     Required,
+    Unauthorized(Refusal),
     Active,
 }
 
 /// Returns `None` if the client aborts. With `tls`, the client must start TLS first.
 pub async fn negotiate_session<P: ExportProvider>(
     mut stream: Box<dyn Stream>,
-    tls: Option<&TlsAcceptor>,
+    tls: Option<&TlsPolicy>,
     provider: &P,
 ) -> Result<Option<(Box<dyn Stream>, Session<P::Export>)>, ConnectionError> {
     let mut negotiation = Negotiation {
@@ -76,10 +84,15 @@ pub async fn negotiate_session<P: ExportProvider>(
             NextStep::ReadOption => {}
             NextStep::Abort => return Ok(stream.shutdown().await.map(|()| None)?),
             NextStep::StartTls => {
-                let handshake = tls.expect("TLS is required").accept(stream).await;
-                stream = Box::new(handshake.map_err(ConnectionError::TlsHandshake)?);
+                let policy = tls.expect("TLS is required");
+                let handshake = policy.acceptor.accept(stream).await;
+                let tls_stream = handshake.map_err(ConnectionError::TlsHandshake)?;
                 // No option is accepted before this point, so there is no state to reset.
-                negotiation.tls_state = TlsState::Active;
+                negotiation.tls_state = match (policy.authorize_client)(tls_stream.get_ref().1) {
+                    Ok(()) => TlsState::Active,
+                    Err(refusal) => TlsState::Unauthorized(refusal),
+                };
+                stream = Box::new(tls_stream);
             }
             NextStep::Transmit(session) => return Ok(Some((stream, session))),
         }
@@ -158,8 +171,10 @@ impl<P: ExportProvider> Negotiation<'_, P> {
         &mut self,
         name: Option<&[u8]>,
     ) -> Result<Session<P::Export>, ConnectionError> {
-        if self.tls_state == TlsState::Required {
-            return Err(ConnectionError::TlsRequired);
+        match &self.tls_state {
+            TlsState::Required => return Err(ConnectionError::TlsRequired),
+            TlsState::Unauthorized(refusal) => return Err(refusal.clone().into()),
+            TlsState::Unavailable | TlsState::Active => {}
         }
         let name = String::from_utf8_lossy(name.ok_or(ConnectionError::NameTooLong)?);
         let (info, session) = self.open_session(&name).await?;
@@ -176,8 +191,11 @@ impl<P: ExportProvider> Negotiation<'_, P> {
         option: u32,
         data: Option<&[u8]>,
     ) -> Result<NextStep<P::Export>, OptionError> {
-        if self.tls_state == TlsState::Required && ![OPT_STARTTLS, OPT_ABORT].contains(&option) {
-            return Err(OptionError::TlsRequired);
+        match &self.tls_state {
+            _ if [OPT_STARTTLS, OPT_ABORT].contains(&option) => {}
+            TlsState::Required => return Err(OptionError::TlsRequired),
+            TlsState::Unauthorized(refusal) => return Err(refusal.clone().into()),
+            TlsState::Unavailable | TlsState::Active => {}
         }
         if option == OPT_SET_META_CONTEXT {
             // Even an invalid request replaces the earlier selection.
@@ -189,7 +207,7 @@ impl<P: ExportProvider> Negotiation<'_, P> {
                 return match self.tls_state {
                     TlsState::Unavailable => Err(OptionError::TlsUnavailable),
                     TlsState::Required => Ok(NextStep::StartTls),
-                    TlsState::Active => Err(OptionError::TlsActive),
+                    TlsState::Active | TlsState::Unauthorized(_) => Err(OptionError::TlsActive),
                 };
             }
             ClientOption::List => {

@@ -6,10 +6,9 @@ use tokio::{
     io::{AsyncRead, AsyncWrite},
     time::timeout,
 };
-use tokio_rustls::TlsAcceptor;
 
 use crate::{
-    ConnectionError, ExportProvider, memory::MemoryPool, negotiation::negotiate_session,
+    ConnectionError, ExportProvider, TlsPolicy, memory::MemoryPool, negotiation::negotiate_session,
     transmission::serve_commands,
 };
 
@@ -26,7 +25,7 @@ impl Server {
     pub async fn serve_connection(
         &self,
         stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
-        tls: Option<&TlsAcceptor>,
+        tls: Option<&TlsPolicy>,
         provider: &impl ExportProvider,
     ) -> Result<(), ConnectionError> {
         let negotiation = negotiate_session(Box::new(stream), tls, provider);

@@ -1,0 +1,125 @@
+//! Exports in memory, whose requests a test can hold back or fail.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use mirrorvol_core::coordinator::{AllocationRun, IoError, IoReply, IoRequest};
+use mirrorvol_nbd::{Export, ExportInfo, ExportProvider, Refusal, ReplyQueue, Server, Submission};
+use parking_lot::Mutex;
+
+pub const SIZE_BYTES: u64 = 40 << 20;
+/// Holds `State::content`.
+pub const DISK: &str = "disk";
+/// Its requests wait in `State::held`.
+pub const STALLED: &str = "stalled";
+pub const BUSY: &str = "busy";
+
+#[derive(Default)]
+pub struct Fixture {
+    pub server: Server,
+    pub state: Arc<Mutex<State>>,
+}
+
+#[derive(Default)]
+pub struct State {
+    pub content: Vec<u8>,
+    pub open_count: usize,
+    /// Requests that contain this offset fail.
+    pub failing_offset: Option<u64>,
+    pub held: Vec<(Arc<ReplyQueue>, Submission)>,
+    pub is_client_disconnected: bool,
+}
+
+impl State {
+    /// Completes the held requests, the newest first.
+    pub fn complete_held(&mut self) {
+        while let Some((replies, submission)) = self.held.pop() {
+            replies.complete(submission.tag, self.execute_request(submission.request));
+        }
+    }
+
+    fn execute_request(&mut self, request: IoRequest) -> Result<IoReply, IoError> {
+        let (offset, length) = match &request {
+            IoRequest::Write { offset_bytes, data } => (*offset_bytes, data.len() as u64),
+            IoRequest::Read { offset_bytes, length_bytes }
+            | IoRequest::WriteZeros { offset_bytes, length_bytes, .. }
+            | IoRequest::ReadAllocation { offset_bytes, length_bytes } => {
+                (*offset_bytes, *length_bytes)
+            }
+        };
+        assert!(length > 0);
+        if self.failing_offset.is_some_and(|failing| (offset..offset + length).contains(&failing)) {
+            return Err(IoError::Timeout);
+        }
+        if self.content.is_empty() {
+            self.content = vec![0; SIZE_BYTES as usize];
+        }
+        let content = &mut self.content[offset as usize..][..length as usize];
+        match request {
+            IoRequest::Write { data, .. } => content.copy_from_slice(&data),
+            IoRequest::WriteZeros { .. } => content.fill(0),
+            IoRequest::Read { .. } => {
+                let parts = content.chunks(100_000).map(Bytes::copy_from_slice);
+                return Ok(IoReply::Data(parts.collect()));
+            }
+            IoRequest::ReadAllocation { .. } => {
+                let runs = content.chunk_by(|a, b| (*a == 0) == (*b == 0)).map(|run| {
+                    AllocationRun { length_bytes: run.len() as u64, is_zero: run[0] == 0 }
+                });
+                return Ok(IoReply::Allocation(runs.collect()));
+            }
+        }
+        Ok(IoReply::Written)
+    }
+}
+
+pub struct MemoryExport {
+    state: Arc<Mutex<State>>,
+    replies: Arc<ReplyQueue>,
+    is_stalled: bool,
+}
+
+impl ExportProvider for Fixture {
+    type Export = MemoryExport;
+
+    async fn list_exports(&self) -> Result<Vec<String>, Refusal> {
+        Ok(vec![DISK.to_owned(), STALLED.to_owned()])
+    }
+
+    async fn describe_export(&self, name: &str) -> Result<ExportInfo, Refusal> {
+        match name {
+            DISK | STALLED => Ok(ExportInfo { size_bytes: SIZE_BYTES, can_multi_conn: true }),
+            BUSY => Err(Refusal::Denied("another gateway owns it".to_owned())),
+            _ => Err(Refusal::NotFound(format!("no export {name}"))),
+        }
+    }
+
+    async fn open_export(
+        &self,
+        name: &str,
+        replies: Arc<ReplyQueue>,
+    ) -> Result<(ExportInfo, MemoryExport), Refusal> {
+        let info = self.describe_export(name).await?;
+        self.state.lock().open_count += 1;
+        Ok((info, MemoryExport { state: self.state.clone(), replies, is_stalled: name == STALLED }))
+    }
+}
+
+impl Export for MemoryExport {
+    async fn submit_batch(&mut self, batch: &mut Vec<Submission>) {
+        let mut state = self.state.lock();
+        for submission in batch.drain(..) {
+            if self.is_stalled {
+                state.held.push((self.replies.clone(), submission));
+            } else {
+                self.replies.complete(submission.tag, state.execute_request(submission.request));
+            }
+        }
+    }
+
+    fn check_connection(&self) {
+        if self.state.lock().is_client_disconnected {
+            self.replies.close("the client disconnected".to_owned());
+        }
+    }
+}
