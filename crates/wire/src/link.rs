@@ -157,7 +157,6 @@ impl Link {
         poll_fn(|context| {
             self.exchange_batches(context, &mut connection, &mut usage)?;
             while idle_timer.as_mut().poll(context).is_ready() {
-                self.queue.shrink_buffers();
                 if !std::mem::take(&mut usage.has_recent_traffic) && usage.is_unused() {
                     return Poll::Ready(Ok(()));
                 }

@@ -24,7 +24,7 @@ use crate::LinkError;
 /// Charged to every message, on top of its bulk data.
 const MESSAGE_OVERHEAD_BYTES: usize = 128;
 /// The capacity, in messages, that an empty queue keeps.
-const IDLE_CAPACITY: usize = 8;
+const IDLE_CAPACITY: usize = 32;
 
 pub(crate) trait QueuedMessage {
     /// Returns `None` for administrative messages, which are ordered only among themselves.
@@ -171,6 +171,7 @@ impl<T: QueuedMessage> QueueReceiver<T> {
             self.backlog_bytes += cost_bytes;
             self.backlog.push(Entry { order: (start_time, self.arrival_count), message });
         }
+        self.spare_arrivals.shrink_to(IDLE_CAPACITY);
         if self.backlog.is_empty() { Poll::Pending } else { Poll::Ready(Ok(())) }
     }
 
@@ -182,20 +183,14 @@ impl<T: QueuedMessage> QueueReceiver<T> {
         self.popped_bytes += cost_bytes;
         if self.backlog.is_empty() {
             self.finish_times.clear();
+            self.finish_times.shrink_to(IDLE_CAPACITY);
+            self.backlog.shrink_to(IDLE_CAPACITY);
         }
         Some(message)
     }
 
     pub fn get_backlog_bytes(&self) -> usize {
         self.backlog_bytes
-    }
-
-    /// Frees the capacity that a burst has left behind.
-    pub fn shrink_buffers(&mut self) {
-        self.shared.lock().arrivals.shrink_to(IDLE_CAPACITY);
-        self.spare_arrivals.shrink_to(IDLE_CAPACITY);
-        self.backlog.shrink_to(IDLE_CAPACITY);
-        self.finish_times.shrink_to(IDLE_CAPACITY);
     }
 
     /// Drops all messages, and accepts new ones.
@@ -234,3 +229,85 @@ impl<T> PartialEq for Entry<T> {
 }
 
 impl<T> Eq for Entry<T> {}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    #[derive(Clone, Debug, PartialEq)]
+    struct TestMessage {
+        volume: u64,
+        index: usize,
+        bulk_bytes: usize,
+    }
+
+    impl QueuedMessage for TestMessage {
+        fn get_volume(&self) -> Option<VolumeId> {
+            Some(VolumeId(self.volume))
+        }
+
+        fn get_bulk_bytes(&self) -> usize {
+            self.bulk_bytes
+        }
+    }
+
+    fn pop_next(queue: &mut QueueReceiver<TestMessage>) -> Result<Option<TestMessage>, LinkError> {
+        let _ = queue.poll_backlog(&mut Context::from_waker(Waker::noop()))?;
+        Ok(queue.pop_message())
+    }
+
+    #[test]
+    fn small_message_overtakes_bulk_backlog() {
+        let (sender, mut receiver) = create_queue(usize::MAX);
+        for index in 0..16 {
+            sender.push_message(TestMessage { volume: 1, index, bulk_bytes: 256 << 10 });
+        }
+        for index in 0..8 {
+            assert_eq!(pop_next(&mut receiver).unwrap().unwrap().volume, 1);
+            let small_message = TestMessage { volume: 2, index, bulk_bytes: 4096 };
+            sender.push_message(small_message.clone());
+            assert_eq!(pop_next(&mut receiver).unwrap(), Some(small_message));
+        }
+    }
+
+    #[test]
+    fn overflow_drops_later_messages_until_reset() {
+        let (sender, mut receiver) = create_queue(10_000);
+        let build_message = |index, bulk_bytes| TestMessage { volume: 1, index, bulk_bytes };
+        for index in 0..10 {
+            sender.push_message(build_message(index, 6000));
+            assert_eq!(pop_next(&mut receiver).unwrap().unwrap().index, index);
+            assert_eq!(pop_next(&mut receiver).unwrap(), None);
+        }
+        for bulk_bytes in [6000, 6000, 0] {
+            sender.push_message(build_message(0, bulk_bytes));
+        }
+        assert!(matches!(pop_next(&mut receiver), Err(LinkError::QueueFull { .. })));
+        receiver.reset_queue();
+        sender.push_message(build_message(7, 6000));
+        assert_eq!(pop_next(&mut receiver).unwrap().unwrap().index, 7);
+    }
+
+    proptest! {
+        #[test]
+        fn each_volume_keeps_its_order(
+            steps in prop::collection::vec((0..4u64, 0..300_000usize, any::<bool>()), 0..200),
+        ) {
+            let (sender, mut receiver) = create_queue(usize::MAX);
+            let (mut expected, mut actual) = (Vec::new(), Vec::new());
+            for (index, (volume, bulk_bytes, should_pop)) in steps.into_iter().enumerate() {
+                expected.push(TestMessage { volume, index, bulk_bytes });
+                sender.push_message(expected[index].clone());
+                if should_pop {
+                    actual.extend(pop_next(&mut receiver).unwrap());
+                }
+            }
+            actual.extend(std::iter::from_fn(|| pop_next(&mut receiver).unwrap()));
+            expected.sort_by_key(|message| message.volume);
+            actual.sort_by_key(|message| message.volume);
+            prop_assert_eq!(actual, expected);
+        }
+    }
+}
