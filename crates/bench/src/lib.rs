@@ -1,1 +1,3 @@
+//! An NBD client and a load generator that verifies every read.
 
+pub mod client;

@@ -1,0 +1,118 @@
+//! Fixed newstyle negotiation.
+
+use bytes::{Buf, BufMut, Bytes};
+use mirrorvol_nbd::protocol as nbd;
+use tokio::{
+    io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader, BufWriter},
+    net::{TcpStream, UnixStream},
+};
+
+use super::{Address, ClientError, NbdUri};
+
+const SOCKET_BUFFER_BYTES: usize = 64 << 10;
+const MAX_OPTION_REPLY_BYTES: u32 = 64 << 10;
+const REPLY_ERROR_BIT: u32 = 1 << 31;
+
+pub type Reader = BufReader<Box<dyn AsyncRead + Send + Unpin>>;
+pub type Writer = BufWriter<Box<dyn AsyncWrite + Send + Unpin>>;
+
+/// A connection in the transmission phase.
+pub struct Session {
+    pub reader: Reader,
+    pub writer: Writer,
+    pub size_bytes: u64,
+    pub has_allocation_context: bool,
+}
+
+pub async fn open_session(uri: &NbdUri) -> Result<Session, ClientError> {
+    let mut session = match &uri.address {
+        Address::Tcp(address) => {
+            let stream = TcpStream::connect(address).await?;
+            stream.set_nodelay(true)?;
+            Session::new(stream.into_split())
+        }
+        Address::Unix(path) => Session::new(UnixStream::connect(path).await?.into_split()),
+    };
+    session.negotiate_export(&uri.export).await?;
+    Ok(session)
+}
+
+fn put_string(buffer: &mut Vec<u8>, text: &str) {
+    buffer.put_u32(text.len() as u32);
+    buffer.put_slice(text.as_bytes());
+}
+
+impl Session {
+    fn new(
+        (reader, writer): (impl AsyncRead + Send + Unpin + 'static, impl AsyncWrite + Send + Unpin + 'static),
+    ) -> Self {
+        Self {
+            reader: BufReader::with_capacity(SOCKET_BUFFER_BYTES, Box::new(reader)),
+            writer: BufWriter::with_capacity(SOCKET_BUFFER_BYTES, Box::new(writer)),
+            size_bytes: 0,
+            has_allocation_context: false,
+        }
+    }
+
+    async fn negotiate_export(&mut self, export: &str) -> Result<(), ClientError> {
+        if self.reader.read_u64().await? != nbd::GREETING_MAGIC
+            || self.reader.read_u64().await? != nbd::OPTION_MAGIC
+            || self.reader.read_u16().await? & nbd::FLAG_FIXED_NEWSTYLE == 0
+        {
+            return Err(ClientError::Protocol("the greeting is not fixed newstyle"));
+        }
+        self.writer.write_u32(nbd::FLAG_FIXED_NEWSTYLE.into()).await?;
+
+        let mut export_name = Vec::new();
+        put_string(&mut export_name, export);
+        if self.exchange_option(nbd::OPT_STRUCTURED_REPLY, &[]).await?.is_ok() {
+            let mut query = export_name.clone();
+            query.put_u32(1);
+            put_string(&mut query, "base:allocation");
+            let contexts = self.exchange_option(nbd::OPT_SET_META_CONTEXT, &query).await?;
+            self.has_allocation_context = contexts.is_ok_and(|contexts| !contexts.is_empty());
+        }
+
+        // The count of information requests follows the name.
+        export_name.put_u16(0);
+        let replies = self.exchange_option(nbd::OPT_GO, &export_name).await?;
+        self.size_bytes = replies
+            .map_err(ClientError::Refused)?
+            .into_iter()
+            .find_map(|mut info| {
+                (info.try_get_u16().ok()? == nbd::INFO_EXPORT).then(|| info.try_get_u64().ok())?
+            })
+            .ok_or(ClientError::Protocol("NBD_OPT_GO returned no export size"))?;
+        Ok(())
+    }
+
+    /// Returns the payloads that precede the acknowledgement, or the server's reason for refusing.
+    async fn exchange_option(&mut self, option: u32, payload: &[u8]) -> Result<Result<Vec<Bytes>, String>, ClientError> {
+        self.writer.write_u64(nbd::OPTION_MAGIC).await?;
+        self.writer.write_u32(option).await?;
+        self.writer.write_u32(payload.len() as u32).await?;
+        self.writer.write_all(payload).await?;
+        self.writer.flush().await?;
+
+        let mut replies = Vec::new();
+        loop {
+            if self.reader.read_u64().await? != nbd::OPTION_REPLY_MAGIC || self.reader.read_u32().await? != option {
+                return Err(ClientError::Protocol("an option reply has an invalid header"));
+            }
+            let reply_type = self.reader.read_u32().await?;
+            let length_bytes = self.reader.read_u32().await?;
+            if length_bytes > MAX_OPTION_REPLY_BYTES {
+                return Err(ClientError::Protocol("an option reply exceeds 64 KiB"));
+            }
+            let mut reply = vec![0; length_bytes as usize];
+            self.reader.read_exact(&mut reply).await?;
+            if reply_type & REPLY_ERROR_BIT != 0 {
+                return Ok(Err(format!("{} (reply {reply_type:#x})", String::from_utf8_lossy(&reply))));
+            }
+            if reply_type == nbd::REP_ACK {
+                return Ok(Ok(replies));
+            }
+            replies.push(reply.into());
+        }
+    }
+}
