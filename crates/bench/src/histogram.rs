@@ -19,7 +19,8 @@ pub struct Histogram {
 impl Histogram {
     pub fn record_latency(&mut self, latency: Duration) {
         let latency_us = latency.as_nanos().div_ceil(1000) as u64;
-        let dropped_bits = (u64::BITS - latency_us.leading_zeros()).saturating_sub(SIGNIFICANT_BITS);
+        let dropped_bits =
+            (u64::BITS - latency_us.leading_zeros()).saturating_sub(SIGNIFICANT_BITS);
         *self.counts.entry(latency_us | ((1 << dropped_bits) - 1)).or_default() += 1;
         self.max_us = self.max_us.max(latency_us);
     }

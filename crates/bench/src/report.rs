@@ -54,7 +54,11 @@ pub struct Interval {
 }
 
 impl Interval {
-    pub fn get_statistics_mut(&mut self, group: &Arc<str>, operation: Operation) -> &mut Statistics {
+    pub fn get_statistics_mut(
+        &mut self,
+        group: &Arc<str>,
+        operation: Operation,
+    ) -> &mut Statistics {
         self.groups.entry(group.clone()).or_default().entry(operation).or_default()
     }
 }
@@ -138,7 +142,8 @@ impl Report {
         self.window_unix_ms.end = self.window_unix_ms.end.max(other.window_unix_ms.end);
         self.wrong_answers.merge(other.wrong_answers);
         self.failures.merge(other.failures);
-        self.unverified_sector_count = self.unverified_sector_count.saturating_add(other.unverified_sector_count);
+        self.unverified_sector_count =
+            self.unverified_sector_count.saturating_add(other.unverified_sector_count);
         self.read_back_bytes = self.read_back_bytes.saturating_add(other.read_back_bytes);
         for (unix_ms, source) in other.intervals {
             let interval = self.get_interval_mut(unix_ms);
@@ -165,25 +170,44 @@ impl Report {
     pub fn list_series(&self) -> Vec<(&str, Operation)> {
         let groups = self.intervals.values().flat_map(|interval| &interval.groups);
         let series: std::collections::BTreeSet<_> = groups
-            .flat_map(|(group, operations)| operations.keys().map(|operation| (&**group, *operation)))
+            .flat_map(|(group, operations)| {
+                operations.keys().map(|operation| (&**group, *operation))
+            })
             .collect();
         series.into_iter().collect()
     }
 
     /// Summarizes the intervals that overlap the window, for one group or, with `None`, for all.
-    pub fn summarize(&self, window_unix_ms: &Range<u64>, group: Option<&str>, operation: Operation) -> Summary {
+    pub fn summarize(
+        &self,
+        window_unix_ms: &Range<u64>,
+        group: Option<&str>,
+        operation: Operation,
+    ) -> Summary {
         let mut seconds: BTreeMap<u64, Statistics> = BTreeMap::new();
         for (unix_ms, interval) in self.select_intervals(window_unix_ms) {
-            let second = seconds.entry(unix_ms.saturating_sub(window_unix_ms.start) / 1000).or_default();
-            let groups = interval.groups.iter().filter(|(name, _)| group.is_none_or(|group| group == &***name));
-            groups.filter_map(|(_, operations)| operations.get(&operation)).for_each(|statistics| second.merge(statistics));
+            let second =
+                seconds.entry(unix_ms.saturating_sub(window_unix_ms.start) / 1000).or_default();
+            let groups = interval
+                .groups
+                .iter()
+                .filter(|(name, _)| group.is_none_or(|group| group == &***name));
+            groups
+                .filter_map(|(_, operations)| operations.get(&operation))
+                .for_each(|statistics| second.merge(statistics));
         }
         let mut total = Statistics::default();
         seconds.values().for_each(|second| total.merge(second));
 
-        let start_ms = (window_unix_ms.start - window_unix_ms.start % INTERVAL_MS).max(self.window_unix_ms.start);
-        let end_ms = window_unix_ms.end.min(self.window_unix_ms.end).div_ceil(INTERVAL_MS).saturating_mul(INTERVAL_MS);
-        let duration_seconds = end_ms.min(self.window_unix_ms.end).saturating_sub(start_ms).max(1) as f64 / 1000.0;
+        let start_ms = (window_unix_ms.start - window_unix_ms.start % INTERVAL_MS)
+            .max(self.window_unix_ms.start);
+        let end_ms = window_unix_ms
+            .end
+            .min(self.window_unix_ms.end)
+            .div_ceil(INTERVAL_MS)
+            .saturating_mul(INTERVAL_MS);
+        let duration_seconds =
+            end_ms.min(self.window_unix_ms.end).saturating_sub(start_ms).max(1) as f64 / 1000.0;
         let completed_count = total.latency.get_completed_count();
         Summary {
             completed_count,
@@ -194,18 +218,25 @@ impl Report {
             p99_ms: total.latency.get_quantile_ms(0.99),
             p999_ms: total.latency.get_quantile_ms(0.999),
             max_ms: total.latency.get_quantile_ms(1.0),
-            worst_second_p99_ms: seconds.values().map(|second| second.latency.get_quantile_ms(0.99)).fold(0.0, f64::max),
+            worst_second_p99_ms: seconds
+                .values()
+                .map(|second| second.latency.get_quantile_ms(0.99))
+                .fold(0.0, f64::max),
             longest_stall_ms: total.longest_stall_us as f64 / 1000.0,
         }
     }
 
     pub fn get_scheduling_lag(&self, window_unix_ms: &Range<u64>) -> Histogram {
         let mut total = Histogram::default();
-        self.select_intervals(window_unix_ms).for_each(|(_, interval)| total.merge(&interval.scheduling_lag));
+        self.select_intervals(window_unix_ms)
+            .for_each(|(_, interval)| total.merge(&interval.scheduling_lag));
         total
     }
 
-    fn select_intervals(&self, window_unix_ms: &Range<u64>) -> impl Iterator<Item = (&u64, &Interval)> {
+    fn select_intervals(
+        &self,
+        window_unix_ms: &Range<u64>,
+    ) -> impl Iterator<Item = (&u64, &Interval)> {
         let start_ms = window_unix_ms.start - window_unix_ms.start % INTERVAL_MS;
         self.intervals.range(start_ms..window_unix_ms.end.max(start_ms))
     }
@@ -221,7 +252,9 @@ mod tests {
     fn merged_reports_are_summarized_by_window_and_group() {
         let create_report = |group: &str, unix_ms, latency_ms| {
             let mut report = Report::new(10_000..12_000);
-            let statistics = report.get_interval_mut(unix_ms).get_statistics_mut(&group.into(), Operation::Write);
+            let statistics = report
+                .get_interval_mut(unix_ms)
+                .get_statistics_mut(&group.into(), Operation::Write);
             statistics.latency.record_latency(Duration::from_millis(latency_ms));
             serde_json::from_str::<Report>(&serde_json::to_string(&report).unwrap()).unwrap()
         };

@@ -19,7 +19,8 @@ pub struct SectorLabel {
 
 impl SectorLabel {
     pub fn fill_sector(self, sector: &mut [u8; SECTOR_BYTES]) {
-        let label = [self.run_id, self.volume_index, self.sector_index, self.write_id].map(u64::to_le_bytes);
+        let label = [self.run_id, self.volume_index, self.sector_index, self.write_id]
+            .map(u64::to_le_bytes);
         let label = label.as_flattened();
         let (header, stream) = sector.split_at_mut(LABEL_BYTES);
         fastrand::Rng::with_seed(XxHash3_128::oneshot(label) as u64).fill(stream);

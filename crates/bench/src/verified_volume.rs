@@ -35,7 +35,9 @@ async fn run_bulk_requests<E, F: Future<Output = Result<(), E>>>(
 ) -> Result<(), E> {
     let parts = ranges.into_iter().flat_map(|range| {
         let end = range.end;
-        range.step_by(BULK_REQUEST_BYTES as usize).map(move |start| (start, (end - start).min(BULK_REQUEST_BYTES) as u32))
+        range
+            .step_by(BULK_REQUEST_BYTES as usize)
+            .map(move |start| (start, (end - start).min(BULK_REQUEST_BYTES) as u32))
     });
     stream::iter(parts)
         .map(|(offset_bytes, length_bytes)| request(offset_bytes, length_bytes))
@@ -58,16 +60,31 @@ impl VerifiedVolume {
         Ok(self.verifier.lock().verify_read(read, &data)?)
     }
 
-    pub async fn write_ranges(&self, ranges: impl IntoIterator<Item = Range<u64>>) -> Result<(), ClientError> {
-        run_bulk_requests(ranges, |offset_bytes, length_bytes| self.write(offset_bytes, length_bytes)).await
+    pub async fn write_ranges(
+        &self,
+        ranges: impl IntoIterator<Item = Range<u64>>,
+    ) -> Result<(), ClientError> {
+        run_bulk_requests(ranges, |offset_bytes, length_bytes| {
+            self.write(offset_bytes, length_bytes)
+        })
+        .await
     }
 
-    pub async fn read_ranges(&self, ranges: impl IntoIterator<Item = Range<u64>>) -> Result<(), VerifiedIoError> {
-        run_bulk_requests(ranges, |offset_bytes, length_bytes| self.read(offset_bytes, length_bytes)).await
+    pub async fn read_ranges(
+        &self,
+        ranges: impl IntoIterator<Item = Range<u64>>,
+    ) -> Result<(), VerifiedIoError> {
+        run_bulk_requests(ranges, |offset_bytes, length_bytes| {
+            self.read(offset_bytes, length_bytes)
+        })
+        .await
     }
 
     /// Writes the initial content that `InitialContent::Prefilled` expects, using no memory.
-    pub async fn prefill_ranges(&self, ranges: impl IntoIterator<Item = Range<u64>>) -> Result<(), ClientError> {
+    pub async fn prefill_ranges(
+        &self,
+        ranges: impl IntoIterator<Item = Range<u64>>,
+    ) -> Result<(), ClientError> {
         run_bulk_requests(ranges, |offset_bytes, length_bytes| {
             let data = self.verifier.lock().generate_prefill(offset_bytes, length_bytes);
             self.client.write(offset_bytes, data.into())

@@ -57,12 +57,18 @@ impl Exchange {
     }
 
     /// Stores a chunk of a read: `data`, or `length_bytes` of zeros if `data` is empty.
-    fn store_chunk(&mut self, offset_bytes: u64, length_bytes: u32, data: Vec<u8>) -> Result<(), ClientError> {
+    fn store_chunk(
+        &mut self,
+        offset_bytes: u64,
+        length_bytes: u32,
+        data: Vec<u8>,
+    ) -> Result<(), ClientError> {
         let total_bytes = self.request.length_bytes as usize;
         let start = offset_bytes
             .checked_sub(self.request.offset_bytes)
             .filter(|start| start.saturating_add(length_bytes.into()) <= total_bytes as u64)
-            .ok_or(ClientError::Protocol("a read chunk is outside the request"))? as usize;
+            .ok_or(ClientError::Protocol("a read chunk is outside the request"))?
+            as usize;
         if data.len() == total_bytes {
             self.data = data;
         } else {
@@ -171,7 +177,10 @@ fn encode_header(cookie: u64, request: &Request) -> Header {
     header
 }
 
-async fn write_messages(writer: &mut Writer, messages: &mut Vec<(Header, Bytes)>) -> std::io::Result<()> {
+async fn write_messages(
+    writer: &mut Writer,
+    messages: &mut Vec<(Header, Bytes)>,
+) -> std::io::Result<()> {
     for (header, payload) in messages.drain(..) {
         writer.write_all(&header).await?;
         writer.write_all(&payload).await?;
@@ -181,7 +190,10 @@ async fn write_messages(writer: &mut Writer, messages: &mut Vec<(Header, Bytes)>
 
 const UNKNOWN_COOKIE: ClientError = ClientError::Protocol("a reply has an unknown cookie");
 
-async fn receive_replies(reader: &mut Reader, outstanding: &Outstanding) -> Result<Infallible, ClientError> {
+async fn receive_replies(
+    reader: &mut Reader,
+    outstanding: &Outstanding,
+) -> Result<Infallible, ClientError> {
     loop {
         let mut header = [0; 16];
         reader.read_exact(&mut header).await?;
@@ -222,7 +234,11 @@ async fn receive_simple_reply(
     };
     let data = read_payload(reader, length_bytes).await?;
     let mut outstanding = outstanding.lock();
-    outstanding.get_mut(&cookie).ok_or(UNKNOWN_COOKIE)?.store_chunk(offset_bytes, length_bytes, data)
+    outstanding.get_mut(&cookie).ok_or(UNKNOWN_COOKIE)?.store_chunk(
+        offset_bytes,
+        length_bytes,
+        data,
+    )
 }
 
 async fn receive_chunk(
@@ -246,7 +262,9 @@ async fn receive_chunk(
     match chunk_type {
         nbd::REPLY_TYPE_NONE => {}
         nbd::REPLY_TYPE_OFFSET_DATA => exchange.store_chunk(offset_bytes, length_bytes, payload)?,
-        nbd::REPLY_TYPE_OFFSET_HOLE => exchange.store_chunk(offset_bytes, first_word?, Vec::new())?,
+        nbd::REPLY_TYPE_OFFSET_HOLE => {
+            exchange.store_chunk(offset_bytes, first_word?, Vec::new())?
+        }
         nbd::REPLY_TYPE_BLOCK_STATUS => {
             // The first word identifies the metadata context, and only one was negotiated.
             payload.drain(..mem::size_of_val(&first_word?));

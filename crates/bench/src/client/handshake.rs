@@ -11,7 +11,6 @@ use super::{Address, ClientError, NbdUri};
 
 const SOCKET_BUFFER_BYTES: usize = 64 << 10;
 const MAX_OPTION_REPLY_BYTES: u32 = 64 << 10;
-const REPLY_ERROR_BIT: u32 = 1 << 31;
 
 pub type Reader = BufReader<Box<dyn AsyncRead + Send + Unpin>>;
 pub type Writer = BufWriter<Box<dyn AsyncWrite + Send + Unpin>>;
@@ -44,7 +43,10 @@ fn put_string(buffer: &mut Vec<u8>, text: &str) {
 
 impl Session {
     fn new(
-        (reader, writer): (impl AsyncRead + Send + Unpin + 'static, impl AsyncWrite + Send + Unpin + 'static),
+        (reader, writer): (
+            impl AsyncRead + Send + Unpin + 'static,
+            impl AsyncWrite + Send + Unpin + 'static,
+        ),
     ) -> Self {
         Self {
             reader: BufReader::with_capacity(SOCKET_BUFFER_BYTES, Box::new(reader)),
@@ -55,7 +57,7 @@ impl Session {
     }
 
     async fn negotiate_export(&mut self, export: &str) -> Result<(), ClientError> {
-        if self.reader.read_u64().await? != nbd::GREETING_MAGIC
+        if self.reader.read_u64().await? != nbd::INIT_MAGIC
             || self.reader.read_u64().await? != nbd::OPTION_MAGIC
             || self.reader.read_u16().await? & nbd::FLAG_FIXED_NEWSTYLE == 0
         {
@@ -68,7 +70,7 @@ impl Session {
         if self.exchange_option(nbd::OPT_STRUCTURED_REPLY, &[]).await?.is_ok() {
             let mut query = export_name.clone();
             query.put_u32(1);
-            put_string(&mut query, "base:allocation");
+            put_string(&mut query, nbd::BASE_ALLOCATION);
             let contexts = self.exchange_option(nbd::OPT_SET_META_CONTEXT, &query).await?;
             self.has_allocation_context = contexts.is_ok_and(|contexts| !contexts.is_empty());
         }
@@ -87,7 +89,11 @@ impl Session {
     }
 
     /// Returns the payloads that precede the acknowledgement, or the server's reason for refusing.
-    async fn exchange_option(&mut self, option: u32, payload: &[u8]) -> Result<Result<Vec<Bytes>, String>, ClientError> {
+    async fn exchange_option(
+        &mut self,
+        option: u32,
+        payload: &[u8],
+    ) -> Result<Result<Vec<Bytes>, String>, ClientError> {
         self.writer.write_u64(nbd::OPTION_MAGIC).await?;
         self.writer.write_u32(option).await?;
         self.writer.write_u32(payload.len() as u32).await?;
@@ -96,7 +102,9 @@ impl Session {
 
         let mut replies = Vec::new();
         loop {
-            if self.reader.read_u64().await? != nbd::OPTION_REPLY_MAGIC || self.reader.read_u32().await? != option {
+            if self.reader.read_u64().await? != nbd::OPTION_REPLY_MAGIC
+                || self.reader.read_u32().await? != option
+            {
                 return Err(ClientError::Protocol("an option reply has an invalid header"));
             }
             let reply_type = self.reader.read_u32().await?;
@@ -106,8 +114,11 @@ impl Session {
             }
             let mut reply = vec![0; length_bytes as usize];
             self.reader.read_exact(&mut reply).await?;
-            if reply_type & REPLY_ERROR_BIT != 0 {
-                return Ok(Err(format!("{} (reply {reply_type:#x})", String::from_utf8_lossy(&reply))));
+            if reply_type & nbd::REP_FLAG_ERROR != 0 {
+                return Ok(Err(format!(
+                    "{} (reply {reply_type:#x})",
+                    String::from_utf8_lossy(&reply)
+                )));
             }
             if reply_type == nbd::REP_ACK {
                 return Ok(Ok(replies));

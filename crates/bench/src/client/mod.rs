@@ -12,13 +12,12 @@ use std::{io, sync::Arc, time::Duration};
 
 use bytes::{Buf, Bytes};
 use mirrorvol_nbd::protocol as nbd;
+pub use mirrorvol_nbd::protocol::MAX_PAYLOAD_BYTES;
 use tokio::sync::{mpsc, oneshot};
 
 use self::connection::Request;
 pub use self::uri::{Address, NbdUri, UriError};
 
-/// The largest read or write that every server accepts.
-pub const MAX_PAYLOAD_BYTES: u32 = 32 << 20;
 /// Callers wait while this many requests are queued for the socket.
 const QUEUE_CAPACITY: usize = 1024;
 
@@ -85,8 +84,14 @@ impl Client {
         self.send_request(nbd::CMD_WRITE, offset_bytes, data.len() as u32, data).await.map(drop)
     }
 
-    pub async fn write_zeroes(&self, offset_bytes: u64, length_bytes: u32) -> Result<(), ClientError> {
-        self.send_request(nbd::CMD_WRITE_ZEROES, offset_bytes, length_bytes, Bytes::new()).await.map(drop)
+    pub async fn write_zeroes(
+        &self,
+        offset_bytes: u64,
+        length_bytes: u32,
+    ) -> Result<(), ClientError> {
+        self.send_request(nbd::CMD_WRITE_ZEROES, offset_bytes, length_bytes, Bytes::new())
+            .await
+            .map(drop)
     }
 
     pub async fn trim(&self, offset_bytes: u64, length_bytes: u32) -> Result<(), ClientError> {
@@ -98,12 +103,17 @@ impl Client {
     }
 
     /// Describes a non-empty prefix of the range. Without `base:allocation`, all of it is data.
-    pub async fn read_allocation(&self, offset_bytes: u64, length_bytes: u32) -> Result<Vec<Extent>, ClientError> {
+    pub async fn read_allocation(
+        &self,
+        offset_bytes: u64,
+        length_bytes: u32,
+    ) -> Result<Vec<Extent>, ClientError> {
         if !self.has_allocation_context {
             return Ok(vec![Extent { length_bytes, is_zero: false }]);
         }
-        let mut descriptors =
-            self.send_request(nbd::CMD_BLOCK_STATUS, offset_bytes, length_bytes, Bytes::new()).await?;
+        let mut descriptors = self
+            .send_request(nbd::CMD_BLOCK_STATUS, offset_bytes, length_bytes, Bytes::new())
+            .await?;
         let mut extents = Vec::new();
         let mut remaining_bytes = length_bytes;
         while descriptors.len() >= 8 && remaining_bytes > 0 {

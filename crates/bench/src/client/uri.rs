@@ -40,7 +40,9 @@ fn decode_component(text: &str) -> Option<String> {
 fn parse_uri(text: &str) -> Option<NbdUri> {
     let url = Url::parse(text).ok()?;
     let address = match url.scheme() {
-        "nbd" => Address::Tcp(format!("{}:{}", url.host_str()?, url.port().unwrap_or(DEFAULT_PORT))),
+        "nbd" => {
+            Address::Tcp(format!("{}:{}", url.host_str()?, url.port().unwrap_or(DEFAULT_PORT)))
+        }
         "nbd+unix" => {
             let socket = url.query()?.split('&').find_map(|pair| pair.strip_prefix("socket="))?;
             Address::Unix(decode_component(socket)?.into())

@@ -39,7 +39,10 @@ impl Arrivals {
             let gap_seconds = burst_seconds * (bursts.rate_factor - 1.0) / (1.0 - BASE_RATE_FACTOR);
             levels = [
                 Level { rate: mean_rate * BASE_RATE_FACTOR, mean_duration_seconds: gap_seconds },
-                Level { rate: mean_rate * bursts.rate_factor, mean_duration_seconds: burst_seconds },
+                Level {
+                    rate: mean_rate * bursts.rate_factor,
+                    mean_duration_seconds: burst_seconds,
+                },
             ];
         }
         let level_end_seconds = levels[0].mean_duration_seconds * rng.sample::<f64, _>(Exp1);
@@ -57,7 +60,8 @@ impl Arrivals {
             // The process has no memory, so it restarts at the boundary with the other rate.
             self.time_seconds = self.level_end_seconds;
             self.levels.swap(0, 1);
-            self.level_end_seconds += self.levels[0].mean_duration_seconds * self.rng.sample::<f64, _>(Exp1);
+            self.level_end_seconds +=
+                self.levels[0].mean_duration_seconds * self.rng.sample::<f64, _>(Exp1);
         }
     }
 }
@@ -70,7 +74,11 @@ mod tests {
 
     #[test]
     fn bursts_raise_the_peak_rate_and_keep_the_mean() {
-        let bursts = Bursts { volume_share: 1.0, rate_factor: 20.0, mean_duration: Duration::from_millis(100) };
+        let bursts = Bursts {
+            volume_share: 1.0,
+            rate_factor: 20.0,
+            mean_duration: Duration::from_millis(100),
+        };
         for (bursts, expected_peaks) in [(None, 100..160), (Some(bursts), 800..2200)] {
             let mut arrivals = Arrivals::new(100.0, bursts, SmallRng::seed_from_u64(1));
             let mut counts = [0_u32; 10_000];

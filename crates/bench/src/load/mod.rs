@@ -8,15 +8,20 @@ mod timer;
 mod volume_load;
 mod worker;
 
-use std::{io, sync::Arc, thread::JoinHandle, time::{Duration, Instant, SystemTime, UNIX_EPOCH}};
+use std::{
+    io,
+    sync::Arc,
+    thread::JoinHandle,
+    time::{Duration, Instant, SystemTime, UNIX_EPOCH},
+};
 
 use parking_lot::Mutex;
 use rand::{SeedableRng, rngs::SmallRng, seq::SliceRandom};
 use serde::Serialize;
 use tokio::sync::watch;
 
-pub use self::{arrivals::Bursts, pattern::Pattern};
 use self::worker::{Assignment, Worker};
+pub use self::{arrivals::Bursts, pattern::Pattern};
 use crate::{
     client::{ClientError, NbdUri},
     report::Report,
@@ -85,7 +90,9 @@ impl LoadConfig {
         let mut uris = std::collections::BTreeSet::new();
         let message = if targets.is_empty() {
             "no URI was given".to_owned()
-        } else if let Some(target) = targets.iter().find(|target| !uris.insert(target.uri.to_string())) {
+        } else if let Some(target) =
+            targets.iter().find(|target| !uris.insert(target.uri.to_string()))
+        {
             format!("{} is listed twice; a second writer would look like wrong answers", target.uri)
         } else if let Some(rate) = self.rate.filter(|rate| !(1e-3..=1e8).contains(rate)) {
             format!("rate {rate} is not between 0.001 and 100,000,000")
@@ -98,7 +105,9 @@ impl LoadConfig {
                 && (1.1..=1e4).contains(&bursts.rate_factor)
                 && bursts.mean_duration >= Duration::from_millis(1))
         }) {
-            format!("{bursts:?} needs a share between 0 and 1, a factor between 1.1 and 10,000, and at least 1 ms")
+            format!(
+                "{bursts:?} needs a share between 0 and 1, a factor between 1.1 and 10,000, and at least 1 ms"
+            )
         } else {
             return Ok(());
         };
@@ -139,9 +148,11 @@ impl LoadRun {
         let (ready_sender, ready_receiver) = std::sync::mpsc::channel();
         let mut workers = Vec::new();
         for assignments in assign_volumes(targets, &verifiers, config) {
-            let worker = Worker { config: config.clone(), assignments, control: control_receiver.clone() };
+            let worker =
+                Worker { config: config.clone(), assignments, control: control_receiver.clone() };
             let ready = ready_sender.clone();
-            workers.push(std::thread::Builder::new().name("load".into()).spawn(|| worker.run(ready))?);
+            workers
+                .push(std::thread::Builder::new().name("load".into()).spawn(|| worker.run(ready))?);
         }
         drop(ready_sender);
         let run = Self { control, workers, verifiers };
@@ -161,7 +172,8 @@ impl LoadRun {
     /// Blocks until outstanding requests, the read-back and the disconnection have finished.
     pub fn stop(self) -> Result<Report, LoadError> {
         drop(self.control);
-        let mut reports = self.workers.into_iter().map(|worker| worker.join().expect("a load worker panicked"));
+        let mut reports =
+            self.workers.into_iter().map(|worker| worker.join().expect("a load worker panicked"));
         let mut total = reports.next().expect("a run has a worker")?;
         for report in reports {
             total.merge(report?);
@@ -171,19 +183,26 @@ impl LoadRun {
 }
 
 /// Gives each volume a share of the load, and the least loaded worker, heaviest volumes first.
-fn assign_volumes(targets: &[Target], verifiers: &[Arc<Mutex<Verifier>>], config: &LoadConfig) -> Vec<Vec<Assignment>> {
+fn assign_volumes(
+    targets: &[Target],
+    verifiers: &[Arc<Mutex<Verifier>>],
+    config: &LoadConfig,
+) -> Vec<Vec<Assignment>> {
     let mut rng = SmallRng::seed_from_u64(config.seed);
     let mut indexes_by_rank: Vec<_> = (0..targets.len()).collect();
     indexes_by_rank.shuffle(&mut rng);
-    let weights: Vec<_> = (1..=targets.len()).map(|rank| (rank as f64).powf(-config.volume_skew)).collect();
+    let weights: Vec<_> =
+        (1..=targets.len()).map(|rank| (rank as f64).powf(-config.volume_skew)).collect();
     let total_weight: f64 = weights.iter().sum();
 
     let mut workers: Vec<(f64, Vec<_>)> = Vec::new();
     workers.resize_with(config.thread_count.clamp(1, targets.len()), Default::default);
     for (index, weight) in indexes_by_rank.into_iter().zip(weights) {
         let share = weight / total_weight;
-        let (worker_share, assignments) =
-            workers.iter_mut().min_by(|a, b| a.0.total_cmp(&b.0)).expect("there is at least one worker");
+        let (worker_share, assignments) = workers
+            .iter_mut()
+            .min_by(|a, b| a.0.total_cmp(&b.0))
+            .expect("there is at least one worker");
         *worker_share += share;
         assignments.push(Assignment {
             target: targets[index].clone(),
@@ -191,7 +210,8 @@ fn assign_volumes(targets: &[Target], verifiers: &[Arc<Mutex<Verifier>>], config
             rate: config.rate.map(|rate| rate * share),
             depth: match config.rate {
                 Some(_) => config.depth as usize,
-                None => (f64::from(config.depth) * targets.len() as f64 * share).round().max(1.0) as usize,
+                None => (f64::from(config.depth) * targets.len() as f64 * share).round().max(1.0)
+                    as usize,
             },
             rng: SmallRng::from_rng(&mut rng),
         });

@@ -7,7 +7,9 @@ use rand_distr::{Distribution, Zipf, weighted::WeightedIndex};
 use serde::Serialize;
 
 use super::LoadError;
-use crate::{client::MAX_PAYLOAD_BYTES, report::Operation, sector::SECTOR_BYTES, verifier::BLOCK_BYTES};
+use crate::{
+    client::MAX_PAYLOAD_BYTES, report::Operation, sector::SECTOR_BYTES, verifier::BLOCK_BYTES,
+};
 
 /// A prime above every block count, so multiplying by it permutes the blocks.
 const SCATTER_PRIME: u128 = 11_400_714_819_323_198_549;
@@ -59,7 +61,9 @@ pub struct WorkingSet {
 
 impl WorkingSet {
     pub fn list_extents(self) -> impl Iterator<Item = Range<u64>> {
-        (0..self.extent_count).map(move |index| index * self.stride_bytes..index * self.stride_bytes + self.extent_bytes)
+        (0..self.extent_count).map(move |index| {
+            index * self.stride_bytes..index * self.stride_bytes + self.extent_bytes
+        })
     }
 
     fn get_size_bytes(self) -> u64 {
@@ -83,18 +87,28 @@ fn round_down_to_block(bytes: u64) -> u64 {
 
 impl RequestSource {
     pub fn new(pattern: &Pattern, volume_bytes: u64, rng: SmallRng) -> Result<Self, LoadError> {
-        let total_bytes = round_down_to_block(pattern.working_set_bytes.unwrap_or(u64::MAX).min(volume_bytes));
-        let extent_bytes = round_down_to_block(pattern.extent_bytes.unwrap_or(u64::MAX).min(total_bytes));
+        let total_bytes =
+            round_down_to_block(pattern.working_set_bytes.unwrap_or(u64::MAX).min(volume_bytes));
+        let extent_bytes =
+            round_down_to_block(pattern.extent_bytes.unwrap_or(u64::MAX).min(total_bytes));
         let misalignment_bytes = if pattern.misaligned_share > 0.0 { BLOCK_BYTES } else { 0 };
         for &(size_bytes, _) in &pattern.sizes {
-            if !(1..=MAX_PAYLOAD_BYTES).contains(&size_bytes) || !size_bytes.is_multiple_of(SECTOR_BYTES as u32) {
-                return Err(LoadError::Invalid(format!("request size {size_bytes} is not a multiple of 512 between 512 bytes and 32 MiB")));
+            if !(1..=MAX_PAYLOAD_BYTES).contains(&size_bytes)
+                || !size_bytes.is_multiple_of(SECTOR_BYTES as u32)
+            {
+                return Err(LoadError::Invalid(format!(
+                    "request size {size_bytes} is not a multiple of 512 between 512 bytes and 32 MiB"
+                )));
             }
             if u64::from(size_bytes) + misalignment_bytes > extent_bytes {
-                return Err(LoadError::Invalid(format!("request size {size_bytes} does not fit into a volume, working set or extent of {extent_bytes} bytes")));
+                return Err(LoadError::Invalid(format!(
+                    "request size {size_bytes} does not fit into a volume, working set or extent of {extent_bytes} bytes"
+                )));
             }
         }
-        for (name, share) in [("read share", pattern.read_share), ("misaligned share", pattern.misaligned_share)] {
+        for (name, share) in
+            [("read share", pattern.read_share), ("misaligned share", pattern.misaligned_share)]
+        {
             if !(0.0..=1.0).contains(&share) {
                 return Err(LoadError::Invalid(format!("{name} {share} is not between 0 and 1")));
             }
@@ -102,10 +116,24 @@ impl RequestSource {
         let size_distribution = WeightedIndex::new(pattern.sizes.iter().map(|(_, weight)| weight))
             .map_err(|error| LoadError::Invalid(format!("size weights: {error}")))?;
         let extent_count = total_bytes / extent_bytes;
-        let working_set = WorkingSet { extent_bytes, extent_count, stride_bytes: round_down_to_block(volume_bytes / extent_count) };
-        let rank_distribution = Zipf::new((working_set.get_size_bytes() / BLOCK_BYTES) as f64, pattern.block_skew)
-            .map_err(|error| LoadError::Invalid(format!("block skew {}: {error}", pattern.block_skew)))?;
-        Ok(Self { pattern: pattern.clone(), working_set, size_distribution, rank_distribution, cursor_bytes: 0, rng })
+        let working_set = WorkingSet {
+            extent_bytes,
+            extent_count,
+            stride_bytes: round_down_to_block(volume_bytes / extent_count),
+        };
+        let rank_distribution =
+            Zipf::new((working_set.get_size_bytes() / BLOCK_BYTES) as f64, pattern.block_skew)
+                .map_err(|error| {
+                    LoadError::Invalid(format!("block skew {}: {error}", pattern.block_skew))
+                })?;
+        Ok(Self {
+            pattern: pattern.clone(),
+            working_set,
+            size_distribution,
+            rank_distribution,
+            cursor_bytes: 0,
+            rng,
+        })
     }
 
     pub fn generate_request(&mut self) -> Request {
@@ -122,8 +150,14 @@ impl RequestSource {
             start_bytes = round_down_to_block(last_start_bytes);
         }
         Request {
-            operation: if self.rng.random_bool(self.pattern.read_share) { Operation::Read } else { Operation::Write },
-            offset_bytes: position_bytes / extent_bytes * stride_bytes + start_bytes + misalignment_bytes,
+            operation: if self.rng.random_bool(self.pattern.read_share) {
+                Operation::Read
+            } else {
+                Operation::Write
+            },
+            offset_bytes: position_bytes / extent_bytes * stride_bytes
+                + start_bytes
+                + misalignment_bytes,
             length_bytes,
         }
     }
@@ -167,10 +201,17 @@ mod tests {
         let requests: Vec<_> = (0..10_000).map(|_| source.generate_request()).collect();
         for request in &requests {
             let end_bytes = request.offset_bytes + u64::from(request.length_bytes);
-            assert!(extents.iter().any(|extent| extent.start <= request.offset_bytes && end_bytes <= extent.end), "{request:?}");
+            assert!(
+                extents
+                    .iter()
+                    .any(|extent| extent.start <= request.offset_bytes && end_bytes <= extent.end),
+                "{request:?}"
+            );
         }
         let count_requests = |filter: fn(&&Request) -> bool| requests.iter().filter(filter).count();
-        assert!(count_requests(|request| request.operation == Operation::Read).abs_diff(2000) < 200);
+        assert!(
+            count_requests(|request| request.operation == Operation::Read).abs_diff(2000) < 200
+        );
         assert!(count_requests(|request| request.offset_bytes % 4096 != 0).abs_diff(5000) < 200);
         assert!(count_requests(|request| request.length_bytes == 512).abs_diff(2500) < 200);
     }
@@ -179,7 +220,8 @@ mod tests {
     fn skew_concentrates_requests_and_every_block_is_reachable() {
         // The first of 100 ranks has probability 1 / H(100) = 0.193 at exponent 1.
         for (block_skew, expected_max_count) in [(0.0, 1000), (1.0, 19_300)] {
-            let mut source = create_source(&Pattern { block_skew, ..Pattern::default() }, 100 * 4096).unwrap();
+            let mut source =
+                create_source(&Pattern { block_skew, ..Pattern::default() }, 100 * 4096).unwrap();
             let mut counts: BTreeMap<u64, u32> = BTreeMap::new();
             for _ in 0..100_000 {
                 *counts.entry(source.generate_request().offset_bytes).or_default() += 1;

@@ -3,7 +3,8 @@
 use std::{io, os::fd::OwnedFd, time::Instant};
 
 use rustix::time::{
-    Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec, timerfd_create, timerfd_settime,
+    Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec, timerfd_create,
+    timerfd_settime,
 };
 use tokio::io::{Interest, unix::AsyncFd};
 
@@ -11,7 +12,10 @@ pub struct PreciseTimer(AsyncFd<OwnedFd>);
 
 impl PreciseTimer {
     pub fn new() -> io::Result<Self> {
-        let timer = timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::NONBLOCK | TimerfdFlags::CLOEXEC)?;
+        let timer = timerfd_create(
+            TimerfdClockId::Monotonic,
+            TimerfdFlags::NONBLOCK | TimerfdFlags::CLOEXEC,
+        )?;
         Ok(Self(AsyncFd::with_interest(timer, Interest::READABLE)?))
     }
 

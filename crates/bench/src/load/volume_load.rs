@@ -8,7 +8,10 @@ use std::{sync::Arc, time::Instant};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
-use super::{RunClock, pattern::{Request, RequestSource}};
+use super::{
+    RunClock,
+    pattern::{Request, RequestSource},
+};
 use crate::{
     client::NbdUri,
     report::{Operation, Report},
@@ -27,7 +30,10 @@ impl Recorder {
             VerifiedIoError::WrongAnswer(_) => &mut self.report.wrong_answers,
             VerifiedIoError::Client(_) => &mut self.report.failures,
         };
-        log.record_error(format!("{uri} at Unix time {} ms: {error}", self.clock.get_unix_ms(Instant::now())));
+        log.record_error(format!(
+            "{uri} at Unix time {} ms: {error}",
+            self.clock.get_unix_ms(Instant::now())
+        ));
     }
 }
 
@@ -78,12 +84,23 @@ impl VolumeLoad {
         }
     }
 
-    pub fn schedule_request(self: &Arc<Self>, recorder: &Arc<Mutex<Recorder>>, scheduled_at: Instant) -> ScheduledRequest {
+    pub fn schedule_request(
+        self: &Arc<Self>,
+        recorder: &Arc<Mutex<Recorder>>,
+        scheduled_at: Instant,
+    ) -> ScheduledRequest {
         let request = self.source.lock().generate_request();
         let tracker = &mut self.stall_trackers.lock()[request.operation as usize];
         tracker.outstanding_count += 1;
         tracker.waiting_since.get_or_insert(scheduled_at);
-        ScheduledRequest { load: self.clone(), recorder: recorder.clone(), request, scheduled_at, started_at: None, result: None }
+        ScheduledRequest {
+            load: self.clone(),
+            recorder: recorder.clone(),
+            request,
+            scheduled_at,
+            started_at: None,
+            result: None,
+        }
     }
 
     async fn issue_request(&self, request: Request) -> Result<(), VerifiedIoError> {
@@ -127,7 +144,10 @@ impl Drop for ScheduledRequest {
         match &self.result {
             Some(Ok(())) => {}
             Some(Err(error)) => recorder.record_error(&self.load.uri, error),
-            None => recorder.report.failures.record_error(format!("{}: the request did not finish", self.load.uri)),
+            None => recorder
+                .report
+                .failures
+                .record_error(format!("{}: the request did not finish", self.load.uri)),
         }
         let unix_ms = recorder.clock.get_unix_ms(self.scheduled_at);
         let interval = recorder.report.get_interval_mut(unix_ms);

@@ -58,11 +58,13 @@ impl Worker {
             // The receiver is gone only if the run was abandoned, and then `control` is closed.
             let _ = ready.send(());
             drop(ready);
-            let Ok(Some(clock)) = self.control.wait_for(Option::is_some).await.map(|clock| *clock) else {
+            let Ok(Some(clock)) = self.control.wait_for(Option::is_some).await.map(|clock| *clock)
+            else {
                 return Ok(Report::new(0..0));
             };
             let start_ms = clock.get_unix_ms(clock.start);
-            let recorder = Arc::new(Mutex::new(Recorder { clock, report: Report::new(start_ms..start_ms) }));
+            let recorder =
+                Arc::new(Mutex::new(Recorder { clock, report: Report::new(start_ms..start_ms) }));
 
             let mut tasks = JoinSet::new();
             match self.config.rate {
@@ -77,8 +79,10 @@ impl Worker {
             tasks.shutdown().await;
 
             let mut report = std::mem::replace(&mut recorder.lock().report, Report::new(0..0));
-            report.unverified_sector_count =
-                loads.iter().map(|load| load.volume.verifier.lock().get_unverified_sector_count()).sum();
+            report.unverified_sector_count = loads
+                .iter()
+                .map(|load| load.volume.verifier.lock().get_unverified_sector_count())
+                .sum();
             Ok(report)
         })
     }
@@ -102,13 +106,21 @@ impl Worker {
 
     async fn connect_volume(&self, assignment: &Assignment) -> Result<Arc<VolumeLoad>, LoadError> {
         let Assignment { target, verifier, depth, rng, .. } = assignment;
-        let client = timeout(self.config.timeout, Client::connect(&target.uri, self.config.timeout))
-            .await
-            .unwrap_or_else(|elapsed| Err(io::Error::from(elapsed).into()))
-            .map_err(|error| LoadError::Volume { uri: target.uri.clone(), error })?;
-        let source = RequestSource::new(&self.config.pattern, client.get_size_bytes(), rng.clone())?;
+        let client =
+            timeout(self.config.timeout, Client::connect(&target.uri, self.config.timeout))
+                .await
+                .unwrap_or_else(|elapsed| Err(io::Error::from(elapsed).into()))
+                .map_err(|error| LoadError::Volume { uri: target.uri.clone(), error })?;
+        let source =
+            RequestSource::new(&self.config.pattern, client.get_size_bytes(), rng.clone())?;
         let volume = VerifiedVolume { client, verifier: verifier.clone() };
-        Ok(Arc::new(VolumeLoad::new(target, volume, source, *depth, self.config.flushes_each_write)))
+        Ok(Arc::new(VolumeLoad::new(
+            target,
+            volume,
+            source,
+            *depth,
+            self.config.flushes_each_write,
+        )))
     }
 
     async fn run_open_loop(
@@ -151,10 +163,16 @@ impl Worker {
         }
     }
 
-    async fn run_closed_loop(&mut self, loads: &[Arc<VolumeLoad>], recorder: &Arc<Mutex<Recorder>>, tasks: &mut JoinSet<()>) {
+    async fn run_closed_loop(
+        &mut self,
+        loads: &[Arc<VolumeLoad>],
+        recorder: &Arc<Mutex<Recorder>>,
+        tasks: &mut JoinSet<()>,
+    ) {
         for (load, assignment) in loads.iter().zip(&self.assignments) {
             for _ in 0..assignment.depth {
-                let (load, recorder, control) = (load.clone(), recorder.clone(), self.control.clone());
+                let (load, recorder, control) =
+                    (load.clone(), recorder.clone(), self.control.clone());
                 tasks.spawn(async move {
                     while control.has_changed().is_ok() {
                         if !load.schedule_request(&recorder, Instant::now()).execute().await {
@@ -170,10 +188,16 @@ impl Worker {
     async fn finish_volumes(&self, loads: &[Arc<VolumeLoad>], recorder: &Mutex<Recorder>) {
         if self.config.reads_back {
             let read_back = |load| self.read_back_volume(load, recorder);
-            stream::iter(loads.iter().map(Arc::as_ref)).for_each_concurrent(BULK_CONCURRENCY, read_back).await;
+            stream::iter(loads.iter().map(Arc::as_ref))
+                .for_each_concurrent(BULK_CONCURRENCY, read_back)
+                .await;
         }
         // A server that never closes the connection changes no result.
-        let _ = timeout(self.config.timeout, join_all(loads.iter().map(|load| load.volume.client.disconnect()))).await;
+        let _ = timeout(
+            self.config.timeout,
+            join_all(loads.iter().map(|load| load.volume.client.disconnect())),
+        )
+        .await;
     }
 
     async fn read_back_volume(&self, load: &VolumeLoad, recorder: &Mutex<Recorder>) {

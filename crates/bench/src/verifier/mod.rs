@@ -59,7 +59,9 @@ pub struct PendingRead {
 }
 
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
-#[error("the sector at offset {offset_bytes} holds {actual}; expected one of writes {expected:?} (0 is the initial content)")]
+#[error(
+    "the sector at offset {offset_bytes} holds {actual}; expected one of writes {expected:?} (0 is the initial content)"
+)]
 pub struct WrongAnswer {
     pub offset_bytes: u64,
     pub expected: Vec<u64>,
@@ -153,7 +155,8 @@ impl Verifier {
         let write_id = self.advance_clock();
         let sectors = get_sectors(offset_bytes, length_bytes);
         for (block, block_sectors) in split_into_blocks(&sectors) {
-            let candidates = self.blocks.entry(block).or_insert_with(|| smallvec![INITIAL_CANDIDATE]);
+            let candidates =
+                self.blocks.entry(block).or_insert_with(|| smallvec![INITIAL_CANDIDATE]);
             if candidates.iter().all(|candidate| candidate.write_id <= self.change_count_start) {
                 self.changed_block_count += 1;
             }
@@ -178,23 +181,36 @@ impl Verifier {
     pub fn begin_read(&mut self, offset_bytes: u64, length_bytes: u32) -> PendingRead {
         let sectors = get_sectors(offset_bytes, length_bytes);
         let snapshot = split_into_blocks(&sectors)
-            .map(|(block, _)| self.blocks.get(&block).cloned().unwrap_or(smallvec![INITIAL_CANDIDATE]))
+            .map(|(block, _)| {
+                self.blocks.get(&block).cloned().unwrap_or(smallvec![INITIAL_CANDIDATE])
+            })
             .collect();
         PendingRead { started_at: self.advance_clock(), sectors, snapshot }
     }
 
     pub fn verify_read(&mut self, read: PendingRead, data: &[u8]) -> Result<(), WrongAnswer> {
         let data = data.as_chunks::<SECTOR_BYTES>().0;
-        assert_eq!(data.len() as u64, read.sectors.end - read.sectors.start, "sector count of data");
-        for ((block, block_sectors), snapshot) in split_into_blocks(&read.sectors).zip(&read.snapshot) {
+        assert_eq!(
+            data.len() as u64,
+            read.sectors.end - read.sectors.start,
+            "sector count of data"
+        );
+        for ((block, block_sectors), snapshot) in
+            split_into_blocks(&read.sectors).zip(&read.snapshot)
+        {
             for sector_index in block_sectors {
                 let sector_mask = get_sector_mask(sector_index..sector_index + 1);
                 let expected = snapshot
                     .iter()
                     .filter(|candidate| candidate.sector_mask & sector_mask != 0)
                     .map(|candidate| candidate.write_id);
-                let actual = self.identify_content(sector_index, &data[(sector_index - read.sectors.start) as usize]);
-                let is_legal = |write_id: &u64| *write_id > read.started_at || expected.clone().any(|id| id == *write_id);
+                let actual = self.identify_content(
+                    sector_index,
+                    &data[(sector_index - read.sectors.start) as usize],
+                );
+                let is_legal = |write_id: &u64| {
+                    *write_id > read.started_at || expected.clone().any(|id| id == *write_id)
+                };
                 let Some(write_id) = self.get_write_id(actual).filter(is_legal) else {
                     let offset_bytes = sector_index * SECTOR_BYTES as u64;
                     return Err(WrongAnswer { offset_bytes, expected: expected.collect(), actual });
@@ -245,7 +261,13 @@ impl Verifier {
     fn generate_data(&self, sectors: Range<u64>, write_id: u64) -> Vec<u8> {
         let mut data = vec![0; (sectors.end - sectors.start) as usize * SECTOR_BYTES];
         for (sector, sector_index) in data.as_chunks_mut().0.iter_mut().zip(sectors) {
-            SectorLabel { run_id: self.run_id, volume_index: self.volume_index, sector_index, write_id }.fill_sector(sector);
+            SectorLabel {
+                run_id: self.run_id,
+                volume_index: self.volume_index,
+                sector_index,
+                write_id,
+            }
+            .fill_sector(sector);
         }
         data
     }
@@ -259,7 +281,10 @@ impl Verifier {
         } else if !label.matches_sector(sector) {
             SectorContent::Corrupted(label.write_id)
         } else if (label.volume_index, label.sector_index) != (self.volume_index, sector_index) {
-            SectorContent::Misdirected { volume_index: label.volume_index, sector_index: label.sector_index }
+            SectorContent::Misdirected {
+                volume_index: label.volume_index,
+                sector_index: label.sector_index,
+            }
         } else {
             SectorContent::Write(label.write_id)
         }
