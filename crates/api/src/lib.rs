@@ -7,9 +7,10 @@
 mod cluster;
 mod error;
 pub mod export;
+mod graph;
 mod lineage;
 mod node;
 pub mod routes;
 mod volume;
 
-pub use self::{cluster::*, error::*, lineage::*, node::*, volume::*};
+pub use self::{cluster::*, error::*, graph::*, lineage::*, node::*, volume::*};

@@ -64,6 +64,7 @@ define_routes! {
     SET_LIMITS = Put "/v1/volumes/{volume}/limits", VolumeLimits => VolumeStatus;
     SET_MIGRATION = Put "/v1/volumes/{volume}/migration", MigrationPermit => VolumeStatus;
     GET_LINEAGE = Get "/v1/volumes/{volume}/lineage", Empty => VolumeLineage;
+    GET_LINEAGE_GRAPH = Get "/v1/volumes/{volume}/lineage/graph", Empty => LineageGraph;
     /// Oldest first.
     LIST_EVENTS = Get "/v1/volumes/{volume}/events", Empty => Vec<VolumeEvent>;
     TAKE_OVER_VOLUME = Post "/v1/volumes/{volume}/takeover", TakeOverVolume => VolumeStatus;
