@@ -146,7 +146,9 @@ pub fn classify_replica(
     }
     let is_member = record.head.as_ref().is_some_and(|head| {
         head.id == summary.lineage.get_last_id()
-            && head.find_member(&member.node).is_some_and(|named| named.disk_id == member.disk_id)
+            && head.find_member(&member.node).is_some_and(|named| {
+                (named.disk_id, named.instance) == (member.disk_id, member.instance)
+            })
     });
     if is_member && summary.resync_epoch.is_none() {
         return Verdict::HoldsHead;

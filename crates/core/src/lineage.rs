@@ -4,7 +4,7 @@ use std::{collections::VecDeque, fmt, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 
-use crate::id::{DiskId, Incarnation, Name};
+use crate::id::{DiskId, Incarnation, InstanceId, Name};
 
 /// A lineage keeps this many of its newest generations.
 pub const RETAINED_GENERATION_COUNT: usize = 4096;
@@ -37,12 +37,14 @@ pub struct Position {
     pub sequence: u64,
 }
 
-/// One node process on one disk.
+/// One replica, as served by one node process.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Member {
     pub node: Name,
     pub disk_id: DiskId,
     pub incarnation: Incarnation,
+    /// A replica that was deleted and created again has lost its fence, so it is another member.
+    pub instance: InstanceId,
 }
 
 /// The discriminants are part of the generation hash.
@@ -112,8 +114,8 @@ impl Generation {
         {
             hasher.update(&field.to_le_bytes());
         }
-        for Member { node, disk_id, incarnation } in &self.members {
-            for field in [disk_id.0, incarnation.0, node.as_str().len() as u64] {
+        for Member { node, disk_id, incarnation, instance } in &self.members {
+            for field in [disk_id.0, incarnation.0, instance.0, node.as_str().len() as u64] {
                 hasher.update(&field.to_le_bytes());
             }
             hasher.update(node.as_str().as_bytes());

@@ -144,6 +144,7 @@ pub enum OwnerReply {
     },
     Prepared(GenerationId),
     RetainedWrites(Vec<Arc<Write>>),
+    /// Empty `checksums` stand for all zeros.
     Inspected {
         id: u64,
         checksums: Checksums,

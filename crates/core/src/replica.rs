@@ -113,6 +113,11 @@ impl ReplicaSummary {
         Position { generation: self.lineage.get_last_id(), sequence: self.sequence }
     }
 
+    /// Returns whether the content is that of the position, and may be served or extended.
+    pub fn is_intact(&self) -> bool {
+        self.resync_epoch.is_none() && !self.is_quarantined
+    }
+
     /// Moves the prepared entry, which is known to be committed, into the lineage.
     pub fn activate_prepared(&mut self) {
         let Some(entry) = self.prepared.take() else { return };

@@ -47,6 +47,12 @@ pub trait Store {
     /// Returns whether there is log space and memory for a few more records of the largest size.
     fn has_capacity(&self) -> bool;
 
+    /// Returns whether `Install` records can be appended without soon using up `has_capacity`,
+    /// which would stall foreground writes. It becomes true without further appends.
+    fn has_background_capacity(&self) -> bool {
+        self.has_capacity()
+    }
+
     fn get_replica(&self, volume: VolumeId) -> Option<&Replica>;
 
     fn list_replicas(&self) -> impl Iterator<Item = &Replica>;

@@ -154,6 +154,8 @@ pub enum CloseReason {
     Deleted,
     #[error("the volume record is older than the replicas; run `mirrorvol cluster rebuild`")]
     MetadataOutdated,
+    #[error("the replica on {node} holds acknowledged writes that the other members have lost")]
+    NewerReplicaFound { node: Name },
     #[error("the replica on {node} cannot be promoted: {reason}")]
     PromotionFailed { node: Name, reason: String },
 }

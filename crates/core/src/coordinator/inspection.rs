@@ -1,0 +1,289 @@
+//! Inspections ask every member for the checksums of an extent. They serve allocation queries and
+//! scrubs.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    ops::Range,
+    time::Duration,
+};
+
+use super::{
+    AllocationRun, Coordinator, Event, IoReply, SessionFailure,
+    requests::{Requests, Serial, cover_bytes, split_bytes},
+    session::{Role, Session},
+    writes::MAX_REPAIR_COUNT,
+};
+use crate::{
+    block::{Checksum, Checksums, Extent, MAX_CHECKSUM_BLOCKS, MAX_MESSAGE_BLOCKS},
+    id::Name,
+    message::{OwnerRequest, SessionId},
+    record::ScrubResult,
+};
+
+const MAX_INSPECTION_COUNT: usize = 8;
+/// After this, an allocation query reports its whole range as allocated.
+const ALLOCATION_TIMEOUT: Duration = Duration::from_secs(1);
+/// After this, a member that has not answered a scrub is presumed to have a hung disk.
+const SCRUB_TIMEOUT: Duration = Duration::from_secs(60);
+
+struct Inspection {
+    extent: Extent,
+    /// The request and its range, for an allocation query.
+    query: Option<(Serial, Range<u64>)>,
+    deadline: Duration,
+    waiting: Vec<SessionId>,
+    /// Each member's checksums, in which corrupt blocks are `Checksum::LOST`.
+    answers: Vec<(Name, Vec<Checksum>)>,
+    is_incomplete: bool,
+    /// Writes that some answers may include and others not.
+    written: Vec<Extent>,
+}
+
+impl Inspection {
+    fn is_written(&self, block: u64) -> bool {
+        self.written.iter().any(|extent| extent.to_range().contains(&block))
+    }
+
+    /// Reports a block as zero only if every member does, so that one damaged table hides no data.
+    fn build_runs(&self, bytes: Range<u64>) -> Vec<AllocationRun> {
+        let mut runs: Vec<AllocationRun> = Vec::new();
+        for (index, part) in split_bytes(bytes, 1).enumerate() {
+            let is_zero = !self.is_incomplete
+                && self.answers.iter().all(|(_, checksums)| checksums[index] == Checksum::ZERO)
+                && !self.is_written(self.extent.first_block + index as u64);
+            let length_bytes = part.end - part.start;
+            match runs.last_mut() {
+                Some(last) if last.is_zero == is_zero => last.length_bytes += length_bytes,
+                _ => runs.push(AllocationRun { length_bytes, is_zero }),
+            }
+        }
+        runs
+    }
+}
+
+struct Scrub {
+    result: ScrubResult,
+    next_block: u64,
+}
+
+#[derive(Default)]
+pub struct Inspections {
+    next_id: u64,
+    queries: VecDeque<(Serial, Range<u64>)>,
+    running: BTreeMap<u64, Inspection>,
+    scrub: Option<Scrub>,
+    last_scrub: Option<ScrubResult>,
+}
+
+impl Inspections {
+    pub fn is_scrubbing(&self) -> bool {
+        self.scrub.is_some()
+    }
+
+    pub fn get_scrub_result(&self) -> Option<ScrubResult> {
+        self.last_scrub
+    }
+
+    /// Returns the number of parts: 1, or 0 for an empty range.
+    pub fn queue_allocation(&mut self, serial: Serial, bytes: Range<u64>) -> usize {
+        let prefix = split_bytes(bytes, MAX_CHECKSUM_BLOCKS).take(1);
+        prefix.map(|prefix| self.queries.push_back((serial, prefix))).count()
+    }
+
+    pub fn discard_orphans(&mut self, requests: &Requests) {
+        self.queries.retain(|&(serial, _)| requests.contains(serial));
+    }
+
+    pub fn forget_session(&mut self, session: SessionId) {
+        for inspection in self.running.values_mut() {
+            inspection.is_incomplete |= inspection.waiting.contains(&session);
+            inspection.waiting.retain(|&waiting| waiting != session);
+        }
+    }
+
+    pub fn note_write(&mut self, extent: Extent) {
+        for inspection in self.running.values_mut() {
+            if inspection.extent.overlaps(extent) && !inspection.written.contains(&extent) {
+                inspection.written.push(extent);
+            }
+        }
+    }
+
+    pub fn note_repair(&mut self, is_repaired: bool) {
+        if let Some(Scrub { result, .. }) = &mut self.scrub {
+            result.repaired_block_count += u64::from(is_repaired);
+            result.lost_block_count += u64::from(!is_repaired);
+        }
+    }
+}
+
+impl Coordinator {
+    pub(super) fn run_inspections(&mut self) {
+        let is_finished = |_: &u64, inspection: &mut Inspection| inspection.waiting.is_empty();
+        let finished: Vec<_> = self.inspections.running.extract_if(.., is_finished).collect();
+        for (_, inspection) in finished {
+            self.finish_inspection(inspection);
+        }
+        while self.inspections.running.len() < MAX_INSPECTION_COUNT
+            && self.change.is_none()
+            && let Some(query) = self.inspections.queries.pop_front()
+        {
+            self.start_inspection(cover_bytes(&query.1), Some(query));
+        }
+        self.run_scrub();
+    }
+
+    fn start_inspection(&mut self, extent: Extent, query: Option<(Serial, Range<u64>)>) {
+        let verify = query.is_none();
+        let mut inspection = Inspection {
+            extent,
+            query,
+            deadline: self.now + if verify { SCRUB_TIMEOUT } else { ALLOCATION_TIMEOUT },
+            waiting: Vec::new(),
+            answers: Vec::new(),
+            // Only answers from all members show that this owner is not fenced.
+            is_incomplete: !self.can_acknowledge(),
+            written: self.window.list_overlapping(extent).map(|write| write.extent).collect(),
+        };
+        if inspection.is_incomplete {
+            return self.finish_inspection(inspection);
+        }
+        self.inspections.next_id += 1;
+        let id = self.inspections.next_id;
+        for session in &self.sessions {
+            if self.get_reader(session).is_some() {
+                inspection.waiting.push(session.id);
+                self.outbox.send_request(session, OwnerRequest::Inspect { id, extent, verify });
+            }
+        }
+        self.inspections.running.insert(id, inspection);
+    }
+
+    pub(super) fn handle_inspected(
+        &mut self,
+        index: usize,
+        id: u64,
+        checksums: Checksums,
+        corrupt_blocks: Vec<u64>,
+    ) -> Result<(), SessionFailure> {
+        let session = &self.sessions[index];
+        let Some(inspection) = self.inspections.running.get_mut(&id) else { return Ok(()) };
+        let Extent { first_block, block_count } = inspection.extent;
+        let mut checksums: Vec<Checksum> = checksums.iter().collect();
+        if checksums.is_empty() {
+            checksums.resize(block_count as usize, Checksum::ZERO);
+        }
+        if checksums.len() as u64 != block_count || !inspection.waiting.contains(&session.id) {
+            return Err(SessionFailure::InvalidReply);
+        }
+        for block in corrupt_blocks {
+            let entry = checksums.get_mut(block.wrapping_sub(first_block) as usize);
+            *entry.ok_or(SessionFailure::InvalidReply)? = Checksum::LOST;
+        }
+        inspection.waiting.retain(|&waiting| waiting != session.id);
+        inspection.answers.push((session.node.clone(), checksums));
+        Ok(())
+    }
+
+    pub(super) fn expire_inspections(&mut self) {
+        let mut hung_sessions = Vec::new();
+        for inspection in self.inspections.running.values_mut() {
+            if inspection.deadline <= self.now {
+                inspection.is_incomplete = true;
+                let waiting = std::mem::take(&mut inspection.waiting);
+                hung_sessions.extend(waiting.into_iter().filter(|_| inspection.query.is_none()));
+            }
+        }
+        for index in 0..self.sessions.len() {
+            if hung_sessions.contains(&self.sessions[index].id) {
+                self.fail_session(index, SessionFailure::Lagged(SCRUB_TIMEOUT));
+            }
+        }
+    }
+
+    fn finish_inspection(&mut self, inspection: Inspection) {
+        if let Some((serial, bytes)) = inspection.query.clone() {
+            let runs = inspection.build_runs(bytes);
+            return self.complete_part(serial, |reply| *reply = IoReply::Allocation(runs));
+        }
+        let Some(scrub) = &mut self.inspections.scrub else { return };
+        scrub.result.replica_count =
+            scrub.result.replica_count.min(inspection.answers.len() as u64);
+        for (index, block) in inspection.extent.to_range().enumerate() {
+            let copies =
+                inspection.answers.iter().map(|(node, checksums)| (node, checksums[index]));
+            if !inspection.is_written(block) {
+                self.compare_copies(block, copies);
+            }
+        }
+    }
+
+    /// Repairs `block` from the checksum that most valid copies have.
+    fn compare_copies<'a>(
+        &mut self,
+        block: u64,
+        copies: impl Iterator<Item = (&'a Name, Checksum)> + Clone,
+    ) {
+        let valid = copies.clone().map(|(_, entry)| entry).filter(|&entry| entry != Checksum::LOST);
+        let majority = valid.clone().find(|&candidate| {
+            2 * valid.clone().filter(|&entry| entry == candidate).count() > valid.clone().count()
+        });
+        let wrong_nodes: Vec<Name> = copies
+            .filter(|&(_, entry)| Some(entry) != majority)
+            .map(|(node, _)| node.clone())
+            .collect();
+        for node in &wrong_nodes {
+            self.outbox.report_event(Event::CorruptionFound { node: node.clone(), block });
+        }
+        match majority {
+            _ if wrong_nodes.is_empty() => {}
+            Some(_) => self.start_repair(block, wrong_nodes),
+            None => self.inspections.note_repair(false),
+        }
+    }
+
+    fn run_scrub(&mut self) {
+        let record = &self.stored.record;
+        let last_scrub = self.inspections.last_scrub.unwrap_or(record.last_scrub);
+        if record.scrub_request <= last_scrub.request {
+            return;
+        }
+        let is_joining = |session: &Session| {
+            matches!(session.get_role(), Some(Role::Queued | Role::Admitted | Role::Resyncing(_)))
+        };
+        if !self.can_acknowledge() && self.change.is_none() {
+            // Nothing can be repaired. The scrub starts again when the volume is writable.
+            self.inspections.scrub = None;
+            return;
+        }
+        if self.change.is_some() || self.sessions.iter().any(is_joining) {
+            return;
+        }
+        let (request, block_count) = (record.scrub_request, record.volume.get_block_count());
+        let result = ScrubResult { request, replica_count: u64::MAX, ..ScrubResult::default() };
+        let mut next_block =
+            self.inspections.scrub.get_or_insert(Scrub { result, next_block: 0 }).next_block;
+        // Leaves room for the repairs that the running inspections may need.
+        let max_repair_count =
+            MAX_REPAIR_COUNT - MAX_INSPECTION_COUNT * MAX_MESSAGE_BLOCKS as usize;
+        while next_block < block_count
+            && self.inspections.running.len() < MAX_INSPECTION_COUNT - 1
+            && self.writes.get_repair_count() <= max_repair_count
+        {
+            let end = (next_block + MAX_MESSAGE_BLOCKS).min(block_count);
+            self.start_inspection(Extent::from_range(next_block..end), None);
+            next_block = end;
+        }
+        let scrub = self.inspections.scrub.as_mut().expect("the scrub is running");
+        scrub.next_block = next_block;
+        if next_block == block_count
+            && self.inspections.running.values().all(|inspection| inspection.query.is_some())
+            && self.writes.get_repair_count() == 0
+        {
+            let result = scrub.result;
+            (self.inspections.scrub, self.inspections.last_scrub) = (None, Some(result));
+            self.outbox.report_event(Event::ScrubFinished(result));
+            self.request_control();
+        }
+    }
+}

@@ -1,0 +1,99 @@
+//! The owner's view of the volume, as it is published in the record.
+
+use super::{
+    Coordinator,
+    session::{OpenSession, Role, Session},
+    takeover::Proof,
+};
+use crate::{
+    classification::Verdict,
+    message::NodeError,
+    record::{Availability, OwnerReport, ReplicaReport, ReplicaState},
+};
+
+impl Coordinator {
+    pub fn get_availability(&self) -> Availability {
+        let record = &self.stored.record;
+        if !self.is_acquired()
+            || self.promotion.is_some()
+            || self.is_collecting_answers()
+            || matches!(self.proof, Proof::Loading { was_adopted: false, .. })
+            || self.sessions.is_empty()
+        {
+            return Availability::Starting;
+        }
+        let is_readable = |session: &Session| self.get_reader(session).is_some();
+        if self.count_writable_followers() >= record.min_write_replicas {
+            if self.owns_head() { Availability::Writable } else { Availability::Starting }
+        } else if self.sessions.iter().any(is_readable) {
+            Availability::ReadOnly
+        } else {
+            let is_awaited = |session: &&Session| {
+                session.get_open().is_none()
+                    && (record.head.is_none() || self.is_head_member(session))
+            };
+            let absent = self.sessions.iter().filter(is_awaited);
+            Availability::Unavailable {
+                waiting_for: absent.map(|session| session.node.clone()).collect(),
+            }
+        }
+    }
+
+    /// Describes the state in which the entry being committed, if any, is the head.
+    pub(super) fn build_report(&self) -> OwnerReport {
+        let availability = match self.get_committable_entry() {
+            Some(entry) if !entry.is_forced() => Availability::Writable,
+            _ => self.get_availability(),
+        };
+        let replicas = self.sessions.iter().map(|session| {
+            let open = session.get_open();
+            let (state, reason) = match open {
+                Some(open) => self.describe_replica(open),
+                None => {
+                    let failure = session.failure.as_ref().map(ToString::to_string);
+                    let state = if session.is_answer_expected(self.now) {
+                        ReplicaState::Behind
+                    } else {
+                        ReplicaState::Offline
+                    };
+                    (state, failure.or(Some("it has not answered".into())))
+                }
+            };
+            let progress = match session.get_role() {
+                Some(Role::Resyncing(stream)) => stream.progress,
+                _ => None,
+            };
+            let incarnation = open.map(|open| open.member.incarnation);
+            ReplicaReport { node: session.node.clone(), state, incarnation, reason, progress }
+        });
+        OwnerReport { availability, replicas: replicas.collect() }
+    }
+
+    fn describe_replica(&self, open: &OpenSession) -> (ReplicaState, Option<String>) {
+        let head = self.get_committable_entry().or(self.stored.record.head.as_ref());
+        let is_member = head.is_some_and(|head| head.members.contains(&open.member));
+        let verdict = open.verdict;
+        let (state, reason) = match (&open.role, verdict) {
+            (Role::Idle, Verdict::Diverged(_)) => (ReplicaState::Quarantined, verdict.to_string()),
+            _ if open.is_full => (ReplicaState::Offline, NodeError::DiskFull.to_string()),
+            (Role::Following, _) if is_member => return (ReplicaState::InSync, None),
+            (Role::Following, _) => (
+                ReplicaState::Behind,
+                "it is current, and waits for a generation that names it".into(),
+            ),
+            (Role::Resyncing(stream), _) => {
+                (ReplicaState::Resyncing, format!("copying from {}", stream.source))
+            }
+            (Role::Queued | Role::Admitted, _) => {
+                (ReplicaState::Behind, format!("{verdict}; it waits for a resync slot"))
+            }
+            (Role::Idle, Verdict::HoldsHead) if self.proof != Proof::Adopted => (
+                ReplicaState::Unproven,
+                "it holds the head generation, but nothing shows that its disk was not rolled back"
+                    .into(),
+            ),
+            (Role::Idle, _) => (ReplicaState::Behind, verdict.to_string()),
+        };
+        (state, Some(reason))
+    }
+}

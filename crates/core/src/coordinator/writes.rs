@@ -1,0 +1,303 @@
+//! Writes that wait to be sequenced, read-modify-write of partial blocks, and repair.
+//!
+//! Writes are sequenced in the order of their arrival. A block that a waiting write covers only
+//! partly is pinned: its content is fetched once, and every later write to it updates the pin. So
+//! the merge always starts from the newest content, and no write waits for a lock.
+
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    ops::Range,
+    sync::Arc,
+};
+
+use bytes::Bytes;
+
+use super::{
+    Coordinator, Event, IoError,
+    reads::Reads,
+    requests::{BLOCK_LENGTH, Requests, Serial, cover_bytes, split_bytes},
+    session::Role,
+};
+use crate::{
+    block::{BLOCK_BYTES, Blocks, Extent, MAX_MESSAGE_BLOCKS, ZERO_BLOCK},
+    id::Name,
+    replica::{Content, Write},
+};
+
+/// Bounds the work of one log record.
+const MAX_ZERO_BLOCKS: u64 = (1 << 30) / BLOCK_LENGTH;
+/// Further corrupt blocks are repaired when they are found again.
+pub const MAX_REPAIR_COUNT: usize = 1024;
+
+#[derive(Clone, Copy)]
+pub enum Origin {
+    Client(Serial),
+    Repair,
+}
+
+struct WaitingWrite {
+    origin: Origin,
+    extent: Extent,
+    payload: Payload,
+}
+
+enum Payload {
+    /// `data` starts `offset_bytes` into the extent. A repair has none, and rewrites its block.
+    Data {
+        offset_bytes: usize,
+        data: Bytes,
+    },
+    Zeros {
+        keep_allocated: bool,
+    },
+}
+
+impl WaitingWrite {
+    /// Yields the blocks whose present content the write needs.
+    fn list_partial_blocks(&self) -> impl Iterator<Item = u64> + use<> {
+        let (is_first_partial, is_last_partial) = match &self.payload {
+            Payload::Data { offset_bytes, data } => (
+                *offset_bytes > 0 || data.len() < BLOCK_BYTES,
+                self.extent.block_count > 1
+                    && !(offset_bytes + data.len()).is_multiple_of(BLOCK_BYTES),
+            ),
+            Payload::Zeros { .. } => (false, false),
+        };
+        let first = is_first_partial.then_some(self.extent.first_block);
+        first.into_iter().chain(is_last_partial.then_some(self.extent.get_end() - 1))
+    }
+}
+
+struct Pin {
+    reference_count: usize,
+    content: PinContent,
+}
+
+enum PinContent {
+    Fetching { read_id: u64 },
+    Known(Bytes),
+}
+
+#[derive(Default)]
+pub struct Writes {
+    waiting: VecDeque<WaitingWrite>,
+    pins: BTreeMap<u64, Pin>,
+    repairs: BTreeSet<u64>,
+    /// Blocks that are corrupt on every member.
+    lost_blocks: BTreeSet<u64>,
+}
+
+fn extract_block(write: &Write, block: u64) -> Bytes {
+    let index = (block - write.extent.first_block) as usize;
+    match &write.content {
+        Content::Data(blocks) => {
+            Bytes::copy_from_slice(blocks.iter().nth(index).expect("the write covers the block").1)
+        }
+        Content::Zeros { .. } => Bytes::from_static(&ZERO_BLOCK),
+    }
+}
+
+impl Writes {
+    pub fn get_repair_count(&self) -> usize {
+        self.repairs.len()
+    }
+
+    pub fn list_lost_blocks(&self) -> Vec<u64> {
+        self.lost_blocks.iter().copied().collect()
+    }
+
+    /// Accounts for a write that is being sequenced.
+    pub fn update_blocks(&mut self, write: &Write, reads: &mut Reads) {
+        for (&block, pin) in self.pins.range_mut(write.extent.to_range()) {
+            let content = PinContent::Known(extract_block(write, block));
+            if let PinContent::Fetching { read_id } = std::mem::replace(&mut pin.content, content) {
+                reads.cancel_read(read_id);
+            }
+        }
+        self.lost_blocks.extract_if(write.extent.to_range(), |_| true).count();
+    }
+
+    pub fn set_fetched_block(&mut self, block: u64, content: Bytes) {
+        let pin = self.pins.get_mut(&block).expect("unpinning cancels the fetch");
+        pin.content = PinContent::Known(content);
+    }
+
+    pub fn discard_orphans(&mut self, requests: &Requests, reads: &mut Reads) {
+        self.remove_waiting(
+            reads,
+            |write| matches!(write.origin, Origin::Client(serial) if !requests.contains(serial)),
+        );
+    }
+
+    fn remove_waiting(
+        &mut self,
+        reads: &mut Reads,
+        is_removed: impl Fn(&WaitingWrite) -> bool,
+    ) -> VecDeque<WaitingWrite> {
+        let removed: VecDeque<_>;
+        (removed, self.waiting) = self.waiting.drain(..).partition(is_removed);
+        removed.iter().for_each(|write| self.unpin_blocks(write, reads));
+        removed
+    }
+
+    fn unpin_blocks(&mut self, write: &WaitingWrite, reads: &mut Reads) {
+        for block in write.list_partial_blocks() {
+            let pin = self.pins.get_mut(&block).expect("a waiting write pins its partial blocks");
+            pin.reference_count -= 1;
+            if pin.reference_count == 0
+                && let Some(Pin { content: PinContent::Fetching { read_id }, .. }) =
+                    self.pins.remove(&block)
+            {
+                reads.cancel_read(read_id);
+            }
+        }
+    }
+
+    fn get_pinned_block(&self, block: u64) -> Option<&Bytes> {
+        match &self.pins[&block].content {
+            PinContent::Known(content) => Some(content),
+            PinContent::Fetching { .. } => None,
+        }
+    }
+
+    /// Returns the whole blocks of `write`, whose payload is `data` at `offset_bytes`.
+    fn merge_blocks(&self, write: &WaitingWrite, offset_bytes: usize, data: &Bytes) -> Bytes {
+        let length = write.extent.block_count as usize * BLOCK_BYTES;
+        if data.len() == length {
+            return data.clone();
+        }
+        let mut merged = vec![0; length];
+        for block in write.list_partial_blocks() {
+            let start = (block - write.extent.first_block) as usize * BLOCK_BYTES;
+            let content = self.get_pinned_block(block).expect("the write waited for its blocks");
+            merged[start..start + BLOCK_BYTES].copy_from_slice(content);
+        }
+        merged[offset_bytes..offset_bytes + data.len()].copy_from_slice(data);
+        merged.into()
+    }
+}
+
+impl Coordinator {
+    /// Returns the number of parts.
+    pub(super) fn queue_write(&mut self, serial: Serial, offset_bytes: u64, data: Bytes) -> usize {
+        let parts = split_bytes(offset_bytes..offset_bytes + data.len() as u64, MAX_MESSAGE_BLOCKS);
+        parts
+            .map(|part| {
+                let indexes =
+                    (part.start - offset_bytes) as usize..(part.end - offset_bytes) as usize;
+                let offset_bytes = (part.start % BLOCK_LENGTH) as usize;
+                let payload = Payload::Data { offset_bytes, data: data.slice(indexes) };
+                let (origin, extent) = (Origin::Client(serial), cover_bytes(&part));
+                self.push_waiting(WaitingWrite { origin, extent, payload }, &[]);
+            })
+            .count()
+    }
+
+    /// Returns the number of parts.
+    pub(super) fn queue_zeros(
+        &mut self,
+        serial: Serial,
+        bytes: Range<u64>,
+        keep_allocated: bool,
+    ) -> usize {
+        let start = bytes.start.next_multiple_of(BLOCK_LENGTH).min(bytes.end);
+        let end = (bytes.end / BLOCK_LENGTH * BLOCK_LENGTH).max(start);
+        let mut part_count = 0;
+        for edge in [bytes.start..start, end..bytes.end] {
+            let zeros = Bytes::from_static(&ZERO_BLOCK[..(edge.end - edge.start) as usize]);
+            part_count += self.queue_write(serial, edge.start, zeros);
+        }
+        for part in split_bytes(start..end, MAX_ZERO_BLOCKS) {
+            let (origin, extent) = (Origin::Client(serial), cover_bytes(&part));
+            let payload = Payload::Zeros { keep_allocated };
+            self.push_waiting(WaitingWrite { origin, extent, payload }, &[]);
+            part_count += 1;
+        }
+        part_count
+    }
+
+    /// Rewrites `block` on all members, from a valid copy that is not on `excluded_nodes`.
+    pub(super) fn start_repair(&mut self, block: u64, excluded_nodes: Vec<Name>) {
+        let extent = Extent::from_block(block);
+        if self.stored.record.volume.contains_extent(extent)
+            && self.writes.repairs.len() < MAX_REPAIR_COUNT
+            && self.writes.repairs.insert(block)
+        {
+            let payload = Payload::Data { offset_bytes: 0, data: Bytes::new() };
+            let write = WaitingWrite { origin: Origin::Repair, extent, payload };
+            self.push_waiting(write, &excluded_nodes);
+        }
+    }
+
+    fn push_waiting(&mut self, write: WaitingWrite, excluded_nodes: &[Name]) {
+        for block in write.list_partial_blocks() {
+            let pin = self.writes.pins.entry(block).or_insert_with(|| {
+                let content = match self.window.list_overlapping(Extent::from_block(block)).next() {
+                    Some(newest) => PinContent::Known(extract_block(newest, block)),
+                    None => PinContent::Fetching {
+                        read_id: self.reads.queue_fetch(block, excluded_nodes),
+                    },
+                };
+                Pin { reference_count: 0, content }
+            });
+            pin.reference_count += 1;
+        }
+        self.writes.waiting.push_back(write);
+        self.has_new_input = true;
+    }
+
+    /// Fails the waiting writes that need `block`, which has no valid copy.
+    pub(super) fn fail_writes_to(&mut self, block: u64) {
+        self.writes.lost_blocks.insert(block);
+        let needs_block = |write: &WaitingWrite| write.list_partial_blocks().any(|b| b == block);
+        for write in self.writes.remove_waiting(&mut self.reads, needs_block) {
+            self.finish_write(write.origin, write.extent, Err(IoError::Corrupt { block }));
+        }
+    }
+
+    pub(super) fn finish_write(
+        &mut self,
+        origin: Origin,
+        extent: Extent,
+        result: Result<(), IoError>,
+    ) {
+        match (origin, result) {
+            (Origin::Client(serial), Ok(())) => self.complete_part(serial, |_| {}),
+            (Origin::Client(serial), Err(error)) => self.fail_request(serial, error),
+            (Origin::Repair, result) => {
+                let block = extent.first_block;
+                self.writes.repairs.remove(&block);
+                self.inspections.note_repair(result.is_ok());
+                if result.is_ok() {
+                    self.outbox.report_event(Event::BlockRepaired { block });
+                }
+            }
+        }
+    }
+
+    pub(super) fn sequence_writes(&mut self) {
+        if self.writes.waiting.is_empty() || self.change.is_some() || !self.can_acknowledge() {
+            return;
+        }
+        while let Some(next) = self.writes.waiting.front()
+            && next.list_partial_blocks().all(|block| self.writes.get_pinned_block(block).is_some())
+            && !self.window.is_full()
+            && !self.sessions.iter().any(
+                |session| matches!(session.get_role(), Some(Role::Resyncing(stream)) if stream.is_full()),
+            )
+        {
+            let next = self.writes.waiting.pop_front().expect("the queue has a first write");
+            let content = match &next.payload {
+                Payload::Data { offset_bytes, data } => {
+                    let data = self.writes.merge_blocks(&next, *offset_bytes, data);
+                    Content::Data(Blocks::from_data(&self.hasher, next.extent.first_block, data))
+                }
+                &Payload::Zeros { keep_allocated } => Content::Zeros { keep_allocated },
+            };
+            self.writes.unpin_blocks(&next, &mut self.reads);
+            let sequence = self.window.get_issued_sequence() + 1;
+            let write = Write { sequence, extent: next.extent, content };
+            self.issue_write(Arc::new(write), Some(next.origin));
+        }
+    }
+}

@@ -1,0 +1,80 @@
+//! A controller's requests, which need no session.
+
+use super::{
+    ConnectionId, DurableAction, Node,
+    reads::{BackgroundRead, ReadJob, Requester},
+};
+use crate::{
+    id::{InstanceId, VolumeId},
+    message::{AdminReply, AdminRequest, NodeError, ReplicaDetails, Reply},
+    store::Store,
+};
+
+impl<S: Store> Node<S> {
+    pub(super) fn handle_admin_request(
+        &mut self,
+        connection: ConnectionId,
+        id: u64,
+        request: AdminRequest,
+    ) {
+        match self.check_disk().and_then(|()| self.run_admin_request(connection, id, request)) {
+            Ok(None) => {}
+            Ok(Some(body)) => {
+                let reply = Box::new(Reply::Admin { id, result: Ok(body) });
+                self.await_durability(DurableAction::SendReply(connection, reply));
+            }
+            Err(error) => self.send_reply(connection, Reply::Admin { id, result: Err(error) }),
+        }
+    }
+
+    /// Returns `None` if a read supplies the reply.
+    fn run_admin_request(
+        &mut self,
+        connection: ConnectionId,
+        id: u64,
+        request: AdminRequest,
+    ) -> Result<Option<AdminReply>, NodeError> {
+        let reply = match request {
+            AdminRequest::ListReplicas => {
+                let replicas = self.store.list_replicas();
+                AdminReply::Replicas(
+                    replicas.map(|replica| (replica.volume.id, replica.summary.instance)).collect(),
+                )
+            }
+            AdminRequest::QueryReplica { volume } => {
+                let replica = self.get_replica(volume)?;
+                AdminReply::Replica(Box::new(ReplicaDetails {
+                    member: self.get_member(replica),
+                    volume: replica.volume,
+                    label: replica.label.clone(),
+                    fence: replica.fence,
+                    summary: replica.summary.clone(),
+                }))
+            }
+            AdminRequest::DeleteReplica { volume, instance } => {
+                self.delete_replica(volume, instance)?;
+                AdminReply::Deleted
+            }
+            AdminRequest::ReadBlocks { volume, extent }
+            | AdminRequest::ReadChecksums { volume, extent } => {
+                let is_table_read = matches!(request, AdminRequest::ReadChecksums { .. });
+                let requester = Requester::Admin { id, is_table_read };
+                let job =
+                    ReadJob { volume, session: None, connection, extents: vec![extent], requester };
+                self.reads.queue_background(BackgroundRead { job, min_sequence: 0 })?;
+                return Ok(None);
+            }
+        };
+        Ok(Some(reply))
+    }
+
+    fn delete_replica(&mut self, volume: VolumeId, instance: InstanceId) -> Result<(), NodeError> {
+        if self.get_replica(volume)?.summary.instance != instance {
+            return Err(NodeError::NoSuchReplica);
+        }
+        self.close_session(volume, Some(NodeError::NoSuchReplica));
+        self.newest_sessions.remove(&volume);
+        self.store.delete_replica(volume);
+        Ok(())
+    }
+}
