@@ -1,1 +1,31 @@
+//! The cluster's metadata in etcd: its schema, transactions, watches and registrations.
+//!
+//! Every read is linearizable, and every write of an entry is a compare-and-swap. A request may
+//! therefore be sent to several etcd members at once, and a delayed copy of it has no effect.
 
+mod client;
+mod cluster;
+mod election;
+mod entry;
+mod error;
+mod etcd;
+mod events;
+mod registration;
+mod schema;
+mod volumes;
+mod watch;
+mod witness;
+
+pub use client::{Client, WriteOutcome};
+pub use cluster::{ClusterRecord, Rollback};
+pub use election::Leadership;
+pub use entry::{Entry, Stored};
+pub use error::Error;
+pub use events::{Event, EventLevel, MAX_EVENT_COUNT, MAX_EVENTS_PER_SUBJECT};
+pub use registration::{LEASE_TTL, Registered, Registration};
+pub use schema::{
+    ControllerRegistration, GatewayLoad, GatewayRegistration, NodeRecord, NodeRegistration,
+    get_unix_time_ms,
+};
+pub use watch::{Change, EncodedChange, EntryWatch, StoreUpdate};
+pub use witness::Witness;

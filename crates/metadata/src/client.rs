@@ -1,0 +1,300 @@
+//! Reads and conditional writes of entries.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use mirrorvol_core::id::Name;
+use mirrorvol_wire::Credentials;
+use prometheus_client::registry::Registry;
+use serde::{Serialize, de::DeserializeOwned};
+
+use crate::{
+    Entry, Error, NodeRecord, Stored,
+    cluster::RollbackMonitor,
+    entry::{
+        KEY_ROOT, decode_value, encode_value, format_entry_key, format_entry_prefix, format_key,
+    },
+    etcd::{
+        batch::Batcher,
+        messages::{
+            CompactionRequest, Compare, KeyValue, RangeRequest, RequestOp, TxnRequest,
+            get_prefix_end,
+        },
+        transport::{Priority, Transport},
+        watch_stream::WatchStream,
+    },
+};
+
+const PAGE_KEY_COUNT: i64 = 2000;
+const MAX_UPDATE_ATTEMPTS: usize = 100;
+
+/// The outcome of a conditional write. If it is unknown, the write returns an error instead.
+#[derive(Clone, Debug, PartialEq)]
+pub enum WriteOutcome<T> {
+    Written {
+        revision: i64,
+    },
+    /// Nothing was written. This is the entry at that moment, or `None` if there was none.
+    Conflict(Option<Stored<T>>),
+}
+
+/// A handle to the metadata store. Clones share connections, batches and the watch stream.
+#[derive(Clone)]
+pub struct Client {
+    pub(crate) transport: Arc<Transport>,
+    pub(crate) watch_stream: Arc<WatchStream>,
+    pub(crate) rollback_monitor: Arc<RollbackMonitor>,
+    reads: Arc<Batcher>,
+    writes: Arc<Batcher>,
+    priority: Priority,
+}
+
+impl Client {
+    /// Connects on first use. Must be called in a tokio runtime.
+    pub fn new(endpoints: &[String], credentials: &Credentials) -> Result<Self, Error> {
+        let transport = Arc::new(Transport::new(endpoints, credentials.build_client_config())?);
+        let priority = Priority::Urgent;
+        Ok(Self {
+            watch_stream: Arc::new(WatchStream::start(transport.clone())),
+            rollback_monitor: Arc::new(RollbackMonitor::new(&transport)),
+            reads: Arc::new(Batcher::start(transport.clone(), priority)),
+            writes: Arc::new(Batcher::start(transport.clone(), priority)),
+            transport,
+            priority,
+        })
+    }
+
+    /// Returns a client for periodic work, whose batches never delay those of `self`.
+    pub(crate) fn create_background_client(&self) -> Self {
+        let priority = Priority::Background;
+        let start_batcher = || Arc::new(Batcher::start(self.transport.clone(), priority));
+        Self { reads: start_batcher(), writes: start_batcher(), priority, ..self.clone() }
+    }
+
+    /// Adds counters whose names start with `etcd_`.
+    pub fn register_metrics(&self, registry: &mut Registry) {
+        self.transport.metrics.register(registry);
+    }
+
+    pub async fn get_entry<T: Entry>(&self, name: &Name) -> Result<Option<Stored<T>>, Error> {
+        self.read_value(&format_entry_key::<T>(name)).await
+    }
+
+    /// Returns all entries at one revision, ordered by name.
+    pub async fn list_entries<T: Entry>(&self) -> Result<Vec<Stored<T>>, Error> {
+        let (pairs, _) = self.list_prefix(&format_entry_prefix::<T>(), false).await?;
+        pairs.iter().map(decode_value).collect()
+    }
+
+    /// Writes `entry` unless its name is in use.
+    pub async fn create_entry<T: Entry>(&self, entry: &T) -> Result<WriteOutcome<T>, Error> {
+        let key = format_entry_key::<T>(entry.get_name());
+        // "Absent" is a condition that can become true again, so a delayed copy of this request
+        // could recreate a deleted entry. Deletions also write the guard key, which prevents that.
+        let guard_key = format_deletion_guard_key(&key);
+        for _ in 0..MAX_UPDATE_ATTEMPTS {
+            let guard_revision = self.read_key(&guard_key).await?.0.map_or(0, |g| g.mod_revision);
+            let conditions = vec![Compare::new(&key, 0), Compare::new(&guard_key, guard_revision)];
+            match self.put_value(&key, entry, 0, conditions).await? {
+                WriteOutcome::Conflict(None) => {}
+                outcome => return Ok(outcome),
+            }
+        }
+        Err(create_contention_error(&key))
+    }
+
+    /// Replaces the entry if it was last changed at `expected_revision`.
+    pub async fn swap_entry<T: Entry>(
+        &self,
+        expected_revision: i64,
+        entry: &T,
+    ) -> Result<WriteOutcome<T>, Error> {
+        self.swap_value(&format_entry_key::<T>(entry.get_name()), expected_revision, entry).await
+    }
+
+    /// Deletes the entry if it was last changed at `expected_revision`. An entry that is already
+    /// absent gives `Conflict(None)`, which a repeated attempt of this call can cause too.
+    pub async fn delete_entry<T: Entry>(
+        &self,
+        name: &Name,
+        expected_revision: i64,
+    ) -> Result<WriteOutcome<T>, Error> {
+        self.execute_deletion(name, expected_revision, Vec::new()).await
+    }
+
+    /// Like `delete_entry`, and writes `tombstone` in the same transaction.
+    pub async fn delete_entry_with_tombstone<T: Entry, U: Entry>(
+        &self,
+        name: &Name,
+        expected_revision: i64,
+        tombstone: &U,
+    ) -> Result<WriteOutcome<T>, Error> {
+        let key = format_entry_key::<U>(tombstone.get_name());
+        let put = RequestOp::new_put(&key, encode_value(tombstone), 0);
+        self.execute_deletion(name, expected_revision, vec![put]).await
+    }
+
+    async fn execute_deletion<T: Entry>(
+        &self,
+        name: &Name,
+        expected_revision: i64,
+        mut success: Vec<RequestOp>,
+    ) -> Result<WriteOutcome<T>, Error> {
+        let key = format_entry_key::<T>(name);
+        let write_guard = RequestOp::new_put(&format_deletion_guard_key(&key), Bytes::new(), 0);
+        success.extend([RequestOp::new_delete(&key), write_guard]);
+        let txn = TxnRequest {
+            compare: vec![Compare::new(&key, expected_revision)],
+            success,
+            failure: vec![RequestOp::new_get(&key)],
+        };
+        let result = self.writes.execute_operation(RequestOp::new_txn(txn)).await?;
+        let mut response = result.response.txn.unwrap_or_default();
+        if response.succeeded {
+            return Ok(WriteOutcome::Written { revision: result.revision });
+        }
+        let current = response.responses.pop().and_then(|response| response.into_key_value());
+        Ok(WriteOutcome::Conflict(current.as_ref().map(decode_value).transpose()?))
+    }
+
+    /// Applies `change` to the latest value until a swap succeeds, and returns the new entry, or
+    /// `None` if there is no such entry. An error from `change` ends the attempt without a write.
+    pub async fn update_entry<T: Entry + PartialEq, E: From<Error>>(
+        &self,
+        name: &Name,
+        mut change: impl FnMut(&mut T) -> Result<(), E>,
+    ) -> Result<Option<Stored<T>>, E> {
+        let mut current = self.get_entry::<T>(name).await?;
+        for _ in 0..MAX_UPDATE_ATTEMPTS {
+            let Some(stored) = current else { return Ok(None) };
+            let mut value = stored.value.clone();
+            change(&mut value)?;
+            if value == stored.value {
+                return Ok(Some(stored));
+            }
+            match self.swap_entry(stored.revision, &value).await? {
+                WriteOutcome::Written { revision } => return Ok(Some(Stored { revision, value })),
+                WriteOutcome::Conflict(latest) => current = latest,
+            }
+        }
+        Err(create_contention_error(name.as_str()).into())
+    }
+
+    /// Returns the revision of the latest committed write.
+    pub async fn get_revision(&self) -> Result<i64, Error> {
+        Ok(self.read_key(KEY_ROOT).await?.1)
+    }
+
+    /// Returns the `HOST:PORT` at which the node last registered, for `LinkPool`'s resolver.
+    pub async fn resolve_node_address(self, node: Name) -> Option<String> {
+        let record = self.get_entry::<NodeRecord>(&node).await.ok()??;
+        Some(record.value.last_registration.address)
+    }
+
+    /// Discards etcd's history before `revision`. Watches that are further behind list again.
+    pub async fn compact_history(&self, revision: i64) -> Result<(), Error> {
+        match self.transport.call(CompactionRequest { revision }, Priority::Background).await {
+            Ok(_) | Err(Error::Compacted) => Ok(()),
+            Err(error) => Err(error),
+        }
+    }
+
+    /// Returns the key's value, and etcd's revision at the time of the read.
+    pub(crate) async fn read_key(&self, key: &str) -> Result<(Option<KeyValue>, i64), Error> {
+        let result = self.reads.execute_operation(RequestOp::new_get(key)).await?;
+        Ok((result.response.into_key_value(), result.revision))
+    }
+
+    pub(crate) async fn read_value<T: DeserializeOwned>(
+        &self,
+        key: &str,
+    ) -> Result<Option<Stored<T>>, Error> {
+        self.read_key(key).await?.0.as_ref().map(decode_value).transpose()
+    }
+
+    /// Returns the keys under `prefix` in order, and the one revision at which they were read.
+    pub(crate) async fn list_prefix(
+        &self,
+        prefix: &str,
+        keys_only: bool,
+    ) -> Result<(Vec<KeyValue>, i64), Error> {
+        let mut request = RangeRequest {
+            key: prefix.into(),
+            range_end: get_prefix_end(prefix),
+            limit: PAGE_KEY_COUNT,
+            revision: 0,
+            keys_only,
+        };
+        let mut pairs = Vec::new();
+        loop {
+            let call = self.transport.call_linearizable(request.clone(), Priority::Background);
+            let page = call.await?.response;
+            if request.revision == 0 {
+                request.revision = page.header.revision;
+            }
+            pairs.extend(page.kvs);
+            match pairs.last() {
+                Some(last) if page.more => request.key = format!("{}\0", last.key),
+                _ => return Ok((pairs, request.revision)),
+            }
+        }
+    }
+
+    pub(crate) async fn swap_value<T: Serialize + DeserializeOwned>(
+        &self,
+        key: &str,
+        expected_revision: i64,
+        value: &T,
+    ) -> Result<WriteOutcome<T>, Error> {
+        self.put_value(key, value, 0, vec![Compare::new(key, expected_revision)]).await
+    }
+
+    pub(crate) async fn put_value<T: Serialize + DeserializeOwned>(
+        &self,
+        key: &str,
+        value: &T,
+        lease: i64,
+        compare: Vec<Compare>,
+    ) -> Result<WriteOutcome<T>, Error> {
+        let value = encode_value(value);
+        let success = vec![RequestOp::new_put(key, value.clone(), lease)];
+        let txn = TxnRequest { compare, success, failure: vec![RequestOp::new_get(key)] };
+        let (mut response, revision, is_repeated) = if lease == 0 {
+            let result = self.writes.execute_operation(RequestOp::new_txn(txn)).await?;
+            (result.response.txn.unwrap_or_default(), result.revision, result.is_repeated)
+        } else {
+            // An expired lease would fail every other operation of a batch.
+            let answer = self.transport.call_linearizable(txn, self.priority).await?;
+            let revision = answer.response.header.revision;
+            (answer.response, revision, answer.is_repeated)
+        };
+        if response.succeeded {
+            return Ok(WriteOutcome::Written { revision });
+        }
+        match response.responses.pop().and_then(|response| response.into_key_value()) {
+            Some(current) if is_repeated && current.value == value && current.lease == lease => {
+                Ok(WriteOutcome::Written { revision: current.mod_revision })
+            }
+            // An earlier attempt may have succeeded, and then been overwritten.
+            Some(_) if is_repeated => {
+                Err(Error::Unavailable(format!("the outcome of a write to {key} is unknown")))
+            }
+            current => Ok(WriteOutcome::Conflict(current.as_ref().map(decode_value).transpose()?)),
+        }
+    }
+
+    /// For keys that are written at most once, so that a repetition changes nothing.
+    pub(crate) async fn write_unconditionally(&self, operation: RequestOp) -> Result<(), Error> {
+        self.writes.execute_operation(operation).await.map(drop)
+    }
+}
+
+/// Maps `key` to one of 256 keys, so that their number is bounded. The hash is part of the format.
+fn format_deletion_guard_key(key: &str) -> String {
+    let bucket = key.bytes().fold(0u8, |hash, byte| hash.wrapping_mul(31).wrapping_add(byte));
+    format_key("deletion-guards", bucket)
+}
+
+fn create_contention_error(key: &str) -> Error {
+    Error::Rejected(format!("{key} changed during each of {MAX_UPDATE_ATTEMPTS} attempts"))
+}

@@ -1,0 +1,65 @@
+//! The mapping of typed entries to etcd keys and values.
+//!
+//! A value is one format version byte and then MessagePack with named fields. Adding a field with a
+//! default needs no new version.
+
+use bytes::Bytes;
+use mirrorvol_core::id::Name;
+use serde::{Serialize, de::DeserializeOwned};
+
+use crate::{Error, etcd::messages::KeyValue};
+
+pub const KEY_ROOT: &str = "/mirrorvol/";
+pub const ENTRY_ROOT: &str = "/mirrorvol/entries/";
+const FORMAT_VERSION: u8 = 1;
+
+/// A value that is stored under the key `/mirrorvol/entries/TABLE/NAME`.
+pub trait Entry: Clone + Serialize + DeserializeOwned + Send + Sync + 'static {
+    /// Unique among the implementations, and without `/`.
+    const TABLE: &str;
+
+    fn get_name(&self) -> &Name;
+}
+
+/// A value with the revision of its last change, on which a compare-and-swap is conditional.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Stored<T> {
+    pub revision: i64,
+    pub value: T,
+}
+
+pub fn format_entry_prefix<T: Entry>() -> String {
+    format!("{ENTRY_ROOT}{}/", T::TABLE)
+}
+
+pub fn format_entry_key<T: Entry>(name: &Name) -> String {
+    format!("{ENTRY_ROOT}{}/{name}", T::TABLE)
+}
+
+pub fn format_prefix(table: &str) -> String {
+    format!("{KEY_ROOT}{table}/")
+}
+
+pub fn format_key(table: &str, name: impl std::fmt::Display) -> String {
+    format!("{KEY_ROOT}{table}/{name}")
+}
+
+pub fn encode_value(value: &impl Serialize) -> Bytes {
+    let mut bytes = vec![FORMAT_VERSION];
+    rmp_serde::encode::write_named(&mut bytes, value).expect("entries are serializable");
+    bytes.into()
+}
+
+pub fn decode_value<T: DeserializeOwned>(pair: &KeyValue) -> Result<Stored<T>, Error> {
+    let value = match pair.value.split_first() {
+        Some((&FORMAT_VERSION, bytes)) => {
+            rmp_serde::from_slice(bytes).map_err(|error| error.to_string())
+        }
+        Some((version, _)) => {
+            Err(format!("its format version is {version}, and this build reads {FORMAT_VERSION}"))
+        }
+        None => Err("it is empty".into()),
+    };
+    let value = value.map_err(|reason| Error::InvalidValue { key: pair.key.clone(), reason })?;
+    Ok(Stored { revision: pair.mod_revision, value })
+}

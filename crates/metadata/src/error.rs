@@ -1,0 +1,41 @@
+//! Failures of metadata operations.
+
+use std::{io, path::PathBuf};
+
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum Error {
+    #[error("invalid etcd endpoint {0:?}: expected https://HOST:PORT")]
+    InvalidEndpoint(String),
+    #[error("etcd_endpoints is empty: list the https://HOST:PORT of every etcd member")]
+    NoEndpoints,
+    /// A write that fails in this way may have happened, or may still happen.
+    #[error("etcd is unavailable ({0}); check that a majority of its members is running")]
+    Unavailable(String),
+    #[error("etcd rejected the request: {0}")]
+    Rejected(String),
+    #[error("the etcd lease expired")]
+    LeaseExpired,
+    #[error("the requested etcd revision was compacted")]
+    Compacted,
+    #[error("{0} etcd requests are already queued; try again later")]
+    Overloaded(usize),
+    #[error("the value of etcd key {key} is invalid: {reason}")]
+    InvalidValue { key: String, reason: String },
+    #[error(
+        "etcd holds no cluster record; run `mirrorvol init` for a new cluster, \
+         or `mirrorvol cluster rebuild` if etcd lost its data"
+    )]
+    Uninitialized,
+    #[error(
+        "etcd was restored from an old backup or lost data ({0}); run `mirrorvol cluster rebuild`"
+    )]
+    Outdated(String),
+    #[error("cannot use the witness file {path}: {reason}")]
+    WitnessFile { path: PathBuf, reason: String },
+}
+
+impl Error {
+    pub(crate) fn from_witness_file(path: impl Into<PathBuf>, error: impl Into<io::Error>) -> Self {
+        Self::WitnessFile { path: path.into(), reason: error.into().to_string() }
+    }
+}

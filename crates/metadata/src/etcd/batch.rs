@@ -1,0 +1,138 @@
+//! Merges concurrent operations into transactions.
+//!
+//! An operation is sent at once while fewer than `MAX_BATCHES_IN_FLIGHT` transactions are
+//! outstanding, so batches form only under load. A transaction starts after all of its operations
+//! were submitted, which keeps batched reads linearizable.
+
+use std::{
+    collections::{HashSet, VecDeque},
+    sync::Arc,
+};
+
+use futures_util::{StreamExt, stream::FuturesUnordered};
+use prost::Message;
+use tokio::sync::{mpsc, oneshot};
+
+use super::{
+    messages::{RequestOp, ResponseOp, TxnRequest},
+    transport::{Priority, Transport},
+};
+use crate::Error;
+
+const MAX_QUEUED_OPERATIONS: usize = 65_536;
+const MAX_BATCHES_IN_FLIGHT: usize = 3;
+/// etcd allows 128 operations by default, and counts those of one nested transaction too.
+const MAX_BATCH_OPERATIONS: usize = 120;
+/// etcd allows 1.5 MiB per request by default.
+const MAX_BATCH_BYTES: usize = 512 << 10;
+
+pub struct OperationResult {
+    pub response: ResponseOp,
+    /// etcd's revision after the transaction.
+    pub revision: i64,
+    pub is_repeated: bool,
+}
+
+struct Pending {
+    operation: RequestOp,
+    reply: oneshot::Sender<Result<OperationResult, Error>>,
+}
+
+pub struct Batcher {
+    queue: mpsc::Sender<Pending>,
+}
+
+impl Batcher {
+    pub fn start(transport: Arc<Transport>, priority: Priority) -> Self {
+        let (queue, receiver) = mpsc::channel(MAX_QUEUED_OPERATIONS);
+        tokio::spawn(run_batches(transport, priority, receiver));
+        Self { queue }
+    }
+
+    pub async fn execute_operation(&self, operation: RequestOp) -> Result<OperationResult, Error> {
+        let (reply, receiver) = oneshot::channel();
+        let overloaded = Error::Overloaded(MAX_QUEUED_OPERATIONS);
+        self.queue.try_send(Pending { operation, reply }).map_err(|_| overloaded)?;
+        receiver.await.map_err(|_| Error::Unavailable("the transaction was abandoned".into()))?
+    }
+}
+
+async fn run_batches(
+    transport: Arc<Transport>,
+    priority: Priority,
+    mut receiver: mpsc::Receiver<Pending>,
+) {
+    let mut backlog = VecDeque::new();
+    let mut in_flight = FuturesUnordered::new();
+    loop {
+        while backlog.len() < 4 * MAX_BATCH_OPERATIONS
+            && let Ok(pending) = receiver.try_recv()
+        {
+            backlog.push_back(pending);
+        }
+        if !backlog.is_empty() && in_flight.len() < MAX_BATCHES_IN_FLIGHT {
+            in_flight.push(send_batch(&transport, priority, take_batch(&mut backlog)));
+            continue;
+        }
+        tokio::select! {
+            Some(result) = in_flight.next() => {
+                // Otherwise the operations behind this batch would each wait for several timeouts.
+                if let Err(error @ Error::Unavailable(_)) = result {
+                    let queued = std::iter::from_fn(|| receiver.try_recv().ok());
+                    fail_operations(backlog.drain(..).chain(queued), &error);
+                }
+            }
+            pending = receiver.recv(), if backlog.is_empty() => match pending {
+                Some(pending) => backlog.push_back(pending),
+                None => return,
+            },
+        }
+    }
+}
+
+/// Removes operations that write distinct keys, since etcd rejects any other transaction.
+fn take_batch(backlog: &mut VecDeque<Pending>) -> Vec<Pending> {
+    let mut batch = Vec::new();
+    let mut batch_bytes = 0;
+    let mut written_keys = HashSet::new();
+    for pending in std::mem::take(backlog) {
+        let keys = pending.operation.get_written_keys();
+        let is_full = batch.len() == MAX_BATCH_OPERATIONS || batch_bytes >= MAX_BATCH_BYTES;
+        if is_full || keys.iter().any(|key| written_keys.contains(*key)) {
+            backlog.push_back(pending);
+        } else {
+            written_keys.extend(keys.into_iter().map(str::to_owned));
+            batch_bytes += pending.operation.encoded_len();
+            batch.push(pending);
+        }
+    }
+    batch
+}
+
+async fn send_batch(
+    transport: &Transport,
+    priority: Priority,
+    mut batch: Vec<Pending>,
+) -> Result<(), Error> {
+    transport.metrics.batched_operations.inc_by(batch.len() as u64);
+    let success = batch.iter_mut().map(|pending| std::mem::take(&mut pending.operation)).collect();
+    let request = TxnRequest { success, ..TxnRequest::default() };
+    let answer = match transport.call_linearizable(request, priority).await {
+        Ok(answer) => answer,
+        Err(error) => {
+            fail_operations(batch, &error);
+            return Err(error);
+        }
+    };
+    let (revision, is_repeated) = (answer.response.header.revision, answer.is_repeated);
+    for (pending, response) in batch.into_iter().zip(answer.response.responses) {
+        let _ = pending.reply.send(Ok(OperationResult { response, revision, is_repeated }));
+    }
+    Ok(())
+}
+
+fn fail_operations(operations: impl IntoIterator<Item = Pending>, error: &Error) {
+    for pending in operations {
+        let _ = pending.reply.send(Err(error.clone()));
+    }
+}

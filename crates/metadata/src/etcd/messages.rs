@@ -1,0 +1,289 @@
+//! The protobuf messages of etcd's v3 API, reduced to the fields in use.
+//!
+//! They are declared here so that the build needs no `protoc`. Field numbers are those of etcd's
+//! `rpc.proto` and `kv.proto`. Where at most one variant of a `oneof` is set, optional fields have
+//! the same encoding.
+
+use bytes::Bytes;
+use prost::Message;
+
+/// A request message with the gRPC method that accepts it.
+pub trait Call: Message + Clone + 'static {
+    const PATH: &str;
+    type Response: Message + Default + 'static;
+
+    fn get_revision(response: &Self::Response) -> i64;
+}
+
+macro_rules! define_calls {
+    ($($request:ty => $response:ty, $path:literal;)*) => {$(
+        impl Call for $request {
+            const PATH: &str = $path;
+            type Response = $response;
+
+            fn get_revision(response: &$response) -> i64 {
+                response.header.revision
+            }
+        }
+    )*};
+}
+
+define_calls! {
+    RangeRequest => RangeResponse, "/etcdserverpb.KV/Range";
+    TxnRequest => TxnResponse, "/etcdserverpb.KV/Txn";
+    CompactionRequest => EmptyResponse, "/etcdserverpb.KV/Compact";
+    LeaseGrantRequest => LeaseResponse, "/etcdserverpb.Lease/LeaseGrant";
+    LeaseRevokeRequest => EmptyResponse, "/etcdserverpb.Lease/LeaseRevoke";
+    LeaseKeepAliveRequest => LeaseResponse, "/etcdserverpb.Lease/LeaseKeepAlive";
+}
+
+pub const WATCH_PATH: &str = "/etcdserverpb.Watch/Watch";
+
+#[derive(Clone, Copy, Message)]
+pub struct ResponseHeader {
+    #[prost(int64, tag = 3)]
+    pub revision: i64,
+}
+
+#[derive(Clone, Message)]
+pub struct EmptyResponse {
+    #[prost(message, required, tag = 1)]
+    pub header: ResponseHeader,
+}
+
+#[derive(Clone, Message)]
+pub struct KeyValue {
+    #[prost(string, tag = 1)]
+    pub key: String,
+    #[prost(int64, tag = 2)]
+    pub create_revision: i64,
+    #[prost(int64, tag = 3)]
+    pub mod_revision: i64,
+    #[prost(bytes = "bytes", tag = 5)]
+    pub value: Bytes,
+    #[prost(int64, tag = 6)]
+    pub lease: i64,
+}
+
+#[derive(Clone, Message)]
+pub struct RangeRequest {
+    #[prost(string, tag = 1)]
+    pub key: String,
+    /// Exclusive. Empty selects `key` alone.
+    #[prost(string, tag = 2)]
+    pub range_end: String,
+    #[prost(int64, tag = 3)]
+    pub limit: i64,
+    /// 0 selects the latest revision.
+    #[prost(int64, tag = 4)]
+    pub revision: i64,
+    #[prost(bool, tag = 8)]
+    pub keys_only: bool,
+}
+
+#[derive(Clone, Message)]
+pub struct RangeResponse {
+    #[prost(message, required, tag = 1)]
+    pub header: ResponseHeader,
+    #[prost(message, repeated, tag = 2)]
+    pub kvs: Vec<KeyValue>,
+    #[prost(bool, tag = 3)]
+    pub more: bool,
+}
+
+#[derive(Clone, Message)]
+pub struct PutRequest {
+    #[prost(string, tag = 1)]
+    pub key: String,
+    #[prost(bytes = "bytes", tag = 2)]
+    pub value: Bytes,
+    #[prost(int64, tag = 3)]
+    pub lease: i64,
+}
+
+#[derive(Clone, Message)]
+pub struct DeleteRangeRequest {
+    #[prost(string, tag = 1)]
+    pub key: String,
+}
+
+/// Requires that `key` was last modified at `mod_revision`, which is 0 for an absent key.
+#[derive(Clone, Message)]
+pub struct Compare {
+    #[prost(int32, tag = 2)]
+    target: i32,
+    #[prost(string, tag = 3)]
+    key: String,
+    #[prost(int64, optional, tag = 6)]
+    mod_revision: Option<i64>,
+}
+
+impl Compare {
+    pub fn new(key: &str, mod_revision: i64) -> Self {
+        const TARGET_MOD_REVISION: i32 = 2;
+        Self { target: TARGET_MOD_REVISION, key: key.into(), mod_revision: Some(mod_revision) }
+    }
+}
+
+#[derive(Clone, Message)]
+pub struct RequestOp {
+    #[prost(message, optional, tag = 1)]
+    pub range: Option<RangeRequest>,
+    #[prost(message, optional, tag = 2)]
+    pub put: Option<PutRequest>,
+    #[prost(message, optional, tag = 3)]
+    pub delete: Option<DeleteRangeRequest>,
+    #[prost(message, optional, tag = 4)]
+    pub txn: Option<TxnRequest>,
+}
+
+impl RequestOp {
+    pub fn new_get(key: &str) -> Self {
+        let range = RangeRequest { key: key.into(), ..RangeRequest::default() };
+        Self { range: Some(range), ..Self::default() }
+    }
+
+    pub fn new_put(key: &str, value: Bytes, lease: i64) -> Self {
+        Self { put: Some(PutRequest { key: key.into(), value, lease }), ..Self::default() }
+    }
+
+    pub fn new_delete(key: &str) -> Self {
+        Self { delete: Some(DeleteRangeRequest { key: key.into() }), ..Self::default() }
+    }
+
+    pub fn new_txn(txn: TxnRequest) -> Self {
+        Self { txn: Some(txn), ..Self::default() }
+    }
+
+    pub fn get_written_keys(&self) -> Vec<&str> {
+        let nested = self.txn.iter().flat_map(|txn| txn.success.iter().chain(&txn.failure));
+        let mut keys: Vec<_> = nested.flat_map(Self::get_written_keys).collect();
+        keys.extend(self.put.iter().map(|put| put.key.as_str()));
+        keys.extend(self.delete.iter().map(|delete| delete.key.as_str()));
+        keys
+    }
+}
+
+#[derive(Clone, Message)]
+pub struct ResponseOp {
+    #[prost(message, optional, tag = 1)]
+    pub range: Option<RangeResponse>,
+    #[prost(message, optional, tag = 4)]
+    pub txn: Option<TxnResponse>,
+}
+
+impl ResponseOp {
+    pub fn into_key_value(self) -> Option<KeyValue> {
+        self.range?.kvs.pop()
+    }
+}
+
+#[derive(Clone, Message)]
+pub struct TxnRequest {
+    #[prost(message, repeated, tag = 1)]
+    pub compare: Vec<Compare>,
+    #[prost(message, repeated, tag = 2)]
+    pub success: Vec<RequestOp>,
+    #[prost(message, repeated, tag = 3)]
+    pub failure: Vec<RequestOp>,
+}
+
+#[derive(Clone, Message)]
+pub struct TxnResponse {
+    #[prost(message, required, tag = 1)]
+    pub header: ResponseHeader,
+    #[prost(bool, tag = 2)]
+    pub succeeded: bool,
+    #[prost(message, repeated, tag = 3)]
+    pub responses: Vec<ResponseOp>,
+}
+
+#[derive(Clone, Message)]
+pub struct CompactionRequest {
+    #[prost(int64, tag = 1)]
+    pub revision: i64,
+}
+
+#[derive(Clone, Message)]
+pub struct LeaseGrantRequest {
+    #[prost(int64, tag = 1)]
+    pub ttl_seconds: i64,
+}
+
+#[derive(Clone, Message)]
+pub struct LeaseRevokeRequest {
+    #[prost(int64, tag = 1)]
+    pub id: i64,
+}
+
+/// The method is a bidirectional stream. A stream of one request yields one response.
+#[derive(Clone, Message)]
+pub struct LeaseKeepAliveRequest {
+    #[prost(int64, tag = 1)]
+    pub id: i64,
+}
+
+/// The response to a grant or a keep-alive.
+#[derive(Clone, Message)]
+pub struct LeaseResponse {
+    #[prost(message, required, tag = 1)]
+    pub header: ResponseHeader,
+    #[prost(int64, tag = 2)]
+    pub id: i64,
+    /// Not positive if the lease has expired.
+    #[prost(int64, tag = 3)]
+    pub ttl_seconds: i64,
+}
+
+#[derive(Clone, Message)]
+pub struct WatchRequest {
+    #[prost(message, optional, tag = 1)]
+    pub create: Option<WatchCreateRequest>,
+    #[prost(message, optional, tag = 2)]
+    pub cancel: Option<WatchCancelRequest>,
+    #[prost(message, optional, tag = 3)]
+    pub progress: Option<()>,
+}
+
+#[derive(Clone, Message)]
+pub struct WatchCreateRequest {
+    #[prost(string, tag = 1)]
+    pub key: String,
+    #[prost(string, tag = 2)]
+    pub range_end: String,
+    #[prost(int64, tag = 3)]
+    pub start_revision: i64,
+    #[prost(int64, tag = 7)]
+    pub watch_id: i64,
+}
+
+#[derive(Clone, Message)]
+pub struct WatchCancelRequest {
+    #[prost(int64, tag = 1)]
+    pub watch_id: i64,
+}
+
+#[derive(Clone, Message)]
+pub struct WatchResponse {
+    #[prost(int64, tag = 2)]
+    pub watch_id: i64,
+    #[prost(bool, tag = 4)]
+    pub canceled: bool,
+    #[prost(message, repeated, tag = 11)]
+    pub events: Vec<WatchEvent>,
+}
+
+#[derive(Clone, Message)]
+pub struct WatchEvent {
+    /// An enumeration in which 0 is a put and 1 a deletion.
+    #[prost(bool, tag = 1)]
+    pub is_deletion: bool,
+    #[prost(message, required, tag = 2)]
+    pub kv: KeyValue,
+}
+
+/// Returns the exclusive end of the keys that start with `prefix`, which ends in `/`.
+pub fn get_prefix_end(prefix: &str) -> String {
+    let stem = prefix.strip_suffix('/').expect("a key prefix ends in '/'");
+    format!("{stem}0")
+}

@@ -1,0 +1,273 @@
+//! Unary calls with failover, over one TLS channel per etcd member.
+//!
+//! A member that is frozen or cut off gives no error, and a follower silently drops a proposal that
+//! it forwarded to a dead leader. So a call that has no answer yet is repeated on the next member at
+//! a fixed interval, while the earlier attempts stay open. The first answer wins, and its member is
+//! preferred from then on. Every request must be safe to execute more than once.
+
+use std::{
+    error::Error as _,
+    io,
+    sync::{
+        Arc,
+        atomic::{AtomicI64, AtomicUsize, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use futures_util::{StreamExt, stream::FuturesUnordered};
+use hyper_util::rt::TokioIo;
+use mirrorvol_wire::Role;
+use prometheus_client::{
+    metrics::{counter::Counter, family::Family},
+    registry::Registry,
+};
+use rustls::ClientConfig;
+use tokio::{
+    net::TcpStream,
+    sync::watch,
+    time::{Instant, sleep_until},
+};
+use tokio_rustls::TlsConnector;
+use tonic::{
+    Code, Request, Status,
+    client::Grpc,
+    codegen::http::uri::PathAndQuery,
+    metadata::MetadataValue,
+    transport::{Channel, Endpoint, Uri},
+};
+use tonic_prost::ProstCodec;
+
+use super::messages::Call;
+use crate::Error;
+
+const CALL_TIMEOUT: Duration = Duration::from_secs(5);
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(4);
+/// etcd closes a connection that pings more often than every 5 s.
+const PING_INTERVAL: Duration = Duration::from_secs(10);
+/// A watch that catches up receives up to 1,000 revisions in one message.
+const MAX_MESSAGE_BYTES: usize = 256 << 20;
+
+#[derive(Clone, Copy)]
+pub enum Priority {
+    /// Guest I/O may be waiting for the call.
+    Urgent,
+    /// Every process makes such calls, so frequent repetition would overload a slow etcd.
+    Background,
+}
+
+impl Priority {
+    fn get_repeat_interval(self, elapsed: Duration) -> Duration {
+        // An election ends within 2 s. A longer delay means overload or the loss of quorum.
+        let is_frequent = matches!(self, Self::Urgent) && elapsed < Duration::from_secs(2);
+        Duration::from_millis(if is_frequent { 100 } else { 700 })
+    }
+}
+
+pub struct Answer<T> {
+    pub response: T,
+    /// Another attempt of the same call may have been executed first.
+    pub is_repeated: bool,
+}
+
+#[derive(Default)]
+pub struct Metrics {
+    requests: Family<[(&'static str, &'static str); 1], Counter>,
+    failed_calls: Counter,
+    pub batched_operations: Counter,
+    pub watch_events: Counter,
+    pub watch_failures: Counter,
+    pub expired_leases: Counter,
+}
+
+impl Metrics {
+    pub fn register(&self, registry: &mut Registry) {
+        let help = "Requests sent to etcd, repetitions included";
+        registry.register("etcd_requests", help, self.requests.clone());
+        for (name, help, counter) in [
+            ("etcd_failed_calls", "Calls that no etcd member answered", &self.failed_calls),
+            ("etcd_operations", "Reads and swaps sent in batches", &self.batched_operations),
+            ("etcd_watch_events", "Changes received from watches", &self.watch_events),
+            ("etcd_watch_failures", "Watch streams that failed", &self.watch_failures),
+            ("etcd_expired_leases", "Leases of this process that expired", &self.expired_leases),
+        ] {
+            registry.register(name, help, counter.clone());
+        }
+    }
+}
+
+struct Member {
+    endpoint: String,
+    channel: Channel,
+}
+
+pub struct Transport {
+    members: Vec<Member>,
+    preferred_index: AtomicUsize,
+    /// The highest revision in any response. etcd reports only committed revisions.
+    highest_revision: AtomicI64,
+    /// Describes the latest decrease of etcd's revision.
+    regression: watch::Sender<Option<String>>,
+    pub metrics: Metrics,
+}
+
+impl Transport {
+    pub fn new(endpoints: &[String], mut tls_config: ClientConfig) -> Result<Self, Error> {
+        if endpoints.is_empty() {
+            return Err(Error::NoEndpoints);
+        }
+        tls_config.alpn_protocols = vec![b"h2".to_vec()];
+        let connector = TlsConnector::from(Arc::new(tls_config));
+        let members = endpoints.iter().map(|endpoint| match create_channel(endpoint, &connector) {
+            Some(channel) => Ok(Member { endpoint: endpoint.clone(), channel }),
+            None => Err(Error::InvalidEndpoint(endpoint.clone())),
+        });
+        Ok(Self {
+            members: members.collect::<Result<_, _>>()?,
+            preferred_index: fastrand::usize(..endpoints.len()).into(),
+            highest_revision: 0.into(),
+            regression: watch::Sender::new(None),
+            metrics: Metrics::default(),
+        })
+    }
+
+    /// Sends a request that etcd serves linearizably, and detects a rollback of its data.
+    pub async fn call_linearizable<C: Call>(
+        &self,
+        request: C,
+        priority: Priority,
+    ) -> Result<Answer<C::Response>, Error> {
+        let earlier_revision = self.highest_revision.load(Relaxed);
+        let answer = self.call(request, priority).await?;
+        let revision = C::get_revision(&answer.response);
+        if revision < earlier_revision {
+            let evidence = format!("its revision fell from {earlier_revision} to {revision}");
+            self.regression.send_replace(Some(evidence));
+            self.highest_revision.store(revision, Relaxed);
+        }
+        Ok(answer)
+    }
+
+    pub async fn call<C: Call>(
+        &self,
+        request: C,
+        priority: Priority,
+    ) -> Result<Answer<C::Response>, Error> {
+        let start = Instant::now();
+        let first_index = self.preferred_index.load(Relaxed);
+        let mut attempts = FuturesUnordered::new();
+        let mut attempt_count = 0;
+        let mut next_attempt = start;
+        let mut cause = format!("no answer within {CALL_TIMEOUT:?}");
+        loop {
+            let now = Instant::now();
+            if now >= start + CALL_TIMEOUT {
+                self.metrics.failed_calls.inc();
+                return Err(Error::Unavailable(cause));
+            }
+            if now >= next_attempt {
+                let index = (first_index + attempt_count) % self.members.len();
+                let request = request.clone();
+                attempts.push(async move { (index, self.send_request(index, request).await) });
+                attempt_count += 1;
+                next_attempt = now + priority.get_repeat_interval(now - start);
+            }
+            let (index, result) = tokio::select! {
+                biased;
+                Some(finished) = attempts.next() => finished,
+                () = sleep_until(next_attempt.min(start + CALL_TIMEOUT)) => continue,
+            };
+            match result {
+                Ok(response) => {
+                    self.preferred_index.store(index, Relaxed);
+                    self.highest_revision.fetch_max(C::get_revision(&response), Relaxed);
+                    return Ok(Answer { response, is_repeated: attempt_count > 1 });
+                }
+                Err(status) => {
+                    classify_status(&status)?;
+                    cause = format!("{}: {}", self.members[index].endpoint, get_cause(&status));
+                    if attempt_count % self.members.len() != 0 {
+                        next_attempt = now;
+                    }
+                }
+            }
+        }
+    }
+
+    async fn send_request<C: Call>(&self, index: usize, request: C) -> Result<C::Response, Status> {
+        let mut grpc = self.prepare_call(index, C::PATH).await?;
+        let path = PathAndQuery::from_static(C::PATH);
+        Ok(grpc.unary(require_leader(request), path, ProstCodec::default()).await?.into_inner())
+    }
+
+    pub async fn prepare_call(
+        &self,
+        index: usize,
+        path: &'static str,
+    ) -> Result<Grpc<Channel>, Status> {
+        let method = path.rsplit('/').next().unwrap_or(path);
+        self.metrics.requests.get_or_create(&[("method", method)]).inc();
+        let channel = self.members[index].channel.clone();
+        let mut grpc = Grpc::new(channel).max_decoding_message_size(MAX_MESSAGE_BYTES);
+        grpc.ready().await.map_err(|error| Status::from_error(error.into()))?;
+        Ok(grpc)
+    }
+
+    pub fn get_preferred_index(&self) -> usize {
+        self.preferred_index.load(Relaxed)
+    }
+
+    pub fn subscribe_to_regressions(&self) -> watch::Receiver<Option<String>> {
+        self.regression.subscribe()
+    }
+}
+
+/// A member without a leader then rejects the request, or ends the stream, instead of stalling.
+pub fn require_leader<T>(message: T) -> Request<T> {
+    let mut request = Request::new(message);
+    request.metadata_mut().insert("hasleader", MetadataValue::from_static("true"));
+    request
+}
+
+/// Returns an error if every member would give this status.
+fn classify_status(status: &Status) -> Result<(), Error> {
+    let message = status.message();
+    match status.code() {
+        Code::NotFound => Err(Error::LeaseExpired),
+        Code::OutOfRange => Err(Error::Compacted),
+        Code::InvalidArgument | Code::PermissionDenied | Code::Unauthenticated => {
+            Err(Error::Rejected(message.into()))
+        }
+        _ => Ok(()),
+    }
+}
+
+fn get_cause(status: &Status) -> String {
+    let sources = std::iter::successors(status.source(), |error| (*error).source());
+    sources.last().map_or_else(|| status.message().into(), ToString::to_string)
+}
+
+fn create_channel(endpoint: &str, connector: &TlsConnector) -> Option<Channel> {
+    let uri: Uri = endpoint.parse().ok()?;
+    if uri.scheme_str() != Some("https") || uri.path() != "/" {
+        return None;
+    }
+    let host = uri.host()?.trim_matches(['[', ']']).to_owned();
+    let address = (host, uri.port_u16()?);
+    let connector = connector.clone();
+    let connect = tower::service_fn(move |_: Uri| {
+        let (address, connector) = (address.clone(), connector.clone());
+        async move {
+            let stream = TcpStream::connect(address).await?;
+            stream.set_nodelay(true)?;
+            io::Result::Ok(TokioIo::new(
+                connector.connect(Role::Etcd.get_server_name(), stream).await?,
+            ))
+        }
+    });
+    let endpoint = Endpoint::from(uri)
+        .connect_timeout(CONNECT_TIMEOUT)
+        .http2_keep_alive_interval(PING_INTERVAL)
+        .keep_alive_timeout(CALL_TIMEOUT);
+    Some(endpoint.connect_with_connector_lazy(connect))
+}

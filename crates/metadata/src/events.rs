@@ -1,0 +1,122 @@
+//! A bounded history of what happened to each volume and node.
+//!
+//! The key is `events/SUBJECT/TIME-NONCE`, so that one subject's events are a range, and keys alone
+//! suffice to order and trim them.
+
+use std::{cmp::Reverse, collections::HashMap};
+
+use futures_util::{StreamExt, TryStreamExt, stream};
+use mirrorvol_core::id::Name;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Client, Error,
+    entry::{encode_value, format_key, format_prefix},
+    etcd::messages::RequestOp,
+    get_unix_time_ms,
+};
+
+const TABLE: &str = "events";
+pub const MAX_EVENTS_PER_SUBJECT: usize = 100;
+pub const MAX_EVENT_COUNT: usize = 50_000;
+const MAX_CONCURRENT_OPERATIONS: usize = 240;
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum EventLevel {
+    Info,
+    Warning,
+    Error,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Event {
+    /// Unix time, by the clock of `source`.
+    pub time_ms: u64,
+    pub level: EventLevel,
+    /// The process that reports the event.
+    pub source: Name,
+    pub volume: Option<Name>,
+    pub node: Option<Name>,
+    pub message: String,
+}
+
+impl Event {
+    pub fn new(level: EventLevel, source: Name, message: String) -> Self {
+        Self { time_ms: get_unix_time_ms(), level, source, volume: None, node: None, message }
+    }
+
+    fn format_subject(&self) -> String {
+        match (&self.volume, &self.node) {
+            (Some(volume), _) => format!("volume:{volume}"),
+            (None, Some(node)) => format!("node:{node}"),
+            (None, None) => "cluster".into(),
+        }
+    }
+}
+
+impl Client {
+    /// Stores `event` in the background. It is lost if etcd is unavailable.
+    pub fn publish_event(&self, event: Event) {
+        let client = self.clone();
+        tokio::spawn(async move { client.store_event(&event).await });
+    }
+
+    pub async fn store_event(&self, event: &Event) -> Result<(), Error> {
+        let (subject, time_ms, nonce) = (event.format_subject(), event.time_ms, fastrand::u32(..));
+        let key = format_key(TABLE, format_args!("{subject}/{time_ms:015}-{nonce:08x}"));
+        self.write_unconditionally(RequestOp::new_put(&key, encode_value(event), 0)).await
+    }
+
+    /// Returns the newest `limit` events of one volume or of the whole cluster, oldest first.
+    pub async fn list_events(
+        &self,
+        volume: Option<&Name>,
+        limit: usize,
+    ) -> Result<Vec<Event>, Error> {
+        let prefix = match volume {
+            Some(volume) => format_key(TABLE, format_args!("volume:{volume}/")),
+            None => format_prefix(TABLE),
+        };
+        let mut keys = self.list_event_keys(&prefix).await?;
+        keys.truncate(limit);
+        stream::iter(keys.into_iter().rev())
+            .map(|key| async move { self.read_value::<Event>(&key).await })
+            .buffered(MAX_CONCURRENT_OPERATIONS)
+            .try_filter_map(|stored| async { Ok(stored.map(|stored| stored.value)) })
+            .try_collect()
+            .await
+    }
+
+    /// Deletes the oldest events beyond `MAX_EVENTS_PER_SUBJECT` and `MAX_EVENT_COUNT`.
+    pub async fn trim_events(&self) -> Result<(), Error> {
+        let keys = self.list_event_keys(&format_prefix(TABLE)).await?;
+        let mut counts_by_subject = HashMap::new();
+        let mut kept_count = 0;
+        let mut deletions = Vec::new();
+        for key in &keys {
+            let count = counts_by_subject.entry(split_key(key).0).or_insert(0);
+            if *count < MAX_EVENTS_PER_SUBJECT && kept_count < MAX_EVENT_COUNT {
+                *count += 1;
+                kept_count += 1;
+            } else {
+                deletions.push(Ok(RequestOp::new_delete(key)));
+            }
+        }
+        let delete = |deletion| self.write_unconditionally(deletion);
+        stream::iter(deletions).try_for_each_concurrent(MAX_CONCURRENT_OPERATIONS, delete).await
+    }
+
+    /// Returns the keys newest first. Events of one millisecond are in the order of their writes.
+    async fn list_event_keys(&self, prefix: &str) -> Result<Vec<String>, Error> {
+        let (mut pairs, _) = self.list_prefix(prefix, true).await?;
+        pairs.sort_by_cached_key(|pair| Reverse((split_key(&pair.key).1, pair.create_revision)));
+        Ok(pairs.into_iter().map(|pair| pair.key).collect())
+    }
+}
+
+/// Returns the subject's prefix and the time.
+fn split_key(key: &str) -> (&str, u64) {
+    let (subject, suffix) = key.rsplit_once('/').unwrap_or_default();
+    (subject, suffix.split('-').next().and_then(|time| time.parse().ok()).unwrap_or(0))
+}

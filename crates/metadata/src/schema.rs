@@ -1,0 +1,122 @@
+//! The entries that describe processes and nodes.
+
+use std::{
+    path::PathBuf,
+    time::{SystemTime, UNIX_EPOCH},
+};
+
+use mirrorvol_core::{
+    id::{DiskId, Incarnation, Name},
+    record::VolumeRecord,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::{Entry, Registered};
+
+/// Present while the node process is running.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct NodeRegistration {
+    pub name: Name,
+    pub incarnation: Incarnation,
+    pub rack: Name,
+    /// `HOST:PORT` of the node's listener.
+    pub address: String,
+    pub disk_id: DiskId,
+    pub capacity_bytes: u64,
+    /// Absolute.
+    pub data_dir: PathBuf,
+    /// Why the disk takes no writes, or `None` while it works.
+    pub disk_error: Option<String>,
+}
+
+/// A node that has registered at some time. The node updates `last_registration` when it
+/// registers, and the controller changes the other fields.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct NodeRecord {
+    pub last_registration: NodeRegistration,
+    pub is_draining: bool,
+    pub is_in_maintenance: bool,
+    /// An operator declared the node lost.
+    pub is_removed: bool,
+    /// The Unix time at which a controller first found the node offline or its disk failed.
+    pub offline_since_ms: Option<u64>,
+}
+
+impl NodeRecord {
+    pub fn new(last_registration: NodeRegistration) -> Self {
+        Self {
+            last_registration,
+            is_draining: false,
+            is_in_maintenance: false,
+            is_removed: false,
+            offline_since_ms: None,
+        }
+    }
+}
+
+/// A gateway's recent foreground writes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct GatewayLoad {
+    pub write_p99_us: u64,
+    pub writes_per_second: u64,
+}
+
+/// Present while the gateway process is running.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct GatewayRegistration {
+    pub name: Name,
+    pub incarnation: Incarnation,
+    pub load: GatewayLoad,
+}
+
+/// Present while the controller process is running.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ControllerRegistration {
+    pub name: Name,
+    pub incarnation: Incarnation,
+    pub url: String,
+}
+
+macro_rules! define_registrations {
+    ($($registration:ty => $table:literal,)*) => {$(
+        impl Entry for $registration {
+            const TABLE: &str = $table;
+
+            fn get_name(&self) -> &Name {
+                &self.name
+            }
+        }
+
+        impl Registered for $registration {
+            fn get_incarnation(&self) -> Incarnation {
+                self.incarnation
+            }
+        }
+    )*};
+}
+
+define_registrations! {
+    NodeRegistration => "live-nodes",
+    GatewayRegistration => "live-gateways",
+    ControllerRegistration => "live-controllers",
+}
+
+impl Entry for NodeRecord {
+    const TABLE: &str = "nodes";
+
+    fn get_name(&self) -> &Name {
+        &self.last_registration.name
+    }
+}
+
+impl Entry for VolumeRecord {
+    const TABLE: &str = "volumes";
+
+    fn get_name(&self) -> &Name {
+        &self.name
+    }
+}
+
+pub fn get_unix_time_ms() -> u64 {
+    SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |time| time.as_millis() as u64)
+}

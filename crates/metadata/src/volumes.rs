@@ -1,0 +1,66 @@
+//! Volume records, in the types that the coordinator uses.
+
+use mirrorvol_core::{
+    id::Name,
+    record::{Owner, OwnerKind, StoredRecord, SwapOutcome, VolumeRecord},
+};
+
+use crate::{
+    Client, ControllerRegistration, Error, GatewayRegistration, Registered, Stored, WriteOutcome,
+};
+
+impl From<Stored<VolumeRecord>> for StoredRecord {
+    fn from(stored: Stored<VolumeRecord>) -> Self {
+        Self { revision: stored.revision, record: stored.value }
+    }
+}
+
+impl Client {
+    pub async fn read_record(&self, name: &Name) -> Result<Option<StoredRecord>, Error> {
+        Ok(self.get_entry(name).await?.map(StoredRecord::from))
+    }
+
+    /// The caller has incremented `record.version`.
+    pub async fn swap_record(&self, expected_revision: i64, record: &VolumeRecord) -> SwapOutcome {
+        match self.swap_entry(expected_revision, record).await {
+            Ok(WriteOutcome::Written { revision }) => SwapOutcome::Written { revision },
+            Ok(WriteOutcome::Conflict(current)) => {
+                SwapOutcome::Conflict(current.map(|stored| Box::new(stored.into())))
+            }
+            Err(error) => {
+                tracing::warn!(volume = %record.name, %error, "cannot update the volume record");
+                SwapOutcome::Unknown
+            }
+        }
+    }
+
+    /// Like `update_entry`, and increments the record's version if `change` modifies it.
+    pub async fn update_record<E: From<Error>>(
+        &self,
+        name: &Name,
+        mut change: impl FnMut(&mut VolumeRecord) -> Result<(), E>,
+    ) -> Result<Option<StoredRecord>, E> {
+        let change_with_version = |record: &mut VolumeRecord| {
+            let original = record.clone();
+            change(record)?;
+            if *record != original {
+                record.version = original.version + 1;
+            }
+            Ok::<(), E>(())
+        };
+        Ok(self.update_entry(name, change_with_version).await?.map(StoredRecord::from))
+    }
+
+    /// Returns whether the owner's process is registered.
+    pub async fn is_owner_live(&self, owner: &Owner) -> Result<bool, Error> {
+        match owner.kind {
+            OwnerKind::Gateway => self.is_registered::<GatewayRegistration>(owner).await,
+            OwnerKind::Controller => self.is_registered::<ControllerRegistration>(owner).await,
+        }
+    }
+
+    async fn is_registered<T: Registered>(&self, owner: &Owner) -> Result<bool, Error> {
+        let registration = self.get_entry::<T>(&owner.name).await?;
+        Ok(registration.is_some_and(|stored| stored.value.get_incarnation() == owner.incarnation))
+    }
+}

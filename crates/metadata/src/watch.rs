@@ -1,0 +1,154 @@
+//! Watches that outlast member failures and compaction.
+//!
+//! Each watch reads its keys, follows the changes after that read, and starts again on any failure.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use mirrorvol_core::id::Name;
+use tokio::{sync::mpsc, time::sleep};
+
+use crate::{
+    Client, Entry, Error, Stored,
+    entry::{ENTRY_ROOT, KEY_ROOT, decode_value, format_entry_key, format_entry_prefix},
+    etcd::{
+        add_jitter,
+        messages::{WatchEvent, get_prefix_end},
+    },
+};
+
+const RESTART_DELAY: Duration = Duration::from_millis(500);
+const MAX_QUEUED_CHANGES: usize = 1024;
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Change<T> {
+    Put(Stored<T>),
+    Delete(Name),
+}
+
+/// A change of a key of any type.
+pub struct EncodedChange(WatchEvent);
+
+impl EncodedChange {
+    /// Returns `None` if the key is not an entry of type `T`. An invalid value is logged and
+    /// skipped, so that it does not hide the other entries.
+    pub fn decode_as<T: Entry>(&self) -> Option<Change<T>> {
+        let WatchEvent { is_deletion, kv } = &self.0;
+        let name = kv.key.strip_prefix(ENTRY_ROOT)?.strip_prefix(T::TABLE)?.strip_prefix('/')?;
+        if *is_deletion {
+            return name.parse().ok().map(Change::Delete);
+        }
+        decode_value(kv).inspect_err(|error| tracing::error!(%error)).ok().map(Change::Put)
+    }
+}
+
+/// The changes of one or more whole transactions, in order.
+pub struct StoreUpdate {
+    /// `changes` holds all watched entries, and replaces everything before it. This is so for the
+    /// first update and after each interruption.
+    pub is_snapshot: bool,
+    /// The consumer has now received every watched change up to this revision.
+    pub revision: i64,
+    pub changes: Vec<EncodedChange>,
+}
+
+impl StoreUpdate {
+    /// Brings a copy of all entries of type `T` up to `revision`.
+    pub fn apply_to_table<T: Entry>(&self, table: &mut BTreeMap<Name, Stored<T>>) {
+        if self.is_snapshot {
+            table.clear();
+        }
+        for change in self.changes.iter().filter_map(EncodedChange::decode_as::<T>) {
+            match change {
+                Change::Put(stored) => table.insert(stored.value.get_name().clone(), stored),
+                Change::Delete(name) => table.remove(&name),
+            };
+        }
+    }
+}
+
+/// The successive values of one entry, starting with the present one. Values may be repeated, and
+/// are skipped during an interruption. Dropping it ends the watch.
+pub type EntryWatch<T> = mpsc::Receiver<Option<Stored<T>>>;
+
+impl Client {
+    pub fn watch_entry<T: Entry>(&self, name: &Name) -> EntryWatch<T> {
+        let (client, key) = (self.clone(), format_entry_key::<T>(name));
+        spawn_watch(move |sender| client.clone().follow_entry(key.clone(), sender))
+    }
+
+    /// Watches all entries of type `T`, until the receiver is dropped.
+    pub fn watch_entries<T: Entry>(&self) -> mpsc::Receiver<StoreUpdate> {
+        let (client, prefix) = (self.clone(), format_entry_prefix::<T>());
+        spawn_watch(move |sender| {
+            client.clone().follow_prefix(prefix.clone(), prefix.clone(), sender)
+        })
+    }
+
+    /// Watches the entries of all types, until the receiver is dropped. Every write of the cluster
+    /// causes an update, so the updates reach each revision that `get_revision` returns.
+    pub fn watch_store(&self) -> mpsc::Receiver<StoreUpdate> {
+        let client = self.clone();
+        spawn_watch(move |sender| {
+            client.clone().follow_prefix(ENTRY_ROOT.into(), KEY_ROOT.into(), sender)
+        })
+    }
+
+    async fn follow_entry<T: Entry>(
+        self,
+        key: String,
+        sender: mpsc::Sender<Option<Stored<T>>>,
+    ) -> Result<(), Error> {
+        let (current, revision) = self.read_key(&key).await?;
+        let mut changes = self.watch_stream.subscribe_to_range(key, String::new(), revision);
+        let _ = sender.send(current.as_ref().map(decode_value).transpose()?).await;
+        while let Some(events) = changes.recv().await {
+            for WatchEvent { is_deletion, kv } in events {
+                let _ =
+                    sender.send(if is_deletion { None } else { Some(decode_value(&kv)?) }).await;
+            }
+        }
+        Ok(())
+    }
+
+    async fn follow_prefix(
+        self,
+        listed_prefix: String,
+        watched_prefix: String,
+        sender: mpsc::Sender<StoreUpdate>,
+    ) -> Result<(), Error> {
+        let (pairs, revision) = self.list_prefix(&listed_prefix, false).await?;
+        let range_end = get_prefix_end(&watched_prefix);
+        let mut responses =
+            self.watch_stream.subscribe_to_range(watched_prefix, range_end, revision);
+        let puts = pairs.into_iter().map(|kv| EncodedChange(WatchEvent { is_deletion: false, kv }));
+        let _ =
+            sender.send(StoreUpdate { is_snapshot: true, revision, changes: puts.collect() }).await;
+        while let Some(events) = responses.recv().await {
+            let revision = events.last().map_or(revision, |event| event.kv.mod_revision);
+            let changes = events.into_iter().map(EncodedChange).collect();
+            let _ = sender.send(StoreUpdate { is_snapshot: false, revision, changes }).await;
+        }
+        Ok(())
+    }
+}
+
+/// Repeats `follow` until the returned receiver is dropped.
+fn spawn_watch<T: Send + 'static, F: Future<Output = Result<(), Error>> + Send>(
+    follow: impl Fn(mpsc::Sender<T>) -> F + Send + 'static,
+) -> mpsc::Receiver<T> {
+    let (sender, receiver) = mpsc::channel(MAX_QUEUED_CHANGES);
+    tokio::spawn(async move {
+        loop {
+            tokio::select! {
+                () = sender.closed() => return,
+                result = follow(sender.clone()) => {
+                    if let Err(error @ Error::InvalidValue { .. }) = result {
+                        tracing::error!(%error, "cannot watch etcd");
+                    }
+                }
+            }
+            sleep(add_jitter(RESTART_DELAY)).await;
+        }
+    });
+    receiver
+}

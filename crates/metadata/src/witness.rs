@@ -1,0 +1,161 @@
+//! A counter with which a node detects that etcd lost writes, also across restarts.
+//!
+//! The node increments its counter in etcd first and in its data directory second. So the value in
+//! etcd is never lower than the value in the file, unless etcd was rolled back. No other process
+//! writes the counter, so later activity cannot hide a rollback.
+
+use std::{
+    fs::{self, File},
+    io::{self, ErrorKind, Write},
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::Duration,
+};
+
+use mirrorvol_core::id::Name;
+use serde::{Deserialize, Serialize};
+use tempfile::NamedTempFile;
+use tokio::{
+    sync::{Mutex, Notify},
+    time::{sleep, timeout},
+};
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::{
+    Client, ClusterRecord, Error, Rollback, WriteOutcome, entry::format_key, etcd::add_jitter,
+};
+
+const FILE_NAME: &str = "etcd-witness.json";
+const FORMAT_VERSION: u32 = 1;
+const ADVANCE_INTERVAL: Duration = Duration::from_secs(60);
+/// Merges the requests that a burst of new replicas causes.
+const MIN_ADVANCE_INTERVAL: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+struct WitnessFile {
+    format_version: u32,
+    /// From the cluster record. A later rebuild makes `counter` irrelevant.
+    rebuilt_at_ms: u64,
+    counter: u64,
+}
+
+/// Advances the counter at start, periodically and on request, until it is dropped.
+pub struct Witness {
+    shared: Arc<SharedState>,
+    _task: AbortOnDropHandle<()>,
+}
+
+struct SharedState {
+    client: Client,
+    node: Name,
+    path: PathBuf,
+    file: Mutex<WitnessFile>,
+    advance_request: Notify,
+}
+
+impl Witness {
+    /// `data_dir` must exist, and be locked by the caller.
+    pub fn start(client: &Client, node: Name, data_dir: &Path) -> Self {
+        let path = data_dir.join(FILE_NAME);
+        let file = read_file(&path).unwrap_or_else(|error| {
+            tracing::warn!(%error, "this node cannot attest to etcd's earlier state");
+            WitnessFile::default()
+        });
+        let client = client.create_background_client();
+        let (file, advance_request) = (Mutex::new(file), Notify::new());
+        let shared = Arc::new(SharedState { client, node, path, file, advance_request });
+        let task = tokio::spawn(shared.clone().run_advances());
+        Self { shared, _task: AbortOnDropHandle::new(task) }
+    }
+
+    /// Call this when a replica is created, so that an etcd without its volume is detected.
+    pub fn request_advance(&self) {
+        self.shared.advance_request.notify_one();
+    }
+
+    /// Succeeds if etcd is as recent as this node has ever seen it, and no other process has marked
+    /// it as outdated. Call this before deleting a replica.
+    pub async fn confirm_metadata(&self) -> Result<(), Error> {
+        let file = self.shared.file.lock().await;
+        self.shared.verify_counter(&file).await.map(drop)
+    }
+
+    /// Confirms the metadata, and records its present state. Call this before a clean stop.
+    pub async fn advance_counter(&self) -> Result<(), Error> {
+        self.shared.advance_counter().await
+    }
+}
+
+struct VerifiedCounter {
+    rebuilt_at_ms: u64,
+    counter: u64,
+    revision: i64,
+}
+
+impl SharedState {
+    async fn run_advances(self: Arc<Self>) {
+        loop {
+            let result = self.advance_counter().await;
+            sleep(add_jitter(MIN_ADVANCE_INTERVAL)).await;
+            let interval = match result {
+                Ok(()) => ADVANCE_INTERVAL,
+                Err(error @ Error::WitnessFile { .. }) => {
+                    tracing::warn!(%error);
+                    ADVANCE_INTERVAL
+                }
+                Err(_) => MIN_ADVANCE_INTERVAL,
+            };
+            let _ = timeout(add_jitter(interval), self.advance_request.notified()).await;
+        }
+    }
+
+    fn format_counter_key(&self) -> String {
+        format_key("witnesses", &self.node)
+    }
+
+    async fn verify_counter(&self, file: &WitnessFile) -> Result<VerifiedCounter, Error> {
+        let stored = self.client.read_value::<u64>(&self.format_counter_key()).await?;
+        let (counter, revision) = stored.map_or((0, 0), |stored| (stored.value, stored.revision));
+        let find_rollback = |record: &ClusterRecord| {
+            let is_behind = (record.rebuilt_at_ms, counter) < (file.rebuilt_at_ms, file.counter);
+            let evidence = format!("node {} has seen a later state of it", self.node);
+            is_behind.then(|| Rollback { node: Some(self.node.clone()), evidence })
+        };
+        let record = self.client.mark_cluster_record(find_rollback).await?;
+        let rebuilt_at_ms = record.ok_or(Error::Uninitialized)?.value.rebuilt_at_ms;
+        self.client.check_cluster().await?;
+        Ok(VerifiedCounter { rebuilt_at_ms, counter, revision })
+    }
+
+    async fn advance_counter(&self) -> Result<(), Error> {
+        let mut file = self.file.lock().await;
+        let VerifiedCounter { rebuilt_at_ms, counter, revision } =
+            self.verify_counter(&file).await?;
+        let (key, counter) = (self.format_counter_key(), counter.max(file.counter) + 1);
+        if let WriteOutcome::Conflict(_) = self.client.swap_value(&key, revision, &counter).await? {
+            return Err(Error::Rejected(format!("{key} changed concurrently")));
+        }
+        *file = WitnessFile { format_version: FORMAT_VERSION, rebuilt_at_ms, counter };
+        let (path, contents) = (self.path.clone(), *file);
+        let result = tokio::task::spawn_blocking(move || write_file(&path, &contents)).await;
+        let result = result.unwrap_or_else(|error| Err(error.into()));
+        result.map_err(|error| Error::from_witness_file(&self.path, error))
+    }
+}
+
+fn read_file(path: &Path) -> Result<WitnessFile, Error> {
+    match fs::read(path) {
+        Ok(bytes) => serde_json::from_slice(&bytes).map_err(|e| Error::from_witness_file(path, e)),
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(WitnessFile::default()),
+        Err(error) => Err(Error::from_witness_file(path, error)),
+    }
+}
+
+fn write_file(path: &Path, contents: &WitnessFile) -> io::Result<()> {
+    let directory = path.parent().ok_or(ErrorKind::InvalidInput)?;
+    let mut temporary = NamedTempFile::new_in(directory)?;
+    temporary.write_all(&serde_json::to_vec(contents)?)?;
+    temporary.as_file().sync_all()?;
+    temporary.persist(path)?;
+    File::open(directory)?.sync_all()
+}
