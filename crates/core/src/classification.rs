@@ -158,3 +158,6 @@ pub fn classify_replica(
     let is_bitmap_valid = !is_across_forced && !summary.is_damaged;
     Verdict::Behind { common_sequence: common_sequence.filter(|_| is_bitmap_valid) }
 }
+
+#[cfg(test)]
+mod tests;

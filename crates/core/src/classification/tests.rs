@@ -1,0 +1,128 @@
+use super::*;
+use crate::{
+    block::ChecksumKey,
+    id::{DiskId, Incarnation, InstanceId, VolumeId},
+    lineage::{ChangeReason, Generation, RETAINED_GENERATION_COUNT},
+    replica::VolumeDescriptor,
+};
+
+fn build_member() -> Member {
+    let node = "node-a".parse().unwrap();
+    Member { node, disk_id: DiskId(1), incarnation: Incarnation(1), instance: InstanceId(1) }
+}
+
+/// Appends a generation in a new epoch. `nonce` tells apart siblings.
+fn extend(lineage: &Lineage, start_sequence: u64, reason: ChangeReason, nonce: u64) -> Lineage {
+    let (parent, mut extended) = (lineage.get_last(), lineage.clone());
+    let epoch = parent.map_or(1, |parent| parent.epoch + 1);
+    let members = vec![build_member()];
+    extended.append_generation(Generation::new(
+        parent,
+        start_sequence,
+        epoch,
+        members,
+        reason,
+        nonce,
+    ));
+    extended
+}
+
+fn create_lineage() -> Lineage {
+    extend(&Lineage::default(), 0, ChangeReason::Created, 0)
+}
+
+fn build_record(ancestry: &Lineage) -> VolumeRecord {
+    let volume =
+        VolumeDescriptor { id: VolumeId(1), size_bytes: 4096, checksum_key: ChecksumKey(1) };
+    let forced = ancestry.iter().rfind(|entry| entry.is_forced());
+    VolumeRecord {
+        epoch: 10_000,
+        head: ancestry.get_last().cloned(),
+        last_forced_epoch: forced.map_or(0, |entry| entry.epoch),
+        ..VolumeRecord::new("volume".parse().unwrap(), volume, 2, [build_member().node])
+    }
+}
+
+fn build_summary(lineage: &Lineage, sequence: u64, acked_sequence: u64) -> ReplicaSummary {
+    ReplicaSummary { lineage: lineage.clone(), sequence, acked_sequence, ..Default::default() }
+}
+
+fn classify(ancestry: &Lineage, summary: &ReplicaSummary) -> Verdict {
+    classify_replica(&build_record(ancestry), Some(ancestry), &build_member(), summary)
+}
+
+#[test]
+fn writes_past_the_fork_diverge_only_if_acknowledged_or_forced() {
+    let first = create_lineage();
+    let ordinary = extend(&first, 8, ChangeReason::MemberRemoved, 0);
+    let forced = extend(&first, 8, ChangeReason::Forced, 0);
+    let diverged = Verdict::Diverged(Divergence::WritesPastFork { fork_sequence: 8 });
+
+    let unacknowledged = build_summary(&first, 10, 8);
+    assert_eq!(classify(&ordinary, &unacknowledged), Verdict::Behind { common_sequence: Some(8) });
+    assert_eq!(classify(&ordinary, &build_summary(&first, 10, 9)), diverged);
+    assert_eq!(classify(&forced, &unacknowledged), diverged);
+    let before_fork = build_summary(&first, 8, 8);
+    assert_eq!(classify(&forced, &before_fork), Verdict::Behind { common_sequence: None });
+}
+
+#[test]
+fn sibling_with_an_equal_number_diverges() {
+    let first = create_lineage();
+    let [ours, theirs] = [1, 2].map(|nonce| extend(&first, 0, ChangeReason::OwnerChanged, nonce));
+    let verdict = classify(&ours, &build_summary(&theirs, 0, 0));
+    assert_eq!(verdict, Verdict::Diverged(Divergence::NotAnAncestor));
+}
+
+#[test]
+fn prepared_entry_is_activated_only_if_committed() {
+    let first = create_lineage();
+    let [committed, torn] =
+        [1, 2].map(|nonce| extend(&first, 5, ChangeReason::OwnerChanged, nonce));
+    let behind = Verdict::Behind { common_sequence: Some(5) };
+    for (prepared, expected) in [(&committed, Verdict::HoldsHead), (&torn, behind)] {
+        let mut summary = build_summary(&first, 5, 5);
+        summary.prepared = prepared.get_last().cloned();
+        settle_prepared(&build_record(&committed), Some(&committed), &mut summary);
+        assert_eq!(classify(&committed, &summary), expected);
+    }
+}
+
+#[test]
+fn nothing_diverges_without_the_ancestry() {
+    let first = create_lineage();
+    let record = build_record(&extend(&first, 0, ChangeReason::Forced, 0));
+    let verdict = classify_replica(&record, None, &build_member(), &build_summary(&first, 9, 9));
+    assert_eq!(verdict, Verdict::Pending);
+}
+
+#[test]
+fn descendant_of_the_head_shows_outdated_metadata() {
+    let first = create_lineage();
+    let summary = build_summary(&extend(&first, 0, ChangeReason::OwnerChanged, 0), 0, 0);
+    assert_eq!(classify(&first, &summary), Verdict::MetadataOutdated);
+    assert_eq!(classify(&Lineage::default(), &summary), Verdict::MetadataOutdated);
+}
+
+#[test]
+fn resyncing_member_does_not_hold_the_head() {
+    let first = create_lineage();
+    let summary = ReplicaSummary { resync_epoch: Some(1), ..build_summary(&first, 3, 3) };
+    assert_eq!(classify(&first, &summary), Verdict::Behind { common_sequence: Some(3) });
+    let forced = extend(&first, 3, ChangeReason::Forced, 0);
+    assert_eq!(classify(&forced, &summary), Verdict::Diverged(Divergence::ResyncBeforeForce));
+}
+
+#[test]
+fn replica_older_than_the_history_is_behind_unless_a_promotion_was_forced() {
+    let first = create_lineage();
+    let mut ancestry = first.clone();
+    for _ in 0..=RETAINED_GENERATION_COUNT {
+        let (parent, reason) = (ancestry.get_last(), ChangeReason::OwnerChanged);
+        ancestry.append_generation(Generation::new(parent, 0, 2, Vec::new(), reason, 0));
+    }
+    let summary = build_summary(&first, 0, 0);
+    assert_eq!(classify(&ancestry, &summary), Verdict::Behind { common_sequence: None });
+    let forced = extend(&ancestry, 0, ChangeReason::Forced, 0);
+    assert_eq!(classify(&forced, &summary), Verdict::Diverged(Divergence::ForcedBeyondHistory));
+}

@@ -1,0 +1,58 @@
+# The protocol core: where it departs from the starting design
+
+The invariants are those of the starting design. These mechanisms differ. None of the choices on this page was
+measured against its alternative; they were made by calculation or by reasoning, as stated.
+
+## Retaining unacknowledged writes
+
+A new owner must replay the highest member's unacknowledged writes to the others, and no absent owner may pin the log.
+
+- *Keep only the extents, and read the data from the image.* Rejected: if two retained writes overlap, replaying the first
+  with the second's data gives a replica a position whose content it does not have. Forbidding overlapping writes in flight fixes that
+  but serializes a hot block, and Zipf 0.99 sends several percent of all writes to one block.
+- *Keep the writes in the replica's state* (chosen). They are shared with the overlay, bounded by the window (4 MiB), and go into a checkpoint like any other field.
+
+A first version started the resync stream at the owner's issued sequence. A replica that had just finished its resync could then
+be adopted by the next owner without holding the unacknowledged writes below its position. The stream now starts at the acknowledged
+sequence, so the retained writes are always a complete suffix.
+
+## No block lock
+
+The design locks a block from the read of a read-modify-write until it is sequenced. Sequential 512-byte writes would then pay one round trip
+each, in series. Instead the block is pinned: fetched once, or taken from the window, and updated by every write that is sequenced meanwhile.
+Repair is the same operation with no new bytes.
+
+## No set of streamed blocks
+
+"A copied block never replaces one that the stream has written" suggests a set that grows with the volume. It is enough to track writes since the
+target read its own checksums of a region, provided that the source reads no earlier than that and that the target uses a reply only after the stream has
+passed the source's position. The second rule also makes the audit counter exact under load: without it, a write in flight looks like a bitmap fault.
+
+## 1 MiB regions, and digests
+
+With 4 MiB regions a dirty region costs 16 KiB of checksums on each side; with 1 MiB it is one table page. For 12,000 scattered writes (a 2 s link drop at 3,000 writes/s, plus
+the bits not yet cleared) that is 48 MB instead of about 170 MB on a 200 GB volume, for a bitmap of 24 KB instead of 6 KB. Exchanging a digest per region first makes the audit
+of a clean 200 GB volume cost 3 MB of network traffic instead of 800 MB.
+
+Bits are cleared with two sets and one split position, not a sequence number per region.
+
+## One resync slot, not two
+
+The design takes a slot on the source and on the target together. Here only the target admits; the source serves all pulls through its own pacer. That needs no
+distributed acquisition, and bounds the same thing, the source's background bytes. The pacer's bound on bytes in flight is per direction: with one bound, two nodes that
+resync from each other would each fill it with their own requests and never serve the other's.
+
+## Creation through the coordinator
+
+The design prepares generation 1 and then creates the record, which leaves orphans after a crash and needs its own code. Here the record is created without a head, and the first owner commits generation 1 like
+any other. A blank replica is complete only while there is no head, since no write can have been sequenced.
+
+## A member names the replica instance
+
+Found by reading, before any test: a replica that is deleted and then created again by a cut-off former owner has the same node, disk and incarnation, but has lost its
+fence. It could have confirmed that owner's reads. The member therefore includes the instance id.
+
+## MessagePack instead of protobuf
+
+prost would need a second set of types with optional fields and integer enums, and conversions for each. serde derives serve the domain types directly; named fields make the stored
+formats extensible, and the wire format is versioned in its handshake.
