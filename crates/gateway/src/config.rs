@@ -1,0 +1,97 @@
+//! The gateway's configuration.
+
+use std::{net::SocketAddr, path::PathBuf, time::Duration};
+
+use mirrorvol_core::{coordinator::CoordinatorConfig, id::Name};
+use serde::{Deserialize, Serialize};
+
+/// When clients of `nbd_address` must use STARTTLS with a certificate.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum TlsMode {
+    /// Unless the address is a loopback address.
+    #[default]
+    Auto,
+    Required,
+    /// Whoever reaches the address can read and write every volume.
+    Disabled,
+}
+
+impl TlsMode {
+    pub fn is_required(self, address: SocketAddr) -> bool {
+        match self {
+            Self::Auto => !address.ip().is_loopback(),
+            Self::Required => true,
+            Self::Disabled => false,
+        }
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Config {
+    pub name: Name,
+    pub etcd_endpoints: Vec<String>,
+    pub credentials_dir: PathBuf,
+    pub metrics_address: Option<SocketAddr>,
+    pub worker_threads: Option<usize>,
+    pub nbd_socket: Option<PathBuf>,
+    pub nbd_address: Option<SocketAddr>,
+    #[serde(default)]
+    pub nbd_tls: TlsMode,
+    /// Lets several TCP connections write to one volume, which gains throughput for copy tools.
+    /// It is off because a write delayed on a lost TCP connection could then overwrite a newer one.
+    /// Turn it on if no TCP client reconnects and resends. See `journal/nbd-reconnect.md`.
+    #[serde(default)]
+    pub tcp_multi_conn: bool,
+    #[serde(default = "get_default_io_timeout", with = "humantime_serde")]
+    pub io_timeout: Duration,
+    #[serde(default = "get_default_eject_timeout", with = "humantime_serde")]
+    pub eject_timeout: Duration,
+    #[serde(default = "get_default_max_connections")]
+    pub max_connections: usize,
+}
+
+fn get_default_io_timeout() -> Duration {
+    CoordinatorConfig::default().io_timeout
+}
+
+fn get_default_eject_timeout() -> Duration {
+    CoordinatorConfig::default().eject_timeout
+}
+
+fn get_default_max_connections() -> usize {
+    4096
+}
+
+impl Config {
+    /// Returns what is wrong with the configuration, if anything.
+    pub(crate) fn find_problem(&self) -> Option<&'static str> {
+        let valid_timeouts = Duration::from_millis(10)..=Duration::from_secs(7 * 24 * 3600);
+        if self.nbd_socket.is_none() && self.nbd_address.is_none() {
+            Some("set nbd_socket, nbd_address or both")
+        } else if !valid_timeouts.contains(&self.io_timeout) {
+            Some("io_timeout must be between 10ms and 7days")
+        } else if !valid_timeouts.contains(&self.eject_timeout) {
+            Some("eject_timeout must be between 10ms and 7days")
+        } else if !(1..=1_000_000).contains(&self.max_connections) {
+            Some("max_connections must be between 1 and 1000000")
+        } else {
+            None
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn tls_is_required_by_default_on_any_address_but_loopback() {
+        let cases =
+            [("127.0.0.1:1", false), ("[::1]:1", false), ("0.0.0.0:1", true), ("[::]:1", true)];
+        for (address, expected) in cases {
+            assert_eq!(TlsMode::default().is_required(address.parse().unwrap()), expected);
+        }
+    }
+}

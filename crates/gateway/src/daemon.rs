@@ -1,0 +1,149 @@
+//! Start, load reporting and shutdown of the gateway.
+
+use std::{io, net::SocketAddr, sync::Arc, time::Duration};
+
+use mirrorvol_core::{
+    coordinator::CoordinatorConfig,
+    id::{Incarnation, Name},
+    record::OwnerKind,
+};
+use mirrorvol_metadata::{Client, GatewayLoad, GatewayRegistration, Registration};
+use mirrorvol_owner::{OwnerIdentity, OwnerPool};
+use mirrorvol_telemetry::{Endpoint, EndpointError, Health};
+use mirrorvol_wire::{Credentials, CredentialsError, Role, credentials::generate_random_bytes};
+use prometheus_client::registry::Registry;
+use tokio::{net::TcpListener, task::JoinSet, time::timeout};
+use tokio_util::{sync::CancellationToken, task::TaskTracker};
+
+use crate::{
+    Config,
+    attachment::Attachments,
+    connection::Transport,
+    listener::{Acceptor, build_tls_policy},
+    socket::{SocketError, SocketFile},
+};
+
+const LOAD_REPORT_INTERVAL: Duration = Duration::from_secs(2);
+/// A volume that is not released by then is recovered by its next owner, as after a crash.
+const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(5);
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error("invalid gateway configuration: {0}")]
+    InvalidConfig(&'static str),
+    #[error("cannot listen on nbd_address {address} ({cause}): choose a free local address")]
+    Listen { address: SocketAddr, cause: io::Error },
+    #[error(transparent)]
+    Socket(#[from] SocketError),
+    #[error(transparent)]
+    Credentials(#[from] CredentialsError),
+    #[error(transparent)]
+    Metadata(#[from] mirrorvol_metadata::Error),
+    #[error(transparent)]
+    Endpoint(#[from] EndpointError),
+}
+
+/// What all connections share.
+pub struct Gateway {
+    pub name: Name,
+    pub io_timeout: Duration,
+    pub metadata: Client,
+    pub registration: Registration<GatewayRegistration>,
+    pub owners: OwnerPool,
+    pub attachments: Attachments,
+    /// The connections and attachments. They end after `shutdown` is cancelled.
+    pub tasks: TaskTracker,
+    pub shutdown: CancellationToken,
+}
+
+/// Serves NBD clients until `shutdown` is cancelled, then releases all volumes.
+pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Error> {
+    config.find_problem().map_or(Ok(()), |problem| Err(Error::InvalidConfig(problem)))?;
+    let credentials = Credentials::load_for(&config.credentials_dir, Role::Gateway, &config.name)?;
+    // Binding comes first: a second process must fail before it replaces the first's registration.
+    let (mut socket, mut tcp_listener, mut endpoint) = (None, None, None);
+    if let Some(path) = &config.nbd_socket {
+        socket = Some(SocketFile::bind(path).await?);
+    }
+    if let Some(address) = config.nbd_address {
+        let listener = TcpListener::bind(address).await;
+        tcp_listener = Some((listener.map_err(|cause| Error::Listen { address, cause })?, address));
+    }
+    if let Some(address) = config.metrics_address {
+        endpoint = Some(Endpoint::bind(address).await?);
+    }
+
+    let mut registry = Registry::default();
+    let gateway = Arc::new(Gateway::start(&config, &credentials, &mut registry, shutdown.clone())?);
+    let acceptor = Arc::new(Acceptor::new(gateway.clone(), config.max_connections, &mut registry));
+    let mut services = JoinSet::new();
+    if let Some(socket) = socket {
+        services.spawn(acceptor.clone().accept_unix(socket));
+    }
+    if let Some((listener, address)) = tcp_listener {
+        let tls = config.nbd_tls.is_required(address).then(|| build_tls_policy(&credentials));
+        let transport = Transport::Tcp { can_multi_conn: config.tcp_multi_conn };
+        services.spawn(acceptor.accept_tcp(listener, transport, tls));
+    }
+    if let Some(endpoint) = endpoint {
+        let gateway = gateway.clone();
+        services.spawn(endpoint.serve(registry, move || gateway.get_health(), shutdown.clone()));
+    }
+    services.spawn(gateway.clone().report_load());
+    tracing::info!(name = %config.name, socket = ?config.nbd_socket, address = ?config.nbd_address, "the gateway is listening");
+
+    shutdown.cancelled().await;
+    services.shutdown().await;
+    gateway.tasks.close();
+    if timeout(SHUTDOWN_TIMEOUT, gateway.tasks.wait()).await.is_err() {
+        tracing::warn!(
+            volume_count = gateway.attachments.lock().len(),
+            "not all volumes were released"
+        );
+    }
+    gateway.registration.deregister().await;
+    Ok(())
+}
+
+impl Gateway {
+    fn start(
+        config: &Config,
+        credentials: &Credentials,
+        registry: &mut Registry,
+        shutdown: CancellationToken,
+    ) -> Result<Self, Error> {
+        let Config { name, io_timeout, eject_timeout, .. } = config.clone();
+        let metadata = Client::new(&config.etcd_endpoints, credentials)?;
+        metadata.register_metrics(registry.sub_registry_with_prefix("mirrorvol"));
+        let incarnation = Incarnation(u64::from_le_bytes(generate_random_bytes()));
+        let load = GatewayLoad::default();
+        let registration = metadata.register_process(GatewayRegistration {
+            name: name.clone(),
+            incarnation,
+            load,
+        });
+        let owners = OwnerPool::new(
+            OwnerIdentity { kind: OwnerKind::Gateway, name: name.clone(), incarnation },
+            CoordinatorConfig { io_timeout, eject_timeout, ..CoordinatorConfig::default() },
+            metadata.clone(),
+            credentials,
+            registry,
+        );
+        let (attachments, tasks) = Default::default();
+        Ok(Self { name, io_timeout, metadata, registration, owners, attachments, tasks, shutdown })
+    }
+
+    fn get_health(&self) -> Health {
+        let is_registered = self.registration.is_registered();
+        if is_registered { Ok(()) } else { Err("the gateway is not registered in etcd".into()) }
+    }
+
+    /// An idle gateway's load does not change, so it writes nothing.
+    async fn report_load(self: Arc<Self>) {
+        loop {
+            tokio::time::sleep(LOAD_REPORT_INTERVAL).await;
+            let load = self.owners.take_recent_load();
+            self.registration.update_value(|registration| registration.load = load);
+        }
+    }
+}

@@ -1,0 +1,108 @@
+//! Per-volume limits on requests and bytes per second.
+//!
+//! Each limit is a token bucket, stored as the time at which its balance returns to zero. A request
+//! passes while both balances are not negative, so one that exceeds the burst size passes too.
+
+use std::time::{Duration, Instant};
+
+use mirrorvol_core::{coordinator::IoRequest, record::IoLimits};
+use mirrorvol_nbd::Submission;
+
+/// An idle volume saves up this much of its rate.
+const BURST_DURATION: Duration = Duration::from_millis(100);
+
+#[derive(Default)]
+pub struct RateLimiter {
+    limits: IoLimits,
+    /// For requests and for bytes. `None` is a full bucket.
+    ready_times: [Option<Instant>; 2],
+}
+
+impl RateLimiter {
+    /// Charges the longest permitted prefix of `batch` and returns its length, or else the time at
+    /// which the first request can pass.
+    pub fn admit_prefix(
+        &mut self,
+        limits: IoLimits,
+        batch: &[Submission],
+        now: Instant,
+    ) -> Result<usize, Instant> {
+        if limits != self.limits {
+            *self = Self { limits, ..Self::default() };
+        }
+        for (index, submission) in batch.iter().enumerate() {
+            // The rest of a long command has been charged as a request already.
+            let skipped_count = usize::from(submission.is_continuation);
+            let ready_time = self.ready_times[skipped_count..].iter().flatten().max();
+            if let Some(&ready_time) = ready_time.filter(|&&time| time > now) {
+                return if index > 0 { Ok(index) } else { Err(ready_time) };
+            }
+            self.charge_request(submission, now);
+        }
+        Ok(batch.len())
+    }
+
+    fn charge_request(&mut self, submission: &Submission, now: Instant) {
+        let transferred_bytes = match &submission.request {
+            IoRequest::Read { length_bytes, .. } => *length_bytes,
+            IoRequest::Write { data, .. } => data.len() as u64,
+            IoRequest::WriteZeros { .. } | IoRequest::ReadAllocation { .. } => 0,
+        };
+        let charges = [
+            (self.limits.requests_per_second, u64::from(!submission.is_continuation)),
+            (self.limits.bytes_per_second, transferred_bytes),
+        ];
+        let full_time = now.checked_sub(BURST_DURATION).unwrap_or(now);
+        for (ready_time, (rate, amount)) in self.ready_times.iter_mut().zip(charges) {
+            let Some(rate) = rate else { continue };
+            let cost = Duration::from_secs_f64(amount as f64 / rate.max(1) as f64);
+            *ready_time = Some(ready_time.map_or(full_time, |time| time.max(full_time)) + cost);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn build_reads(length_bytes: u64, segment_count: u64) -> Vec<Submission> {
+        let request = IoRequest::Read { offset_bytes: 0, length_bytes };
+        let build_read = |tag| Submission {
+            tag,
+            request: request.clone(),
+            is_continuation: tag % segment_count > 0,
+        };
+        (0..4000).map(build_read).collect()
+    }
+
+    /// Returns how many of `batch` pass in 10 s.
+    fn count_admitted(limits: IoLimits, batch: &[Submission]) -> usize {
+        let (mut limiter, start) = (RateLimiter::default(), Instant::now());
+        let (mut now, mut count) = (start, 0);
+        while now <= start + Duration::from_secs(10) && count < batch.len() {
+            match limiter.admit_prefix(limits, &batch[count..], now) {
+                Ok(admitted_count) => count += admitted_count,
+                Err(ready_time) => now = ready_time,
+            }
+        }
+        count
+    }
+
+    #[test]
+    fn the_lower_limit_sets_the_rate() {
+        let limits = IoLimits { requests_per_second: Some(100), bytes_per_second: Some(1_000_000) };
+        assert_eq!(count_admitted(limits, &build_reads(1000, 1)), 1011);
+        assert_eq!(count_admitted(limits, &build_reads(100_000, 1)), 102);
+        assert_eq!(count_admitted(limits, &build_reads(1000, 2)), 2 * 1011);
+    }
+
+    #[test]
+    fn raised_limit_applies_at_once() {
+        let (mut limiter, now) = (RateLimiter::default(), Instant::now());
+        let batch = build_reads(4096, 1);
+        let limit_bytes = |rate| IoLimits { bytes_per_second: Some(rate), ..IoLimits::default() };
+        assert_eq!(limiter.admit_prefix(limit_bytes(1), &batch, now), Ok(1));
+        assert!(limiter.admit_prefix(limit_bytes(1), &batch, now).is_err());
+        assert_eq!(limiter.admit_prefix(limit_bytes(1 << 40), &batch, now), Ok(batch.len()));
+    }
+}

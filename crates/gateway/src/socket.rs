@@ -1,0 +1,85 @@
+//! The listening Unix socket and its file.
+
+use std::{
+    fs::{self, Permissions},
+    io::{self, ErrorKind},
+    os::unix::fs::{FileTypeExt, PermissionsExt},
+    path::{Path, PathBuf},
+};
+
+use tokio::net::{UnixListener, UnixSocket, UnixStream};
+
+/// The owner and its group can connect.
+const SOCKET_MODE: u32 = 0o660;
+const LISTEN_BACKLOG: u32 = 4096;
+
+#[derive(Debug, thiserror::Error)]
+pub enum SocketError {
+    #[error("another process listens on nbd_socket {0:?}: stop it, or choose another path")]
+    InUse(PathBuf),
+    #[error("nbd_socket {0:?} exists and is not a socket: choose another path")]
+    NotASocket(PathBuf),
+    #[error("cannot listen on nbd_socket {0:?} ({1}): use a short path in a writable directory")]
+    Io(PathBuf, io::Error),
+}
+
+/// Removes its file when it is dropped.
+pub struct SocketFile {
+    pub listener: UnixListener,
+    path: PathBuf,
+}
+
+impl SocketFile {
+    /// Replaces a socket file on which nothing listens.
+    pub async fn bind(path: &Path) -> Result<Self, SocketError> {
+        let wrap_error = |cause| SocketError::Io(path.to_owned(), cause);
+        if let Ok(metadata) = fs::symlink_metadata(path) {
+            if !metadata.file_type().is_socket() {
+                return Err(SocketError::NotASocket(path.to_owned()));
+            }
+            match UnixStream::connect(path).await {
+                Ok(_) => return Err(SocketError::InUse(path.to_owned())),
+                Err(error) if error.kind() == ErrorKind::ConnectionRefused => {
+                    fs::remove_file(path).map_err(wrap_error)?;
+                }
+                Err(error) => return Err(wrap_error(error)),
+            }
+        }
+        let socket = UnixSocket::new_stream().map_err(wrap_error)?;
+        socket.bind(path).map_err(wrap_error)?;
+        // Nobody can connect before `listen`, so the mode that the umask gave is never usable.
+        fs::set_permissions(path, Permissions::from_mode(SOCKET_MODE)).map_err(wrap_error)?;
+        let listener = socket.listen(LISTEN_BACKLOG).map_err(wrap_error)?;
+        Ok(Self { listener, path: path.to_owned() })
+    }
+}
+
+impl Drop for SocketFile {
+    fn drop(&mut self) {
+        if let Err(error) = fs::remove_file(&self.path) {
+            tracing::warn!(path = ?self.path, %error, "cannot remove the NBD socket");
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn only_a_stale_socket_file_is_replaced() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("nbd.sock");
+        fs::write(&path, "data").unwrap();
+        assert!(matches!(SocketFile::bind(&path).await, Err(SocketError::NotASocket(_))));
+        fs::remove_file(&path).unwrap();
+
+        drop(UnixListener::bind(&path).unwrap());
+        let socket = SocketFile::bind(&path).await.unwrap();
+        assert_eq!(fs::metadata(&path).unwrap().permissions().mode() & 0o777, 0o660);
+        assert!(matches!(SocketFile::bind(&path).await, Err(SocketError::InUse(_))));
+        UnixStream::connect(&path).await.unwrap();
+        drop(socket);
+        assert!(!path.exists());
+    }
+}

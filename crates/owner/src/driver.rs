@@ -1,0 +1,198 @@
+//! One coordinator behind a mutex, driven by whichever task has input for it.
+//!
+//! That task also performs the resulting actions, before it unlocks: messages reach the link queues
+//! in the coordinator's order, and a request passes through no other task. Link and reply queues
+//! are locked after the driver, never before.
+
+use std::{
+    future::poll_fn,
+    pin::Pin,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use mirrorvol_core::{
+    coordinator::{Action, CloseReason, Coordinator},
+    id::Name,
+    record::{StoredRecord, VolumeRecord},
+};
+use parking_lot::Mutex;
+use tokio::{
+    sync::watch,
+    time::{Sleep, sleep},
+};
+
+use crate::{VolumeStatus, client::Clients, metrics::RequestSample, pool::PoolState};
+
+/// Keeps the deadline of a closed coordinator, `Duration::MAX`, from overflowing an `Instant`.
+const MAX_TIMER_DURATION: Duration = Duration::from_secs(3600);
+
+pub struct Driver {
+    pool: Arc<PoolState>,
+    name: Name,
+    state: Mutex<DriverState>,
+    pub status: watch::Sender<VolumeStatus>,
+}
+
+pub struct DriverState {
+    pub coordinator: Coordinator,
+    pub clients: Clients,
+    /// False once the release has begun, so that the drain ends.
+    pub is_accepting: bool,
+    close_reason: Option<CloseReason>,
+    /// Any task can make it earlier without waking the task that waits for it.
+    timer: Pin<Box<Sleep>>,
+    /// When `timer` fires. It is never later than the coordinator's deadline.
+    timer_deadline: Duration,
+    samples: Vec<RequestSample>,
+}
+
+impl Driver {
+    pub fn new(pool: Arc<PoolState>, coordinator: Coordinator) -> Self {
+        let state = DriverState {
+            coordinator,
+            clients: Clients::default(),
+            is_accepting: true,
+            close_reason: None,
+            timer: Box::pin(sleep(Duration::ZERO)),
+            timer_deadline: Duration::ZERO,
+            samples: Vec::new(),
+        };
+        let record = Arc::new(state.coordinator.get_record().clone());
+        Self {
+            pool,
+            name: record.name.clone(),
+            status: watch::Sender::new(state.build_status(record)),
+            state: Mutex::new(state),
+        }
+    }
+
+    /// Supplies ticks and record changes until the coordinator closes.
+    pub async fn run_until_closed(self: Arc<Self>) {
+        let supply_ticks = async {
+            loop {
+                poll_fn(|context| self.state.lock().timer.as_mut().poll(context)).await;
+                self.apply_input(|state, _| state.timer_deadline = Duration::MAX);
+                if self.state.lock().close_reason.is_some() {
+                    break;
+                }
+            }
+        };
+        let supply_changes = async {
+            let mut watch = self.pool.metadata.watch_entry::<VolumeRecord>(&self.name);
+            while let Some(entry) = watch.recv().await {
+                let stored = entry.map(StoredRecord::from);
+                self.apply_input(|state, now| state.coordinator.handle_record_change(stored, now));
+            }
+            std::future::pending().await
+        };
+        let mut status = self.status.subscribe();
+        tokio::select! {
+            () = supply_ticks => {}
+            () = supply_changes => {}
+            _ = status.wait_for(|status| status.close_reason.is_some()) => {}
+        }
+    }
+
+    /// Gives the coordinator one batch of input, and performs everything that follows from it.
+    pub fn apply_input<T>(
+        self: &Arc<Self>,
+        input: impl FnOnce(&mut DriverState, Duration) -> T,
+    ) -> T {
+        let mut guard = self.state.lock();
+        let state = &mut *guard;
+        let now = self.pool.start_time.elapsed();
+        let output = input(state, now);
+        if state.close_reason.is_some() {
+            return output;
+        }
+        if state.coordinator.get_deadline() <= now {
+            state.coordinator.handle_tick(now);
+        }
+        let mut events = Vec::new();
+        while let Some(action) = state.coordinator.poll_action() {
+            match action {
+                Action::Send { node, request } => self.pool.links.send(&node, request),
+                Action::Complete { id, result } => {
+                    state.samples.push(state.clients.complete_request(id, result, now));
+                }
+                Action::SwapRecord { expected_revision, record } => {
+                    tokio::spawn(self.clone().swap_record(expected_revision, record));
+                }
+                Action::ReadRecord => _ = tokio::spawn(self.clone().read_record()),
+                Action::Report(event) => events.push(event),
+                Action::Close(reason) => {
+                    state.is_accepting = false;
+                    state
+                        .clients
+                        .close_waiting_clients(&mut state.coordinator, &reason.to_string());
+                    state.close_reason = Some(reason);
+                    break;
+                }
+            }
+        }
+        state.advance_timer(self.pool.start_time, now);
+        self.pool.metrics.record_requests(&mut state.samples);
+        let status_change = self.publish_status(state);
+        drop(guard);
+        for event in events {
+            self.pool.events.report_event(&self.name, event);
+        }
+        if let Some((previous, current)) = status_change {
+            self.pool.events.report_status_change(&previous, &current);
+        }
+        output
+    }
+
+    /// Returns the previous and the new status if they differ.
+    fn publish_status(&self, state: &DriverState) -> Option<(VolumeStatus, VolumeStatus)> {
+        let published = self.status.borrow();
+        let record = state.coordinator.get_record();
+        let is_same_record = record.version == published.record.version;
+        if is_same_record
+            && published.close_reason == state.close_reason
+            && published.availability == state.coordinator.get_availability()
+            && published.is_settled == state.coordinator.is_settled()
+        {
+            return None;
+        }
+        let record =
+            if is_same_record { published.record.clone() } else { Arc::new(record.clone()) };
+        drop(published);
+        let status = state.build_status(record);
+        Some((self.status.send_replace(status.clone()), status))
+    }
+
+    async fn swap_record(self: Arc<Self>, expected_revision: i64, record: Box<VolumeRecord>) {
+        let outcome = self.pool.metadata.swap_record(expected_revision, &record).await;
+        self.apply_input(|state, now| state.coordinator.handle_swap_outcome(outcome, now));
+    }
+
+    async fn read_record(self: Arc<Self>) {
+        let result = self.pool.metadata.read_record(&self.name).await.map_err(|error| {
+            tracing::debug!(volume = %self.name, %error, "cannot read the volume record");
+        });
+        self.apply_input(|state, now| state.coordinator.handle_record_read(result, now));
+    }
+}
+
+impl DriverState {
+    fn build_status(&self, record: Arc<VolumeRecord>) -> VolumeStatus {
+        VolumeStatus {
+            record,
+            availability: self.coordinator.get_availability(),
+            is_settled: self.coordinator.is_settled(),
+            close_reason: self.close_reason.clone(),
+        }
+    }
+
+    /// A later deadline does not move the timer: one needless wakeup costs less than a timer update
+    /// for each request.
+    fn advance_timer(&mut self, start_time: Instant, now: Duration) {
+        let deadline = self.coordinator.get_deadline().min(now + MAX_TIMER_DURATION);
+        if deadline < self.timer_deadline {
+            self.timer_deadline = deadline;
+            self.timer.as_mut().reset((start_time + deadline).into());
+        }
+    }
+}

@@ -1,0 +1,186 @@
+//! Logs and counts what happens to owned volumes, and stores the notable part in etcd's history.
+
+use std::sync::Arc;
+
+use mirrorvol_core::{
+    classification::Verdict,
+    coordinator::{CloseReason, Event},
+    id::Name,
+    lineage::Generation,
+    record::Availability,
+};
+use mirrorvol_metadata::{Client, EventLevel};
+use prometheus_client::{
+    metrics::{counter::Counter, family::Family},
+    registry::Registry,
+};
+use tokio::sync::Semaphore;
+
+use crate::VolumeStatus;
+
+/// Past this many unfinished writes to the history, an event is only logged and counted.
+const MAX_PENDING_EVENTS: usize = 2048;
+
+pub struct EventReporter {
+    source: Name,
+    metadata: Client,
+    pending_slots: Arc<Semaphore>,
+    events: Family<[(&'static str, &'static str); 1], Counter>,
+    generation_changes: Family<[(&'static str, String); 1], Counter>,
+}
+
+struct Report {
+    kind: &'static str,
+    /// `None` keeps a routine event out of the history.
+    level: Option<EventLevel>,
+    node: Option<Name>,
+    message: String,
+}
+
+impl EventReporter {
+    pub fn new(source: Name, metadata: Client, registry: &mut Registry) -> Self {
+        let (events, generation_changes) = (Family::default(), Family::default());
+        registry.register("volume_events", "Events of owned volumes", events.clone());
+        let help = "Generations that this process committed";
+        registry.register("generation_changes", help, generation_changes.clone());
+        let pending_slots = Arc::new(Semaphore::new(MAX_PENDING_EVENTS));
+        Self { source, metadata, pending_slots, events, generation_changes }
+    }
+
+    pub fn report_event(&self, volume: &Name, event: Event) {
+        if let Event::GenerationCommitted(generation) = &event {
+            let reason = generation.reason.to_string().replace(' ', "_");
+            self.generation_changes.get_or_create(&[("reason", reason)]).inc();
+        }
+        self.publish_report(volume, describe_event(event));
+    }
+
+    pub fn report_status_change(&self, previous: &VolumeStatus, current: &VolumeStatus) {
+        if let Some(report) = describe_status_change(previous, current) {
+            self.publish_report(&current.record.name, report);
+        }
+    }
+
+    fn publish_report(&self, volume: &Name, report: Report) {
+        let Report { kind, level, node, message } = report;
+        self.events.get_or_create(&[("kind", kind)]).inc();
+        match level {
+            None | Some(EventLevel::Info) => tracing::info!(%volume, kind, "{message}"),
+            Some(EventLevel::Warning) => tracing::warn!(%volume, kind, "{message}"),
+            Some(EventLevel::Error) => tracing::error!(%volume, kind, "{message}"),
+        }
+        let Some(level) = level else { return };
+        let Ok(slot) = self.pending_slots.clone().try_acquire_owned() else { return };
+        let mut event = mirrorvol_metadata::Event::new(level, self.source.clone(), message);
+        (event.volume, event.node) = (Some(volume.clone()), node);
+        let metadata = self.metadata.clone();
+        tokio::spawn(async move {
+            if let Err(error) = metadata.store_event(&event).await {
+                tracing::debug!(%error, "cannot store an event");
+            }
+            drop(slot);
+        });
+    }
+}
+
+fn describe_event(event: Event) -> Report {
+    use EventLevel::{Error, Info, Warning};
+    let (kind, level, message, node) = match event {
+        Event::GenerationCommitted(generation) => {
+            let level = if generation.is_forced() { Warning } else { Info };
+            ("generation_committed", Some(level), describe_generation(&generation), None)
+        }
+        Event::Classified { node, verdict } => {
+            let (kind, level) = match verdict {
+                Verdict::Diverged(_) => ("replica_quarantined", Some(Error)),
+                _ => ("replica_classified", None),
+            };
+            (kind, level, format!("classified the replica on {node}: {verdict}"), Some(node))
+        }
+        Event::Ejected { node, cause } => {
+            let message = format!("ejected the replica on {node}: {cause}");
+            ("replica_ejected", Some(Warning), message, Some(node))
+        }
+        Event::ResyncStarted { node, source } => {
+            let message = format!("started to resync the replica on {node} from {source}");
+            ("resync_started", Some(Info), message, Some(node))
+        }
+        Event::ResyncFailed { node, cause } => {
+            let message = format!("the resync of the replica on {node} failed: {cause}");
+            ("resync_failed", Some(Warning), message, Some(node))
+        }
+        Event::ResyncFinished { node } => {
+            let message = format!("finished the resync of the replica on {node}");
+            ("resync_finished", Some(Info), message, Some(node))
+        }
+        Event::HistoryDiscarded { node } => {
+            let message = format!("discarded the diverged history of the replica on {node}");
+            ("history_discarded", Some(Warning), message, Some(node))
+        }
+        Event::CorruptionFound { node, block } => {
+            let message = format!("block {block} of the replica on {node} is corrupt");
+            ("corruption_found", Some(Warning), message, Some(node))
+        }
+        Event::BlockRepaired { block } => {
+            ("block_repaired", None, format!("repaired block {block}"), None)
+        }
+        Event::ScrubFinished(result) => {
+            let message = format!(
+                "scrubbed {} replicas: {} blocks repaired, {} blocks lost",
+                result.replica_count, result.repaired_block_count, result.lost_block_count
+            );
+            let level = if result.lost_block_count > 0 { Error } else { Info };
+            ("scrub_finished", Some(level), message, None)
+        }
+    };
+    Report { kind, level, node, message }
+}
+
+fn describe_generation(generation: &Generation) -> String {
+    let Generation { number, id, reason, epoch, start_sequence, members, .. } = generation;
+    let nodes: Vec<_> = members.iter().map(|member| member.node.as_str()).collect();
+    format!(
+        "committed generation {number} ({id:?}): {reason}; members {}; epoch {epoch}; after write \
+         {start_sequence}",
+        nodes.join(", ")
+    )
+}
+
+fn describe_status_change(previous: &VolumeStatus, current: &VolumeStatus) -> Option<Report> {
+    if let Some(reason) = &current.close_reason {
+        let (kind, level) = match reason {
+            CloseReason::Released | CloseReason::Deleted => ("ownership_released", None),
+            CloseReason::Contended => ("takeover_contended", None),
+            CloseReason::Fenced => ("owner_fenced", Some(EventLevel::Warning)),
+            _ => ("ownership_failed", Some(EventLevel::Error)),
+        };
+        let message = format!("ownership ended: {reason}");
+        return Some(Report { kind, level, node: None, message });
+    }
+    let (kind, level) = match &current.availability {
+        availability if *availability == previous.availability => return None,
+        Availability::Starting => return None,
+        Availability::Writable => ("volume_writable", None),
+        Availability::ReadOnly => ("volume_read_only", Some(EventLevel::Warning)),
+        _ => ("volume_unavailable", Some(EventLevel::Error)),
+    };
+    Some(Report { kind, level, node: None, message: describe_availability(&current.availability) })
+}
+
+pub fn describe_availability(availability: &Availability) -> String {
+    match availability {
+        Availability::Starting => "the takeover is in progress".to_owned(),
+        Availability::Writable => "the volume is writable".to_owned(),
+        Availability::ReadOnly => {
+            "writes wait: fewer than min_write_replicas replicas can take them".to_owned()
+        }
+        Availability::Unavailable { waiting_for } if waiting_for.is_empty() => {
+            "the volume is unavailable: no replica is proven current".to_owned()
+        }
+        Availability::Unavailable { waiting_for } => format!(
+            "the volume is unavailable: no reachable replica is proven current; it waits for {}",
+            waiting_for.iter().map(Name::as_str).collect::<Vec<_>>().join(", ")
+        ),
+        Availability::MetadataOutdated { .. } => CloseReason::MetadataOutdated.to_string(),
+    }
+}

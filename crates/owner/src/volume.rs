@@ -1,0 +1,71 @@
+//! The handle of one ownership of a volume, from its takeover until it closes.
+
+use std::sync::Arc;
+
+use mirrorvol_core::{
+    coordinator::CloseReason,
+    record::{Availability, StoredRecord, VolumeRecord},
+};
+use tokio::sync::watch;
+
+use crate::{ClientConnection, VolumeClient, driver::Driver};
+
+#[derive(Clone, Debug)]
+pub struct VolumeStatus {
+    /// The newest record that the owner knows.
+    pub record: Arc<VolumeRecord>,
+    pub availability: Availability,
+    /// No resync, scrub or generation change is running or possible now.
+    pub is_settled: bool,
+    pub close_reason: Option<CloseReason>,
+}
+
+/// The ownership outlives its handles. It ends by `release`, or when it is lost.
+#[derive(Clone)]
+pub struct OwnedVolume(pub(crate) Arc<Driver>);
+
+impl OwnedVolume {
+    /// Stops accepting requests, answers the outstanding ones, and seals the record.
+    pub fn release(&self) {
+        self.0.apply_input(|state, now| {
+            state.is_accepting = false;
+            state.coordinator.release(now);
+        });
+    }
+
+    /// Supplies a record that the caller has read, and that the watch may not have delivered yet.
+    pub fn update_record(&self, stored: Option<StoredRecord>) {
+        self.0.apply_input(|state, now| state.coordinator.handle_record_change(stored, now));
+    }
+
+    /// Withdraws the requests of connections that their clients have closed, then adds this one.
+    pub fn add_client(&self, connection: Arc<dyn ClientConnection>) -> VolumeClient {
+        let driver = self.0.clone();
+        let id = driver
+            .apply_input(|state, _| state.clients.add_client(connection, &mut state.coordinator));
+        VolumeClient { driver, id }
+    }
+
+    pub fn get_status(&self) -> VolumeStatus {
+        self.0.status.borrow().clone()
+    }
+
+    pub fn watch_status(&self) -> watch::Receiver<VolumeStatus> {
+        self.0.status.subscribe()
+    }
+
+    /// Waits until `condition` holds, unless the ownership ends first.
+    pub async fn wait_until(
+        &self,
+        mut condition: impl FnMut(&VolumeStatus) -> bool,
+    ) -> Result<VolumeStatus, CloseReason> {
+        let mut receiver = self.watch_status();
+        let status = receiver.wait_for(|status| status.close_reason.is_some() || condition(status));
+        let status = status.await.expect("this handle keeps the sender").clone();
+        status.close_reason.clone().map_or(Ok(status), Err)
+    }
+
+    pub async fn wait_until_closed(&self) -> CloseReason {
+        self.wait_until(|_| false).await.expect_err("only closing ends the wait")
+    }
+}
