@@ -1,0 +1,193 @@
+//! The client of the controllers' HTTP API.
+//!
+//! A query is repeated at further controllers until one answers. A change is sent once, to a
+//! controller that has just answered a query, because a change without a response may have applied.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Context as _, Result, anyhow};
+use futures_util::{StreamExt, stream::FuturesUnordered};
+use mirrorvol_api::{
+    ApiError, Empty, ErrorCode,
+    routes::{self, Method, Route},
+};
+use mirrorvol_core::id::Name;
+use mirrorvol_wire::{Credentials, credentials::OperatorToken};
+use reqwest::{RequestBuilder, Response, Url, redirect::Policy};
+use serde::{Serialize, de::DeserializeOwned};
+
+use super::cluster_file::ClusterFile;
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
+const QUERY_TIMEOUT: Duration = Duration::from_secs(20);
+/// The longest silence within any response. Bulk creation and rebuilds respond only when finished.
+const READ_TIMEOUT: Duration = Duration::from_secs(600);
+const POLL_OUTAGE_TIMEOUT: Duration = Duration::from_secs(60);
+/// A query goes to each further controller after this much more time.
+const FAILOVER_DELAY: Duration = Duration::from_millis(300);
+
+pub struct ApiClient {
+    http: reqwest::Client,
+    controller_urls: Vec<Url>,
+    token: OperatorToken,
+}
+
+impl ApiClient {
+    pub fn new(cluster_file: &ClusterFile) -> Result<Self> {
+        let directory = &cluster_file.credentials_dir;
+        let http = reqwest::Client::builder()
+            .tls_backend_preconfigured(Credentials::load(directory)?.build_client_config())
+            .no_proxy()
+            .redirect(Policy::none())
+            .connect_timeout(CONNECT_TIMEOUT)
+            .read_timeout(READ_TIMEOUT)
+            .build()?;
+        let urls = cluster_file.controller_urls.iter().map(|text| {
+            let url = Url::parse(text).ok().filter(|url| matches!(url.scheme(), "http" | "https"));
+            url.with_context(|| format!("controller_urls has {text:?}; use https://HOST:PORT"))
+        });
+        let controller_urls = urls.collect::<Result<_>>()?;
+        Ok(Self { http, controller_urls, token: OperatorToken::load(directory)? })
+    }
+
+    pub async fn fetch_value<T: DeserializeOwned>(
+        &self,
+        route: Route<Empty, T>,
+        names: &[&Name],
+    ) -> Result<T> {
+        self.call_route(route, names, &Empty {}).await
+    }
+
+    /// For commands that wait: retries for `POLL_OUTAGE_TIMEOUT` while no controller answers.
+    pub async fn poll_value<T: DeserializeOwned>(
+        &self,
+        route: Route<Empty, T>,
+        names: &[&Name],
+    ) -> Result<T> {
+        let deadline = Instant::now() + POLL_OUTAGE_TIMEOUT;
+        loop {
+            match self.query_controllers(&route, names, &Empty {}).await {
+                Err(error) if is_transient(&error) && Instant::now() < deadline => {
+                    tokio::time::sleep(FAILOVER_DELAY).await;
+                }
+                result => return Ok(result?.1),
+            }
+        }
+    }
+
+    pub async fn call_route<Request: Serialize, T: DeserializeOwned>(
+        &self,
+        route: Route<Request, T>,
+        names: &[&Name],
+        request: &Request,
+    ) -> Result<T> {
+        if route.method == Method::Get {
+            return Ok(self.query_controllers(&route, names, request).await?.1);
+        }
+        let url = self.select_controller().await?;
+        let response = self.build_request(url, &route, names, request).send().await;
+        decode_response(response).await.map_err(|error| {
+            let is_unsent = error.downcast_ref().is_some_and(reqwest::Error::is_connect);
+            if error.is::<ApiError>() {
+                error
+            } else if is_unsent {
+                describe_outage(&[(url, error)])
+            } else {
+                anyhow!(
+                    "the controller at {url} did not complete its response ({}). The change may \
+                     have been applied: check the status before repeating the command",
+                    error.root_cause()
+                )
+            }
+        })
+    }
+
+    /// Returns a successful response whose body has not been read.
+    pub async fn open_stream<T>(
+        &self,
+        route: Route<Empty, T>,
+        names: &[&Name],
+    ) -> Result<Response> {
+        let url = self.select_controller().await?;
+        let response = self.build_request(url, &route, names, &Empty {}).send().await;
+        check_status(response.map_err(|error| describe_outage(&[(url, error.into())]))?).await
+    }
+
+    async fn select_controller(&self) -> Result<&Url> {
+        match self.controller_urls.as_slice() {
+            [url] => Ok(url),
+            _ => Ok(self.query_controllers(&routes::GET_CLUSTER, &[], &Empty {}).await?.0),
+        }
+    }
+
+    async fn query_controllers<Request: Serialize, T: DeserializeOwned>(
+        &self,
+        route: &Route<Request, T>,
+        names: &[&Name],
+        request: &Request,
+    ) -> Result<(&Url, T)> {
+        let attempts = self.controller_urls.iter().zip(0..).map(|(url, index)| async move {
+            tokio::time::sleep(FAILOVER_DELAY * index).await;
+            let request = self.build_request(url, route, names, request).timeout(QUERY_TIMEOUT);
+            (url, decode_response(request.send().await).await)
+        });
+        let mut attempts: FuturesUnordered<_> = attempts.collect();
+        let mut failures = Vec::new();
+        while let Some((url, result)) = attempts.next().await {
+            match result {
+                Ok(value) => return Ok((url, value)),
+                Err(error) if is_transient(&error) => failures.push((url, error)),
+                Err(error) => return Err(error),
+            }
+        }
+        Err(describe_outage(&failures))
+    }
+
+    fn build_request<Request: Serialize, T>(
+        &self,
+        controller_url: &Url,
+        route: &Route<Request, T>,
+        names: &[&Name],
+        request: &Request,
+    ) -> RequestBuilder {
+        let mut url = controller_url.clone();
+        url.set_path(&route.format_path(names));
+        let builder = match route.method {
+            Method::Get => self.http.get(url).query(request),
+            Method::Delete => self.http.delete(url).query(request),
+            Method::Post => self.http.post(url).json(request),
+            Method::Put => self.http.put(url).json(request),
+        };
+        builder.bearer_auth(self.token.as_str())
+    }
+}
+
+/// Returns whether another controller, or a later attempt, may succeed.
+pub fn is_transient(error: &anyhow::Error) -> bool {
+    error.downcast_ref::<ApiError>().is_none_or(|error| error.code == ErrorCode::Unavailable)
+}
+
+fn describe_outage(failures: &[(&Url, anyhow::Error)]) -> anyhow::Error {
+    let causes = failures.iter().map(|(url, error)| format!("\n  {url}: {}", error.root_cause()));
+    anyhow!(
+        "no controller could serve the request:{}\nCheck that a controller and etcd are running, \
+         and that controller_urls in the cluster file is correct. Attached volumes do not depend \
+         on the controllers.",
+        causes.collect::<String>()
+    )
+}
+
+async fn check_status(response: Response) -> Result<Response> {
+    let status = response.status();
+    if status.is_success() {
+        return Ok(response);
+    }
+    Err(match response.json::<ApiError>().await {
+        Ok(error) => error.into(),
+        Err(_) => anyhow!("HTTP status {status} without a mirrorvol error in the body"),
+    })
+}
+
+async fn decode_response<T: DeserializeOwned>(response: reqwest::Result<Response>) -> Result<T> {
+    Ok(check_status(response?).await?.json().await?)
+}

@@ -1,0 +1,204 @@
+//! `mirrorvol cluster`.
+
+use std::time::{Duration, SystemTime};
+
+use anyhow::{Result, ensure};
+use clap::Subcommand;
+use console::Term;
+use mirrorvol_api::{ClusterStatus, RebuildCluster, RebuildReport, ResyncSummary, routes};
+
+use super::{
+    Context,
+    client::is_transient,
+    format::{
+        build_row, format_bytes, format_count, format_list, format_optional, format_percent,
+        format_seconds, print_line, render_table,
+    },
+};
+
+const WATCH_INTERVAL: Duration = Duration::from_secs(1);
+const BAR_WIDTH: u64 = 20;
+
+#[derive(Subcommand)]
+pub enum ClusterCommand {
+    /// Show volumes by state, racks, resync progress and foreground latency
+    Status {
+        /// Refresh every second until interrupted. With --json, print one object per line
+        #[arg(long)]
+        watch: bool,
+    },
+    /// Rebuild the volume records from the replicas, after etcd was lost or restored from a backup
+    Rebuild {
+        /// Write the records. Without it, the command only shows what it would write
+        #[arg(long)]
+        yes: bool,
+    },
+}
+
+pub async fn run_command(context: &Context, command: ClusterCommand) -> Result<()> {
+    match command {
+        ClusterCommand::Status { watch: true } => watch_status(context).await,
+        ClusterCommand::Status { watch: false } => {
+            let status = context.api.fetch_value(routes::GET_CLUSTER, &[]).await?;
+            context.print_result(&status, render_status)
+        }
+        ClusterCommand::Rebuild { yes } => {
+            let request = RebuildCluster { is_dry_run: !yes };
+            let report = context.api.call_route(routes::REBUILD_CLUSTER, &[], &request).await?;
+            context.print_result(&report, |report| render_rebuild(report, yes))?;
+            ensure!(yes, "nothing was changed: add --yes to write these records");
+            ensure!(
+                report.refused.is_empty(),
+                "the rebuild refused {}: follow the steps above, then repeat it",
+                format_count(report.refused.len(), "volume")
+            );
+            Ok(())
+        }
+    }
+}
+
+/// Redraws a terminal. A pipe or a file gets one line per interval.
+async fn watch_status(context: &Context) -> Result<()> {
+    let terminal = Term::stdout();
+    loop {
+        let result = context.api.fetch_value(routes::GET_CLUSTER, &[]).await;
+        let time = humantime::format_rfc3339_seconds(SystemTime::now());
+        match result {
+            Ok(status) if terminal.is_term() && !context.is_json => {
+                let text = format!("{time}\n\n{}", render_status(&status));
+                let line_count = usize::from(terminal.size().0).saturating_sub(1);
+                terminal.clear_screen()?;
+                print_line(&text.lines().take(line_count).collect::<Vec<_>>().join("\n"))?;
+            }
+            Ok(status) => context.print_result(&status, |status| {
+                let (volumes, resync) = (describe_volumes(status), describe_resync(&status.resync));
+                format!("{time}  volumes: {volumes} | resync: {resync} | {}", describe_load(status))
+            })?,
+            Err(error) if is_transient(&error) => eprintln!("{time}  {error:#}"),
+            Err(error) => return Err(error),
+        }
+        tokio::time::sleep(WATCH_INTERVAL).await;
+    }
+}
+
+fn render_status(status: &ClusterStatus) -> String {
+    let node_count: usize = status.racks.iter().map(|rack| rack.node_count).sum();
+    let up_node_count: usize = status.racks.iter().map(|rack| rack.up_node_count).sum();
+    let controllers = status.controllers.iter().map(|name| {
+        let is_elected = status.elected_controller.as_ref() == Some(name);
+        format!("{name}{}", if is_elected { " (elected)" } else { "" })
+    });
+    let (allocated, capacity) =
+        (format_bytes(status.allocated_bytes), format_bytes(status.capacity_bytes));
+    let attached = format_count(status.volumes.attached, "volume");
+    let mut fields = vec![
+        build_row!["Volumes:", describe_volumes(status)],
+        build_row!["Resync:", describe_resync(&status.resync)],
+        build_row!["Foreground:", describe_load(status)],
+        build_row!["Nodes:", format!("{up_node_count} of {node_count} up")],
+        build_row!["Gateways:", format!("{} up, {attached} attached", status.gateways.len())],
+        build_row!["Controllers:", format_list(controllers)],
+        build_row!["Space:", format!("{allocated} allocated, {capacity} capacity")],
+    ];
+    fields.extend(status.warnings.iter().map(|warning| build_row!["Warning:", warning]));
+
+    let mut racks: Vec<_> = status.racks.iter().collect();
+    // Racks with a fault come first, so that a short terminal shows them.
+    racks.sort_by_key(|rack| {
+        rack.up_node_count == rack.node_count && rack.in_sync_replica_count == rack.replica_count
+    });
+    let racks = racks.into_iter().map(|rack| {
+        build_row![
+            &rack.name,
+            format!("{}/{}", rack.up_node_count, rack.node_count),
+            format!("{}/{}", rack.in_sync_replica_count, rack.replica_count),
+            format_bytes(rack.allocated_bytes),
+            format_bytes(rack.capacity_bytes),
+        ]
+    });
+    let header = ["RACK", "NODES UP", "REPLICAS IN SYNC", "ALLOCATED", "CAPACITY"];
+    format!("{}\n\n{}", render_table(&[], fields), render_table(&header, racks))
+}
+
+fn describe_volumes(status: &ClusterStatus) -> String {
+    let counts = &status.volumes;
+    let others = [
+        (counts.degraded, "degraded"),
+        (counts.read_only, "read-only"),
+        (counts.unavailable, "unavailable"),
+        (counts.quarantined, "with a quarantined replica"),
+        (counts.moving, "moving"),
+    ];
+    let others = others.into_iter().filter(|(count, _)| *count > 0);
+    let others: String = others.map(|(count, label)| format!(", {count} {label}")).collect();
+    format!("{} of {} healthy{others}", counts.healthy, counts.total)
+}
+
+fn describe_resync(resync: &ResyncSummary) -> String {
+    let ResyncSummary { running_count, waiting_count, region_count, finished_region_count, .. } =
+        *resync;
+    if running_count + waiting_count == 0 {
+        return "idle".into();
+    }
+    let filled_width = (finished_region_count * BAR_WIDTH).checked_div(region_count).unwrap_or(0);
+    format!(
+        "[{:.<width$}] {} of {running_count} running, {waiting_count} waiting, {}/s, {}",
+        "#".repeat(filled_width as usize),
+        format_percent(finished_region_count, region_count),
+        format_bytes(resync.bytes_per_second),
+        resync.remaining_seconds.map_or_else(
+            || "no estimate yet".into(),
+            |seconds| format!("about {} remaining", format_seconds(seconds))
+        ),
+        width = BAR_WIDTH as usize,
+    )
+}
+
+fn describe_load(status: &ClusterStatus) -> String {
+    let write_rate: u64 = status.gateways.iter().map(|gateway| gateway.writes_per_second).sum();
+    let p99 = status.write_p99_micros.map(|micros| format!("{:.2} ms", micros as f64 / 1000.0));
+    format!("{write_rate} writes/s, write p99 {}", format_optional(p99))
+}
+
+fn render_rebuild(report: &RebuildReport, is_applied: bool) -> String {
+    let action = if is_applied { "rebuilt" } else { "to rebuild" };
+    let mut lines = vec![format!(
+        "{} answered. Volumes: {} unchanged, {} {action}, {} refused.",
+        format_count(report.node_count, "node"),
+        report.unchanged_volume_count,
+        report.rebuilt.len(),
+        report.refused.len()
+    )];
+    if !report.absent_nodes.is_empty() {
+        lines.push(format!("No answer from {}.", format_list(&report.absent_nodes)));
+    }
+    let rebuilt = report.rebuilt.iter().map(|outcome| (outcome, action));
+    let outcomes = rebuilt.chain(report.refused.iter().map(|outcome| (outcome, "refused")));
+    let rows: Vec<_> = outcomes
+        .map(|(outcome, action)| build_row![&outcome.volume, action, &outcome.message])
+        .collect();
+    if !rows.is_empty() {
+        lines.push(format!("\n{}", render_table(&["VOLUME", "OUTCOME", "DETAIL"], rows)));
+    }
+    lines.join("\n")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn resync_line_shows_progress_rate_and_remaining_time() {
+        let resync = ResyncSummary {
+            running_count: 4,
+            waiting_count: 9,
+            region_count: 200,
+            finished_region_count: 50,
+            copied_bytes: 0,
+            bytes_per_second: 3 << 20,
+            remaining_seconds: Some(75),
+        };
+        let expected = "[#####...............] 25% of 4 running, 9 waiting, 3.00 MiB/s, about 1m 15s remaining";
+        assert_eq!(describe_resync(&resync), expected);
+    }
+}

@@ -1,0 +1,216 @@
+//! Sparse raw image files.
+//!
+//! An output image is readable only by its owner. It gets its final name once it is complete and
+//! durable, and replaces an existing file only on request.
+
+use std::{
+    fs::File,
+    io::{self, Seek, SeekFrom},
+    ops::Range,
+    os::unix::fs::{FileExt, FileTypeExt},
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context as _, Result, bail, ensure};
+use clap::Args;
+use rustix::io::Errno;
+use serde::Serialize;
+use tempfile::NamedTempFile;
+use tokio::signal::unix::{SignalKind, signal};
+
+use super::format::format_bytes;
+
+const BLOCK_BYTES: usize = 4096;
+
+#[derive(Args)]
+pub struct OutputOptions {
+    /// The raw image to write
+    #[arg(long, value_name = "FILE")]
+    output: PathBuf,
+    /// Replace FILE if it exists
+    #[arg(long)]
+    overwrite: bool,
+}
+
+#[derive(Serialize)]
+pub struct TransferSummary {
+    pub path: PathBuf,
+    pub size_bytes: u64,
+    /// The bytes in blocks that are not all zero.
+    pub data_bytes: u64,
+}
+
+impl TransferSummary {
+    pub fn format_sizes(&self) -> String {
+        format!("{}, with {} of data", format_bytes(self.size_bytes), format_bytes(self.data_bytes))
+    }
+}
+
+/// Dropping it before `commit_image` removes the temporary file.
+pub struct OutputImage {
+    file: NamedTempFile,
+    options: OutputOptions,
+    size_bytes: u64,
+    data_bytes: u64,
+}
+
+impl OutputImage {
+    pub fn create(options: OutputOptions) -> Result<Self> {
+        let path = &options.output;
+        if let Ok(metadata) = path.symlink_metadata() {
+            ensure!(metadata.is_file(), "{path:?} is not a regular file: choose another --output");
+            ensure!(
+                options.overwrite,
+                "{path:?} exists: choose another --output, or add --overwrite"
+            );
+        }
+        let mut builder = tempfile::Builder::new();
+        let file = builder.prefix("mirrorvol-").suffix(".partial").tempfile_in(get_directory(path));
+        let file =
+            file.with_context(|| format!("cannot create {path:?}; choose another --output"))?;
+        Ok(Self { file, options, size_bytes: 0, data_bytes: 0 })
+    }
+
+    pub fn set_size(&mut self, size_bytes: u64) -> Result<()> {
+        self.size_bytes = size_bytes;
+        self.file.as_file().set_len(size_bytes).with_context(|| self.describe_write_failure())
+    }
+
+    /// Leaves blocks of zeros as holes, and ignores bytes past the image's size.
+    pub fn write_data(&mut self, offset_bytes: u64, data: &[u8]) -> Result<()> {
+        let length = self.size_bytes.saturating_sub(offset_bytes).min(data.len() as u64);
+        for range in find_nonzero_ranges(&data[..length as usize]) {
+            self.data_bytes += range.len() as u64;
+            let result = self
+                .file
+                .as_file()
+                .write_all_at(&data[range.clone()], offset_bytes + range.start as u64);
+            result.with_context(|| self.describe_write_failure())?;
+        }
+        Ok(())
+    }
+
+    pub fn commit_image(self) -> Result<TransferSummary> {
+        self.file.as_file().sync_all().with_context(|| self.describe_write_failure())?;
+        let Self {
+            file,
+            options: OutputOptions { output: path, overwrite },
+            size_bytes,
+            data_bytes,
+        } = self;
+        let result = if overwrite { file.persist(&path) } else { file.persist_noclobber(&path) };
+        result
+            .map_err(|error| error.error)
+            .and_then(|_| File::open(get_directory(&path))?.sync_all())
+            .with_context(|| {
+                format!("cannot store the image as {path:?}; choose another --output")
+            })?;
+        Ok(TransferSummary { path, size_bytes, data_bytes })
+    }
+
+    fn describe_write_failure(&self) -> String {
+        format!(
+            "cannot write {:?}; free some space, or choose another --output",
+            self.options.output
+        )
+    }
+}
+
+fn get_directory(path: &Path) -> &Path {
+    path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."))
+}
+
+pub struct InputImage {
+    file: File,
+    pub size_bytes: u64,
+    /// Block devices do not support `SEEK_DATA`.
+    is_block_device: bool,
+}
+
+impl InputImage {
+    pub fn open(path: &Path) -> io::Result<Self> {
+        let file_type = path.metadata()?.file_type();
+        let is_block_device = file_type.is_block_device();
+        if !file_type.is_file() && !is_block_device {
+            return Err(io::Error::other("it is neither a regular file nor a block device"));
+        }
+        let mut file = File::open(path)?;
+        Ok(Self { size_bytes: file.seek(SeekFrom::End(0))?, file, is_block_device })
+    }
+
+    /// Skips the hole at `offset_bytes`, if any, and returns the next offset and up to
+    /// `max_bytes` from there. Returns `None` if no data follows.
+    pub fn read_data(
+        &self,
+        mut offset_bytes: u64,
+        max_bytes: u32,
+    ) -> io::Result<Option<(u64, Vec<u8>)>> {
+        if !self.is_block_device {
+            match rustix::fs::seek(&self.file, rustix::fs::SeekFrom::Data(offset_bytes)) {
+                Ok(data_offset) => offset_bytes = data_offset,
+                Err(Errno::NXIO) => return Ok(None),
+                Err(errno) => return Err(errno.into()),
+            }
+        }
+        let length = self.size_bytes.saturating_sub(offset_bytes).min(max_bytes.into());
+        let mut data = vec![0; length as usize];
+        self.file.read_exact_at(&mut data, offset_bytes)?;
+        Ok((length > 0).then_some((offset_bytes, data)))
+    }
+}
+
+/// Returns the maximal runs of blocks that are not all zero.
+pub fn find_nonzero_ranges(data: &[u8]) -> Vec<Range<usize>> {
+    let mut ranges = Vec::<Range<usize>>::new();
+    for (block, start) in data.chunks(BLOCK_BYTES).zip((0..).step_by(BLOCK_BYTES)) {
+        if block == &[0; BLOCK_BYTES][..block.len()] {
+            continue;
+        }
+        match ranges.last_mut() {
+            Some(last) if last.end == start => last.end += block.len(),
+            _ => ranges.push(start..start + block.len()),
+        }
+    }
+    ranges
+}
+
+/// Turns SIGINT and SIGTERM into an error, so that the caller removes its incomplete output.
+pub async fn run_until_signal<T>(transfer: impl Future<Output = Result<T>>) -> Result<T> {
+    let mut interrupt = signal(SignalKind::interrupt())?;
+    let mut terminate = signal(SignalKind::terminate())?;
+    tokio::select! {
+        result = transfer => return result,
+        _ = interrupt.recv() => {}
+        _ = terminate.recv() => {}
+    }
+    bail!("a signal interrupted the transfer: repeat the command to start again")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn nonzero_ranges_merge_adjacent_blocks_and_include_a_partial_one() {
+        let mut data = vec![0; 4 * BLOCK_BYTES + 10];
+        for index in [BLOCK_BYTES, 3 * BLOCK_BYTES - 1, 4 * BLOCK_BYTES + 9] {
+            data[index] = 1;
+        }
+        let expected = [BLOCK_BYTES..3 * BLOCK_BYTES, 4 * BLOCK_BYTES..data.len()];
+        assert_eq!(find_nonzero_ranges(&data), expected);
+    }
+
+    #[test]
+    fn file_created_during_the_export_is_not_replaced() {
+        let directory = tempfile::tempdir().unwrap();
+        let output = directory.path().join("disk.raw");
+        let image = OutputImage::create(OutputOptions { output: output.clone(), overwrite: false })
+            .unwrap();
+        assert!(!output.exists());
+        std::fs::write(&output, "other").unwrap();
+
+        assert!(image.commit_image().is_err());
+        assert_eq!(std::fs::read(&output).unwrap(), b"other");
+        assert_eq!(directory.path().read_dir().unwrap().count(), 1);
+    }
+}

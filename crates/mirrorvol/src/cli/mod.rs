@@ -1,0 +1,85 @@
+//! The operator's commands. They use only the controller's HTTP API and, for images, NBD.
+//!
+//! Results go to standard output, as text or JSON. Progress and errors go to standard error.
+
+mod choice;
+mod client;
+mod cluster;
+mod cluster_file;
+mod format;
+mod image_file;
+mod lineage;
+mod node;
+mod replica;
+mod size;
+mod transfer;
+mod volume;
+mod volume_view;
+
+use std::{path::PathBuf, time::Duration};
+
+use anyhow::Result;
+use clap::{Args, Subcommand};
+use serde::Serialize;
+
+pub use self::size::parse_size;
+use self::{client::ApiClient, cluster_file::ClusterFile};
+
+/// How often a command that waits asks for the status.
+const POLL_INTERVAL: Duration = Duration::from_millis(200);
+
+#[derive(Args)]
+#[command(next_help_heading = "Cluster options")]
+pub struct GlobalOptions {
+    /// A cluster file, or a directory that holds cluster.json
+    #[arg(long, global = true, env = "MIRRORVOL_CLUSTER", value_name = "DIR_OR_FILE")]
+    cluster: Option<PathBuf>,
+    /// Print the result as JSON
+    #[arg(long, global = true)]
+    json: bool,
+}
+
+#[derive(Subcommand)]
+pub enum Command {
+    /// Create, inspect and repair volumes
+    #[command(subcommand)]
+    Volume(volume::VolumeCommand),
+    /// Read one replica of a volume
+    #[command(subcommand)]
+    Replica(replica::ReplicaCommand),
+    /// List, drain and remove storage nodes
+    #[command(subcommand)]
+    Node(node::NodeCommand),
+    /// Show the cluster's status, or rebuild its metadata
+    #[command(subcommand)]
+    Cluster(cluster::ClusterCommand),
+}
+
+struct Context {
+    cluster_file: ClusterFile,
+    api: ApiClient,
+    is_json: bool,
+}
+
+impl Context {
+    /// Prints `value` as one line of JSON, or as the text that `render` returns.
+    fn print_result<T: Serialize>(&self, value: &T, render: impl Fn(&T) -> String) -> Result<()> {
+        format::print_line(&if self.is_json {
+            serde_json::to_string(value)?
+        } else {
+            render(value)
+        })
+    }
+}
+
+pub async fn run_command(options: GlobalOptions, command: Command) -> Result<()> {
+    let cluster_file = ClusterFile::load(options.cluster.as_deref())?;
+    let api = ApiClient::new(&cluster_file)?;
+    let context = Context { cluster_file, api, is_json: options.json };
+    match command {
+        Command::Volume(command) => volume::run_command(&context, command).await,
+        Command::Replica(command) => replica::run_command(&context, command).await,
+        Command::Node(command) => node::run_command(&context, command).await,
+        Command::Cluster(command) => cluster::run_command(&context, command).await,
+    }
+}

@@ -1,0 +1,208 @@
+//! `mirrorvol node`.
+
+use anyhow::{Result, bail, ensure};
+use clap::Subcommand;
+use mirrorvol_api::{NodeStatus, SetEnabled, StopSafety, routes};
+use mirrorvol_core::id::Name;
+
+use super::{
+    Context, POLL_INTERVAL,
+    format::{
+        build_row, build_state_cell, format_bytes, format_count, format_list, format_optional,
+        format_seconds, render_table, start_progress_bar,
+    },
+};
+
+#[derive(Subcommand)]
+pub enum NodeCommand {
+    /// List the storage nodes
+    List,
+    /// Move a node's replicas away without losing redundancy
+    Drain {
+        node: Name,
+        /// Return when the node holds no replica
+        #[arg(long)]
+        wait: bool,
+        /// End the drain, so that the node takes replicas again
+        #[arg(long, conflicts_with = "wait")]
+        cancel: bool,
+    },
+    /// Declare a node lost for good, and replace its replicas
+    Remove {
+        node: Name,
+        /// Confirm the removal
+        #[arg(long)]
+        yes: bool,
+    },
+    /// Hold off the replacement of a node's or rack's replicas while it is stopped
+    #[command(subcommand)]
+    Maintenance(MaintenanceCommand),
+}
+
+#[derive(Subcommand)]
+pub enum MaintenanceCommand {
+    /// Start maintenance. Fails if stopping the nodes now would interrupt writes
+    Start {
+        #[arg(value_name = "NODE_OR_RACK")]
+        target: Name,
+        /// Return when it is safe to stop the nodes
+        #[arg(long)]
+        wait: bool,
+    },
+    /// End maintenance
+    End {
+        #[arg(value_name = "NODE_OR_RACK")]
+        target: Name,
+    },
+    /// Fail if stopping the nodes now would interrupt writes. Changes nothing
+    Check {
+        #[arg(value_name = "NODE_OR_RACK")]
+        target: Name,
+    },
+}
+
+pub async fn run_command(context: &Context, command: NodeCommand) -> Result<()> {
+    match command {
+        NodeCommand::List => {
+            let nodes = context.api.fetch_value(routes::LIST_NODES, &[]).await?;
+            context.print_result(&nodes, |nodes| render_nodes(nodes))
+        }
+        NodeCommand::Drain { node, wait, cancel } => {
+            let request = SetEnabled { is_enabled: !cancel };
+            let mut status = context.api.call_route(routes::SET_DRAIN, &[&node], &request).await?;
+            if wait {
+                status = wait_for_drain(context, status).await?;
+            }
+            context.print_result(&status, describe_drain)
+        }
+        NodeCommand::Remove { node, yes } => remove_node(context, &node, yes).await,
+        NodeCommand::Maintenance(command) => run_maintenance_command(context, command).await,
+    }
+}
+
+fn render_nodes(nodes: &[NodeStatus]) -> String {
+    let rows = nodes.iter().map(|node| {
+        let notes = [
+            node.down_seconds.map(|seconds| format!("for {}", format_seconds(seconds))),
+            node.is_in_maintenance.then(|| "in maintenance".into()),
+            node.is_draining.then(|| "draining".into()),
+            node.drain_blocked_reason.clone(),
+            (node.resyncing_replica_count > 0)
+                .then(|| format!("{} resyncing", node.resyncing_replica_count)),
+        ];
+        build_row![
+            &node.name,
+            &node.rack,
+            build_state_cell(node.state),
+            format!("{}/{}", node.in_sync_replica_count, node.replica_count),
+            format_bytes(node.allocated_bytes),
+            format_bytes(node.capacity_bytes),
+            format_optional(node.address.as_ref()),
+            format_list(notes.into_iter().flatten()),
+        ]
+    });
+    let header = ["NAME", "RACK", "STATE", "IN SYNC", "ALLOCATED", "CAPACITY", "ADDRESS", "NOTES"];
+    render_table(&header, rows)
+}
+
+fn describe_drain(node: &NodeStatus) -> String {
+    let (name, replicas) = (&node.name, format_count(node.replica_count, "replica"));
+    match &node.drain_blocked_reason {
+        _ if !node.is_draining => format!("{name} is not draining, and holds {replicas}."),
+        _ if node.replica_count == 0 => format!("{name} is drained: it holds no replica."),
+        Some(reason) => format!("{name} is draining, but keeps {replicas} for now: {reason}"),
+        None => format!("{name} is draining: {replicas} left to move."),
+    }
+}
+
+async fn wait_for_drain(context: &Context, mut node: NodeStatus) -> Result<NodeStatus> {
+    let initial_count = node.replica_count;
+    let bar = start_progress_bar(initial_count as u64, "{pos} of {len} replicas moved");
+    while node.replica_count > 0 {
+        let name = &node.name;
+        ensure!(node.is_draining, "the drain of {name} was cancelled: repeat it to continue");
+        if let Some(reason) = &node.drain_blocked_reason {
+            bail!(
+                "the drain of {name} cannot finish: {reason}\nIt resumes when that changes. To end \
+                 it, run `mirrorvol node drain {name} --cancel`."
+            );
+        }
+        bar.set_position(initial_count.saturating_sub(node.replica_count) as u64);
+        tokio::time::sleep(POLL_INTERVAL).await;
+        node = context.api.poll_value(routes::GET_NODE, &[name]).await?;
+    }
+    Ok(node)
+}
+
+async fn remove_node(context: &Context, node: &Name, is_confirmed: bool) -> Result<()> {
+    if !is_confirmed {
+        let status = context.api.fetch_value(routes::GET_NODE, &[node]).await?;
+        let safety = context.api.fetch_value(routes::CHECK_STOP_SAFETY, &[node]).await?;
+        let risk = if safety.is_safe_to_stop {
+            "Each of its volumes has enough replicas in sync on other nodes.".into()
+        } else {
+            format!("It may hold the only copy of some writes: {}.", describe_blockers(&safety))
+        };
+        bail!(
+            "this would declare {node} lost, with {}. {risk} Nothing was changed: add --yes to \
+             confirm",
+            format_count(status.replica_count, "replica")
+        );
+    }
+    let removed = context.api.fetch_value(routes::REMOVE_NODE, &[node]).await?;
+    context.print_result(&removed, |removed| {
+        format!("Removed {node} from {}.", format_count(removed.volume_count, "volume"))
+    })
+}
+
+async fn run_maintenance_command(context: &Context, command: MaintenanceCommand) -> Result<()> {
+    let api = &context.api;
+    let (target, safety) = match command {
+        MaintenanceCommand::End { target } => {
+            let request = SetEnabled { is_enabled: false };
+            let safety = api.call_route(routes::SET_MAINTENANCE, &[&target], &request).await?;
+            return context.print_result(&safety, |_| format!("{target} is not in maintenance."));
+        }
+        MaintenanceCommand::Start { target, wait } => {
+            let request = SetEnabled { is_enabled: true };
+            let mut safety = api.call_route(routes::SET_MAINTENANCE, &[&target], &request).await?;
+            if wait && !safety.is_safe_to_stop {
+                eprintln!("Waiting, because {}.", describe_blockers(&safety));
+            }
+            while wait && !safety.is_safe_to_stop {
+                tokio::time::sleep(POLL_INTERVAL).await;
+                safety = api.poll_value(routes::CHECK_STOP_SAFETY, &[&target]).await?;
+            }
+            (target, safety)
+        }
+        MaintenanceCommand::Check { target } => {
+            let safety = api.fetch_value(routes::CHECK_STOP_SAFETY, &[&target]).await?;
+            (target, safety)
+        }
+    };
+    context.print_result(&safety, |safety| {
+        format!(
+            "{target} ({}) is {}in maintenance, and is {}safe to stop.",
+            format_count(safety.nodes.len(), "node"),
+            if safety.is_in_maintenance { "" } else { "not " },
+            if safety.is_safe_to_stop { "" } else { "NOT " },
+        )
+    })?;
+    ensure!(
+        safety.is_safe_to_stop,
+        "{}. Restore their other replicas first; `mirrorvol node maintenance start {target} \
+         --wait` returns when it is safe",
+        describe_blockers(&safety)
+    );
+    Ok(())
+}
+
+fn describe_blockers(safety: &StopSafety) -> String {
+    let is_truncated = safety.blocking_volume_count > safety.blocking_volumes.len();
+    format!(
+        "{} would have too few replicas in sync ({}{})",
+        format_count(safety.blocking_volume_count, "volume"),
+        format_list(&safety.blocking_volumes),
+        if is_truncated { ", ..." } else { "" }
+    )
+}

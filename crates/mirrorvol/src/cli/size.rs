@@ -1,0 +1,41 @@
+//! Sizes on the command line.
+
+/// Parses plain bytes, `200GB` (decimal), or `1GiB` and `1G` (binary, as in qemu-img).
+pub fn parse_size(text: &str) -> Result<u64, String> {
+    let mut config = parse_size::Config::new();
+    if !text.ends_with(['b', 'B']) {
+        config = config.with_binary();
+    }
+    config.parse_size(text).map_err(|cause| {
+        format!("{cause}; use bytes or a unit, such as 1GiB, 1G (both binary) or 200GB (decimal)")
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn units_follow_qemu_img_and_si() {
+        let cases = [
+            ("4096", 4096),
+            ("512B", 512),
+            ("4k", 4096),
+            ("1G", 1 << 30),
+            ("1GiB", 1 << 30),
+            ("1.5 gib", 3 << 29),
+            ("200GB", 200_000_000_000),
+            ("2T", 2 << 40),
+        ];
+        for (text, expected) in cases {
+            assert_eq!(parse_size(text), Ok(expected), "{text}");
+        }
+    }
+
+    #[test]
+    fn malformed_and_overflowing_sizes_are_rejected() {
+        for text in ["", "G", "-1G", "1X", "1,5G", "0x10", "16EiB", "99999999999999999999"] {
+            assert!(parse_size(text).is_err(), "{text}");
+        }
+    }
+}

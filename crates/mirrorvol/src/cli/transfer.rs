@@ -1,0 +1,236 @@
+//! `volume import` and `volume export`, as an NBD client of a gateway.
+//!
+//! An import creates its volume, so it overwrites nothing and can skip zeros. It deletes that
+//! volume if it fails. Neither command reconnects: another client may have written in between.
+
+use std::{path::PathBuf, pin::pin, time::Duration};
+
+use anyhow::{Context as _, Result, anyhow, bail, ensure};
+use bytes::Bytes;
+use clap::Args;
+use futures_util::{StreamExt, TryStreamExt, stream};
+use mirrorvol_api::{CreateVolumes, routes};
+use mirrorvol_bench::client::{Client, ClientError, NbdUri};
+use mirrorvol_core::id::Name;
+
+use super::{
+    Context, POLL_INTERVAL,
+    format::{format_bytes, start_transfer_bar},
+    image_file::{
+        InputImage, OutputImage, OutputOptions, TransferSummary, find_nonzero_ranges,
+        run_until_signal,
+    },
+    parse_size,
+};
+
+const SECTOR_BYTES: usize = 512;
+const CHUNK_BYTES: u32 = 1 << 20;
+const CHUNKS_IN_FLIGHT: usize = 8;
+const ALLOCATION_QUERY_BYTES: u64 = 1 << 30;
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(60);
+/// A gateway releases a volume shortly after its last client has exited.
+const RELEASE_TIMEOUT: Duration = Duration::from_secs(2);
+const QCOW2_MAGIC: &[u8] = b"QFI\xfb";
+
+#[derive(Args)]
+pub struct ImportOptions {
+    /// The new volume
+    name: Name,
+    /// A raw image or a block device
+    #[arg(long, value_name = "FILE")]
+    input: PathBuf,
+    /// The volume's size [default: the image's size]
+    #[arg(long, value_parser = parse_size)]
+    size: Option<u64>,
+    /// Writes wait while fewer replicas are in sync [default: 2]
+    #[arg(long, value_name = "COUNT")]
+    min_write_replicas: Option<usize>,
+    /// Copy FILE as it is, even if it starts with a qcow2 header
+    #[arg(long)]
+    raw: bool,
+    #[command(flatten)]
+    gateway: GatewayOptions,
+}
+
+#[derive(Args)]
+pub struct ExportOptions {
+    name: Name,
+    #[command(flatten)]
+    output: OutputOptions,
+    #[command(flatten)]
+    gateway: GatewayOptions,
+}
+
+#[derive(Args)]
+struct GatewayOptions {
+    /// The NBD URI of a gateway of this cluster, without an export name [default: a gateway of
+    /// the local cluster]
+    #[arg(long, env = "MIRRORVOL_GATEWAY_URI", value_name = "URI")]
+    gateway_uri: Option<NbdUri>,
+}
+
+impl GatewayOptions {
+    /// Returns the URIs at which to try `volume`, in order.
+    fn list_uris(self, context: &Context, volume: &Name) -> Result<Vec<NbdUri>> {
+        let sockets = context.cluster_file.list_gateway_sockets();
+        let uris: Vec<_> = match self.gateway_uri {
+            Some(uri) => vec![NbdUri { export: volume.to_string(), ..uri }],
+            None => sockets.map(|socket| NbdUri::from_socket(socket, volume.as_str())).collect(),
+        };
+        ensure!(!uris.is_empty(), "the cluster file lists no gateway: pass --gateway-uri");
+        Ok(uris)
+    }
+}
+
+async fn connect_gateway(uris: &[NbdUri]) -> Result<Client> {
+    let mut causes = String::new();
+    for uri in uris {
+        match tokio::time::timeout(CONNECT_TIMEOUT, Client::connect(uri, Duration::ZERO)).await {
+            Ok(Ok(client)) => return Ok(client),
+            Ok(Err(error)) => causes += &format!("\n  {uri}: {error}"),
+            Err(_) => causes += &format!("\n  {uri}: no answer within {CONNECT_TIMEOUT:?}"),
+        }
+    }
+    bail!("no gateway attached the volume:{causes}\nStart a gateway, or pass --gateway-uri.")
+}
+
+fn describe_io_failure(error: ClientError) -> anyhow::Error {
+    anyhow!("{error}; check the gateway and `mirrorvol volume status`, then repeat the command")
+}
+
+pub async fn import_volume(context: &Context, options: ImportOptions) -> Result<()> {
+    let ImportOptions { name, input: path, size, min_write_replicas, raw, gateway } = options;
+    let describe_input_failure = || format!("cannot read {path:?}; correct --input");
+    let image = InputImage::open(&path).with_context(describe_input_failure)?;
+    let header = image.read_data(0, CHUNK_BYTES).with_context(describe_input_failure)?;
+    ensure!(
+        raw || !header.is_some_and(|(offset, data)| offset == 0 && data.starts_with(QCOW2_MAGIC)),
+        "{path:?} is a qcow2 image: convert it with `qemu-img convert -O raw`, or add --raw to \
+         copy its bytes unchanged"
+    );
+    let size_bytes = size.unwrap_or(image.size_bytes.next_multiple_of(SECTOR_BYTES as u64));
+    ensure!(
+        size_bytes >= image.size_bytes,
+        "--size is {size_bytes} bytes, but {path:?} has {} bytes ({}): raise or omit --size",
+        image.size_bytes,
+        format_bytes(image.size_bytes)
+    );
+    let uris = gateway.list_uris(context, &name)?;
+
+    let request = CreateVolumes { names: vec![name.clone()], size_bytes, min_write_replicas };
+    context.api.call_route(routes::CREATE_VOLUMES, &[], &request).await?;
+    let result = run_until_signal(async {
+        let client = connect_gateway(&uris).await?;
+        // The volume is new, so it has an owner only if this connection reached this cluster.
+        let status = context.api.fetch_value(routes::GET_VOLUME, &[&name]).await?;
+        ensure!(
+            status.owner.is_some(),
+            "the NBD server is not a gateway of this cluster: correct --gateway-uri"
+        );
+        let data_bytes = upload_image(&image, &client).await?;
+        client.disconnect().await;
+        Ok(data_bytes)
+    });
+    let data_bytes = match result.await {
+        Ok(data_bytes) => data_bytes,
+        Err(error) => match context.api.fetch_value(routes::DELETE_VOLUME, &[&name]).await {
+            Ok(_) => bail!("{error:#}\nThe incomplete volume {name} was deleted."),
+            Err(_) => bail!(
+                "{error:#}\nThe volume is incomplete: run `mirrorvol volume delete {name} --yes`."
+            ),
+        },
+    };
+    context.print_result(&TransferSummary { path, size_bytes, data_bytes }, |summary| {
+        format!("Imported {:?} as {name}: {}.", summary.path, summary.format_sizes())
+    })
+}
+
+/// Returns the number of bytes written.
+async fn upload_image(image: &InputImage, client: &Client) -> Result<u64> {
+    let bar = start_transfer_bar(image.size_bytes);
+    let chunks = stream::try_unfold(0, async |offset_bytes| {
+        // A long run of zeros awaits no write, and would otherwise delay signals.
+        tokio::task::yield_now().await;
+        let chunk = image.read_data(offset_bytes, CHUNK_BYTES).context("cannot read --input")?;
+        anyhow::Ok(chunk.map(|(offset_bytes, data)| {
+            let end_bytes = offset_bytes + data.len() as u64;
+            bar.set_position(end_bytes);
+            ((offset_bytes, data), end_bytes)
+        }))
+    });
+    let writes = chunks.map_ok(|(offset_bytes, mut data)| async move {
+        data.resize(data.len().next_multiple_of(SECTOR_BYTES), 0);
+        let (data, mut written_bytes) = (Bytes::from(data), 0);
+        let writes = find_nonzero_ranges(&data).into_iter().map(|range| {
+            written_bytes += range.len() as u64;
+            client.write(offset_bytes + range.start as u64, data.slice(range))
+        });
+        futures_util::future::try_join_all(writes).await.map_err(describe_io_failure)?;
+        Ok(written_bytes)
+    });
+    let writes = writes.try_buffer_unordered(CHUNKS_IN_FLIGHT);
+    let data_bytes = writes.try_fold(0, async |sum, bytes| Ok(sum + bytes)).await?;
+    client.flush().await.map_err(describe_io_failure)?;
+    Ok(data_bytes)
+}
+
+pub async fn export_volume(context: &Context, options: ExportOptions) -> Result<()> {
+    let ExportOptions { name, output, gateway } = options;
+    let uris = gateway.list_uris(context, &name)?;
+    let mut image = OutputImage::create(output)?;
+    run_until_signal(async {
+        wait_until_detached(context, &name).await?;
+        let client = connect_gateway(&uris).await?;
+        download_image(&client, &mut image).await?;
+        client.disconnect().await;
+        Ok(())
+    })
+    .await?;
+    context.print_result(&image.commit_image()?, |summary| {
+        format!("Exported {name} to {:?}: {}.", summary.path, summary.format_sizes())
+    })
+}
+
+async fn wait_until_detached(context: &Context, name: &Name) -> Result<()> {
+    let deadline = tokio::time::Instant::now() + RELEASE_TIMEOUT;
+    while let Some(owner) = context.api.fetch_value(routes::GET_VOLUME, &[name]).await?.owner {
+        ensure!(
+            tokio::time::Instant::now() < deadline,
+            "{name} is attached at {owner}, so an image could mix old and new writes: disconnect \
+             its clients first"
+        );
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+    Ok(())
+}
+
+async fn download_image(client: &Client, image: &mut OutputImage) -> Result<()> {
+    let size_bytes = client.get_size_bytes();
+    image.set_size(size_bytes)?;
+    let bar = start_transfer_bar(size_bytes);
+    let mut offset_bytes = 0;
+    while offset_bytes < size_bytes {
+        let length_bytes = (size_bytes - offset_bytes).min(ALLOCATION_QUERY_BYTES) as u32;
+        let extents = client.read_allocation(offset_bytes, length_bytes).await;
+        let mut chunks = Vec::new();
+        for extent in extents.map_err(describe_io_failure)? {
+            let end_bytes = offset_bytes + u64::from(extent.length_bytes);
+            if !extent.is_zero {
+                let starts = (offset_bytes..end_bytes).step_by(CHUNK_BYTES as usize);
+                chunks.extend(
+                    starts.map(|start| (start, (end_bytes - start).min(CHUNK_BYTES.into()))),
+                );
+            }
+            offset_bytes = end_bytes;
+        }
+        let reads = stream::iter(chunks)
+            .map(async |(start, length)| (start, client.read(start, length as u32).await));
+        let mut reads = pin!(reads.buffered(CHUNKS_IN_FLIGHT));
+        while let Some((start, result)) = reads.next().await {
+            image.write_data(start, &result.map_err(describe_io_failure)?)?;
+            bar.set_position(start);
+        }
+        bar.set_position(offset_bytes);
+    }
+    Ok(())
+}

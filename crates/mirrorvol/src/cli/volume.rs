@@ -1,0 +1,256 @@
+//! `mirrorvol volume`: the options of its commands, and the commands that are one API call.
+
+use std::time::{Duration, UNIX_EPOCH};
+
+use anyhow::{Result, ensure};
+use clap::{ArgGroup, Subcommand};
+use mirrorvol_api::{
+    CreateVolumes, MigrationPermit, ResizeVolume, TakeOverVolume, VolumeLimits, VolumeQuery, routes,
+};
+use mirrorvol_core::id::Name;
+
+use super::{
+    Context, POLL_INTERVAL,
+    choice::{self, ForcePromoteOptions, ResolveOptions},
+    format::{build_row, format_bytes, format_count, format_list, render_table},
+    lineage, parse_size,
+    transfer::{self, ExportOptions, ImportOptions},
+    volume_view::{render_limits, render_list, render_scrub, render_status},
+};
+
+#[derive(Subcommand)]
+pub enum VolumeCommand {
+    /// Create volumes, and return when they are usable
+    Create {
+        #[arg(required = true, value_name = "NAME")]
+        names: Vec<Name>,
+        /// For example 1GiB, 1G (both binary), 200GB (decimal) or plain bytes
+        #[arg(long, value_parser = parse_size)]
+        size: u64,
+        /// Writes wait while fewer replicas are in sync [default: 2]
+        #[arg(long, value_name = "COUNT")]
+        min_write_replicas: Option<usize>,
+    },
+    /// Delete a volume and all its data
+    Delete {
+        name: Name,
+        /// Confirm the deletion
+        #[arg(long)]
+        yes: bool,
+    },
+    /// Grow a volume. Clients see the new size when they reconnect
+    Resize {
+        name: Name,
+        /// The new size
+        #[arg(long, value_parser = parse_size)]
+        size: u64,
+    },
+    /// List volumes
+    List {
+        /// Only volumes that are not healthy or have a quarantined replica, the most urgent first
+        #[arg(long)]
+        needs_attention: bool,
+        /// Only volumes with a replica on this node
+        #[arg(long)]
+        node: Option<Name>,
+        /// Only volumes whose name contains this text
+        #[arg(long, value_name = "TEXT")]
+        search: Option<String>,
+    },
+    /// Show a volume's state and replicas, and what to do if it needs attention
+    Status { name: Name },
+    /// Draw every replica's history, and show why it got its verdict
+    Lineage {
+        name: Name,
+        /// Draw every retained generation
+        #[arg(long)]
+        all: bool,
+    },
+    /// Show what happened to a volume, oldest first
+    Events { name: Name },
+    /// Fence the present owner, even a live one, and reserve the volume for a gateway
+    Takeover {
+        name: Name,
+        /// The gateway that attaches next
+        #[arg(long)]
+        gateway: Name,
+    },
+    /// Let two gateways hold clients at once, for a live migration
+    #[command(group(ArgGroup::new("permit").required(true)))]
+    Migration {
+        name: Name,
+        /// The destination, if the source is the present owner. Otherwise give both gateways
+        #[arg(long = "gateway", group = "permit", value_name = "GATEWAY")]
+        gateways: Vec<Name>,
+        /// Revoke the permit
+        #[arg(long, group = "permit")]
+        revoke: bool,
+    },
+    /// Show or change a volume's I/O limits
+    Limits {
+        name: Name,
+        /// Requests per second, or "unlimited"
+        #[arg(long, value_name = "COUNT", value_parser = |text: &str| parse_limit(text, parse_count))]
+        iops: Option<Limit>,
+        /// Bytes per second, such as 100MiB, or "unlimited"
+        #[arg(long, value_name = "SIZE", value_parser = |text: &str| parse_limit(text, parse_size))]
+        bandwidth: Option<Limit>,
+    },
+    /// Read and compare every replica, and repair bad blocks
+    Scrub {
+        name: Name,
+        /// Wait for the result, and fail if a block could not be repaired
+        #[arg(long)]
+        wait: bool,
+    },
+    /// Make a replica current without proof. Acknowledged writes that it lacks are lost
+    ForcePromote(ForcePromoteOptions),
+    /// Keep one replica's history, and discard the histories that diverged from it
+    Resolve(ResolveOptions),
+    /// Create a volume from a raw image
+    Import(ImportOptions),
+    /// Write a detached volume to a sparse raw image
+    Export(ExportOptions),
+}
+
+/// `None` is unlimited.
+#[derive(Clone, Copy)]
+pub struct Limit(Option<u64>);
+
+fn parse_count(text: &str) -> Result<u64, String> {
+    text.parse().map_err(|cause| format!("{cause}; use a whole number"))
+}
+
+fn parse_limit(text: &str, parse: fn(&str) -> Result<u64, String>) -> Result<Limit, String> {
+    Ok(Limit(if text == "unlimited" { None } else { Some(parse(text)?) }))
+}
+
+pub async fn run_command(context: &Context, command: VolumeCommand) -> Result<()> {
+    let api = &context.api;
+    match command {
+        VolumeCommand::Create { names, size, min_write_replicas } => {
+            let request = CreateVolumes { names, size_bytes: size, min_write_replicas };
+            let created = api.call_route(routes::CREATE_VOLUMES, &[], &request).await?;
+            context.print_result(&created, |created| {
+                let volumes = format_count(created.volume_count, "volume");
+                format!("Created {volumes} of {}.", format_bytes(size))
+            })
+        }
+        VolumeCommand::Delete { name, yes } => delete_volume(context, &name, yes).await,
+        VolumeCommand::Resize { name, size } => {
+            let request = ResizeVolume { size_bytes: size };
+            let status = api.call_route(routes::RESIZE_VOLUME, &[&name], &request).await?;
+            context.print_result(&status, |status| {
+                let size = format_bytes(status.size_bytes);
+                format!("Resized {name} to {size}. Clients see the size when they reconnect.")
+            })
+        }
+        VolumeCommand::List { needs_attention, node, search } => {
+            let query = VolumeQuery { needs_attention, node, search, limit: None };
+            let volumes = api.call_route(routes::LIST_VOLUMES, &[], &query).await?;
+            context.print_result(&volumes, |volumes| render_list(volumes))
+        }
+        VolumeCommand::Status { name } => {
+            let status = api.fetch_value(routes::GET_VOLUME, &[&name]).await?;
+            context.print_result(&status, render_status)
+        }
+        VolumeCommand::Lineage { name, all } => {
+            let lineage = api.fetch_value(routes::GET_LINEAGE, &[&name]).await?;
+            context.print_result(&lineage, |lineage| lineage::render_lineage(lineage.clone(), all))
+        }
+        VolumeCommand::Events { name } => print_events(context, &name).await,
+        VolumeCommand::Takeover { name, gateway } => {
+            let request = TakeOverVolume { gateway: gateway.clone() };
+            let status = api.call_route(routes::TAKE_OVER_VOLUME, &[&name], &request).await?;
+            context.print_result(&status, |_| {
+                format!("Fenced any former owner of {name}. Only {gateway} can attach it next.")
+            })
+        }
+        VolumeCommand::Migration { name, gateways, revoke: _ } => {
+            let request = MigrationPermit { gateways };
+            let status = api.call_route(routes::SET_MIGRATION, &[&name], &request).await?;
+            context.print_result(&status, |status| match status.migration_gateways.as_slice() {
+                [] => format!("Revoked the migration permit of {name}."),
+                gateways => format!(
+                    "These gateways may hold clients of {name} at once: {}.\nAfter the migration, \
+                     run `mirrorvol volume migration {name} --revoke`.",
+                    format_list(gateways)
+                ),
+            })
+        }
+        VolumeCommand::Limits { name, iops, bandwidth } => {
+            set_limits(context, &name, iops, bandwidth).await
+        }
+        VolumeCommand::Scrub { name, wait } => scrub_volume(context, &name, wait).await,
+        VolumeCommand::ForcePromote(options) => choice::force_promote(context, options).await,
+        VolumeCommand::Resolve(options) => choice::resolve_volume(context, options).await,
+        VolumeCommand::Import(options) => transfer::import_volume(context, options).await,
+        VolumeCommand::Export(options) => transfer::export_volume(context, options).await,
+    }
+}
+
+async fn delete_volume(context: &Context, name: &Name, is_confirmed: bool) -> Result<()> {
+    let status = context.api.fetch_value(routes::GET_VOLUME, &[name]).await?;
+    let size = format_bytes(status.size_bytes);
+    ensure!(
+        is_confirmed,
+        "this would permanently delete {name} ({size}) from {}. Nothing was changed: add --yes to \
+         confirm",
+        format_list(status.replicas.iter().map(|replica| &replica.node))
+    );
+    let response = context.api.fetch_value(routes::DELETE_VOLUME, &[name]).await?;
+    context.print_result(&response, |_| format!("Deleted {name} ({size})."))
+}
+
+async fn print_events(context: &Context, name: &Name) -> Result<()> {
+    let events = context.api.fetch_value(routes::LIST_EVENTS, &[name]).await?;
+    context.print_result(&events, |events| {
+        let rows = events.iter().map(|event| {
+            let time = UNIX_EPOCH + Duration::from_millis(event.time_millis);
+            build_row![humantime::format_rfc3339_millis(time), &event.message]
+        });
+        render_table(&["TIME", "EVENT"], rows)
+    })
+}
+
+/// Keeps each limit that is not given.
+async fn set_limits(
+    context: &Context,
+    name: &Name,
+    iops: Option<Limit>,
+    bandwidth: Option<Limit>,
+) -> Result<()> {
+    let mut limits = context.api.fetch_value(routes::GET_VOLUME, &[name]).await?.limits;
+    if iops.is_some() || bandwidth.is_some() {
+        let request = VolumeLimits {
+            requests_per_second: iops.map_or(limits.requests_per_second, |limit| limit.0),
+            bytes_per_second: bandwidth.map_or(limits.bytes_per_second, |limit| limit.0),
+        };
+        limits = context.api.call_route(routes::SET_LIMITS, &[name], &request).await?.limits;
+    }
+    context.print_result(&limits, render_limits)
+}
+
+async fn scrub_volume(context: &Context, name: &Name, should_wait: bool) -> Result<()> {
+    let started = context.api.fetch_value(routes::START_SCRUB, &[name]).await?;
+    if !should_wait {
+        return context.print_result(&started, |_| {
+            format!("Requested a scrub. `mirrorvol volume status {name}` will show its result.")
+        });
+    }
+    let result = loop {
+        let status = context.api.poll_value(routes::GET_VOLUME, &[name]).await?;
+        if let Some(result) = status.last_scrub.filter(|scrub| scrub.request >= started.request) {
+            break result;
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
+    };
+    context
+        .print_result(&result, |result| format!("Scrubbed {name}: {}.", render_scrub(result)))?;
+    ensure!(
+        result.lost_block_count == 0,
+        "{name} has {} without a valid copy: overwrite them, or restore the volume from a backup",
+        format_count(result.lost_block_count, "block")
+    );
+    Ok(())
+}

@@ -1,0 +1,94 @@
+//! Volumes as text.
+
+use mirrorvol_api::{ReplicaState, ReplicaStatus, ScrubStatus, VolumeLimits, VolumeStatus};
+
+use super::format::{
+    build_row, build_state_cell, format_bytes, format_count, format_list, format_optional,
+    format_percent, format_state, render_table,
+};
+
+pub fn render_list(volumes: &[VolumeStatus]) -> String {
+    let rows = volumes.iter().map(|volume| {
+        let replicas = volume.replicas.iter().map(|replica| match replica.state {
+            ReplicaState::InSync => replica.node.to_string(),
+            state => format!("{} ({})", replica.node, format_state(state)),
+        });
+        build_row![
+            &volume.name,
+            format_bytes(volume.size_bytes),
+            build_state_cell(volume.state),
+            format_optional(volume.owner.as_ref()),
+            volume.generation,
+            format_list(replicas),
+        ]
+    });
+    render_table(&["NAME", "SIZE", "STATE", "OWNER", "GENERATION", "REPLICAS"], rows)
+}
+
+pub fn render_status(volume: &VolumeStatus) -> String {
+    let size = format!("{} ({} bytes)", format_bytes(volume.size_bytes), volume.size_bytes);
+    let mut fields = vec![
+        build_row!["Volume:", &volume.name],
+        build_row!["State:", build_state_cell(volume.state)],
+    ];
+    let last_scrub = volume.last_scrub.as_ref().map(render_scrub);
+    let optional_fields = [
+        ("Reason:", volume.reason.clone()),
+        ("Waiting for:", Some(format_list(&volume.waiting_for))),
+        ("Size:", Some(size)),
+        ("Owner:", Some(format_optional(volume.owner.as_ref()))),
+        ("Reserved for:", volume.reserved_gateway.as_ref().map(ToString::to_string)),
+        ("Migration:", Some(format_list(&volume.migration_gateways))),
+        ("Generation:", Some(format!("{} (epoch {})", volume.generation, volume.epoch))),
+        ("Writes need:", Some(format_count(volume.min_write_replicas, "replica"))),
+        ("Limits:", Some(render_limits(&volume.limits))),
+        ("Scrub:", if volume.is_scrub_pending { Some("pending".into()) } else { last_scrub }),
+    ];
+    fields.extend(optional_fields.into_iter().filter_map(|(label, value)| {
+        Some(build_row![label, value.filter(|value| !value.is_empty())?])
+    }));
+
+    let replicas = volume.replicas.iter().map(|replica| {
+        let (rack, state) =
+            (format_optional(replica.rack.as_ref()), build_state_cell(replica.state));
+        build_row![&replica.node, rack, state, describe_replica(replica)]
+    });
+    let mut sections = vec![
+        render_table(&[], fields),
+        render_table(&["NODE", "RACK", "STATE", "DETAIL"], replicas),
+    ];
+    if !volume.options.is_empty() {
+        let options = volume.options.iter().zip(1..);
+        let lines = options.map(|(option, number)| format!("\n  {number}. {option}"));
+        sections.push(format!("Options, the safest first:{}", lines.collect::<String>()));
+    }
+    sections.join("\n\n")
+}
+
+fn describe_replica(replica: &ReplicaStatus) -> String {
+    let progress = replica.progress.map(|progress| {
+        let percent = format_percent(progress.finished_region_count, progress.region_count);
+        format!("{percent} compared, {} copied", format_bytes(progress.copied_bytes))
+    });
+    let retiring = replica.is_retiring.then(|| "being replaced".to_owned());
+    let details = [progress, replica.reason.clone(), retiring];
+    details.into_iter().flatten().collect::<Vec<_>>().join("; ")
+}
+
+pub fn render_limits(limits: &VolumeLimits) -> String {
+    let requests = limits.requests_per_second.map(|count| format!("{count} IOPS"));
+    let bandwidth = limits.bytes_per_second.map(|bytes| format!("{}/s", format_bytes(bytes)));
+    match (requests, bandwidth) {
+        (None, None) => "unlimited".into(),
+        (requests, bandwidth) => format_list(requests.into_iter().chain(bandwidth)),
+    }
+}
+
+pub fn render_scrub(scrub: &ScrubStatus) -> String {
+    format!(
+        "{} read, {} repaired, {} lost",
+        format_count(scrub.replica_count, "replica"),
+        format_count(scrub.repaired_block_count, "block"),
+        scrub.lost_block_count
+    )
+}
