@@ -63,3 +63,85 @@ pub fn is_handover_requested(record: &VolumeRecord, name: &Name) -> bool {
 fn is_migration_permitted(record: &VolumeRecord, first: &Name, second: &Name) -> bool {
     [first, second].iter().all(|name| record.migration_gateways.contains(name))
 }
+
+#[cfg(test)]
+mod tests {
+    use mirrorvol_core::{
+        block::ChecksumKey,
+        id::{OwnerId, VolumeId},
+        record::Owner,
+        replica::VolumeDescriptor,
+    };
+
+    use super::*;
+
+    fn parse_name(text: &str) -> Name {
+        text.parse().unwrap()
+    }
+
+    fn build_record(owner: Option<(OwnerKind, &str, u64)>) -> VolumeRecord {
+        let volume =
+            VolumeDescriptor { id: VolumeId(1), size_bytes: 4096, checksum_key: ChecksumKey(1) };
+        let owner = owner.map(|(kind, name, incarnation)| Owner {
+            kind,
+            name: parse_name(name),
+            incarnation: Incarnation(incarnation),
+            id: OwnerId(1),
+        });
+        VolumeRecord { owner, ..VolumeRecord::new(parse_name("volume"), volume, 2, []) }
+    }
+
+    /// Every gateway but `dead` is registered with incarnation 1.
+    fn decide_for_local(record: &VolumeRecord) -> Admission {
+        let name = parse_name("local");
+        let live = list_competitors(record, &name).filter(|name| name.as_str() != "dead");
+        let competitors: Vec<_> = live.map(|name| (name.clone(), Incarnation(1))).collect();
+        decide_admission(record, &name, &competitors)
+    }
+
+    #[test]
+    fn only_another_live_gateway_keeps_its_volume() {
+        let cases = [
+            (None, Admission::Acquire),
+            (Some((OwnerKind::Controller, "other", 1)), Admission::Acquire),
+            (Some((OwnerKind::Gateway, "local", 1)), Admission::Acquire),
+            (Some((OwnerKind::Gateway, "dead", 1)), Admission::Acquire),
+            (Some((OwnerKind::Gateway, "other", 0)), Admission::Acquire),
+            (Some((OwnerKind::Gateway, "other", 1)), Admission::OwnedBy(parse_name("other"))),
+        ];
+        for (owner, expected) in cases {
+            assert_eq!(decide_for_local(&build_record(owner)), expected, "{owner:?}");
+        }
+    }
+
+    #[test]
+    fn reservation_counts_while_its_gateway_is_live() {
+        let cases = [
+            (None, "other", Admission::ReservedFor(parse_name("other"))),
+            (None, "dead", Admission::Acquire),
+            (Some((OwnerKind::Gateway, "other", 1)), "local", Admission::Acquire),
+        ];
+        for (owner, reserved, expected) in cases {
+            let reserved_gateway = Some(parse_name(reserved));
+            let record = VolumeRecord { reserved_gateway, ..build_record(owner) };
+            assert_eq!(decide_for_local(&record), expected, "{reserved}");
+        }
+    }
+
+    #[test]
+    fn handover_needs_a_permit_for_both_gateways() {
+        let mut record = build_record(Some((OwnerKind::Gateway, "other", 1)));
+        record.handover_request = Some(parse_name("local"));
+        for (permit, is_permitted) in
+            [(["local", "other"], true), (["local", "third"], false), (["other", "third"], false)]
+        {
+            record.migration_gateways = permit.map(parse_name).into();
+            assert_eq!(decide_for_local(&record) == Admission::Share, is_permitted);
+            assert_eq!(is_handover_requested(&record, &parse_name("other")), is_permitted);
+        }
+        record.owner = None;
+        assert_eq!(decide_for_local(&record), Admission::Acquire);
+        record.handover_request = Some(parse_name("other"));
+        assert_eq!(decide_for_local(&record), Admission::Yield);
+    }
+}

@@ -64,10 +64,10 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
     let (mut socket, mut tcp_listener, mut endpoint) = (None, None, None);
     if let Some(path) = &config.nbd_socket {
         socket = Some(SocketFile::bind(path).await?);
+        tracing::info!(?path, "listening for NBD clients");
     }
     if let Some(address) = config.nbd_address {
-        let listener = TcpListener::bind(address).await;
-        tcp_listener = Some((listener.map_err(|cause| Error::Listen { address, cause })?, address));
+        tcp_listener = Some(bind_tcp(address).await?);
     }
     if let Some(address) = config.metrics_address {
         endpoint = Some(Endpoint::bind(address).await?);
@@ -90,7 +90,6 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
         services.spawn(endpoint.serve(registry, move || gateway.get_health(), shutdown.clone()));
     }
     services.spawn(gateway.clone().report_load());
-    tracing::info!(name = %config.name, socket = ?config.nbd_socket, address = ?config.nbd_address, "the gateway is listening");
 
     shutdown.cancelled().await;
     services.shutdown().await;
@@ -103,6 +102,15 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
     }
     gateway.registration.deregister().await;
     Ok(())
+}
+
+/// Also returns the bound address, which differs if `address` has port 0.
+async fn bind_tcp(address: SocketAddr) -> Result<(TcpListener, SocketAddr), Error> {
+    let wrap_error = |cause| Error::Listen { address, cause };
+    let listener = TcpListener::bind(address).await.map_err(wrap_error)?;
+    let address = listener.local_addr().map_err(wrap_error)?;
+    tracing::info!(%address, "listening for NBD clients");
+    Ok((listener, address))
 }
 
 impl Gateway {
