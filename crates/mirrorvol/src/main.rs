@@ -1,17 +1,77 @@
+//! The one binary: the daemons, the operator's commands, the local cluster and the load generator.
+
 mod cli;
+mod credentials;
+mod init;
+mod manual;
 
-use clap::Parser;
+use std::{
+    io::{self, Write},
+    process::ExitCode,
+};
 
+use clap::{Parser, Subcommand};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// Replicated block storage for virtual machines, served over NBD
 #[derive(Parser)]
+#[command(name = "mirrorvol", version, max_term_width = 100)]
 struct Arguments {
     #[command(subcommand)]
-    command: cli::Command,
+    command: Command,
     #[command(flatten)]
     options: cli::GlobalOptions,
 }
 
-#[tokio::main]
-async fn main() -> anyhow::Result<()> {
-    let Arguments { command, options } = Arguments::parse();
-    cli::run_command(options, command).await
+#[derive(Subcommand)]
+enum Command {
+    #[command(flatten)]
+    Operator(cli::Command),
+    /// Create a cluster's certificates and keys
+    #[command(subcommand)]
+    Credentials(credentials::Command),
+    /// Initialize a new cluster's empty etcd
+    Init(init::Options),
+    /// Print a shell completion script
+    Completions { shell: clap_complete::Shell },
+    /// Write the man pages to a directory
+    ManPages { output_directory: std::path::PathBuf },
+}
+
+fn main() -> ExitCode {
+    let arguments = Arguments::parse();
+    match run_command(arguments) {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            // A bare broken pipe means that the reader of standard output has seen enough.
+            let cause = error.chain().next().and_then(|cause| cause.downcast_ref::<io::Error>());
+            if cause.is_none_or(|cause| cause.kind() != io::ErrorKind::BrokenPipe) {
+                let _ = writeln!(io::stderr(), "error: {error:#}");
+            }
+            ExitCode::FAILURE
+        }
+    }
+}
+
+fn run_command(arguments: Arguments) -> anyhow::Result<()> {
+    let limit = getrlimit(Resource::Nofile);
+    setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit })?;
+    match arguments.command {
+        Command::Operator(command) => run_future(cli::run_command(arguments.options, command)),
+        Command::Credentials(command) => credentials::run_command(command),
+        Command::Init(options) => run_future(init::run_command(options)),
+        Command::Completions { shell } => manual::print_completions(shell),
+        Command::ManPages { output_directory } => manual::write_man_pages(&output_directory),
+    }
+}
+
+fn run_future(future: impl Future<Output = anyhow::Result<()>>) -> anyhow::Result<()> {
+    tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(2)
+        .enable_all()
+        .build()?
+        .block_on(future)
 }
