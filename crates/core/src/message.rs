@@ -11,7 +11,7 @@ use crate::{
     bitmap::RegionSet,
     block::{Blocks, Checksums, Extent},
     id::{InstanceId, Name, OwnerId, VolumeId},
-    lineage::{Generation, GenerationId, Lineage, Member},
+    lineage::{Generation, GenerationId, Lineage, Member, Position},
     record::ResyncProgress,
     replica::{Fence, ReplicaSummary, VolumeDescriptor, VolumeLabel, Write},
 };
@@ -202,9 +202,11 @@ pub enum AdminRequest {
     QueryReplica {
         volume: VolumeId,
     },
+    /// Refused if the replica has changed or has a session, since it may then be a member again.
     DeleteReplica {
         volume: VolumeId,
         instance: InstanceId,
+        position: Position,
     },
     /// Reads up to `MAX_MESSAGE_BLOCKS` blocks, whatever the replica's state.
     ReadBlocks {

@@ -3,9 +3,11 @@
 use super::{
     ConnectionId, DurableAction, Node,
     reads::{BackgroundRead, ReadJob, Requester},
+    require,
 };
 use crate::{
     id::{InstanceId, VolumeId},
+    lineage::Position,
     message::{AdminReply, AdminRequest, NodeError, ReplicaDetails, Reply},
     store::Store,
 };
@@ -51,8 +53,8 @@ impl<S: Store> Node<S> {
                     summary: replica.summary.clone(),
                 }))
             }
-            AdminRequest::DeleteReplica { volume, instance } => {
-                self.delete_replica(volume, instance)?;
+            AdminRequest::DeleteReplica { volume, instance, position } => {
+                self.delete_replica(volume, instance, position)?;
                 AdminReply::Deleted
             }
             AdminRequest::ReadBlocks { volume, extent }
@@ -68,11 +70,20 @@ impl<S: Store> Node<S> {
         Ok(Some(reply))
     }
 
-    fn delete_replica(&mut self, volume: VolumeId, instance: InstanceId) -> Result<(), NodeError> {
-        if self.get_replica(volume)?.summary.instance != instance {
+    fn delete_replica(
+        &mut self,
+        volume: VolumeId,
+        instance: InstanceId,
+        position: Position,
+    ) -> Result<(), NodeError> {
+        let summary = &self.get_replica(volume)?.summary;
+        if summary.instance != instance {
             return Err(NodeError::NoSuchReplica);
         }
-        self.close_session(volume, Some(NodeError::NoSuchReplica));
+        require(
+            summary.get_position() == position && !self.sessions.contains_key(&volume),
+            "the replica must be at the given position and have no session",
+        )?;
         self.newest_sessions.remove(&volume);
         self.store.delete_replica(volume);
         Ok(())

@@ -3,7 +3,10 @@
 //! The rate bounds the mean load, and the bytes in flight bound the queue that a foreground request
 //! can find ahead of it. Without foreground load only a large bound on the bytes in flight applies.
 
-use std::time::Duration;
+use std::{
+    hash::{Hash, Hasher},
+    time::Duration,
+};
 
 use super::Pacing;
 use crate::block::{Extent, MAX_MESSAGE_BLOCKS};
@@ -29,7 +32,7 @@ const LOADED_BATCH_BLOCKS: u64 = 16;
 
 /// Each direction has its own bound on bytes in flight. With a shared one, two nodes that resync
 /// from each other could fill it with requests that neither can then serve.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Hash)]
 pub enum Direction {
     Incoming,
     Outgoing,
@@ -37,6 +40,7 @@ pub enum Direction {
 
 /// Background I/O in flight. It must be returned to the pacer.
 #[must_use]
+#[derive(Clone, Hash)]
 pub struct Permit {
     direction: Direction,
     cost: u64,
@@ -46,6 +50,7 @@ pub fn compute_cost(extents: &[Extent], entry_bytes: u64) -> u64 {
     extents.iter().map(|extent| OPERATION_COST + extent.block_count * entry_bytes).sum()
 }
 
+#[derive(Clone)]
 pub struct Pacer {
     pacing: Pacing,
     /// In cost bytes per second.
@@ -62,6 +67,13 @@ pub struct Pacer {
     slow_count: u64,
     /// Whether the rate delayed any work in this interval. A rate that did not is not raised.
     was_limiting: bool,
+}
+
+/// The rate only delays work, so an exhaustive search need not tell rates apart.
+impl Hash for Pacer {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        self.in_flight.hash(state);
+    }
 }
 
 impl Pacer {
