@@ -106,7 +106,7 @@ impl std::fmt::Debug for ChecksumKey {
 }
 
 /// Computes one volume's block checksums: XXH3-128 with a secret, bound to the block index.
-#[derive(Clone)]
+#[derive(Clone, Hash)]
 pub struct BlockHasher {
     secret: [u8; 192],
 }

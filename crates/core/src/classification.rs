@@ -8,7 +8,7 @@ use crate::{
     replica::ReplicaSummary,
 };
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Verdict {
     /// It has no history, and needs a full copy.
     Blank,
@@ -25,7 +25,7 @@ pub enum Verdict {
     },
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Divergence {
     AlreadyQuarantined,
     ForcedBeyondHistory,

@@ -23,7 +23,7 @@ pub struct SessionId {
     pub number: u64,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Hash, Serialize, Deserialize)]
 pub enum Request {
     /// From a gateway or a controller.
     Owner { volume: VolumeId, session: SessionId, body: OwnerRequest },
@@ -34,7 +34,7 @@ pub enum Request {
     Admin { id: u64, body: AdminRequest },
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Hash, Serialize, Deserialize)]
 pub enum Reply {
     Owner {
         volume: VolumeId,
@@ -54,7 +54,7 @@ pub enum Reply {
     },
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Hash, Serialize, Deserialize)]
 pub enum OwnerRequest {
     /// Fences the replica and starts the session. A missing replica is created blank.
     Open {
@@ -109,7 +109,7 @@ pub enum OwnerRequest {
     Close,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Hash, Serialize, Deserialize)]
 pub struct ResyncPlan {
     pub source: Name,
     pub source_session: SessionId,
@@ -122,7 +122,7 @@ pub struct ResyncPlan {
     pub lost_blocks: Vec<u64>,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Hash, Serialize, Deserialize)]
 pub enum OwnerReply {
     /// The fence is durable. A replica that `is_full` serves reads but takes no writes.
     Opened {
@@ -158,7 +158,7 @@ pub enum OwnerReply {
     Closed(NodeError),
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Hash, Serialize, Deserialize)]
 pub enum PeerRequest {
     ReadBitmap,
     /// `extents` consist of whole regions, and `digests` has one of the target's for each.
@@ -171,7 +171,7 @@ pub enum PeerRequest {
     },
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Hash, Serialize, Deserialize)]
 pub enum PeerReply {
     Bitmap {
         base: u64,
@@ -186,7 +186,7 @@ pub enum PeerReply {
     Refused(NodeError),
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Hash, Serialize, Deserialize)]
 pub struct RegionChecksums {
     /// The region's index within the request.
     pub index: usize,
@@ -196,7 +196,7 @@ pub struct RegionChecksums {
     pub checksums: Checksums,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Hash, Serialize, Deserialize)]
 pub enum AdminRequest {
     ListReplicas,
     QueryReplica {
@@ -220,7 +220,7 @@ pub enum AdminRequest {
     },
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Hash, Serialize, Deserialize)]
 pub enum AdminReply {
     Replicas(Vec<(VolumeId, InstanceId)>),
     Replica(Box<ReplicaDetails>),
@@ -229,7 +229,7 @@ pub enum AdminReply {
     Checksums(Checksums),
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Hash, Serialize, Deserialize)]
 pub struct ReplicaDetails {
     pub member: Member,
     pub volume: VolumeDescriptor,
@@ -238,7 +238,7 @@ pub struct ReplicaDetails {
     pub summary: ReplicaSummary,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, thiserror::Error)]
 pub enum NodeError {
     #[error("the replica is fenced at epoch {epoch}")]
     Fenced { epoch: u64 },

@@ -14,6 +14,7 @@ use crate::{
     record::REPLICA_COUNT,
 };
 
+#[derive(Clone, Hash)]
 pub struct Change {
     pub entry: Generation,
     /// The sessions that were sent the entry.

@@ -15,14 +15,14 @@ const LATENCY_MULTIPLE: u32 = 4;
 const READ_ONLY_MULTIPLE: u32 = 4;
 
 /// Separate timers, because a node with a hung disk still confirms reads.
-#[derive(Default)]
+#[derive(Clone, Default, Hash)]
 pub struct LagTimers {
     commit: StallTimer<(u64, bool)>,
     confirmation: StallTimer<u64>,
 }
 
 /// Measures for how long `progress` has not changed while other replicas were ahead.
-#[derive(Default)]
+#[derive(Clone, Default, Hash)]
 struct StallTimer<T> {
     progress: T,
     stalled: Duration,

@@ -26,6 +26,7 @@ const ALLOCATION_TIMEOUT: Duration = Duration::from_secs(1);
 /// After this, a member that has not answered a scrub is presumed to have a hung disk.
 const SCRUB_TIMEOUT: Duration = Duration::from_secs(60);
 
+#[derive(Clone, Hash)]
 struct Inspection {
     extent: Extent,
     /// The request and its range, for an allocation query.
@@ -61,12 +62,13 @@ impl Inspection {
     }
 }
 
+#[derive(Clone, Hash)]
 struct Scrub {
     result: ScrubResult,
     next_block: u64,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default, Hash)]
 pub struct Inspections {
     next_id: u64,
     queries: VecDeque<(Serial, Range<u64>)>,

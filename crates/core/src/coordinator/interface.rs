@@ -12,7 +12,7 @@ use crate::{
     record::{ScrubResult, VolumeRecord},
 };
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Hash)]
 pub struct CoordinatorConfig {
     /// A request that has waited this long fails.
     pub io_timeout: Duration,
@@ -42,7 +42,7 @@ pub struct RequestId {
 }
 
 /// Offsets and lengths need no alignment. The caller bounds the bytes that it has outstanding.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Hash)]
 pub enum IoRequest {
     Read {
         offset_bytes: u64,
@@ -64,7 +64,7 @@ pub enum IoRequest {
     },
 }
 
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, Hash)]
 pub enum IoReply {
     /// The write is durable on every member.
     Written,
@@ -73,14 +73,14 @@ pub enum IoReply {
     Allocation(Vec<AllocationRun>),
 }
 
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq, Hash)]
 pub struct AllocationRun {
     pub length_bytes: u64,
     pub is_zero: bool,
 }
 
 /// For a write, any error but `OutOfRange` means that the outcome is unknown.
-#[derive(Clone, Debug, PartialEq, thiserror::Error)]
+#[derive(Clone, Debug, PartialEq, Hash, thiserror::Error)]
 pub enum IoError {
     #[error("the request exceeds the volume's size")]
     OutOfRange,
@@ -90,7 +90,7 @@ pub enum IoError {
     Corrupt { block: u64 },
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug, Hash)]
 pub enum Action {
     /// Sends on the link to `node`, connecting if necessary.
     Send {
@@ -114,7 +114,7 @@ pub enum Action {
 }
 
 /// For logs and metrics.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Hash)]
 pub enum Event {
     GenerationCommitted(Arc<Generation>),
     Classified { node: Name, verdict: Verdict },
@@ -128,7 +128,7 @@ pub enum Event {
     ScrubFinished(ScrubResult),
 }
 
-#[derive(Clone, Debug, PartialEq, thiserror::Error)]
+#[derive(Clone, Debug, PartialEq, Hash, thiserror::Error)]
 pub enum SessionFailure {
     #[error("the link failed")]
     LinkFailed,
@@ -142,7 +142,7 @@ pub enum SessionFailure {
     Node(NodeError),
 }
 
-#[derive(Clone, Debug, PartialEq, thiserror::Error)]
+#[derive(Clone, Debug, PartialEq, Hash, thiserror::Error)]
 pub enum CloseReason {
     #[error("the volume was released")]
     Released,

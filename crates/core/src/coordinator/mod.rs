@@ -51,6 +51,7 @@ const TICK_INTERVAL: Duration = Duration::from_millis(10);
 /// The longest time between two passes over membership and metadata.
 const CONTROL_INTERVAL: Duration = Duration::from_secs(1);
 
+#[derive(Clone, Hash)]
 pub struct Coordinator {
     config: CoordinatorConfig,
     owner: Owner,
@@ -84,6 +85,7 @@ pub struct Coordinator {
     inspections: Inspections,
 }
 
+#[derive(Clone, Hash)]
 struct Outbox {
     volume: VolumeId,
     actions: VecDeque<Action>,

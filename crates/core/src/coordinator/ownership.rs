@@ -21,7 +21,7 @@ const OUTDATED_RETRY_DELAY: Duration = Duration::from_secs(1);
 const PROBE_VALIDITY: Duration = Duration::from_millis(100);
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
 
-#[derive(Clone, PartialEq)]
+#[derive(Clone, PartialEq, Hash)]
 pub enum Phase {
     Acquiring,
     Owning,
@@ -38,7 +38,7 @@ pub enum Phase {
     Closed,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default, Hash)]
 pub struct RecordAccess {
     /// The record that the outstanding swap writes.
     swap: Option<VolumeRecord>,

@@ -28,6 +28,7 @@ const MAX_SENT_BLOCKS: u64 = 2048;
 /// For how long reads avoid a replica after it was slow to answer one.
 const SLOW_REPLICA_DELAY: Duration = Duration::from_secs(2);
 
+#[derive(Clone, Hash)]
 enum Purpose {
     /// `bytes` is the part of the extent that the client asked for.
     Client { serial: Serial, part_index: usize, bytes: Range<usize> },
@@ -35,6 +36,7 @@ enum Purpose {
     Fetch,
 }
 
+#[derive(Clone, Hash)]
 struct Read {
     purpose: Purpose,
     extent: Extent,
@@ -52,7 +54,7 @@ struct Read {
     missing_blocks: Vec<u64>,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default, Hash)]
 pub struct Reads {
     next_id: u64,
     /// The reads that have no valid data yet.

@@ -10,9 +10,10 @@ use crate::block::{BLOCK_BYTES, Extent, MAX_MESSAGE_BLOCKS};
 pub const BLOCK_LENGTH: u64 = BLOCK_BYTES as u64;
 
 /// Numbers requests in the order of their arrival, and so of their deadlines.
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Serial(u64);
 
+#[derive(Clone, Hash)]
 struct PendingRequest {
     id: RequestId,
     deadline: Duration,
@@ -20,7 +21,7 @@ struct PendingRequest {
     reply: IoReply,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default, Hash)]
 pub struct Requests {
     next_serial: Serial,
     pending: BTreeMap<Serial, PendingRequest>,

@@ -20,6 +20,7 @@ use crate::{
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// The writes sent to a resync target. Acknowledgements do not wait for them.
+#[derive(Clone, Hash)]
 pub struct Stream {
     pub source: Name,
     source_session: SessionId,

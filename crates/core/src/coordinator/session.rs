@@ -18,6 +18,7 @@ const MAX_RECONNECT_DELAY: Duration = Duration::from_millis(200);
 /// Applies after the node itself refused, which reconnecting does not cure.
 const MAX_REFUSAL_DELAY: Duration = Duration::from_secs(2);
 
+#[derive(Clone, Hash)]
 pub struct Session {
     pub node: Name,
     pub id: SessionId,
@@ -29,12 +30,14 @@ pub struct Session {
     pub rejoin: RejoinBackoff,
 }
 
+#[derive(Clone, Hash)]
 pub enum SessionState {
     Closed { reopen_time: Duration },
     Opening { deadline: Duration },
     Open(Box<OpenSession>),
 }
 
+#[derive(Clone, Hash)]
 pub struct OpenSession {
     pub member: Member,
     /// As of the opening. It stays exact until the replica follows or is resynced.
@@ -56,6 +59,7 @@ pub struct OpenSession {
     pub lag: LagTimers,
 }
 
+#[derive(Clone, Hash)]
 pub enum Role {
     /// Not classified yet, unproven, quarantined, or waiting to ask for a resync.
     Idle,
@@ -68,7 +72,7 @@ pub enum Role {
 }
 
 /// Delays the rejoin of a replica that was ejected soon after its last one.
-#[derive(Default)]
+#[derive(Clone, Default, Hash)]
 pub struct RejoinBackoff {
     last_join: Option<Duration>,
     flap_count: u32,

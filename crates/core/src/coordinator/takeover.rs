@@ -16,7 +16,7 @@ use crate::{
 
 const LOAD_TIMEOUT: Duration = Duration::from_secs(2);
 
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, PartialEq, Hash)]
 pub enum Proof {
     /// No member is proven. Until `deadline`, the owner waits for the members that may answer.
     Collecting { deadline: Duration },

@@ -21,6 +21,7 @@ const CLEARING_ADVANCE_COUNT: u8 = 2;
 /// An older latency says nothing about the present load.
 const LATENCY_SAMPLE_VALIDITY: Duration = Duration::from_millis(250);
 
+#[derive(Clone, Hash)]
 struct Entry {
     write: Arc<Write>,
     /// `None` for a write of an earlier owner.
@@ -28,7 +29,7 @@ struct Entry {
     issue_time: Duration,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default, Hash)]
 pub struct Window {
     acked_sequence: u64,
     entries: VecDeque<Entry>,

@@ -29,18 +29,20 @@ const MAX_ZERO_BLOCKS: u64 = (1 << 30) / BLOCK_LENGTH;
 /// Further corrupt blocks are repaired when they are found again.
 pub const MAX_REPAIR_COUNT: usize = 1024;
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Hash)]
 pub enum Origin {
     Client(Serial),
     Repair,
 }
 
+#[derive(Clone, Hash)]
 struct WaitingWrite {
     origin: Origin,
     extent: Extent,
     payload: Payload,
 }
 
+#[derive(Clone, Hash)]
 enum Payload {
     /// `data` starts `offset_bytes` into the extent. A repair has none, and rewrites its block.
     Data {
@@ -68,17 +70,19 @@ impl WaitingWrite {
     }
 }
 
+#[derive(Clone, Hash)]
 struct Pin {
     reference_count: usize,
     content: PinContent,
 }
 
+#[derive(Clone, Hash)]
 enum PinContent {
     Fetching { read_id: u64 },
     Known(Bytes),
 }
 
-#[derive(Default)]
+#[derive(Clone, Default, Hash)]
 pub struct Writes {
     waiting: VecDeque<WaitingWrite>,
     pins: BTreeMap<u64, Pin>,

@@ -12,7 +12,7 @@ const RESERVATION_TIMEOUT: Duration = Duration::from_secs(2);
 /// The lowest goes first.
 pub type Priority = (bool, usize, u64);
 
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, PartialEq, Hash)]
 pub enum Admission {
     None,
     Requested(Priority),

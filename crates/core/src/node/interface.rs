@@ -11,7 +11,7 @@ use crate::{
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ConnectionId(pub u64);
 
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq, Hash)]
 pub enum Pacing {
     /// Adapts the background rate so that foreground writes stay below `latency_target`.
     Feedback { latency_target: Duration },
@@ -20,7 +20,7 @@ pub enum Pacing {
     FixedRate { bytes_per_second: u64 },
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Hash)]
 pub struct NodeConfig {
     pub pacing: Pacing,
     /// The most resyncs that this node receives at once, urgent ones aside.
@@ -34,7 +34,7 @@ impl Default for NodeConfig {
     }
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug, Hash)]
 pub enum NodeAction {
     /// Dropped if the connection has closed.
     Reply { connection: ConnectionId, reply: Reply },
@@ -43,7 +43,7 @@ pub enum NodeAction {
 }
 
 /// Totals since the process started, and present values.
-#[derive(Clone, Copy, Debug, Default, PartialEq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Hash)]
 pub struct NodeStatistics {
     pub write_count: u64,
     pub written_bytes: u64,

@@ -36,6 +36,7 @@ use crate::{
     store::{LogIndex, Store, StoreHealth},
 };
 
+#[derive(Clone, Hash)]
 pub struct Node<S> {
     config: NodeConfig,
     name: Name,
@@ -62,6 +63,7 @@ pub struct Node<S> {
 }
 
 /// What to do once the records appended so far are durable.
+#[derive(Clone, Hash)]
 enum DurableAction {
     ConfirmWrite { volume: VolumeId, session: SessionId, sequence: u64, start_time: Duration },
     SendReply(ConnectionId, Box<Reply>),

@@ -25,6 +25,7 @@ const MAX_RUNNING_BYTES: u64 = 32 << 20;
 /// Further background reads are refused.
 const MAX_QUEUED_COUNT: usize = 4096;
 
+#[derive(Clone, Hash)]
 pub enum Requester {
     OwnerRead {
         id: u64,
@@ -50,6 +51,7 @@ pub enum Requester {
     },
 }
 
+#[derive(Clone, Hash)]
 pub struct ReadJob {
     pub volume: VolumeId,
     /// The session that must be open when the read starts. It implies an intact replica.
@@ -78,11 +80,13 @@ impl ReadJob {
     }
 }
 
+#[derive(Clone, Hash)]
 pub struct BackgroundRead {
     pub job: ReadJob,
     pub min_sequence: u64,
 }
 
+#[derive(Clone, Hash)]
 enum RunningRead {
     Job {
         job: ReadJob,
@@ -98,7 +102,7 @@ enum RunningRead {
     },
 }
 
-#[derive(Default)]
+#[derive(Clone, Default, Hash)]
 pub struct Reads {
     next_token: u64,
     queued: VecDeque<BackgroundRead>,

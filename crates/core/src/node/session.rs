@@ -20,6 +20,7 @@ use crate::{
     store::Store,
 };
 
+#[derive(Clone, Hash)]
 pub struct Session {
     pub id: SessionId,
     pub connection: ConnectionId,

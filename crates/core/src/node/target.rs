@@ -40,6 +40,7 @@ const PROGRESS_INTERVAL: Duration = Duration::from_millis(500);
 const MAX_UNREQUESTED_BLOCKS: usize = 1024;
 const MAX_COMPARISON_COUNT: usize = 8;
 
+#[derive(Clone, Hash)]
 pub struct Resync {
     plan: ResyncPlan,
     /// The volume's size at the start. Only the stream writes beyond it.
@@ -60,6 +61,7 @@ pub struct Resync {
 }
 
 /// What follows from the two bitmaps.
+#[derive(Clone, Hash)]
 struct Scope {
     source_base: u64,
     source_regions: RegionSet,
@@ -73,12 +75,14 @@ impl Scope {
     }
 }
 
+#[derive(Clone, Hash)]
 enum Operation {
     Bitmap,
     Comparison(Comparison, Permit),
     Pull(Vec<Extent>, Permit),
 }
 
+#[derive(Clone, Hash)]
 struct Comparison {
     extents: Vec<Extent>,
     /// The stream's position when the target's checksums were read.
