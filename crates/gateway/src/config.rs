@@ -3,10 +3,11 @@
 use std::{net::SocketAddr, path::PathBuf, time::Duration};
 
 use mirrorvol_core::{coordinator::CoordinatorConfig, id::Name};
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 /// When clients of `nbd_address` must use STARTTLS with a certificate.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum TlsMode {
     /// Unless the address is a loopback address.
@@ -27,27 +28,42 @@ impl TlsMode {
     }
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Config {
+    /// The gateway's name, as in its certificate.
+    #[schemars(with = "String")]
     pub name: Name,
+    /// The https://HOST:PORT of every etcd member.
     pub etcd_endpoints: Vec<String>,
+    /// The directory with the gateway's certificate and key.
     pub credentials_dir: PathBuf,
+    /// Where to serve /metrics and /health.
     pub metrics_address: Option<SocketAddr>,
+    /// The number of threads that serve I/O.
     pub worker_threads: Option<usize>,
+    /// The path of a Unix socket for NBD clients. Its owner and group can use every volume.
     pub nbd_socket: Option<PathBuf>,
+    /// A TCP address for NBD clients.
     pub nbd_address: Option<SocketAddr>,
+    /// Whether clients of nbd_address need STARTTLS and a certificate: auto (unless it is a
+    /// loopback address), required or disabled.
     #[serde(default)]
     pub nbd_tls: TlsMode,
-    /// Lets several TCP connections write to one volume, which gains throughput for copy tools.
-    /// It is off because a write delayed on a lost TCP connection could then overwrite a newer one.
-    /// Turn it on if no TCP client reconnects and resends. See `journal/nbd-reconnect.md`.
+    /// Let several TCP connections write to one volume, if no TCP client reconnects and resends.
+    // It gains parallel connections for copy tools. It is off because a write delayed on a lost TCP
+    // connection could then overwrite a newer one. See `journal/nbd-reconnect.md`.
     #[serde(default)]
     pub tcp_multi_conn: bool,
+    /// A request that has waited this long for replicas fails with EIO.
     #[serde(default = "get_default_io_timeout", with = "humantime_serde")]
+    #[schemars(with = "String")]
     pub io_timeout: Duration,
+    /// The least time for which a replica must lag behind the others before it is ejected.
     #[serde(default = "get_default_eject_timeout", with = "humantime_serde")]
+    #[schemars(with = "String")]
     pub eject_timeout: Duration,
+    /// Further NBD connections are closed at once.
     #[serde(default = "get_default_max_connections")]
     pub max_connections: usize,
 }
