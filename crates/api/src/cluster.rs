@@ -81,6 +81,10 @@ pub struct GatewayStatus {
 pub struct RebuildCluster {
     /// Report what would be written, and write nothing.
     pub is_dry_run: bool,
+    /// Nodes whose former data is lost for good. The rebuild does not wait for them, and any
+    /// writes that only they held are given up.
+    #[schema(value_type = Vec<String>)]
+    pub lost_nodes: Vec<Name>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]

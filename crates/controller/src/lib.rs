@@ -1,1 +1,115 @@
+//! The controller: the HTTP API, and the placement, repair and deletion of replicas.
+//!
+//! It keeps no state of its own. Every controller serves the API, and the elected one also does the
+//! background work. Election only avoids duplicate work: each change is a compare-and-swap, so a
+//! paused former leader can do no harm. `policy` makes the decisions; the rest performs the I/O.
 
+mod config;
+mod context;
+mod failure;
+mod http;
+mod inventory;
+mod metrics;
+mod ownership;
+mod policy;
+mod reconciler;
+mod replicas;
+mod view;
+mod watcher;
+
+use std::{io, net::SocketAddr, sync::Arc, time::Duration};
+
+pub use config::{Config, Policy, PolicyError};
+use mirrorvol_core::{coordinator::CoordinatorConfig, id::Incarnation, record::OwnerKind};
+use mirrorvol_metadata::{Client, ControllerRegistration};
+use mirrorvol_owner::{OwnerIdentity, OwnerPool};
+use mirrorvol_telemetry::{Endpoint, EndpointError};
+use mirrorvol_wire::{
+    Credentials, CredentialsError, Role,
+    credentials::{OperatorToken, generate_random_bytes},
+};
+use prometheus_client::registry::Registry;
+use tokio_util::{sync::CancellationToken, task::TaskTracker};
+
+use crate::{context::Context, http::Server, metrics::Counters, watcher::Watcher};
+
+/// How long a stopping controller waits for the release of its volumes.
+const RELEASE_TIMEOUT: Duration = Duration::from_secs(3);
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error(transparent)]
+    Policy(#[from] PolicyError),
+    #[error(transparent)]
+    Credentials(#[from] CredentialsError),
+    #[error(transparent)]
+    Metadata(#[from] mirrorvol_metadata::Error),
+    #[error(transparent)]
+    Metrics(#[from] EndpointError),
+    #[error("cannot serve on listen_address {address} ({cause}): choose a free local address")]
+    Listen { address: SocketAddr, cause: io::Error },
+}
+
+pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Error> {
+    let Config { name, etcd_endpoints, credentials_dir, listen_address, policy, .. } = config;
+    policy.validate_values()?;
+    let credentials = Credentials::load_for(&credentials_dir, Role::Controller, &name)?;
+    let token = OperatorToken::load(&credentials_dir)?;
+    let wrap_error = |cause| Error::Listen { address: listen_address, cause };
+    let server = Server::bind(listen_address, &credentials).await.map_err(wrap_error)?;
+    let endpoint = match config.metrics_address {
+        Some(address) => Some(Endpoint::bind(address).await?),
+        None => None,
+    };
+
+    let mut registry = Registry::default();
+    let metadata = Client::new(&etcd_endpoints, &credentials)?;
+    let incarnation = Incarnation(u64::from_le_bytes(generate_random_bytes()));
+    let identity = OwnerIdentity { kind: OwnerKind::Controller, name: name.clone(), incarnation };
+    let coordinator_config = CoordinatorConfig::default();
+    let owners =
+        OwnerPool::new(identity, coordinator_config, metadata.clone(), &credentials, &mut registry);
+    let own_registry = registry.sub_registry_with_prefix("mirrorvol");
+    metadata.register_metrics(own_registry);
+    let url = server.get_url();
+    tracing::info!(url, "serving the API");
+    let registration =
+        metadata.register_process(ControllerRegistration { name: name.clone(), incarnation, url });
+    let context = Arc::new(Context {
+        name,
+        incarnation,
+        policy,
+        metadata,
+        owners,
+        leadership: registration.join_election(),
+        watcher: Watcher::new(),
+        counters: Counters::new(own_registry),
+        claims: Default::default(),
+        allocation_lock: Default::default(),
+        releases: TaskTracker::new(),
+    });
+    metrics::register_gauges(own_registry, context.clone());
+
+    let serve_metrics = async {
+        if let Some(endpoint) = endpoint {
+            let context = context.clone();
+            endpoint.serve(registry, move || context.check_health(), shutdown.clone()).await;
+        }
+        shutdown.cancelled().await;
+    };
+    // Separate tasks, so that a pass over the fleet delays neither the view nor a response.
+    let mut tasks = tokio::task::JoinSet::new();
+    tasks.spawn(watcher::follow_metadata(context.clone()));
+    tasks.spawn(reconciler::reconcile_volumes(context.clone()));
+    tasks.spawn(inventory::collect_garbage(context.clone()));
+    let result = tokio::select! {
+        () = serve_metrics => Ok(()),
+        result = server.serve(context.clone(), token) => result.map_err(wrap_error),
+        result = tasks.join_next() => panic!("a background task ended: {result:?}"),
+    };
+    tasks.shutdown().await;
+    context.releases.close();
+    let _ = tokio::time::timeout(RELEASE_TIMEOUT, context.releases.wait()).await;
+    registration.deregister().await;
+    result
+}

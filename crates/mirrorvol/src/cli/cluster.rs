@@ -43,7 +43,7 @@ pub async fn run_command(context: &Context, command: ClusterCommand) -> Result<(
             context.print_result(&status, render_status)
         }
         ClusterCommand::Rebuild { yes } => {
-            let request = RebuildCluster { is_dry_run: !yes };
+            let request = RebuildCluster { is_dry_run: !yes, lost_nodes: Vec::new() };
             let report = context.api.call_route(routes::REBUILD_CLUSTER, &[], &request).await?;
             context.print_result(&report, |report| render_rebuild(report, yes))?;
             ensure!(yes, "nothing was changed: add --yes to write these records");

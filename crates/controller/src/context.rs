@@ -1,0 +1,112 @@
+//! What the request handlers and the background tasks share.
+
+use std::collections::HashMap;
+
+use mirrorvol_api::{ErrorCode, VolumeStatus};
+use mirrorvol_core::{
+    id::{Incarnation, Name, VolumeId},
+    record::{StoredRecord, VolumeRecord},
+};
+use mirrorvol_metadata::{self as metadata, Client, Event, EventLevel, Leadership};
+use mirrorvol_owner::OwnerPool;
+use mirrorvol_telemetry::Health;
+use parking_lot::Mutex;
+use tokio_util::task::TaskTracker;
+
+use crate::{
+    Policy,
+    failure::Failure,
+    metrics::Counters,
+    policy::{assessment::Assessment, status::describe_volume},
+    watcher::Watcher,
+};
+
+pub struct Context {
+    pub name: Name,
+    pub incarnation: Incarnation,
+    pub policy: Policy,
+    pub metadata: Client,
+    pub owners: OwnerPool,
+    pub leadership: Leadership,
+    pub watcher: Watcher,
+    pub counters: Counters,
+    /// The number of `ownership::Claim`s on each volume.
+    pub claims: Mutex<HashMap<VolumeId, usize>>,
+    /// Held from a check against the overcommit limit until the view shows the allocation.
+    pub allocation_lock: tokio::sync::Mutex<()>,
+    pub releases: TaskTracker,
+}
+
+impl Context {
+    pub fn check_health(&self) -> Health {
+        if self.watcher.read_state().view.controllers.get(&self.name) == Some(&self.incarnation) {
+            Ok(())
+        } else {
+            Err("the controller is not registered in etcd; check that etcd is running".into())
+        }
+    }
+
+    /// Waits until the view shows every write that was committed before this call.
+    pub async fn synchronize_view(&self) -> Result<(), Failure> {
+        self.watcher.wait_for_revision(self.metadata.get_revision().await?).await
+    }
+
+    /// Like `synchronize_view`, and also updates `View::outdated_reason`.
+    pub async fn refresh_view(&self) -> Result<(), Failure> {
+        self.synchronize_view().await?;
+        let outdated_reason = match self.metadata.check_cluster().await {
+            Ok(()) => None,
+            Err(error @ (metadata::Error::Uninitialized | metadata::Error::Outdated(_))) => {
+                Some(error.to_string())
+            }
+            Err(error) => return Err(error.into()),
+        };
+        if self.watcher.read_state().view.outdated_reason != outdated_reason {
+            self.watcher.edit_state(|state| state.view.outdated_reason = outdated_reason);
+        }
+        Ok(())
+    }
+
+    /// Reads the record from etcd, not from the view.
+    pub async fn read_volume(&self, name: &Name) -> Result<StoredRecord, Failure> {
+        let stored = self.metadata.read_record(name).await?;
+        stored.ok_or_else(|| self.explain_missing_volume(name))
+    }
+
+    /// Changes a record, and returns once the view shows it.
+    pub async fn update_volume(
+        &self,
+        name: &Name,
+        change: impl FnMut(&mut VolumeRecord) -> Result<(), Failure>,
+    ) -> Result<StoredRecord, Failure> {
+        let stored = self.metadata.update_record(name, change).await?;
+        let stored = stored.ok_or_else(|| self.explain_missing_volume(name))?;
+        self.watcher.wait_for_revision(stored.revision).await?;
+        Ok(stored)
+    }
+
+    pub fn describe_volume(&self, record: &VolumeRecord) -> VolumeStatus {
+        let view = &self.watcher.read_state().view;
+        describe_volume(view, &Assessment::new(view, record))
+    }
+
+    /// Logs `message`, and adds it to the volume's history.
+    pub fn publish_volume_event(&self, volume: &Name, message: String) {
+        tracing::info!(%volume, "{message}");
+        let event = Event::new(EventLevel::Info, self.name.clone(), message);
+        self.metadata.publish_event(Event { volume: Some(volume.clone()), ..event });
+    }
+
+    pub fn publish_node_event(&self, node: &Name, message: String) {
+        tracing::info!(%node, "{message}");
+        let event = Event::new(EventLevel::Info, self.name.clone(), message);
+        self.metadata.publish_event(Event { node: Some(node.clone()), ..event });
+    }
+
+    fn explain_missing_volume(&self, name: &Name) -> Failure {
+        match &self.watcher.read_state().view.outdated_reason {
+            Some(reason) => Failure::new(ErrorCode::Conflict, reason),
+            None => Failure::from_unknown_name("volume", name),
+        }
+    }
+}

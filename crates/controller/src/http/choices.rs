@@ -1,0 +1,175 @@
+//! The operator's choice between histories: its preview, forced promotion and resolution.
+//!
+//! A choice applies only to the positions that its preview showed. It is checked against the
+//! replicas, and the takeover is conditional on the epoch at which they were queried.
+
+use std::sync::Arc;
+
+use axum::{
+    Json,
+    extract::{Path, State},
+};
+use mirrorvol_api::{routes::*, *};
+use mirrorvol_core::{
+    coordinator::CloseReason,
+    id::Name,
+    record::{Availability, Branch, StoredRecord, VolumeRecord},
+};
+use utoipa_axum::routes;
+
+use super::{ApiRouter, Reply, lifecycle::read_detached_volume, volumes::read_status};
+use crate::{
+    context::Context,
+    failure::Failure,
+    ownership::Ownership,
+    policy::{
+        assessment::Assessment,
+        choice::{Choice, ChoiceError, evaluate_choice, has_same_content},
+        lineage::Survey,
+        status::join_names,
+    },
+    replicas::survey_volume,
+};
+
+const MAX_TAKEOVER_ATTEMPTS: usize = 5;
+
+pub fn build_routes() -> ApiRouter {
+    ApiRouter::new()
+        .routes(routes!(preview_choice))
+        .routes(routes!(force_promote))
+        .routes(routes!(resolve_volume))
+}
+
+/// Shows what keeping this replica's history discards.
+#[utoipa::path(get, path = PREVIEW_CHOICE.path, params(("volume" = String, Path), ("node" = String, Path)), responses((status = OK, body = ChoicePreview)))]
+async fn preview_choice(
+    State(context): State<Arc<Context>>,
+    Path((name, node)): Path<(Name, Name)>,
+) -> Reply<ChoicePreview> {
+    Ok(Json(read_choice(&context, &name, &node).await?.1.preview))
+}
+
+/// Makes this replica the head. The writes that it lacks are given up.
+#[utoipa::path(post, path = FORCE_PROMOTE.path, params(("volume" = String, Path), ("node" = String, Path)), request_body = ConfirmChoice, responses((status = OK, body = VolumeStatus)))]
+async fn force_promote(
+    State(context): State<Arc<Context>>,
+    Path((name, node)): Path<(Name, Name)>,
+    Json(request): Json<ConfirmChoice>,
+) -> Reply<VolumeStatus> {
+    let (ownership, choice) = apply_choice(&context, &name, &node, &request.token).await?;
+    ownership.release().await;
+    if !choice.preview.needs_promotion && !choice.is_current {
+        let message = format!(
+            "{node} was not promoted: another replica of volume {name} is current, and {node} is \
+             resynced from it without any loss; see `mirrorvol volume status {name}`"
+        );
+        return Err(Failure::new(ErrorCode::Conflict, message));
+    }
+    read_status(&context, &name).await
+}
+
+/// Keeps this replica's history, and erases every history that diverged from it.
+#[utoipa::path(post, path = RESOLVE_VOLUME.path, params(("volume" = String, Path), ("node" = String, Path)), request_body = ConfirmChoice, responses((status = OK, body = VolumeStatus)))]
+async fn resolve_volume(
+    State(context): State<Arc<Context>>,
+    Path((name, node)): Path<(Name, Name)>,
+    Json(request): Json<ConfirmChoice>,
+) -> Reply<VolumeStatus> {
+    let (ownership, Choice { preview, discards, .. }) =
+        apply_choice(&context, &name, &node, &request.token).await?;
+    let is_chosen =
+        |branch: &&Branch| discards.iter().any(|chosen| has_same_content(chosen, branch));
+    let count_chosen = |record: &VolumeRecord| record.quarantined.iter().filter(is_chosen).count();
+    let quarantine = ownership
+        .wait_for_step("the quarantine", |status| count_chosen(&status.record) == discards.len());
+    let epoch = quarantine.await??.record.epoch;
+
+    let add_discards = |record: &mut VolumeRecord| {
+        if record.epoch != epoch {
+            return Err(CloseReason::Fenced.into());
+        }
+        record.discards = record.quarantined.iter().filter(is_chosen).cloned().collect();
+        Ok(())
+    };
+    let stored = context.update_volume(&name, add_discards).await?;
+    let nodes = join_names(discards.iter().map(|branch| &branch.node));
+    context.publish_volume_event(
+        &name,
+        format!("an operator kept the history of {node}, and discarded [{nodes}]"),
+    );
+
+    // A replica that did not answer is erased when it returns.
+    let answered = preview.discarded.iter().filter(|history| history.position.is_some());
+    let answered: Vec<_> = answered.map(|history| &history.node).collect();
+    let is_erased = |status: &mirrorvol_owner::VolumeStatus| {
+        status.record.version >= stored.record.version
+            && !status.record.discards.iter().any(|branch| answered.contains(&&branch.node))
+    };
+    // A later owner finishes the discards.
+    let _ = ownership.wait_for_step("the resolution", is_erased).await?;
+    ownership.release().await;
+    read_status(&context, &name).await
+}
+
+async fn read_choice(
+    context: &Context,
+    name: &Name,
+    node: &Name,
+) -> Result<(StoredRecord, Choice), Failure> {
+    context.metadata.check_cluster().await?;
+    let detached = read_detached_volume(context, name).await?;
+    let (stored, answers) = survey_volume(context, name).await?;
+    if stored.record.owner != detached.record.owner {
+        read_detached_volume(context, name).await?;
+    }
+    let assessment = Assessment::new(&context.watcher.read_state().view, &stored.record);
+    let choice = evaluate_choice(&Survey::new(&stored.record, answers), &assessment, node)
+        .map_err(|error| {
+            let code = if error == ChoiceError::NotAssigned {
+                ErrorCode::NotFound
+            } else {
+                ErrorCode::Conflict
+            };
+            Failure::new(
+                code,
+                format!("the replica of volume {name} on {node} cannot be kept: {error}"),
+            )
+        })?;
+    Ok((stored, choice))
+}
+
+/// Takes the volume over and, if necessary, commits the forced generation.
+async fn apply_choice(
+    context: &Arc<Context>,
+    name: &Name,
+    node: &Name,
+    token: &str,
+) -> Result<(Ownership, Choice), Failure> {
+    for _ in 0..MAX_TAKEOVER_ATTEMPTS {
+        let (stored, choice) = read_choice(context, name, node).await?;
+        if choice.preview.token != token {
+            let message =
+                format!("the replicas of volume {name} changed after the preview; review it again");
+            return Err(Failure::new(ErrorCode::Conflict, message));
+        }
+        let ownership = match choice.preview.needs_promotion {
+            true => Ownership::promote(context, stored, node.clone()),
+            false => Ownership::acquire(context, stored),
+        };
+        match ownership
+            .wait_for_step("the takeover", |status| status.availability != Availability::Starting)
+            .await?
+        {
+            Ok(_) => {
+                if choice.preview.needs_promotion {
+                    context
+                        .publish_volume_event(name, format!("an operator force-promoted {node}"));
+                }
+                return Ok((ownership, choice));
+            }
+            Err(CloseReason::Contended) => {}
+            Err(reason) => return Err(reason.into()),
+        }
+    }
+    Err(CloseReason::Contended.into())
+}

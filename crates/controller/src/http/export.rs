@@ -1,0 +1,196 @@
+//! The export of one replica as a stream of verified blocks, whatever its state.
+//!
+//! The checksum table says which blocks are zero, so holes are not read. The export fails if the
+//! replica takes a write meanwhile, because the image would then mix two points in time.
+
+use std::{convert::Infallible, pin::pin, sync::Arc};
+
+use axum::{
+    body::Body,
+    extract::{Path, State},
+    http::header::CONTENT_TYPE,
+    response::IntoResponse,
+};
+use bytes::Bytes;
+use futures_util::{StreamExt, stream};
+use mirrorvol_api::{ErrorCode, export::ExportFrame, routes::EXPORT_REPLICA};
+use mirrorvol_core::{
+    block::{BLOCK_BYTES, BlockHasher, Checksum, Extent, MAX_CHECKSUM_BLOCKS, MAX_MESSAGE_BLOCKS},
+    id::{Name, VolumeId},
+    message::{AdminReply, AdminRequest, ReplicaDetails},
+    record::Branch,
+};
+use tokio::sync::mpsc;
+use utoipa_axum::routes;
+
+use super::ApiRouter;
+use crate::{
+    context::Context,
+    failure::Failure,
+    policy::{choice::has_same_content, lineage::Answer},
+    replicas::{call_node, query_replica, reject_reply},
+};
+
+/// The most reads in flight, and the most frames that wait for the client.
+const WINDOW_COUNT: usize = 8;
+
+pub fn build_routes() -> ApiRouter {
+    ApiRouter::new().routes(routes!(export_replica))
+}
+
+/// Streams a replica's content as frames: a 4-byte big-endian length, and that much MessagePack.
+#[utoipa::path(get, path = EXPORT_REPLICA.path, params(("volume" = String, Path), ("node" = String, Path)), responses((status = OK, content_type = "application/octet-stream")))]
+async fn export_replica(
+    State(context): State<Arc<Context>>,
+    Path((name, node)): Path<(Name, Name)>,
+) -> Result<impl IntoResponse, Failure> {
+    let volume = context.read_volume(&name).await?.record.volume;
+    if !context.watcher.read_state().view.nodes.contains_key(&node) {
+        return Err(Failure::from_unknown_name("node", &node));
+    }
+    let details = read_details(&context, &node, volume.id).await?;
+    if details.summary.lineage.get_last().is_none() {
+        let message =
+            format!("the replica on {node} is blank; see `mirrorvol volume lineage {name}`");
+        return Err(Failure::new(ErrorCode::Conflict, message));
+    }
+    let (sender, mut receiver) = mpsc::channel(WINDOW_COUNT);
+    let hasher = BlockHasher::new(details.volume.checksum_key);
+    let export = Export { context, details, hasher, sender };
+    tokio::spawn(async move {
+        tokio::select! {
+            () = export.sender.closed() => {}
+            result = export.send_image(volume.size_bytes) => {
+                let fail = |failure: Failure| ExportFrame::Failed { message: failure.to_string() };
+                export.send_frame(result.map_or_else(fail, |()| ExportFrame::End)).await;
+            }
+        }
+    });
+    let frames =
+        stream::poll_fn(move |context| receiver.poll_recv(context)).map(Ok::<_, Infallible>);
+    Ok(([(CONTENT_TYPE, "application/octet-stream")], Body::from_stream(frames)))
+}
+
+async fn read_details(
+    context: &Context,
+    node: &Name,
+    id: VolumeId,
+) -> Result<Box<ReplicaDetails>, Failure> {
+    match query_replica(context, node, id).await {
+        Answer::Replica(details) => Ok(details),
+        Answer::Missing => {
+            let message =
+                format!("{node} holds no replica of this volume; see `mirrorvol volume status`");
+            Err(Failure::new(ErrorCode::NotFound, message))
+        }
+        Answer::Unreachable(cause) => {
+            Err(Failure::new(ErrorCode::Conflict, format!("{cause}; start it and try again")))
+        }
+    }
+}
+
+struct Export {
+    context: Arc<Context>,
+    details: Box<ReplicaDetails>,
+    hasher: BlockHasher,
+    sender: mpsc::Sender<Bytes>,
+}
+
+impl Export {
+    async fn send_frame(&self, frame: ExportFrame) {
+        // The task ends as soon as the client is gone.
+        let _ = self.sender.send(frame.encode_frame()).await;
+    }
+
+    /// `size_bytes` is the record's, which a replica that missed a resize has not reached.
+    async fn send_image(&self, size_bytes: u64) -> Result<(), Failure> {
+        let ReplicaDetails { member, volume, summary, .. } = &*self.details;
+        let warning = summary.resync_epoch.map(|_| {
+            "the replica is partly resynced or damaged: its blocks are from different points in time".into()
+        });
+        let size_bytes = size_bytes.max(volume.size_bytes);
+        self.send_frame(ExportFrame::Start { size_bytes, warning }).await;
+        let whole = Extent::from_range(0..volume.get_block_count());
+        for chunk in split_extent(whole, MAX_CHECKSUM_BLOCKS) {
+            let extents = self.find_data_extents(chunk).await?;
+            let mut reads = pin!(
+                stream::iter(extents).map(|extent| self.read_frames(extent)).buffered(WINDOW_COUNT)
+            );
+            while let Some(frames) = reads.next().await {
+                for frame in frames? {
+                    self.send_frame(frame).await;
+                }
+            }
+            let offset_bytes = size_bytes.min(chunk.get_end() * BLOCK_BYTES as u64);
+            self.send_frame(ExportFrame::Progress { offset_bytes }).await;
+        }
+        let after = read_details(&self.context, &member.node, volume.id).await?;
+        let [before, after] =
+            [summary, &after.summary].map(|it| Branch::from_summary(member.node.clone(), it));
+        if !has_same_content(&before, &after) {
+            let message =
+                "the replica changed during the export; stop the volume's client and try again";
+            return Err(Failure::new(ErrorCode::Conflict, message));
+        }
+        Ok(())
+    }
+
+    async fn find_data_extents(&self, chunk: Extent) -> Result<Vec<Extent>, Failure> {
+        let (node, volume) = (&self.details.member.node, self.details.volume.id);
+        let checksums = match call_node(
+            &self.context,
+            node,
+            AdminRequest::ReadChecksums { volume, extent: chunk },
+        )
+        .await?
+        {
+            AdminReply::Checksums(checksums)
+                if checksums.get_count() as u64 == chunk.block_count =>
+            {
+                checksums
+            }
+            _ => return Err(reject_reply(node)),
+        };
+        let blocks =
+            chunk.to_range().zip(checksums.iter()).filter(|&(_, entry)| entry != Checksum::ZERO);
+        let extents = Extent::merge_blocks(blocks.map(|(block, _)| block)).into_iter();
+        Ok(extents.flat_map(|extent| split_extent(extent, MAX_MESSAGE_BLOCKS)).collect())
+    }
+
+    async fn read_frames(&self, extent: Extent) -> Result<Vec<ExportFrame>, Failure> {
+        let (node, volume) = (&self.details.member.node, self.details.volume);
+        let request = AdminRequest::ReadBlocks { volume: volume.id, extent };
+        let (blocks, mut corrupt_blocks) = match call_node(&self.context, node, request).await? {
+            AdminReply::Blocks { blocks, corrupt_blocks }
+                if blocks.has_block_count(extent.block_count) =>
+            {
+                (blocks, corrupt_blocks)
+            }
+            _ => return Err(reject_reply(node)),
+        };
+        corrupt_blocks.extend(blocks.find_mismatches(&self.hasher, extent.to_range()));
+        let data = blocks.to_data();
+        let indexes: Vec<_> = extent.to_range().collect();
+        let is_valid = |block: &u64| !corrupt_blocks.contains(block);
+        let frames =
+            indexes.chunk_by(|first, second| is_valid(first) && is_valid(second)).map(|run| {
+                let offset_bytes = run[0] * BLOCK_BYTES as u64;
+                let start = (run[0] - extent.first_block) as usize * BLOCK_BYTES;
+                let length = (volume.size_bytes - offset_bytes)
+                    .min((run.len() * BLOCK_BYTES) as u64) as usize;
+                match is_valid(&run[0]) {
+                    true => {
+                        ExportFrame::Data { offset_bytes, data: data.slice(start..start + length) }
+                    }
+                    false => ExportFrame::Corrupt { offset_bytes },
+                }
+            });
+        Ok(frames.collect())
+    }
+}
+
+fn split_extent(extent: Extent, max_block_count: u64) -> impl Iterator<Item = Extent> {
+    let starts = extent.to_range().step_by(max_block_count as usize);
+    starts
+        .map(move |start| Extent::from_range(start..extent.get_end().min(start + max_block_count)))
+}

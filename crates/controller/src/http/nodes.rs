@@ -1,0 +1,148 @@
+//! The status of nodes, and their drain, maintenance and removal.
+
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
+
+use axum::{
+    Json,
+    extract::{Path, State},
+};
+use futures_util::future::try_join_all;
+use mirrorvol_api::{routes::*, *};
+use mirrorvol_core::{id::Name, record::VolumeRecord};
+use mirrorvol_metadata::NodeRecord;
+use tokio::time::timeout;
+use utoipa_axum::routes;
+
+use super::{ApiRouter, Reply};
+use crate::{
+    context::Context, failure::Failure, ownership::STEP_TIMEOUT, policy::summary,
+    replicas::list_replicas, view::View,
+};
+
+/// A node that is registered, but silent for this long, may be removed.
+const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
+
+pub fn build_routes() -> ApiRouter {
+    ApiRouter::new()
+        .routes(routes!(list_nodes))
+        .routes(routes!(get_node, remove_node))
+        .routes(routes!(set_drain))
+        .routes(routes!(check_stop_safety, set_maintenance))
+}
+
+/// Lists the status of the nodes.
+#[utoipa::path(get, path = LIST_NODES.path, responses((status = OK, body = Vec<NodeStatus>)))]
+async fn list_nodes(State(context): State<Arc<Context>>) -> Json<Vec<NodeStatus>> {
+    Json(describe_nodes(&context))
+}
+
+fn describe_nodes(context: &Context) -> Vec<NodeStatus> {
+    let (ratio, now) = (context.policy.overcommit_ratio, context.watcher.get_time());
+    summary::list_nodes(&context.watcher.read_state().view, ratio, now)
+}
+
+fn describe_node(context: &Context, name: &Name) -> Result<NodeStatus, Failure> {
+    let node = describe_nodes(context).into_iter().find(|node| node.name == *name);
+    node.ok_or_else(|| Failure::from_unknown_name("node", name))
+}
+
+/// Returns the status of one node.
+#[utoipa::path(get, path = GET_NODE.path, params(("node" = String, Path)), responses((status = OK, body = NodeStatus)))]
+async fn get_node(
+    State(context): State<Arc<Context>>,
+    Path(name): Path<Name>,
+) -> Reply<NodeStatus> {
+    describe_node(&context, &name).map(Json)
+}
+
+/// Starts or cancels moving the node's replicas away. Moves that have begun are completed.
+#[utoipa::path(put, path = SET_DRAIN.path, params(("node" = String, Path)), request_body = SetEnabled, responses((status = OK, body = NodeStatus)))]
+async fn set_drain(
+    State(context): State<Arc<Context>>,
+    Path(name): Path<Name>,
+    Json(request): Json<SetEnabled>,
+) -> Reply<NodeStatus> {
+    let message = if request.is_enabled { "drain started" } else { "drain cancelled" };
+    update_node(&context, &name, message, |record| record.is_draining = request.is_enabled).await?;
+    describe_node(&context, &name).map(Json)
+}
+
+/// Declares a node lost for good. Its replicas are replaced at once.
+#[utoipa::path(delete, path = REMOVE_NODE.path, params(("node" = String, Path)), responses((status = OK, body = RemovedNode)))]
+async fn remove_node(
+    State(context): State<Arc<Context>>,
+    Path(name): Path<Name>,
+) -> Reply<RemovedNode> {
+    context.metadata.check_cluster().await?;
+    let node = describe_node(&context, &name)?;
+    // A registration outlasts a killed process by some seconds.
+    if node.replica_count > 0
+        && matches!(node.state, NodeState::Up | NodeState::DiskFull)
+        && let Ok(Ok(_)) = timeout(PROBE_TIMEOUT, list_replicas(&context, &name)).await
+    {
+        let message = format!(
+            "node {name} is running and holds {} replicas; run `mirrorvol node drain {name} \
+             --wait` first, or stop it",
+            node.replica_count
+        );
+        return Err(Failure::new(ErrorCode::Conflict, message));
+    }
+    update_node(&context, &name, "removed", |record| record.is_removed = true).await?;
+    // The elected controller unassigns it.
+    let is_assigned = |record: &VolumeRecord| record.find_assignment(&name).is_some();
+    context
+        .watcher
+        .wait_until(STEP_TIMEOUT, |state| {
+            !state.view.volumes.values().any(|stored| is_assigned(&stored.record))
+        })
+        .await;
+    Ok(Json(RemovedNode { volume_count: node.replica_count }))
+}
+
+/// Says whether a node or a rack can be stopped without blocking writes.
+#[utoipa::path(get, path = CHECK_STOP_SAFETY.path, params(("target" = String, Path)), responses((status = OK, body = StopSafety)))]
+async fn check_stop_safety(
+    State(context): State<Arc<Context>>,
+    Path(target): Path<Name>,
+) -> Reply<StopSafety> {
+    let view = &context.watcher.read_state().view;
+    Ok(Json(summary::check_stop_safety(view, find_nodes(view, &target)?)))
+}
+
+/// Holds off or resumes the replacement of the replicas of a node or a rack.
+#[utoipa::path(put, path = SET_MAINTENANCE.path, params(("target" = String, Path)), request_body = SetEnabled, responses((status = OK, body = StopSafety)))]
+async fn set_maintenance(
+    State(context): State<Arc<Context>>,
+    Path(target): Path<Name>,
+    Json(request): Json<SetEnabled>,
+) -> Reply<StopSafety> {
+    let nodes = find_nodes(&context.watcher.read_state().view, &target)?;
+    let message = if request.is_enabled { "maintenance started" } else { "maintenance ended" };
+    let change = |record: &mut NodeRecord| record.is_in_maintenance = request.is_enabled;
+    try_join_all(nodes.iter().map(|node| update_node(&context, node, message, change))).await?;
+    check_stop_safety(State(context), Path(target)).await
+}
+
+fn find_nodes(view: &View, target: &Name) -> Result<BTreeSet<Name>, Failure> {
+    let nodes = view.find_target_nodes(target);
+    if nodes.is_empty() {
+        let message = format!("there is no node or rack {target}; see `mirrorvol node list`");
+        return Err(Failure::new(ErrorCode::NotFound, message));
+    }
+    Ok(nodes)
+}
+
+async fn update_node(
+    context: &Context,
+    name: &Name,
+    message: &str,
+    change: impl Fn(&mut NodeRecord),
+) -> Result<(), Failure> {
+    let update = context.metadata.update_entry(name, |record| {
+        change(record);
+        Ok::<(), Failure>(())
+    });
+    let stored = update.await?.ok_or_else(|| Failure::from_unknown_name("node", name))?;
+    context.publish_node_event(name, message.into());
+    context.watcher.wait_for_revision(stored.revision).await
+}

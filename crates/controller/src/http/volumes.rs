@@ -1,0 +1,218 @@
+//! Queries about volumes, and changes to their settings.
+
+use std::{collections::BTreeSet, sync::Arc};
+
+use axum::{
+    Json,
+    extract::{Path, Query, State},
+};
+use mirrorvol_api::{routes::*, *};
+use mirrorvol_core::{
+    coordinator::CloseReason,
+    id::Name,
+    record::{Availability, IoLimits, VolumeRecord},
+};
+use mirrorvol_metadata::{GatewayRegistration, MAX_EVENTS_PER_SUBJECT, get_unix_time_ms};
+use utoipa_axum::routes;
+
+use super::{ApiRouter, Reply};
+use crate::{
+    context::Context,
+    failure::Failure,
+    ownership::Ownership,
+    policy::{
+        assessment::Assessment,
+        lineage::{Survey, describe_lineage},
+        status::{self, join_names},
+    },
+    replicas::survey_volume,
+};
+
+pub fn build_routes() -> ApiRouter {
+    ApiRouter::new()
+        .routes(routes!(list_volumes))
+        .routes(routes!(get_volume))
+        .routes(routes!(get_lineage))
+        .routes(routes!(list_events))
+        .routes(routes!(set_limits))
+        .routes(routes!(set_migration))
+        .routes(routes!(start_scrub))
+        .routes(routes!(take_over_volume))
+}
+
+/// Lists the status of the volumes.
+#[utoipa::path(get, path = LIST_VOLUMES.path, params(VolumeQuery), responses((status = OK, body = Vec<VolumeStatus>)))]
+async fn list_volumes(
+    State(context): State<Arc<Context>>,
+    Query(query): Query<VolumeQuery>,
+) -> Reply<Vec<VolumeStatus>> {
+    let view = &context.watcher.read_state().view;
+    // An empty list would pass for the truth.
+    if let Some(reason) = view.outdated_reason.as_ref().filter(|_| view.volumes.is_empty()) {
+        return Err(Failure::new(ErrorCode::Conflict, reason));
+    }
+    Ok(Json(status::list_volumes(view, &query)))
+}
+
+/// Returns the status of one volume.
+#[utoipa::path(get, path = GET_VOLUME.path, params(("volume" = String, Path)), responses((status = OK, body = VolumeStatus)))]
+async fn get_volume(
+    State(context): State<Arc<Context>>,
+    Path(name): Path<Name>,
+) -> Reply<VolumeStatus> {
+    read_status(&context, &name).await
+}
+
+pub async fn read_status(context: &Context, name: &Name) -> Reply<VolumeStatus> {
+    Ok(Json(context.describe_volume(&context.read_volume(name).await?.record)))
+}
+
+/// Returns each replica's history and verdict.
+#[utoipa::path(get, path = GET_LINEAGE.path, params(("volume" = String, Path)), responses((status = OK, body = VolumeLineage)))]
+async fn get_lineage(
+    State(context): State<Arc<Context>>,
+    Path(name): Path<Name>,
+) -> Reply<VolumeLineage> {
+    let (stored, answers) = survey_volume(&context, &name).await?;
+    let assessment = Assessment::new(&context.watcher.read_state().view, &stored.record);
+    Ok(Json(describe_lineage(&Survey::new(&stored.record, answers), &assessment)))
+}
+
+/// Returns the recent events of the volumes that have had this name, oldest first.
+#[utoipa::path(get, path = LIST_EVENTS.path, params(("volume" = String, Path)), responses((status = OK, body = Vec<VolumeEvent>)))]
+async fn list_events(
+    State(context): State<Arc<Context>>,
+    Path(name): Path<Name>,
+) -> Reply<Vec<VolumeEvent>> {
+    let events = context.metadata.list_events(Some(&name), MAX_EVENTS_PER_SUBJECT).await?;
+    if events.is_empty() {
+        context.read_volume(&name).await?;
+    }
+    let events = events.into_iter().map(|event| VolumeEvent {
+        time_millis: event.time_ms,
+        message: format!("{}: {}", event.source, event.message),
+    });
+    Ok(Json(events.collect()))
+}
+
+/// Replaces the volume's I/O limits.
+#[utoipa::path(put, path = SET_LIMITS.path, params(("volume" = String, Path)), request_body = VolumeLimits, responses((status = OK, body = VolumeStatus)))]
+async fn set_limits(
+    State(context): State<Arc<Context>>,
+    Path(name): Path<Name>,
+    Json(limits): Json<VolumeLimits>,
+) -> Reply<VolumeStatus> {
+    let VolumeLimits { requests_per_second, bytes_per_second } = limits;
+    if [requests_per_second, bytes_per_second].contains(&Some(0)) {
+        let message = "a limit of 0 would block all I/O; give a positive limit, or none";
+        return Err(Failure::new(ErrorCode::InvalidRequest, message));
+    }
+    context.metadata.check_cluster().await?;
+    let change = |record: &mut VolumeRecord| {
+        record.limits = IoLimits { requests_per_second, bytes_per_second };
+        Ok(())
+    };
+    let stored = context.update_volume(&name, change).await?;
+    let [requests, bytes] = [requests_per_second, bytes_per_second]
+        .map(|limit| limit.map_or("unlimited".into(), |limit| limit.to_string()));
+    context
+        .publish_volume_event(&name, format!("limits set: {requests} requests/s, {bytes} bytes/s"));
+    Ok(Json(context.describe_volume(&stored.record)))
+}
+
+/// Permits two gateways to hold clients at once, for a live migration, or revokes that.
+#[utoipa::path(put, path = SET_MIGRATION.path, params(("volume" = String, Path)), request_body = MigrationPermit, responses((status = OK, body = VolumeStatus)))]
+async fn set_migration(
+    State(context): State<Arc<Context>>,
+    Path(name): Path<Name>,
+    Json(permit): Json<MigrationPermit>,
+) -> Reply<VolumeStatus> {
+    let mut gateways: BTreeSet<_> = permit.gateways.into_iter().collect();
+    if gateways.len() == 1 {
+        gateways.extend(read_status(&context, &name).await?.0.owner);
+    }
+    if ![0, 2].contains(&gateways.len()) {
+        let message =
+            "a migration needs two different gateways; name the source and the destination";
+        return Err(Failure::new(ErrorCode::InvalidRequest, message));
+    }
+    for gateway in &gateways {
+        check_gateway(&context, gateway).await?;
+    }
+    context.metadata.check_cluster().await?;
+    let change = |record: &mut VolumeRecord| {
+        record.migration_gateways = gateways.iter().cloned().collect();
+        record.handover_request.take_if(|gateway| !gateways.contains(gateway));
+        record.reserved_gateway.take_if(|_| !gateways.is_empty());
+        Ok(())
+    };
+    let stored = context.update_volume(&name, change).await?;
+    let message = match join_names(&gateways).as_str() {
+        "" => "migration permit revoked".into(),
+        names => format!("migration permitted between {names}"),
+    };
+    context.publish_volume_event(&name, message);
+    Ok(Json(context.describe_volume(&stored.record)))
+}
+
+/// Requests a scrub. It has finished when `last_scrub.request` reaches the returned `request`.
+#[utoipa::path(post, path = START_SCRUB.path, params(("volume" = String, Path)), responses((status = OK, body = StartedScrub)))]
+async fn start_scrub(
+    State(context): State<Arc<Context>>,
+    Path(name): Path<Name>,
+) -> Reply<StartedScrub> {
+    let change = |record: &mut VolumeRecord| {
+        let status = context.describe_volume(record);
+        if let (VolumeState::Unavailable, Some(reason)) = (status.state, status.reason) {
+            let message = format!(
+                "volume {name} is unavailable: {reason}; see `mirrorvol volume status {name}`"
+            );
+            return Err(Failure::new(ErrorCode::Conflict, message));
+        }
+        record.scrub_request = get_unix_time_ms().max(record.scrub_request + 1);
+        Ok(())
+    };
+    let request = context.update_volume(&name, change).await?.record.scrub_request;
+    context.publish_volume_event(&name, "scrub requested".into());
+    Ok(Json(StartedScrub { request }))
+}
+
+/// Fences the present owner, even a live one, and reserves the volume for a gateway.
+#[utoipa::path(post, path = TAKE_OVER_VOLUME.path, params(("volume" = String, Path)), request_body = TakeOverVolume, responses((status = OK, body = VolumeStatus)))]
+async fn take_over_volume(
+    State(context): State<Arc<Context>>,
+    Path(name): Path<Name>,
+    Json(request): Json<TakeOverVolume>,
+) -> Reply<VolumeStatus> {
+    let gateway = request.gateway;
+    check_gateway(&context, &gateway).await?;
+    context.metadata.check_cluster().await?;
+    let reserve = |record: &mut VolumeRecord| {
+        let is_owner = context.describe_volume(record).owner.as_ref() == Some(&gateway);
+        record.reserved_gateway = (!is_owner).then(|| gateway.clone());
+        (record.migration_gateways, record.handover_request) = (Vec::new(), None);
+        Ok(())
+    };
+    let stored = context.update_volume(&name, reserve).await?;
+    if stored.record.reserved_gateway.is_some() {
+        context.publish_volume_event(&name, format!("an operator reserved it for {gateway}"));
+        let ownership = Ownership::acquire(&context, stored);
+        let result = ownership
+            .wait_for_step("the takeover", |status| status.availability != Availability::Starting)
+            .await?;
+        ownership.release().await;
+        // Any later owner has fenced the former one too.
+        if let Err(reason @ (CloseReason::Deleted | CloseReason::MetadataOutdated)) = result {
+            return Err(reason.into());
+        }
+    }
+    read_status(&context, &name).await
+}
+
+async fn check_gateway(context: &Context, gateway: &Name) -> Result<(), Failure> {
+    let registration = context.metadata.get_entry::<GatewayRegistration>(gateway).await?;
+    registration.map(drop).ok_or_else(|| {
+        let message = format!("gateway {gateway} is not running; see `mirrorvol cluster status`");
+        Failure::new(ErrorCode::NotFound, message)
+    })
+}

@@ -1,0 +1,268 @@
+//! Garbage collection: finds the replicas that no record assigns, and disposes of them.
+//!
+//! The absence of a record is never a reason to delete, since etcd may have lost it. A deleted
+//! volume's replicas are deleted because of its tombstone.
+
+use std::{collections::HashMap, sync::Arc, time::Duration};
+
+use futures_util::{StreamExt, stream};
+use mirrorvol_core::{
+    id::{Name, VolumeId},
+    message::{AdminRequest, ReplicaDetails},
+    record::{Assignment, Branch, VolumeRecord},
+};
+use mirrorvol_metadata::{Entry, get_unix_time_ms};
+use serde::{Deserialize, Serialize};
+use tokio::{task::JoinSet, time::sleep};
+
+use crate::{
+    context::Context,
+    failure::Failure,
+    policy::{
+        garbage::{Disposal, decide_disposal},
+        lineage::{Answer, Survey},
+        planner::RecordUpdate,
+    },
+    reconciler::{MAX_CONCURRENT_WRITES, apply_update},
+    replicas::{MAX_CONCURRENT_NODES, call_node, list_replicas, query_replica, survey_volume},
+};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(250);
+/// A node's inventory is repeated after a delay that doubles from the first to the second.
+const MIN_INTERVAL: Duration = Duration::from_secs(2);
+const MAX_INTERVAL: Duration = Duration::from_mins(30);
+/// For this long, a deleted volume's replica is recognized on a disk restored from a copy.
+const TOMBSTONE_RETENTION: Duration = Duration::from_hours(7 * 24);
+const PRUNE_INTERVAL: Duration = Duration::from_hours(1);
+
+/// Written in the transaction that deletes a volume's record.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Tombstone {
+    /// The volume's id, in hexadecimal.
+    pub key: Name,
+    pub deleted_at_ms: u64,
+}
+
+impl Tombstone {
+    pub fn new(record: &VolumeRecord) -> Self {
+        Self { key: Self::format_key(record.volume.id), deleted_at_ms: get_unix_time_ms() }
+    }
+
+    pub fn format_key(id: VolumeId) -> Name {
+        id.to_string().parse().expect("hexadecimal digits are a valid name")
+    }
+}
+
+impl Entry for Tombstone {
+    const TABLE: &str = "tombstones";
+
+    fn get_name(&self) -> &Name {
+        &self.key
+    }
+}
+
+#[derive(Default)]
+struct Schedule {
+    due_time: Duration,
+    interval: Duration,
+    is_running: bool,
+    /// The Unix time at which the last inventory began that left nothing to delete.
+    clean_at_ms: u64,
+}
+
+#[derive(Default)]
+struct Inventory {
+    orphans: Vec<Name>,
+    has_postponed: bool,
+}
+
+pub async fn collect_garbage(context: Arc<Context>) {
+    loop {
+        context.leadership.wait_for_leadership(true).await;
+        tokio::select! {
+            () = schedule_inventories(&context) => {}
+            () = context.leadership.wait_for_leadership(false) => {}
+        }
+        context.watcher.edit_state(|state| state.view.orphans.clear());
+    }
+}
+
+async fn schedule_inventories(context: &Arc<Context>) {
+    let mut schedules: HashMap<Name, Schedule> = HashMap::new();
+    let mut tasks: JoinSet<(Name, u64, Result<Inventory, Failure>)> = JoinSet::new();
+    let mut prune_time = context.watcher.get_time() + PRUNE_INTERVAL;
+    loop {
+        sleep(POLL_INTERVAL).await;
+        let now = context.watcher.get_time();
+        while let Some(result) = tasks.try_join_next() {
+            let (node, start_ms, result) = result.expect("an inventory does not panic");
+            let schedule = schedules.get_mut(&node).expect("a running inventory has a schedule");
+            schedule.is_running = false;
+            match result {
+                Ok(Inventory { orphans, has_postponed }) => {
+                    // After a change, one more inventory finds what a late request has recreated.
+                    if !has_postponed && schedule.interval > MIN_INTERVAL {
+                        (schedule.clean_at_ms, schedule.due_time) = (start_ms, now + MAX_INTERVAL);
+                    }
+                    context.watcher.edit_state(|state| state.view.orphans.insert(node, orphans));
+                }
+                Err(failure) => tracing::debug!(%node, %failure, "the inventory failed"),
+            }
+        }
+        for node in context.watcher.take_changed_nodes() {
+            let schedule = schedules.entry(node).or_default();
+            (schedule.due_time, schedule.interval) = (now, Duration::ZERO);
+        }
+        start_inventories(context, &mut schedules, &mut tasks, now);
+        if now >= prune_time {
+            prune_time = now + PRUNE_INTERVAL;
+            if let Err(failure) = prune_tombstones(context, &schedules).await {
+                tracing::warn!(%failure, "cannot delete old tombstones");
+            }
+        }
+    }
+}
+
+fn start_inventories(
+    context: &Arc<Context>,
+    schedules: &mut HashMap<Name, Schedule>,
+    tasks: &mut JoinSet<(Name, u64, Result<Inventory, Failure>)>,
+    now: Duration,
+) {
+    let state = context.watcher.read_state();
+    if !state.is_loaded() || state.view.outdated_reason.is_some() {
+        return;
+    }
+    let mut names_by_id = None;
+    for (node, _) in state.view.nodes.iter().filter(|(_, node)| node.get_live_process().is_some()) {
+        let schedule = schedules.entry(node.clone()).or_default();
+        if schedule.is_running || now < schedule.due_time || tasks.len() >= MAX_CONCURRENT_NODES {
+            continue;
+        }
+        schedule.is_running = true;
+        schedule.interval = (schedule.interval * 2).clamp(MIN_INTERVAL, MAX_INTERVAL);
+        schedule.due_time = now + schedule.interval;
+        let names_by_id: &Arc<HashMap<_, _>> = names_by_id.get_or_insert_with(|| {
+            let volumes = state.view.volumes.iter();
+            Arc::new(
+                volumes.map(|(name, stored)| (stored.record.volume.id, name.clone())).collect(),
+            )
+        });
+        let (context, node, names_by_id) = (context.clone(), node.clone(), names_by_id.clone());
+        tasks.spawn(async move {
+            let start_ms = get_unix_time_ms();
+            let result = take_inventory(&context, &node, &names_by_id).await;
+            (node, start_ms, result)
+        });
+    }
+}
+
+async fn take_inventory(
+    context: &Context,
+    node: &Name,
+    names_by_id: &HashMap<VolumeId, Name>,
+) -> Result<Inventory, Failure> {
+    let mut inventory = Inventory::default();
+    for id in list_replicas(context, node).await? {
+        let known_name = names_by_id.get(&id);
+        let stored = known_name
+            .and_then(|name| context.watcher.read_state().view.volumes.get(name).cloned());
+        if stored.is_some_and(|it| {
+            it.record.volume.id == id && it.record.find_assignment(node).is_some()
+        }) {
+            continue;
+        }
+        let details = match query_replica(context, node, id).await {
+            Answer::Replica(details) => details,
+            Answer::Missing => continue,
+            Answer::Unreachable(_) => {
+                inventory.has_postponed = true;
+                continue;
+            }
+        };
+        let name = known_name.unwrap_or(&details.label.name);
+        let stored = context.metadata.read_record(name).await?;
+        let tombstone = context.metadata.get_entry::<Tombstone>(&Tombstone::format_key(id)).await?;
+        match stored.map(|stored| stored.record).filter(|record| record.volume.id == id) {
+            Some(record) if record.find_assignment(node).is_some() => {}
+            Some(_) => {
+                inventory.has_postponed |= !dispose_of_surplus(context, name, &details).await?
+            }
+            None if tombstone.is_some() => delete_replica(context, &details).await?,
+            None if details.summary.lineage.get_last().is_none() => {}
+            None => {
+                tracing::warn!(volume = %name, %node, %id, "a replica has no volume record");
+                inventory.orphans.push(name.clone());
+            }
+        }
+    }
+    Ok(inventory)
+}
+
+/// Returns whether the replica was deleted.
+async fn dispose_of_surplus(
+    context: &Context,
+    name: &Name,
+    surplus: &ReplicaDetails,
+) -> Result<bool, Failure> {
+    let node = &surplus.member.node;
+    let (stored, mut answers) = survey_volume(context, name).await?;
+    if stored.record.volume.id != surplus.volume.id {
+        return Ok(false);
+    }
+    answers.insert(node.clone(), Answer::Replica(Box::new(surplus.clone())));
+    let survey = Survey::new(&stored.record, answers);
+    let settled = survey.answers[node].get_details().expect("the answer was just inserted");
+    let disposal = decide_disposal(&context.watcher.read_state().view, &survey, settled);
+    let mut record = VolumeRecord { version: stored.record.version + 1, ..stored.record.clone() };
+    let reason = match disposal {
+        Disposal::Postpone => return Ok(false),
+        Disposal::Delete => {
+            delete_replica(context, surplus).await?;
+            context.publish_volume_event(name, format!("deleted the surplus replica on {node}"));
+            return Ok(true);
+        }
+        Disposal::Quarantine => {
+            record.quarantined.push(Branch::from_summary(node.clone(), &settled.summary));
+            "it returned with a diverged history"
+        }
+        Disposal::Reassign => "it returned with data while the volume is unavailable",
+    };
+    record
+        .assignments
+        .push(Assignment { node: node.clone(), is_retiring: disposal == Disposal::Quarantine });
+    let reasons = vec![format!("assigned {node}: {reason}")];
+    apply_update(context, RecordUpdate { expected_revision: stored.revision, record, reasons })
+        .await;
+    Ok(false)
+}
+
+async fn delete_replica(context: &Context, details: &ReplicaDetails) -> Result<(), Failure> {
+    context.metadata.check_cluster().await?;
+    let (node, volume) = (&details.member.node, details.volume.id);
+    let request = AdminRequest::DeleteReplica { volume, instance: details.summary.instance };
+    call_node(context, node, request).await?;
+    context.counters.deleted_replicas.inc();
+    tracing::info!(volume = %details.label.name, id = %volume, %node, "deleted a replica");
+    Ok(())
+}
+
+/// Deletes the old tombstones that every node has acted on. A node that is down retains them all.
+async fn prune_tombstones(
+    context: &Context,
+    schedules: &HashMap<Name, Schedule>,
+) -> Result<(), Failure> {
+    let mut limit_ms = get_unix_time_ms().saturating_sub(TOMBSTONE_RETENTION.as_millis() as u64);
+    for (name, node) in &context.watcher.read_state().view.nodes {
+        if !node.is_removed {
+            limit_ms = limit_ms.min(schedules.get(name).map_or(0, |schedule| schedule.clean_at_ms));
+        }
+    }
+    let mut tombstones = context.metadata.list_entries::<Tombstone>().await?;
+    tombstones.retain(|stored| stored.value.deleted_at_ms < limit_ms);
+    let deletions = stream::iter(tombstones).map(|stored| async move {
+        context.metadata.delete_entry::<Tombstone>(&stored.value.key, stored.revision).await
+    });
+    let results: Vec<_> = deletions.buffer_unordered(MAX_CONCURRENT_WRITES).collect().await;
+    Ok(results.into_iter().try_for_each(|result| result.map(drop))?)
+}

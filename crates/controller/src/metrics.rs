@@ -1,0 +1,133 @@
+//! The controller's metrics. The gauges are computed from the view at each scrape.
+
+use std::{fmt, sync::Arc};
+
+use mirrorvol_api::{NodeState, ReplicaState};
+use prometheus_client::{
+    collector::Collector,
+    encoding::DescriptorEncoder,
+    metrics::{MetricType, counter::Counter},
+    registry::Registry,
+};
+
+use crate::{
+    context::Context,
+    policy::{
+        assessment::{Assessment, is_marked_outdated},
+        summary::{ResyncRates, get_node_state, summarize_cluster},
+    },
+};
+
+#[derive(Default)]
+pub struct Counters {
+    pub record_updates: Counter,
+    pub deleted_replicas: Counter,
+}
+
+impl Counters {
+    pub fn new(registry: &mut Registry) -> Self {
+        let counters = Self::default();
+        let help = "Volume records changed for repair, rebalancing or a periodic scrub";
+        registry.register("reassignments", help, counters.record_updates.clone());
+        let help = "Surplus replicas and replicas of deleted volumes that were deleted";
+        registry.register("deleted_replicas", help, counters.deleted_replicas.clone());
+        counters
+    }
+}
+
+pub fn register_gauges(registry: &mut Registry, context: Arc<Context>) {
+    registry.register_collector(Box::new(FleetGauges(context)));
+}
+
+struct FleetGauges(Arc<Context>);
+
+impl fmt::Debug for FleetGauges {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.write_str("FleetGauges")
+    }
+}
+
+impl Collector for FleetGauges {
+    fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
+        let is_elected = self.0.leadership.is_leader();
+        let state = self.0.watcher.read_state();
+        if !state.is_loaded() {
+            return Ok(());
+        }
+        let view = &state.view;
+        let cluster = summarize_cluster(view, ResyncRates::default());
+        let records = view.volumes.values().map(|stored| &stored.record);
+
+        let volumes = cluster.volumes;
+        let volume_counts = [
+            ("healthy", volumes.healthy),
+            ("degraded", volumes.degraded),
+            ("read_only", volumes.read_only),
+            ("unavailable", volumes.unavailable),
+        ];
+        encode_states(&mut encoder, "volumes", "Volumes by state", &volume_counts)?;
+
+        let states: Vec<_> = records
+            .clone()
+            .flat_map(|record| Assessment::new(view, record).replica_states)
+            .collect();
+        let replica_counts = [
+            ("in_sync", ReplicaState::InSync),
+            ("behind", ReplicaState::Behind),
+            ("resyncing", ReplicaState::Resyncing),
+            ("unproven", ReplicaState::Unproven),
+            ("offline", ReplicaState::Offline),
+            ("quarantined", ReplicaState::Quarantined),
+        ]
+        .map(|(label, state)| (label, states.iter().filter(|&&actual| actual == state).count()));
+        encode_states(&mut encoder, "replicas", "Replicas by state", &replica_counts)?;
+
+        let node_counts = [
+            ("up", NodeState::Up),
+            ("disk_full", NodeState::DiskFull),
+            ("disk_failed", NodeState::DiskFailed),
+            ("down", NodeState::Down),
+            ("removed", NodeState::Removed),
+        ]
+        .map(|(label, state)| {
+            (label, view.nodes.values().filter(|node| get_node_state(node) == state).count())
+        });
+        encode_states(&mut encoder, "nodes", "Nodes by state", &node_counts)?;
+
+        let is_outdated = view.outdated_reason.is_some() || records.clone().any(is_marked_outdated);
+        let corrupt_count = records.filter(|record| record.last_scrub.lost_block_count > 0).count();
+        let orphans: std::collections::HashSet<_> = view.orphans.values().flatten().collect();
+        for (name, help, value) in [
+            (
+                "quarantined_volumes",
+                "Volumes with a quarantined replica",
+                volumes.quarantined as u64,
+            ),
+            (
+                "volumes_with_lost_blocks",
+                "Volumes whose last scrub found lost blocks",
+                corrupt_count as u64,
+            ),
+            ("orphan_volumes", "Volumes with a replica but no record", orphans.len() as u64),
+            ("metadata_outdated", "1 if etcd is older than the replicas", is_outdated.into()),
+            ("controller_elected", "1 on the elected controller", is_elected.into()),
+            ("capacity_bytes", "The sum of the nodes' capacities", cluster.capacity_bytes),
+            ("allocated_bytes", "The sum of the replicas' sizes", cluster.allocated_bytes),
+        ] {
+            encoder.encode_descriptor(name, help, None, MetricType::Gauge)?.encode_gauge(&value)?;
+        }
+        Ok(())
+    }
+}
+
+fn encode_states(
+    encoder: &mut DescriptorEncoder,
+    name: &str,
+    help: &str,
+    counts: &[(&str, usize)],
+) -> fmt::Result {
+    let mut family = encoder.encode_descriptor(name, help, None, MetricType::Gauge)?;
+    counts.iter().try_for_each(|&(state, count)| {
+        family.encode_family(&[("state", state)])?.encode_gauge(&(count as u64))
+    })
+}

@@ -1,0 +1,103 @@
+//! The controller's temporary ownership of a volume.
+//!
+//! It is released on every path, also when a request is cancelled. A gateway that wants the volume
+//! does not wait for that: it fences the controller.
+
+use std::{sync::Arc, time::Duration};
+
+use mirrorvol_api::ErrorCode;
+use mirrorvol_core::{
+    coordinator::CloseReason,
+    id::{Name, VolumeId},
+    record::StoredRecord,
+};
+use mirrorvol_owner::{OwnedVolume, VolumeStatus};
+use tokio::time::timeout;
+
+use crate::{context::Context, failure::Failure};
+
+/// The longest wait for one step of an operator's request.
+pub const STEP_TIMEOUT: Duration = Duration::from_secs(20);
+
+/// Keeps the reconciler of this controller away from a volume.
+pub struct Claim {
+    context: Arc<Context>,
+    id: VolumeId,
+}
+
+impl Claim {
+    pub fn new(context: &Arc<Context>, id: VolumeId) -> Self {
+        *context.claims.lock().entry(id).or_default() += 1;
+        Self { context: context.clone(), id }
+    }
+}
+
+impl Drop for Claim {
+    fn drop(&mut self) {
+        let mut claims = self.context.claims.lock();
+        let count = claims.remove(&self.id).expect("each claim is counted");
+        claims.extend((count > 1).then_some((self.id, count - 1)));
+    }
+}
+
+pub struct Ownership {
+    volume: OwnedVolume,
+    claim: Arc<Claim>,
+}
+
+impl Ownership {
+    /// Fences whoever owns `stored`, unless its epoch has changed since it was read.
+    pub fn acquire(context: &Arc<Context>, stored: StoredRecord) -> Self {
+        let claim = Arc::new(Claim::new(context, stored.record.volume.id));
+        Self { volume: context.owners.acquire(stored), claim }
+    }
+
+    pub fn promote(context: &Arc<Context>, stored: StoredRecord, node: Name) -> Self {
+        let claim = Arc::new(Claim::new(context, stored.record.volume.id));
+        Self { volume: context.owners.promote(stored, node), claim }
+    }
+
+    pub fn get_volume(&self) -> &OwnedVolume {
+        &self.volume
+    }
+
+    /// Returns the reason if the ownership ends first, and fails after `STEP_TIMEOUT`.
+    pub async fn wait_for_step(
+        &self,
+        step: &str,
+        condition: impl FnMut(&VolumeStatus) -> bool,
+    ) -> Result<Result<VolumeStatus, CloseReason>, Failure> {
+        timeout(STEP_TIMEOUT, self.volume.wait_until(condition)).await.map_err(|_| {
+            let name = &self.volume.get_status().record.name;
+            let message = format!(
+                "{step} of volume {name} did not finish within {STEP_TIMEOUT:?}; see `mirrorvol \
+                 volume status {name}`, and try again"
+            );
+            Failure::new(ErrorCode::Unavailable, message)
+        })
+    }
+
+    /// Seals the record if possible, and returns once the view shows that.
+    pub async fn release(self) {
+        let _ = timeout(STEP_TIMEOUT, release_volume(&self.claim.context, &self.volume)).await;
+    }
+}
+
+impl Drop for Ownership {
+    fn drop(&mut self) {
+        if self.volume.get_status().close_reason.is_none() {
+            let (volume, claim) = (self.volume.clone(), self.claim.clone());
+            self.claim
+                .context
+                .releases
+                .spawn(async move { release_volume(&claim.context, &volume).await });
+        }
+    }
+}
+
+async fn release_volume(context: &Context, volume: &OwnedVolume) {
+    volume.release();
+    volume.wait_until_closed().await;
+    // The claim lasts until then, or the reconciler would see an owner that nothing releases.
+    let _ = context.synchronize_view().await;
+}

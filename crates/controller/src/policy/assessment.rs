@@ -1,0 +1,263 @@
+//! The state of a volume and its replicas, from its record and the live registrations.
+//!
+//! A replica is in sync only if it is a member of the head, its node is up with a working disk and
+//! has not restarted since, and a live owner reports it current or the record is sealed.
+
+use mirrorvol_api::{ReplicaState, VolumeState};
+use mirrorvol_core::{
+    id::Name,
+    record::{self, Availability, OwnerKind, REPLICA_COUNT, ReplicaReport, VolumeRecord},
+};
+
+use crate::view::View;
+
+pub struct Assessment<'a> {
+    pub record: &'a VolumeRecord,
+    pub state: VolumeState,
+    /// One per assignment, in order.
+    pub replica_states: Vec<ReplicaState>,
+    pub has_live_owner: bool,
+}
+
+impl<'a> Assessment<'a> {
+    pub fn new(view: &View, record: &'a VolumeRecord) -> Self {
+        let has_live_owner = record.owner.as_ref().is_some_and(|owner| view.is_owner_live(owner));
+        let is_outdated = is_metadata_outdated(view, record);
+        let states = record.assignments.iter().map(|assignment| {
+            match assess_replica(view, record, has_live_owner, &assignment.node) {
+                ReplicaState::InSync if is_outdated => ReplicaState::Unproven,
+                state => state,
+            }
+        });
+        let state = VolumeState::Unavailable;
+        let mut assessment =
+            Self { record, state, replica_states: states.collect(), has_live_owner };
+        if !is_outdated {
+            assessment.state = assessment.derive_volume_state(view);
+        }
+        assessment
+    }
+
+    pub fn iter_replicas(&self) -> impl Iterator<Item = (&'a record::Assignment, ReplicaState)> {
+        self.record.assignments.iter().zip(self.replica_states.iter().copied())
+    }
+
+    pub fn count_replicas(&self, state: ReplicaState) -> usize {
+        self.replica_states.iter().filter(|&&actual| actual == state).count()
+    }
+
+    pub fn get_replica_state(&self, node: &Name) -> Option<ReplicaState> {
+        self.iter_replicas().find(|(entry, _)| entry.node == *node).map(|(_, state)| state)
+    }
+
+    /// Returns the gateway to which a client is connected.
+    pub fn get_attached_gateway(&self) -> Option<&'a Name> {
+        let owner = self.record.owner.as_ref().filter(|_| self.has_live_owner)?;
+        (owner.kind == OwnerKind::Gateway).then_some(&owner.name)
+    }
+
+    pub fn has_quarantined_replica(&self) -> bool {
+        self.record.assignments.iter().any(|entry| is_quarantined(self.record, &entry.node))
+    }
+
+    pub fn needs_attention(&self) -> bool {
+        self.state != VolumeState::Healthy || self.has_quarantined_replica()
+    }
+
+    pub fn is_moving(&self) -> bool {
+        self.record.assignments.iter().any(|assignment| assignment.is_retiring)
+    }
+
+    fn has_live_member(&self) -> bool {
+        self.iter_replicas().any(|(assignment, state)| {
+            !matches!(state, ReplicaState::Offline | ReplicaState::Quarantined)
+                && is_head_member(self.record, &assignment.node)
+        })
+    }
+
+    /// Until an owner has reported on the present processes, this predicts that report, so that a
+    /// volume does not appear unavailable during an ordinary takeover.
+    fn derive_volume_state(&self, view: &View) -> VolumeState {
+        let record = self.record;
+        let in_sync_count = self.count_replicas(ReplicaState::InSync);
+        if in_sync_count >= REPLICA_COUNT {
+            return VolumeState::Healthy;
+        }
+        let is_report_current = self.has_live_owner
+            || record.owner.is_none()
+                && record.assignments.iter().all(|assignment| {
+                    view.find_live_process(&assignment.node).is_none()
+                        || find_current_report(view, record, &assignment.node).is_some()
+                });
+        let usable_count = in_sync_count + self.count_replicas(ReplicaState::Unproven);
+        let has_proof = match &record.report.availability {
+            Availability::Unavailable { .. } if is_report_current => false,
+            Availability::ReadOnly if is_report_current && self.has_live_member() => {
+                return VolumeState::ReadOnly;
+            }
+            Availability::Writable if self.has_live_owner => true,
+            _ => in_sync_count > 0 || has_witness(view, record),
+        };
+        match usable_count {
+            count if count == 0 || !has_proof => VolumeState::Unavailable,
+            count if count < record.min_write_replicas => VolumeState::ReadOnly,
+            _ => VolumeState::Degraded,
+        }
+    }
+}
+
+pub fn is_quarantined(record: &VolumeRecord, node: &Name) -> bool {
+    record.quarantined.iter().any(|branch| branch.node == *node)
+}
+
+pub fn is_head_member(record: &VolumeRecord, node: &Name) -> bool {
+    record.head.as_ref().is_some_and(|head| head.find_member(node).is_some())
+}
+
+pub fn is_scrub_pending(record: &VolumeRecord) -> bool {
+    record.scrub_request > record.last_scrub.request
+}
+
+pub fn is_marked_outdated(record: &VolumeRecord) -> bool {
+    matches!(record.report.availability, Availability::MetadataOutdated { .. })
+}
+
+pub fn is_metadata_outdated(view: &View, record: &VolumeRecord) -> bool {
+    is_marked_outdated(record) || view.outdated_reason.is_some()
+}
+
+pub fn find_report<'a>(record: &'a VolumeRecord, node: &Name) -> Option<&'a ReplicaReport> {
+    record.report.replicas.iter().find(|report| report.node == *node)
+}
+
+/// Returns the owner's report on `node`, if it describes the process that runs now.
+pub fn find_current_report<'a>(
+    view: &View,
+    record: &'a VolumeRecord,
+    node: &Name,
+) -> Option<&'a ReplicaReport> {
+    let incarnation = view.find_live_process(node)?.incarnation;
+    find_report(record, node).filter(|report| report.incarnation == Some(incarnation))
+}
+
+fn assess_replica(
+    view: &View,
+    record: &VolumeRecord,
+    has_live_owner: bool,
+    node: &Name,
+) -> ReplicaState {
+    let Some(process) = view.find_live_process(node) else { return ReplicaState::Offline };
+    if is_quarantined(record, node) {
+        return ReplicaState::Quarantined;
+    }
+    let member = record.head.as_ref().and_then(|head| head.find_member(node));
+    let member = member.filter(|member| member.disk_id == process.disk_id);
+    let has_not_restarted = member.is_some_and(|member| member.incarnation == process.incarnation);
+    let is_starting = record.report.availability == Availability::Starting;
+    let report = find_report(record, node).filter(|report| match report.incarnation {
+        Some(incarnation) => incarnation == process.incarnation,
+        None => has_live_owner && !is_starting,
+    });
+    match report.map(|report| report.state) {
+        Some(record::ReplicaState::Quarantined) => ReplicaState::Quarantined,
+        Some(record::ReplicaState::Offline) if has_live_owner && !is_starting => {
+            ReplicaState::Offline
+        }
+        Some(record::ReplicaState::Resyncing) if has_live_owner => ReplicaState::Resyncing,
+        Some(record::ReplicaState::Resyncing | record::ReplicaState::Behind) => {
+            ReplicaState::Behind
+        }
+        Some(record::ReplicaState::InSync) if has_not_restarted && has_live_owner => {
+            ReplicaState::InSync
+        }
+        Some(record::ReplicaState::InSync) | None if has_not_restarted && record.is_sealed() => {
+            ReplicaState::InSync
+        }
+        _ if member.is_some() || record.head.is_none() => ReplicaState::Unproven,
+        _ => ReplicaState::Behind,
+    }
+}
+
+/// Returns whether the next owner can expect to prove one of the head's members current.
+fn has_witness(view: &View, record: &VolumeRecord) -> bool {
+    let Some(head) = &record.head else { return true };
+    let (mut holder_count, mut absent_count) = (0, 0);
+    for member in head.members.iter().filter(|entry| record.find_assignment(&entry.node).is_some())
+    {
+        match view.find_live_process(&member.node) {
+            Some(process) if process.incarnation == member.incarnation => return true,
+            Some(process) => holder_count += usize::from(process.disk_id == member.disk_id),
+            None => absent_count += 1,
+        }
+    }
+    record.is_sealed() || holder_count >= 2 || absent_count == 0
+}
+
+#[cfg(test)]
+mod tests {
+    use mirrorvol_api::{ReplicaState::*, VolumeState::*};
+
+    use super::*;
+    use crate::{policy::fixture::Fleet, view::DiskState};
+
+    fn assess_first(fleet: &Fleet) -> (VolumeState, Vec<ReplicaState>) {
+        let assessment = Assessment::new(&fleet.view, fleet.get_record());
+        (assessment.state, assessment.replica_states)
+    }
+
+    #[test]
+    fn dead_restarted_and_failed_nodes_are_never_in_sync() {
+        let mut fleet = Fleet::with_one_volume(3, 1);
+        assert_eq!(assess_first(&fleet), (Healthy, vec![InSync; 3]));
+        fleet.stop_node("node-0-0");
+        assert_eq!(assess_first(&fleet), (Degraded, vec![Offline, InSync, InSync]));
+        fleet.start_node("node-0-0");
+        assert_eq!(assess_first(&fleet), (Degraded, vec![Unproven, InSync, InSync]));
+        fleet.set_disk_state("node-1-0", DiskState::Failed);
+        fleet.stop_node("node-0-0");
+        assert_eq!(assess_first(&fleet), (ReadOnly, vec![Offline, Offline, InSync]));
+    }
+
+    #[test]
+    fn dead_owner_leaves_replicas_unproven_but_the_volume_available() {
+        let mut fleet = Fleet::with_one_volume(3, 1);
+        fleet.attach_gateway();
+        assert_eq!(assess_first(&fleet), (Healthy, vec![InSync; 3]));
+        fleet.view.gateways.clear();
+        assert_eq!(assess_first(&fleet), (Degraded, vec![Unproven; 3]));
+        assert_eq!(Assessment::new(&fleet.view, fleet.get_record()).get_attached_gateway(), None);
+    }
+
+    #[test]
+    fn lone_restarted_member_of_an_unsealed_volume_is_unavailable() {
+        let mut fleet = Fleet::with_one_volume(3, 1);
+        fleet.attach_gateway();
+        fleet.view.gateways.clear();
+        fleet.stop_node("node-1-0");
+        fleet.stop_node("node-2-0");
+        assert_eq!(assess_first(&fleet).0, ReadOnly);
+        fleet.start_node("node-0-0");
+        assert_eq!(assess_first(&fleet), (Unavailable, vec![Unproven, Offline, Offline]));
+        fleet.start_node("node-1-0");
+        assert_eq!(assess_first(&fleet).0, Degraded);
+    }
+
+    #[test]
+    fn ejected_replica_alone_is_unavailable() {
+        let mut fleet = Fleet::with_one_volume(3, 1);
+        fleet.stop_node("node-0-0");
+        fleet.settle_volumes();
+        fleet.stop_node("node-1-0");
+        fleet.stop_node("node-2-0");
+        fleet.start_node("node-0-0");
+        assert_eq!(assess_first(&fleet), (Unavailable, vec![Behind, Offline, Offline]));
+    }
+
+    #[test]
+    fn outdated_metadata_withdraws_in_sync() {
+        let mut fleet = Fleet::with_one_volume(3, 1);
+        let node = "node-0-0".parse().unwrap();
+        fleet.edit_record().report.availability = Availability::MetadataOutdated { node };
+        assert_eq!(assess_first(&fleet), (Unavailable, vec![Unproven; 3]));
+    }
+}

@@ -1,0 +1,217 @@
+//! What an operator's choice of one replica's history discards.
+//!
+//! The other replicas are classified against the head that the choice would produce, by the same
+//! function that the owner uses afterwards.
+
+use mirrorvol_api::{ChoicePreview, DiscardedHistory};
+use mirrorvol_core::{
+    classification::{Verdict, classify_replica},
+    id::Name,
+    lineage::{ChangeReason, Generation, Lineage, Position},
+    message::ReplicaDetails,
+    record::{Branch, VolumeRecord},
+    replica::ReplicaSummary,
+};
+
+use super::{
+    assessment::{Assessment, is_head_member},
+    lineage::{Answer, Survey, describe_position},
+};
+
+#[derive(Debug, PartialEq, thiserror::Error)]
+pub enum ChoiceError {
+    #[error("it is not assigned to this volume; see `mirrorvol volume status`")]
+    NotAssigned,
+    #[error("it is blank; see `mirrorvol volume lineage` for the replicas that hold data")]
+    Blank,
+    #[error("{0}; start the node and try again")]
+    Unreachable(String),
+}
+
+pub struct Choice {
+    pub preview: ChoicePreview,
+    /// The histories to erase, as far as their positions are known.
+    pub discards: Vec<Branch>,
+    /// The kept replica is in sync already.
+    pub is_current: bool,
+}
+
+/// Returns whether both describe the same writes. A change of generation alone does not matter.
+pub fn has_same_content(first: &Branch, second: &Branch) -> bool {
+    let position = Position { generation: first.position.generation, ..second.position };
+    *first == Branch { position, ..second.clone() }
+}
+
+pub fn evaluate_choice(
+    survey: &Survey,
+    assessment: &Assessment,
+    node: &Name,
+) -> Result<Choice, ChoiceError> {
+    let record = survey.record;
+    let kept = match survey.answers.get(node).ok_or(ChoiceError::NotAssigned)? {
+        Answer::Replica(details) => details,
+        Answer::Missing => return Err(ChoiceError::Blank),
+        Answer::Unreachable(cause) => return Err(ChoiceError::Unreachable(cause.clone())),
+    };
+    let position = describe_position(&kept.summary).ok_or(ChoiceError::Blank)?;
+    // A replica that is merely behind a current one has the head's history already.
+    let needs_promotion = matches!(survey.classify_details(kept), Verdict::Diverged(_))
+        || survey.iter_current(assessment).next().is_none();
+    let (future_record, ancestry) = match needs_promotion {
+        true => simulate_promotion(record, kept),
+        false => (record.clone(), survey.ancestry.clone()),
+    };
+
+    let (mut discarded, mut discards, mut warnings) = (Vec::new(), Vec::new(), Vec::new());
+    for (other, answer) in survey.answers.iter().filter(|(other, _)| *other != node) {
+        let unknown = DiscardedHistory {
+            node: other.clone(),
+            position: None,
+            fork_sequence: None,
+            write_count: None,
+        };
+        if let Answer::Replica(details) = answer {
+            let summary = &details.summary;
+            let verdict =
+                classify_replica(&future_record, ancestry.as_ref(), &details.member, summary);
+            if let Verdict::Diverged(_) = verdict {
+                let fork_sequence = find_fork_sequence(&kept.summary, summary);
+                let write_count = fork_sequence.map(|fork| summary.sequence.saturating_sub(fork));
+                let position = describe_position(summary);
+                discarded.push(DiscardedHistory {
+                    position,
+                    fork_sequence,
+                    write_count,
+                    ..unknown
+                });
+                discards.push(Branch::from_summary(other.clone(), summary));
+            }
+        } else if let Answer::Unreachable(_) = answer {
+            if let Some(branch) = record.quarantined.iter().find(|branch| branch.node == *other) {
+                discarded.push(unknown);
+                discards.push(branch.clone());
+            } else if needs_promotion {
+                discarded.extend(is_head_member(record, other).then_some(unknown));
+                warnings.push(format!(
+                    "{other} did not answer. If it holds writes that {node} lacks, it is \
+                     quarantined when it returns."
+                ));
+            }
+        }
+    }
+    if needs_promotion {
+        warnings.extend(list_promotion_risks(record, kept));
+    }
+
+    let mut hasher = blake3::Hasher::new_derive_key("mirrorvol choice token 1");
+    let kept_branch = needs_promotion.then(|| Branch::from_summary(node.clone(), &kept.summary));
+    hasher.update(format!("{} {node} {}", record.volume.id, record.last_forced_epoch).as_bytes());
+    for Branch { node, instance, position, resync_epoch } in kept_branch.iter().chain(&discards) {
+        hasher.update(
+            format!(" {node} {instance} {} {resync_epoch:?}", position.sequence).as_bytes(),
+        );
+    }
+    let token = hasher.finalize().to_hex()[..32].to_owned();
+    let is_current = survey.iter_current(assessment).any(|current| current.member.node == *node);
+    let (volume, node) = (record.name.clone(), node.clone());
+    let preview =
+        ChoicePreview { volume, node, position, needs_promotion, discarded, warnings, token };
+    Ok(Choice { preview, discards, is_current })
+}
+
+/// Returns the record and the head's ancestry as they would be after the promotion of `kept`.
+fn simulate_promotion(
+    record: &VolumeRecord,
+    kept: &ReplicaDetails,
+) -> (VolumeRecord, Option<Lineage>) {
+    let (epoch, mut ancestry) = (record.epoch + 1, kept.summary.lineage.clone());
+    let (sequence, members) = (kept.summary.sequence, vec![kept.member.clone()]);
+    let head =
+        Generation::new(ancestry.get_last(), sequence, epoch, members, ChangeReason::Forced, 0);
+    ancestry.append_generation(head.clone());
+    let record =
+        VolumeRecord { epoch, head: Some(head), last_forced_epoch: epoch, ..record.clone() };
+    (record, Some(ancestry))
+}
+
+/// Returns the last write that both hold, if their retained histories have a common generation.
+fn find_fork_sequence(first: &ReplicaSummary, second: &ReplicaSummary) -> Option<u64> {
+    let common = first.lineage.iter().rev().find(|entry| second.lineage.contains(entry))?;
+    let get_end = |summary: &ReplicaSummary| {
+        summary.lineage.find_child(common).map_or(summary.sequence, |child| child.start_sequence)
+    };
+    Some(get_end(first).min(get_end(second)))
+}
+
+fn list_promotion_risks(record: &VolumeRecord, kept: &ReplicaDetails) -> Vec<String> {
+    let (node, summary) = (&kept.member.node, &kept.summary);
+    let mut risks = Vec::new();
+    if let Some(head) = &record.head {
+        let floor =
+            record.get_head_floor().map_or(head.start_sequence, |floor| floor.position.sequence);
+        if head.id != summary.lineage.get_last_id() || summary.sequence < floor {
+            risks.push(format!(
+                "Writes up to at least sequence {floor} were acknowledged in generation {}. {node} \
+                 has not reached that position.",
+                head.number
+            ));
+        }
+    }
+    if summary.resync_epoch.is_some() {
+        risks.push(format!(
+            "{node} is partly resynced or damaged: its blocks are from different points in time."
+        ));
+    }
+    risks
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::policy::fixture::Divergence;
+
+    fn evaluate(divergence: &Divergence, node: &str) -> Result<Choice, ChoiceError> {
+        let record = divergence.fleet.get_record();
+        let assessment = Assessment::new(&divergence.fleet.view, record);
+        let survey = Survey::new(record, divergence.answers.clone());
+        evaluate_choice(&survey, &assessment, &node.parse().unwrap())
+    }
+
+    fn list_losses(choice: &Choice) -> Vec<(&str, Option<u64>, Option<u64>)> {
+        let discarded = choice.preview.discarded.iter();
+        discarded
+            .map(|entry| (entry.node.as_str(), entry.fork_sequence, entry.write_count))
+            .collect()
+    }
+
+    #[test]
+    fn keeping_the_head_discards_the_quarantined_side() {
+        let choice = evaluate(&Divergence::new(), "node-2-0").unwrap();
+        assert!(!choice.preview.needs_promotion);
+        let expected = [("node-0-0", Some(10), Some(20)), ("node-1-0", Some(10), Some(20))];
+        assert_eq!(list_losses(&choice), expected);
+    }
+
+    #[test]
+    fn keeping_a_quarantined_replica_discards_the_head() {
+        let choice = evaluate(&Divergence::new(), "node-0-0").unwrap();
+        assert!(choice.preview.needs_promotion);
+        let expected = [("node-1-0", Some(30), Some(0)), ("node-2-0", Some(10), Some(5))];
+        assert_eq!(list_losses(&choice), expected);
+    }
+
+    #[test]
+    fn token_changes_when_the_discarded_side_gains_a_write() {
+        let mut divergence = Divergence::new();
+        let token = evaluate(&divergence, "node-0-0").unwrap().preview.token;
+        divergence.edit_details("node-2-0").summary.sequence += 1;
+        assert_ne!(evaluate(&divergence, "node-0-0").unwrap().preview.token, token);
+    }
+
+    #[test]
+    fn blank_replica_cannot_be_kept() {
+        let mut divergence = Divergence::new();
+        divergence.edit_details("node-0-0").summary = ReplicaSummary::default();
+        assert_eq!(evaluate(&divergence, "node-0-0").err(), Some(ChoiceError::Blank));
+    }
+}

@@ -1,0 +1,110 @@
+//! What to do with a replica that its volume's record does not assign.
+//!
+//! It is deleted only if its lineage shows that it has not diverged and three other replicas
+//! confirm that they hold the head. The record alone proves nothing: it may be from a backup.
+
+use mirrorvol_api::VolumeState;
+use mirrorvol_core::{classification::Verdict, message::ReplicaDetails, record::REPLICA_COUNT};
+
+use super::{
+    assessment::{Assessment, is_metadata_outdated},
+    lineage::{Survey, is_newer_than_record},
+};
+use crate::view::View;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Disposal {
+    Delete,
+    /// Assign it again, as quarantined, so that the operator sees it.
+    Quarantine,
+    /// Assign it again, so that the operator can promote it if the members are lost.
+    Reassign,
+    /// Look again later.
+    Postpone,
+}
+
+/// `survey` has the answers of the assigned nodes, and `surplus` is one more answer in it.
+pub fn decide_disposal(view: &View, survey: &Survey, surplus: &ReplicaDetails) -> Disposal {
+    let record = survey.record;
+    if record.find_assignment(&surplus.member.node).is_some()
+        || is_metadata_outdated(view, record)
+        || survey.iter_replicas().any(|details| is_newer_than_record(record, details))
+    {
+        return Disposal::Postpone;
+    }
+    let assessment = Assessment::new(view, record);
+    match survey.classify_details(surplus) {
+        Verdict::Diverged(_) => Disposal::Quarantine,
+        Verdict::Blank | Verdict::Behind { .. }
+            if survey.iter_current(&assessment).count() >= REPLICA_COUNT =>
+        {
+            Disposal::Delete
+        }
+        Verdict::Pending if assessment.state == VolumeState::Unavailable => Disposal::Reassign,
+        _ => Disposal::Postpone,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use mirrorvol_core::id::Name;
+
+    use super::*;
+    use crate::policy::{fixture::Fleet, lineage::Answer};
+
+    /// Replaces a replica that stopped at sequence 0, and returns everybody's answers.
+    fn replace_replica() -> (Fleet, Name, BTreeMap<Name, Answer>) {
+        let mut fleet = Fleet::with_one_volume(4, 1);
+        let old_node = fleet.get_record().assignments[0].node.clone();
+        let mut lineage = vec![fleet.get_record().head.clone().unwrap()];
+        let mut answers = BTreeMap::from([fleet.build_answer(old_node.as_str(), &lineage, 0)]);
+        let spare =
+            fleet.view.nodes.keys().find(|node| fleet.get_record().find_assignment(node).is_none());
+        let spare = spare.cloned().unwrap();
+        fleet.edit_record().assignments[0].node = spare;
+        fleet.settle_volumes();
+        lineage.extend(fleet.get_record().head.clone());
+        let assignments = fleet.get_record().assignments.iter();
+        answers
+            .extend(assignments.map(|entry| fleet.build_answer(entry.node.as_str(), &lineage, 0)));
+        (fleet, old_node, answers)
+    }
+
+    fn decide_after(edit: impl FnOnce(&mut Answer, &mut Answer)) -> Disposal {
+        let (fleet, old_node, mut answers) = replace_replica();
+        let mut surplus = answers.remove(&old_node).unwrap();
+        edit(&mut surplus, answers.values_mut().next().unwrap());
+        answers.insert(old_node.clone(), surplus);
+        let survey = Survey::new(fleet.get_record(), answers);
+        decide_disposal(&fleet.view, &survey, survey.answers[&old_node].get_details().unwrap())
+    }
+
+    #[test]
+    fn stale_replica_is_deleted_only_beside_three_current_ones() {
+        assert_eq!(decide_after(|_, _| {}), Disposal::Delete);
+        assert_eq!(decide_after(|_, member| *member = Answer::Missing), Disposal::Postpone);
+    }
+
+    #[test]
+    fn replica_with_acknowledged_writes_past_the_fork_is_quarantined() {
+        let disposal = decide_after(|surplus, _| {
+            let summary = &mut surplus.edit_details().summary;
+            (summary.sequence, summary.acked_sequence) = (5, 5);
+        });
+        assert_eq!(disposal, Disposal::Quarantine);
+    }
+
+    #[test]
+    fn nothing_is_deleted_if_any_replica_has_seen_a_later_epoch() {
+        assert_eq!(
+            decide_after(|surplus, _| surplus.edit_details().fence.epoch += 9),
+            Disposal::Postpone
+        );
+        assert_eq!(
+            decide_after(|_, member| member.edit_details().fence.epoch += 9),
+            Disposal::Postpone
+        );
+    }
+}

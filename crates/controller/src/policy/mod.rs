@@ -1,0 +1,21 @@
+//! The controller's decisions, as functions of a `View` and a time. They perform no I/O.
+//!
+//! A pass over the fleet costs at most a logarithmic factor more than its number of replicas.
+
+pub mod assessment;
+pub mod choice;
+#[cfg(test)]
+pub mod fixture;
+pub mod garbage;
+pub mod lineage;
+pub mod ownership;
+pub mod placement;
+pub mod planner;
+pub mod rebalance;
+pub mod rebuild;
+pub mod rebuild_plan;
+pub mod repair;
+#[cfg(test)]
+mod scale_tests;
+pub mod status;
+pub mod summary;

@@ -1,0 +1,236 @@
+//! Which volumes the controller should own for a while, to seal, resync or scrub them.
+//!
+//! After an attempt that left work undone, a volume is taken again only when one of its inputs
+//! changes or, if the cause may be transient, after an exponential backoff.
+
+use std::{
+    collections::{HashMap, HashSet},
+    hash::{DefaultHasher, Hash, Hasher},
+    sync::Arc,
+    time::Duration,
+};
+
+use mirrorvol_api::{ReplicaState, VolumeState};
+use mirrorvol_core::{
+    id::{Incarnation, VolumeId},
+    record::{OwnerKind, REPLICA_COUNT, StoredRecord, VolumeRecord},
+};
+
+use super::assessment::{
+    Assessment, find_current_report, is_head_member, is_metadata_outdated, is_scrub_pending,
+};
+use crate::view::View;
+
+/// The time for a gateway whose lease lapsed to register again, or for its client to reconnect.
+const DEAD_GATEWAY_DELAY: Duration = Duration::from_secs(2);
+const MIN_BACKOFF: Duration = Duration::from_secs(1);
+const MAX_BACKOFF: Duration = Duration::from_secs(300);
+/// The most volumes that one controller owns in the background.
+const MAX_OWNED_VOLUMES: usize = 1024;
+
+struct Attempt {
+    inputs: u64,
+    /// The epoch that the attempt set. A different one shows that another owner came since.
+    epoch: u64,
+    backoff: Duration,
+    /// `None` while the attempt runs.
+    end_time: Option<Duration>,
+}
+
+pub struct OwnershipScheduler {
+    incarnation: Incarnation,
+    attempts: HashMap<VolumeId, Attempt>,
+    dead_gateway_times: HashMap<VolumeId, Duration>,
+}
+
+impl OwnershipScheduler {
+    pub fn new(incarnation: Incarnation) -> Self {
+        Self { incarnation, attempts: HashMap::new(), dead_gateway_times: HashMap::new() }
+    }
+
+    /// Returns the volumes to acquire now. Each needs a call of `finish_attempt`.
+    ///
+    /// `in_use` are the volumes that this controller owns on behalf of a request. Unless it
+    /// `is_elected`, it takes only volumes that it failed to release.
+    pub fn select_volumes(
+        &mut self,
+        view: &View,
+        in_use: &HashSet<VolumeId>,
+        is_elected: bool,
+        now: Duration,
+    ) -> Vec<Arc<StoredRecord>> {
+        let mut previous_attempts = std::mem::take(&mut self.attempts);
+        self.attempts.extend(previous_attempts.extract_if(|_, attempt| attempt.end_time.is_none()));
+        let free_count = MAX_OWNED_VOLUMES.saturating_sub(self.attempts.len());
+        let previous_times = std::mem::take(&mut self.dead_gateway_times);
+        let mut due = Vec::new();
+        for stored in view.volumes.values() {
+            let record = &stored.record;
+            let id = record.volume.id;
+            let is_own = record.owner.as_ref().is_some_and(|owner| {
+                owner.kind == OwnerKind::Controller && owner.incarnation == self.incarnation
+            });
+            let is_free =
+                is_elected && record.owner.as_ref().is_none_or(|owner| !view.is_owner_live(owner));
+            if !(is_own || is_free) || in_use.contains(&id) || self.attempts.contains_key(&id) {
+                continue;
+            }
+            let assessment = Assessment::new(view, record);
+            if is_metadata_outdated(view, record) || !needs_owner(view, &assessment) {
+                continue;
+            }
+            if record.owner.as_ref().is_some_and(|owner| owner.kind == OwnerKind::Gateway) {
+                let since = previous_times.get(&id).copied().unwrap_or(now);
+                self.dead_gateway_times.insert(id, since);
+                if now < since + DEAD_GATEWAY_DELAY {
+                    continue;
+                }
+            }
+            let inputs = hash_inputs(view, record);
+            let mut backoff = MIN_BACKOFF;
+            let previous = previous_attempts.remove(&id);
+            if let Some(attempt) =
+                previous.filter(|last| last.inputs == inputs && last.epoch >= record.epoch)
+            {
+                let is_waiting = attempt.end_time.is_some_and(|time| now < time + attempt.backoff);
+                let is_futile = attempt.epoch == record.epoch && is_retry_futile(view, &assessment);
+                backoff = MAX_BACKOFF.min(attempt.backoff * 2);
+                self.attempts.insert(id, attempt);
+                if is_waiting || is_futile {
+                    continue;
+                }
+            }
+            let attempt = Attempt { inputs, epoch: record.epoch + 1, backoff, end_time: None };
+            due.push((assessment.state, stored, attempt));
+        }
+        due.sort_by_key(|entry| entry.0);
+        let selected = due.into_iter().take(free_count).map(|(_, stored, attempt)| {
+            self.attempts.insert(stored.record.volume.id, attempt);
+            stored.clone()
+        });
+        selected.collect()
+    }
+
+    /// Call this once the view shows the attempt's last write.
+    pub fn finish_attempt(&mut self, id: VolumeId, now: Duration) {
+        if let Some(attempt) = self.attempts.get_mut(&id) {
+            attempt.end_time = Some(now);
+        }
+    }
+}
+
+fn needs_owner(view: &View, assessment: &Assessment) -> bool {
+    let record = assessment.record;
+    let is_any_live = assessment.replica_states.iter().any(|&state| state != ReplicaState::Offline);
+    let staying_count = assessment
+        .iter_replicas()
+        .filter(|(assignment, state)| *state == ReplicaState::InSync && !assignment.is_retiring)
+        .count();
+    let has_replica_work = assessment.iter_replicas().any(|(assignment, state)| {
+        let is_member = is_head_member(record, &assignment.node);
+        if assignment.is_retiring && staying_count >= REPLICA_COUNT {
+            return is_member;
+        }
+        matches!(state, ReplicaState::Behind | ReplicaState::Unproven)
+    });
+    let mut members = record.head.iter().flat_map(|head| &head.members);
+    record.owner.is_some()
+        || is_any_live
+            && (!record.is_sealed()
+                || has_replica_work
+                || is_scrub_pending(record)
+                || members.any(|member| record.find_assignment(&member.node).is_none())
+                || record
+                    .discards
+                    .iter()
+                    .any(|entry| view.find_live_process(&entry.node).is_some()))
+}
+
+/// Returns whether the last owner heard from every live node, and they do not suffice for a new
+/// generation.
+fn is_retry_futile(view: &View, assessment: &Assessment) -> bool {
+    let record = assessment.record;
+    let usable_count = assessment.replica_states.len()
+        - assessment.count_replicas(ReplicaState::Offline)
+        - assessment.count_replicas(ReplicaState::Quarantined);
+    record.owner.is_none()
+        && (assessment.state == VolumeState::Unavailable
+            || usable_count < record.min_write_replicas)
+        && assessment.iter_replicas().all(|(assignment, state)| {
+            state == ReplicaState::Offline
+                || find_current_report(view, record, &assignment.node).is_some()
+        })
+}
+
+/// Hashes everything that can give an owner new work.
+fn hash_inputs(view: &View, record: &VolumeRecord) -> u64 {
+    let mut hasher = DefaultHasher::new();
+    (&record.assignments, &record.discards, record.scrub_request, record.volume).hash(&mut hasher);
+    for assignment in &record.assignments {
+        view.find_live_process(&assignment.node).hash(&mut hasher);
+    }
+    hasher.finish()
+}
+
+#[cfg(test)]
+mod tests {
+    use mirrorvol_core::record::{self, Availability};
+
+    use super::*;
+    use crate::policy::fixture::Fleet;
+
+    /// Runs one pass per second. Each attempt raises the epoch and changes nothing else.
+    fn count_attempts(
+        fleet: &mut Fleet,
+        scheduler: &mut OwnershipScheduler,
+        seconds: u64,
+    ) -> usize {
+        let mut attempt_count = 0;
+        for _ in 0..seconds {
+            fleet.now += Duration::from_secs(1);
+            for stored in scheduler.select_volumes(&fleet.view, &HashSet::new(), true, fleet.now) {
+                fleet.edit_record().epoch += 1;
+                scheduler.finish_attempt(stored.record.volume.id, fleet.now);
+                attempt_count += 1;
+            }
+        }
+        attempt_count
+    }
+
+    #[test]
+    fn sealed_and_attached_volumes_are_left_alone() {
+        let mut fleet = Fleet::with_one_volume(3, 1);
+        let mut scheduler = OwnershipScheduler::new(Incarnation(1));
+        fleet.stop_node("node-0-0");
+        assert_eq!(count_attempts(&mut fleet, &mut scheduler, 10), 0);
+        fleet.attach_gateway();
+        fleet.start_node("node-0-0");
+        assert_eq!(count_attempts(&mut fleet, &mut scheduler, 10), 0);
+        fleet.view.gateways.clear();
+        assert_eq!(count_attempts(&mut fleet, &mut scheduler, 2), 0);
+        assert_eq!(count_attempts(&mut fleet, &mut scheduler, 1), 1);
+    }
+
+    #[test]
+    fn failing_resync_is_retried_with_backoff() {
+        let mut fleet = Fleet::with_one_volume(3, 1);
+        fleet.start_node("node-0-0");
+        let mut scheduler = OwnershipScheduler::new(Incarnation(1));
+        // At 0, 1, 3, 7, ..., 511 s, and then every 300 s.
+        assert_eq!(count_attempts(&mut fleet, &mut scheduler, 1200), 12);
+    }
+
+    #[test]
+    fn unavailable_volume_is_retried_only_when_a_node_returns() {
+        let mut fleet = Fleet::with_one_volume(3, 1);
+        fleet.stop_node("node-1-0");
+        fleet.stop_node("node-2-0");
+        let report = &mut fleet.edit_record().report;
+        report.availability = Availability::Unavailable { waiting_for: Vec::new() };
+        report.replicas[0].state = record::ReplicaState::Behind;
+        let mut scheduler = OwnershipScheduler::new(Incarnation(1));
+        assert_eq!(count_attempts(&mut fleet, &mut scheduler, 1200), 1);
+        fleet.start_node("node-1-0");
+        assert_eq!(count_attempts(&mut fleet, &mut scheduler, 1), 1);
+    }
+}

@@ -1,0 +1,223 @@
+//! The choice of nodes for new replicas.
+//!
+//! A replica goes to the least loaded node outside the racks that its volume already uses. Load is
+//! allocated bytes over capacity. Each node's rank includes a random fraction of one replica,
+//! drawn anew whenever its load changes. Without it, equally loaded nodes would be taken in the
+//! same order every round, and each node would share all its volumes with the same two peers.
+
+use std::collections::{BTreeSet, HashMap};
+
+use mirrorvol_core::{id::Name, record::REPLICA_COUNT};
+
+use crate::view::View;
+
+#[derive(Debug, PartialEq, thiserror::Error)]
+pub enum PlacementError {
+    #[error(
+        "a volume needs nodes in {REPLICA_COUNT} racks, but only {rack_count} racks have a node \
+         that is up, has free space and is not draining or in maintenance; see `mirrorvol node list`"
+    )]
+    TooFewRacks { rack_count: usize },
+    #[error(
+        "fewer than {REPLICA_COUNT} racks have a node with room for {size_bytes} more bytes within \
+         the overcommit limit of {overcommit_ratio} times its capacity; add nodes, delete volumes \
+         or raise the controller's policy.overcommit_ratio"
+    )]
+    Overcommitted { size_bytes: u64, overcommit_ratio: f64 },
+}
+
+/// A node that accepts replicas.
+#[derive(Debug)]
+pub struct Candidate {
+    pub name: Name,
+    pub rack: Name,
+    pub capacity_bytes: u64,
+    /// Excludes retiring replicas.
+    pub allocated_bytes: u64,
+    rank: Rank,
+}
+
+impl Candidate {
+    pub fn get_load_with(&self, added_bytes: u64) -> f64 {
+        (self.allocated_bytes + added_bytes) as f64 / self.capacity_bytes as f64
+    }
+}
+
+/// The bits of a non-negative `f64`, which sort like its value, and a candidate's index.
+type Rank = (u64, usize);
+
+pub struct Placer {
+    candidates: Vec<Candidate>,
+    indexes: HashMap<Name, usize>,
+    racks: HashMap<Name, BTreeSet<Rank>>,
+    /// The lowest rank of each rack.
+    rack_order: BTreeSet<Rank>,
+    mean_replica_bytes: u64,
+    overcommit_ratio: f64,
+    random: fastrand::Rng,
+}
+
+impl Placer {
+    pub fn new(view: &View, overcommit_ratio: f64, seed: u64) -> Self {
+        let nodes = view.nodes.iter();
+        let nodes = nodes.filter(|(_, node)| node.accepts_replicas() && node.capacity_bytes > 0);
+        let candidates = nodes.map(|(name, node)| Candidate {
+            name: name.clone(),
+            rack: node.rack.clone(),
+            capacity_bytes: node.capacity_bytes,
+            allocated_bytes: 0,
+            rank: Rank::default(),
+        });
+        let mut candidates: Vec<_> = candidates.collect();
+        candidates.sort_by(|first, second| first.name.cmp(&second.name));
+        let indexes: HashMap<_, _> =
+            candidates.iter().map(|entry| entry.name.clone()).zip(0..).collect();
+        let mut total_bytes = 0;
+        for record in view.volumes.values().map(|stored| &stored.record) {
+            total_bytes += record.volume.size_bytes;
+            for assignment in record.assignments.iter().filter(|entry| !entry.is_retiring) {
+                if let Some(&index) = indexes.get(&assignment.node) {
+                    candidates[index].allocated_bytes += record.volume.size_bytes;
+                }
+            }
+        }
+        let mut placer = Self {
+            candidates,
+            indexes,
+            racks: HashMap::new(),
+            rack_order: BTreeSet::new(),
+            mean_replica_bytes: total_bytes / view.volumes.len().max(1) as u64,
+            overcommit_ratio,
+            random: fastrand::Rng::with_seed(seed),
+        };
+        for index in 0..placer.candidates.len() {
+            placer.candidates[index].rank.1 = index;
+            placer.rank_candidate(index, placer.mean_replica_bytes.max(1));
+        }
+        placer
+    }
+
+    pub fn get_candidates(&self) -> &[Candidate] {
+        &self.candidates
+    }
+
+    pub fn find_candidate(&self, node: &Name) -> Option<&Candidate> {
+        self.indexes.get(node).map(|&index| &self.candidates[index])
+    }
+
+    pub fn get_mean_replica_bytes(&self) -> u64 {
+        self.mean_replica_bytes
+    }
+
+    pub fn has_room(&self, candidate: &Candidate, size_bytes: u64) -> bool {
+        candidate.get_load_with(size_bytes) <= self.overcommit_ratio
+    }
+
+    /// Returns the best node with room for `size_bytes`, outside `racks`, that `is_allowed`.
+    pub fn find_node(
+        &self,
+        size_bytes: u64,
+        racks: &[&Name],
+        is_allowed: impl Fn(&Name) -> bool,
+    ) -> Option<&Candidate> {
+        let mut best: Option<&Candidate> = None;
+        for &rack_rank in &self.rack_order {
+            if best.is_some_and(|best| best.rank < rack_rank) {
+                break;
+            }
+            let rack = &self.candidates[rack_rank.1].rack;
+            if racks.contains(&rack) {
+                continue;
+            }
+            let mut nodes = self.racks[rack].iter().map(|rank| &self.candidates[rank.1]);
+            let found =
+                nodes.find(|node| self.has_room(node, size_bytes) && is_allowed(&node.name));
+            best = best.into_iter().chain(found).min_by_key(|node| node.rank);
+        }
+        best
+    }
+
+    pub fn add_replica(&mut self, node: &Name, size_bytes: u64) {
+        let index = self.indexes[node];
+        self.candidates[index].allocated_bytes += size_bytes;
+        self.rank_candidate(index, size_bytes);
+    }
+
+    pub fn remove_replica(&mut self, node: &Name, size_bytes: u64) {
+        let index = self.indexes[node];
+        self.candidates[index].allocated_bytes -= size_bytes;
+        self.rank_candidate(index, size_bytes);
+    }
+
+    /// Chooses one node in each of `REPLICA_COUNT` racks, sorted by name.
+    pub fn place_volume(&mut self, size_bytes: u64) -> Result<Vec<Name>, PlacementError> {
+        if self.racks.len() < REPLICA_COUNT {
+            return Err(PlacementError::TooFewRacks { rack_count: self.racks.len() });
+        }
+        let (mut nodes, mut racks) = (Vec::new(), Vec::new());
+        for _ in 0..REPLICA_COUNT {
+            let overcommit_ratio = self.overcommit_ratio;
+            let found = self.find_node(size_bytes, &racks, |_| true);
+            let found =
+                found.ok_or(PlacementError::Overcommitted { size_bytes, overcommit_ratio })?;
+            nodes.push(found.name.clone());
+            racks.push(&found.rack);
+        }
+        nodes.iter().for_each(|node| self.add_replica(node, size_bytes));
+        nodes.sort();
+        Ok(nodes)
+    }
+
+    fn rank_candidate(&mut self, index: usize, replica_bytes: u64) {
+        let candidate = &mut self.candidates[index];
+        let rack = self.racks.entry(candidate.rack.clone()).or_default();
+        if let Some(lowest) = rack.first() {
+            self.rack_order.remove(lowest);
+        }
+        rack.remove(&candidate.rank);
+        let jitter = self.random.f64() * replica_bytes as f64 / candidate.capacity_bytes as f64;
+        candidate.rank = ((candidate.get_load_with(0) + jitter).to_bits(), index);
+        rack.insert(candidate.rank);
+        self.rack_order.extend(rack.first());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::policy::fixture::{CAPACITY_BYTES, Fleet};
+
+    #[test]
+    fn allocation_follows_capacity() {
+        let mut fleet = Fleet::new(10, 10);
+        for (name, node) in &mut fleet.view.nodes {
+            node.capacity_bytes *= if name.as_str().ends_with(['0', '1', '2']) { 3 } else { 1 };
+        }
+        fleet.create_volumes(1066);
+        assert!(fleet.get_largest_deviation() < 0.1, "{}", fleet.get_largest_deviation());
+    }
+
+    #[test]
+    fn volumes_created_one_by_one_are_balanced() {
+        let mut fleet = Fleet::new(5, 4);
+        (0..133).for_each(|_| fleet.create_volumes(1));
+        assert!(fleet.get_largest_deviation() < 0.1, "{}", fleet.get_largest_deviation());
+    }
+
+    #[test]
+    fn two_racks_are_refused() {
+        let mut fleet = Fleet::new(3, 1);
+        fleet.stop_node("node-2-0");
+        let result = Placer::new(&fleet.view, 1.0, 0).place_volume(1);
+        assert_eq!(result, Err(PlacementError::TooFewRacks { rack_count: 2 }));
+    }
+
+    #[test]
+    fn placement_stops_at_the_overcommit_limit() {
+        let mut placer = Placer::new(&Fleet::new(3, 2).view, 2.0, 0);
+        for _ in 0..4 {
+            placer.place_volume(CAPACITY_BYTES).unwrap();
+        }
+        assert!(matches!(placer.place_volume(512), Err(PlacementError::Overcommitted { .. })));
+    }
+}

@@ -1,0 +1,216 @@
+//! One pass over all volumes that decides repairs, moves and periodic scrubs.
+//!
+//! The planner's only state is a set of timers. They start again when another controller is
+//! elected, which can delay a replacement but never causes one.
+
+use std::{
+    collections::{BTreeSet, HashMap, HashSet},
+    time::Duration,
+};
+
+use mirrorvol_api::{ReplicaState, VolumeState};
+use mirrorvol_core::{
+    id::{Name, VolumeId},
+    record::{REPLICA_COUNT, VolumeRecord},
+};
+
+use super::{
+    assessment::{Assessment, is_metadata_outdated, is_scrub_pending},
+    placement::Placer,
+    rebalance::plan_moves,
+    repair::{Outage, Reassignment, plan_repair},
+};
+use crate::{config::Policy, view::View};
+
+/// A replica that is unusable for less than this does not cause an urgent repair.
+const URGENT_DELAY: Duration = Duration::from_secs(3);
+/// The same for a detached volume's replica that was unusable in the first pass, as all are while
+/// a cluster starts.
+const STARTUP_DELAY: Duration = Duration::from_secs(120);
+const NODES_PER_MOVE: usize = 10;
+const NODES_PER_SCRUB: usize = 30;
+
+/// A record to write if the stored one still has `expected_revision`.
+#[derive(Debug)]
+pub struct RecordUpdate {
+    pub expected_revision: i64,
+    pub record: VolumeRecord,
+    pub reasons: Vec<String>,
+}
+
+impl RecordUpdate {
+    fn new(view: &View, record: &VolumeRecord, plan: Reassignment) -> Self {
+        let Reassignment { assignments, reasons } = plan;
+        Self {
+            expected_revision: view.volumes[&record.name].revision,
+            record: VolumeRecord { version: record.version + 1, assignments, ..record.clone() },
+            reasons,
+        }
+    }
+}
+
+pub struct Planner {
+    policy: Policy,
+    start_time: Duration,
+    /// Since when each replica has been unable to take writes.
+    unusable_since: HashMap<(VolumeId, Name), Duration>,
+    /// When each rack last had most of its nodes down.
+    rack_outage_times: HashMap<Name, Duration>,
+    /// The nodes that accept replicas, and when that set last changed.
+    candidates: (BTreeSet<Name>, Duration),
+    random: fastrand::Rng,
+}
+
+impl Planner {
+    /// The first call of `plan_updates` has the same `now`.
+    pub fn new(policy: Policy, seed: u64, now: Duration) -> Self {
+        Self {
+            policy,
+            start_time: now,
+            unusable_since: HashMap::new(),
+            rack_outage_times: HashMap::new(),
+            candidates: (BTreeSet::new(), now),
+            random: fastrand::Rng::with_seed(seed),
+        }
+    }
+
+    pub fn plan_updates(
+        &mut self,
+        view: &View,
+        now: Duration,
+        unix_millis: u64,
+    ) -> Vec<RecordUpdate> {
+        let records = view.volumes.values().map(|stored| &stored.record);
+        let records = records.filter(|record| !is_metadata_outdated(view, record));
+        let assessments: Vec<_> = records.map(|record| Assessment::new(view, record)).collect();
+        self.update_timers(view, &assessments, now);
+        let mut placer = Placer::new(view, self.policy.overcommit_ratio, self.random.u64(..));
+
+        let mut updates = Vec::new();
+        let (mut idle_volumes, mut busy_nodes) = (Vec::new(), HashSet::new());
+        let (mut busy_count, mut scrub_count) = (0, 0);
+        for assessment in &assessments {
+            let record = assessment.record;
+            let get_outage = |node: &Name| self.get_outage(view, assessment, node, now);
+            let plan = plan_repair(view, assessment, get_outage, &mut placer);
+            let copying = assessment.iter_replicas().filter(|(assignment, state)| match state {
+                ReplicaState::Behind | ReplicaState::Resyncing => {
+                    assessment.state != VolumeState::Unavailable
+                        && view.nodes[&assignment.node].is_writable()
+                }
+                ReplicaState::InSync => assignment.is_retiring,
+                _ => false,
+            });
+            let copying: Vec<_> = copying.map(|(assignment, _)| assignment.node.clone()).collect();
+            if plan.is_some() || !copying.is_empty() {
+                busy_count += 1;
+                busy_nodes.extend(copying);
+                updates.extend(plan.map(|plan| RecordUpdate::new(view, record, plan)));
+            } else if assessment.state == VolumeState::Healthy {
+                if is_scrub_pending(record) {
+                    scrub_count += 1;
+                } else if record.assignments.len() == REPLICA_COUNT {
+                    idle_volumes.push(record);
+                }
+            }
+        }
+
+        // Repairs count against both limits, so optional work pauses during a mass resync.
+        let node_count = placer.get_candidates().len();
+        if now >= self.candidates.1 + self.policy.rebalance_delay {
+            let move_count = node_count.div_ceil(NODES_PER_MOVE).saturating_sub(busy_count);
+            let moves = plan_moves(view, &idle_volumes, busy_nodes, move_count, &mut placer);
+            let moved: HashSet<_> = moves.iter().map(|(record, _)| record.volume.id).collect();
+            idle_volumes.retain(|record| !moved.contains(&record.volume.id));
+            updates.extend(
+                moves.into_iter().map(|(record, plan)| RecordUpdate::new(view, record, plan)),
+            );
+        }
+        let scrub_count =
+            node_count.div_ceil(NODES_PER_SCRUB).saturating_sub(scrub_count + busy_count);
+        updates.extend(self.plan_scrubs(view, idle_volumes, scrub_count, unix_millis));
+        updates
+    }
+
+    fn plan_scrubs(
+        &self,
+        view: &View,
+        mut volumes: Vec<&VolumeRecord>,
+        scrub_count: usize,
+        unix_millis: u64,
+    ) -> Vec<RecordUpdate> {
+        volumes.retain(|record| {
+            let age = Duration::from_millis(unix_millis.saturating_sub(record.scrub_request));
+            age > self.policy.scrub_interval
+        });
+        volumes.sort_by_key(|record| record.scrub_request);
+        let updates = volumes.into_iter().take(scrub_count).map(|record| {
+            let mut update = RecordUpdate::new(view, record, Reassignment::new(record));
+            update.record.scrub_request = unix_millis;
+            update.reasons.push("periodic scrub requested".into());
+            update
+        });
+        updates.collect()
+    }
+
+    fn update_timers(&mut self, view: &View, assessments: &[Assessment], now: Duration) {
+        let mut unusable_since = HashMap::new();
+        for assessment in assessments {
+            for (assignment, state) in assessment.iter_replicas() {
+                if matches!(state, ReplicaState::Offline | ReplicaState::Quarantined)
+                    || !view.nodes[&assignment.node].is_writable()
+                {
+                    let key = (assessment.record.volume.id, assignment.node.clone());
+                    let since = self.unusable_since.get(&key).copied().unwrap_or(now);
+                    unusable_since.insert(key, since);
+                }
+            }
+        }
+        self.unusable_since = unusable_since;
+
+        let mut down_excess: HashMap<&Name, isize> = HashMap::new();
+        for node in view.nodes.values().filter(|node| !node.is_removed) {
+            *down_excess.entry(&node.rack).or_default() +=
+                if node.process.is_some() { -1 } else { 1 };
+        }
+        let down_racks = down_excess.into_iter().filter(|&(_, excess)| excess > 0);
+        self.rack_outage_times.extend(down_racks.map(|(rack, _)| (rack.clone(), now)));
+
+        let candidates = view.nodes.iter().filter(|(_, node)| node.accepts_replicas());
+        let candidates: BTreeSet<_> = candidates.map(|(name, _)| name.clone()).collect();
+        if candidates != self.candidates.0 {
+            self.candidates = (candidates, now);
+        }
+    }
+
+    fn get_outage(
+        &self,
+        view: &View,
+        assessment: &Assessment,
+        node: &Name,
+        now: Duration,
+    ) -> Outage {
+        let key = (assessment.record.volume.id, node.clone());
+        let Some(&since) = self.unusable_since.get(&key) else { return Outage::None };
+        let node = view.nodes.get(node);
+        // A rack's nodes return one by one, so the last of them get the node delay from the moment
+        // at which most were back.
+        let rack_outage_time = node.and_then(|node| self.rack_outage_times.get(&node.rack));
+        let node_deadline = rack_outage_time.map_or(since, |&time| time.max(since))
+            + self.policy.node_replacement_delay;
+        let deadline = node_deadline.min(since + self.policy.rack_replacement_delay);
+        let is_cluster_starting =
+            since == self.start_time && assessment.get_attached_gateway().is_none();
+        if now >= deadline && !node.is_some_and(|node| node.is_in_maintenance) {
+            Outage::Expired
+        } else if now >= since + if is_cluster_starting { STARTUP_DELAY } else { URGENT_DELAY } {
+            Outage::Awaited
+        } else {
+            Outage::None
+        }
+    }
+}
+
+#[cfg(test)]
+#[path = "planner_tests.rs"]
+mod tests;

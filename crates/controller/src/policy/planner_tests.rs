@@ -1,0 +1,216 @@
+use std::sync::Arc;
+
+use mirrorvol_core::record::{Branch, StoredRecord};
+
+use super::*;
+use crate::policy::{fixture::Fleet, summary::list_nodes};
+
+const SECOND: Duration = Duration::from_secs(1);
+const MINUTE: Duration = Duration::from_secs(60);
+const HOUR: Duration = Duration::from_secs(3600);
+
+struct Scenario {
+    fleet: Fleet,
+    planner: Planner,
+    /// The first volume's original nodes.
+    nodes: Vec<String>,
+}
+
+impl Scenario {
+    fn new(rack_count: usize, nodes_per_rack: usize, volume_count: usize) -> Self {
+        let mut fleet = Fleet::new(rack_count, nodes_per_rack);
+        fleet.create_volumes(volume_count);
+        let planner = Planner::new(Policy::default(), 1, fleet.now);
+        let mut scenario = Self { fleet, planner, nodes: Vec::new() };
+        scenario.nodes = scenario.list_assigned();
+        assert_eq!(scenario.advance_time(Duration::ZERO), 0);
+        scenario
+    }
+
+    /// Returns the number of changes.
+    fn advance_time(&mut self, elapsed: Duration) -> usize {
+        self.fleet.run_planner(&mut self.planner, elapsed).len()
+    }
+
+    fn stop_nodes(&mut self, nodes: &[impl AsRef<str>]) {
+        nodes.iter().for_each(|node| self.fleet.stop_node(node.as_ref()));
+        self.fleet.settle_volumes();
+        assert_eq!(self.advance_time(SECOND), 0);
+    }
+
+    fn stop_first_node(&mut self) {
+        self.stop_nodes(&[self.nodes[0].clone()]);
+    }
+
+    /// Alternates between owners and planner until neither has work. Returns the number of changes.
+    fn converge_fleet(&mut self) -> usize {
+        let mut total_count = 0;
+        for _ in 0..1000 {
+            self.fleet.settle_volumes();
+            match self.advance_time(SECOND) {
+                0 => return total_count,
+                change_count => total_count += change_count,
+            }
+        }
+        panic!("the planner did not converge");
+    }
+
+    fn list_assigned(&self) -> Vec<String> {
+        self.fleet.get_record().assignments.iter().map(|entry| entry.node.to_string()).collect()
+    }
+
+    fn assert_three_racks_in_sync(&self) {
+        let view = &self.fleet.view;
+        for StoredRecord { record, .. } in view.volumes.values().map(Arc::as_ref) {
+            assert_eq!(Assessment::new(view, record).replica_states, [ReplicaState::InSync; 3]);
+            let racks = record.assignments.iter().map(|entry| &view.nodes[&entry.node].rack);
+            assert_eq!(racks.collect::<HashSet<_>>().len(), 3, "{record:?}");
+        }
+    }
+}
+
+#[test]
+fn single_node_is_replaced_after_30_minutes() {
+    let mut scenario = Scenario::new(3, 3, 1);
+    scenario.stop_first_node();
+    assert_eq!(scenario.advance_time(29 * MINUTE), 0);
+    assert_eq!(scenario.advance_time(MINUTE), 1);
+    assert_eq!(scenario.list_assigned().len(), 4);
+    scenario.converge_fleet();
+    scenario.assert_three_racks_in_sync();
+}
+
+#[test]
+fn old_replica_is_kept_if_it_returns_first() {
+    let mut scenario = Scenario::new(3, 3, 1);
+    scenario.stop_first_node();
+    assert_eq!(scenario.advance_time(30 * MINUTE), 1);
+    scenario.fleet.start_node(&scenario.nodes[0]);
+    scenario.converge_fleet();
+    assert_eq!(scenario.list_assigned(), scenario.nodes);
+}
+
+#[test]
+fn rack_is_awaited_for_12_hours() {
+    let mut scenario = Scenario::new(4, 2, 16);
+    scenario.stop_nodes(&["node-0-0", "node-0-1"]);
+    assert_eq!(scenario.advance_time(12 * HOUR - SECOND), 0);
+    assert_eq!(scenario.advance_time(SECOND), 12);
+    scenario.converge_fleet();
+    scenario.assert_three_racks_in_sync();
+}
+
+#[test]
+fn last_nodes_of_a_returning_rack_get_the_node_delay() {
+    let mut scenario = Scenario::new(4, 2, 16);
+    scenario.stop_nodes(&["node-0-0", "node-0-1"]);
+    assert_eq!(scenario.advance_time(3 * HOUR), 0);
+    scenario.fleet.start_node("node-0-0");
+    assert_eq!(scenario.converge_fleet(), 0);
+    assert_eq!(scenario.advance_time(29 * MINUTE), 0);
+    assert_eq!(scenario.advance_time(MINUTE), 6);
+}
+
+#[test]
+fn volume_below_min_write_replicas_gets_one_replica_at_once() {
+    let mut scenario = Scenario::new(5, 1, 1);
+    let stopped = scenario.nodes[..2].to_vec();
+    stopped.iter().for_each(|node| scenario.fleet.edit_node(node).is_in_maintenance = true);
+    scenario.stop_nodes(&stopped);
+    assert_eq!(scenario.advance_time(URGENT_DELAY), 1);
+    assert_eq!(scenario.converge_fleet(), 0);
+    let state = Assessment::new(&scenario.fleet.view, scenario.fleet.get_record()).state;
+    assert_eq!(state, VolumeState::Degraded);
+}
+
+#[test]
+fn starting_cluster_causes_no_repairs() {
+    let mut scenario = Scenario::new(5, 1, 1);
+    scenario.planner = Planner::new(Policy::default(), 1, scenario.fleet.now + SECOND);
+    let stopped = scenario.nodes[..2].to_vec();
+    scenario.stop_nodes(&stopped);
+    assert_eq!(scenario.advance_time(MINUTE), 0);
+    assert_eq!(scenario.advance_time(MINUTE), 1);
+}
+
+#[test]
+fn unavailable_volume_keeps_its_assignments() {
+    let mut scenario = Scenario::new(6, 1, 1);
+    scenario.stop_nodes(&scenario.nodes.clone());
+    assert_eq!(scenario.advance_time(24 * HOUR), 0);
+}
+
+#[test]
+fn maintenance_holds_off_replacement() {
+    let mut scenario = Scenario::new(3, 3, 1);
+    scenario.fleet.edit_node(&scenario.nodes[0]).is_in_maintenance = true;
+    scenario.stop_first_node();
+    assert_eq!(scenario.advance_time(24 * HOUR), 0);
+}
+
+#[test]
+fn removed_node_is_replaced_at_once() {
+    let mut scenario = Scenario::new(3, 2, 1);
+    scenario.stop_first_node();
+    scenario.fleet.edit_node(&scenario.nodes[0]).is_removed = true;
+    assert_eq!(scenario.converge_fleet(), 2);
+    scenario.assert_three_racks_in_sync();
+}
+
+#[test]
+fn quarantined_replica_is_replaced_but_stays_assigned() {
+    let mut scenario = Scenario::new(3, 2, 1);
+    let branch = Branch::from_summary(scenario.nodes[0].parse().unwrap(), &Default::default());
+    scenario.fleet.edit_record().quarantined.push(branch);
+    assert_eq!(scenario.converge_fleet(), 0);
+    assert_eq!(scenario.advance_time(30 * MINUTE), 1);
+    scenario.converge_fleet();
+    let assessment = Assessment::new(&scenario.fleet.view, scenario.fleet.get_record());
+    assert_eq!(assessment.state, VolumeState::Healthy);
+    assert_eq!(assessment.replica_states[0], ReplicaState::Quarantined);
+}
+
+#[test]
+fn drain_empties_the_node() {
+    let mut scenario = Scenario::new(3, 3, 30);
+    scenario.fleet.edit_node("node-0-0").is_draining = true;
+    scenario.converge_fleet();
+    scenario.assert_three_racks_in_sync();
+    assert_eq!(list_nodes(&scenario.fleet.view, 1.0, Duration::ZERO)[0].replica_count, 0);
+}
+
+#[test]
+fn drain_without_a_target_changes_nothing_and_says_why() {
+    let mut scenario = Scenario::new(3, 1, 1);
+    scenario.fleet.edit_node("node-0-0").is_draining = true;
+    assert_eq!(scenario.converge_fleet(), 0);
+    let reason = list_nodes(&scenario.fleet.view, 1.0, Duration::ZERO)
+        .remove(0)
+        .drain_blocked_reason
+        .unwrap();
+    assert!(reason.starts_with("volume volume-0 has no other node"), "{reason}");
+}
+
+#[test]
+fn added_nodes_are_filled_with_few_moves_at_a_time() {
+    let mut scenario = Scenario::new(5, 5, 200);
+    (0..5).for_each(|index| scenario.fleet.add_node(5, index));
+    assert_eq!(scenario.advance_time(SECOND), 0);
+    // Each move is an assignment and a retirement, and later an unassignment.
+    assert_eq!(scenario.advance_time(MINUTE), 2 * 3);
+    assert_eq!(scenario.advance_time(MINUTE), 0);
+    let move_count = (scenario.converge_fleet() + 2 * 3) / 3;
+    assert!(move_count <= 100, "move_count={move_count}");
+    assert!(scenario.fleet.get_largest_deviation() < 0.1);
+    scenario.assert_three_racks_in_sync();
+}
+
+#[test]
+fn periodic_scrubs_run_one_at_a_time_in_a_small_cluster() {
+    let mut scenario = Scenario::new(3, 2, 4);
+    assert_eq!(scenario.advance_time(Policy::default().scrub_interval + SECOND), 1);
+    assert_eq!(scenario.advance_time(HOUR), 0);
+    let record = scenario.fleet.edit_record();
+    record.last_scrub.request = record.scrub_request;
+    assert_eq!(scenario.advance_time(SECOND), 1);
+}

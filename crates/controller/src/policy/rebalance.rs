@@ -1,0 +1,72 @@
+//! Moves that even out the nodes' loads.
+//!
+//! A move adds a replica and retires the old one, which stays in the head until the new one is in
+//! sync. Each move lowers the higher of two nodes' loads, so rebalancing terminates.
+
+use std::collections::{HashMap, HashSet};
+
+use mirrorvol_core::{id::Name, record::VolumeRecord};
+
+use super::{placement::Placer, repair::Reassignment};
+use crate::view::View;
+
+/// A node within this fraction of the mean load causes no move.
+const LOAD_TOLERANCE: f64 = 0.05;
+
+/// Plans up to `move_count` moves of `volumes`, which are healthy and have three assignments.
+/// No move involves one of `busy_nodes`, and no node takes part in two.
+pub fn plan_moves<'a>(
+    view: &View,
+    volumes: &[&'a VolumeRecord],
+    mut busy_nodes: HashSet<Name>,
+    move_count: usize,
+    placer: &mut Placer,
+) -> Vec<(&'a VolumeRecord, Reassignment)> {
+    let candidates = placer.get_candidates();
+    let allocated_bytes: f64 = candidates.iter().map(|node| node.allocated_bytes as f64).sum();
+    let capacity_bytes: f64 = candidates.iter().map(|node| node.capacity_bytes as f64).sum();
+    let mean_load = allocated_bytes / capacity_bytes;
+    let is_outside = |load: f64| (load - mean_load).abs() > mean_load * LOAD_TOLERANCE;
+    if move_count == 0 || !candidates.iter().any(|node| is_outside(node.get_load_with(0))) {
+        return Vec::new();
+    }
+    let sources = candidates.iter().map(|node| (node.get_load_with(0), node.name.clone()));
+    let mut sources: Vec<_> = sources.filter(|source| source.0 > mean_load).collect();
+    sources.sort_by(|first, second| second.0.total_cmp(&first.0));
+    let mut volumes_by_node: HashMap<&Name, Vec<&VolumeRecord>> = HashMap::new();
+    for &record in volumes {
+        for assignment in &record.assignments {
+            volumes_by_node.entry(&assignment.node).or_default().push(record);
+        }
+    }
+
+    let mut moves: Vec<(&VolumeRecord, _)> = Vec::new();
+    let mut moved_volumes = HashSet::new();
+    for (source_load, source) in sources {
+        if moves.len() == move_count {
+            break;
+        }
+        let records = volumes_by_node.get(&source).filter(|_| !busy_nodes.contains(&source));
+        let found = records.into_iter().flatten().find_map(|&record| {
+            let others = record.assignments.iter().filter(|entry| entry.node != source);
+            let racks: Vec<_> = others.map(|entry| &view.nodes[&entry.node].rack).collect();
+            let size_bytes = record.volume.size_bytes;
+            let target = placer.find_node(size_bytes, &racks, |node| !busy_nodes.contains(node))?;
+            // A difference of less than one typical replica is not worth moving small volumes for.
+            let step_bytes = size_bytes.max(placer.get_mean_replica_bytes());
+            let is_useful = target.get_load_with(step_bytes) < source_load
+                && (is_outside(source_load) || is_outside(target.get_load_with(0)));
+            (is_useful && moved_volumes.insert(record.volume.id))
+                .then(|| (record, target.name.clone()))
+        });
+        let Some((record, target)) = found else { continue };
+        placer.remove_replica(&source, record.volume.size_bytes);
+        placer.add_replica(&target, record.volume.size_bytes);
+        let mut plan = Reassignment::new(record);
+        plan.assign_node(target.clone(), "rebalancing");
+        plan.retire_node(&source, "rebalancing");
+        busy_nodes.extend([source, target]);
+        moves.push((record, plan));
+    }
+    moves
+}

@@ -1,0 +1,204 @@
+//! Which records a rebuild writes, and under which names.
+//!
+//! A volume that cannot be rebuilt yet gets a record that is marked as outdated. That keeps it
+//! unavailable and its name taken, while the other volumes return to service.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+
+use mirrorvol_core::{
+    id::{MAX_NAME_LENGTH, Name, VolumeId},
+    message::ReplicaDetails,
+    record::{Availability, OwnerReport, StoredRecord, VolumeRecord},
+};
+
+use super::{
+    assessment::is_marked_outdated,
+    lineage::is_newer_than_record,
+    rebuild::{RebuildInput, rebuild_record},
+};
+
+pub struct FleetSurvey {
+    /// The whole metadata store is known to be lost or restored, so no record is trusted.
+    pub is_outdated: bool,
+    pub records: Vec<StoredRecord>,
+    /// Without the replicas of deleted volumes. No list is empty.
+    pub replicas: BTreeMap<VolumeId, Vec<ReplicaDetails>>,
+    pub answered_nodes: BTreeSet<Name>,
+    pub lost_nodes: BTreeSet<Name>,
+}
+
+pub struct RebuildStep {
+    pub volume: Name,
+    /// The record to write, with the revision of the one that it replaces.
+    pub write: Option<(Option<i64>, VolumeRecord)>,
+    /// What is done, or why the volume is refused.
+    pub result: Result<String, String>,
+}
+
+/// Returns the steps, and the number of records that need none.
+pub fn plan_rebuild(survey: &FleetSurvey) -> (Vec<RebuildStep>, usize) {
+    let mut steps: Vec<_> =
+        survey.records.iter().filter_map(|stored| plan_recorded(survey, stored)).collect();
+    let unchanged_count = survey.records.len() - steps.len();
+
+    let recorded_ids: BTreeSet<_> =
+        survey.records.iter().map(|stored| stored.record.volume.id).collect();
+    let names: HashMap<_, _> =
+        survey.records.iter().map(|it| (&it.record.name, it.record.volume.id)).collect();
+    let orphans = survey.replicas.iter().filter(|(id, replicas)| {
+        !recorded_ids.contains(id)
+            && replicas.iter().any(|it| it.summary.lineage.get_last().is_some())
+    });
+    let mut orphans_by_name: BTreeMap<&Name, Vec<&[ReplicaDetails]>> = BTreeMap::new();
+    for (_, replicas) in orphans {
+        orphans_by_name.entry(&replicas[0].label.name).or_default().push(replicas);
+    }
+    for (name, volumes) in orphans_by_name {
+        let holder = names.get(name);
+        for replicas in &volumes {
+            steps.push(if holder.is_some_and(|id| !survey.replicas.contains_key(id)) {
+                let cause = "its name belongs to another volume's record, of which no replica was \
+                             found; if that one was deleted, delete it again and rebuild again";
+                RebuildStep { volume: name.clone(), write: None, result: Err(cause.into()) }
+            } else if holder.is_some() || volumes.len() > 1 {
+                plan_orphan(survey, append_id(name, replicas[0].volume.id), replicas)
+            } else {
+                plan_orphan(survey, name.clone(), replicas)
+            });
+        }
+    }
+    (steps, unchanged_count)
+}
+
+/// Nothing shows which of several volumes had a name last, so each gets a distinct one.
+fn append_id(name: &Name, id: VolumeId) -> Name {
+    let suffix = format!(".{id}");
+    let prefix = &name.as_str()[..name.as_str().len().min(MAX_NAME_LENGTH - suffix.len())];
+    format!("{prefix}{suffix}").parse().expect("a shortened name and an id form a valid name")
+}
+
+fn derive_record(
+    survey: &FleetSurvey,
+    record: Option<&VolumeRecord>,
+    replicas: &[ReplicaDetails],
+) -> Result<VolumeRecord, String> {
+    let FleetSurvey { answered_nodes, lost_nodes, .. } = survey;
+    let input = RebuildInput { record, replicas, answered_nodes, lost_nodes };
+    rebuild_record(&input).map_err(|refusal| refusal.to_string())
+}
+
+fn plan_recorded(survey: &FleetSurvey, stored: &StoredRecord) -> Option<RebuildStep> {
+    let record = &stored.record;
+    let is_marked = is_marked_outdated(record);
+    if !survey.is_outdated && !is_marked {
+        return None;
+    }
+    let replicas = survey.replicas.get(&record.volume.id).map_or(&[][..], Vec::as_slice);
+    let result = match replicas {
+        [] => {
+            Err("no node that answered holds a replica of it; start its nodes and rebuild again, \
+                   or delete it if it was deleted after the backup"
+                .into())
+        }
+        _ => derive_record(survey, Some(record), replicas),
+    };
+    if !is_marked
+        && result.as_ref().is_ok_and(|rebuilt| rebuilt.head == record.head)
+        && !replicas.iter().any(|details| is_newer_than_record(record, details))
+    {
+        return None;
+    }
+    let fallback = VolumeRecord { version: record.version + 1, ..record.clone() };
+    Some(build_step(Some(stored.revision), result, fallback))
+}
+
+fn plan_orphan(survey: &FleetSurvey, name: Name, replicas: &[ReplicaDetails]) -> RebuildStep {
+    let ReplicaDetails { volume, label, .. } = &replicas[0];
+    let nodes = replicas.iter().map(|details| details.member.node.clone());
+    let fallback = VolumeRecord::new(name, *volume, label.min_write_replicas, nodes);
+    build_step(None, derive_record(survey, Some(&fallback), replicas), fallback)
+}
+
+fn build_step(
+    expected_revision: Option<i64>,
+    result: Result<VolumeRecord, String>,
+    mut fallback: VolumeRecord,
+) -> RebuildStep {
+    let volume = fallback.name.clone();
+    let (record, result) = match result {
+        Ok(record) => {
+            let (number, epoch) =
+                (record.head.as_ref().map_or(0, |head| head.number), record.epoch);
+            (Some(record), Ok(format!("rebuilt at generation {number}, epoch {epoch}")))
+        }
+        Err(cause) if is_marked_outdated(&fallback) => (None, Err(cause)),
+        Err(cause) => {
+            let node = fallback.assignments.first().map_or(&volume, |entry| &entry.node).clone();
+            let availability = Availability::MetadataOutdated { node };
+            (fallback.owner, fallback.report) =
+                (None, OwnerReport { availability, replicas: Vec::new() });
+            (Some(fallback), Err(cause))
+        }
+    };
+    RebuildStep { volume, write: record.map(|record| (expected_revision, record)), result }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::policy::fixture::Fleet;
+
+    /// Returns the survey of one healthy volume whose record was restored from a backup.
+    fn build_survey() -> FleetSurvey {
+        let fleet = Fleet::with_one_volume(3, 1);
+        let record = fleet.get_record().clone();
+        let answers = fleet
+            .view
+            .nodes
+            .keys()
+            .map(|node| fleet.build_answer(node.as_str(), record.head.as_slice(), 0).1);
+        let replicas = answers.map(|answer| answer.get_details().unwrap().clone()).collect();
+        FleetSurvey {
+            is_outdated: true,
+            replicas: BTreeMap::from([(record.volume.id, replicas)]),
+            records: vec![StoredRecord { revision: 1, record }],
+            answered_nodes: fleet.view.nodes.keys().cloned().collect(),
+            lost_nodes: BTreeSet::new(),
+        }
+    }
+
+    fn edit_replicas(survey: &mut FleetSurvey) -> &mut Vec<ReplicaDetails> {
+        survey.replicas.values_mut().next().unwrap()
+    }
+
+    #[test]
+    fn record_is_rewritten_only_if_a_replica_is_newer() {
+        let mut survey = build_survey();
+        assert_eq!(plan_rebuild(&survey).1, 1);
+        edit_replicas(&mut survey)[0].fence.epoch = 7;
+        let (revision, record) = plan_rebuild(&survey).0.remove(0).write.unwrap();
+        assert_eq!((revision, record.epoch, record.is_sealed()), (Some(1), 8, false));
+    }
+
+    #[test]
+    fn record_is_marked_if_an_absent_node_could_be_newer() {
+        let mut survey = build_survey();
+        let absent = edit_replicas(&mut survey).remove(0).member.node;
+        survey.answered_nodes.remove(&absent);
+        let step = plan_rebuild(&survey).0.remove(0);
+        assert!(step.result.unwrap_err().starts_with(absent.as_str()));
+        assert!(is_marked_outdated(&step.write.unwrap().1));
+    }
+
+    #[test]
+    fn two_volumes_with_one_name_both_get_their_id_appended() {
+        let mut survey = build_survey();
+        let mut replicas = edit_replicas(&mut survey).clone();
+        replicas.iter_mut().for_each(|details| details.volume.id = VolumeId(0xabc));
+        survey.replicas.insert(VolumeId(0xabc), replicas);
+        survey.records.clear();
+        let names: Vec<_> =
+            plan_rebuild(&survey).0.iter().map(|step| step.volume.to_string()).collect();
+        assert_eq!(names, ["volume-0.0000000000000000", "volume-0.0000000000000abc"]);
+    }
+}

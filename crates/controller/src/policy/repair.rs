@@ -1,0 +1,207 @@
+//! The assignments that one volume should have: replacement, drain and removal of the surplus.
+//!
+//! A replica is unassigned only if it is outside the head, is not quarantined, and three others in
+//! three racks are in sync; or if an operator removed its node. A replacement is added beside the
+//! replica that it replaces, so whichever of the two is in sync first is kept.
+
+use mirrorvol_api::{ReplicaState, VolumeState};
+use mirrorvol_core::{
+    id::Name,
+    record::{Assignment, REPLICA_COUNT, VolumeRecord},
+};
+
+use super::{
+    assessment::{Assessment, is_head_member, is_quarantined},
+    placement::Placer,
+};
+use crate::view::View;
+
+/// Bounds the record's size when replacements fail one after the other.
+const MAX_ASSIGNMENTS: usize = 8;
+
+/// For how long a replica has been unable to take writes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Outage {
+    /// It can take writes, or stopped doing so only moments ago.
+    None,
+    Awaited,
+    /// Its replacement delay has passed.
+    Expired,
+}
+
+/// New assignments for a volume, with the reason for each difference.
+#[derive(Debug)]
+pub struct Reassignment {
+    pub assignments: Vec<Assignment>,
+    pub reasons: Vec<String>,
+}
+
+impl Reassignment {
+    pub fn new(record: &VolumeRecord) -> Self {
+        Self { assignments: record.assignments.clone(), reasons: Vec::new() }
+    }
+
+    pub fn assign_node(&mut self, node: Name, reason: &str) {
+        self.reasons.push(format!("assigned {node}: {reason}"));
+        self.assignments.push(Assignment { node, is_retiring: false });
+    }
+
+    pub fn retire_node(&mut self, node: &Name, reason: &str) {
+        let mut assignments = self.assignments.iter_mut();
+        if let Some(entry) = assignments.find(|entry| entry.node == *node && !entry.is_retiring) {
+            entry.is_retiring = true;
+            self.reasons.push(format!("retiring {node}: {reason}"));
+        }
+    }
+
+    fn unassign_node(&mut self, node: &Name, reason: &str) {
+        self.assignments.retain(|assignment| assignment.node != *node);
+        self.reasons.push(format!("unassigned {node}: {reason}"));
+    }
+}
+
+/// `get_outage` describes the replica on a node. Returns `None` if nothing should change.
+pub fn plan_repair(
+    view: &View,
+    assessment: &Assessment,
+    get_outage: impl Fn(&Name) -> Outage,
+    placer: &mut Placer,
+) -> Option<Reassignment> {
+    let record = assessment.record;
+    let mut plan = Reassignment::new(record);
+    for Assignment { node, .. } in &record.assignments {
+        if view.nodes.get(node).is_some_and(|node| node.is_removed) {
+            plan.unassign_node(node, "an operator removed the node");
+        }
+    }
+    // Without a source, a new replica would stay blank.
+    if plan.reasons.is_empty() && assessment.state != VolumeState::Unavailable {
+        let in_sync = assessment.iter_replicas().filter(|(assignment, state)| {
+            *state == ReplicaState::InSync && is_staying(view, assignment)
+        });
+        let keepers = select_distinct_racks(view, in_sync.map(|(assignment, _)| assignment));
+        if keepers.len() >= REPLICA_COUNT {
+            remove_surplus(record, &keepers[..REPLICA_COUNT], &mut plan);
+        } else {
+            add_replicas(view, record, get_outage, placer, &mut plan);
+        }
+    }
+    (!plan.reasons.is_empty()).then_some(plan)
+}
+
+/// Returns why the replica on the draining `node` cannot move until the cluster changes.
+pub fn find_drain_obstacle(
+    view: &View,
+    assessment: &Assessment,
+    node: &Name,
+    placer: &Placer,
+) -> Option<String> {
+    let record = assessment.record;
+    let staying = record.assignments.iter();
+    let staying =
+        staying.filter(|entry| is_staying(view, entry) && !is_quarantined(record, &entry.node));
+    let staying = select_distinct_racks(view, staying);
+    let obstacle = if is_quarantined(record, node) {
+        "is quarantined on this node; choose a history with `mirrorvol volume resolve`"
+    } else if assessment.state == VolumeState::Unavailable {
+        "is unavailable; see `mirrorvol volume status`"
+    } else if staying.len() < REPLICA_COUNT
+        && find_target(record, &staying, &record.assignments, placer).is_none()
+    {
+        "has no other node to move to, in a rack without one of its replicas; add a node"
+    } else {
+        return None;
+    };
+    Some(format!("volume {} {obstacle}", record.name))
+}
+
+/// A node and its rack.
+type Location<'a> = (&'a Name, &'a Name);
+
+fn is_draining(view: &View, node: &Name) -> bool {
+    view.nodes.get(node).is_some_and(|node| node.is_draining)
+}
+
+fn is_staying(view: &View, assignment: &Assignment) -> bool {
+    !assignment.is_retiring && !is_draining(view, &assignment.node)
+}
+
+/// Keeps the first of `assignments` in each rack. A node of unknown rack counts as its own.
+fn select_distinct_racks<'a>(
+    view: &'a View,
+    assignments: impl Iterator<Item = &'a Assignment>,
+) -> Vec<Location<'a>> {
+    let mut selected: Vec<Location> = Vec::new();
+    for Assignment { node, .. } in assignments {
+        let rack = view.nodes.get(node).map_or(node, |node| &node.rack);
+        if selected.iter().all(|location| location.1 != rack) {
+            selected.push((node, rack));
+        }
+    }
+    selected
+}
+
+fn find_target(
+    record: &VolumeRecord,
+    occupied: &[Location],
+    assignments: &[Assignment],
+    placer: &Placer,
+) -> Option<Name> {
+    let racks: Vec<_> = occupied.iter().map(|location| location.1).collect();
+    let is_allowed = |node: &Name| assignments.iter().all(|entry| entry.node != *node);
+    placer.find_node(record.volume.size_bytes, &racks, is_allowed).map(|node| node.name.clone())
+}
+
+fn remove_surplus(record: &VolumeRecord, keepers: &[Location], plan: &mut Reassignment) {
+    const REASON: &str = "three other replicas are in sync";
+    for Assignment { node, .. } in &record.assignments {
+        if keepers.iter().any(|keeper| keeper.0 == node) {
+            continue;
+        }
+        if is_head_member(record, node) || is_quarantined(record, node) {
+            plan.retire_node(node, REASON);
+        } else {
+            plan.unassign_node(node, REASON);
+        }
+    }
+}
+
+fn add_replicas(
+    view: &View,
+    record: &VolumeRecord,
+    get_outage: impl Fn(&Name) -> Outage,
+    placer: &mut Placer,
+    plan: &mut Reassignment,
+) {
+    // Adds replicas until those that `is_counted` span `count` racks. Returns whether they do.
+    let mut fill_racks = |count, reason, is_counted: &dyn Fn(&Assignment) -> bool| loop {
+        let counted = plan.assignments.iter().filter(|assignment| is_counted(assignment));
+        let occupied = select_distinct_racks(view, counted);
+        if occupied.len() >= count {
+            return true;
+        }
+        let target = find_target(record, &occupied, &plan.assignments, placer);
+        let Some(node) = target.filter(|_| plan.assignments.len() < MAX_ASSIGNMENTS) else {
+            return false;
+        };
+        placer.add_replica(&node, record.volume.size_bytes);
+        plan.assign_node(node, reason);
+    };
+    let is_writable = |entry: &Assignment| get_outage(&entry.node) == Outage::None;
+    fill_racks(record.min_write_replicas, "the volume is below min_write_replicas", &is_writable);
+    let is_expected =
+        |entry: &Assignment| is_staying(view, entry) && get_outage(&entry.node) < Outage::Expired;
+    if fill_racks(REPLICA_COUNT, "it replaces a lost, draining or missing replica", &is_expected) {
+        for entry in record.assignments.iter().filter(|entry| is_draining(view, &entry.node)) {
+            plan.retire_node(&entry.node, "its node is draining");
+        }
+        return;
+    }
+    // No node can take over from a retiring replica, so it stays after all.
+    for entry in &mut plan.assignments {
+        if entry.is_retiring && is_writable(entry) && !is_draining(view, &entry.node) {
+            entry.is_retiring = false;
+            plan.reasons.push(format!("keeping {}: no node can replace it", entry.node));
+        }
+    }
+}

@@ -1,0 +1,216 @@
+//! A volume's status as the API reports it, with reasons and the operator's options.
+
+use mirrorvol_api::{
+    ReplicaState, ReplicaStatus, ResyncProgress, ScrubStatus, VolumeLimits, VolumeQuery,
+    VolumeState, VolumeStatus,
+};
+use mirrorvol_core::{
+    id::Name,
+    record::{Assignment, REPLICA_COUNT},
+};
+
+use super::assessment::{
+    Assessment, find_current_report, find_report, is_head_member, is_metadata_outdated,
+    is_quarantined, is_scrub_pending,
+};
+use crate::view::{DiskState, View};
+
+pub fn list_volumes(view: &View, query: &VolumeQuery) -> Vec<VolumeStatus> {
+    let records = view.volumes.values().map(|stored| &stored.record).filter(|record| {
+        query.node.as_ref().is_none_or(|node| record.find_assignment(node).is_some())
+            && query.search.as_ref().is_none_or(|text| record.name.as_str().contains(text))
+    });
+    let mut assessments: Vec<_> = records.map(|record| Assessment::new(view, record)).collect();
+    if query.needs_attention {
+        assessments.retain(Assessment::needs_attention);
+        assessments.sort_by_key(|entry| {
+            (entry.state != VolumeState::Unavailable, !entry.has_quarantined_replica(), entry.state)
+        });
+    }
+    assessments.truncate(query.limit.unwrap_or(usize::MAX));
+    assessments.iter().map(|assessment| describe_volume(view, assessment)).collect()
+}
+
+pub fn describe_volume(view: &View, assessment: &Assessment) -> VolumeStatus {
+    let record = assessment.record;
+    let replicas = assessment.iter_replicas();
+    let replicas = replicas.map(|(entry, state)| describe_replica(view, assessment, entry, state));
+    let scrub = record.last_scrub;
+    let mut status = VolumeStatus {
+        name: record.name.clone(),
+        id: record.volume.id.to_string(),
+        size_bytes: record.volume.size_bytes,
+        state: assessment.state,
+        owner: assessment.get_attached_gateway().cloned(),
+        generation: record.head.as_ref().map_or(0, |head| head.number),
+        epoch: record.epoch,
+        min_write_replicas: record.min_write_replicas,
+        replicas: replicas.collect(),
+        reason: None,
+        waiting_for: Vec::new(),
+        options: Vec::new(),
+        limits: VolumeLimits {
+            requests_per_second: record.limits.requests_per_second,
+            bytes_per_second: record.limits.bytes_per_second,
+        },
+        reserved_gateway: record.reserved_gateway.clone(),
+        migration_gateways: record.migration_gateways.clone(),
+        is_scrub_pending: is_scrub_pending(record),
+        last_scrub: (scrub.replica_count > 0).then_some(ScrubStatus {
+            request: scrub.request,
+            replica_count: scrub.replica_count,
+            repaired_block_count: scrub.repaired_block_count,
+            lost_block_count: scrub.lost_block_count,
+        }),
+    };
+    if is_metadata_outdated(view, record) {
+        status.reason = Some("its record in etcd may be older than its replicas".into());
+        status.options.push("Start all nodes, then run `mirrorvol cluster rebuild`.".into());
+    } else if assessment.needs_attention() {
+        explain_state(assessment, &mut status);
+    }
+    status
+}
+
+pub fn join_names<'a>(names: impl IntoIterator<Item = &'a Name>) -> String {
+    names.into_iter().map(Name::as_str).collect::<Vec<_>>().join(", ")
+}
+
+fn explain_state(assessment: &Assessment, status: &mut VolumeStatus) {
+    let record = assessment.record;
+    let volume = &record.name;
+    let in_sync_count = assessment.count_replicas(ReplicaState::InSync);
+    let offline = assessment.iter_replicas().filter(|&(_, state)| state == ReplicaState::Offline);
+    let offline = offline.map(|(assignment, _)| assignment.node.clone());
+    status.reason = Some(match assessment.state {
+        VolumeState::Unavailable => {
+            let is_needed = |node: &Name| record.head.is_none() || is_head_member(record, node);
+            status.waiting_for = offline.filter(is_needed).collect();
+            match join_names(&status.waiting_for).as_str() {
+                "" => "no replica is proven current".into(),
+                nodes => format!("no reachable replica is proven current; waiting for {nodes}"),
+            }
+        }
+        VolumeState::ReadOnly => {
+            status.waiting_for = offline.collect();
+            let minimum = record.min_write_replicas;
+            format!("fewer than min_write_replicas ({minimum}) replicas can take writes")
+        }
+        VolumeState::Degraded if record.head.is_none() => "it is being created".into(),
+        VolumeState::Degraded => format!("{in_sync_count} of {REPLICA_COUNT} replicas are in sync"),
+        VolumeState::Healthy => "a diverged replica is quarantined".into(),
+    });
+    if !status.waiting_for.is_empty() {
+        let nodes = join_names(&status.waiting_for);
+        status.options.push(format!("Start or reconnect {nodes}. This loses no data."));
+    }
+    if assessment.state == VolumeState::ReadOnly {
+        let option = "Wait for a new replica, which needs a live node in another rack.";
+        status.options.push(option.into());
+    }
+    let is_unavailable = assessment.state == VolumeState::Unavailable;
+    if is_unavailable
+        && !status.waiting_for.is_empty()
+        && assessment.count_replicas(ReplicaState::Unproven) > 0
+    {
+        status.options.push(
+            "If those nodes are lost for good, run `mirrorvol node remove NODE --yes` for each. \
+             The remaining member is then trusted."
+                .into(),
+        );
+    }
+    for (Assignment { node, .. }, state) in assessment.iter_replicas() {
+        if is_quarantined(record, node) {
+            status.options.push(format!(
+                "{node} holds a diverged history. Inspect it with `mirrorvol volume lineage \
+                 {volume}`, save it with `mirrorvol replica export {volume} --node {node} --output \
+                 FILE`, then choose one with `mirrorvol volume resolve {volume} --keep NODE --yes`."
+            ));
+        } else if is_unavailable && state != ReplicaState::Offline {
+            status.options.push(format!(
+                "Give up the writes that {node} lacks, with `mirrorvol volume force-promote \
+                 {volume} --node {node} --accept-data-loss`."
+            ));
+        }
+    }
+}
+
+fn describe_replica(
+    view: &View,
+    assessment: &Assessment,
+    assignment: &Assignment,
+    state: ReplicaState,
+) -> ReplicaStatus {
+    let record = assessment.record;
+    let node = view.nodes.get(&assignment.node);
+    let report = find_current_report(view, record, &assignment.node);
+    let progress = report.and_then(|report| report.progress);
+    let image_path = node.map(|node| node.data_dir.join(record.volume.id.to_string()));
+    ReplicaStatus {
+        node: assignment.node.clone(),
+        rack: node.map(|node| node.rack.clone()),
+        state,
+        image_path: image_path.map(|path| path.to_string_lossy().into_owned()),
+        is_retiring: assignment.is_retiring,
+        reason: explain_replica(view, assessment, &assignment.node, state),
+        progress: progress.filter(|_| state == ReplicaState::Resyncing).map(|progress| {
+            ResyncProgress {
+                region_count: progress.region_count,
+                finished_region_count: progress.finished_region_count,
+                copied_bytes: progress.copied_bytes,
+            }
+        }),
+    }
+}
+
+fn explain_replica(
+    view: &View,
+    assessment: &Assessment,
+    node: &Name,
+    state: ReplicaState,
+) -> Option<String> {
+    let record = assessment.record;
+    let process = view.nodes.get(node).and_then(|node| node.process.as_ref());
+    let reported =
+        find_current_report(view, record, node).and_then(|entry| entry.reason.as_deref());
+    let reason = match (state, process.map(|process| process.disk_state)) {
+        (ReplicaState::InSync, _) => return None,
+        (_, None) if is_quarantined(record, node) => "its node is down, and it is quarantined",
+        (_, None) => "its node is down",
+        (_, Some(DiskState::Failed)) => "its node's disk has failed",
+        (ReplicaState::Quarantined, _) => reported.unwrap_or("its history has diverged"),
+        (_, Some(DiskState::Full)) => "its node's file system is full",
+        (ReplicaState::Offline, _) => find_report(record, node)
+            .and_then(|report| report.reason.as_deref())
+            .unwrap_or("the volume's owner cannot reach its node"),
+        (ReplicaState::Behind, _) => {
+            reported.unwrap_or("it is not a member of the head generation")
+        }
+        (ReplicaState::Resyncing, _) => return reported.map(str::to_owned),
+        (ReplicaState::Unproven, _) => {
+            reported.unwrap_or("no live owner has confirmed it in the head generation")
+        }
+    };
+    Some(reason.to_owned())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::policy::fixture::Fleet;
+
+    #[test]
+    fn unavailable_volume_names_the_awaited_nodes_and_the_options() {
+        let mut fleet = Fleet::with_one_volume(3, 1);
+        fleet.stop_node("node-0-0");
+        fleet.settle_volumes();
+        fleet.stop_node("node-1-0");
+        fleet.stop_node("node-2-0");
+        fleet.start_node("node-0-0");
+        let query = VolumeQuery { needs_attention: true, ..VolumeQuery::default() };
+        let status = &list_volumes(&fleet.view, &query)[0];
+        assert_eq!(join_names(&status.waiting_for), "node-1-0, node-2-0");
+        assert!(status.options[0].starts_with("Start or reconnect node-1-0, node-2-0"));
+        assert!(status.options[1].contains("force-promote volume-0 --node node-0-0"));
+    }
+}

@@ -1,0 +1,87 @@
+//! Administrative requests to nodes.
+
+use std::collections::BTreeMap;
+
+use futures_util::future::join_all;
+use mirrorvol_api::ErrorCode;
+use mirrorvol_core::{
+    id::{Name, VolumeId},
+    message::{AdminReply, AdminRequest, NodeError},
+    record::StoredRecord,
+};
+use mirrorvol_wire::AdminError;
+
+use crate::{context::Context, failure::Failure, policy::lineage::Answer};
+
+/// The most nodes that one operation queries at a time.
+pub const MAX_CONCURRENT_NODES: usize = 64;
+
+pub async fn call_node(
+    context: &Context,
+    node: &Name,
+    request: AdminRequest,
+) -> Result<AdminReply, AdminError> {
+    context.owners.get_links().call_admin(node, request).await
+}
+
+pub fn reject_reply(node: &Name) -> Failure {
+    let message = format!("node {node} sent an invalid reply; check that it runs the same version");
+    Failure::new(ErrorCode::Unavailable, message)
+}
+
+pub async fn list_replicas(context: &Context, node: &Name) -> Result<Vec<VolumeId>, Failure> {
+    match call_node(context, node, AdminRequest::ListReplicas).await? {
+        AdminReply::Replicas(replicas) => Ok(replicas.into_iter().map(|(id, _)| id).collect()),
+        _ => Err(reject_reply(node)),
+    }
+}
+
+pub async fn query_replica(context: &Context, node: &Name, volume: VolumeId) -> Answer {
+    if context.watcher.read_state().view.nodes.get(node).is_none_or(|node| node.process.is_none()) {
+        return Answer::Unreachable(format!("node {node} is down"));
+    }
+    match call_node(context, node, AdminRequest::QueryReplica { volume }).await {
+        Ok(AdminReply::Replica(details))
+            if details.member.node == *node
+                && details.volume.id == volume
+                && details.summary.lineage.is_authentic()
+                && details
+                    .summary
+                    .prepared
+                    .iter()
+                    .all(|entry| details.summary.lineage.can_append(entry)) =>
+        {
+            Answer::Replica(details)
+        }
+        Ok(_) => Answer::Unreachable(reject_reply(node).to_string()),
+        Err(AdminError::Refused { cause: NodeError::NoSuchReplica, .. }) => Answer::Missing,
+        Err(error) => Answer::Unreachable(error.to_string()),
+    }
+}
+
+/// Queries the volume's assigned nodes, and returns their answers with a record that was read after
+/// them. It starts again a few times if the head or the epoch changed in between.
+pub async fn survey_volume(
+    context: &Context,
+    name: &Name,
+) -> Result<(StoredRecord, BTreeMap<Name, Answer>), Failure> {
+    const MAX_ATTEMPTS: usize = 4;
+    let mut before = context.read_volume(name).await?.record;
+    for _ in 0..MAX_ATTEMPTS {
+        let queries = before.assignments.iter().map(async |assignment| {
+            let node = &assignment.node;
+            (node.clone(), query_replica(context, node, before.volume.id).await)
+        });
+        let answers = join_all(queries).await.into_iter().collect();
+        let stored = context.read_volume(name).await?;
+        let after = &stored.record;
+        if (after.volume.id, after.epoch, &after.head, &after.assignments)
+            == (before.volume.id, before.epoch, &before.head, &before.assignments)
+        {
+            return Ok((stored, answers));
+        }
+        before = stored.record;
+    }
+    let message = format!("volume {name} changed during each of {MAX_ATTEMPTS} queries; try again");
+    Err(Failure::new(ErrorCode::Conflict, message))
+}

@@ -1,0 +1,103 @@
+//! The controller's in-memory copy of the metadata store.
+//!
+//! The view may lag behind the store. Every change that is decided from it is therefore a
+//! compare-and-swap on the revision that it shows.
+
+use std::{
+    collections::{BTreeMap, BTreeSet, HashMap},
+    path::PathBuf,
+    sync::Arc,
+    time::Duration,
+};
+
+use mirrorvol_core::{
+    id::{DiskId, Incarnation, Name},
+    record::{Owner, OwnerKind, StoredRecord},
+};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum DiskState {
+    Working,
+    Full,
+    Failed,
+}
+
+/// A registered node process.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct NodeProcess {
+    pub disk_id: DiskId,
+    pub incarnation: Incarnation,
+    pub disk_state: DiskState,
+    pub address: String,
+}
+
+#[derive(Clone, Debug)]
+pub struct NodeView {
+    pub rack: Name,
+    pub capacity_bytes: u64,
+    pub data_dir: PathBuf,
+    pub process: Option<NodeProcess>,
+    /// Since when this controller has seen it without a live process.
+    pub down_since: Option<Duration>,
+    pub is_draining: bool,
+    pub is_in_maintenance: bool,
+    pub is_removed: bool,
+}
+
+impl NodeView {
+    /// Returns the process if it can serve its replicas.
+    pub fn get_live_process(&self) -> Option<&NodeProcess> {
+        let is_live = |process: &&NodeProcess| process.disk_state != DiskState::Failed;
+        self.process.as_ref().filter(is_live).filter(|_| !self.is_removed)
+    }
+
+    pub fn is_writable(&self) -> bool {
+        self.get_live_process().is_some_and(|process| process.disk_state == DiskState::Working)
+    }
+
+    pub fn accepts_replicas(&self) -> bool {
+        self.is_writable() && !self.is_draining && !self.is_in_maintenance
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct GatewayView {
+    pub incarnation: Incarnation,
+    pub writes_per_second: u64,
+    pub write_p99_micros: Option<u64>,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct View {
+    pub volumes: BTreeMap<Name, Arc<StoredRecord>>,
+    pub nodes: HashMap<Name, NodeView>,
+    pub gateways: HashMap<Name, GatewayView>,
+    pub controllers: HashMap<Name, Incarnation>,
+    /// Per node, the volumes that have a replica there, but neither a record nor a tombstone.
+    pub orphans: HashMap<Name, Vec<Name>>,
+    /// Why the metadata store cannot be trusted, if it was lost or restored from a backup.
+    pub outdated_reason: Option<String>,
+}
+
+impl View {
+    pub fn find_live_process(&self, node: &Name) -> Option<&NodeProcess> {
+        self.nodes.get(node)?.get_live_process()
+    }
+
+    pub fn is_owner_live(&self, owner: &Owner) -> bool {
+        let registered = match owner.kind {
+            OwnerKind::Gateway => self.gateways.get(&owner.name).map(|entry| entry.incarnation),
+            OwnerKind::Controller => self.controllers.get(&owner.name).copied(),
+        };
+        registered == Some(owner.incarnation)
+    }
+
+    /// Returns the node named `target` or, if there is none, the nodes of the rack of that name.
+    pub fn find_target_nodes(&self, target: &Name) -> BTreeSet<Name> {
+        if self.nodes.contains_key(target) {
+            return BTreeSet::from([target.clone()]);
+        }
+        let nodes = self.nodes.iter().filter(|(_, node)| node.rack == *target && !node.is_removed);
+        nodes.map(|(name, _)| name.clone()).collect()
+    }
+}

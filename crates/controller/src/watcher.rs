@@ -1,0 +1,287 @@
+//! Keeps the `View` up to date from one watch of etcd, so that it always shows one revision.
+
+use std::{
+    collections::{HashMap, HashSet},
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use mirrorvol_api::ErrorCode;
+use mirrorvol_core::{
+    id::Name,
+    record::{StoredRecord, VolumeRecord},
+};
+use mirrorvol_metadata::{
+    Change, ControllerRegistration, Entry, GatewayRegistration, NodeRecord, NodeRegistration,
+    StoreUpdate, Stored,
+};
+use parking_lot::{RwLock, RwLockReadGuard};
+use tokio::sync::watch;
+
+use crate::{
+    context::Context,
+    failure::Failure,
+    policy::summary::ResyncMeter,
+    view::{DiskState, GatewayView, NodeProcess, NodeView, View},
+};
+
+/// Covers the detection of a silent watch, and a new listing.
+const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(10);
+const MAX_UPDATES_PER_LOCK: usize = 256;
+
+#[derive(Default)]
+pub struct WatchedState {
+    pub view: View,
+    pub resync_meter: ResyncMeter,
+    /// Nodes that started or lost an assignment since the garbage collector last took this set.
+    pub changed_nodes: HashSet<Name>,
+    /// 0 until the view is loaded.
+    revision: i64,
+    node_records: HashMap<Name, NodeRecord>,
+    node_registrations: HashMap<Name, NodeRegistration>,
+}
+
+pub struct Watcher {
+    state: RwLock<WatchedState>,
+    changes: watch::Sender<()>,
+    start_time: Instant,
+}
+
+impl Watcher {
+    pub fn new() -> Self {
+        Self {
+            state: RwLock::default(),
+            changes: watch::Sender::new(()),
+            start_time: Instant::now(),
+        }
+    }
+
+    /// Returns the monotonic time that the view and the policies use.
+    pub fn get_time(&self) -> Duration {
+        self.start_time.elapsed()
+    }
+
+    pub fn read_state(&self) -> RwLockReadGuard<'_, WatchedState> {
+        self.state.read()
+    }
+
+    pub fn edit_state<T>(&self, edit: impl FnOnce(&mut WatchedState) -> T) -> T {
+        let result = edit(&mut self.state.write());
+        self.changes.send_replace(());
+        result
+    }
+
+    pub fn take_changed_nodes(&self) -> HashSet<Name> {
+        std::mem::take(&mut self.state.write().changed_nodes)
+    }
+
+    pub fn subscribe_to_changes(&self) -> watch::Receiver<()> {
+        self.changes.subscribe()
+    }
+
+    /// Returns whether `condition` held within `timeout`.
+    pub async fn wait_until(
+        &self,
+        timeout: Duration,
+        condition: impl Fn(&WatchedState) -> bool,
+    ) -> bool {
+        let mut changes = self.changes.subscribe();
+        let wait = async {
+            while !condition(&self.read_state()) {
+                changes.changed().await.expect("self holds the sender");
+            }
+        };
+        tokio::time::timeout(timeout, wait).await.is_ok()
+    }
+
+    /// Waits until the view shows every write up to `revision`.
+    pub async fn wait_for_revision(&self, revision: i64) -> Result<(), Failure> {
+        if self.wait_until(CATCH_UP_TIMEOUT, |state| state.revision >= revision).await {
+            return Ok(());
+        }
+        let message = format!(
+            "the controller's watch of etcd lags by over {CATCH_UP_TIMEOUT:?}; check etcd, and try again"
+        );
+        Err(Failure::new(ErrorCode::Unavailable, message))
+    }
+}
+
+pub async fn follow_metadata(context: Arc<Context>) {
+    let (mut watch, mut updates) = (context.metadata.watch_store(), Vec::new());
+    while watch.recv_many(&mut updates, MAX_UPDATES_PER_LOCK).await > 0 {
+        let now = context.watcher.get_time();
+        context.watcher.edit_state(|state| {
+            for update in updates.drain(..) {
+                state.apply_update::<VolumeRecord>(&update, now);
+                state.apply_update::<NodeRecord>(&update, now);
+                state.apply_update::<NodeRegistration>(&update, now);
+                state.apply_update::<GatewayRegistration>(&update, now);
+                state.apply_update::<ControllerRegistration>(&update, now);
+                state.revision = update.revision;
+            }
+        });
+    }
+}
+
+impl WatchedState {
+    pub fn is_loaded(&self) -> bool {
+        self.revision > 0
+    }
+
+    fn apply_update<T: WatchedEntry>(&mut self, update: &StoreUpdate, now: Duration) {
+        let mut removed_names =
+            if update.is_snapshot { T::list_names(self) } else { HashSet::new() };
+        for change in update.changes.iter().filter_map(|change| change.decode_as::<T>()) {
+            let (name, entry) = match change {
+                Change::Put(entry) => (entry.value.get_name().clone(), Some(entry)),
+                Change::Delete(name) => (name, None),
+            };
+            removed_names.remove(&name);
+            T::store_entry(self, name, entry, now);
+        }
+        removed_names.into_iter().for_each(|name| T::store_entry(self, name, None, now));
+    }
+
+    /// Derives a node's view from its record and its registration.
+    fn update_node(&mut self, name: Name, now: Duration) {
+        let record = self.node_records.get(&name);
+        let live = self.node_registrations.get(&name);
+        let previous = self.view.nodes.remove(&name);
+        let Some(latest) = live.or(record.map(|record| &record.last_registration)) else { return };
+        let mut node = NodeView {
+            rack: latest.rack.clone(),
+            capacity_bytes: latest.capacity_bytes,
+            data_dir: latest.data_dir.clone(),
+            process: live.map(describe_process),
+            down_since: None,
+            is_draining: record.is_some_and(|record| record.is_draining),
+            is_in_maintenance: record.is_some_and(|record| record.is_in_maintenance),
+            is_removed: record.is_some_and(|record| record.is_removed),
+        };
+        if node.get_live_process().is_none() {
+            node.down_since = previous.and_then(|previous| previous.down_since).or(Some(now));
+        } else if previous.as_ref().and_then(NodeView::get_live_process) != node.get_live_process()
+        {
+            self.changed_nodes.insert(name.clone());
+        }
+        self.view.nodes.insert(name, node);
+    }
+}
+
+fn describe_process(registration: &NodeRegistration) -> NodeProcess {
+    let NodeRegistration { disk_id, incarnation, .. } = *registration;
+    let disk_state = match registration.disk_error {
+        Some(_) => DiskState::Failed,
+        None => DiskState::Working,
+    };
+    NodeProcess { disk_id, incarnation, disk_state, address: registration.address.clone() }
+}
+
+/// A table that is part of the view.
+trait WatchedEntry: Entry {
+    fn list_names(state: &WatchedState) -> HashSet<Name>;
+    /// `None` removes the entry.
+    fn store_entry(
+        state: &mut WatchedState,
+        name: Name,
+        entry: Option<Stored<Self>>,
+        now: Duration,
+    );
+}
+
+fn replace_value<T>(map: &mut HashMap<Name, T>, name: &Name, value: Option<T>) {
+    match value {
+        Some(value) => map.insert(name.clone(), value),
+        None => map.remove(name),
+    };
+}
+
+impl WatchedEntry for VolumeRecord {
+    fn list_names(state: &WatchedState) -> HashSet<Name> {
+        state.view.volumes.keys().cloned().collect()
+    }
+
+    fn store_entry(
+        state: &mut WatchedState,
+        name: Name,
+        entry: Option<Stored<Self>>,
+        now: Duration,
+    ) {
+        let new = entry.map(|entry| Arc::new(StoredRecord::from(entry)));
+        let old = match &new {
+            Some(new) => state.view.volumes.insert(name, new.clone()),
+            None => state.view.volumes.remove(&name),
+        };
+        let Some(old) = old.as_ref().map(|old| &old.record) else { return };
+        let new = new.as_ref().map(|new| &new.record).filter(|new| new.volume.id == old.volume.id);
+        let nodes = old.assignments.iter().map(|assignment| &assignment.node);
+        let unassigned =
+            nodes.filter(|node| new.is_none_or(|new| new.find_assignment(node).is_none()));
+        state.changed_nodes.extend(unassigned.cloned());
+        if let Some(new) = new {
+            state.resync_meter.record_change(old, new, now);
+        }
+    }
+}
+
+impl WatchedEntry for NodeRecord {
+    fn list_names(state: &WatchedState) -> HashSet<Name> {
+        state.node_records.keys().cloned().collect()
+    }
+
+    fn store_entry(
+        state: &mut WatchedState,
+        name: Name,
+        entry: Option<Stored<Self>>,
+        now: Duration,
+    ) {
+        replace_value(&mut state.node_records, &name, entry.map(|entry| entry.value));
+        state.update_node(name, now);
+    }
+}
+
+impl WatchedEntry for NodeRegistration {
+    fn list_names(state: &WatchedState) -> HashSet<Name> {
+        state.node_registrations.keys().cloned().collect()
+    }
+
+    fn store_entry(
+        state: &mut WatchedState,
+        name: Name,
+        entry: Option<Stored<Self>>,
+        now: Duration,
+    ) {
+        replace_value(&mut state.node_registrations, &name, entry.map(|entry| entry.value));
+        state.update_node(name, now);
+    }
+}
+
+impl WatchedEntry for GatewayRegistration {
+    fn list_names(state: &WatchedState) -> HashSet<Name> {
+        state.view.gateways.keys().cloned().collect()
+    }
+
+    fn store_entry(state: &mut WatchedState, name: Name, entry: Option<Stored<Self>>, _: Duration) {
+        let gateway =
+            entry.map(|Stored { value: Self { incarnation, load, .. }, .. }| GatewayView {
+                incarnation,
+                writes_per_second: load.writes_per_second,
+                write_p99_micros: (load.write_p99_us > 0).then_some(load.write_p99_us),
+            });
+        replace_value(&mut state.view.gateways, &name, gateway);
+    }
+}
+
+impl WatchedEntry for ControllerRegistration {
+    fn list_names(state: &WatchedState) -> HashSet<Name> {
+        state.view.controllers.keys().cloned().collect()
+    }
+
+    fn store_entry(state: &mut WatchedState, name: Name, entry: Option<Stored<Self>>, _: Duration) {
+        replace_value(
+            &mut state.view.controllers,
+            &name,
+            entry.map(|entry| entry.value.incarnation),
+        );
+    }
+}
