@@ -1,11 +1,15 @@
 //! Fixed newstyle negotiation.
 
+use std::{io, path::Path, sync::Arc};
+
 use bytes::{Buf, BufMut, Bytes};
 use mirrorvol_nbd::protocol as nbd;
+use mirrorvol_wire::{Credentials, credentials::Role};
 use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader, BufWriter},
     net::{TcpStream, UnixStream},
 };
+use tokio_rustls::TlsConnector;
 
 use super::{Address, ClientError, NbdUri};
 
@@ -25,13 +29,17 @@ pub struct Session {
 
 pub async fn open_session(uri: &NbdUri) -> Result<Session, ClientError> {
     let mut session = match &uri.address {
-        Address::Tcp(address) => {
+        Address::Tcp(address) | Address::Tls { address, .. } => {
             let stream = TcpStream::connect(address).await?;
             stream.set_nodelay(true)?;
             Session::new(stream.into_split())
         }
         Address::Unix(path) => Session::new(UnixStream::connect(path).await?.into_split()),
     };
+    session.exchange_greeting().await?;
+    if let Address::Tls { credentials_dir, .. } = &uri.address {
+        session = session.start_tls(credentials_dir.as_deref()).await?;
+    }
     session.negotiate_export(&uri.export).await?;
     Ok(session)
 }
@@ -56,15 +64,29 @@ impl Session {
         }
     }
 
-    async fn negotiate_export(&mut self, export: &str) -> Result<(), ClientError> {
+    async fn exchange_greeting(&mut self) -> Result<(), ClientError> {
         if self.reader.read_u64().await? != nbd::INIT_MAGIC
             || self.reader.read_u64().await? != nbd::OPTION_MAGIC
             || self.reader.read_u16().await? & nbd::FLAG_FIXED_NEWSTYLE == 0
         {
             return Err(ClientError::Protocol("the greeting is not fixed newstyle"));
         }
-        self.writer.write_u32(nbd::FLAG_FIXED_NEWSTYLE.into()).await?;
+        Ok(self.writer.write_u32(nbd::FLAG_FIXED_NEWSTYLE.into()).await?)
+    }
 
+    /// Accepts only a gateway of the cluster that issued the credentials.
+    async fn start_tls(mut self, credentials_dir: Option<&Path>) -> Result<Self, ClientError> {
+        let directory = credentials_dir
+            .ok_or_else(|| io::Error::other("add ?tls-certificates=DIR to the URI"))?;
+        let config = Credentials::load(directory).map_err(io::Error::other)?.build_client_config();
+        self.exchange_option(nbd::OPT_STARTTLS, &[]).await?.map_err(ClientError::Refused)?;
+        let stream = tokio::io::join(self.reader.into_inner(), self.writer.into_inner());
+        let connector = TlsConnector::from(Arc::new(config));
+        let stream = connector.connect(Role::Gateway.get_server_name(), stream).await?;
+        Ok(Self::new(tokio::io::split(stream)))
+    }
+
+    async fn negotiate_export(&mut self, export: &str) -> Result<(), ClientError> {
         let mut export_name = Vec::new();
         put_string(&mut export_name, export);
         if self.exchange_option(nbd::OPT_STRUCTURED_REPLY, &[]).await?.is_ok() {

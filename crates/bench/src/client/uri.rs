@@ -1,6 +1,11 @@
-//! NBD URIs: `nbd://HOST[:PORT]/EXPORT` and `nbd+unix:///EXPORT?socket=PATH`.
+//! NBD URIs: `nbd://HOST[:PORT]/EXPORT`, `nbds://HOST[:PORT]/EXPORT?tls-certificates=DIR` and
+//! `nbd+unix:///EXPORT?socket=PATH`.
 
-use std::{fmt, path::PathBuf, str::FromStr};
+use std::{
+    fmt,
+    path::{Path, PathBuf},
+    str::FromStr,
+};
 
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_decode_str, utf8_percent_encode};
 use url::Url;
@@ -12,6 +17,11 @@ const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'/').remove(b'-').remove(b'
 pub enum Address {
     /// `HOST:PORT`.
     Tcp(String),
+    /// TCP with STARTTLS.
+    Tls {
+        address: String,
+        credentials_dir: Option<PathBuf>,
+    },
     Unix(PathBuf),
 }
 
@@ -22,7 +32,10 @@ pub struct NbdUri {
 }
 
 #[derive(Debug, thiserror::Error)]
-#[error("invalid NBD URI {text:?}; use nbd://HOST[:PORT]/EXPORT or nbd+unix:///EXPORT?socket=PATH")]
+#[error(
+    "invalid NBD URI {text:?}; use nbd://HOST[:PORT]/EXPORT, \
+     nbds://HOST[:PORT]/EXPORT?tls-certificates=DIR or nbd+unix:///EXPORT?socket=PATH"
+)]
 pub struct UriError {
     text: String,
 }
@@ -37,16 +50,24 @@ fn decode_component(text: &str) -> Option<String> {
     Some(percent_decode_str(text).decode_utf8().ok()?.into_owned())
 }
 
+fn encode_path(path: &Path) -> String {
+    utf8_percent_encode(&path.to_string_lossy(), ESCAPED).to_string()
+}
+
 fn parse_uri(text: &str) -> Option<NbdUri> {
     let url = Url::parse(text).ok()?;
+    let get_address =
+        || Some(format!("{}:{}", url.host_str()?, url.port().unwrap_or(DEFAULT_PORT)));
+    let get_path = |prefix| {
+        let value = url.query()?.split('&').find_map(|pair| pair.strip_prefix(prefix))?;
+        decode_component(value).map(PathBuf::from)
+    };
     let address = match url.scheme() {
-        "nbd" => {
-            Address::Tcp(format!("{}:{}", url.host_str()?, url.port().unwrap_or(DEFAULT_PORT)))
+        "nbd" => Address::Tcp(get_address()?),
+        "nbds" => {
+            Address::Tls { address: get_address()?, credentials_dir: get_path("tls-certificates=") }
         }
-        "nbd+unix" => {
-            let socket = url.query()?.split('&').find_map(|pair| pair.strip_prefix("socket="))?;
-            Address::Unix(decode_component(socket)?.into())
-        }
+        "nbd+unix" => Address::Unix(get_path("socket=")?),
         _ => return None,
     };
     let export = decode_component(url.path().strip_prefix('/').unwrap_or(url.path()))?;
@@ -66,10 +87,14 @@ impl fmt::Display for NbdUri {
         let export = utf8_percent_encode(&self.export, ESCAPED);
         match &self.address {
             Address::Tcp(address) => write!(formatter, "nbd://{address}/{export}"),
+            Address::Tls { address, credentials_dir } => {
+                let query = credentials_dir
+                    .as_ref()
+                    .map(|path| format!("?tls-certificates={}", encode_path(path)));
+                write!(formatter, "nbds://{address}/{export}{}", query.unwrap_or_default())
+            }
             Address::Unix(path) => {
-                let path = path.to_string_lossy();
-                let socket = utf8_percent_encode(&path, ESCAPED);
-                write!(formatter, "nbd+unix:///{export}?socket={socket}")
+                write!(formatter, "nbd+unix:///{export}?socket={}", encode_path(path))
             }
         }
     }
@@ -83,6 +108,8 @@ mod tests {
     fn uris_survive_formatting_and_parsing() {
         let uri = NbdUri::from_socket("/tmp/a b&c+d/nbd.sock", "vm?1");
         assert_eq!(uri.to_string().parse::<NbdUri>().unwrap(), uri);
+        let text = "nbds://host:1/vm?tls-certificates=/a%20b";
+        assert_eq!(text.parse::<NbdUri>().unwrap().to_string(), text);
         let uri: NbdUri = "nbd://[::1]".parse().unwrap();
         assert_eq!(uri.to_string(), "nbd://[::1]:10809/");
     }

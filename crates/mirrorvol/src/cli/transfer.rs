@@ -10,7 +10,7 @@ use bytes::Bytes;
 use clap::Args;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use mirrorvol_api::{CreateVolumes, routes};
-use mirrorvol_bench::client::{Client, ClientError, NbdUri};
+use mirrorvol_bench::client::{Address, Client, ClientError, NbdUri};
 use mirrorvol_core::id::Name;
 
 use super::{
@@ -63,8 +63,8 @@ pub struct ExportOptions {
 
 #[derive(Args)]
 struct GatewayOptions {
-    /// The NBD URI of a gateway of this cluster, without an export name [default: a gateway of
-    /// the local cluster]
+    /// A gateway of this cluster, such as nbds://HOST:PORT, which uses the operator's certificate
+    /// [default: a gateway of the local cluster]
     #[arg(long, env = "MIRRORVOL_GATEWAY_URI", value_name = "URI")]
     gateway_uri: Option<NbdUri>,
 }
@@ -74,7 +74,12 @@ impl GatewayOptions {
     fn list_uris(self, context: &Context, volume: &Name) -> Result<Vec<NbdUri>> {
         let sockets = context.cluster_file.list_gateway_sockets();
         let uris: Vec<_> = match self.gateway_uri {
-            Some(uri) => vec![NbdUri { export: volume.to_string(), ..uri }],
+            Some(NbdUri { mut address, .. }) => {
+                if let Address::Tls { credentials_dir, .. } = &mut address {
+                    credentials_dir.get_or_insert(context.cluster_file.credentials_dir.clone());
+                }
+                vec![NbdUri { address, export: volume.to_string() }]
+            }
             None => sockets.map(|socket| NbdUri::from_socket(socket, volume.as_str())).collect(),
         };
         ensure!(!uris.is_empty(), "the cluster file lists no gateway: pass --gateway-uri");
