@@ -1,0 +1,37 @@
+// Requests to the controller that served the page. The token stays in this tab's session storage.
+
+const TOKEN_KEY = "operator-token";
+const TIMEOUT_MILLIS = 15_000;
+
+export class UnauthorizedError extends Error {}
+
+export function hasToken() {
+  return sessionStorage.getItem(TOKEN_KEY) !== null;
+}
+
+/** @param {string | null} token */
+export function setToken(token) {
+  if (token === null) sessionStorage.removeItem(TOKEN_KEY);
+  else sessionStorage.setItem(TOKEN_KEY, token);
+}
+
+/**
+ * @template T
+ * @param {string} path
+ * @param {Record<string, string>} query Empty values are left out.
+ * @returns {Promise<T>}
+ */
+export async function fetchJson(path, query = {}) {
+  const parameters = new URLSearchParams(Object.entries(query).filter(([, value]) => value));
+  const response = await fetch(`/v1/${path}?${parameters}`, {
+    headers: { authorization: `Bearer ${sessionStorage.getItem(TOKEN_KEY)}` },
+    cache: "no-store",
+    signal: AbortSignal.timeout(TIMEOUT_MILLIS),
+  }).catch(() => {
+    throw new Error("The controller does not answer. Retrying; another controller's URL may work.");
+  });
+  if (response.status === 401) throw new UnauthorizedError("The controller refused this token.");
+  const body = await response.json();
+  if (!response.ok) throw new Error(body.message);
+  return body;
+}

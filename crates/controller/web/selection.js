@@ -1,0 +1,20 @@
+// The selected node and volume. They are in the URL's fragment, so that a view can be linked to.
+
+/** @typedef {"node" | "volume" | "limit"} SelectionKey */
+
+/** @param {SelectionKey} key */
+export function getSelected(key) {
+  return new URLSearchParams(location.hash.slice(1)).get(key) ?? "";
+}
+
+/**
+ * Returns the present fragment with `key` changed. An empty `value` clears it.
+ * @param {SelectionKey} key
+ * @param {string} value
+ */
+export function buildFragment(key, value) {
+  const parameters = new URLSearchParams(location.hash.slice(1));
+  if (value) parameters.set(key, value);
+  else parameters.delete(key);
+  return `#${parameters}`;
+}
