@@ -76,6 +76,15 @@ struct Inventory {
     has_postponed: bool,
 }
 
+impl Inventory {
+    /// One replica that cannot be deleted now must not hold up the node's others.
+    fn note_disposal(&mut self, volume: &Name, is_deleted: Result<bool, Failure>) {
+        let log_failure =
+            |failure: &Failure| tracing::info!(%volume, %failure, "a deletion is postponed");
+        self.has_postponed |= !is_deleted.inspect_err(log_failure).unwrap_or(false);
+    }
+}
+
 pub async fn collect_garbage(context: Arc<Context>) {
     loop {
         context.leadership.wait_for_leadership(true).await;
@@ -186,9 +195,10 @@ async fn take_inventory(
         match stored.map(|stored| stored.record).filter(|record| record.volume.id == id) {
             Some(record) if record.find_assignment(node).is_some() => {}
             Some(_) => {
-                inventory.has_postponed |= !dispose_of_surplus(context, name, &details).await?
+                inventory.note_disposal(name, dispose_of_surplus(context, name, &details).await)
             }
-            None if tombstone.is_some() => delete_replica(context, &details).await?,
+            None if tombstone.is_some() => inventory
+                .note_disposal(name, delete_replica(context, &details).await.map(|()| true)),
             None if details.summary.lineage.get_last().is_none() => {}
             None => {
                 tracing::warn!(volume = %name, %node, %id, "a replica has no volume record");
@@ -240,7 +250,8 @@ async fn dispose_of_surplus(
 async fn delete_replica(context: &Context, details: &ReplicaDetails) -> Result<(), Failure> {
     context.metadata.check_cluster().await?;
     let (node, volume) = (&details.member.node, details.volume.id);
-    let request = AdminRequest::DeleteReplica { volume, instance: details.summary.instance };
+    let (instance, position) = (details.summary.instance, details.summary.get_position());
+    let request = AdminRequest::DeleteReplica { volume, instance, position };
     call_node(context, node, request).await?;
     context.counters.deleted_replicas.inc();
     tracing::info!(volume = %details.label.name, id = %volume, %node, "deleted a replica");

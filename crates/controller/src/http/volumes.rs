@@ -33,6 +33,7 @@ pub fn build_routes() -> ApiRouter {
         .routes(routes!(list_volumes))
         .routes(routes!(get_volume))
         .routes(routes!(get_lineage))
+        .routes(routes!(get_lineage_graph))
         .routes(routes!(list_events))
         .routes(routes!(set_limits))
         .routes(routes!(set_migration))
@@ -76,6 +77,13 @@ async fn get_lineage(
     let (stored, answers) = survey_volume(&context, &name).await?;
     let assessment = Assessment::new(&context.watcher.read_state().view, &stored.record);
     Ok(Json(describe_lineage(&Survey::new(&stored.record, answers), &assessment)))
+}
+
+/// Returns the histories, laid out as a graph.
+#[utoipa::path(get, path = GET_LINEAGE_GRAPH.path, params(("volume" = String, Path)), responses((status = OK, body = LineageGraph)))]
+async fn get_lineage_graph(context: State<Arc<Context>>, name: Path<Name>) -> Reply<LineageGraph> {
+    let Json(lineage) = get_lineage(context, name).await?;
+    Ok(Json(LineageGraph::from_lineage(lineage, RECENT_GENERATION_COUNT)))
 }
 
 /// Returns the recent events of the volumes that have had this name, oldest first.
