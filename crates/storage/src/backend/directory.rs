@@ -1,0 +1,288 @@
+//! The locked data directory, and each operation as blocking system calls.
+
+use std::{
+    collections::BTreeMap,
+    fs::{self, DirBuilder, File, OpenOptions, TryLockError},
+    io::{self, IoSlice},
+    num::NonZeroU64,
+    ops::Range,
+    os::{
+        fd::AsRawFd,
+        unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt},
+    },
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use bytes::Bytes;
+use parking_lot::RwLock;
+use rustix::{
+    fs::{Advice, FallocateFlags, OFlags, SeekFrom},
+    io::{Errno, ReadWriteFlags},
+};
+
+use crate::{
+    buffer::{PAGE_BYTES, allocate_aligned, copy_to_pages},
+    disk::{DiskError, FileId, Operation, Segment},
+};
+
+/// The most buffers in one vectored system call.
+pub const MAX_BUFFER_COUNT: usize = libc::UIO_MAXIOV as usize;
+/// The unit in which zeros are written where holes are not supported.
+const ZERO_CHUNK_BYTES: u64 = 1 << 20;
+
+#[derive(Debug, thiserror::Error)]
+pub enum DirectoryError {
+    #[error("cannot open data directory {path:?}: {error}. Check the path and its permissions")]
+    Open { path: PathBuf, error: io::Error },
+    #[error("data directory {0:?} is locked by another process. Stop it, or use another directory")]
+    Locked(PathBuf),
+    #[error("io_uring is not available: {0}. Use the disk backend \"auto\" or \"thread-pool\"")]
+    IoUring(io::Error),
+}
+
+impl From<io::Error> for DiskError {
+    fn from(error: io::Error) -> Self {
+        match Errno::from_io_error(&error) {
+            Some(Errno::NOSPC | Errno::DQUOT) => Self::NoSpace,
+            Some(Errno::NOENT) => Self::NotFound,
+            // The last three are a medium error, and a file system's bad checksum or structure.
+            Some(Errno::IO | Errno::NODATA | Errno::BADMSG | Errno::UCLEAN) => Self::Device,
+            _ => Self::Other(error.to_string()),
+        }
+    }
+}
+
+pub struct Directory {
+    path: PathBuf,
+    /// The lock is on the directory itself, so that a refused directory gains no file.
+    handle: File,
+    open_files: RwLock<BTreeMap<FileId, Arc<File>>>,
+}
+
+impl Directory {
+    pub fn open(path: &Path) -> Result<Self, DirectoryError> {
+        let open_directory = || {
+            let path = std::path::absolute(path)?;
+            let created_count = path.ancestors().take_while(|path| !path.exists()).count();
+            DirBuilder::new().recursive(true).mode(0o700).create(&path)?;
+            for parent in path.ancestors().skip(1).take(created_count) {
+                File::open(parent)?.sync_all()?;
+            }
+            Ok(Self { handle: File::open(&path)?, path, open_files: RwLock::default() })
+        };
+        let directory =
+            open_directory().map_err(|error| DirectoryError::Open { path: path.into(), error })?;
+        match directory.handle.try_lock() {
+            Ok(()) => Ok(directory),
+            Err(TryLockError::WouldBlock) => Err(DirectoryError::Locked(path.into())),
+            Err(TryLockError::Error(error)) => {
+                Err(DirectoryError::Open { path: path.into(), error })
+            }
+        }
+    }
+
+    pub fn release_lock(&self) {
+        // Closing the handle releases it too, once the last worker has dropped its reference.
+        let _ = self.handle.unlock();
+    }
+
+    pub fn list_files(&self) -> io::Result<BTreeMap<FileId, u64>> {
+        let mut lengths = BTreeMap::new();
+        for entry in fs::read_dir(&self.path)? {
+            let entry = entry?;
+            if let Some(file) = entry.file_name().to_str().and_then(FileId::parse_name) {
+                lengths.insert(file, fs::metadata(entry.path())?.len());
+            }
+        }
+        Ok(lengths)
+    }
+
+    /// Does not block.
+    pub fn get_open_file(&self, file: FileId) -> Option<Arc<File>> {
+        self.open_files.read().get(&file).cloned()
+    }
+
+    pub fn run_operation(&self, operation: &Operation) -> io::Result<Bytes> {
+        match *operation {
+            Operation::Read { file, ref range } => {
+                return read_range(&*self.open_file(file, false)?, file, range.clone());
+            }
+            Operation::Write { file, ref segments, is_durable } => {
+                let handle = self.open_file(file, false)?;
+                let flags =
+                    if is_durable { ReadWriteFlags::DSYNC } else { ReadWriteFlags::empty() };
+                if file.is_buffered() && !is_durable {
+                    write_through_cache(&handle, segments)?;
+                } else {
+                    segments
+                        .iter()
+                        .try_for_each(|segment| write_segment(&handle, segment, flags))?;
+                }
+            }
+            Operation::Zero { file, ref range, keep_allocated } => {
+                zero_range(&*self.open_file(file, false)?, file, range.clone(), keep_allocated)?;
+            }
+            Operation::SetLength { file, length, discard } => {
+                let handle = self.open_file(file, true)?;
+                if discard {
+                    handle.set_len(0)?;
+                }
+                handle.set_len(length)?;
+            }
+            Operation::Sync(file) => self.open_file(file, false)?.sync_data()?,
+            Operation::SyncDirectory => self.handle.sync_all()?,
+            Operation::Remove(file) => match fs::remove_file(self.close_file(file)) {
+                Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+                result => result?,
+            },
+            Operation::Orphan(file) => {
+                let path = self.close_file(file);
+                fs::rename(&path, path.with_added_extension("orphaned"))?;
+            }
+        }
+        Ok(Bytes::new())
+    }
+
+    /// Returns the file's path.
+    fn close_file(&self, file: FileId) -> PathBuf {
+        let handle = self.open_files.write().remove(&file);
+        drop(handle);
+        self.path.join(file.to_string())
+    }
+
+    fn open_file(&self, file: FileId, create: bool) -> io::Result<Arc<File>> {
+        if let Some(handle) = self.get_open_file(file) {
+            return Ok(handle);
+        }
+        let handle = OpenOptions::new()
+            .read(true)
+            .write(true)
+            .create(create)
+            .mode(0o600)
+            .open(self.path.join(file.to_string()))?;
+        if file.is_buffered() {
+            rustix::fs::fadvise(&handle, 0, None, Advice::Random)?;
+        } else {
+            // A file system without direct I/O gives the same guarantees through its cache.
+            match rustix::fs::fcntl_setfl(&handle, OFlags::DIRECT) {
+                Err(Errno::INVAL) => {}
+                result => result?,
+            }
+        }
+        Ok(self.open_files.write().entry(file).or_insert(Arc::new(handle)).clone())
+    }
+}
+
+fn read_range(handle: &File, file: FileId, range: Range<u64>) -> io::Result<Bytes> {
+    let length = (range.end - range.start) as usize;
+    let mut buffer = allocate_aligned(length);
+    buffer.resize(length, 0);
+    // Reading a hole would fill the page cache with zeros.
+    if file.is_buffered() && length > PAGE_BYTES && is_hole(handle, &range) {
+        return Ok(buffer.freeze());
+    }
+    let mut filled_bytes = 0;
+    while filled_bytes < length {
+        let count =
+            handle.read_at(&mut buffer[filled_bytes..], range.start + filled_bytes as u64)?;
+        filled_bytes += count;
+        // A direct read that ends within a page has reached the end of the file.
+        if count == 0 || !file.is_buffered() && count % PAGE_BYTES != 0 {
+            break;
+        }
+    }
+    Ok(buffer.freeze())
+}
+
+fn is_hole(handle: &File, range: &Range<u64>) -> bool {
+    match rustix::fs::seek(handle, SeekFrom::Data(range.start)) {
+        Ok(data_offset) => data_offset >= range.end,
+        Err(error) => error == Errno::NXIO,
+    }
+}
+
+fn write_segment(handle: &File, segment: &Segment, flags: ReadWriteFlags) -> io::Result<()> {
+    let mut slices: Vec<_> = segment.buffers.iter().map(|buffer| IoSlice::new(buffer)).collect();
+    let (mut remaining, mut offset) = (&mut slices[..], segment.offset);
+    while !remaining.is_empty() {
+        let slices = &remaining[..remaining.len().min(MAX_BUFFER_COUNT)];
+        let count =
+            rustix::io::retry_on_intr(|| rustix::io::pwritev2(handle, slices, offset, flags))?;
+        if count == 0 {
+            return Err(io::ErrorKind::WriteZero.into());
+        }
+        IoSlice::advance_slices(&mut remaining, count);
+        offset += count as u64;
+    }
+    Ok(())
+}
+
+/// Changes ascending parts of cached pages, and waits for their write-back. Left to the kernel,
+/// the write-back would come in one burst at the checkpoint's sync, and delay commits.
+fn write_through_cache(handle: &File, segments: &[Segment]) -> io::Result<()> {
+    let page_bytes = PAGE_BYTES as u64;
+    let mut page_runs: Vec<Range<u64>> = Vec::new();
+    for segment in segments {
+        let start = segment.offset / page_bytes * page_bytes;
+        let end = segment.get_end().next_multiple_of(page_bytes);
+        match page_runs.last_mut().filter(|run| run.end >= start) {
+            Some(run) => run.end = end,
+            None => page_runs.push(start..end),
+        }
+    }
+    // Uncached pages are read concurrently here, instead of one at a time by the writes.
+    for run in &page_runs {
+        rustix::fs::fadvise(
+            handle,
+            run.start,
+            NonZeroU64::new(run.end - run.start),
+            Advice::WillNeed,
+        )?;
+    }
+    for segment in segments {
+        write_segment(handle, segment, ReadWriteFlags::empty())?;
+    }
+    let (Some(first), Some(last)) = (page_runs.first(), page_runs.last()) else { return Ok(()) };
+    write_back_range(handle, first.start..last.end)
+}
+
+#[expect(unsafe_code)]
+fn write_back_range(handle: &File, range: Range<u64>) -> io::Result<()> {
+    let (offset, length) = (range.start as i64, (range.end - range.start) as i64);
+    let flags = libc::SYNC_FILE_RANGE_WRITE | libc::SYNC_FILE_RANGE_WAIT_AFTER;
+    // SAFETY: the call takes no pointers, and `handle` keeps the descriptor open.
+    if unsafe { libc::sync_file_range(handle.as_raw_fd(), offset, length, flags) } == 0 {
+        return Ok(());
+    }
+    // This consumed the error that the next sync would report, so it must not look retryable.
+    Err(io::Error::other(format!("write-back failed: {}", io::Error::last_os_error())))
+}
+
+fn zero_range(
+    handle: &File,
+    file: FileId,
+    range: Range<u64>,
+    keep_allocated: bool,
+) -> io::Result<()> {
+    let allocate = |flags| {
+        let flags = flags | FallocateFlags::KEEP_SIZE;
+        rustix::io::retry_on_intr(|| {
+            rustix::fs::fallocate(handle, flags, range.start, range.end - range.start)
+        })
+    };
+    let result = allocate(FallocateFlags::PUNCH_HOLE)
+        .and_then(|()| if keep_allocated { allocate(FallocateFlags::empty()) } else { Ok(()) });
+    if result != Err(Errno::OPNOTSUPP) {
+        return Ok(result?);
+    }
+    // Many FUSE file systems have no `fallocate`. Reading first keeps a sparse file sparse.
+    let zeros = copy_to_pages(&[&vec![0; ZERO_CHUNK_BYTES as usize]]);
+    for offset in range.clone().step_by(zeros.len()) {
+        let data = read_range(handle, file, offset..range.end.min(offset + ZERO_CHUNK_BYTES))?;
+        if data != zeros[..data.len()] {
+            handle.write_all_at(&zeros[..data.len()], offset)?;
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,204 @@
+//! A real data directory.
+//!
+//! Whatever may block runs on worker threads, which start on demand and exit when idle. With
+//! io_uring the submitting thread issues commits and reads itself, which saves two context
+//! switches, and each worker issues the segments of a write concurrently.
+
+mod directory;
+mod ring;
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    os::fd::OwnedFd,
+    path::{Path, PathBuf},
+    str::FromStr,
+    sync::Arc,
+};
+
+use bytes::Bytes;
+use mirrorvol_core::id::VolumeId;
+use parking_lot::Mutex;
+use rustix::event::{EventfdFlags, PollFd, PollFlags, eventfd, poll};
+use serde::{Deserialize, Serialize};
+
+pub use self::directory::DirectoryError;
+use self::{directory::Directory, ring::Ring};
+use crate::disk::{Completion, Disk, DiskError, FileId, Operation, OperationId};
+
+/// Larger reads of a table go to a worker, since they copy and allocate in the calling thread.
+const MAX_INLINE_TABLE_READ_BYTES: u64 = 4096;
+/// Bounds the worker threads of one disk. Further operations wait in a queue.
+const MAX_WORKER_COUNT: usize = 64;
+
+/// After a clean shutdown, this file starts with the replica's content as a raw image.
+pub fn get_image_path(data_directory: &Path, volume: VolumeId) -> PathBuf {
+    data_directory.join(FileId::Image(volume).to_string())
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Backend {
+    /// io_uring where the kernel allows it, and the thread pool otherwise.
+    #[default]
+    Auto,
+    IoUring,
+    ThreadPool,
+}
+
+impl FromStr for Backend {
+    type Err = serde::de::value::Error;
+
+    fn from_str(name: &str) -> Result<Self, Self::Err> {
+        Self::deserialize(serde::de::value::StrDeserializer::new(name))
+    }
+}
+
+/// What the worker threads share with the submitting thread.
+struct Shared {
+    directory: Directory,
+    notifier: Arc<OwnedFd>,
+    completions: Mutex<Vec<Completion>>,
+    /// `None` for the thread-pool backend.
+    idle_rings: Option<Mutex<Vec<Ring>>>,
+}
+
+pub struct FileDisk {
+    shared: Arc<Shared>,
+    ring: Option<Ring>,
+    worker_count: usize,
+    queued_operations: VecDeque<(OperationId, Operation)>,
+}
+
+impl FileDisk {
+    /// Creates the directory if it is missing, and locks it until the disk is dropped.
+    pub fn open(path: &Path, backend: Backend) -> Result<Self, DirectoryError> {
+        let directory = Directory::open(path)?;
+        let notifier = eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)
+            .map_err(|error| DirectoryError::Open { path: path.into(), error: error.into() })?;
+        let ring = match backend {
+            Backend::Auto => Ring::new(Some(&notifier)).ok(),
+            Backend::IoUring => Some(Ring::new(Some(&notifier)).map_err(DirectoryError::IoUring)?),
+            Backend::ThreadPool => None,
+        };
+        let shared = Shared {
+            directory,
+            notifier: Arc::new(notifier),
+            completions: Mutex::default(),
+            idle_rings: ring.is_some().then(Mutex::default),
+        };
+        let (worker_count, queued_operations) = Default::default();
+        Ok(Self { shared: Arc::new(shared), ring, worker_count, queued_operations })
+    }
+
+    /// Returns the backend in use, which is never `Backend::Auto`.
+    pub fn get_backend(&self) -> Backend {
+        if self.ring.is_some() { Backend::IoUring } else { Backend::ThreadPool }
+    }
+
+    /// Returns an eventfd that is readable while completions wait. `take_completions` resets it.
+    pub fn get_notifier(&self) -> Arc<OwnedFd> {
+        self.shared.notifier.clone()
+    }
+
+    fn start_workers(&mut self) {
+        while self.worker_count < MAX_WORKER_COUNT
+            && let Some((id, operation)) = self.queued_operations.pop_front()
+        {
+            self.worker_count += 1;
+            let shared = self.shared.clone();
+            blocking::unblock(move || {
+                let result = shared.run_operation(operation);
+                shared.completions.lock().push(Completion { id, result });
+                // This fails only if the counter overflows, and then the eventfd is readable.
+                let _ = rustix::io::write(&shared.notifier, &1u64.to_ne_bytes());
+            })
+            .detach();
+        }
+    }
+}
+
+impl Shared {
+    fn run_operation(&self, operation: Operation) -> Result<Bytes, DiskError> {
+        if let (Some(idle_rings), Operation::Write { file, segments, .. }) =
+            (&self.idle_rings, &operation)
+            && segments.len() > 1
+            && !file.is_buffered()
+            && let Some(handle) = self.directory.get_open_file(*file)
+        {
+            let idle_ring = idle_rings.lock().pop();
+            let mut ring = idle_ring.map_or_else(|| Ring::new(None), Ok)?;
+            let result = ring.run_operation(handle, operation);
+            idle_rings.lock().push(ring);
+            return result;
+        }
+        Ok(self.directory.run_operation(&operation)?)
+    }
+}
+
+impl Disk for FileDisk {
+    fn list_files(&mut self) -> Result<BTreeMap<FileId, u64>, DiskError> {
+        Ok(self.shared.directory.list_files()?)
+    }
+
+    fn execute_operation(&mut self, operation: Operation) -> Result<Bytes, DiskError> {
+        self.shared.run_operation(operation)
+    }
+
+    fn submit_operations(&mut self, operations: impl Iterator<Item = (OperationId, Operation)>) {
+        for (id, operation) in operations {
+            let inline_file = match &operation {
+                Operation::Read { file, range } => Some(*file).filter(|file| {
+                    !file.is_buffered() || range.end - range.start <= MAX_INLINE_TABLE_READ_BYTES
+                }),
+                Operation::Write { file: FileId::Log, .. } => Some(FileId::Log),
+                _ => None,
+            };
+            let handle = inline_file.and_then(|file| self.shared.directory.get_open_file(file));
+            match (&mut self.ring, handle) {
+                (Some(ring), Some(handle)) => ring.push_operation(id, handle, operation),
+                // A commit must not wait behind reads or a checkpoint.
+                _ if inline_file == Some(FileId::Log) => {
+                    self.queued_operations.push_front((id, operation))
+                }
+                _ => self.queued_operations.push_back((id, operation)),
+            }
+        }
+        if let Some(ring) = &mut self.ring {
+            ring.submit_entries(0);
+        }
+        self.start_workers();
+    }
+
+    fn take_completions(&mut self, completions: &mut Vec<Completion>) {
+        // The counter is reset first, so that a later completion makes it readable again.
+        let _ = rustix::io::read(&self.shared.notifier, &mut [0; 8]);
+        let old_count = completions.len();
+        completions.append(&mut self.shared.completions.lock());
+        self.worker_count -= completions.len() - old_count;
+        if let Some(ring) = &mut self.ring {
+            ring.take_completions(completions);
+        }
+    }
+
+    fn wait_for_completion(&mut self) {
+        // An interrupted wait is a spurious wake-up, which the caller handles.
+        let _ = poll(&mut [PollFd::new(&self.shared.notifier, PollFlags::IN)], None);
+    }
+}
+
+impl Drop for FileDisk {
+    /// Waits for running operations, so that none changes a file after the lock is released.
+    fn drop(&mut self) {
+        let mut completions = Vec::new();
+        loop {
+            self.take_completions(&mut completions);
+            if let Some(ring) = &mut self.ring {
+                ring.submit_entries(0);
+            }
+            if self.worker_count == 0 && self.ring.as_ref().is_none_or(Ring::is_idle) {
+                return self.shared.directory.release_lock();
+            }
+            self.wait_for_completion();
+        }
+    }
+}

@@ -1,0 +1,315 @@
+//! One checkpoint: applies the frozen overlays, then stores a snapshot of every replica.
+//!
+//! The work is a list of stages. A stage starts once all operations of the previous one have
+//! completed. Every operation can be repeated, after a full disk or by the replay after a crash.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+};
+
+use mirrorvol_core::{block::BlockHasher, id::VolumeId};
+
+use crate::{
+    buffer::PAGE_BYTES,
+    disk::{FileId, Operation, Segment},
+    format::{
+        checkpoint::{CheckpointHeader, FileState, StoredReplica},
+        stamp::{Watermark, build_stamp_write, get_file_length, locate_blocks},
+    },
+    overlay::Overlay,
+    replicas::{FrozenOverlay, ReplicaState, StampPolicy},
+};
+
+/// A random write of any smaller size occupies the disk about as long as one of this size.
+const MIN_SEGMENT_COST_BYTES: u64 = 32 << 10;
+/// The cost at which an operation takes no more segments.
+const OPERATION_COST_BYTES: u64 = 512 << 10;
+/// Longer zero ranges are split, because punching a hole locks the file against reads.
+const MAX_ZERO_BLOCKS: u64 = 1 << 18;
+/// The most entries in one write to a table.
+const MAX_TABLE_ENTRIES: usize = 4096;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Stage {
+    /// From here on recovery requires the log to reach the checkpoint, since files change.
+    RaiseWatermark,
+    SetLengths,
+    /// A grown image gets its old stamp at the new end before the old end is zeroed.
+    MoveStamps,
+    ZeroRanges,
+    WriteBlocks,
+    /// After the blocks, so that a file with the new stamp has them all.
+    WriteStamps,
+    SyncFiles,
+    /// After the syncs, because the header allows the log to be overwritten.
+    WriteHeader,
+    SyncCheckpoint,
+}
+
+enum Task {
+    Ready(Step),
+    /// Writes the data or the checksums, depending on `file`, from `next_block` on.
+    WriteBlocks {
+        file: FileId,
+        overlay: Arc<Overlay>,
+        next_block: u64,
+    },
+    /// Encoded late and one at a time, since a long lineage takes a millisecond.
+    WriteReplica(Box<StoredReplica>),
+    WriteHeader,
+}
+
+#[derive(Clone)]
+pub struct Step {
+    pub operation: Operation,
+    /// Its share of `StorageConfig::apply_window_bytes`.
+    cost_bytes: u64,
+    /// Its share of the checkpoint's progress.
+    work: u64,
+}
+
+impl Step {
+    pub fn get_volume(&self) -> Option<VolumeId> {
+        self.operation.get_file()?.get_volume()
+    }
+}
+
+impl From<Operation> for Step {
+    fn from(operation: Operation) -> Self {
+        let length = match &operation {
+            Operation::Write { segments, .. } => segments.iter().map(Segment::get_length).sum(),
+            _ => 0,
+        };
+        Self { operation, cost_bytes: length.max(MIN_SEGMENT_COST_BYTES), work: 0 }
+    }
+}
+
+pub struct Checkpoint {
+    header: CheckpointHeader,
+    file: FileId,
+    stages: BTreeMap<Stage, VecDeque<Task>>,
+    in_flight_bytes: u64,
+    total_work: u64,
+    completed_work: u64,
+}
+
+impl Checkpoint {
+    /// `watermark` has this checkpoint's number, and a cursor at or after `header`'s.
+    pub fn new(header: CheckpointHeader, slot: u8, watermark: &Watermark) -> Self {
+        let file = FileId::Checkpoint(slot);
+        let mut checkpoint = Self {
+            header,
+            file,
+            stages: BTreeMap::new(),
+            in_flight_bytes: 0,
+            total_work: 0,
+            completed_work: 0,
+        };
+        checkpoint.add_operation(Stage::RaiseWatermark, watermark.build_write());
+        checkpoint.add_task(Stage::WriteHeader, Task::WriteHeader);
+        checkpoint.add_operation(Stage::SyncCheckpoint, Operation::Sync(file));
+        checkpoint
+    }
+
+    /// Freezes the overlay of `state`, and plans the changes to its files.
+    pub fn add_replica(&mut self, state: &mut ReplicaState, hasher: &BlockHasher) {
+        let mut snapshot = state.stored.clone();
+        if !state.active.is_empty() || state.stamp_policy != StampPolicy::IfChanged {
+            let overlay = Arc::new(std::mem::take(&mut state.active));
+            let block_count = snapshot.replica.volume.get_block_count();
+            for file in FileId::list_for_volume(snapshot.replica.volume.id) {
+                self.plan_file(file, state, hasher);
+                self.plan_overlay(file, &overlay);
+            }
+            let files = FileState { stamp: self.header.stamp, block_count };
+            snapshot.files = Some(files);
+            state.frozen = Some(FrozenOverlay { overlay, files });
+            state.stamp_policy = match state.stamp_policy {
+                StampPolicy::Defer => StampPolicy::Always,
+                _ => StampPolicy::IfChanged,
+            };
+        }
+        self.add_task(Stage::WriteStamps, Task::WriteReplica(Box::new(snapshot)));
+    }
+
+    pub fn get_header(&self) -> &CheckpointHeader {
+        &self.header
+    }
+
+    /// Returns the completed fraction of the work, in thousandths.
+    pub fn get_progress(&self) -> u64 {
+        (self.completed_work * 1000).checked_div(self.total_work).unwrap_or(1000)
+    }
+
+    pub fn is_complete(&self) -> bool {
+        self.in_flight_bytes == 0 && self.stages.values().all(VecDeque::is_empty)
+    }
+
+    /// Returns the next operation, unless `window_bytes` are in flight or the stage must finish.
+    pub fn poll_step(&mut self, window_bytes: u64) -> Option<Step> {
+        if self.in_flight_bytes >= window_bytes {
+            return None;
+        }
+        let task = loop {
+            let mut stage = self.stages.first_entry()?;
+            match stage.get_mut().pop_front() {
+                Some(task) => break task,
+                None if self.in_flight_bytes > 0 => return None,
+                None => stage.remove(),
+            };
+        };
+        let step = self.build_step(task);
+        self.in_flight_bytes += step.cost_bytes;
+        Some(step)
+    }
+
+    pub fn complete_step(&mut self, step: &Step) {
+        self.in_flight_bytes -= step.cost_bytes;
+        self.completed_work += step.work;
+    }
+
+    /// Makes `step`, which failed, the next one.
+    pub fn retry_step(&mut self, step: Step) {
+        self.in_flight_bytes -= step.cost_bytes;
+        let mut stage = self.stages.first_entry().expect("a stage outlives its operations");
+        stage.get_mut().push_front(Task::Ready(step));
+    }
+
+    /// Drops the remaining changes to the files of a deleted replica. The snapshot still names
+    /// the new stamp, so the replica counts as damaged if the log ever loses the deletion.
+    pub fn cancel_volume(&mut self, volume: VolumeId) {
+        for tasks in self.stages.values_mut() {
+            tasks.retain(|task| match task {
+                Task::Ready(step) => step.get_volume() != Some(volume),
+                Task::WriteBlocks { file, .. } => file.get_volume() != Some(volume),
+                _ => true,
+            });
+        }
+    }
+
+    fn add_task(&mut self, stage: Stage, task: Task) {
+        self.stages.entry(stage).or_default().push_back(task);
+    }
+
+    fn add_operation(&mut self, stage: Stage, operation: Operation) {
+        self.add_task(stage, Task::Ready(operation.into()));
+    }
+
+    fn plan_file(&mut self, file: FileId, state: &ReplicaState, hasher: &BlockHasher) {
+        let (old_files, policy) = (state.stored.files, state.stamp_policy);
+        let block_count = state.stored.replica.volume.get_block_count();
+        let is_resized = old_files.is_some_and(|old| old.block_count != block_count);
+        if old_files.is_none() || is_resized || policy != StampPolicy::IfChanged {
+            // A file that no checkpoint names is left from a crash or an earlier replica.
+            let (length, discard) = (get_file_length(file, block_count), old_files.is_none());
+            self.add_operation(Stage::SetLengths, Operation::SetLength { file, length, discard });
+            if self.stages[&Stage::SetLengths].len() == 1 {
+                self.add_operation(Stage::SyncFiles, Operation::SyncDirectory);
+            }
+        }
+        if policy != StampPolicy::Defer {
+            if let (Some(old), FileId::Image(_), true) = (old_files, file, is_resized) {
+                let write = build_stamp_write(hasher, file, block_count, old.stamp, true);
+                self.add_operation(Stage::MoveStamps, write);
+            }
+            let write = build_stamp_write(hasher, file, block_count, self.header.stamp, false);
+            self.add_operation(Stage::WriteStamps, write);
+        }
+        self.add_operation(Stage::SyncFiles, Operation::Sync(file));
+    }
+
+    fn plan_overlay(&mut self, file: FileId, overlay: &Arc<Overlay>) {
+        for (blocks, &keep_allocated) in overlay.zero_ranges.iter() {
+            for start in blocks.clone().step_by(MAX_ZERO_BLOCKS as usize) {
+                let range = locate_blocks(file, start..blocks.end.min(start + MAX_ZERO_BLOCKS));
+                let operation = Operation::Zero { file, range, keep_allocated };
+                self.add_task(Stage::ZeroRanges, Task::Ready(Step { work: 1, ..operation.into() }));
+                self.total_work += 1;
+            }
+        }
+        if !overlay.blocks.is_empty() {
+            let task = Task::WriteBlocks { file, overlay: overlay.clone(), next_block: 0 };
+            self.add_task(Stage::WriteBlocks, task);
+            self.total_work += overlay.blocks.len() as u64;
+        }
+    }
+
+    fn build_step(&mut self, task: Task) -> Step {
+        match task {
+            Task::Ready(step) => step,
+            Task::WriteBlocks { file, overlay, next_block } => {
+                let (step, remainder) = match file {
+                    FileId::Table(_) => build_table_write(file, &overlay, next_block),
+                    _ => build_image_write(file, &overlay, next_block),
+                };
+                if let Some(next_block) = remainder {
+                    // Files take turns, since a file system serializes allocation within one.
+                    let task = Task::WriteBlocks { file, overlay, next_block };
+                    self.add_task(Stage::WriteBlocks, task);
+                }
+                step
+            }
+            Task::WriteReplica(replica) => {
+                let (offset, pages) = self.header.add_replica(&replica);
+                Operation::from_buffer(self.file, offset, pages, false).into()
+            }
+            Task::WriteHeader => {
+                Operation::from_buffer(self.file, 0, self.header.encode_header(), false).into()
+            }
+        }
+    }
+}
+
+/// Returns a write of the blocks from `first_block` on, and the first block that did not fit.
+fn build_image_write(file: FileId, overlay: &Overlay, first_block: u64) -> (Step, Option<u64>) {
+    let mut segments: Vec<Segment> = Vec::new();
+    let (mut cost_bytes, mut work, mut end_offset, mut remainder) = (0, 0, None, None);
+    for (&block, content) in overlay.blocks.range(first_block..) {
+        if cost_bytes >= OPERATION_COST_BYTES {
+            remainder = Some(block);
+            break;
+        }
+        let range = locate_blocks(file, block..block + 1);
+        match segments.last_mut().filter(|_| end_offset == Some(range.start)) {
+            Some(segment) => {
+                segment.buffers.push(content.data.clone());
+                cost_bytes += range.end - range.start;
+            }
+            None => {
+                segments.push(Segment::from_buffer(range.start, content.data.clone()));
+                cost_bytes += MIN_SEGMENT_COST_BYTES;
+            }
+        }
+        (end_offset, work) = (Some(range.end), work + 1);
+    }
+    let operation = Operation::Write { file, segments, is_durable: false };
+    (Step { operation, cost_bytes, work }, remainder)
+}
+
+/// Like `build_image_write`, for checksums. The cost counts the pages that become dirty.
+fn build_table_write(file: FileId, overlay: &Overlay, first_block: u64) -> (Step, Option<u64>) {
+    let mut runs: Vec<(u64, Vec<u8>)> = Vec::new();
+    let (mut cost_bytes, mut work, mut last_page, mut remainder) = (0, 0, None, None);
+    for (&block, content) in overlay.blocks.range(first_block..) {
+        let offset = locate_blocks(file, block..block + 1).start;
+        let page = offset / PAGE_BYTES as u64;
+        if last_page != Some(page) {
+            if cost_bytes >= OPERATION_COST_BYTES || work >= MAX_TABLE_ENTRIES as u64 {
+                remainder = Some(block);
+                break;
+            }
+            let is_adjacent = last_page.is_some_and(|last_page| last_page + 1 == page);
+            cost_bytes += MIN_SEGMENT_COST_BYTES / if is_adjacent { 8 } else { 1 };
+        }
+        let entry = content.checksum.0.to_le_bytes();
+        match runs.last_mut().filter(|(start, entries)| start + entries.len() as u64 == offset) {
+            Some((_, entries)) => entries.extend(entry),
+            None => runs.push((offset, entry.into())),
+        }
+        (last_page, work) = (Some(page), work + 1);
+    }
+    let segments = runs.into_iter().map(|(offset, run)| Segment::from_buffer(offset, run.into()));
+    let operation = Operation::Write { file, segments: segments.collect(), is_durable: false };
+    (Step { operation, cost_bytes, work }, remainder)
+}

@@ -1,0 +1,91 @@
+//! Sizes and intervals of the storage engine.
+
+use std::time::Duration;
+
+use crate::buffer::PAGE_BYTES;
+
+/// The smallest log that fits the default `max_append_bytes`.
+pub const MIN_LOG_BYTES: u64 = 4 << 20;
+/// The smallest overlay that holds several writes of the largest size.
+pub const MIN_OVERLAY_BYTES: u64 = 1 << 20;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct StorageConfig {
+    /// The size of the log in a newly formatted directory. An existing log keeps its size.
+    pub log_bytes: u64,
+    /// The memory for blocks that are not yet in their images. A checkpoint applies half of it.
+    pub overlay_bytes: u64,
+    /// The most that the caller appends after one call of `has_capacity`. The default covers a
+    /// full lineage with the longest node names, the bitmap of the largest volume and one write.
+    pub max_append_bytes: u64,
+    /// A log batch is closed once it has this size.
+    pub batch_bytes: u64,
+    /// The most log batches that are written concurrently.
+    pub commit_depth: usize,
+    /// The most checkpoint I/O in flight. It bounds the delay that a checkpoint adds to a commit.
+    pub apply_window_bytes: u64,
+    /// The overlay is applied and freed once no block has been written for this long.
+    pub idle_timeout: Duration,
+    /// The time between attempts to continue a checkpoint on a full file system.
+    pub retry_interval: Duration,
+}
+
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+#[error("storage setting {name} is {value}, but must be at least {minimum}")]
+pub struct ConfigError {
+    name: &'static str,
+    value: u64,
+    minimum: u64,
+}
+
+impl Default for StorageConfig {
+    fn default() -> Self {
+        Self {
+            log_bytes: 512 << 20,
+            overlay_bytes: 256 << 20,
+            max_append_bytes: 3584 << 10,
+            batch_bytes: 512 << 10,
+            commit_depth: 2,
+            apply_window_bytes: 2 << 20,
+            idle_timeout: Duration::from_secs(10),
+            retry_interval: Duration::from_secs(1),
+        }
+    }
+}
+
+impl StorageConfig {
+    /// Checkpoints every few writes and wraps the log constantly. A write of any size still fits.
+    pub fn for_simulation() -> Self {
+        Self {
+            log_bytes: 512 << 10,
+            overlay_bytes: 64 << 10,
+            max_append_bytes: 384 << 10,
+            batch_bytes: 16 << 10,
+            apply_window_bytes: 256 << 10,
+            idle_timeout: Duration::from_millis(500),
+            retry_interval: Duration::from_millis(100),
+            ..Self::default()
+        }
+    }
+
+    /// Returns this configuration for a log of `log_bytes`, rounded down to whole pages.
+    pub(crate) fn validate_for_log(&self, log_bytes: u64) -> Result<Self, ConfigError> {
+        let page_bytes = PAGE_BYTES as u64;
+        let limits = [
+            ("max_append_bytes", self.max_append_bytes, 4 * page_bytes),
+            ("log_bytes", log_bytes, self.max_append_bytes.saturating_add(4 * page_bytes)),
+            ("overlay_bytes", self.overlay_bytes, 4 * page_bytes),
+            ("commit_depth", self.commit_depth as u64, 1),
+        ];
+        match limits.into_iter().find(|(_, value, minimum)| value < minimum) {
+            Some((name, value, minimum)) => Err(ConfigError { name, value, minimum }),
+            None => Ok(Self { log_bytes: log_bytes / page_bytes * page_bytes, ..self.clone() }),
+        }
+    }
+
+    /// The log space that one checkpoint covers. Two of these leave a quarter of the log for
+    /// records without blocks while the file system is full.
+    pub(crate) fn get_checkpoint_log_bytes(&self) -> u64 {
+        (self.log_bytes / 8 * 3).min(self.log_bytes - self.max_append_bytes)
+    }
+}

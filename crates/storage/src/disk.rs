@@ -1,0 +1,199 @@
+//! The operations that the engine needs from a data directory.
+//!
+//! Submitted operations run in any order. Nothing is durable until a sync says so: a crash may
+//! keep any subset of the unsynced 512-byte sectors, length changes and directory entries.
+
+use std::{collections::BTreeMap, fmt, ops::Range};
+
+use bytes::Bytes;
+use mirrorvol_core::id::VolumeId;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum FileId {
+    Watermark,
+    Log,
+    /// Slot 0 or 1.
+    Checkpoint(u8),
+    Image(VolumeId),
+    Table(VolumeId),
+}
+
+impl FileId {
+    pub(crate) const NODE_FILES: [Self; 4] =
+        [Self::Watermark, Self::Log, Self::Checkpoint(0), Self::Checkpoint(1)];
+
+    pub(crate) fn list_for_volume(volume: VolumeId) -> [Self; 2] {
+        [Self::Image(volume), Self::Table(volume)]
+    }
+
+    /// Returns `None` for a file that storage does not own.
+    pub fn parse_name(name: &str) -> Option<Self> {
+        let volume = name.get(..16).and_then(|digits| u64::from_str_radix(digits, 16).ok());
+        let volume_files = volume.into_iter().flat_map(|id| Self::list_for_volume(VolumeId(id)));
+        volume_files.chain(Self::NODE_FILES).find(|file| file.to_string() == name)
+    }
+
+    pub fn get_volume(self) -> Option<VolumeId> {
+        match self {
+            Self::Image(volume) | Self::Table(volume) => Some(volume),
+            _ => None,
+        }
+    }
+
+    /// Tables use the page cache, with any offset and length. All other files use direct I/O,
+    /// in whole pages.
+    pub fn is_buffered(self) -> bool {
+        matches!(self, Self::Table(_))
+    }
+}
+
+/// The file's name in the data directory.
+impl fmt::Display for FileId {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        match self {
+            Self::Watermark => write!(formatter, "mirrorvol.watermark"),
+            Self::Log => write!(formatter, "mirrorvol.wal"),
+            Self::Checkpoint(slot) => write!(formatter, "mirrorvol.checkpoint-{slot}"),
+            Self::Image(volume) => write!(formatter, "{volume}.img"),
+            Self::Table(volume) => write!(formatter, "{volume}.checksums"),
+        }
+    }
+}
+
+/// Consecutive bytes of a file. Buffers for direct I/O are aligned to a page in memory.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Segment {
+    pub offset: u64,
+    pub buffers: Vec<Bytes>,
+}
+
+impl Segment {
+    pub fn from_buffer(offset: u64, buffer: Bytes) -> Self {
+        Self { offset, buffers: vec![buffer] }
+    }
+
+    pub fn get_length(&self) -> u64 {
+        self.buffers.iter().map(|buffer| buffer.len() as u64).sum()
+    }
+
+    pub fn get_end(&self) -> u64 {
+        self.offset + self.get_length()
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Operation {
+    /// Bytes past the end of the file are zeros.
+    Read {
+        file: FileId,
+        range: Range<u64>,
+    },
+    /// `segments` are disjoint. With `is_durable` they, and the length, are synced on completion.
+    Write {
+        file: FileId,
+        segments: Vec<Segment>,
+        is_durable: bool,
+    },
+    /// Punches a hole, and allocates it again if `keep_allocated` is set.
+    Zero {
+        file: FileId,
+        range: Range<u64>,
+        keep_allocated: bool,
+    },
+    /// Creates the file if it is missing. `discard` first drops all of its content.
+    SetLength {
+        file: FileId,
+        length: u64,
+        discard: bool,
+    },
+    /// Makes the content and the length durable, but not the directory entry.
+    Sync(FileId),
+    SyncDirectory,
+    /// Succeeds if the file is missing.
+    Remove(FileId),
+    /// Renames the file to `NAME.orphaned`, which storage never touches again.
+    Orphan(FileId),
+}
+
+impl Operation {
+    pub(crate) fn from_buffer(file: FileId, offset: u64, buffer: Bytes, is_durable: bool) -> Self {
+        Self::Write { file, segments: vec![Segment::from_buffer(offset, buffer)], is_durable }
+    }
+
+    pub fn get_file(&self) -> Option<FileId> {
+        match *self {
+            Self::Read { file, .. }
+            | Self::Write { file, .. }
+            | Self::Zero { file, .. }
+            | Self::SetLength { file, .. }
+            | Self::Sync(file)
+            | Self::Remove(file)
+            | Self::Orphan(file) => Some(file),
+            Self::SyncDirectory => None,
+        }
+    }
+
+    pub fn is_sync(&self) -> bool {
+        matches!(self, Self::Sync(_) | Self::SyncDirectory)
+    }
+}
+
+/// Describes the operation for an error message.
+impl fmt::Display for Operation {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        match self {
+            Self::Read { file, range } => write!(formatter, "read of bytes {range:?} of {file}"),
+            Self::Write { file, .. } => write!(formatter, "write to {file}"),
+            Self::Zero { file, range, .. } => write!(formatter, "zeroing of {range:?} in {file}"),
+            Self::SetLength { file, length, .. } => {
+                write!(formatter, "resize of {file} to {length} bytes")
+            }
+            Self::Sync(file) => write!(formatter, "sync of {file}"),
+            Self::SyncDirectory => write!(formatter, "sync of the data directory"),
+            Self::Remove(file) => write!(formatter, "removal of {file}"),
+            Self::Orphan(file) => write!(formatter, "renaming of {file}"),
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum DiskError {
+    #[error("no space left on the file system")]
+    NoSpace,
+    #[error("no such file")]
+    NotFound,
+    /// The device or the file system lost or could not store data.
+    #[error("input/output error")]
+    Device,
+    /// Permissions, resource limits and other causes that say nothing about the stored data.
+    #[error("{0}")]
+    Other(String),
+}
+
+/// Chosen by the engine, and returned with the result.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct OperationId(pub usize);
+
+#[derive(Clone, Debug)]
+pub struct Completion {
+    pub id: OperationId,
+    /// The data of a read, and empty otherwise.
+    pub result: Result<Bytes, DiskError>,
+}
+
+pub trait Disk {
+    /// Returns the length of each file that storage owns.
+    fn list_files(&mut self) -> Result<BTreeMap<FileId, u64>, DiskError>;
+
+    /// Runs `operation` and waits for it. Only recovery calls this.
+    fn execute_operation(&mut self, operation: Operation) -> Result<Bytes, DiskError>;
+
+    /// Starts `operations` without blocking.
+    fn submit_operations(&mut self, operations: impl Iterator<Item = (OperationId, Operation)>);
+
+    /// Moves all completions into `completions` without blocking.
+    fn take_completions(&mut self, completions: &mut Vec<Completion>);
+
+    /// Blocks until `take_completions` may have a result. An operation must be in flight.
+    fn wait_for_completion(&mut self);
+}

@@ -1,0 +1,532 @@
+//! The storage engine: appends to the log, serves reads and schedules checkpoints.
+//!
+//! Changes collect in the active overlays. When those are full, a checkpoint freezes and applies
+//! them while new ones fill. Appends are admitted in proportion to that checkpoint's progress, so
+//! overload slows writers evenly instead of stopping them once per checkpoint.
+//!
+//! Invariants: no file changes for an entry that is not durable in the log; and no file changes
+//! or is removed under a read that expects its earlier content.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
+
+use bytes::Bytes;
+use mirrorvol_core::{
+    block::{BlockHasher, Extent},
+    id::{DiskId, VolumeId},
+    replica::{Replica, ReplicaRecord},
+    store::{LogIndex, ReadResult, ReadToken, Store, StoreHealth},
+};
+use slab::Slab;
+
+use crate::{
+    checkpoint::{Checkpoint, Step},
+    config::StorageConfig,
+    disk::{Completion, Disk, DiskError, FileId, Operation, OperationId},
+    format::{DiskLabel, Stamp, batch::LogEntry, checkpoint::CheckpointHeader, stamp::Watermark},
+    log::LogWriter,
+    read::{PendingRead, ReadPart},
+    recovery::RecoveredState,
+    replicas::{ReplicaMap, StampPolicy},
+};
+
+/// Fill levels and progress are in thousandths.
+const FULL: u64 = 1000;
+/// The fill level that writers may reach before a checkpoint has made any progress.
+const INITIAL_ALLOWANCE: u64 = 150;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct StorageStatistics {
+    pub log_bytes: u64,
+    pub log_used_bytes: u64,
+    /// The memory of the blocks that are not yet in their images.
+    pub overlay_used_bytes: u64,
+    pub commit_count: u64,
+    pub committed_bytes: u64,
+    pub checkpoint_count: u64,
+    /// The bytes written to images.
+    pub applied_bytes: u64,
+    pub read_error_count: u64,
+}
+
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ShutdownError {
+    #[error(
+        "the images are incomplete because the file system is full. The log keeps the data: free \
+         some space and start the node again"
+    )]
+    Full,
+    #[error("the images are incomplete because the disk failed: {0}")]
+    Failed(String),
+}
+
+/// Why an operation was submitted.
+enum Purpose {
+    Commit { end_position: u64 },
+    Read { number: u64, part: ReadPart },
+    Checkpoint(Step),
+    Removal(FileId),
+}
+
+struct RunningCheckpoint {
+    checkpoint: Checkpoint,
+    /// It starts once the log is durable up to here, the reads before `first_read_number` have
+    /// completed, and the files of the replicas deleted up to `last_index` are gone.
+    required_position: u64,
+    first_read_number: u64,
+    last_index: LogIndex,
+    overlay_bytes: u64,
+}
+
+struct Deletion {
+    volume: VolumeId,
+    index: LogIndex,
+    /// The reads from this one on do not use the replica's files.
+    first_read_number: u64,
+}
+
+pub struct Engine {
+    config: StorageConfig,
+    label: DiskLabel,
+    hasher: BlockHasher,
+    health: StoreHealth,
+    replicas: ReplicaMap,
+    /// Deriving a hasher costs more than verifying a block.
+    block_hashers: BTreeMap<VolumeId, BlockHasher>,
+    log: LogWriter,
+    /// The log position at which the active overlays begin.
+    active_position: u64,
+    running: Option<RunningCheckpoint>,
+    next_checkpoint_number: u64,
+    next_checkpoint_slot: u8,
+    reads: BTreeMap<u64, (ReadToken, PendingRead)>,
+    next_read_number: u64,
+    completed_reads: VecDeque<(ReadToken, ReadResult)>,
+    deletions: VecDeque<Deletion>,
+    removal_count: usize,
+    purposes: Slab<Purpose>,
+    submissions: Vec<(OperationId, Operation)>,
+    completions: Vec<Completion>,
+    /// `replicas.active_bytes` at the previous `drive`.
+    observed_active_bytes: u64,
+    idle_deadline: Option<Duration>,
+    retry_deadline: Option<Duration>,
+    is_shutting_down: bool,
+    statistics: StorageStatistics,
+}
+
+impl Engine {
+    pub(crate) fn new(state: RecoveredState, nonce: u64) -> Self {
+        let RecoveredState { config, label, replicas, tail_position, head, .. } = state;
+        let hasher = BlockHasher::new(label.digest_key);
+        let mut engine = Self {
+            log: LogWriter::new(config.clone(), hasher.clone(), nonce, tail_position, head),
+            config,
+            label,
+            hasher,
+            health: StoreHealth::Ready,
+            replicas,
+            block_hashers: BTreeMap::new(),
+            active_position: tail_position,
+            running: None,
+            next_checkpoint_number: state.next_checkpoint_number,
+            next_checkpoint_slot: state.next_checkpoint_slot,
+            reads: BTreeMap::new(),
+            next_read_number: 0,
+            completed_reads: VecDeque::new(),
+            deletions: VecDeque::new(),
+            removal_count: 0,
+            purposes: Slab::new(),
+            submissions: Vec::new(),
+            completions: Vec::new(),
+            observed_active_bytes: 0,
+            idle_deadline: None,
+            retry_deadline: None,
+            is_shutting_down: false,
+            statistics: StorageStatistics::default(),
+        };
+        if state.needs_checkpoint {
+            engine.begin_checkpoint();
+        }
+        for volume in state.damaged_volumes {
+            engine.append_record(volume, ReplicaRecord::MarkDamaged);
+        }
+        engine
+    }
+
+    /// Handles completed disk operations and submits new ones, without blocking. The entries
+    /// appended since the previous call are committed together.
+    ///
+    /// Returns whether the durable index, the reads, the capacity or the health may have changed.
+    pub fn drive(&mut self, disk: &mut impl Disk, now: Duration) -> bool {
+        let had_capacity = self.has_capacity();
+        let mut completions = std::mem::take(&mut self.completions);
+        disk.take_completions(&mut completions);
+        let has_completions = !completions.is_empty();
+        completions.drain(..).for_each(|completion| self.handle_completion(completion, now));
+        self.completions = completions;
+
+        let was_failed = self.is_failed();
+        if !was_failed {
+            self.schedule_checkpoint(now);
+        }
+        if self.is_failed() {
+            (self.idle_deadline, self.retry_deadline) = (None, None);
+            self.submissions.clear();
+            return has_completions || !was_failed;
+        }
+        while let Some((end_position, write)) = self.log.poll_commit() {
+            self.submit_operation(write, Purpose::Commit { end_position });
+        }
+        self.remove_deleted_files();
+        self.continue_checkpoint(now);
+        disk.submit_operations(self.submissions.drain(..));
+        has_completions || self.has_capacity() != had_capacity
+    }
+
+    /// Returns when `drive` must be called even without input. An idle engine has no deadline.
+    pub fn get_deadline(&self) -> Option<Duration> {
+        self.retry_deadline.or(self.idle_deadline.filter(|_| self.running.is_none()))
+    }
+
+    pub fn get_statistics(&self) -> StorageStatistics {
+        let frozen_bytes = self.running.as_ref().map_or(0, |running| running.overlay_bytes);
+        StorageStatistics {
+            log_bytes: self.config.log_bytes,
+            log_used_bytes: self.log.get_used_bytes().min(self.config.log_bytes),
+            overlay_used_bytes: self.replicas.active_bytes + frozen_bytes,
+            ..self.statistics
+        }
+    }
+
+    /// Makes `drive` apply everything, until `is_shut_down`. Nothing may be appended afterwards.
+    pub fn begin_shutdown(&mut self) {
+        self.is_shutting_down = true;
+        self.retry_deadline = None;
+        if self.health == StoreHealth::Full {
+            self.health = StoreHealth::Ready;
+        }
+        // This creates the missing images, and outdates every copy taken while the node ran.
+        for state in self.replicas.states.values_mut() {
+            state.stamp_policy = StampPolicy::Always;
+        }
+    }
+
+    pub fn is_shut_down(&self) -> bool {
+        self.is_shutting_down
+            && self.running.is_none()
+            && self.purposes.is_empty()
+            && self.deletions.is_empty()
+            && !self.has_unapplied_changes()
+    }
+
+    /// Blocks until every replica's image is a complete and durable raw image.
+    pub fn shut_down(&mut self, disk: &mut impl Disk) -> Result<(), ShutdownError> {
+        self.begin_shutdown();
+        loop {
+            self.drive(disk, Duration::ZERO);
+            match &self.health {
+                StoreHealth::Failed(reason) => return Err(ShutdownError::Failed(reason.clone())),
+                StoreHealth::Full => return Err(ShutdownError::Full),
+                StoreHealth::Ready if self.is_shut_down() => return Ok(()),
+                StoreHealth::Ready => disk.wait_for_completion(),
+            }
+        }
+    }
+
+    fn is_failed(&self) -> bool {
+        matches!(self.health, StoreHealth::Failed(_))
+    }
+
+    fn has_unapplied_changes(&self) -> bool {
+        let mut states = self.replicas.states.values();
+        states.any(|state| !state.active.is_empty() || state.stamp_policy != StampPolicy::IfChanged)
+    }
+
+    fn get_active_log_bytes(&self) -> u64 {
+        self.log.get_end_position() - self.active_position
+    }
+
+    /// Returns how much of one checkpoint's memory or log space the active overlays use.
+    fn get_fill_level(&self) -> u64 {
+        let memory_level = self.replicas.active_bytes * FULL / (self.config.overlay_bytes / 2);
+        memory_level
+            .max(self.get_active_log_bytes() * FULL / self.config.get_checkpoint_log_bytes())
+    }
+
+    fn has_reads_before(&self, read_number: u64) -> bool {
+        self.reads.first_key_value().is_some_and(|(&number, _)| number < read_number)
+    }
+
+    fn submit_operation(&mut self, operation: Operation, purpose: Purpose) {
+        self.submissions.push((OperationId(self.purposes.insert(purpose)), operation));
+    }
+
+    fn append_entry(&mut self, entry: &LogEntry) {
+        let data = self.replicas.apply_entry(entry);
+        self.log.append_entry(entry, data);
+    }
+
+    fn begin_read(&mut self, token: ReadToken, volume: VolumeId, extents: &[Extent], verify: bool) {
+        let state = &self.replicas.states[&volume];
+        let hasher = verify.then(|| {
+            let build_hasher = || BlockHasher::new(state.stored.replica.volume.checksum_key);
+            self.block_hashers.entry(volume).or_insert_with(build_hasher).clone()
+        });
+        let (read, operations) = PendingRead::new(state, extents, hasher);
+        if read.is_complete() {
+            return self.completed_reads.push_back((token, read.into_result()));
+        }
+        let number = self.next_read_number;
+        self.next_read_number += 1;
+        self.reads.insert(number, (token, read));
+        for (part, operation) in operations {
+            self.submit_operation(operation, Purpose::Read { number, part });
+        }
+    }
+
+    fn handle_completion(&mut self, Completion { id, result }: Completion, now: Duration) {
+        let purpose = self.purposes.remove(id.0);
+        if self.is_failed() {
+            return;
+        }
+        match (purpose, result) {
+            (Purpose::Read { number, part }, result) => self.handle_read(number, part, result),
+            (Purpose::Commit { end_position }, Ok(_)) => {
+                let old_position = self.log.get_durable_position();
+                self.log.handle_commit(end_position);
+                self.statistics.commit_count += 1;
+                self.statistics.committed_bytes += self.log.get_durable_position() - old_position;
+            }
+            (Purpose::Commit { .. }, Err(error)) => {
+                self.health = StoreHealth::Failed(format!("write to {}: {error}", FileId::Log));
+            }
+            (Purpose::Checkpoint(step), result) => self.handle_step(step, result.err(), now),
+            (Purpose::Removal(_), Ok(_)) => self.removal_count -= 1,
+            (Purpose::Removal(file), Err(error)) => {
+                self.health = StoreHealth::Failed(format!("removal of {file}: {error}"));
+            }
+        }
+    }
+
+    fn handle_read(&mut self, number: u64, part: ReadPart, result: Result<Bytes, DiskError>) {
+        self.statistics.read_error_count += u64::from(result.is_err());
+        let (_, read) = self.reads.get_mut(&number).expect("a read outlives its operations");
+        read.handle_part(part, result);
+        if read.is_complete() {
+            let completed =
+                self.reads.remove(&number).map(|(token, read)| (token, read.into_result()));
+            self.completed_reads.extend(completed);
+        }
+    }
+
+    fn handle_step(&mut self, step: Step, error: Option<DiskError>, now: Duration) {
+        let running = self.running.as_mut().expect("a checkpoint outlives its operations");
+        match error {
+            None => {
+                if let Operation::Write { file: FileId::Image(_), segments, .. } = &step.operation {
+                    let lengths = segments.iter().map(|segment| segment.get_length());
+                    self.statistics.applied_bytes += lengths.sum::<u64>();
+                }
+                running.checkpoint.complete_step(&step);
+            }
+            // A failed sync may have dropped dirty pages, so its success on a retry proves nothing.
+            Some(DiskError::NoSpace) if !step.operation.is_sync() => {
+                running.checkpoint.retry_step(step);
+                self.health = StoreHealth::Full;
+                self.retry_deadline = Some(now + self.config.retry_interval);
+            }
+            Some(error) => {
+                self.health = StoreHealth::Failed(format!("{}: {error}", step.operation));
+            }
+        }
+    }
+
+    fn schedule_checkpoint(&mut self, now: Duration) {
+        if self.replicas.active_bytes != self.observed_active_bytes {
+            self.observed_active_bytes = self.replicas.active_bytes;
+            self.idle_deadline = Some(now + self.config.idle_timeout);
+        }
+        if self.running.as_ref().is_some_and(|running| running.checkpoint.is_complete()) {
+            self.finish_checkpoint();
+        }
+        let active_log_bytes = self.get_active_log_bytes();
+        if active_log_bytes > self.config.log_bytes {
+            self.health = StoreHealth::Failed(format!(
+                "{active_log_bytes} bytes of records do not fit in a log of {} bytes",
+                self.config.log_bytes
+            ));
+        } else if self.running.is_none()
+            && (self.get_fill_level() >= FULL
+                || self.idle_deadline.is_some_and(|deadline| deadline <= now)
+                || self.is_shutting_down && self.has_unapplied_changes())
+        {
+            self.begin_checkpoint();
+        }
+    }
+
+    fn begin_checkpoint(&mut self) {
+        let stamp = Stamp { number: self.next_checkpoint_number, cursor: self.log.close_entries() };
+        let anchor = self.log.append_anchor();
+        let watermark =
+            Watermark { label: self.label.clone(), stamp: Stamp { cursor: anchor, ..stamp } };
+        let header = CheckpointHeader::new(self.label.clone(), stamp);
+        let mut checkpoint = Checkpoint::new(header, self.next_checkpoint_slot, &watermark);
+        for state in self.replicas.states.values_mut() {
+            checkpoint.add_replica(state, &self.hasher);
+        }
+        self.running = Some(RunningCheckpoint {
+            checkpoint,
+            required_position: anchor.position,
+            first_read_number: self.next_read_number,
+            last_index: self.log.get_appended_index(),
+            overlay_bytes: std::mem::take(&mut self.replicas.active_bytes),
+        });
+        self.active_position = stamp.cursor.position;
+        self.next_checkpoint_number += 1;
+        self.next_checkpoint_slot ^= 1;
+        (self.observed_active_bytes, self.idle_deadline) = (0, None);
+    }
+
+    fn continue_checkpoint(&mut self, now: Duration) {
+        let Some(running) = &self.running else { return };
+        self.retry_deadline.take_if(|deadline| *deadline <= now);
+        if self.retry_deadline.is_some()
+            || self.log.get_durable_position() < running.required_position
+            || self.has_reads_before(running.first_read_number)
+            || self.deletions.front().is_some_and(|deletion| deletion.index <= running.last_index)
+            || self.removal_count > 0
+        {
+            return;
+        }
+        // The window opens as writers gain on the checkpoint, which aims to finish at 75% fill.
+        let lag =
+            (self.get_fill_level() * 4 / 3 + 25).saturating_sub(running.checkpoint.get_progress());
+        let window_bytes = match self.is_shutting_down {
+            true => self.config.apply_window_bytes,
+            false => {
+                self.config.apply_window_bytes * lag.min(INITIAL_ALLOWANCE) / INITIAL_ALLOWANCE
+            }
+        };
+        let window_bytes = window_bytes.max(self.config.apply_window_bytes / 8).max(1);
+        while let Some(step) =
+            self.running.as_mut().and_then(|running| running.checkpoint.poll_step(window_bytes))
+        {
+            self.submit_operation(step.operation.clone(), Purpose::Checkpoint(step));
+        }
+    }
+
+    fn finish_checkpoint(&mut self) {
+        let Some(running) = self.running.take() else { return };
+        let stamp = running.checkpoint.get_header().stamp;
+        for state in self.replicas.states.values_mut() {
+            if let Some(frozen) = state.frozen.take() {
+                state.stored.files = Some(frozen.files);
+            }
+        }
+        self.log.trim_log(stamp.cursor.position);
+        if self.replicas.active_bytes == 0 {
+            self.replicas.arena.release_chunks();
+        }
+        self.statistics.checkpoint_count += 1;
+        self.health = StoreHealth::Ready;
+    }
+
+    /// Does not wait for a checkpoint, so that a deletion frees space on a full file system.
+    fn remove_deleted_files(&mut self) {
+        while let Some(&Deletion { volume, index, first_read_number }) = self.deletions.front() {
+            if self.log.get_durable_index() < index || self.has_reads_before(first_read_number) {
+                return;
+            }
+            // A checkpoint that began after the deletion has only a later replica of the volume.
+            if let Some(running) =
+                self.running.as_mut().filter(|running| running.last_index < index)
+            {
+                running.checkpoint.cancel_volume(volume);
+            }
+            let is_written = self.purposes.iter().any(|(_, purpose)| {
+                matches!(purpose, Purpose::Checkpoint(step) if step.get_volume() == Some(volume))
+            });
+            if is_written {
+                return;
+            }
+            self.deletions.pop_front();
+            for file in FileId::list_for_volume(volume) {
+                self.removal_count += 1;
+                self.submit_operation(Operation::Remove(file), Purpose::Removal(file));
+            }
+        }
+    }
+}
+
+impl Store for Engine {
+    fn get_disk_id(&self) -> DiskId {
+        self.label.disk_id
+    }
+
+    fn get_health(&self) -> &StoreHealth {
+        &self.health
+    }
+
+    fn has_capacity(&self) -> bool {
+        let StorageConfig { log_bytes, max_append_bytes, .. } = self.config;
+        match (&self.health, &self.running) {
+            (StoreHealth::Failed(_), _) => false,
+            // No checkpoint frees the log, so only what fits in it now can become durable.
+            (StoreHealth::Full, _) => {
+                self.get_active_log_bytes() + max_append_bytes <= log_bytes
+                    && self.log.get_used_bytes() <= log_bytes - log_bytes / 16
+            }
+            (StoreHealth::Ready, None) => self.get_fill_level() < FULL,
+            (StoreHealth::Ready, Some(running)) => {
+                let earned = running.checkpoint.get_progress() * (FULL - INITIAL_ALLOWANCE) / FULL;
+                self.get_fill_level() < INITIAL_ALLOWANCE + earned
+            }
+        }
+    }
+
+    fn get_replica(&self, volume: VolumeId) -> Option<&Replica> {
+        self.replicas.states.get(&volume).map(|state| &state.stored.replica)
+    }
+
+    fn list_replicas(&self) -> impl Iterator<Item = &Replica> {
+        self.replicas.states.values().map(|state| &state.stored.replica)
+    }
+
+    fn create_replica(&mut self, replica: Replica) {
+        self.append_entry(&LogEntry::Create(Box::new(replica)));
+    }
+
+    fn delete_replica(&mut self, volume: VolumeId) {
+        self.append_entry(&LogEntry::Delete(volume));
+        self.block_hashers.remove(&volume);
+        let (index, first_read_number) = (self.log.get_appended_index(), self.next_read_number);
+        self.deletions.push_back(Deletion { volume, index, first_read_number });
+    }
+
+    fn append_record(&mut self, volume: VolumeId, record: ReplicaRecord) {
+        self.append_entry(&LogEntry::Record(volume, record));
+    }
+
+    fn get_appended_index(&self) -> LogIndex {
+        self.log.get_appended_index()
+    }
+
+    fn get_durable_index(&self) -> LogIndex {
+        self.log.get_durable_index()
+    }
+
+    fn read_blocks(&mut self, token: ReadToken, volume: VolumeId, extents: &[Extent]) {
+        self.begin_read(token, volume, extents, true);
+    }
+
+    fn read_checksums(&mut self, token: ReadToken, volume: VolumeId, extents: &[Extent]) {
+        self.begin_read(token, volume, extents, false);
+    }
+
+    fn poll_read(&mut self) -> Option<(ReadToken, ReadResult)> {
+        self.completed_reads.pop_front().filter(|_| !self.is_failed())
+    }
+}

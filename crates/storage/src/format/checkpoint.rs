@@ -1,0 +1,82 @@
+//! Checkpoint files: a header page, then one frame for each replica.
+
+use bytes::Bytes;
+use mirrorvol_core::replica::Replica;
+use serde::{Deserialize, Serialize};
+
+use super::{
+    DiskLabel, Stamp,
+    frame::{self, FRAME_HEADER_BYTES, FrameError, Magic, UNKEYED_HASHER},
+};
+use crate::buffer::PAGE_BYTES;
+
+const HEADER_MAGIC: &Magic = b"MVOLCKPT";
+const REPLICA_MAGIC: &Magic = b"MVOLREPL";
+
+/// A replica's image and checksum table, as of the checkpoint that last changed them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FileState {
+    pub stamp: Stamp,
+    pub block_count: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StoredReplica {
+    pub replica: Replica,
+    /// `None` until a checkpoint creates the files. Until then all applied blocks are zeros.
+    pub files: Option<FileState>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CheckpointHeader {
+    pub label: DiskLabel,
+    pub stamp: Stamp,
+    /// The end of the last replica's frame. The file may be longer.
+    pub length: u64,
+    /// Chains the digests of the replicas' frames.
+    pub replicas_digest: u128,
+}
+
+impl CheckpointHeader {
+    pub fn new(label: DiskLabel, stamp: Stamp) -> Self {
+        Self { label, stamp, length: PAGE_BYTES as u64, replicas_digest: 0 }
+    }
+
+    /// Returns the offset and the bytes of the next frame.
+    pub fn add_replica(&mut self, replica: &StoredReplica) -> (u64, Bytes) {
+        let (pages, digest) = frame::encode_value(&UNKEYED_HASHER, REPLICA_MAGIC, replica);
+        (self.add_frame(pages.len(), digest), pages)
+    }
+
+    pub fn encode_header(&self) -> Bytes {
+        frame::encode_value(&UNKEYED_HASHER, HEADER_MAGIC, self).0
+    }
+
+    pub fn decode_header(page: &[u8]) -> Result<Self, FrameError> {
+        frame::decode_value(&UNKEYED_HASHER, HEADER_MAGIC, page)
+    }
+
+    /// `file` holds the first `self.length` bytes of the checkpoint.
+    pub fn decode_replicas(&self, file: &[u8]) -> Result<Vec<StoredReplica>, FrameError> {
+        let mut decoded = Self::new(self.label.clone(), self.stamp);
+        let mut payloads = Vec::new();
+        while decoded.length < self.length {
+            let bytes = file.get(decoded.length as usize..).ok_or(FrameError::Invalid)?;
+            let frame = frame::decode_frame(&UNKEYED_HASHER, REPLICA_MAGIC, bytes)?;
+            decoded.add_frame(FRAME_HEADER_BYTES + frame.payload.len(), frame.digest);
+            payloads.push(frame.payload);
+        }
+        if decoded != *self {
+            return Err(FrameError::Invalid);
+        }
+        payloads.iter_mut().map(frame::take_value).collect()
+    }
+
+    fn add_frame(&mut self, frame_bytes: usize, digest: u128) -> u64 {
+        let digests = [self.replicas_digest, digest].map(u128::to_le_bytes);
+        self.replicas_digest = UNKEYED_HASHER.compute_digest(digests.as_flattened());
+        let offset = self.length;
+        self.length += frame_bytes.next_multiple_of(PAGE_BYTES) as u64;
+        offset
+    }
+}

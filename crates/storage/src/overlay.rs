@@ -1,0 +1,66 @@
+//! One replica's logged changes that its image and checksum table do not hold yet.
+
+use std::{collections::BTreeMap, ops::Range};
+
+use bytes::Bytes;
+use mirrorvol_core::block::{BLOCK_BYTES, Checksum, Checksums};
+use rangemap::RangeMap;
+
+#[derive(Clone)]
+pub struct OverlayBlock {
+    /// Never `Checksum::ZERO`.
+    pub checksum: Checksum,
+    pub data: Bytes,
+}
+
+/// `blocks` are newer than the `zero_ranges` that they overlap.
+#[derive(Default)]
+pub struct Overlay {
+    pub blocks: BTreeMap<u64, OverlayBlock>,
+    /// The value is `keep_allocated`.
+    pub zero_ranges: RangeMap<u64, bool>,
+}
+
+impl Overlay {
+    pub fn is_empty(&self) -> bool {
+        self.blocks.is_empty() && self.zero_ranges.is_empty()
+    }
+
+    /// `data` has one block for each checksum other than `Checksum::ZERO`.
+    pub fn insert_blocks(
+        &mut self,
+        blocks: impl Iterator<Item = u64>,
+        checksums: &Checksums,
+        mut data: Bytes,
+    ) {
+        for (block, checksum) in blocks.zip(checksums.iter()) {
+            if checksum == Checksum::ZERO {
+                self.insert_zeros(block..block + 1, false);
+            } else {
+                self.blocks
+                    .insert(block, OverlayBlock { checksum, data: data.split_to(BLOCK_BYTES) });
+            }
+        }
+    }
+
+    pub fn insert_zeros(&mut self, blocks: Range<u64>, keep_allocated: bool) {
+        if !blocks.is_empty() {
+            self.blocks.extract_if(blocks.clone(), |_, _| true).for_each(drop);
+            self.zero_ranges.insert(blocks, keep_allocated);
+        }
+    }
+
+    /// Calls `visit` for the changes within `blocks`, older ones first. `None` stands for zeros.
+    pub fn visit_changes(
+        &self,
+        blocks: Range<u64>,
+        mut visit: impl FnMut(Range<u64>, Option<&OverlayBlock>),
+    ) {
+        for (zeros, _) in self.zero_ranges.overlapping(&blocks) {
+            visit(zeros.start.max(blocks.start)..zeros.end.min(blocks.end), None);
+        }
+        for (&block, content) in self.blocks.range(blocks) {
+            visit(block..block + 1, Some(content));
+        }
+    }
+}

@@ -1,0 +1,204 @@
+//! Reads: the overlays as of the read's start, over what the files hold.
+//!
+//! The files are stable under a read. The running checkpoint changes only blocks that the read
+//! took from its overlay, and the next checkpoint waits for the read.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use mirrorvol_core::{
+    block::{
+        BLOCK_BYTES, BlockHasher, Blocks, CHECKSUM_BYTES, Checksum, Checksums, Extent, ZERO_BLOCK,
+        iterate_blocks,
+    },
+    store::ReadResult,
+};
+
+use crate::{
+    disk::{DiskError, FileId, Operation},
+    format::stamp::locate_blocks,
+    replicas::ReplicaState,
+};
+
+/// The part of a read that one disk operation supplies. Indexes count the read's blocks from 0.
+#[derive(Clone, Debug)]
+pub enum ReadPart {
+    Checksums(Range<usize>),
+    Data(Range<usize>),
+}
+
+/// Where each block's data comes from.
+#[derive(Clone)]
+enum BlockSource {
+    Overlay(Bytes),
+    /// `None` before the read completes, or if it failed.
+    Image(Option<Bytes>),
+}
+
+/// The state of a read of blocks that a read of checksums does not need.
+struct BlockRead {
+    hasher: BlockHasher,
+    blocks: Vec<u64>,
+    sources: Vec<BlockSource>,
+}
+
+pub struct PendingRead {
+    /// Little-endian entries, one for each block.
+    checksums: Vec<u8>,
+    /// Replace entries of `checksums`, in this order.
+    overlay_checksums: Vec<(Range<usize>, Checksum)>,
+    block_read: Option<BlockRead>,
+    pending_count: usize,
+}
+
+impl PendingRead {
+    /// Returns the read and its disk operations. With a `hasher` it reads and verifies data too.
+    pub fn new(
+        state: &ReplicaState,
+        extents: &[Extent],
+        hasher: Option<BlockHasher>,
+    ) -> (Self, Vec<(ReadPart, Operation)>) {
+        let block_count = extents.iter().map(|extent| extent.block_count as usize).sum();
+        let has_files = state.stored.files.is_some();
+        let source = if has_files { BlockSource::Image(None) } else { get_zero_source() };
+        let mut read = Self {
+            checksums: vec![0; block_count * CHECKSUM_BYTES],
+            overlay_checksums: Vec::new(),
+            block_read: hasher.map(|hasher| BlockRead {
+                hasher,
+                blocks: iterate_blocks(extents).collect(),
+                sources: vec![source; block_count],
+            }),
+            pending_count: 0,
+        };
+        let (mut operations, mut first_index) = (Vec::new(), 0);
+        for &extent in extents {
+            read.copy_overlays(state, extent, first_index);
+            if has_files {
+                read.plan_operations(state, extent, first_index, &mut operations);
+            }
+            first_index += extent.block_count as usize;
+        }
+        read.pending_count = operations.len();
+        (read, operations)
+    }
+
+    pub fn is_complete(&self) -> bool {
+        self.pending_count == 0
+    }
+
+    pub fn handle_part(&mut self, part: ReadPart, result: Result<Bytes, DiskError>) {
+        self.pending_count -= 1;
+        match (part, result) {
+            (ReadPart::Checksums(indexes), Ok(entries)) => {
+                self.get_entries(indexes).as_flattened_mut().copy_from_slice(&entries);
+            }
+            (ReadPart::Checksums(indexes), Err(_)) => self.fill_checksums(indexes, Checksum::LOST),
+            (ReadPart::Data(indexes), Ok(mut data)) => {
+                let block_read = self.block_read.as_mut().expect("only a block read has data");
+                for source in &mut block_read.sources[indexes] {
+                    *source = BlockSource::Image(Some(data.split_to(BLOCK_BYTES)));
+                }
+            }
+            (ReadPart::Data(_), Err(_)) => {}
+        }
+    }
+
+    pub fn into_result(mut self) -> ReadResult {
+        for (indexes, checksum) in std::mem::take(&mut self.overlay_checksums) {
+            self.fill_checksums(indexes, checksum);
+        }
+        let checksums = Checksums(self.checksums.into());
+        match self.block_read {
+            Some(block_read) => block_read.verify_blocks(checksums),
+            None => ReadResult::Checksums(checksums),
+        }
+    }
+
+    fn copy_overlays(&mut self, state: &ReplicaState, extent: Extent, first_index: usize) {
+        let get_index = |block| first_index + (block - extent.first_block) as usize;
+        for overlay in state.frozen.iter().map(|frozen| &*frozen.overlay).chain([&state.active]) {
+            overlay.visit_changes(extent.to_range(), |blocks, content| {
+                let indexes = get_index(blocks.start)..get_index(blocks.end);
+                if let Some(block_read) = &mut self.block_read {
+                    let source = content.map(|content| BlockSource::Overlay(content.data.clone()));
+                    block_read.sources[indexes.clone()]
+                        .fill(source.unwrap_or_else(get_zero_source));
+                }
+                let checksum = content.map_or(Checksum::ZERO, |content| content.checksum);
+                self.overlay_checksums.push((indexes, checksum));
+            });
+        }
+    }
+
+    fn plan_operations(
+        &self,
+        state: &ReplicaState,
+        extent: Extent,
+        first_index: usize,
+        operations: &mut Vec<(ReadPart, Operation)>,
+    ) {
+        let volume = state.stored.replica.volume.id;
+        let get_index = |block| first_index + (block - extent.first_block) as usize;
+        let get_indexes = |run: Extent| get_index(run.first_block)..get_index(run.get_end());
+        let build_read = |file, run: Extent| Operation::Read {
+            file,
+            range: locate_blocks(file, run.to_range()),
+        };
+        if let Some(BlockRead { sources, .. }) = &self.block_read {
+            let is_in_image =
+                |block: &u64| matches!(sources[get_index(*block)], BlockSource::Image(_));
+            let runs = Extent::merge_blocks(extent.to_range().filter(is_in_image));
+            if runs.is_empty() {
+                return;
+            }
+            let image = FileId::Image(volume);
+            operations.extend(
+                runs.into_iter()
+                    .map(|run| (ReadPart::Data(get_indexes(run)), build_read(image, run))),
+            );
+        }
+        let table_read = build_read(FileId::Table(volume), extent);
+        operations.push((ReadPart::Checksums(get_indexes(extent)), table_read));
+    }
+
+    fn get_entries(&mut self, indexes: Range<usize>) -> &mut [[u8; CHECKSUM_BYTES]] {
+        &mut self.checksums.as_chunks_mut().0[indexes]
+    }
+
+    fn fill_checksums(&mut self, indexes: Range<usize>, checksum: Checksum) {
+        self.get_entries(indexes).fill(checksum.0.to_le_bytes());
+    }
+}
+
+impl BlockRead {
+    /// A block with a zero checksum is verified too, since the image must be a correct raw image.
+    fn verify_blocks(self, checksums: Checksums) -> ReadResult {
+        let mut corrupt_blocks = Vec::new();
+        let mut stored = Vec::with_capacity(self.sources.len());
+        for ((block, source), checksum) in
+            self.blocks.iter().zip(self.sources).zip(checksums.iter())
+        {
+            let data = match source {
+                BlockSource::Overlay(data) => Some(data),
+                BlockSource::Image(data) => data,
+            };
+            if data
+                .as_ref()
+                .is_none_or(|data| self.hasher.compute_checksum(*block, data) != checksum)
+            {
+                corrupt_blocks.push(*block);
+            }
+            if checksum != Checksum::ZERO {
+                stored.push(data.unwrap_or(Bytes::from_static(&ZERO_BLOCK)));
+            }
+        }
+        // A copy, so that a slow peer's replies reference no chunk of the overlay.
+        let data = stored.concat().into();
+        ReadResult::Blocks { blocks: Blocks { checksums, data }, corrupt_blocks }
+    }
+}
+
+fn get_zero_source() -> BlockSource {
+    BlockSource::Overlay(Bytes::from_static(&ZERO_BLOCK))
+}

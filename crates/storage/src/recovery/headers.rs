@@ -1,0 +1,109 @@
+//! Reads the watermark and both checkpoints, and checks whose directory this is. Writes nothing.
+
+use std::cmp::Reverse;
+
+use bytes::Bytes;
+
+use super::{OpenError, Recovery, check_frame};
+use crate::{
+    buffer::PAGE_BYTES,
+    disk::{Disk, DiskError, FileId},
+    format::{
+        DiskLabel, NodeIdentity, Stamp,
+        checkpoint::{CheckpointHeader, StoredReplica},
+        stamp::{WATERMARK_SLOT_COUNT, Watermark},
+    },
+};
+
+pub struct LoadedCheckpoint {
+    pub slot: u8,
+    pub header: CheckpointHeader,
+    pub replicas: Vec<StoredReplica>,
+}
+
+pub struct Headers {
+    pub watermark: Option<Stamp>,
+    /// The newest one that is valid.
+    pub checkpoint: Option<LoadedCheckpoint>,
+}
+
+impl<D: Disk> Recovery<'_, D> {
+    pub(super) fn read_headers(&mut self, identity: &NodeIdentity) -> Result<Headers, OpenError> {
+        let mut unreadable_file = None;
+        let mut watermarks = Vec::new();
+        for slot in 0..WATERMARK_SLOT_COUNT {
+            let page = self.read_pages(FileId::Watermark, slot, 1, &mut unreadable_file)?;
+            watermarks.extend(check_frame(FileId::Watermark, Watermark::decode_page(&page))?);
+        }
+        let watermark = watermarks.into_iter().max_by_key(|watermark| watermark.stamp.number);
+        let mut candidates = Vec::new();
+        for slot in [0, 1] {
+            let file = FileId::Checkpoint(slot);
+            let page = self.read_pages(file, 0, 1, &mut unreadable_file)?;
+            let header = check_frame(file, CheckpointHeader::decode_header(&page))?;
+            candidates.extend(header.map(|header| (slot, header)));
+        }
+
+        let labels =
+            candidates.iter().map(|(slot, header)| (FileId::Checkpoint(*slot), &header.label));
+        let labels = labels.chain(watermark.iter().map(|mark| (FileId::Watermark, &mark.label)));
+        let label = choose_label(&labels.collect::<Vec<_>>(), identity)?;
+        let watermark = watermark.filter(|mark| Some(&mark.label) == label.as_ref());
+        let watermark = watermark.map(|mark| mark.stamp);
+        candidates.retain(|(_, header)| Some(&header.label) == label.as_ref());
+        candidates.sort_by_key(|(_, header)| Reverse(header.stamp.number));
+
+        for (slot, header) in candidates {
+            let file = FileId::Checkpoint(slot);
+            let page_count = header.length.min(self.lengths[&file]) / PAGE_BYTES as u64;
+            let pages = self.read_pages(file, 0, page_count, &mut unreadable_file)?;
+            if let Some(replicas) = check_frame(file, header.decode_replicas(&pages))? {
+                let checkpoint = Some(LoadedCheckpoint { slot, header, replicas });
+                return Ok(Headers { watermark, checkpoint });
+            }
+        }
+        // The error may be temporary, and a format is not.
+        match unreadable_file {
+            Some(file) => Err(OpenError::Disk {
+                operation: format!("read of {file}"),
+                error: DiskError::Device,
+            }),
+            None => Ok(Headers { watermark, checkpoint: None }),
+        }
+    }
+
+    /// Returns no bytes if the file is missing or unreadable.
+    fn read_pages(
+        &mut self,
+        file: FileId,
+        first_page: u64,
+        page_count: u64,
+        unreadable_file: &mut Option<FileId>,
+    ) -> Result<Bytes, OpenError> {
+        if !self.lengths.contains_key(&file) {
+            return Ok(Bytes::new());
+        }
+        let [start, end] =
+            [first_page, first_page + page_count].map(|page| page * PAGE_BYTES as u64);
+        let pages = self.read_range(file, start..end)?;
+        if pages.is_none() {
+            *unreadable_file = Some(file);
+        }
+        Ok(pages.unwrap_or_default())
+    }
+}
+
+/// Returns the label that most files have, since one may be from before the latest format. A tie
+/// goes to the last one, which is the watermark's.
+fn choose_label(
+    labels: &[(FileId, &DiskLabel)],
+    identity: &NodeIdentity,
+) -> Result<Option<DiskLabel>, OpenError> {
+    if let Some(&(file, label)) = labels.iter().find(|(_, label)| label.identity != *identity) {
+        let NodeIdentity { cluster, node } = label.identity.clone();
+        return Err(OpenError::ForeignDirectory { file, cluster, node });
+    }
+    let count_copies =
+        |label: &&DiskLabel| labels.iter().filter(|(_, other)| other == label).count();
+    Ok(labels.iter().map(|&(_, label)| label).max_by_key(count_copies).cloned())
+}

@@ -1,0 +1,352 @@
+//! Opening a data directory: formatting, log replay, and the detection of old and damaged files.
+//!
+//! The first matching row applies. The last two rows apply to each replica.
+//!
+//! | finding | result |
+//! | --- | --- |
+//! | a header names another node or cluster, or has another format version | refuse |
+//! | no valid checkpoint, and a header was unreadable | refuse |
+//! | no valid checkpoint | format with a new disk id; images become orphans |
+//! | the watermark is missing, invalid, or older than a checkpoint or a stamp | all damaged |
+//! | the log has the wrong size, or is unreadable | all damaged |
+//! | the replay does not pass the watermark or a stamp | all damaged |
+//! | a later batch shows that the first invalid batch was durable | all damaged |
+//! | an image or table is missing, short, unstamped or older than the checkpoint | damaged |
+//! | anything else, including a torn tail, or an unusable checkpoint that the log covers | intact |
+//!
+//! Invariant: the evidence of a fault stays on disk until the damage mark is durable.
+
+mod headers;
+mod replay;
+mod stamps;
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use mirrorvol_core::{
+    block::{BlockHasher, ChecksumKey},
+    id::{ClusterId, DiskId, Name, VolumeId},
+    replica::ReplicaRecord,
+};
+
+use self::headers::{Headers, LoadedCheckpoint};
+use crate::{
+    buffer::{PAGE_BYTES, copy_to_pages},
+    config::{ConfigError, StorageConfig},
+    disk::{Disk, DiskError, FileId, Operation},
+    engine::Engine,
+    format::{
+        DiskLabel, LogCursor, NodeIdentity, Stamp,
+        batch::LogEntry,
+        checkpoint::CheckpointHeader,
+        frame::{FrameError, ignore_invalid},
+        stamp::{WATERMARK_SLOT_COUNT, Watermark},
+    },
+    replicas::{ReplicaMap, StampPolicy},
+};
+
+/// The size of the reads and writes that cover the whole log.
+const LOG_CHUNK_BYTES: u64 = 1 << 20;
+
+#[derive(Debug, thiserror::Error)]
+pub enum OpenError {
+    #[error(transparent)]
+    Config(#[from] ConfigError),
+    #[error(
+        "the data directory belongs to node {node} of cluster {cluster}, according to {file}. \
+         Start this node on its own directory, or on an empty one"
+    )]
+    ForeignDirectory { file: FileId, cluster: ClusterId, node: Name },
+    #[error("cannot use {file}: {reason}. Start the release that wrote it")]
+    UnsupportedFormat { file: FileId, reason: String },
+    #[error(
+        "{operation} failed: {error}. Check the disk, its free space and the permissions of the \
+         data directory, or start the node on an empty directory"
+    )]
+    Disk { operation: String, error: DiskError },
+}
+
+/// Something that no crash can cause, except where noted.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Fault {
+    #[error("neither checkpoint is valid, so the node starts blank")]
+    NoCheckpoint,
+    /// A crash during a checkpoint has this result too, and loses nothing.
+    #[error(
+        "checkpoint {expected_number} is incomplete, old or damaged; the log was replayed from checkpoint {number}"
+    )]
+    OlderCheckpointUsed { number: u64, expected_number: u64 },
+    #[error("{0} is missing, unreadable or damaged")]
+    DamagedFile(FileId),
+    #[error("{0} is an old copy")]
+    OldFile(FileId),
+    #[error(
+        "the log ends at position {end_position}, but was durable up to {durable_position}: it or a checkpoint is old or damaged"
+    )]
+    TruncatedLog { end_position: u64, durable_position: u64 },
+    #[error(
+        "{0} belongs to no known replica and was renamed to {0}.orphaned; delete it to free its space"
+    )]
+    OrphanedFile(FileId),
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct RecoveryReport {
+    pub is_formatted: bool,
+    pub replayed_bytes: u64,
+    pub faults: Vec<Fault>,
+    /// The replicas that this recovery marked as damaged.
+    pub damaged_volumes: Vec<VolumeId>,
+}
+
+/// What the engine starts from.
+pub(crate) struct RecoveredState {
+    pub config: StorageConfig,
+    pub label: DiskLabel,
+    pub replicas: ReplicaMap,
+    pub tail_position: u64,
+    pub head: LogCursor,
+    pub next_checkpoint_number: u64,
+    pub next_checkpoint_slot: u8,
+    pub needs_checkpoint: bool,
+    /// These still need a `MarkDamaged` record in the log.
+    pub damaged_volumes: Vec<VolumeId>,
+}
+
+impl Engine {
+    /// Recovers or formats the directory, and blocks until that is done. `random_seed` must be
+    /// new and secret for each call.
+    pub fn open(
+        disk: &mut impl Disk,
+        config: StorageConfig,
+        identity: &NodeIdentity,
+        random_seed: u128,
+    ) -> Result<(Self, RecoveryReport), OpenError> {
+        let config = config.validate_for_log(config.log_bytes)?;
+        let generator = BlockHasher::new(ChecksumKey(random_seed));
+        let [disk_id, digest_key, nonce] =
+            [0, 1, 2].map(|index| generator.compute_digest(&[index]));
+        let lengths = disk.list_files().map_err(|error| OpenError::Disk {
+            operation: "listing of the data directory".into(),
+            error,
+        })?;
+        let mut recovery = Recovery { disk, lengths, report: RecoveryReport::default() };
+        let headers = recovery.read_headers(identity)?;
+        let state = match headers.checkpoint {
+            Some(checkpoint) => recovery.recover_state(&config, checkpoint, headers.watermark)?,
+            None => {
+                let label = DiskLabel {
+                    identity: identity.clone(),
+                    disk_id: DiskId(disk_id as u64),
+                    digest_key: ChecksumKey(digest_key),
+                    log_bytes: config.log_bytes,
+                };
+                recovery.format_directory(config, label, &headers)?
+            }
+        };
+        Ok((Self::new(state, nonce as u64), recovery.report))
+    }
+}
+
+struct Recovery<'a, D> {
+    disk: &'a mut D,
+    /// The files as they were found.
+    lengths: BTreeMap<FileId, u64>,
+    report: RecoveryReport,
+}
+
+impl<D: Disk> Recovery<'_, D> {
+    fn run_operation(&mut self, operation: Operation) -> Result<Bytes, OpenError> {
+        let result = self.disk.execute_operation(operation.clone());
+        result.map_err(|error| OpenError::Disk { operation: operation.to_string(), error })
+    }
+
+    /// Returns `None` if the file is missing or its data is lost.
+    fn read_range(
+        &mut self,
+        file: FileId,
+        range: std::ops::Range<u64>,
+    ) -> Result<Option<Bytes>, OpenError> {
+        match self.run_operation(Operation::Read { file, range }) {
+            Err(OpenError::Disk { error: DiskError::NotFound | DiskError::Device, .. }) => Ok(None),
+            result => result.map(Some),
+        }
+    }
+
+    /// Creates `file` with `length` zero bytes that are really written, so that later writes need
+    /// no allocation and no metadata sync.
+    fn preallocate_file(&mut self, file: FileId, length: u64) -> Result<(), OpenError> {
+        self.run_operation(Operation::SetLength { file, length: 0, discard: true })?;
+        let zeros = copy_to_pages(&[&vec![0; length.min(LOG_CHUNK_BYTES) as usize]]);
+        for offset in (0..length).step_by(zeros.len()) {
+            let chunk = zeros.slice(..zeros.len().min((length - offset) as usize));
+            self.run_operation(Operation::from_buffer(file, offset, chunk, false))?;
+        }
+        self.run_operation(Operation::Sync(file)).map(drop)
+    }
+
+    fn create_watermark(&mut self, label: &DiskLabel, stamp: Stamp) -> Result<(), OpenError> {
+        self.preallocate_file(FileId::Watermark, WATERMARK_SLOT_COUNT * PAGE_BYTES as u64)?;
+        self.run_operation(Watermark { label: label.clone(), stamp }.build_write())?;
+        self.run_operation(Operation::SyncDirectory).map(drop)
+    }
+
+    /// Disposes of the images and tables that no replica names. After a fault they may be the
+    /// last copy of a volume, so they are renamed instead of removed.
+    fn remove_unknown_files(&mut self, replicas: &ReplicaMap, keep: bool) -> Result<(), OpenError> {
+        let is_unknown = |volume| !replicas.states.contains_key(&volume);
+        let files = self.lengths.keys().filter(|file| file.get_volume().is_some_and(is_unknown));
+        for file in files.copied().collect::<Vec<_>>() {
+            if keep && matches!(file, FileId::Image(_)) {
+                self.run_operation(Operation::Orphan(file))?;
+                self.report.faults.push(Fault::OrphanedFile(file));
+            } else {
+                self.run_operation(Operation::Remove(file))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// A directory counts as formatted once it has a checkpoint, so that is written last.
+    fn format_directory(
+        &mut self,
+        config: StorageConfig,
+        label: DiskLabel,
+        headers: &Headers,
+    ) -> Result<RecoveredState, OpenError> {
+        self.report.is_formatted = true;
+        if headers.watermark.is_some_and(|stamp| stamp.number > 0)
+            || self.lengths.keys().any(|file| file.get_volume().is_some())
+        {
+            self.report.faults.push(Fault::NoCheckpoint);
+        }
+        let replicas = ReplicaMap::new(Vec::new(), config.overlay_bytes);
+        self.remove_unknown_files(&replicas, true)?;
+        let slots = [0, 1].map(FileId::Checkpoint);
+        for file in slots {
+            self.preallocate_file(file, PAGE_BYTES as u64)?;
+        }
+        self.preallocate_file(FileId::Log, label.log_bytes)?;
+        self.create_watermark(&label, Stamp::default())?;
+        let header = CheckpointHeader::new(label.clone(), Stamp::default()).encode_header();
+        for file in slots {
+            self.run_operation(Operation::from_buffer(file, 0, header.clone(), true))?;
+        }
+        Ok(RecoveredState {
+            config,
+            label,
+            replicas,
+            tail_position: 0,
+            head: LogCursor::default(),
+            next_checkpoint_number: 1,
+            next_checkpoint_slot: 1,
+            needs_checkpoint: false,
+            damaged_volumes: Vec::new(),
+        })
+    }
+
+    fn recover_state(
+        &mut self,
+        config: &StorageConfig,
+        LoadedCheckpoint { slot, header, replicas }: LoadedCheckpoint,
+        watermark: Option<Stamp>,
+    ) -> Result<RecoveredState, OpenError> {
+        let CheckpointHeader { label, stamp: start, .. } = header;
+        let config = config.validate_for_log(label.log_bytes)?;
+        let hasher = BlockHasher::new(label.digest_key);
+        let mut replicas = ReplicaMap::new(replicas, config.overlay_bytes);
+        let replay = self.replay_log(&hasher, label.log_bytes, start.cursor, &mut replicas)?;
+        let survey = self.check_stamps(&hasher, &replay, &mut replicas)?;
+        let end_position = replay.end.position;
+        self.report.replayed_bytes = end_position - start.cursor.position;
+
+        let known_stamps = || survey.newer_stamps.iter().chain(&watermark);
+        let last_number = known_stamps().map(|stamp| stamp.number).fold(start.number, u64::max);
+        let unreached = known_stamps().filter(|stamp| !replay.cursors.contains(&stamp.cursor));
+        let durable_position =
+            unreached.map(|stamp| stamp.cursor.position).chain(replay.lost_position).max();
+        let node_fault = match (watermark, durable_position) {
+            (None, _) => Some(Fault::DamagedFile(FileId::Watermark)),
+            (Some(stamp), _) if stamp.number < last_number => {
+                Some(Fault::OldFile(FileId::Watermark))
+            }
+            _ if !replay.is_readable => Some(Fault::DamagedFile(FileId::Log)),
+            (_, Some(durable_position)) => {
+                Some(Fault::TruncatedLog { end_position, durable_position })
+            }
+            _ => None,
+        };
+        if last_number > start.number {
+            let (number, expected_number) = (start.number, last_number);
+            self.report.faults.push(Fault::OlderCheckpointUsed { number, expected_number });
+        }
+
+        let mut state = RecoveredState {
+            config,
+            label,
+            replicas,
+            tail_position: start.cursor.position,
+            head: replay.end,
+            next_checkpoint_number: last_number + 1,
+            next_checkpoint_slot: slot ^ 1,
+            needs_checkpoint: node_fault.is_some() || last_number > start.number,
+            damaged_volumes: survey.damaged_volumes,
+        };
+        self.sync_node_files(state.next_checkpoint_slot)?;
+        if let Some(fault) = &node_fault {
+            self.report.faults.push(fault.clone());
+            self.abandon_log(&mut state, durable_position.unwrap_or(0).max(end_position))?;
+        } else {
+            state.needs_checkpoint |= !state.damaged_volumes.is_empty();
+            self.report.damaged_volumes.clone_from(&state.damaged_volumes);
+        }
+        self.remove_unknown_files(&state.replicas, node_fault.is_some())?;
+        Ok(state)
+    }
+
+    /// A killed process may have left what recovery read only in a volatile cache.
+    fn sync_node_files(&mut self, next_slot: u8) -> Result<(), OpenError> {
+        for file in FileId::NODE_FILES {
+            if self.lengths.contains_key(&file) {
+                self.run_operation(Operation::Sync(file))?;
+            } else if file == FileId::Checkpoint(next_slot) {
+                self.run_operation(Operation::SetLength { file, length: 0, discard: false })?;
+            }
+        }
+        self.run_operation(Operation::SyncDirectory).map(drop)
+    }
+
+    /// Marks every replica as damaged, and continues the log past every batch that the file may
+    /// hold. The new watermark is unreachable from the old checkpoints, so each recovery finds
+    /// the fault again until a checkpoint has stored the marks. No commit fits before then.
+    fn abandon_log(
+        &mut self,
+        state: &mut RecoveredState,
+        last_position: u64,
+    ) -> Result<(), OpenError> {
+        let log_bytes = state.label.log_bytes;
+        state.head = LogCursor { position: last_position + 2 * log_bytes, digest: 0 };
+        let stamp = Stamp { number: state.next_checkpoint_number, cursor: state.head };
+        state.next_checkpoint_number += 1;
+        self.create_watermark(&state.label, stamp)?;
+        if self.lengths.get(&FileId::Log) != Some(&log_bytes) {
+            self.preallocate_file(FileId::Log, log_bytes)?;
+            self.run_operation(Operation::SyncDirectory)?;
+        }
+        state.damaged_volumes.clear();
+        self.report.damaged_volumes = state.replicas.states.keys().copied().collect();
+        for &volume in &self.report.damaged_volumes {
+            state.replicas.apply_entry(&LogEntry::Record(volume, ReplicaRecord::MarkDamaged));
+        }
+        for replica in state.replicas.states.values_mut() {
+            replica.stamp_policy = StampPolicy::Always;
+        }
+        Ok(())
+    }
+}
+
+/// Returns `None` for an invalid frame, and an error for one from another release.
+fn check_frame<T>(file: FileId, result: Result<T, FrameError>) -> Result<Option<T>, OpenError> {
+    ignore_invalid(result)
+        .map_err(|error| OpenError::UnsupportedFormat { file, reason: error.to_string() })
+}

@@ -1,0 +1,72 @@
+//! Compares the stamps in images and tables with those that the checkpoint expects.
+
+use mirrorvol_core::{block::BlockHasher, id::VolumeId};
+
+use super::{Fault, OpenError, Recovery, check_frame, replay::Replay};
+use crate::{
+    disk::{Disk, FileId},
+    format::{
+        Stamp,
+        checkpoint::FileState,
+        stamp::{decode_stamp, get_file_length, locate_stamp},
+    },
+    replicas::{ReplicaMap, StampPolicy},
+};
+
+#[derive(Default)]
+pub struct StampSurvey {
+    /// Written by later checkpoints than the loaded one. The log must cover them.
+    pub newer_stamps: Vec<Stamp>,
+    pub damaged_volumes: Vec<VolumeId>,
+}
+
+impl<D: Disk> Recovery<'_, D> {
+    pub(super) fn check_stamps(
+        &mut self,
+        hasher: &BlockHasher,
+        replay: &Replay,
+        replicas: &mut ReplicaMap,
+    ) -> Result<StampSurvey, OpenError> {
+        let mut survey = StampSurvey::default();
+        for (&volume, state) in &mut replicas.states {
+            let Some(expected) = state.stored.files else { continue };
+            let later_counts = replay.block_counts.get(&volume).map_or(&[][..], Vec::as_slice);
+            let fault_count = self.report.faults.len();
+            for file in FileId::list_for_volume(volume) {
+                match self.read_stamp(hasher, file, expected, later_counts)? {
+                    Some(stamp) if stamp == expected.stamp => {}
+                    Some(stamp) if stamp.number > expected.stamp.number => {
+                        survey.newer_stamps.push(stamp);
+                        state.stamp_policy = StampPolicy::Always;
+                    }
+                    Some(_) => self.report.faults.push(Fault::OldFile(file)),
+                    None => self.report.faults.push(Fault::DamagedFile(file)),
+                }
+            }
+            if self.report.faults.len() > fault_count {
+                state.stamp_policy = StampPolicy::Defer;
+                survey.damaged_volumes.push(volume);
+            }
+        }
+        Ok(survey)
+    }
+
+    /// Returns the newest stamp at the end for `expected` or for any of `later_counts`.
+    fn read_stamp(
+        &mut self,
+        hasher: &BlockHasher,
+        file: FileId,
+        expected: FileState,
+        later_counts: &[u64],
+    ) -> Result<Option<Stamp>, OpenError> {
+        if self.lengths.get(&file) < Some(&get_file_length(file, expected.block_count)) {
+            return Ok(None);
+        }
+        let mut stamps = Vec::new();
+        for &block_count in later_counts.iter().chain([&expected.block_count]) {
+            let page = self.read_range(file, locate_stamp(file, block_count))?.unwrap_or_default();
+            stamps.extend(check_frame(file, decode_stamp(hasher, file, &page))?);
+        }
+        Ok(stamps.into_iter().max_by_key(|stamp| stamp.number))
+    }
+}

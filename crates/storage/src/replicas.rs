@@ -1,0 +1,118 @@
+//! The state of all replicas in memory, as a function of a checkpoint and the log after it.
+//!
+//! `apply_entry` is the only transition, for new entries and for replayed ones.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use bytes::Bytes;
+use mirrorvol_core::{
+    block::{BLOCK_BYTES, Checksums, iterate_blocks},
+    id::VolumeId,
+    replica::{Content, ReplicaRecord},
+};
+
+use crate::{
+    buffer::BlockArena,
+    format::{
+        batch::LogEntry,
+        checkpoint::{FileState, StoredReplica},
+    },
+    overlay::Overlay,
+};
+
+/// What the next checkpoint does with a replica's stamps.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum StampPolicy {
+    /// Writes them if blocks changed.
+    #[default]
+    IfChanged,
+    Always,
+    /// Leaves them invalid, because they are the only durable evidence of a fault: the
+    /// `MarkDamaged` record comes after this checkpoint in the log.
+    Defer,
+}
+
+pub struct FrozenOverlay {
+    pub overlay: Arc<Overlay>,
+    /// The files once it is applied.
+    pub files: FileState,
+}
+
+/// A block's content comes from `active`, else from `frozen`, else from the files.
+pub struct ReplicaState {
+    pub stored: StoredReplica,
+    /// The changes since the newest checkpoint began.
+    pub active: Overlay,
+    /// The changes that the running checkpoint applies.
+    pub frozen: Option<FrozenOverlay>,
+    pub stamp_policy: StampPolicy,
+}
+
+pub struct ReplicaMap {
+    pub states: BTreeMap<VolumeId, ReplicaState>,
+    pub arena: BlockArena,
+    /// The memory of all `active` overlays, overwritten blocks included. A zero range counts as
+    /// one block, because it costs a checkpoint at least as much.
+    pub active_bytes: u64,
+}
+
+impl ReplicaMap {
+    pub fn new(replicas: Vec<StoredReplica>, overlay_bytes: u64) -> Self {
+        let arena = BlockArena::new(overlay_bytes);
+        let mut map = Self { states: BTreeMap::new(), arena, active_bytes: 0 };
+        replicas.into_iter().for_each(|stored| map.insert_replica(stored));
+        map
+    }
+
+    /// Returns an aligned copy of the entry's data.
+    pub fn apply_entry(&mut self, entry: &LogEntry) -> Bytes {
+        let data = self.arena.copy_blocks(entry.get_data());
+        match entry {
+            LogEntry::Create(replica) => {
+                self.insert_replica(StoredReplica { replica: (**replica).clone(), files: None });
+            }
+            LogEntry::Delete(volume) => drop(self.states.remove(volume)),
+            LogEntry::Record(volume, record) => self.apply_record(*volume, record, data.clone()),
+        }
+        data
+    }
+
+    fn insert_replica(&mut self, stored: StoredReplica) {
+        let volume = stored.replica.volume.id;
+        let (active, stamp_policy) = Default::default();
+        let state = ReplicaState { stored, active, frozen: None, stamp_policy };
+        assert!(self.states.insert(volume, state).is_none(), "replica {volume} already exists");
+    }
+
+    fn apply_record(&mut self, volume: VolumeId, record: &ReplicaRecord, data: Bytes) {
+        let Some(state) = self.states.get_mut(&volume) else {
+            panic!("record for replica {volume}, which does not exist");
+        };
+        let (replica, overlay) = (&mut state.stored.replica, &mut state.active);
+        let old_block_count = replica.volume.get_block_count();
+        replica.apply_record(record);
+
+        let (old_zero_count, data_bytes) = (overlay.zero_ranges.len(), data.len());
+        let mut insert_blocks = |extents, checksums: &Checksums| {
+            overlay.insert_blocks(iterate_blocks(extents), checksums, data.clone());
+        };
+        match record {
+            ReplicaRecord::Write { write, .. } => match &write.content {
+                Content::Data(blocks) => {
+                    insert_blocks(std::slice::from_ref(&write.extent), &blocks.checksums);
+                }
+                Content::Zeros { keep_allocated } => {
+                    overlay.insert_zeros(write.extent.to_range(), *keep_allocated);
+                }
+            },
+            ReplicaRecord::Install { extents, blocks } => insert_blocks(extents, &blocks.checksums),
+            // The image's stamp is in the first new block.
+            ReplicaRecord::Resize { .. } => {
+                overlay.insert_zeros(old_block_count..replica.volume.get_block_count(), false);
+            }
+            _ => {}
+        }
+        let new_zero_count = overlay.zero_ranges.len().saturating_sub(old_zero_count);
+        self.active_bytes += (data_bytes + new_zero_count * BLOCK_BYTES) as u64;
+    }
+}

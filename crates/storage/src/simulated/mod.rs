@@ -1,0 +1,318 @@
+//! A deterministic disk in memory, with crashes and faults.
+//!
+//! A submitted operation has no effect until the caller completes it, in any order. A disk whose
+//! operations are never completed is hung. A clone is a cheap snapshot of the directory.
+
+mod file;
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use fastrand::Rng;
+
+use self::file::{Change, SimulatedFile};
+use crate::{
+    buffer::PAGE_BYTES,
+    disk::{Completion, Disk, DiskError, FileId, Operation, OperationId, Segment},
+};
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Faults {
+    /// Creating a file or allocating a page fails with `DiskError::NoSpace`.
+    pub is_full: bool,
+    /// The next write stores a part of its data and fails.
+    pub fail_next_write: bool,
+    /// The next sync loses a part of the unsynced data and fails.
+    pub fail_next_sync: bool,
+    pub read_error_percent: u8,
+    /// Every operation after this many more fails without effect. It interrupts recovery.
+    pub remaining_operation_count: Option<u64>,
+}
+
+#[derive(Clone)]
+pub struct SimulatedDisk {
+    pub faults: Faults,
+    random: Rng,
+    inodes: BTreeMap<u64, SimulatedFile>,
+    next_inode: u64,
+    entries: BTreeMap<FileId, u64>,
+    durable_entries: BTreeMap<FileId, u64>,
+    /// Links, and unlinks as `None`, since the last directory sync.
+    unsynced_entries: Vec<(FileId, Option<u64>)>,
+    pending: Vec<(OperationId, Operation)>,
+    completions: Vec<Completion>,
+}
+
+impl SimulatedDisk {
+    /// Returns an empty directory. `seed` determines the outcome of every crash and fault.
+    pub fn new(seed: u64) -> Self {
+        Self {
+            faults: Faults::default(),
+            random: Rng::with_seed(seed),
+            inodes: BTreeMap::new(),
+            next_inode: 0,
+            entries: BTreeMap::new(),
+            durable_entries: BTreeMap::new(),
+            unsynced_entries: Vec::new(),
+            pending: Vec::new(),
+            completions: Vec::new(),
+        }
+    }
+
+    /// Lets clones of one disk crash in different ways.
+    pub fn set_seed(&mut self, seed: u64) {
+        self.random.seed(seed);
+    }
+
+    pub fn get_pending_count(&self) -> usize {
+        self.pending.len()
+    }
+
+    /// Returns the submitted operations that have not run, oldest first.
+    pub fn list_pending_operations(&self) -> impl Iterator<Item = &Operation> {
+        self.pending.iter().map(|(_, operation)| operation)
+    }
+
+    /// Runs the pending operation at `index`. The next `Engine::drive` sees its completion.
+    pub fn complete_operation(&mut self, index: usize) {
+        let (id, operation) = self.pending.remove(index);
+        let result = self.execute_operation(operation);
+        self.completions.push(Completion { id, result });
+    }
+
+    /// Returns whether an operation was pending.
+    pub fn complete_random_operation(&mut self) -> bool {
+        let index = self.random.choice(0..self.pending.len());
+        index.map(|index| self.complete_operation(index)).is_some()
+    }
+
+    pub fn complete_all_operations(&mut self) {
+        while self.complete_random_operation() {}
+    }
+
+    /// Runs some pending operations in part, and drops the rest. Unsynced changes stay visible,
+    /// and stay unsynced. The engine must be dropped.
+    pub fn kill_process(&mut self) {
+        let mut pending = std::mem::take(&mut self.pending);
+        self.random.shuffle(&mut pending);
+        for (_, mut operation) in pending {
+            if let Operation::Write { segments, is_durable, .. } = &mut operation {
+                segments.retain(|_| self.random.u8(0..4) > 0);
+                *is_durable = false;
+            }
+            if self.random.bool() {
+                // No process is left to see an error.
+                let _ = self.execute_operation(operation);
+            }
+        }
+        self.completions.clear();
+    }
+
+    /// Like `kill_process`, and then keeps a random subset of the unsynced sectors, length changes
+    /// and directory entries.
+    pub fn cut_power(&mut self) {
+        self.kill_process();
+        self.unsynced_entries.retain(|_| self.random.bool());
+        self.sync_directory();
+        self.entries = self.durable_entries.clone();
+        for file in self.inodes.values_mut() {
+            file.drop_unsynced_changes(&mut self.random, false);
+        }
+    }
+
+    pub fn get_file_ids(&self) -> Vec<FileId> {
+        self.entries.keys().copied().collect()
+    }
+
+    /// Returns the bytes that the file occupies, or 0 if it is missing.
+    pub fn get_allocated_bytes(&self, file: FileId) -> u64 {
+        self.get_file(file).map_or(0, |file| (file.visible.pages.len() * PAGE_BYTES) as u64)
+    }
+
+    /// Returns whether `file` reads the same on both disks, or is missing on both.
+    pub fn has_same_file(&self, other: &Self, file: FileId) -> bool {
+        self.get_file(file).map(|file| &file.visible)
+            == other.get_file(file).map(|file| &file.visible)
+    }
+
+    /// Durably replaces `file` with what it reads as in `snapshot`, or removes it if it is missing
+    /// there. No engine may be running on this disk.
+    pub fn restore_file(&mut self, snapshot: &Self, file: FileId) {
+        self.remove_file(file);
+        if let Ok(source) = snapshot.get_file(file) {
+            let inode = self.create_inode(SimulatedFile::from_content(source.visible.clone()));
+            self.entries.insert(file, inode);
+            self.durable_entries.insert(file, inode);
+        }
+    }
+
+    /// Durably removes `file`. No engine may be running on this disk.
+    pub fn remove_file(&mut self, file: FileId) {
+        self.entries.remove(&file);
+        self.durable_entries.remove(&file);
+        self.unsynced_entries.retain(|(other, _)| *other != file);
+    }
+
+    /// Durably inverts one bit of the byte at `offset`, if the file exists.
+    pub fn flip_bit(&mut self, file: FileId, offset: u64) {
+        let bit = self.random.u8(0..8);
+        if let Ok(file) = self.get_file_mut(file) {
+            file.flip_bit(offset, bit);
+        }
+    }
+
+    /// Inverts one random bit in an allocated page of `file`, and returns its byte offset.
+    pub fn corrupt_file(&mut self, file: FileId) -> Option<u64> {
+        let content = self.get_file(file).ok()?.visible.clone();
+        let start = self.random.choice(content.pages.keys())? * PAGE_BYTES as u64;
+        let offset = self.random.u64(start..content.length.min(start + PAGE_BYTES as u64));
+        self.flip_bit(file, offset);
+        Some(offset)
+    }
+
+    fn get_file(&self, file: FileId) -> Result<&SimulatedFile, DiskError> {
+        self.entries.get(&file).map(|inode| &self.inodes[inode]).ok_or(DiskError::NotFound)
+    }
+
+    fn get_file_mut(&mut self, file: FileId) -> Result<&mut SimulatedFile, DiskError> {
+        self.entries
+            .get(&file)
+            .and_then(|inode| self.inodes.get_mut(inode))
+            .ok_or(DiskError::NotFound)
+    }
+
+    fn create_inode(&mut self, file: SimulatedFile) -> u64 {
+        self.next_inode += 1;
+        self.inodes.insert(self.next_inode, file);
+        self.next_inode
+    }
+
+    fn sync_directory(&mut self) {
+        for (file, inode) in self.unsynced_entries.drain(..) {
+            match inode {
+                Some(inode) => self.durable_entries.insert(file, inode),
+                None => self.durable_entries.remove(&file),
+            };
+        }
+        let linked: Vec<_> = self.entries.values().chain(self.durable_entries.values()).collect();
+        self.inodes.retain(|inode, _| linked.contains(&inode));
+    }
+
+    fn write_segments(
+        &mut self,
+        file: FileId,
+        segments: Vec<Segment>,
+        is_durable: bool,
+    ) -> Result<(), DiskError> {
+        let is_failing = std::mem::take(&mut self.faults.fail_next_write);
+        let is_full = self.faults.is_full;
+        for Segment { mut offset, buffers } in segments {
+            for data in buffers {
+                let end = offset + data.len() as u64;
+                let is_aligned = [offset as usize, data.len(), data.as_ptr().addr()]
+                    .iter()
+                    .all(|value| value % PAGE_BYTES == 0);
+                assert!(
+                    file.is_buffered() || is_aligned,
+                    "unaligned direct write to {file} at {offset}"
+                );
+                if is_failing && self.random.bool() {
+                    return Err(DiskError::Device);
+                }
+                let target = self.get_file_mut(file)?;
+                if is_full && !target.visible.is_allocated(offset..end) {
+                    return Err(DiskError::NoSpace);
+                }
+                // A copy, since `data` would keep a whole chunk of the overlay allocated.
+                let data = Bytes::copy_from_slice(&data);
+                target.apply_change(Change::Write { offset, data }, is_durable && !is_failing);
+                offset = end;
+            }
+        }
+        if is_failing { Err(DiskError::Device) } else { Ok(()) }
+    }
+
+    fn set_length(&mut self, file: FileId, length: u64, discard: bool) -> Result<(), DiskError> {
+        if !self.entries.contains_key(&file) {
+            if self.faults.is_full {
+                return Err(DiskError::NoSpace);
+            }
+            let inode = self.create_inode(SimulatedFile::default());
+            self.entries.insert(file, inode);
+            self.unsynced_entries.push((file, Some(inode)));
+        }
+        let target = self.get_file_mut(file)?;
+        if discard {
+            target.apply_change(Change::SetLength(0), false);
+        }
+        target.apply_change(Change::SetLength(length), false);
+        Ok(())
+    }
+
+    fn sync_file(&mut self, file: FileId) -> Result<(), DiskError> {
+        let mut random = self.random.fork();
+        let is_failing = std::mem::take(&mut self.faults.fail_next_sync);
+        let target = self.get_file_mut(file)?;
+        if is_failing {
+            target.drop_unsynced_changes(&mut random, file.is_buffered());
+            return Err(DiskError::Device);
+        }
+        target.sync_changes();
+        Ok(())
+    }
+}
+
+impl Disk for SimulatedDisk {
+    fn list_files(&mut self) -> Result<BTreeMap<FileId, u64>, DiskError> {
+        Ok(self
+            .entries
+            .iter()
+            .map(|(&file, inode)| (file, self.inodes[inode].visible.length))
+            .collect())
+    }
+
+    fn execute_operation(&mut self, operation: Operation) -> Result<Bytes, DiskError> {
+        if let Some(count) = &mut self.faults.remaining_operation_count {
+            *count = count.checked_sub(1).ok_or_else(|| DiskError::Other("interrupted".into()))?;
+        }
+        match operation {
+            Operation::Read { .. } if self.random.u8(0..100) < self.faults.read_error_percent => {
+                return Err(DiskError::Device);
+            }
+            Operation::Read { file, range } => {
+                return Ok(self.get_file(file)?.visible.read_range(range));
+            }
+            Operation::Write { file, segments, is_durable } => {
+                self.write_segments(file, segments, is_durable)?;
+            }
+            Operation::Zero { file, range, keep_allocated } => {
+                self.get_file_mut(file)?.apply_change(Change::Zero(range), false);
+                if keep_allocated && self.faults.is_full {
+                    return Err(DiskError::NoSpace);
+                }
+            }
+            Operation::SetLength { file, length, discard } => {
+                self.set_length(file, length, discard)?
+            }
+            Operation::Sync(file) => self.sync_file(file)?,
+            Operation::SyncDirectory => self.sync_directory(),
+            Operation::Remove(file) | Operation::Orphan(file) => {
+                self.entries.remove(&file);
+                self.unsynced_entries.push((file, None));
+            }
+        }
+        Ok(Bytes::new())
+    }
+
+    fn submit_operations(&mut self, operations: impl Iterator<Item = (OperationId, Operation)>) {
+        self.pending.extend(operations);
+    }
+
+    fn take_completions(&mut self, completions: &mut Vec<Completion>) {
+        completions.append(&mut self.completions);
+    }
+
+    fn wait_for_completion(&mut self) {
+        assert!(self.complete_random_operation(), "waiting for a disk with no pending operation");
+    }
+}
