@@ -23,6 +23,10 @@ pub struct Config {
     /// Serves HTTP on a loopback address, and HTTPS on any other.
     #[serde(default = "get_default_listen_address")]
     pub listen_address: SocketAddr,
+    /// Serves HTTPS on a loopback address too, for a proxy that forwards connections unchanged.
+    /// It is off because loopback traffic does not leave the host (journal/controller.md).
+    #[serde(default)]
+    pub loopback_https: bool,
     /// Serves /metrics and /health over HTTP.
     pub metrics_address: Option<SocketAddr>,
     /// The number of threads of the runtime.

@@ -39,7 +39,10 @@ pub struct Context {
 
 impl Context {
     pub fn check_health(&self) -> Health {
-        if self.watcher.read_state().view.controllers.get(&self.name) == Some(&self.incarnation) {
+        let state = self.watcher.read_state();
+        if state.is_etcd_available
+            && state.view.controllers.get(&self.name) == Some(&self.incarnation)
+        {
             Ok(())
         } else {
             Err("the controller is not registered in etcd; check that etcd is running".into())
@@ -48,7 +51,11 @@ impl Context {
 
     /// Waits until the view shows every write that was committed before this call.
     pub async fn synchronize_view(&self) -> Result<(), Failure> {
-        self.watcher.wait_for_revision(self.metadata.get_revision().await?).await
+        let revision = self.metadata.get_revision().await;
+        if self.watcher.read_state().is_etcd_available != revision.is_ok() {
+            self.watcher.edit_state(|state| state.is_etcd_available = revision.is_ok());
+        }
+        self.watcher.wait_for_revision(revision?).await
     }
 
     /// Like `synchronize_view`, and also updates `View::outdated_reason`.

@@ -16,6 +16,7 @@ mod reconciler;
 mod replicas;
 mod view;
 mod watcher;
+mod web;
 
 use std::{io, net::SocketAddr, sync::Arc, time::Duration};
 
@@ -56,7 +57,9 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
     let credentials = Credentials::load_for(&credentials_dir, Role::Controller, &name)?;
     let token = OperatorToken::load(&credentials_dir)?;
     let wrap_error = |cause| Error::Listen { address: listen_address, cause };
-    let server = Server::bind(listen_address, &credentials).await.map_err(wrap_error)?;
+    let server = Server::bind(listen_address, config.loopback_https, &credentials)
+        .await
+        .map_err(wrap_error)?;
     let endpoint = match config.metrics_address {
         Some(address) => Some(Endpoint::bind(address).await?),
         None => None,

@@ -51,6 +51,10 @@ impl Collector for FleetGauges {
     fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
         let is_elected = self.0.leadership.is_leader();
         let state = self.0.watcher.read_state();
+        let help = "1 while the controller's last request to etcd succeeded";
+        let mut gauge =
+            encoder.encode_descriptor("metadata_available", help, None, MetricType::Gauge)?;
+        gauge.encode_gauge(&u64::from(state.is_etcd_available))?;
         if !state.is_loaded() {
             return Ok(());
         }

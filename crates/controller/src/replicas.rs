@@ -60,12 +60,12 @@ pub async fn query_replica(context: &Context, node: &Name, volume: VolumeId) -> 
 }
 
 /// Queries the volume's assigned nodes, and returns their answers with a record that was read after
-/// them. It starts again a few times if the head or the epoch changed in between.
+/// them. It starts again a few times if the owner or the head changed in between.
 pub async fn survey_volume(
     context: &Context,
     name: &Name,
 ) -> Result<(StoredRecord, BTreeMap<Name, Answer>), Failure> {
-    const MAX_ATTEMPTS: usize = 4;
+    const MAX_ATTEMPTS: usize = 10;
     let mut before = context.read_volume(name).await?.record;
     for _ in 0..MAX_ATTEMPTS {
         let queries = before.assignments.iter().map(async |assignment| {
@@ -75,8 +75,8 @@ pub async fn survey_volume(
         let answers = join_all(queries).await.into_iter().collect();
         let stored = context.read_volume(name).await?;
         let after = &stored.record;
-        if (after.volume.id, after.epoch, &after.head, &after.assignments)
-            == (before.volume.id, before.epoch, &before.head, &before.assignments)
+        if (after.volume.id, after.epoch, &after.owner, &after.head, &after.assignments)
+            == (before.volume.id, before.epoch, &before.owner, &before.head, &before.assignments)
         {
             return Ok((stored, answers));
         }

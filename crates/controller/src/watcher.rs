@@ -35,6 +35,8 @@ pub struct WatchedState {
     pub resync_meter: ResyncMeter,
     /// Nodes that started or lost an assignment since the garbage collector last took this set.
     pub changed_nodes: HashSet<Name>,
+    /// Whether the last synchronization with etcd succeeded.
+    pub is_etcd_available: bool,
     /// 0 until the view is loaded.
     revision: i64,
     node_records: HashMap<Name, NodeRecord>,

@@ -17,7 +17,11 @@ use mirrorvol_core::{
 };
 use utoipa_axum::routes;
 
-use super::{ApiRouter, Reply, lifecycle::read_detached_volume, volumes::read_status};
+use super::{
+    ApiRouter, Reply,
+    lifecycle::{check_detached, read_detached_volume},
+    volumes::read_status,
+};
 use crate::{
     context::Context,
     failure::Failure,
@@ -117,11 +121,9 @@ async fn read_choice(
     node: &Name,
 ) -> Result<(StoredRecord, Choice), Failure> {
     context.metadata.check_cluster().await?;
-    let detached = read_detached_volume(context, name).await?;
+    read_detached_volume(context, name).await?;
     let (stored, answers) = survey_volume(context, name).await?;
-    if stored.record.owner != detached.record.owner {
-        read_detached_volume(context, name).await?;
-    }
+    check_detached(context, &stored.record).await?;
     let assessment = Assessment::new(&context.watcher.read_state().view, &stored.record);
     let choice = evaluate_choice(&Survey::new(&stored.record, answers), &assessment, node)
         .map_err(|error| {

@@ -264,16 +264,21 @@ pub async fn read_detached_volume(context: &Context, name: &Name) -> Result<Stor
     let deadline = Instant::now() + DETACH_TIMEOUT;
     loop {
         let stored = context.read_volume(name).await?;
-        let gateway = stored.record.owner.as_ref().filter(|owner| owner.kind == OwnerKind::Gateway);
-        let Some(gateway) = gateway else { return Ok(stored) };
-        if !context.metadata.is_owner_live(gateway).await? {
-            return Ok(stored);
+        match check_detached(context, &stored.record).await {
+            Ok(()) => return Ok(stored),
+            Err(failure) if Instant::now() >= deadline => return Err(failure),
+            Err(_) => sleep(DETACH_POLL_INTERVAL).await,
         }
-        if Instant::now() >= deadline {
-            let message =
-                format!("volume {name} has a client on {}; disconnect it first", gateway.name);
-            return Err(Failure::new(ErrorCode::Conflict, message));
-        }
-        sleep(DETACH_POLL_INTERVAL).await;
     }
+}
+
+pub async fn check_detached(context: &Context, record: &VolumeRecord) -> Result<(), Failure> {
+    if let Some(owner) = record.owner.as_ref().filter(|owner| owner.kind == OwnerKind::Gateway)
+        && context.metadata.is_owner_live(owner).await?
+    {
+        let message =
+            format!("volume {} has a client on {}; disconnect it first", record.name, owner.name);
+        return Err(Failure::new(ErrorCode::Conflict, message));
+    }
+    Ok(())
 }

@@ -32,7 +32,7 @@ use utoipa::{
 };
 use utoipa_axum::router::OpenApiRouter;
 
-use crate::{context::Context, failure::Failure};
+use crate::{context::Context, failure::Failure, web};
 
 const MAX_CONCURRENT_REQUESTS: usize = 256;
 const HEADER_TIMEOUT: Duration = Duration::from_secs(30);
@@ -55,11 +55,15 @@ pub struct Server {
 }
 
 impl Server {
-    pub async fn bind(address: SocketAddr, credentials: &Credentials) -> io::Result<Self> {
+    pub async fn bind(
+        address: SocketAddr,
+        loopback_https: bool,
+        credentials: &Credentials,
+    ) -> io::Result<Self> {
         let listener = TcpListener::bind(address).await?.into_std()?;
         let build_tls =
             || RustlsConfig::from_config(Arc::new(credentials.build_https_server_config()));
-        let tls = (!address.ip().is_loopback()).then(build_tls);
+        let tls = (loopback_https || !address.ip().is_loopback()).then(build_tls);
         Ok(Self { address: listener.local_addr()?, listener, tls })
     }
 
@@ -115,6 +119,7 @@ fn build_router(context: Arc<Context>, token: OperatorToken) -> Router {
         .route("/openapi.json", get(async move || Json(description)))
         .route("/health", get(get_health))
         .with_state(context)
+        .merge(web::build_router())
         .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
         .layer(middleware::map_response(convert_rejection))
 }

@@ -15,8 +15,12 @@ use utoipa_axum::routes;
 
 use super::{ApiRouter, Reply};
 use crate::{
-    context::Context, failure::Failure, ownership::STEP_TIMEOUT, policy::summary,
-    replicas::list_replicas, view::View,
+    context::Context,
+    failure::Failure,
+    ownership::STEP_TIMEOUT,
+    policy::{assessment::is_marked_outdated, summary},
+    replicas::list_replicas,
+    view::View,
 };
 
 /// A node that is registered, but silent for this long, may be removed.
@@ -89,7 +93,9 @@ async fn remove_node(
     }
     update_node(&context, &name, "removed", |record| record.is_removed = true).await?;
     // The elected controller unassigns it.
-    let is_assigned = |record: &VolumeRecord| record.find_assignment(&name).is_some();
+    let is_assigned = |record: &VolumeRecord| {
+        record.find_assignment(&name).is_some() && !is_marked_outdated(record)
+    };
     context
         .watcher
         .wait_until(STEP_TIMEOUT, |state| {

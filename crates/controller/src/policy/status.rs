@@ -8,6 +8,7 @@ use mirrorvol_core::{
     id::Name,
     record::{Assignment, REPLICA_COUNT},
 };
+use mirrorvol_storage::get_image_path;
 
 use super::assessment::{
     Assessment, find_current_report, find_report, is_head_member, is_metadata_outdated,
@@ -145,7 +146,7 @@ fn describe_replica(
     let node = view.nodes.get(&assignment.node);
     let report = find_current_report(view, record, &assignment.node);
     let progress = report.and_then(|report| report.progress);
-    let image_path = node.map(|node| node.data_dir.join(record.volume.id.to_string()));
+    let image_path = node.map(|node| get_image_path(&node.data_dir, record.volume.id));
     ReplicaStatus {
         node: assignment.node.clone(),
         rack: node.map(|node| node.rack.clone()),
