@@ -28,6 +28,13 @@ pub fn compute_digest(hasher: &BlockHasher, region: &Checksums) -> Checksum {
     Checksum(hasher.compute_digest(&region.0))
 }
 
+/// Returns the digest that a target sends. An unreadable entry is `Checksum::LOST` whatever the
+/// block holds, so a region with one must not match the source's.
+pub fn compute_target_digest(hasher: &BlockHasher, region: &Checksums) -> Checksum {
+    let is_readable = region.iter().all(|checksum| checksum != Checksum::LOST);
+    if is_readable { compute_digest(hasher, region) } else { Checksum::LOST }
+}
+
 pub fn encode_region(index: usize, region: Checksums) -> RegionChecksums {
     if region.iter().all(|checksum| checksum != Checksum::ZERO) {
         return RegionChecksums { index, presence: Bytes::new(), checksums: region };
@@ -40,14 +47,15 @@ pub fn encode_region(index: usize, region: Checksums) -> RegionChecksums {
     RegionChecksums { index, presence: presence.into(), checksums }
 }
 
-/// Returns the offsets at which the regions differ, or `None` if `source` is malformed.
+/// Returns the offsets at which the regions may differ, or `None` if `source` is malformed.
 pub fn find_differences(source: &RegionChecksums, target: &Checksums) -> Option<Vec<u64>> {
     let mut stored = source.checksums.iter();
     let mut offsets = Vec::new();
     for (offset, checksum) in target.iter().enumerate() {
         let is_stored =
             source.presence.is_empty() || source.presence.get(offset / 8)? >> (offset % 8) & 1 == 1;
-        if checksum != if is_stored { stored.next()? } else { Checksum::ZERO } {
+        let source_checksum = if is_stored { stored.next()? } else { Checksum::ZERO };
+        if checksum != source_checksum || checksum == Checksum::LOST {
             offsets.push(offset as u64);
         }
     }
@@ -57,6 +65,7 @@ pub fn find_differences(source: &RegionChecksums, target: &Checksums) -> Option<
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::block::ChecksumKey;
 
     fn build_region(values: &[u128]) -> Checksums {
         values.iter().map(|&value| Checksum(value)).collect()
@@ -68,6 +77,14 @@ mod tests {
         assert_eq!(source.checksums, build_region(&[7, 9]));
         let target = build_region(&[5, 7, 0, 0, 0, 0, 0, 0, 0]);
         assert_eq!(find_differences(&source, &target), Some(vec![0, 8]));
+    }
+
+    #[test]
+    fn unreadable_entries_are_not_equal() {
+        let region = build_region(&[7, Checksum::LOST.0]);
+        let hasher = BlockHasher::new(ChecksumKey(1));
+        assert_ne!(compute_target_digest(&hasher, &region), compute_digest(&hasher, &region));
+        assert_eq!(find_differences(&encode_region(0, region.clone()), &region), Some(vec![1]));
     }
 
     #[test]

@@ -14,7 +14,7 @@ use std::{
 use super::{
     DurableAction, Node, NodeAction,
     admission::Admission,
-    comparison::{compute_digest, find_differences, split_regions},
+    comparison::{compute_target_digest, find_differences, split_regions},
     pacer::{Direction, Pacer, Permit, compute_cost},
     require,
 };
@@ -523,7 +523,7 @@ impl<S: Store> Node<S> {
         let (hasher, extents) = (&self.sessions[&volume].hasher, comparison.extents.clone());
         let checksums = comparison.parts[0].as_ref().expect("all parts were read");
         let regions = split_regions(&extents, checksums);
-        let digests = regions.map(|(_, region)| compute_digest(hasher, &region)).collect();
+        let digests = regions.map(|(_, region)| compute_target_digest(hasher, &region)).collect();
         let min_sequence = comparison.sequence;
         self.send_to_source(volume, id, min_sequence, PeerRequest::Compare { extents, digests });
     }
