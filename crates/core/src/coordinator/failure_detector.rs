@@ -25,15 +25,17 @@ pub struct LagTimers {
 #[derive(Clone, Default, Hash)]
 struct StallTimer<T> {
     progress: T,
-    stalled: Duration,
+    /// `None` unless the previous update found the replica lagging.
+    stalled: Option<Duration>,
 }
 
 impl<T: PartialEq> StallTimer<T> {
     fn update(&mut self, progress: T, is_lagging: bool, elapsed: Duration) -> Duration {
-        let is_stalled = is_lagging && progress == self.progress;
-        self.stalled = if is_stalled { self.stalled + elapsed } else { Duration::ZERO };
+        // The lag may have begun just now, so the time before it is first seen does not count.
+        let continued = self.stalled.filter(|_| progress == self.progress);
+        self.stalled = is_lagging.then(|| continued.map_or(Duration::ZERO, |time| time + elapsed));
         self.progress = progress;
-        self.stalled
+        self.stalled.unwrap_or_default()
     }
 }
 
