@@ -118,7 +118,8 @@ pub struct ResyncPlan {
     pub common_sequence: Option<u64>,
     /// Whether to compare the clean regions too.
     pub audit: bool,
-    /// Blocks without a valid copy on any current replica. The target marks them as lost.
+    /// Blocks that have no valid copy, or that the owner is about to rewrite. If the source's copy
+    /// is corrupt, the target marks the block as lost and continues.
     pub lost_blocks: Vec<u64>,
 }
 

@@ -244,10 +244,13 @@ impl Coordinator {
     /// Keeps a read that no member can serve now, or fails it if none ever will.
     fn defer_read(&mut self, id: u64) {
         let read = &self.reads.pending[&id];
-        let mut members = self.sessions.iter().filter(|session| self.is_head_member(session));
-        if read.excluded_nodes.is_empty()
-            || !members.all(|member| read.excluded_nodes.contains(&member.node))
-        {
+        // A member that needs a resync cannot supply the block, and its resync needs the block too.
+        let may_have_copy = |session: &Session| {
+            self.is_head_member(session)
+                && !read.excluded_nodes.contains(&session.node)
+                && session.get_open().is_none_or(|open| !self.is_outdated(open))
+        };
+        if read.excluded_nodes.is_empty() || self.sessions.iter().any(may_have_copy) {
             return self.reads.unsent.push_back(id);
         }
         let read = self.reads.remove_read(id).expect("the read is pending");

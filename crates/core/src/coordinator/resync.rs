@@ -68,14 +68,19 @@ impl Coordinator {
         self.list_sources().count()
     }
 
-    pub(super) fn is_resync_possible(&self, session: &Session) -> bool {
-        let is_behind = |open: &OpenSession| match open.verdict {
+    /// Returns whether the replica can become current only through a resync.
+    pub(super) fn is_outdated(&self, open: &OpenSession) -> bool {
+        match open.verdict {
+            _ if matches!(open.role, Role::Following) => false,
             Verdict::Blank | Verdict::Behind { .. } => true,
             Verdict::HoldsHead => open.summary.sequence < self.window.get_acked_sequence(),
             _ => false,
-        };
+        }
+    }
+
+    pub(super) fn is_resync_possible(&self, session: &Session) -> bool {
         self.proof == Proof::Adopted
-            && session.get_open().is_some_and(|open| !open.is_full && is_behind(open))
+            && session.get_open().is_some_and(|open| !open.is_full && self.is_outdated(open))
             && !self.is_surplus(session)
             && self.count_sources() > 0
     }

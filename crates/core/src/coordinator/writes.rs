@@ -106,8 +106,13 @@ impl Writes {
         self.repairs.len()
     }
 
+    /// Returns the blocks that a resync must not wait for: those without a valid copy, and those
+    /// whose repair is ready. Such a repair may itself be waiting for the target to join.
     pub fn list_lost_blocks(&self) -> Vec<u64> {
-        self.lost_blocks.iter().copied().collect()
+        let is_fetched = |block: &&u64| {
+            self.pins.get(block).is_some_and(|pin| matches!(pin.content, PinContent::Known(_)))
+        };
+        self.lost_blocks.iter().chain(self.repairs.iter().filter(is_fetched)).copied().collect()
     }
 
     /// Accounts for a write that is being sequenced.
