@@ -1,0 +1,292 @@
+//! Gateways and controllers: the driver around each `Coordinator`.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use mirrorvol_core::{
+    coordinator::{Action, CloseReason, Coordinator, RequestId},
+    id::{Incarnation, OwnerId},
+    message::Reply,
+    record::{Owner, OwnerKind, SwapOutcome},
+    store::Store,
+};
+
+use super::{Call, Channel, Cluster, Message, Notification, Process};
+use crate::{
+    naming::{HostIndex, NodeIndex, VolumeIndex, create_name, get_node_index, get_node_name},
+    oracle::Operation,
+    violation::{CheckResult, ensure},
+};
+
+#[derive(Clone, Copy, Debug, Hash)]
+enum CallKind {
+    Swap,
+    Read,
+}
+
+#[derive(Clone, Hash)]
+struct ActiveOwner {
+    coordinator: Coordinator,
+    id: OwnerId,
+    /// The epoch that it has acquired or tries to acquire.
+    epoch: u64,
+    is_releasing: bool,
+    awaited_calls: BTreeMap<u32, CallKind>,
+    requests: BTreeSet<RequestId>,
+    /// Clients that have left. The coordinator may still complete their requests.
+    departed_clients: BTreeSet<u64>,
+}
+
+#[derive(Clone, Hash)]
+pub(super) struct Host {
+    kind: OwnerKind,
+    volume: VolumeIndex,
+    incarnation: u64,
+    owner_count: u64,
+    call_count: u32,
+    owner: Option<ActiveOwner>,
+}
+
+impl Host {
+    pub fn new(kind: OwnerKind, volume: VolumeIndex) -> Self {
+        Self { kind, volume, incarnation: 1, owner_count: 0, call_count: 0, owner: None }
+    }
+}
+
+impl<S: Store> Cluster<S> {
+    pub fn get_host_volume(&self, host: HostIndex) -> VolumeIndex {
+        self.hosts[host].volume
+    }
+
+    pub fn list_hosts(&self, volume: VolumeIndex, kind: OwnerKind) -> Vec<HostIndex> {
+        let is_match = |host: &Host| host.volume == volume && host.kind == kind;
+        (0..self.hosts.len()).filter(|&host| is_match(&self.hosts[host])).collect()
+    }
+
+    pub fn get_coordinator(&self, host: HostIndex) -> Option<&Coordinator> {
+        self.hosts[host].owner.as_ref().map(|owner| &owner.coordinator)
+    }
+
+    pub fn is_releasing(&self, host: HostIndex) -> bool {
+        self.hosts[host].owner.as_ref().is_some_and(|owner| owner.is_releasing)
+    }
+
+    pub fn count_requests(&self, host: HostIndex, client: u64) -> usize {
+        let requests = self.hosts[host].owner.iter().flat_map(|owner| &owner.requests);
+        requests.filter(|id| id.client == client).count()
+    }
+
+    /// Returns the host whose running coordinator the record names as the owner.
+    pub fn find_owner(&self, volume: VolumeIndex) -> Option<HostIndex> {
+        let id = self.get_record(volume).owner.as_ref()?.id;
+        self.hosts.iter().position(|host| host.owner.as_ref().is_some_and(|owner| owner.id == id))
+    }
+
+    /// Starts a takeover on a host without a coordinator. It force-promotes `promoted_node`.
+    pub fn start_owner(
+        &mut self,
+        host: HostIndex,
+        promoted_node: Option<NodeIndex>,
+    ) -> CheckResult {
+        let stored = self.read_record(self.hosts[host].volume);
+        let state = &mut self.hosts[host];
+        assert!(state.owner.is_none(), "host {host} already has a coordinator");
+        state.owner_count += 1;
+        let id = OwnerId((host as u64) << 32 | state.owner_count);
+        let name = create_name(format!("host{host}"));
+        let incarnation = Incarnation(state.incarnation);
+        let owner = Owner { kind: state.kind, name, incarnation, id };
+        let (config, epoch) = (self.coordinator_config.clone(), stored.record.epoch + 1);
+        let coordinator = match promoted_node.map(get_node_name) {
+            Some(node) => Coordinator::new_promotion(config, owner, stored, node, self.now),
+            None => Coordinator::new(config, owner, stored, self.now),
+        };
+        state.owner = Some(ActiveOwner {
+            coordinator,
+            id,
+            epoch,
+            is_releasing: false,
+            awaited_calls: BTreeMap::new(),
+            requests: BTreeSet::new(),
+            departed_clients: BTreeSet::new(),
+        });
+        self.flush_host(host)
+    }
+
+    pub fn release_owner(&mut self, host: HostIndex) -> CheckResult {
+        if let Some(owner) = self.hosts[host].owner.as_mut().filter(|owner| !owner.is_releasing) {
+            owner.is_releasing = true;
+            owner.coordinator.release(self.now);
+        }
+        self.flush_host(host)
+    }
+
+    /// Kills the process. The next `start_owner` runs in a new one.
+    pub fn crash_host(&mut self, host: HostIndex, count_survivors: impl FnMut(usize) -> usize) {
+        self.hosts[host].incarnation += 1;
+        self.network.disconnect_process(Process::Host(host), count_survivors);
+        self.close_owner(host, None);
+    }
+
+    fn close_owner(&mut self, host: HostIndex, reason: Option<CloseReason>) {
+        let Some(owner) = self.hosts[host].owner.take() else { return };
+        let oracle = &mut self.volumes[self.hosts[host].volume].oracle;
+        let requests = owner.requests.into_iter();
+        let unanswered = requests.map(|id| (id, oracle.abandon_request(id))).collect();
+        self.notifications.push((host, Notification::Closed { reason, unanswered }));
+    }
+
+    /// Requires a coordinator on `host`. `flush_process` must follow.
+    pub fn submit_operation(
+        &mut self,
+        host: HostIndex,
+        client: u64,
+        operation: Operation,
+    ) -> RequestId {
+        let Host { volume, owner, .. } = &mut self.hosts[host];
+        let owner = owner.as_mut().expect("the host has a coordinator");
+        let (tag, request) = self.volumes[*volume].oracle.start_request(operation, owner.epoch);
+        let id = RequestId { client, tag };
+        owner.requests.insert(id);
+        owner.coordinator.submit_request(id, request, self.now);
+        id
+    }
+
+    /// The client leaves, unnoticed by its gateway. Returns the requests that it has to resend.
+    pub fn disconnect_client(&mut self, host: HostIndex, client: u64) -> Vec<Operation> {
+        let Host { volume, owner: Some(owner), .. } = &mut self.hosts[host] else {
+            return Vec::new();
+        };
+        owner.departed_clients.insert(client);
+        let oracle = &mut self.volumes[*volume].oracle;
+        let requests = owner.requests.extract_if(.., |id| id.client == client);
+        requests.map(|id| oracle.abandon_request(id)).collect()
+    }
+
+    /// The gateway notices the clients that have left, as it must before it accepts another.
+    pub fn cancel_departed_clients(&mut self, host: HostIndex) -> CheckResult {
+        self.flush_host(host)?;
+        if let Some(owner) = &mut self.hosts[host].owner {
+            for client in std::mem::take(&mut owner.departed_clients) {
+                owner.coordinator.cancel_client(client);
+            }
+        }
+        self.flush_host(host)
+    }
+
+    pub fn is_call_awaited(&self, call: Call) -> bool {
+        let owner = self.hosts[call.host].owner.as_ref();
+        owner.is_some_and(|owner| owner.awaited_calls.contains_key(&call.number))
+    }
+
+    /// Reports a timeout to the caller. A request that is still in transit stays there.
+    pub fn time_out_call(&mut self, call: Call) -> CheckResult {
+        let Some(owner) = &mut self.hosts[call.host].owner else { return Ok(()) };
+        self.network.pop_message(Channel::MetadataReply(call));
+        match owner.awaited_calls.remove(&call.number) {
+            Some(CallKind::Swap) => {
+                owner.coordinator.handle_swap_outcome(SwapOutcome::Unknown, self.now)
+            }
+            Some(CallKind::Read) => owner.coordinator.handle_record_read(Err(()), self.now),
+            None => {}
+        }
+        self.flush_host(call.host)
+    }
+
+    pub(super) fn tick_host(&mut self, host: HostIndex) {
+        if let Some(owner) = &mut self.hosts[host].owner {
+            owner.coordinator.handle_tick(self.now);
+        }
+    }
+
+    pub(super) fn deliver_to_host(&mut self, host: HostIndex, channel: Channel, message: Message) {
+        let Some(ActiveOwner { coordinator, awaited_calls, .. }) = &mut self.hosts[host].owner
+        else {
+            return;
+        };
+        let now = self.now;
+        match (channel, message) {
+            (Channel::Replies(connection), Message::Reply(Reply::Owner { session, body, .. })) => {
+                coordinator.handle_reply(&get_node_name(connection.node), session, body, now);
+            }
+            (Channel::Replies(connection), Message::Closed) => {
+                coordinator.handle_link_failure(&get_node_name(connection.node), now);
+            }
+            (Channel::Watch(_), Message::Record(stored)) => {
+                coordinator.handle_record_change(Some(*stored), now);
+            }
+            (Channel::MetadataReply(call), message) => {
+                match (awaited_calls.remove(&call.number), message) {
+                    (Some(_), Message::SwapOutcome(outcome)) => {
+                        coordinator.handle_swap_outcome(outcome, now)
+                    }
+                    (Some(_), Message::Record(stored)) => {
+                        coordinator.handle_record_read(Ok(Some(*stored)), now)
+                    }
+                    _ => {}
+                }
+            }
+            (channel, message) => unreachable!("host {host} received {message:?} on {channel:?}"),
+        }
+    }
+
+    pub(super) fn flush_host(&mut self, host: HostIndex) -> CheckResult {
+        while let Some(action) =
+            self.hosts[host].owner.as_mut().and_then(|owner| owner.coordinator.poll_action())
+        {
+            self.perform_action(host, action)?;
+        }
+        Ok(())
+    }
+
+    fn perform_action(&mut self, host: HostIndex, action: Action) -> CheckResult {
+        let Host { volume, owner, .. } = &mut self.hosts[host];
+        let owner = owner.as_mut().expect("the action came from this coordinator");
+        let oracle = &mut self.volumes[*volume].oracle;
+        match action {
+            Action::Send { node, request } => {
+                let node = get_node_index(&node);
+                self.network.send_request(
+                    Process::Host(host),
+                    node,
+                    self.nodes[node].is_running(),
+                    request,
+                );
+            }
+            Action::SwapRecord { expected_revision, record } => {
+                self.start_call(
+                    host,
+                    CallKind::Swap,
+                    Message::SwapRecord { expected_revision, record },
+                );
+            }
+            Action::ReadRecord => self.start_call(host, CallKind::Read, Message::ReadRecord),
+            Action::Complete { id, .. } if owner.departed_clients.contains(&id.client) => {}
+            Action::Complete { id, result } => {
+                owner.requests.remove(&id);
+                oracle.check_reply(id, &result)?;
+                self.notifications.push((host, Notification::Completed { id, result }));
+            }
+            Action::Report(event) => self.notifications.push((host, Notification::Reported(event))),
+            Action::Close(reason) => {
+                let is_explained = match reason {
+                    CloseReason::Released => owner.is_releasing,
+                    CloseReason::Contended => oracle.get_record().epoch >= owner.epoch,
+                    CloseReason::Fenced => oracle.get_record().epoch > owner.epoch,
+                    CloseReason::PromotionFailed { .. } => true,
+                    _ => false,
+                };
+                ensure!(is_explained, UnexpectedError, "host {host} closed: {reason}");
+                self.close_owner(host, Some(reason));
+            }
+        }
+        Ok(())
+    }
+
+    fn start_call(&mut self, host: HostIndex, kind: CallKind, message: Message) {
+        let Host { call_count, owner, .. } = &mut self.hosts[host];
+        *call_count += 1;
+        owner.as_mut().expect("the caller is running").awaited_calls.insert(*call_count, kind);
+        let call = Call { host, number: *call_count };
+        self.network.push_message(Channel::MetadataRequest(call), message);
+    }
+}

@@ -1,0 +1,74 @@
+//! The metadata store: one linearizable register per volume, with compare-and-swap and watches.
+
+use mirrorvol_core::{
+    record::{StoredRecord, SwapOutcome, VolumeRecord},
+    store::Store,
+};
+
+use super::{Call, Channel, Cluster, Message};
+use crate::{
+    naming::{VolumeIndex, get_node_index},
+    oracle::DataLoss,
+    violation::CheckResult,
+};
+
+impl<S: Store> Cluster<S> {
+    pub fn get_record(&self, volume: VolumeIndex) -> &VolumeRecord {
+        self.volumes[volume].oracle.get_record()
+    }
+
+    pub fn read_record(&self, volume: VolumeIndex) -> StoredRecord {
+        let revision = self.volumes[volume].revision;
+        StoredRecord { revision, record: self.get_record(volume).clone() }
+    }
+
+    /// Changes the record atomically, as the controller does for an operator.
+    pub fn update_record(
+        &mut self,
+        volume: VolumeIndex,
+        update: impl FnOnce(&mut VolumeRecord),
+    ) -> CheckResult {
+        let mut record = self.get_record(volume).clone();
+        update(&mut record);
+        record.version += 1;
+        let members = record.head.iter().flat_map(|head| &head.members);
+        for member in members.filter(|member| record.find_assignment(&member.node).is_none()) {
+            let oracle = &mut self.volumes[volume].oracle;
+            oracle.record_data_loss(get_node_index(&member.node), DataLoss::Detectable);
+        }
+        self.write_record(volume, &record)
+    }
+
+    fn write_record(&mut self, volume: VolumeIndex, record: &VolumeRecord) -> CheckResult {
+        self.volumes[volume].revision += 1;
+        self.volumes[volume].oracle.check_record(record)?;
+        for host in 0..self.hosts.len() {
+            if self.get_host_volume(host) == volume && self.get_coordinator(host).is_some() {
+                let stored = Box::new(self.read_record(volume));
+                self.network.push_message(Channel::Watch(host), Message::Record(stored));
+            }
+        }
+        Ok(())
+    }
+
+    /// A call takes effect even if its caller has timed out or crashed.
+    pub(super) fn execute_call(&mut self, call: Call, message: Message) -> CheckResult {
+        let volume = self.get_host_volume(call.host);
+        let reply = match message {
+            Message::SwapRecord { expected_revision, record }
+                if expected_revision == self.volumes[volume].revision =>
+            {
+                self.write_record(volume, &record)?;
+                Message::SwapOutcome(SwapOutcome::Written { revision: expected_revision + 1 })
+            }
+            Message::SwapRecord { .. } => {
+                Message::SwapOutcome(SwapOutcome::Conflict(Some(self.read_record(volume).into())))
+            }
+            _ => Message::Record(self.read_record(volume).into()),
+        };
+        if self.is_call_awaited(call) {
+            self.network.push_message(Channel::MetadataReply(call), reply);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,184 @@
+//! The production coordinators and nodes, joined by a network and a metadata store.
+//!
+//! A `Cluster` makes no choices. The seeded simulation, the scripted scenarios and the exhaustive
+//! search decide which message is delivered next, how time passes, and which fault occurs.
+
+mod hosts;
+mod metadata;
+mod network;
+mod nodes;
+
+use std::{
+    hash::{Hash, Hasher},
+    time::Duration,
+};
+
+use mirrorvol_core::{
+    block::ChecksumKey,
+    coordinator::{CloseReason, CoordinatorConfig, Event, IoError, IoReply, RequestId},
+    id::VolumeId,
+    node::NodeConfig,
+    record::{OwnerKind, VolumeRecord},
+    replica::VolumeDescriptor,
+    store::Store,
+};
+
+pub use self::network::{Call, Channel, Connection, Message, Network, Process};
+use self::{hosts::Host, nodes::NodeProcess};
+use crate::{
+    content::Layout,
+    naming::{HostIndex, NodeIndex, VolumeIndex, create_name, get_node_name},
+    oracle::{Operation, Oracle},
+    violation::CheckResult,
+};
+
+#[derive(Clone, Debug)]
+pub struct ClusterConfig {
+    pub node_count: usize,
+    /// The id of each volume must be its index.
+    pub volumes: Vec<(VolumeRecord, Layout)>,
+    /// Each host owns at most one volume, always the same.
+    pub hosts: Vec<(OwnerKind, VolumeIndex)>,
+    pub coordinator: CoordinatorConfig,
+    pub node: NodeConfig,
+}
+
+pub fn create_record(
+    volume: VolumeIndex,
+    size_bytes: u64,
+    min_write_replicas: usize,
+    nodes: &[NodeIndex],
+) -> VolumeRecord {
+    let id = VolumeId(volume as u64);
+    let descriptor = VolumeDescriptor { id, size_bytes, checksum_key: ChecksumKey(id.0.into()) };
+    let nodes = nodes.iter().map(|&node| get_node_name(node));
+    VolumeRecord::new(create_name(format!("volume{volume}")), descriptor, min_write_replicas, nodes)
+}
+
+/// What a host's clients and its operator observe.
+#[derive(Clone, Debug)]
+pub enum Notification {
+    Completed {
+        id: RequestId,
+        result: Result<IoReply, IoError>,
+    },
+    /// The owner has ended, and so have its clients' connections. `reason` is `None` for a crash.
+    Closed {
+        reason: Option<CloseReason>,
+        unanswered: Vec<(RequestId, Operation)>,
+    },
+    Reported(Event),
+}
+
+#[derive(Clone, Debug, Hash)]
+struct Volume {
+    /// It holds the record.
+    oracle: Oracle,
+    revision: i64,
+}
+
+#[derive(Clone)]
+pub struct Cluster<S: Store> {
+    pub now: Duration,
+    pub network: Network,
+    /// For the scheduler to drain.
+    pub notifications: Vec<(HostIndex, Notification)>,
+    coordinator_config: CoordinatorConfig,
+    node_config: NodeConfig,
+    volumes: Vec<Volume>,
+    hosts: Vec<Host>,
+    nodes: Vec<NodeProcess<S>>,
+}
+
+/// Omits the configuration and the outputs that the scheduler drains.
+impl<S: Store + Hash> Hash for Cluster<S> {
+    fn hash<H: Hasher>(&self, hasher: &mut H) {
+        (self.now, &self.network, &self.volumes, &self.hosts, &self.nodes).hash(hasher);
+    }
+}
+
+impl<S: Store> Cluster<S> {
+    /// No node and no owner is running yet.
+    pub fn new(config: ClusterConfig) -> Self {
+        let ClusterConfig { node_count, volumes, hosts, coordinator, node } = config;
+        let create_volume = |(record, layout)| Volume {
+            oracle: Oracle::new(layout, record, node_count),
+            revision: 1,
+        };
+        Self {
+            now: Duration::ZERO,
+            network: Network::default(),
+            notifications: Vec::new(),
+            coordinator_config: coordinator,
+            node_config: node,
+            volumes: volumes.into_iter().map(create_volume).collect(),
+            hosts: hosts.into_iter().map(|(kind, volume)| Host::new(kind, volume)).collect(),
+            nodes: (0..node_count).map(|_| NodeProcess::default()).collect(),
+        }
+    }
+
+    pub fn get_oracle(&self, volume: VolumeIndex) -> &Oracle {
+        &self.volumes[volume].oracle
+    }
+
+    pub fn iterate_oracles_mut(&mut self) -> impl Iterator<Item = &mut Oracle> {
+        self.volumes.iter_mut().map(|volume| &mut volume.oracle)
+    }
+
+    pub fn get_oracle_mut(&mut self, volume: VolumeIndex) -> &mut Oracle {
+        &mut self.volumes[volume].oracle
+    }
+
+    pub fn get_volume_count(&self) -> usize {
+        self.volumes.len()
+    }
+
+    pub fn iterate_processes(&self) -> impl Iterator<Item = Process> + use<S> {
+        (0..self.hosts.len()).map(Process::Host).chain((0..self.nodes.len()).map(Process::Node))
+    }
+
+    /// Returns whether the receiver applies backpressure to `channel`.
+    pub fn is_backpressured(&self, channel: Channel) -> bool {
+        let Channel::Requests(connection) = channel else { return false };
+        self.get_node(connection.node).is_some_and(|node| !node.can_accept())
+    }
+
+    /// Hands the first message of `channel` to its receiver. `flush_process` must follow.
+    pub fn deliver_message(&mut self, channel: Channel) -> CheckResult {
+        let Some(message) = self.network.pop_message(channel) else { return Ok(()) };
+        match (channel, channel.get_ends().1) {
+            (Channel::MetadataRequest(call), _) => return self.execute_call(call, message),
+            (_, Process::Host(host)) => self.deliver_to_host(host, channel, message),
+            (_, Process::Node(node)) => self.deliver_to_node(node, channel, message),
+            (_, Process::Metadata) => {
+                unreachable!("{channel:?} does not end at the metadata store")
+            }
+        }
+        Ok(())
+    }
+
+    pub fn get_deadline(&self, process: Process) -> Option<Duration> {
+        match process {
+            Process::Host(host) => self.get_coordinator(host).map(|owner| owner.get_deadline()),
+            Process::Node(node) => self.get_node(node)?.get_deadline(),
+            Process::Metadata => None,
+        }
+    }
+
+    /// Runs the timers of `process`, whose deadline has passed.
+    pub fn tick_process(&mut self, process: Process) -> CheckResult {
+        if let Process::Host(host) = process {
+            self.tick_host(host);
+        }
+        self.flush_process(process)
+    }
+
+    /// Performs and checks the actions that `process` has emitted since its last flush.
+    pub fn flush_process(&mut self, process: Process) -> CheckResult {
+        match process {
+            Process::Host(host) => self.flush_host(host),
+            Process::Node(node) => self.flush_node(node),
+            Process::Metadata => Ok(()),
+        }
+    }
+}

@@ -1,0 +1,176 @@
+//! Storage nodes: the driver around each `Node`.
+
+use mirrorvol_core::{
+    id::{Incarnation, VolumeId},
+    lineage::Member,
+    message::{AdminRequest, OwnerReply, PeerReply, Reply, Request},
+    node::{Node, NodeAction},
+    replica::Replica,
+    store::Store,
+};
+
+use super::{Channel, Cluster, Connection, Message, Process};
+use crate::{
+    naming::{HostIndex, NodeIndex, VolumeIndex, get_node_index, get_node_name},
+    observed_store::ObservedStore,
+    oracle::ReplicaSnapshot,
+    violation::{CheckResult, ensure},
+};
+
+#[derive(Clone, Hash)]
+pub(super) struct NodeProcess<S: Store> {
+    start_count: u64,
+    node: Option<Node<ObservedStore<S>>>,
+    audit_mismatch_count: u64,
+}
+
+impl<S: Store> Default for NodeProcess<S> {
+    fn default() -> Self {
+        Self { start_count: 0, node: None, audit_mismatch_count: 0 }
+    }
+}
+
+impl<S: Store> NodeProcess<S> {
+    pub fn is_running(&self) -> bool {
+        self.node.is_some()
+    }
+}
+
+impl<S: Store> Cluster<S> {
+    pub fn get_node_count(&self) -> usize {
+        self.nodes.len()
+    }
+
+    pub fn get_node(&self, node: NodeIndex) -> Option<&Node<ObservedStore<S>>> {
+        self.nodes[node].node.as_ref()
+    }
+
+    /// Returns whether the process that `member` names is still running.
+    pub fn is_member_running(&self, member: &Member) -> bool {
+        let node = get_node_index(&member.node);
+        self.nodes[node].is_running() && self.get_incarnation(node) == member.incarnation
+    }
+
+    fn get_incarnation(&self, node: NodeIndex) -> Incarnation {
+        Incarnation((node as u64) << 32 | self.nodes[node].start_count)
+    }
+
+    pub fn get_store_mut(&mut self, node: NodeIndex) -> Option<&mut S> {
+        self.nodes[node].node.as_mut().map(|node| &mut node.get_store_mut().inner)
+    }
+
+    /// Returns the replica, if its node is running.
+    pub fn get_replica(&self, node: NodeIndex, volume: VolumeIndex) -> Option<&Replica> {
+        self.get_node(node)?.get_store().get_replica(VolumeId(volume as u64))
+    }
+
+    /// Starts a process on a recovered `store`. `recovered` has one entry per volume.
+    pub fn start_node(
+        &mut self,
+        node: NodeIndex,
+        store: S,
+        recovered: Vec<Option<ReplicaSnapshot>>,
+    ) -> CheckResult {
+        let process = &mut self.nodes[node];
+        assert!(!process.is_running(), "node {node} is already running");
+        process.start_count += 1;
+        let incarnation = self.get_incarnation(node);
+        let process = &mut self.nodes[node];
+        for (volume, snapshot) in self.volumes.iter_mut().zip(recovered) {
+            volume.oracle.check_recovery(node, incarnation.0, snapshot)?;
+        }
+        let (config, store) = (self.node_config.clone(), ObservedStore::new(store));
+        process.node = Some(Node::new(config, get_node_name(node), incarnation, store));
+        process.audit_mismatch_count = 0;
+        self.flush_node(node)
+    }
+
+    /// Kills the process.
+    pub fn stop_node(
+        &mut self,
+        node: NodeIndex,
+        count_survivors: impl FnMut(usize) -> usize,
+    ) -> CheckResult {
+        self.check_store(node)?;
+        self.nodes[node].node = None;
+        self.network.disconnect_process(Process::Node(node), count_survivors);
+        Ok(())
+    }
+
+    /// Sends a request as the controller on `host` does. The reply is dropped.
+    pub fn send_admin_request(&mut self, host: HostIndex, node: NodeIndex, body: AdminRequest) {
+        let (request, is_running) = (Request::Admin { id: 0, body }, self.nodes[node].is_running());
+        self.network.send_request(Process::Host(host), node, is_running, request);
+    }
+
+    pub(super) fn deliver_to_node(&mut self, index: NodeIndex, channel: Channel, message: Message) {
+        let node = self.nodes[index].node.as_mut().expect("a stopped node has no messages");
+        let now = self.now;
+        match (channel, message) {
+            (Channel::Requests(connection), Message::Request(request)) => {
+                node.handle_request(connection.to_id(), request, now);
+            }
+            (Channel::Requests(connection), Message::Closed) => {
+                node.handle_connection_closed(connection.to_id());
+            }
+            (Channel::Replies(connection), Message::Reply(reply)) => {
+                node.handle_peer_reply(&get_node_name(connection.node), reply, now);
+            }
+            (Channel::Replies(connection), Message::Closed) => {
+                node.handle_link_failure(&get_node_name(connection.node), now);
+            }
+            (channel, message) => unreachable!("node {index} received {message:?} on {channel:?}"),
+        }
+    }
+
+    pub(super) fn flush_node(&mut self, index: NodeIndex) -> CheckResult {
+        let Some(node) = &mut self.nodes[index].node else { return Ok(()) };
+        node.advance(self.now);
+        self.check_store(index)?;
+        while let Some(action) = self.nodes[index].node.as_mut().and_then(Node::poll_action) {
+            match action {
+                NodeAction::Reply { reply: Reply::Admin { .. }, .. } => {}
+                NodeAction::Reply { connection, reply } => {
+                    self.check_reply(index, &reply)?;
+                    self.network.send_reply(Connection::from_id(connection, index), reply);
+                }
+                NodeAction::Send { node, request } => {
+                    let peer = get_node_index(&node);
+                    let is_running = self.nodes[peer].is_running();
+                    self.network.send_request(Process::Node(index), peer, is_running, request);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn check_reply(&self, node: NodeIndex, reply: &Reply) -> CheckResult {
+        let (volume, is_client_read) = match reply {
+            Reply::Owner { volume, body: OwnerReply::Read { .. }, .. } => (volume, true),
+            Reply::Peer { volume, body, .. } if !matches!(body, PeerReply::Refused(_)) => {
+                (volume, false)
+            }
+            _ => return Ok(()),
+        };
+        self.get_oracle(volume.0 as usize).check_source(node, is_client_read)
+    }
+
+    fn check_store(&mut self, index: NodeIndex) -> CheckResult {
+        let NodeProcess { node: Some(node), audit_mismatch_count, .. } = &mut self.nodes[index]
+        else {
+            return Ok(());
+        };
+        for change in node.get_store_mut().changes.drain(..) {
+            self.volumes[change.volume.0 as usize].oracle.check_change(index, change)?;
+        }
+        for volume in &mut self.volumes {
+            volume.oracle.record_durable_index(index, node.get_store().get_durable_index());
+        }
+        let count = node.get_statistics().bitmap_audit_mismatch_count;
+        if std::mem::replace(audit_mismatch_count, count) < count {
+            let is_explained = self.volumes.iter().any(|volume| volume.oracle.has_corruption());
+            ensure!(is_explained, BitmapAudit, "node {index} counts {count} mismatches");
+        }
+        Ok(())
+    }
+}

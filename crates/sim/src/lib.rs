@@ -1,0 +1,16 @@
+//! A deterministic simulator and an exhaustive checker for the production protocol and storage.
+//!
+//! - `cluster` joins the production state machines, and `oracle` checks their every step.
+//! - `simulation` adds time, disks and faults, and `swarm` drives it from a seed.
+//! - `search` explores every interleaving within small bounds.
+
+pub mod cluster;
+pub mod content;
+pub mod naming;
+pub mod observed_store;
+pub mod oracle;
+pub mod search;
+pub mod simulation;
+pub mod swarm;
+pub mod trace;
+pub mod violation;

@@ -1,0 +1,107 @@
+//! A `Store` that reports every change to the oracle.
+
+use std::hash::{Hash, Hasher};
+
+use mirrorvol_core::{
+    block::Extent,
+    id::{DiskId, VolumeId},
+    replica::{Replica, ReplicaRecord},
+    store::{LogIndex, ReadResult, ReadToken, Store, StoreHealth},
+};
+
+#[derive(Clone, Debug)]
+pub struct StoreChange {
+    pub volume: VolumeId,
+    pub index: LogIndex,
+    /// `None` for a creation or a deletion.
+    pub record: Option<ReplicaRecord>,
+    /// The state after the change.
+    pub replica: Option<Replica>,
+}
+
+#[derive(Clone, Debug)]
+pub struct ObservedStore<S> {
+    pub inner: S,
+    pub changes: Vec<StoreChange>,
+}
+
+/// Omits `changes`, which the driver drains after each step.
+impl<S: Hash> Hash for ObservedStore<S> {
+    fn hash<H: Hasher>(&self, hasher: &mut H) {
+        self.inner.hash(hasher);
+    }
+}
+
+impl<S: Store> ObservedStore<S> {
+    pub fn new(inner: S) -> Self {
+        Self { inner, changes: Vec::new() }
+    }
+
+    fn record_change(&mut self, volume: VolumeId, record: Option<ReplicaRecord>) {
+        let index = self.inner.get_appended_index();
+        let replica = self.inner.get_replica(volume).cloned();
+        self.changes.push(StoreChange { volume, index, record, replica });
+    }
+}
+
+impl<S: Store> Store for ObservedStore<S> {
+    fn get_disk_id(&self) -> DiskId {
+        self.inner.get_disk_id()
+    }
+
+    fn get_health(&self) -> &StoreHealth {
+        self.inner.get_health()
+    }
+
+    fn has_capacity(&self) -> bool {
+        self.inner.has_capacity()
+    }
+
+    fn has_background_capacity(&self) -> bool {
+        self.inner.has_background_capacity()
+    }
+
+    fn get_replica(&self, volume: VolumeId) -> Option<&Replica> {
+        self.inner.get_replica(volume)
+    }
+
+    fn list_replicas(&self) -> impl Iterator<Item = &Replica> {
+        self.inner.list_replicas()
+    }
+
+    fn create_replica(&mut self, replica: Replica) {
+        let volume = replica.volume.id;
+        self.inner.create_replica(replica);
+        self.record_change(volume, None);
+    }
+
+    fn delete_replica(&mut self, volume: VolumeId) {
+        self.inner.delete_replica(volume);
+        self.record_change(volume, None);
+    }
+
+    fn append_record(&mut self, volume: VolumeId, record: ReplicaRecord) {
+        self.inner.append_record(volume, record.clone());
+        self.record_change(volume, Some(record));
+    }
+
+    fn get_appended_index(&self) -> LogIndex {
+        self.inner.get_appended_index()
+    }
+
+    fn get_durable_index(&self) -> LogIndex {
+        self.inner.get_durable_index()
+    }
+
+    fn read_blocks(&mut self, token: ReadToken, volume: VolumeId, extents: &[Extent]) {
+        self.inner.read_blocks(token, volume, extents);
+    }
+
+    fn read_checksums(&mut self, token: ReadToken, volume: VolumeId, extents: &[Extent]) {
+        self.inner.read_checksums(token, volume, extents);
+    }
+
+    fn poll_read(&mut self) -> Option<(ReadToken, ReadResult)> {
+        self.inner.poll_read()
+    }
+}

@@ -1,0 +1,233 @@
+//! The specification of one volume: promises P1 to P5, checked on every observable event.
+//!
+//! It sees client requests and replies, changes of the volume record, and the records that nodes
+//! append. It shares no decision logic with the protocol.
+
+mod history;
+mod register;
+mod replicas;
+mod requests;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use mirrorvol_core::{
+    lineage::{Generation, Member},
+    record::{Branch, ReplicaState, VolumeRecord},
+};
+
+use self::{
+    history::History,
+    register::{Instant, Observer, Register},
+    replicas::ReplicaModel,
+    requests::PendingRequest,
+};
+pub use self::{
+    replicas::ReplicaSnapshot,
+    requests::{Operation, OperationKind},
+};
+use crate::{
+    content::{Layout, Stamp},
+    naming::{NodeIndex, get_node_index},
+    violation::{CheckResult, ensure, fail},
+};
+
+/// A fault after which a node no longer holds what its earlier incarnations stored.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum DataLoss {
+    /// The node can tell: an empty disk, a damaged file, or removal by the operator.
+    Detectable,
+    /// An older, consistent state.
+    Rollback,
+}
+
+#[derive(Clone, Debug, Default, Hash)]
+struct NodeModel {
+    replica: ReplicaModel,
+    /// The newest incarnation that has started.
+    incarnation: u64,
+    /// The data of incarnations up to this one is gone.
+    lost_incarnation: u64,
+    rolled_back_incarnation: u64,
+    has_file_damage: bool,
+}
+
+#[derive(Clone, Debug, Hash)]
+pub struct Oracle {
+    layout: Layout,
+    /// The value in the metadata store.
+    record: VolumeRecord,
+    clock: Instant,
+    registers: Vec<Register>,
+    request_count: u32,
+    requests: BTreeMap<Stamp, PendingRequest>,
+    acknowledged_writes: BTreeSet<Stamp>,
+    history: History,
+    nodes: Vec<NodeModel>,
+    /// The histories that the operator has chosen to discard.
+    discards: Vec<Branch>,
+    /// The nodes on which each block was corrupted.
+    corruptions: BTreeMap<u64, BTreeSet<NodeIndex>>,
+    is_beyond_fault_model: bool,
+}
+
+impl Oracle {
+    pub fn new(layout: Layout, record: VolumeRecord, node_count: usize) -> Self {
+        Self {
+            registers: layout.create_image().into_iter().map(Register::new).collect(),
+            layout,
+            record,
+            clock: 0,
+            request_count: 0,
+            requests: BTreeMap::new(),
+            acknowledged_writes: BTreeSet::new(),
+            history: History::default(),
+            nodes: vec![NodeModel::default(); node_count],
+            discards: Vec::new(),
+            corruptions: BTreeMap::new(),
+            is_beyond_fault_model: false,
+        }
+    }
+
+    pub fn get_record(&self) -> &VolumeRecord {
+        &self.record
+    }
+
+    pub fn get_layout(&self) -> &Layout {
+        &self.layout
+    }
+
+    /// Returns whether the documented limit was reached: all the members that a proof needs were
+    /// rolled back or lost at once. Old data is then undetectable, and the promises are void.
+    pub fn is_beyond_fault_model(&self) -> bool {
+        self.is_beyond_fault_model
+    }
+
+    /// Returns whether any block or file of this volume was corrupted.
+    pub fn has_corruption(&self) -> bool {
+        self.has_file_damage() || !self.corruptions.is_empty()
+    }
+
+    pub fn may_be_corrupt(&self, block: u64) -> bool {
+        self.has_file_damage() || self.corruptions.contains_key(&block)
+    }
+
+    fn has_file_damage(&self) -> bool {
+        self.nodes.iter().any(|node| node.has_file_damage)
+    }
+
+    /// Yields the head's members that still hold everything they stored.
+    pub fn iterate_intact_members(&self) -> impl Iterator<Item = NodeIndex> {
+        self.iterate_members().filter_map(|member| {
+            let node = get_node_index(&member.node);
+            (member.incarnation.0 > self.nodes[node].lost_incarnation).then_some(node)
+        })
+    }
+
+    fn iterate_members(&self) -> impl Iterator<Item = &Member> {
+        self.record.head.iter().flat_map(|head| &head.members)
+    }
+
+    fn advance_clock(&mut self) -> Instant {
+        self.clock += 1;
+        self.clock
+    }
+
+    pub fn record_corruption(&mut self, node: NodeIndex, block: u64) {
+        self.corruptions.entry(block).or_default().insert(node);
+    }
+
+    /// A file of `node` was replaced or damaged, so any of its blocks may be corrupt.
+    pub fn record_file_damage(&mut self, node: NodeIndex) {
+        self.nodes[node].has_file_damage = true;
+    }
+
+    pub fn record_data_loss(&mut self, node: NodeIndex, loss: DataLoss) {
+        let model = &mut self.nodes[node];
+        model.lost_incarnation = model.incarnation;
+        if loss == DataLoss::Rollback {
+            model.rolled_back_incarnation = model.incarnation;
+        }
+        self.update_fault_model_limit();
+    }
+
+    fn update_fault_model_limit(&mut self) {
+        let is_rolled_back = |member: &&Member| {
+            member.incarnation.0 <= self.nodes[get_node_index(&member.node)].rolled_back_incarnation
+        };
+        // Two members are each other's witness.
+        let is_limit_reached = match self.iterate_members().filter(is_rolled_back).count() {
+            0 => false,
+            1 => self.iterate_intact_members().next().is_none(),
+            _ => true,
+        };
+        self.is_beyond_fault_model |= is_limit_reached;
+    }
+
+    /// Checks a successful write to the metadata store.
+    pub fn check_record(&mut self, record: &VolumeRecord) -> CheckResult {
+        let previous = std::mem::replace(&mut self.record, record.clone());
+        let is_new = |branch: &&Branch| !previous.discards.contains(branch);
+        self.discards.extend(record.discards.iter().filter(is_new).cloned());
+        if let Some(head) = record.head.as_ref().filter(|head| head.id != previous.get_head_id()) {
+            self.update_fault_model_limit();
+            self.check_commit(head, &previous)?;
+        }
+        let is_explained = record.quarantined.is_empty() || record.last_forced_epoch > 0;
+        ensure!(is_explained, FalseQuarantine, "the record lists {:?}", record.quarantined);
+        if record.report != previous.report {
+            self.check_report()?;
+        }
+        Ok(())
+    }
+
+    fn check_commit(&mut self, head: &Generation, previous: &VolumeRecord) -> CheckResult {
+        for node in self.iterate_intact_members() {
+            let is_prepared = self.nodes[node].replica.has_durable_generation(head);
+            ensure!(is_prepared, UnpreparedCommit, "node {node} has not prepared {head:?}");
+        }
+        let start = self.history.insert_generation(head);
+        let Some(image) = self.history.get_image(start).cloned() else {
+            fail!(UnpreparedCommit, "no node has prepared {head:?}");
+        };
+        if head.is_forced() {
+            self.registers = image.into_iter().map(Register::new).collect();
+            let waiting = self.requests.iter().filter(|(_, request)| request.epoch >= head.epoch);
+            for (&stamp, request) in waiting {
+                request.register_write(stamp, &self.layout, &mut self.registers);
+            }
+            return Ok(());
+        }
+        let previous_id = previous.get_head_id();
+        ensure!(head.parent_id == previous_id, LostWrite, "{head:?} replaces {previous_id:?}");
+        let now = self.advance_clock();
+        for (index, (register, stamp)) in self.registers.iter_mut().zip(image).enumerate() {
+            ensure!(
+                register.observe_value(stamp, Observer::Commit, now, now),
+                LostWrite,
+                "generation {:?} starts with {stamp:?} in {}",
+                head.id,
+                self.layout.describe_sector(index)
+            );
+        }
+        self.check_intact_members(0..self.registers.len())
+    }
+
+    /// A report is about one incarnation, and says nothing once that has ended.
+    fn check_report(&self) -> CheckResult {
+        for report in &self.record.report.replicas {
+            let node = get_node_index(&report.node);
+            let NodeModel { incarnation, lost_incarnation, .. } = self.nodes[node];
+            let is_live = report.incarnation.is_some_and(|id| id.0 == incarnation)
+                && incarnation > lost_incarnation;
+            if report.state == ReplicaState::InSync && is_live {
+                let is_member = self.record.head.is_none()
+                    || self.iterate_members().any(|member| member.node == report.node);
+                ensure!(is_member, ContentMismatch, "node {node} is in sync, but not a member");
+                if let Some(reason) = self.explain_not_current(node) {
+                    fail!(ContentMismatch, "node {node} is in sync, but {reason}");
+                }
+            }
+        }
+        Ok(())
+    }
+}

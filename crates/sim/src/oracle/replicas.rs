@@ -1,0 +1,316 @@
+//! The checks on replica state: P1 across restarts, P3, P4 and P5.
+
+use std::{collections::VecDeque, ops::Range, sync::Arc};
+
+use mirrorvol_core::{
+    block::iterate_blocks,
+    lineage::{Generation, Member, Position},
+    record::Branch,
+    replica::{Content, Replica, ReplicaRecord},
+    store::LogIndex,
+};
+
+use super::{DataLoss, Oracle};
+use crate::{
+    content::{BLOCK_SECTORS, Image, Layout, Stamp},
+    naming::{NodeIndex, get_node_index, get_node_name},
+    observed_store::StoreChange,
+    trace::describe_summary,
+    violation::{CheckResult, ensure, fail},
+};
+
+#[derive(Clone, Debug, Hash)]
+pub struct ReplicaSnapshot {
+    pub replica: Replica,
+    pub image: Image,
+}
+
+impl ReplicaSnapshot {
+    fn has_generation(&self, entry: &Generation) -> bool {
+        let summary = &self.replica.summary;
+        summary.prepared.as_ref() == Some(entry) || summary.lineage.contains(entry)
+    }
+
+    /// Lists each block's first sector.
+    fn describe_state(&self, layout: &Layout) -> String {
+        let indexes = (0..self.image.len()).step_by(BLOCK_SECTORS as usize);
+        let blocks: Vec<_> =
+            indexes.map(|index| (layout.get_block(index), self.image[index].0)).collect();
+        format!(
+            "{}, {:?}, blocks {blocks:?}",
+            describe_summary(&self.replica.summary),
+            self.replica.fence
+        )
+    }
+
+    fn matches(&self, other: &Self) -> bool {
+        self.replica == other.replica
+            && self.image.iter().zip(&other.image).all(|(stamp, other)| stamp.matches(*other))
+    }
+}
+
+/// The states that a crash may leave on one node. `None` means that there is no replica.
+#[derive(Clone, Debug, Default, Hash)]
+pub(super) struct ReplicaModel {
+    durable: Option<Arc<ReplicaSnapshot>>,
+    unsynced: VecDeque<(u64, Option<Arc<ReplicaSnapshot>>)>,
+    /// The blocks of a discarded history may remain on this node.
+    has_discarded_history: bool,
+}
+
+impl ReplicaModel {
+    fn get_latest(&self) -> Option<&Arc<ReplicaSnapshot>> {
+        self.unsynced.back().map_or(&self.durable, |(_, snapshot)| snapshot).as_ref()
+    }
+
+    pub fn has_durable_generation(&self, entry: &Generation) -> bool {
+        self.durable.as_ref().is_some_and(|snapshot| snapshot.has_generation(entry))
+    }
+}
+
+impl Oracle {
+    /// Returns the stamp in the first sector of `block`, which is tracked.
+    pub fn get_stored_stamp(&self, node: NodeIndex, block: u64) -> Stamp {
+        let index = self.layout.find_indexes(block * BLOCK_SECTORS..u64::MAX).start;
+        self.nodes[node].replica.get_latest().map_or(Stamp::ZERO, |snapshot| snapshot.image[index])
+    }
+
+    pub fn record_durable_index(&mut self, node: NodeIndex, durable_index: LogIndex) {
+        let model = &mut self.nodes[node].replica;
+        while let Some((_, snapshot)) =
+            model.unsynced.pop_front_if(|(index, _)| *index <= durable_index.0)
+        {
+            model.durable = snapshot;
+        }
+    }
+
+    /// Checks what `node` found on its disk when `incarnation` started.
+    pub fn check_recovery(
+        &mut self,
+        node: NodeIndex,
+        incarnation: u64,
+        recovered: Option<ReplicaSnapshot>,
+    ) -> CheckResult {
+        // The evidence of file damage stays until a checkpoint replaces it, even after a resync.
+        let is_damaged = recovered.as_ref().is_some_and(|found| found.replica.summary.is_damaged);
+        if is_damaged && self.nodes[node].has_file_damage {
+            self.record_data_loss(node, DataLoss::Detectable);
+        }
+        let model = &mut self.nodes[node];
+        if model.incarnation > model.lost_incarnation {
+            let ReplicaModel { durable, unsynced, .. } = &model.replica;
+            let mut states = unsynced.iter().map(|(_, snapshot)| snapshot).chain([durable]);
+            let is_expected = states.any(|expected| match (expected, &recovered) {
+                (Some(expected), Some(actual)) => expected.matches(actual),
+                (expected, actual) => expected.is_none() && actual.is_none(),
+            });
+            let describe = |snapshot: &ReplicaSnapshot| snapshot.describe_state(&self.layout);
+            ensure!(
+                is_expected,
+                LostDurableState,
+                "node {node} recovered {:?}, but {:?} was durable",
+                recovered.as_ref().map(describe),
+                durable.as_deref().map(describe)
+            );
+        }
+        model.incarnation = incarnation;
+        model.replica.unsynced.clear();
+        model.replica.durable = recovered.map(Arc::new);
+        let Some(snapshot) = model.replica.durable.clone() else { return Ok(()) };
+        for (index, _) in
+            snapshot.image.iter().enumerate().filter(|(_, stamp)| **stamp == Stamp::UNREADABLE)
+        {
+            let block = self.layout.get_block(index);
+            ensure!(
+                self.may_be_corrupt(block),
+                LostDurableState,
+                "node {node} cannot read block {block}"
+            );
+        }
+        self.check_position(node, &snapshot)
+    }
+
+    /// Checks one change that `node` made to its replica of this volume.
+    pub fn check_change(&mut self, node: NodeIndex, change: StoreChange) -> CheckResult {
+        let StoreChange { index, record, replica, .. } = change;
+        let before = self.nodes[node].replica.get_latest().cloned();
+        let after = replica.map(|replica| {
+            let image = match (&before, &record) {
+                (Some(before), Some(record)) => self.apply_blocks(before.image.clone(), record),
+                _ => self.layout.create_image(),
+            };
+            Arc::new(ReplicaSnapshot { replica, image })
+        });
+        self.nodes[node].replica.unsynced.push_back((index.0, after.clone()));
+        if after.is_none() {
+            self.record_data_loss(node, DataLoss::Detectable);
+        }
+        let (Some(before), Some(record), Some(after)) = (before, record, after) else {
+            return Ok(());
+        };
+        match &record {
+            ReplicaRecord::Prepare(entry) => {
+                let start = self.history.insert_generation(entry);
+                self.check_image(node, start, &after.image)?;
+            }
+            ReplicaRecord::Quarantine => {
+                ensure!(self.record.last_forced_epoch > 0, FalseQuarantine, "on node {node}");
+            }
+            ReplicaRecord::DiscardHistory => {
+                let branch = Branch::from_summary(get_node_name(node), &before.replica.summary);
+                let is_chosen = self.discards.contains(&branch);
+                ensure!(is_chosen, SilentDiscard, "no operator chose to discard {branch:?}");
+                self.nodes[node].replica.has_discarded_history = true;
+            }
+            ReplicaRecord::BeginResync { .. } => self.check_resync_target(node, &before)?,
+            ReplicaRecord::Write { .. } | ReplicaRecord::Install { .. } => {
+                let is_quarantined = before.replica.summary.is_quarantined;
+                ensure!(!is_quarantined, SilentDiscard, "quarantined node {node} changed blocks");
+            }
+            _ => {}
+        }
+        self.check_position(node, &after)
+    }
+
+    fn apply_blocks(&self, mut image: Image, record: &ReplicaRecord) -> Image {
+        match record {
+            ReplicaRecord::Write { write, .. } => match &write.content {
+                Content::Data(blocks) => {
+                    self.layout.store_blocks(&mut image, write.extent.to_range(), blocks);
+                }
+                Content::Zeros { .. } => {
+                    self.layout.fill_extent(&mut image, write.extent, Stamp::ZERO)
+                }
+            },
+            ReplicaRecord::Install { extents, blocks } => {
+                self.layout.store_blocks(&mut image, iterate_blocks(extents), blocks);
+            }
+            _ => {}
+        }
+        image
+    }
+
+    /// P4: a resync must not overwrite an acknowledged write that the head's history lacks.
+    fn check_resync_target(&self, node: NodeIndex, target: &ReplicaSnapshot) -> CheckResult {
+        let is_replaced_owner = target.replica.fence.epoch < self.record.last_forced_epoch;
+        if is_replaced_owner || self.nodes[node].replica.has_discarded_history {
+            return Ok(());
+        }
+        for (index, &stamp) in target.image.iter().enumerate() {
+            ensure!(
+                !self.acknowledged_writes.contains(&stamp)
+                    || self.history.contains_stamp(self.record.get_head_id(), index, stamp),
+                SilentDiscard,
+                "a resync of node {node} discards {stamp:?} in {}",
+                self.layout.describe_sector(index)
+            );
+        }
+        Ok(())
+    }
+
+    /// P5: equal positions mean equal content, unless a replica is marked as resyncing.
+    fn check_position(&mut self, node: NodeIndex, snapshot: &ReplicaSnapshot) -> CheckResult {
+        let summary = &snapshot.replica.summary;
+        if summary.resync_epoch.is_some() || summary.lineage.get_last().is_none() {
+            return Ok(());
+        }
+        self.check_image(node, summary.get_position(), &snapshot.image)
+    }
+
+    fn check_image(&mut self, node: NodeIndex, position: Position, image: &Image) -> CheckResult {
+        let Some((index, expected)) = self.history.insert_image(position, image) else {
+            return Ok(());
+        };
+        let sector = self.layout.describe_sector(index);
+        let actual = image[index];
+        fail!(
+            ContentMismatch,
+            "node {node} at {position:?}: {sector} is {actual:?}, not {expected:?}"
+        )
+    }
+
+    /// P1: every acknowledged write is durable on every intact member of the head.
+    pub(super) fn check_intact_members(&self, indexes: Range<usize>) -> CheckResult {
+        for node in self.iterate_intact_members() {
+            let Some(durable) = &self.nodes[node].replica.durable else {
+                fail!(LostWrite, "member {node} has no durable replica");
+            };
+            if let Some(reason) = self.explain_stale(&durable.image, indexes.clone()) {
+                fail!(LostWrite, "on the disk of member {node}, {reason}");
+            }
+        }
+        Ok(())
+    }
+
+    fn explain_stale(&self, image: &Image, mut indexes: Range<usize>) -> Option<String> {
+        let index = indexes.find(|&index| self.registers[index].is_stale(image[index]))?;
+        Some(format!(
+            "{} holds the replaced {:?}",
+            self.layout.describe_sector(index),
+            image[index]
+        ))
+    }
+
+    /// Returns why the replica on `node` must not serve reads or count as in sync, if so.
+    pub(super) fn explain_not_current(&self, node: NodeIndex) -> Option<String> {
+        let head = self.record.head.as_ref()?;
+        let Some(snapshot) = self.nodes[node].replica.get_latest() else {
+            return Some("it has no replica".into());
+        };
+        let mut summary = snapshot.replica.summary.clone();
+        if summary.prepared.as_ref() == Some(head) {
+            summary.activate_prepared();
+        }
+        if summary.is_quarantined || summary.resync_epoch.is_some() {
+            return Some("it is quarantined or resyncing".into());
+        }
+        if !snapshot.has_generation(head) {
+            return Some("it lacks the head".into());
+        }
+        self.explain_stale(&snapshot.image, 0..snapshot.image.len())
+    }
+
+    /// Checks that the members of an idle volume are at one position, with the same readable blocks.
+    pub fn check_identical_members(&self) -> CheckResult {
+        let get_snapshot =
+            |member: &Member| self.nodes[get_node_index(&member.node)].replica.get_latest();
+        let snapshots = || self.iterate_members().map(get_snapshot);
+        let states: Vec<_> = snapshots()
+            .map(|found| found.map(|found| (found.replica.summary.get_position(), &found.image)))
+            .collect();
+        ensure!(
+            states.iter().all(|state| state.is_some() && *state == states[0]),
+            ContentMismatch,
+            "the members differ at the end: {:#?}",
+            snapshots()
+                .flatten()
+                .map(|found| found.describe_state(&self.layout))
+                .collect::<Vec<_>>()
+        );
+        Ok(())
+    }
+
+    /// P3: checks the replica on `node` when it answers a read or a resync target.
+    pub fn check_source(&self, node: NodeIndex, is_client_read: bool) -> CheckResult {
+        let Some(snapshot) = self.nodes[node].replica.get_latest() else { return Ok(()) };
+        let Replica { summary, fence, .. } = &snapshot.replica;
+        let is_unmarked = summary.resync_epoch.is_none() && !summary.is_quarantined;
+        ensure!(
+            is_unmarked,
+            StaleReplicaUsed,
+            "node {node} answers while resyncing or quarantined"
+        );
+        // The owner ignores the answer if it is fenced, or if it has since excluded the node.
+        let is_excluded = self.record.head.as_ref().is_some_and(|head| {
+            head.epoch == fence.epoch && head.find_member(&get_node_name(node)).is_none()
+        });
+        if is_client_read
+            && fence.epoch == self.record.epoch
+            && !is_excluded
+            && let Some(reason) = self.explain_not_current(node)
+        {
+            fail!(StaleReplicaUsed, "node {node} serves a read, but {reason}");
+        }
+        Ok(())
+    }
+}

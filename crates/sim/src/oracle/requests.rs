@@ -1,0 +1,195 @@
+//! The checks on client requests and their replies: P2, and P1 at each acknowledgement.
+
+use std::ops::Range;
+
+use mirrorvol_core::coordinator::{AllocationRun, IoError, IoReply, IoRequest, RequestId};
+
+use super::{
+    Oracle,
+    register::{Instant, Observer, Register},
+};
+use crate::{
+    content::{BLOCK_SECTORS, Layout, SECTOR_BYTES, Stamp},
+    violation::{CheckResult, ensure, fail},
+};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum OperationKind {
+    Read,
+    ReadAllocation,
+    Write,
+    WriteZeros { keep_allocated: bool },
+}
+
+/// A client request. A `Write` must cover only tracked sectors.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Operation {
+    pub kind: OperationKind,
+    pub sectors: Range<u64>,
+}
+
+impl Operation {
+    pub fn from_block(kind: OperationKind, block: u64) -> Self {
+        Self { kind, sectors: block * BLOCK_SECTORS..(block + 1) * BLOCK_SECTORS }
+    }
+}
+
+#[derive(Clone, Debug, Hash)]
+pub(super) struct PendingRequest {
+    operation: Operation,
+    start: Instant,
+    /// The epoch of the owner that received it.
+    pub epoch: u64,
+}
+
+impl PendingRequest {
+    /// Adds the request to the registers of its sectors, if it is a write.
+    pub fn register_write(&self, stamp: Stamp, layout: &Layout, registers: &mut [Register]) {
+        let value = match self.operation.kind {
+            OperationKind::Read | OperationKind::ReadAllocation => return,
+            OperationKind::Write => stamp,
+            OperationKind::WriteZeros { .. } => Stamp::ZERO,
+        };
+        for register in &mut registers[layout.find_indexes(self.operation.sectors.clone())] {
+            register.start_write(stamp, value, self.start);
+        }
+    }
+}
+
+impl Oracle {
+    /// Returns the request's tag, which is also a write's stamp, and the request.
+    pub fn start_request(&mut self, operation: Operation, epoch: u64) -> (u64, IoRequest) {
+        let start = self.advance_clock();
+        self.request_count += 1;
+        let stamp = Stamp(self.request_count);
+        let sectors = operation.sectors.clone();
+        let offset_bytes = sectors.start * SECTOR_BYTES;
+        let length_bytes = (sectors.end - sectors.start) * SECTOR_BYTES;
+        let request = match operation.kind {
+            OperationKind::Read => IoRequest::Read { offset_bytes, length_bytes },
+            OperationKind::ReadAllocation => {
+                IoRequest::ReadAllocation { offset_bytes, length_bytes }
+            }
+            OperationKind::Write => {
+                IoRequest::Write { offset_bytes, data: stamp.encode_sectors(sectors) }
+            }
+            OperationKind::WriteZeros { keep_allocated } => {
+                IoRequest::WriteZeros { offset_bytes, length_bytes, keep_allocated }
+            }
+        };
+        let pending = PendingRequest { operation, start, epoch };
+        pending.register_write(stamp, &self.layout, &mut self.registers);
+        self.requests.insert(stamp, pending);
+        (stamp.0.into(), request)
+    }
+
+    /// The client has disconnected and will get no reply. Returns what it has to resend.
+    pub fn abandon_request(&mut self, id: RequestId) -> Operation {
+        let stamp = Stamp::from_request(id);
+        let operation = self.requests.remove(&stamp).expect("the request is pending").operation;
+        let now = self.advance_clock();
+        for register in &mut self.registers[self.layout.find_indexes(operation.sectors.clone())] {
+            register.abandon_write(stamp, now);
+        }
+        operation
+    }
+
+    pub fn check_reply(&mut self, id: RequestId, result: &Result<IoReply, IoError>) -> CheckResult {
+        let stamp = Stamp::from_request(id);
+        let Some(request) = self.requests.get(&stamp).cloned() else {
+            fail!(UnexpectedError, "{id:?} is not outstanding, but completed");
+        };
+        let reply = match result {
+            // A forced promotion voids the promises of the owners before it.
+            _ if request.epoch < self.record.last_forced_epoch => None,
+            Ok(reply) => Some(reply),
+            Err(IoError::Timeout) => None,
+            Err(error) => {
+                let is_explained =
+                    matches!(error, IoError::Corrupt { block } if self.may_be_corrupt(*block));
+                ensure!(is_explained, UnexpectedError, "{:?} failed: {error}", request.operation);
+                None
+            }
+        };
+        let Some(reply) = reply else {
+            self.abandon_request(id);
+            return Ok(());
+        };
+        self.requests.remove(&stamp);
+        let now = self.advance_clock();
+        match reply {
+            IoReply::Written => self.check_acknowledgement(stamp, &request, now),
+            IoReply::Data(parts) => self.check_data(&request, &parts.concat(), now),
+            IoReply::Allocation(runs) => self.check_allocation(&request, runs, now),
+        }
+    }
+
+    fn check_acknowledgement(
+        &mut self,
+        stamp: Stamp,
+        request: &PendingRequest,
+        now: Instant,
+    ) -> CheckResult {
+        let indexes = self.layout.find_indexes(request.operation.sectors.clone());
+        for register in &mut self.registers[indexes.clone()] {
+            register.acknowledge_write(stamp, request.start, now);
+        }
+        self.acknowledged_writes.insert(stamp);
+        self.check_intact_members(indexes)
+    }
+
+    fn check_data(&mut self, request: &PendingRequest, data: &[u8], now: Instant) -> CheckResult {
+        let sectors = request.operation.sectors.clone();
+        let expected_bytes = (sectors.end - sectors.start) * SECTOR_BYTES;
+        let length_bytes = data.len() as u64;
+        ensure!(length_bytes == expected_bytes, StaleRead, "{request:?} got {length_bytes} bytes");
+        for (sector, content) in sectors.zip(data.chunks_exact(SECTOR_BYTES as usize)) {
+            let value = Stamp::decode_sector(sector, content);
+            let indexes = self.layout.find_indexes(sector..sector + 1);
+            let is_valid = !indexes.is_empty() || value == Stamp::ZERO;
+            ensure!(is_valid, StaleRead, "sector {sector} was never written, but holds {value:?}");
+            self.check_read(request, indexes, value, now)?;
+        }
+        Ok(())
+    }
+
+    /// A run that is not reported as zero may hold anything.
+    fn check_allocation(
+        &mut self,
+        request: &PendingRequest,
+        runs: &[AllocationRun],
+        now: Instant,
+    ) -> CheckResult {
+        let Range { start, end } = request.operation.sectors;
+        let mut sector = start;
+        for run in runs {
+            let sectors = sector..sector + run.length_bytes / SECTOR_BYTES;
+            sector = sectors.end;
+            if run.is_zero {
+                self.check_read(request, self.layout.find_indexes(sectors), Stamp::ZERO, now)?;
+            }
+        }
+        ensure!(start < sector && sector <= end, StaleRead, "{request:?} got the runs {runs:?}");
+        Ok(())
+    }
+
+    fn check_read(
+        &mut self,
+        request: &PendingRequest,
+        indexes: Range<usize>,
+        value: Stamp,
+        now: Instant,
+    ) -> CheckResult {
+        let observer = Observer::Owner { epoch: request.epoch };
+        for index in indexes {
+            let register = &mut self.registers[index];
+            ensure!(
+                register.observe_value(value, observer, request.start, now),
+                StaleRead,
+                "{request:?} read {value:?} from {}",
+                self.layout.describe_sector(index)
+            );
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,126 @@
+//! A `Store` whose changes are durable at once. A crash before a sync is then the same as a crash
+//! before the request arrived, which the search also explores.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use bytes::Bytes;
+use mirrorvol_core::{
+    block::{Blocks, Checksum, Extent, ZERO_BLOCK, iterate_blocks},
+    id::{DiskId, VolumeId},
+    replica::{Content, Replica, ReplicaRecord},
+    store::{LogIndex, ReadResult, ReadToken, Store, StoreHealth},
+};
+
+use crate::{content::Layout, oracle::ReplicaSnapshot};
+
+/// Holds at most one replica.
+#[derive(Clone, Hash)]
+pub struct MemoryStore {
+    disk_id: DiskId,
+    replica: Option<Replica>,
+    blocks: BTreeMap<u64, (Checksum, Bytes)>,
+    /// The content that each read found, and whether it asked only for checksums.
+    reads: VecDeque<(u64, Blocks, bool)>,
+}
+
+impl MemoryStore {
+    pub fn new(disk_id: DiskId) -> Self {
+        Self { disk_id, replica: None, blocks: BTreeMap::new(), reads: VecDeque::new() }
+    }
+
+    pub fn create_snapshot(&self, layout: &Layout) -> Option<ReplicaSnapshot> {
+        let (extents, mut image) = (layout.list_extents(u64::MAX), layout.create_image());
+        layout.store_blocks(&mut image, iterate_blocks(&extents), &self.load_blocks(&extents));
+        self.replica.clone().map(|replica| ReplicaSnapshot { replica, image })
+    }
+
+    fn load_blocks(&self, extents: &[Extent]) -> Blocks {
+        let load_block = |block| match self.blocks.get(&block) {
+            Some((checksum, data)) => (*checksum, &data[..]),
+            None => (Checksum::ZERO, &ZERO_BLOCK[..]),
+        };
+        iterate_blocks(extents).map(load_block).collect()
+    }
+
+    fn store_blocks(&mut self, extents: &[Extent], blocks: &Blocks) {
+        for (block, (checksum, data)) in iterate_blocks(extents).zip(blocks.iter()) {
+            match checksum {
+                Checksum::ZERO => self.blocks.remove(&block),
+                _ => self.blocks.insert(block, (checksum, blocks.data.slice_ref(data))),
+            };
+        }
+    }
+}
+
+impl Store for MemoryStore {
+    fn get_disk_id(&self) -> DiskId {
+        self.disk_id
+    }
+
+    fn get_health(&self) -> &StoreHealth {
+        &StoreHealth::Ready
+    }
+
+    fn has_capacity(&self) -> bool {
+        true
+    }
+
+    fn has_background_capacity(&self) -> bool {
+        true
+    }
+
+    fn get_replica(&self, _: VolumeId) -> Option<&Replica> {
+        self.replica.as_ref()
+    }
+
+    fn list_replicas(&self) -> impl Iterator<Item = &Replica> {
+        self.replica.iter()
+    }
+
+    fn create_replica(&mut self, replica: Replica) {
+        self.replica = Some(replica);
+    }
+
+    fn delete_replica(&mut self, _: VolumeId) {
+        *self = Self::new(self.disk_id);
+    }
+
+    fn append_record(&mut self, _: VolumeId, record: ReplicaRecord) {
+        self.replica.as_mut().expect("records belong to a replica").apply_record(&record);
+        match &record {
+            ReplicaRecord::Write { write, .. } => match &write.content {
+                Content::Data(blocks) => self.store_blocks(&[write.extent], blocks),
+                Content::Zeros { .. } => {
+                    self.blocks.retain(|block, _| !write.extent.to_range().contains(block))
+                }
+            },
+            ReplicaRecord::Install { extents, blocks } => self.store_blocks(extents, blocks),
+            _ => {}
+        }
+    }
+
+    fn get_appended_index(&self) -> LogIndex {
+        LogIndex(0)
+    }
+
+    fn get_durable_index(&self) -> LogIndex {
+        LogIndex(0)
+    }
+
+    fn read_blocks(&mut self, token: ReadToken, _: VolumeId, extents: &[Extent]) {
+        self.reads.push_back((token.0, self.load_blocks(extents), false));
+    }
+
+    fn read_checksums(&mut self, token: ReadToken, _: VolumeId, extents: &[Extent]) {
+        self.reads.push_back((token.0, self.load_blocks(extents), true));
+    }
+
+    fn poll_read(&mut self) -> Option<(ReadToken, ReadResult)> {
+        let (token, blocks, is_table_read) = self.reads.pop_front()?;
+        let result = match is_table_read {
+            true => ReadResult::Checksums(blocks.checksums),
+            false => ReadResult::Blocks { blocks, corrupt_blocks: Vec::new() },
+        };
+        Some((ReadToken(token), result))
+    }
+}

@@ -1,0 +1,339 @@
+//! One state of the search, and its transitions.
+
+use std::time::Duration;
+
+use mirrorvol_core::{
+    bitmap::REGION_BLOCKS,
+    block::BLOCK_BYTES,
+    coordinator::CoordinatorConfig,
+    id::DiskId,
+    message::{OwnerRequest, Request},
+    node::{NodeConfig, Pacing},
+    record::{Availability, OwnerKind, REPLICA_COUNT},
+};
+
+use super::{Bounds, Start, memory_store::MemoryStore};
+use crate::{
+    cluster::{Call, Channel, Cluster, ClusterConfig, Connection, Message, Process, create_record},
+    content::Layout,
+    naming::{HostIndex, NodeIndex},
+    oracle::{DataLoss, Operation, OperationKind},
+    trace::{Trace, describe_record},
+    violation::{CheckResult, fail},
+};
+
+const HOST_COUNT: usize = 4;
+/// Exceeds every timeout and reconnection delay.
+const TIME_STEP: Duration = Duration::from_secs(3);
+const MAX_RECOVERY_ROUNDS: usize = 6;
+/// The failure detector needs one tick to note a replica's progress, and one to find it unchanged.
+const TICKS_PER_TIME_STEP: u32 = 2;
+
+#[derive(Clone, Copy, Debug)]
+pub enum Transition {
+    /// Delivers a message and, unless earlier replies are in transit, the reply to it.
+    Deliver(Channel),
+    /// Delivers a request and leaves the reply in transit.
+    DelayReply(Channel),
+    Write(HostIndex),
+    Read(HostIndex),
+    /// A new owner displaces the present one, which keeps running.
+    TakeOver,
+    ForcePromote(NodeIndex),
+    Release(HostIndex),
+    RestartNode(NodeIndex),
+    WipeNode(NodeIndex),
+    /// Restores the disk as it was before the last write of the start state.
+    RollBackNode(NodeIndex),
+    BreakConnection(Connection),
+    /// The caller gets an unknown outcome. The request can still take effect.
+    TimeOutCall(Call),
+    /// All timers of the owner expire.
+    AdvanceTime(HostIndex),
+}
+
+#[derive(Clone, Hash)]
+pub struct State {
+    pub cluster: Cluster<MemoryStore>,
+    /// What may still happen.
+    budget: Bounds,
+    newest_host: HostIndex,
+}
+
+/// The disks of the start state, before its last write.
+pub type Backups = Vec<MemoryStore>;
+
+impl State {
+    pub fn create(bounds: Bounds) -> CheckResult<(Self, Backups)> {
+        let timeout = Duration::from_millis(1);
+        let record = create_record(0, (REGION_BLOCKS + 1) * BLOCK_BYTES as u64, 2, &[0, 1, 2]);
+        let cluster = Cluster::new(ClusterConfig {
+            node_count: REPLICA_COUNT,
+            volumes: vec![(record, Layout::new([0, REGION_BLOCKS]))],
+            hosts: vec![(OwnerKind::Gateway, 0); HOST_COUNT],
+            coordinator: CoordinatorConfig {
+                io_timeout: Duration::from_secs(3600),
+                eject_timeout: timeout,
+                takeover_timeout: timeout,
+                floor_interval: Duration::from_secs(3600),
+            },
+            node: NodeConfig {
+                pacing: Pacing::FixedRate { bytes_per_second: u64::MAX },
+                resync_slot_count: 1,
+            },
+        });
+        let mut state = Self { cluster, budget: bounds, newest_host: 0 };
+        let trace = Trace::default();
+        state.cluster.now = TIME_STEP;
+        for node in 0..REPLICA_COUNT {
+            state.start_node(node, MemoryStore::new(DiskId(node as u64)))?;
+        }
+        state.cluster.start_owner(0, None)?;
+        if bounds.start == Start::Created {
+            return Ok((state, Vec::new()));
+        }
+        state.deliver_all_messages(&trace)?;
+        let backups: Backups = (0..REPLICA_COUNT).map(|node| state.copy_disk(node)).collect();
+        if bounds.start == Start::OneBehind {
+            state.cluster.stop_node(2, |_| 0)?;
+        }
+        state.submit_operation(0, OperationKind::Write, REGION_BLOCKS)?;
+        state.deliver_all_messages(&trace)?;
+        if bounds.start == Start::OneBehind {
+            state.start_node(2, backups[2].clone())?;
+            state.advance_time(0)?;
+        }
+        state.discard_outputs();
+        Ok((state, backups))
+    }
+
+    pub fn list_transitions(&self) -> Vec<Transition> {
+        let (network, budget) = (&self.cluster.network, &self.budget);
+        let mut transitions: Vec<_> = network.iterate_channels().map(Transition::Deliver).collect();
+        let mut add = |count: u8, transition| transitions.extend((count > 0).then_some(transition));
+        add(budget.takeovers, Transition::TakeOver);
+        for host in (0..HOST_COUNT).filter(|&host| self.cluster.get_coordinator(host).is_some()) {
+            add(budget.timeouts, Transition::AdvanceTime(host));
+            if !self.cluster.is_releasing(host) {
+                add(budget.writes, Transition::Write(host));
+                add(budget.reads, Transition::Read(host));
+                add(budget.releases, Transition::Release(host));
+            }
+        }
+        for node in 0..REPLICA_COUNT {
+            add(budget.restarts, Transition::RestartNode(node));
+            add(budget.wipes, Transition::WipeNode(node));
+            add(budget.rollbacks, Transition::RollBackNode(node));
+            add(budget.promotions, Transition::ForcePromote(node));
+        }
+        for connection in network.iterate_connections() {
+            add(budget.link_failures, Transition::BreakConnection(connection));
+        }
+        for channel in network.iterate_channels() {
+            if self.find_idle_reply_channel(channel).is_some() {
+                add(budget.delayed_replies, Transition::DelayReply(channel));
+            }
+            if let Channel::MetadataRequest(call) | Channel::MetadataReply(call) = channel
+                && self.cluster.is_call_awaited(call)
+            {
+                add(budget.metadata_timeouts, Transition::TimeOutCall(call));
+            }
+        }
+        transitions
+    }
+
+    pub fn apply_transition(
+        &mut self,
+        transition: Transition,
+        backups: &Backups,
+        trace: &Trace,
+    ) -> CheckResult {
+        let budget = &mut self.budget;
+        *match transition {
+            Transition::Deliver(channel) => return self.exchange_messages(channel, trace),
+            Transition::DelayReply(_) => &mut budget.delayed_replies,
+            Transition::Write(_) => &mut budget.writes,
+            Transition::Read(_) => &mut budget.reads,
+            Transition::TakeOver => &mut budget.takeovers,
+            Transition::ForcePromote(_) => &mut budget.promotions,
+            Transition::Release(_) => &mut budget.releases,
+            Transition::RestartNode(_) => &mut budget.restarts,
+            Transition::WipeNode(_) => &mut budget.wipes,
+            Transition::RollBackNode(_) => &mut budget.rollbacks,
+            Transition::BreakConnection(_) => &mut budget.link_failures,
+            Transition::TimeOutCall(_) => &mut budget.metadata_timeouts,
+            Transition::AdvanceTime(_) => &mut budget.timeouts,
+        } -= 1;
+        trace.record_line(self.cluster.now, format_args!("{transition:?}"));
+        match transition {
+            Transition::Deliver(_) => unreachable!("deliveries have no budget"),
+            Transition::DelayReply(channel) => self.deliver_message(channel, trace)?,
+            Transition::Write(host) => self.submit_operation(host, OperationKind::Write, 0)?,
+            Transition::Read(host) => self.submit_operation(host, OperationKind::Read, 0)?,
+            Transition::TakeOver => self.start_owner(None)?,
+            Transition::ForcePromote(node) => self.start_owner(Some(node))?,
+            Transition::Release(host) => self.cluster.release_owner(host)?,
+            Transition::RestartNode(node) => self.restart_node(node, self.copy_disk(node), None)?,
+            Transition::WipeNode(node) => {
+                let disk =
+                    MemoryStore::new(DiskId(u64::from(self.budget.wipes + 1) << 8 | node as u64));
+                self.restart_node(node, disk, Some(DataLoss::Detectable))?;
+            }
+            Transition::RollBackNode(node) => {
+                self.restart_node(node, backups[node].clone(), Some(DataLoss::Rollback))?;
+            }
+            Transition::BreakConnection(connection) => {
+                self.cluster.network.break_connection(connection, |count| count);
+            }
+            Transition::TimeOutCall(call) => self.cluster.time_out_call(call)?,
+            Transition::AdvanceTime(host) => self.advance_time(host)?,
+        }
+        self.deliver_eager_messages(trace)
+    }
+
+    fn find_idle_reply_channel(&self, channel: Channel) -> Option<Channel> {
+        let reply_channel = match channel {
+            Channel::Requests(connection) => Channel::Replies(connection),
+            Channel::MetadataRequest(call) => Channel::MetadataReply(call),
+            _ => return None,
+        };
+        self.cluster.network.peek_message(reply_channel).is_none().then_some(reply_channel)
+    }
+
+    fn exchange_messages(&mut self, channel: Channel, trace: &Trace) -> CheckResult {
+        let reply_channel = self.find_idle_reply_channel(channel);
+        self.deliver_message(channel, trace)?;
+        while let Some(channel) =
+            reply_channel.filter(|&channel| self.cluster.network.peek_message(channel).is_some())
+        {
+            self.deliver_message(channel, trace)?;
+        }
+        self.deliver_eager_messages(trace)
+    }
+
+    /// Delivers housekeeping messages as soon as they are first in their channel, and so any
+    /// message to a host whose coordinator has ended. Delaying them multiplies the state count.
+    fn deliver_eager_messages(&mut self, trace: &Trace) -> CheckResult {
+        self.discard_outputs();
+        loop {
+            let network = &self.cluster.network;
+            let is_eager =
+                |&channel: &Channel| match (channel.get_ends().1, network.peek_message(channel)) {
+                    (Process::Host(host), _) => self.cluster.get_coordinator(host).is_none(),
+                    (_, Some(Message::Request(Request::Owner { body, .. }))) => matches!(
+                        body,
+                        OwnerRequest::Resize { .. }
+                            | OwnerRequest::Advance { .. }
+                            | OwnerRequest::Close
+                    ),
+                    (_, Some(Message::Closed)) => matches!(channel, Channel::Requests(_)),
+                    _ => false,
+                };
+            let Some(channel) = network.iterate_channels().find(is_eager) else { return Ok(()) };
+            self.deliver_message(channel, trace)?;
+        }
+    }
+
+    /// Watch events are only hints. The search explores the case in which none ever arrives.
+    fn discard_outputs(&mut self) {
+        for channel in std::mem::take(&mut self.cluster.network.enqueued) {
+            if let Channel::Watch(_) = channel {
+                self.cluster.network.pop_message(channel);
+            }
+        }
+        self.cluster.notifications.clear();
+    }
+
+    fn deliver_message(&mut self, channel: Channel, trace: &Trace) -> CheckResult {
+        if let Some(message) = self.cluster.network.peek_message(channel) {
+            trace.record_message(self.cluster.now, channel, message);
+        }
+        self.cluster.deliver_message(channel)?;
+        self.cluster.flush_process(channel.get_ends().1)?;
+        self.discard_outputs();
+        Ok(())
+    }
+
+    fn deliver_all_messages(&mut self, trace: &Trace) -> CheckResult {
+        loop {
+            let Some(channel) = self.cluster.network.iterate_channels().next() else {
+                return Ok(());
+            };
+            self.deliver_message(channel, trace)?;
+        }
+    }
+
+    fn submit_operation(
+        &mut self,
+        host: HostIndex,
+        kind: OperationKind,
+        block: u64,
+    ) -> CheckResult {
+        self.cluster.submit_operation(host, 0, Operation::from_block(kind, block));
+        self.cluster.flush_process(Process::Host(host))
+    }
+
+    fn start_owner(&mut self, promoted_node: Option<NodeIndex>) -> CheckResult {
+        self.newest_host += 1;
+        self.cluster.start_owner(self.newest_host, promoted_node)
+    }
+
+    fn advance_time(&mut self, host: HostIndex) -> CheckResult {
+        for _ in 0..TICKS_PER_TIME_STEP {
+            self.cluster.now += TIME_STEP / TICKS_PER_TIME_STEP;
+            self.cluster.tick_process(Process::Host(host))?;
+        }
+        Ok(())
+    }
+
+    fn copy_disk(&self, node: NodeIndex) -> MemoryStore {
+        self.cluster.get_node(node).expect("the node is running").get_store().inner.clone()
+    }
+
+    fn start_node(&mut self, node: NodeIndex, disk: MemoryStore) -> CheckResult {
+        let snapshot = disk.create_snapshot(self.cluster.get_oracle(0).get_layout());
+        self.cluster.start_node(node, disk, vec![snapshot])
+    }
+
+    /// Replies in transit still arrive, as late as any other message.
+    fn restart_node(
+        &mut self,
+        node: NodeIndex,
+        disk: MemoryStore,
+        loss: Option<DataLoss>,
+    ) -> CheckResult {
+        self.cluster.stop_node(node, |count| count)?;
+        if let Some(loss) = loss {
+            self.cluster.get_oracle_mut(0).record_data_loss(node, loss);
+        }
+        self.start_node(node, disk)
+    }
+
+    /// Crashes all owners. If a member of the head is intact, a new owner must then make every
+    /// replica a member, with no operator but to discard quarantined histories.
+    pub fn check_recovery(mut self, trace: &Trace) -> CheckResult {
+        trace.record_line(self.cluster.now, format_args!("all owners crash, and a new one starts"));
+        for host in 0..HOST_COUNT {
+            self.cluster.crash_host(host, |_| 0);
+        }
+        self.deliver_all_messages(trace)?;
+        let has_head = self.cluster.get_record(0).head.is_some();
+        if has_head && self.cluster.get_oracle(0).iterate_intact_members().next().is_none() {
+            return Ok(());
+        }
+        self.cluster.start_owner(0, None)?;
+        for _ in 0..MAX_RECOVERY_ROUNDS {
+            self.deliver_all_messages(trace)?;
+            let record = self.cluster.get_record(0);
+            if record.report.availability == Availability::Writable
+                && record.head.as_ref().is_some_and(|head| head.members.len() == REPLICA_COUNT)
+            {
+                return self.cluster.get_oracle(0).check_identical_members();
+            }
+            self.cluster.update_record(0, |record| record.discards = record.quarantined.clone())?;
+            self.deliver_message(Channel::Watch(0), trace)?;
+            self.advance_time(0)?;
+        }
+        fail!(NoConvergence, "{}", describe_record(self.cluster.get_record(0)))
+    }
+}

@@ -1,0 +1,110 @@
+//! What clients, gateways and operators do. Each command is traced.
+
+use std::time::Duration;
+
+use mirrorvol_core::{
+    coordinator::{IoError, IoReply, RequestId},
+    record::VolumeRecord,
+};
+
+use super::Simulation;
+use crate::{
+    cluster::{Notification, Process},
+    naming::{HostIndex, NodeIndex, VolumeIndex},
+    oracle::Operation,
+    trace::describe_record,
+    violation::CheckResult,
+};
+
+/// The connection id of `execute_operation`.
+pub const SCRIPT_CLIENT: u64 = 0;
+const REPLY_TIMEOUT: Duration = Duration::from_secs(5);
+
+impl Simulation {
+    pub fn start_owner(
+        &mut self,
+        host: HostIndex,
+        promoted_node: Option<NodeIndex>,
+    ) -> CheckResult {
+        let line = format_args!("host{host} starts a takeover, promoting {promoted_node:?}");
+        self.trace.record_line(self.cluster.now, line);
+        self.cluster.start_owner(host, promoted_node)
+    }
+
+    pub fn release_owner(&mut self, host: HostIndex) -> CheckResult {
+        self.trace.record_line(self.cluster.now, format_args!("host{host} releases"));
+        self.cluster.release_owner(host)
+    }
+
+    pub fn update_record(
+        &mut self,
+        volume: VolumeIndex,
+        command: &str,
+        update: impl FnOnce(&mut VolumeRecord),
+    ) -> CheckResult {
+        let result = self.cluster.update_record(volume, update);
+        let record = describe_record(self.cluster.get_record(volume));
+        self.trace.record_line(self.cluster.now, format_args!("COMMAND {command}: {record}"));
+        result
+    }
+
+    pub fn request_scrub(&mut self, volume: VolumeIndex) -> CheckResult {
+        self.update_record(volume, "scrub", |record| record.scrub_request += 1)
+    }
+
+    /// Resolves a divergence in favor of the head.
+    pub fn discard_quarantined(&mut self, volume: VolumeIndex) -> CheckResult {
+        self.update_record(volume, "resolve", |record| record.discards = record.quarantined.clone())
+    }
+
+    pub fn submit_operation(
+        &mut self,
+        host: HostIndex,
+        client: u64,
+        operation: Operation,
+    ) -> CheckResult<RequestId> {
+        let id = self.cluster.submit_operation(host, client, operation.clone());
+        self.trace
+            .record_line(self.cluster.now, format_args!("host{host}: {id:?} is {operation:?}"));
+        self.request_flush(Process::Host(host))?;
+        Ok(id)
+    }
+
+    /// Returns `None` if the request is still outstanding after five seconds, or was dropped.
+    pub fn wait_for_reply(
+        &mut self,
+        id: RequestId,
+    ) -> CheckResult<Option<Result<IoReply, IoError>>> {
+        let limit = self.cluster.now + REPLY_TIMEOUT;
+        loop {
+            self.collect_outputs();
+            let reply =
+                self.notifications.iter().find_map(|(_, notification)| match notification {
+                    Notification::Completed { id: completed, result } if *completed == id => {
+                        Some(result)
+                    }
+                    _ => None,
+                });
+            if let Some(result) = reply {
+                return Ok(Some(result.clone()));
+            }
+            if !self.run_step(limit)? {
+                return Ok(None);
+            }
+        }
+    }
+
+    pub fn execute_operation(
+        &mut self,
+        host: HostIndex,
+        operation: Operation,
+    ) -> CheckResult<Option<Result<IoReply, IoError>>> {
+        let id = self.submit_operation(host, SCRIPT_CLIENT, operation)?;
+        self.wait_for_reply(id)
+    }
+
+    pub fn take_notifications(&mut self) -> Vec<(HostIndex, Notification)> {
+        self.collect_outputs();
+        std::mem::take(&mut self.notifications)
+    }
+}

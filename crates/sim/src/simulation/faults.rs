@@ -1,0 +1,206 @@
+//! The faults that can be injected, and their ends.
+
+use mirrorvol_core::{
+    block::{BLOCK_BYTES, CHECKSUM_BYTES},
+    id::VolumeId,
+    store::{Store, StoreHealth},
+};
+use mirrorvol_storage::{FileId, SimulatedDisk};
+
+use super::Simulation;
+use crate::{
+    cluster::{Connection, Process},
+    naming::{HostIndex, NodeIndex, VolumeIndex},
+    oracle::DataLoss,
+    violation::CheckResult,
+};
+
+#[derive(Clone, Debug)]
+pub enum Fault {
+    /// Unsynced sectors are lost, torn or reordered.
+    CutPower(NodeIndex),
+    /// Unsynced sectors stay visible, and unsynced.
+    KillNode(NodeIndex),
+    /// Also restarts a node whose disk has failed.
+    StartNode(NodeIndex),
+    CrashHost(HostIndex),
+    SetPaused(Process, bool),
+    /// Stalls the messages from each first process to each second one.
+    BlockLinks(Vec<(Process, Process)>),
+    UnblockLinks(Vec<(Process, Process)>),
+    BreakConnection(Connection),
+    SetDiskHung(NodeIndex, bool),
+    SetDiskFull(NodeIndex, bool),
+    FailNextWrite(NodeIndex),
+    FailNextSync(NodeIndex),
+    SetReadErrorPercent(NodeIndex, u8),
+    CorruptBlock {
+        node: NodeIndex,
+        volume: VolumeIndex,
+        block: u64,
+    },
+    /// Takes a crash-consistent copy of the disk.
+    BackUpDisk(NodeIndex),
+    /// This and the following faults cut the node's power first.
+    RestoreDisk(NodeIndex),
+    RestoreFile(NodeIndex),
+    CorruptFile(NodeIndex),
+    RemoveFile(NodeIndex),
+    WipeDisk(NodeIndex),
+}
+
+impl Simulation {
+    pub fn inject_fault(&mut self, fault: Fault) -> CheckResult {
+        self.trace.record_line(self.cluster.now, format_args!("FAULT {fault:?}"));
+        match fault {
+            Fault::CutPower(node) => self.cut_power(node)?,
+            Fault::KillNode(node) => {
+                self.stop_node(node)?;
+                self.machines[node].disk.kill_process();
+            }
+            Fault::StartNode(node) => {
+                if self.has_failed_disk(node) {
+                    self.inject_fault(Fault::KillNode(node))?;
+                }
+                self.start_node(node)?;
+            }
+            Fault::CrashHost(host) => {
+                self.paused_processes.remove(&Process::Host(host));
+                self.cluster.crash_host(host, |count| self.rng.usize(..=count));
+            }
+            Fault::SetPaused(process, true) => _ = self.paused_processes.insert(process),
+            Fault::SetPaused(process, false) => _ = self.paused_processes.remove(&process),
+            Fault::BlockLinks(links) => self.blocked_links.extend(links),
+            Fault::UnblockLinks(links) => self.blocked_links.retain(|link| !links.contains(link)),
+            Fault::BreakConnection(connection) => {
+                self.cluster.network.break_connection(connection, |count| self.rng.usize(..=count));
+            }
+            Fault::SetDiskHung(node, is_hung) => self.machines[node].is_disk_hung = is_hung,
+            Fault::SetDiskFull(node, is_full) => self.machines[node].disk.faults.is_full = is_full,
+            Fault::FailNextWrite(node) => self.machines[node].disk.faults.fail_next_write = true,
+            Fault::FailNextSync(node) => self.machines[node].disk.faults.fail_next_sync = true,
+            Fault::SetReadErrorPercent(node, percent) => {
+                self.machines[node].disk.faults.read_error_percent = percent;
+                self.cluster
+                    .iterate_oracles_mut()
+                    .for_each(|oracle| oracle.record_file_damage(node));
+            }
+            Fault::CorruptBlock { node, volume, block } => {
+                let id = VolumeId(volume as u64);
+                // A table starts with one page of header.
+                let (file, start, entry_bytes) = match self.rng.u8(..4) {
+                    0 => (FileId::Table(id), BLOCK_BYTES as u64, CHECKSUM_BYTES as u64),
+                    _ => (FileId::Image(id), 0, BLOCK_BYTES as u64),
+                };
+                // An offset beyond the volume would extend the file.
+                if block
+                    < self
+                        .cluster
+                        .get_replica(node, volume)
+                        .map_or(0, |replica| replica.volume.get_block_count())
+                {
+                    self.machines[node]
+                        .disk
+                        .flip_bit(file, start + block * entry_bytes + self.rng.u64(..entry_bytes));
+                }
+                self.cluster.get_oracle_mut(volume).record_corruption(node, block);
+            }
+            Fault::BackUpDisk(node) => {
+                let machine = &mut self.machines[node];
+                machine.backup.insert(machine.disk.clone()).cut_power();
+            }
+            Fault::RestoreDisk(node) => {
+                if let Some(backup) = self.machines[node].backup.clone() {
+                    self.lose_data(node, DataLoss::Rollback)?;
+                    self.replace_disk(node, backup);
+                }
+            }
+            // An old log can be an old disk, if no other file has changed since.
+            Fault::RestoreFile(node) => {
+                if let Some(backup) = self.machines[node].backup.clone() {
+                    self.damage_file(node, DataLoss::Rollback, |disk, file| {
+                        disk.restore_file(&backup, file)
+                    })?;
+                }
+            }
+            // Damage at the end of the log looks like a torn tail.
+            Fault::CorruptFile(node) => {
+                self.damage_file(node, DataLoss::Rollback, |disk, file| {
+                    _ = disk.corrupt_file(file)
+                })?;
+            }
+            Fault::RemoveFile(node) => {
+                self.damage_file(node, DataLoss::Detectable, |disk, file| disk.remove_file(file))?;
+            }
+            Fault::WipeDisk(node) => {
+                self.lose_data(node, DataLoss::Detectable)?;
+                let disk = SimulatedDisk::new(self.rng.u64(..));
+                self.replace_disk(node, disk);
+            }
+        }
+        self.unpark_steps();
+        Ok(())
+    }
+
+    /// Ends every fault, and starts every node. A disk that the engine refuses is replaced.
+    pub fn heal_faults(&mut self) -> CheckResult {
+        self.trace.record_line(self.cluster.now, format_args!("ALL FAULTS END"));
+        self.blocked_links.clear();
+        self.paused_processes.clear();
+        self.hold_messages(None);
+        for node in 0..self.machines.len() {
+            let machine = &mut self.machines[node];
+            (machine.is_disk_hung, machine.disk.faults) = Default::default();
+            self.inject_fault(Fault::StartNode(node))?;
+            if self.cluster.get_node(node).is_none() {
+                self.inject_fault(Fault::WipeDisk(node))?;
+                self.inject_fault(Fault::StartNode(node))?;
+            }
+        }
+        Ok(())
+    }
+
+    pub fn has_failed_disk(&self, node: NodeIndex) -> bool {
+        let health = self.cluster.get_node(node).map(|node| node.get_store().get_health());
+        matches!(health, Some(StoreHealth::Failed(_)))
+    }
+
+    fn stop_node(&mut self, node: NodeIndex) -> CheckResult {
+        self.paused_processes.remove(&Process::Node(node));
+        self.cluster.stop_node(node, |count| self.rng.usize(..=count))
+    }
+
+    fn cut_power(&mut self, node: NodeIndex) -> CheckResult {
+        self.stop_node(node)?;
+        self.machines[node].disk.cut_power();
+        Ok(())
+    }
+
+    fn lose_data(&mut self, node: NodeIndex, loss: DataLoss) -> CheckResult {
+        self.cut_power(node)?;
+        self.cluster.iterate_oracles_mut().for_each(|oracle| oracle.record_data_loss(node, loss));
+        Ok(())
+    }
+
+    fn replace_disk(&mut self, node: NodeIndex, mut disk: SimulatedDisk) {
+        disk.faults = Default::default();
+        self.machines[node].disk = disk;
+    }
+
+    fn damage_file(
+        &mut self,
+        node: NodeIndex,
+        loss: DataLoss,
+        damage: impl FnOnce(&mut SimulatedDisk, FileId),
+    ) -> CheckResult {
+        self.lose_data(node, loss)?;
+        self.cluster.iterate_oracles_mut().for_each(|oracle| oracle.record_file_damage(node));
+        let machine = &mut self.machines[node];
+        machine.has_file_damage = true;
+        if let Some(file) = self.rng.choice(machine.disk.get_file_ids()) {
+            self.trace.record_line(self.cluster.now, format_args!("the file is {file:?}"));
+            damage(&mut machine.disk, file);
+        }
+        Ok(())
+    }
+}

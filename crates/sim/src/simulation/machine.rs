@@ -1,0 +1,132 @@
+//! A node's disk, and the driver that joins it to the storage engine.
+
+use mirrorvol_core::{
+    block::{Extent, iterate_blocks},
+    id::{ClusterId, VolumeId},
+    store::{ReadResult, ReadToken, Store},
+};
+use mirrorvol_storage::{Engine, NodeIdentity, SimulatedDisk, StorageConfig};
+
+use super::{Simulation, Step};
+use crate::{
+    cluster::Process,
+    content::Stamp,
+    naming::{NodeIndex, VolumeIndex, get_node_name},
+    oracle::ReplicaSnapshot,
+    violation::{CheckResult, ensure, fail},
+};
+
+pub(super) struct Machine {
+    pub disk: SimulatedDisk,
+    /// An earlier copy of the disk.
+    pub backup: Option<SimulatedDisk>,
+    pub is_disk_hung: bool,
+    /// The storage engine may refuse to open this disk.
+    pub has_file_damage: bool,
+    /// The pending disk operations that have a step to complete them.
+    scheduled_operation_count: usize,
+    /// A delivery is parked until the node accepts requests again.
+    pub has_backpressure: bool,
+}
+
+impl Machine {
+    pub fn new(seed: u64) -> Self {
+        Self {
+            disk: SimulatedDisk::new(seed),
+            backup: None,
+            is_disk_hung: false,
+            has_file_damage: false,
+            scheduled_operation_count: 0,
+            has_backpressure: false,
+        }
+    }
+
+    pub fn complete_operation(&mut self) {
+        self.scheduled_operation_count -= 1;
+        self.disk.complete_random_operation();
+    }
+}
+
+impl Simulation {
+    /// Runs the node and its storage engine until neither can proceed.
+    pub(super) fn drive_node(&mut self, node: NodeIndex) -> CheckResult {
+        let now = self.cluster.now;
+        loop {
+            self.cluster.flush_process(Process::Node(node))?;
+            let Some(engine) = self.cluster.get_store_mut(node) else { return Ok(()) };
+            if !engine.drive(&mut self.machines[node].disk, now) {
+                break;
+            }
+        }
+        while let machine = &mut self.machines[node]
+            && machine.scheduled_operation_count < machine.disk.get_pending_count()
+        {
+            machine.scheduled_operation_count += 1;
+            let time = now + self.timing.disk.sample_delay(&mut self.rng);
+            self.schedule_step(time, Step::CompleteDiskOperation(node));
+        }
+        let is_accepting = self.cluster.get_node(node).is_some_and(|node| node.can_accept());
+        if is_accepting && std::mem::take(&mut self.machines[node].has_backpressure) {
+            self.coverage.count_state("node: backpressure ended");
+            self.unpark_steps();
+        }
+        Ok(())
+    }
+
+    /// Recovers the disk and starts the node, unless it is running or its disk prevents that.
+    pub(super) fn start_node(&mut self, node: NodeIndex) -> CheckResult {
+        let machine = &mut self.machines[node];
+        if self.cluster.get_node(node).is_some() || machine.is_disk_hung {
+            return Ok(());
+        }
+        // Injected errors end with the process, so that the oracle can read what the disk holds.
+        let is_full = std::mem::take(&mut machine.disk.faults).is_full;
+        machine.disk.faults.is_full = is_full;
+        let identity = NodeIdentity { cluster: ClusterId(1), node: get_node_name(node) };
+        let config = StorageConfig::for_simulation();
+        let mut engine = match Engine::open(&mut machine.disk, config, &identity, self.rng.u128(..))
+        {
+            Ok((engine, _)) => engine,
+            Err(error) => {
+                let is_explained = is_full || machine.has_file_damage;
+                ensure!(is_explained, LostDurableState, "node {node} does not start: {error}");
+                self.trace.record_line(self.cluster.now, format_args!("node {node}: {error}"));
+                self.coverage.count_state("node: refused to start");
+                return Ok(());
+            }
+        };
+        let recovered = (0..self.cluster.get_volume_count())
+            .map(|volume| self.read_replica(&mut engine, node, volume))
+            .collect::<CheckResult<_>>()?;
+        self.cluster.start_node(node, engine, recovered)?;
+        self.drive_node(node)
+    }
+
+    /// Reads the tracked blocks through an engine that no `Node` uses yet.
+    fn read_replica(
+        &mut self,
+        engine: &mut Engine,
+        node: NodeIndex,
+        volume: VolumeIndex,
+    ) -> CheckResult<Option<ReplicaSnapshot>> {
+        let Some(replica) = engine.get_replica(VolumeId(volume as u64)).cloned() else {
+            return Ok(None);
+        };
+        let layout = self.cluster.get_oracle(volume).get_layout();
+        let extents = layout.list_extents(replica.volume.get_block_count());
+        let disk = &mut self.machines[node].disk;
+        engine.read_blocks(ReadToken(0), replica.volume.id, &extents);
+        while engine.drive(disk, self.cluster.now) || disk.get_pending_count() > 0 {
+            disk.complete_all_operations();
+        }
+        let Some((_, ReadResult::Blocks { blocks, corrupt_blocks })) = engine.poll_read() else {
+            fail!(LostDurableState, "node {node} cannot read after its recovery");
+        };
+        let mut image = layout.create_image();
+        layout.store_blocks(&mut image, iterate_blocks(&extents), &blocks);
+        for block in corrupt_blocks {
+            layout.fill_extent(&mut image, Extent::from_block(block), Stamp::UNREADABLE);
+        }
+        Ok(Some(ReplicaSnapshot { replica, image }))
+    }
+}

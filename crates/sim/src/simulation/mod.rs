@@ -1,0 +1,296 @@
+//! A discrete-event scheduler for a `Cluster` whose nodes run the production storage engine.
+//!
+//! A run is a function of its seed and of the calls made on it.
+
+mod commands;
+mod coverage;
+mod faults;
+mod machine;
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+    time::Duration,
+};
+
+use fastrand::Rng;
+use mirrorvol_storage::Engine;
+
+use self::machine::Machine;
+pub use self::{commands::SCRIPT_CLIENT, coverage::Coverage, faults::Fault};
+use crate::{
+    cluster::{Call, Channel, Cluster, ClusterConfig, Message, Notification, Process},
+    naming::{HostIndex, NodeIndex},
+    trace::Trace,
+    violation::CheckResult,
+};
+
+/// The distribution of one kind of delay.
+#[derive(Clone, Debug)]
+pub struct Latency {
+    pub usual_micros: Range<u64>,
+    /// One delay in this many is up to `MAX_SPIKE` longer. Zero means none.
+    pub spike_interval: u32,
+}
+
+const MAX_SPIKE_MICROS: u64 = 400_000;
+const METADATA_TIMEOUT: Duration = Duration::from_millis(300);
+
+impl Latency {
+    pub const fn from_micros(usual_micros: Range<u64>) -> Self {
+        Self { usual_micros, spike_interval: 0 }
+    }
+
+    fn sample_delay(&self, rng: &mut Rng) -> Duration {
+        let is_spike = self.spike_interval > 0 && rng.u32(..self.spike_interval) == 0;
+        let spike_micros = if is_spike { rng.u64(..MAX_SPIKE_MICROS) >> rng.u32(..6) } else { 0 };
+        Duration::from_micros(rng.u64(self.usual_micros.clone()) + spike_micros)
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct Timing {
+    pub network: Latency,
+    pub disk: Latency,
+    pub metadata: Latency,
+    /// The share of inputs after which a process waits for more before it acts.
+    pub batching_percent: u8,
+}
+
+impl Default for Timing {
+    fn default() -> Self {
+        Self {
+            network: Latency::from_micros(50..200),
+            disk: Latency::from_micros(100..400),
+            metadata: Latency::from_micros(500..2000),
+            batching_percent: 0,
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Step {
+    Deliver(Channel),
+    CompleteDiskOperation(NodeIndex),
+    Flush(Process),
+    TimeOutCall(Call),
+}
+
+/// Selects messages that wait, with everything behind them on their channel.
+pub type MessageFilter = Box<dyn Fn(Channel, &Message) -> bool>;
+
+pub struct Simulation {
+    pub cluster: Cluster<Engine>,
+    pub rng: Rng,
+    pub timing: Timing,
+    pub coverage: Coverage,
+    pub trace: Trace,
+    notifications: Vec<(HostIndex, Notification)>,
+    /// Set by each message of a takeover, a generation change or a resync. The workload clears it.
+    pub is_in_transition: bool,
+    machines: Vec<Machine>,
+    /// Keyed by time, then by the order of insertion.
+    steps: BTreeMap<(Duration, u64), Step>,
+    step_count: u64,
+    /// Steps that were due while they were blocked.
+    parked_steps: Vec<Step>,
+    last_delivery_times: BTreeMap<Channel, Duration>,
+    /// Pairs of a sender and a receiver, once per fault that blocks them.
+    blocked_links: Vec<(Process, Process)>,
+    paused_processes: BTreeSet<Process>,
+    held_messages: Option<MessageFilter>,
+}
+
+impl Simulation {
+    /// No node is running yet.
+    pub fn new(config: ClusterConfig, timing: Timing, mut rng: Rng, trace: Trace) -> Self {
+        Self {
+            machines: (0..config.node_count).map(|_| Machine::new(rng.u64(..))).collect(),
+            cluster: Cluster::new(config),
+            rng,
+            timing,
+            coverage: Coverage::default(),
+            trace,
+            notifications: Vec::new(),
+            is_in_transition: false,
+            steps: BTreeMap::new(),
+            step_count: 0,
+            parked_steps: Vec::new(),
+            last_delivery_times: BTreeMap::new(),
+            blocked_links: Vec::new(),
+            paused_processes: BTreeSet::new(),
+            held_messages: None,
+        }
+    }
+
+    pub fn get_time(&self) -> Duration {
+        self.cluster.now
+    }
+
+    pub fn is_paused(&self, process: Process) -> bool {
+        self.paused_processes.contains(&process)
+    }
+
+    pub fn is_link_blocked(&self, sender: Process, receiver: Process) -> bool {
+        self.is_paused(receiver) || self.blocked_links.contains(&(sender, receiver))
+    }
+
+    /// Replaces the filter of held messages.
+    pub fn hold_messages(&mut self, filter: Option<MessageFilter>) {
+        self.held_messages = filter;
+        self.unpark_steps();
+    }
+
+    /// Runs the next step or timer. If none is due by `limit`, advances to it and returns `false`.
+    pub fn run_step(&mut self, limit: Duration) -> CheckResult<bool> {
+        self.collect_outputs();
+        let step_time = self.steps.first_key_value().map_or(Duration::MAX, |(key, _)| key.0);
+        let timers = self.cluster.iterate_processes().filter(|&process| !self.is_paused(process));
+        let timer = timers
+            .filter_map(|process| Some((self.get_deadline(process)?, process)))
+            .min()
+            .filter(|&(deadline, _)| deadline < step_time);
+        let time = timer.map_or(step_time, |(deadline, _)| deadline);
+        // Each step takes time, so that a timer that is always due cannot stop the clock.
+        self.cluster.now = time.min(limit).max(self.cluster.now) + Duration::from_micros(1);
+        if time > limit {
+            return Ok(false);
+        }
+        match timer {
+            Some((_, Process::Node(node))) => self.drive_node(node)?,
+            Some((_, process)) => self.cluster.tick_process(process)?,
+            None => {
+                let (_, step) = self.steps.pop_first().expect("a step is due");
+                self.execute_step(step)?;
+            }
+        }
+        self.collect_outputs();
+        Ok(true)
+    }
+
+    fn get_deadline(&self, process: Process) -> Option<Duration> {
+        let storage_deadline = match process {
+            Process::Node(node) => self.cluster.get_node(node)?.get_store().inner.get_deadline(),
+            _ => None,
+        };
+        self.cluster.get_deadline(process).into_iter().chain(storage_deadline).min()
+    }
+
+    fn is_step_blocked(&self, step: Step) -> bool {
+        match step {
+            Step::Deliver(channel) => {
+                let (sender, receiver) = channel.get_ends();
+                let is_held = |filter: &MessageFilter| {
+                    self.cluster
+                        .network
+                        .peek_message(channel)
+                        .is_some_and(|message| filter(channel, message))
+                };
+                self.is_link_blocked(sender, receiver)
+                    || self.cluster.is_backpressured(channel)
+                    || self.held_messages.as_ref().is_some_and(is_held)
+            }
+            Step::CompleteDiskOperation(node) => self.machines[node].is_disk_hung,
+            Step::Flush(process) => self.is_paused(process),
+            Step::TimeOutCall(call) => self.is_paused(Process::Host(call.host)),
+        }
+    }
+
+    fn execute_step(&mut self, step: Step) -> CheckResult {
+        if self.is_step_blocked(step) {
+            self.park_step(step);
+            return Ok(());
+        }
+        match step {
+            Step::Deliver(channel) => {
+                let Some(message) = self.cluster.network.peek_message(channel) else {
+                    return Ok(());
+                };
+                self.trace.record_message(self.cluster.now, channel, message);
+                self.is_in_transition |=
+                    self.coverage.count_message(&self.cluster, channel, message);
+                self.cluster.deliver_message(channel)?;
+                self.request_flush(channel.get_ends().1)
+            }
+            Step::CompleteDiskOperation(node) => {
+                self.machines[node].complete_operation();
+                self.request_flush(Process::Node(node))
+            }
+            Step::Flush(process) => self.flush_process(process),
+            Step::TimeOutCall(call) if self.cluster.is_call_awaited(call) => {
+                self.trace.record_line(self.cluster.now, format_args!("{call:?} times out"));
+                if self.rng.bool() {
+                    self.cluster.network.pop_message(Channel::MetadataRequest(call));
+                }
+                self.cluster.time_out_call(call)
+            }
+            Step::TimeOutCall(_) => Ok(()),
+        }
+    }
+
+    /// Lets `process` act on its input, now or after a batch.
+    pub fn request_flush(&mut self, process: Process) -> CheckResult {
+        if self.is_paused(process) || self.rng.u8(..100) < self.timing.batching_percent {
+            let delay = Duration::from_micros(self.rng.u64(..200));
+            self.schedule_step(self.cluster.now + delay, Step::Flush(process));
+            return Ok(());
+        }
+        self.flush_process(process)
+    }
+
+    fn flush_process(&mut self, process: Process) -> CheckResult {
+        match process {
+            Process::Node(node) => self.drive_node(node),
+            _ => self.cluster.flush_process(process),
+        }
+    }
+
+    fn schedule_step(&mut self, time: Duration, step: Step) {
+        self.step_count += 1;
+        self.steps.insert((time, self.step_count), step);
+    }
+
+    fn park_step(&mut self, step: Step) {
+        if let Step::Deliver(channel @ Channel::Requests(connection)) = step {
+            self.machines[connection.node].has_backpressure |=
+                self.cluster.is_backpressured(channel);
+        }
+        self.parked_steps.push(step);
+    }
+
+    fn unpark_steps(&mut self) {
+        for step in std::mem::take(&mut self.parked_steps) {
+            if self.is_step_blocked(step) {
+                self.park_step(step);
+            } else {
+                let delay =
+                    Duration::from_micros(self.rng.u64(self.timing.network.usual_micros.clone()));
+                self.schedule_step(self.cluster.now + delay, step);
+            }
+        }
+    }
+
+    fn collect_outputs(&mut self) {
+        let now = self.cluster.now;
+        for channel in std::mem::take(&mut self.cluster.network.enqueued) {
+            let time = match channel {
+                Channel::Requests(_) | Channel::Replies(_) => {
+                    let time = now + self.timing.network.sample_delay(&mut self.rng);
+                    let last_time = self.last_delivery_times.entry(channel).or_default();
+                    *last_time = time.max(*last_time);
+                    *last_time
+                }
+                _ => now + self.timing.metadata.sample_delay(&mut self.rng),
+            };
+            self.schedule_step(time, Step::Deliver(channel));
+            if let Channel::MetadataRequest(call) = channel {
+                self.schedule_step(now + METADATA_TIMEOUT, Step::TimeOutCall(call));
+            }
+        }
+        for (host, notification) in self.cluster.notifications.drain(..) {
+            self.trace.record_notification(now, host, &notification);
+            self.coverage.count_notification(&notification);
+            self.notifications.push((host, notification));
+        }
+    }
+}

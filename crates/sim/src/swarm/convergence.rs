@@ -1,0 +1,182 @@
+//! The end of a run: once the faults stop, every volume must recover and serve all requests.
+//!
+//! The operator acts only where the design needs one: to discard quarantined histories, and to
+//! promote a replica when no member of the head is intact.
+
+use std::time::Duration;
+
+use mirrorvol_core::{
+    coordinator::IoError,
+    record::{Availability, OwnerKind},
+};
+
+use super::{Outcome, Run};
+use crate::{
+    cluster::Process,
+    content::{BLOCK_SECTORS, SECTOR_BYTES},
+    naming::{VolumeIndex, get_node_index},
+    oracle::{Operation, OperationKind},
+    simulation::{Fault, Timing},
+    trace::describe_record,
+    violation::{CheckResult, ensure},
+};
+
+const CONVERGENCE_TIMEOUT: Duration = Duration::from_secs(25);
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// How long an unavailable volume waits for the operator.
+const OPERATOR_DELAY: Duration = Duration::from_secs(3);
+
+impl Run {
+    pub(super) fn converge_volumes(&mut self) -> CheckResult<Outcome> {
+        self.simulation.timing = Timing::default();
+        self.simulation.heal_faults()?;
+        let volumes = 0..self.simulation.cluster.get_volume_count();
+        for volume in volumes.clone() {
+            if self.profile.converges_detached {
+                self.detach_volume(volume)?;
+            }
+            let is_attached = !self.profile.converges_detached;
+            if !self.wait_until_healthy(volume, is_attached)? {
+                return Ok(Outcome::AllReplicasLost);
+            }
+            self.wait_until_healthy(volume, true)?;
+            if self.simulation.cluster.get_oracle(volume).has_corruption() {
+                self.simulation.request_scrub(volume)?;
+                self.wait_until_healthy(volume, true)?;
+            }
+            self.check_service(volume)?;
+        }
+        // Recovery compares what each disk really holds with the oracle's model of it.
+        for node in 0..self.simulation.cluster.get_node_count() {
+            self.simulation.inject_fault(Fault::CutPower(node))?;
+            self.simulation.inject_fault(Fault::StartNode(node))?;
+        }
+        for volume in volumes {
+            self.simulation.cluster.get_oracle(volume).check_identical_members()?;
+        }
+        Ok(Outcome::Converged)
+    }
+
+    fn detach_volume(&mut self, volume: VolumeIndex) -> CheckResult {
+        for index in self.list_clients(volume) {
+            self.disconnect_client(index, true)?;
+        }
+        for host in self.simulation.cluster.list_hosts(volume, OwnerKind::Gateway) {
+            self.simulation.cluster.cancel_departed_clients(host)?;
+            self.simulation.release_owner(host)?;
+        }
+        Ok(())
+    }
+
+    fn list_clients(&self, volume: VolumeIndex) -> Vec<usize> {
+        (0..self.clients.len()).filter(|&index| self.clients[index].volume == volume).collect()
+    }
+
+    /// Returns `false` if no replica with a history is left.
+    fn wait_until_healthy(&mut self, volume: VolumeIndex, is_attached: bool) -> CheckResult<bool> {
+        let start = self.simulation.get_time();
+        let mut operator_time = start + OPERATOR_DELAY;
+        loop {
+            let now = self.simulation.get_time();
+            let record = self.simulation.cluster.get_record(volume);
+            ensure!(
+                now < start + CONVERGENCE_TIMEOUT,
+                NoConvergence,
+                "{}",
+                describe_record(record)
+            );
+            if record.quarantined.iter().any(|branch| !record.discards.contains(branch)) {
+                self.simulation.discard_quarantined(volume)?;
+            } else if now > operator_time && self.is_promotion_needed(volume) {
+                if !self.promote_any_replica(volume)? {
+                    return Ok(false);
+                }
+                operator_time = now + OPERATOR_DELAY;
+                self.run_for(POLL_INTERVAL)?;
+            }
+            for index in self.list_clients(volume) {
+                if is_attached && self.clients[index].connection.is_none() {
+                    let gateway = self.choose_gateway(volume);
+                    self.connect_client(index, gateway, false)?;
+                }
+            }
+            self.run_controller(volume)?;
+            self.run_for(POLL_INTERVAL)?;
+            // An injected disk error may have surfaced only now.
+            for node in 0..self.simulation.cluster.get_node_count() {
+                if self.simulation.has_failed_disk(node) {
+                    self.simulation.inject_fault(Fault::StartNode(node))?;
+                }
+            }
+            if self.is_healthy(volume) && (!is_attached || self.are_clients_idle(volume)?) {
+                return Ok(true);
+            }
+        }
+    }
+
+    fn are_clients_idle(&mut self, volume: VolumeIndex) -> CheckResult<bool> {
+        let Some(owner) = self.find_live_gateway(volume) else { return Ok(false) };
+        self.simulation.cluster.flush_process(Process::Host(owner))?;
+        let cluster = &self.simulation.cluster;
+        let is_idle = |index: usize| {
+            let connection = self.clients[index].connection;
+            connection
+                .is_some_and(|(host, id)| host == owner && cluster.count_requests(host, id) == 0)
+        };
+        let hosts = [OwnerKind::Gateway, OwnerKind::Controller]
+            .into_iter()
+            .map(|kind| cluster.list_hosts(volume, kind));
+        Ok(self.list_clients(volume).into_iter().all(is_idle)
+            && hosts.flatten().all(|host| host == owner || cluster.get_coordinator(host).is_none())
+            && !cluster.is_releasing(owner)
+            && cluster.get_coordinator(owner).is_some_and(|coordinator| coordinator.is_settled()))
+    }
+
+    fn is_promotion_needed(&self, volume: VolumeIndex) -> bool {
+        let cluster = &self.simulation.cluster;
+        let record = cluster.get_record(volume);
+        !matches!(record.report.availability, Availability::Writable | Availability::ReadOnly)
+            && cluster.get_oracle(volume).iterate_intact_members().next().is_none()
+    }
+
+    fn promote_any_replica(&mut self, volume: VolumeIndex) -> CheckResult<bool> {
+        let cluster = &self.simulation.cluster;
+        let assignments = cluster.get_record(volume).assignments.iter();
+        let mut nodes = assignments.map(|assignment| get_node_index(&assignment.node));
+        let get_summary = |node| cluster.get_replica(node, volume).map(|replica| &replica.summary);
+        let has_history = |&node: &usize| {
+            get_summary(node).is_some_and(|summary| summary.lineage.get_last().is_some())
+        };
+        let Some(node) = nodes.clone().find(has_history) else {
+            // Before generation 1, any undamaged replica is complete.
+            let is_undamaged = |node| get_summary(node).is_none_or(|summary| summary.is_intact());
+            return Ok(cluster.get_record(volume).head.is_none() && nodes.any(is_undamaged));
+        };
+        self.simulation.coverage.count_state("operator: promotion needed to converge");
+        self.force_promote(volume, node)?;
+        Ok(true)
+    }
+
+    /// Reads every tracked block, and writes the first one.
+    fn check_service(&mut self, volume: VolumeIndex) -> CheckResult {
+        let Some(host) = self.find_live_gateway(volume) else { return Ok(()) };
+        let cluster = &self.simulation.cluster;
+        let descriptor = cluster.get_record(volume).volume;
+        let extents =
+            cluster.get_oracle(volume).get_layout().list_extents(descriptor.get_block_count());
+        let reads = extents.iter().map(|extent| {
+            let end = (extent.get_end() * BLOCK_SECTORS).min(descriptor.size_bytes / SECTOR_BYTES);
+            Operation {
+                kind: OperationKind::Read,
+                sectors: extent.first_block * BLOCK_SECTORS..end,
+            }
+        });
+        let write = Operation::from_block(OperationKind::Write, extents[0].first_block);
+        for operation in reads.chain([write]) {
+            let result = self.simulation.execute_operation(host, operation.clone())?;
+            let is_served = matches!(result, Some(Ok(_) | Err(IoError::Corrupt { .. })));
+            ensure!(is_served, NoConvergence, "{operation:?} ended with {result:?}");
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,268 @@
+//! The random choice of faults and operator commands.
+
+use mirrorvol_core::block::iterate_blocks;
+
+use super::{Run, Timer};
+use crate::{
+    cluster::Process,
+    naming::{HostIndex, NodeIndex, VolumeIndex, get_node_index},
+    simulation::Fault,
+    violation::CheckResult,
+};
+
+macro_rules! define_disruptions {
+    ($($(#[$doc:meta])* $name:ident,)*) => {
+        #[derive(Clone, Copy, Debug, PartialEq)]
+        pub enum Disruption { $($(#[$doc])* $name,)* }
+
+        impl Disruption {
+            pub const ALL: &[Self] = &[$(Self::$name,)*];
+
+            fn get_name(self) -> &'static str {
+                match self { $(Self::$name => concat!("injected: ", stringify!($name)),)* }
+            }
+        }
+    };
+}
+
+define_disruptions! {
+    CutPower,
+    KillNode,
+    /// Nearly all nodes, and perhaps the owner, at one instant.
+    CutPowerEverywhere,
+    CrashOwner,
+    PauseNode,
+    PauseOwner,
+    BreakConnection,
+    /// Between the owner and one node, in one direction or both.
+    StallLink,
+    /// Two random sides, in one direction or both.
+    Partition,
+    /// The owner and its client keep a subset of the nodes, and another gateway takes over.
+    SplitOwners,
+    CutOffMetadata,
+    HangDisk,
+    FillDisk,
+    FailDisk,
+    FailReads,
+    CorruptBlock,
+    WipeDisk,
+    RestoreDisk,
+    RestoreFile,
+    DamageFile,
+    Reconnect,
+    Takeover,
+    /// The owner releases while its clients have requests outstanding.
+    Handover,
+    ForcePromote,
+    Resolve,
+    RemoveNode,
+    RetireReplica,
+    Resize,
+    Scrub,
+}
+
+impl Disruption {
+    /// Returns the disruptions without which this one rarely matters.
+    pub fn list_companions(self) -> &'static [Self] {
+        match self {
+            Self::RestoreDisk | Self::RestoreFile => &[Self::CrashOwner, Self::StallLink],
+            Self::ForcePromote => &[Self::CutPower, Self::Resolve],
+            Self::Resolve => &[Self::ForcePromote, Self::StallLink],
+            Self::SplitOwners => &[Self::RetireReplica],
+            _ => &[],
+        }
+    }
+}
+
+impl Run {
+    pub(super) fn inject_disruption(&mut self) -> CheckResult {
+        let rng = &mut self.simulation.rng;
+        let disruption = *rng.choice(&self.profile.disruptions).expect("a profile has disruptions");
+        let volume = rng.usize(..self.simulation.cluster.get_volume_count());
+        let (node, owner) = (self.choose_node(volume), self.choose_owner(volume));
+        let is_heads = self.simulation.rng.bool();
+        self.simulation.coverage.count_state(disruption.get_name());
+        match disruption {
+            Disruption::CutPower => self.stop_node(Fault::CutPower(node), node),
+            Disruption::KillNode => self.stop_node(Fault::KillNode(node), node),
+            Disruption::CutPowerEverywhere => self.cut_power_everywhere(is_heads.then_some(owner)),
+            Disruption::CrashOwner => self.simulation.inject_fault(Fault::CrashHost(owner)),
+            Disruption::PauseNode => self.pause_process(Process::Node(node)),
+            Disruption::PauseOwner => self.pause_process(Process::Host(owner)),
+            Disruption::BreakConnection => {
+                let connections: Vec<_> =
+                    self.simulation.cluster.network.iterate_connections().collect();
+                let fault = self.simulation.rng.choice(connections).map(Fault::BreakConnection);
+                fault.map_or(Ok(()), |fault| self.simulation.inject_fault(fault))
+            }
+            Disruption::StallLink => {
+                self.block_links(&[Process::Host(owner)], &[Process::Node(node)])
+            }
+            Disruption::Partition => {
+                let processes =
+                    self.simulation.cluster.iterate_processes().chain([Process::Metadata]);
+                let (first, second): (Vec<_>, Vec<_>) =
+                    processes.partition(|_| self.simulation.rng.bool());
+                self.block_links(&first, &second)
+            }
+            Disruption::SplitOwners => self.split_owners(volume, owner),
+            Disruption::CutOffMetadata => {
+                let processes = self.simulation.cluster.iterate_processes();
+                let hosts: Vec<_> = processes
+                    .filter(|&process| is_heads || process == Process::Host(owner))
+                    .collect();
+                self.block_links(&hosts, &[Process::Metadata])
+            }
+            Disruption::HangDisk => self.inject_temporary_fault(
+                Fault::SetDiskHung(node, true),
+                Fault::SetDiskHung(node, false),
+            ),
+            Disruption::FillDisk => self.inject_temporary_fault(
+                Fault::SetDiskFull(node, true),
+                Fault::SetDiskFull(node, false),
+            ),
+            Disruption::FailDisk if is_heads => self.stop_node(Fault::FailNextWrite(node), node),
+            Disruption::FailDisk => self.stop_node(Fault::FailNextSync(node), node),
+            Disruption::FailReads => self.inject_temporary_fault(
+                Fault::SetReadErrorPercent(node, 30),
+                Fault::SetReadErrorPercent(node, 0),
+            ),
+            Disruption::CorruptBlock => {
+                let extents =
+                    self.simulation.cluster.get_oracle(volume).get_layout().list_extents(u64::MAX);
+                let blocks: Vec<_> = iterate_blocks(&extents).collect();
+                let block = blocks[self.simulation.rng.usize(..blocks.len())];
+                self.simulation.inject_fault(Fault::CorruptBlock { node, volume, block })
+            }
+            Disruption::RestoreDisk => self.restore_backup(node, Fault::RestoreDisk(node)),
+            Disruption::RestoreFile => self.restore_backup(node, Fault::RestoreFile(node)),
+            Disruption::WipeDisk => self.destroy_data(node, Fault::WipeDisk(node)),
+            Disruption::DamageFile if is_heads => self.destroy_data(node, Fault::CorruptFile(node)),
+            Disruption::DamageFile => self.destroy_data(node, Fault::RemoveFile(node)),
+            Disruption::Reconnect => {
+                let index = self.simulation.rng.usize(..self.clients.len());
+                self.disconnect_client(index, is_heads)
+            }
+            Disruption::Takeover => self.take_over(volume),
+            Disruption::Handover if self.simulation.is_paused(Process::Host(owner)) => Ok(()),
+            Disruption::Handover => self.simulation.release_owner(owner),
+            Disruption::ForcePromote => self.force_promote(volume, node),
+            Disruption::Resolve => {
+                let kept = self.simulation.cluster.get_record(volume).quarantined.first();
+                match kept.map(|branch| get_node_index(&branch.node)).filter(|_| is_heads) {
+                    Some(node) => self.force_promote(volume, node),
+                    None => self.simulation.discard_quarantined(volume),
+                }
+            }
+            Disruption::RemoveNode if self.may_lose_node(node) => {
+                self.unassign_replica(volume, node)
+            }
+            Disruption::RemoveNode => Ok(()),
+            Disruption::RetireReplica => self.retire_replica(volume, node),
+            Disruption::Resize => self.grow_volume(volume),
+            Disruption::Scrub => self.simulation.request_scrub(volume),
+        }
+    }
+
+    /// Prefers the nodes that hold the volume.
+    fn choose_node(&mut self, volume: VolumeIndex) -> NodeIndex {
+        let (cluster, rng) = (&self.simulation.cluster, &mut self.simulation.rng);
+        match rng.choice(&cluster.get_record(volume).assignments) {
+            Some(assignment) if rng.u8(..10) > 0 => get_node_index(&assignment.node),
+            _ => rng.usize(..cluster.get_node_count()),
+        }
+    }
+
+    fn choose_owner(&mut self, volume: VolumeIndex) -> HostIndex {
+        self.simulation.cluster.find_owner(volume).unwrap_or_else(|| self.choose_gateway(volume))
+    }
+
+    fn inject_temporary_fault(&mut self, fault: Fault, end: Fault) -> CheckResult {
+        let duration = self.sample_duration(self.profile.max_fault_duration);
+        self.set_timer(duration, Timer::Inject(end));
+        self.simulation.inject_fault(fault)
+    }
+
+    fn stop_node(&mut self, fault: Fault, node: NodeIndex) -> CheckResult {
+        self.inject_temporary_fault(fault, Fault::StartNode(node))
+    }
+
+    fn pause_process(&mut self, process: Process) -> CheckResult {
+        self.inject_temporary_fault(
+            Fault::SetPaused(process, true),
+            Fault::SetPaused(process, false),
+        )
+    }
+
+    fn cut_power_everywhere(&mut self, owner: Option<HostIndex>) -> CheckResult {
+        for node in 0..self.simulation.cluster.get_node_count() {
+            if self.simulation.rng.u8(..6) > 0 {
+                self.stop_node(Fault::CutPower(node), node)?;
+            }
+        }
+        owner.map_or(Ok(()), |host| self.simulation.inject_fault(Fault::CrashHost(host)))
+    }
+
+    fn block_links(&mut self, first: &[Process], second: &[Process]) -> CheckResult {
+        let pairs = first.iter().flat_map(|&left| second.iter().map(move |&right| (left, right)));
+        let links: Vec<_> = match self.simulation.rng.u8(..4) {
+            0 => pairs.collect(),
+            1 => pairs.map(|(left, right)| (right, left)).collect(),
+            _ => pairs.flat_map(|(left, right)| [(left, right), (right, left)]).collect(),
+        };
+        self.inject_temporary_fault(Fault::BlockLinks(links.clone()), Fault::UnblockLinks(links))
+    }
+
+    fn split_owners(&mut self, volume: VolumeIndex, owner: HostIndex) -> CheckResult {
+        let processes = self.simulation.cluster.iterate_processes().chain([Process::Metadata]);
+        let (first, second): (Vec<_>, Vec<_>) = processes.partition(|&process| match process {
+            Process::Node(_) => self.simulation.rng.u8(..3) == 0,
+            _ => process == Process::Host(owner),
+        });
+        self.block_links(&first, &second)?;
+        self.take_over(volume)
+    }
+
+    /// Moves the volume's last client to a gateway that displaces even a live owner.
+    fn take_over(&mut self, volume: VolumeIndex) -> CheckResult {
+        let index = self.clients.iter().rposition(|client| client.volume == volume);
+        let index = index.expect("each volume has a client");
+        self.disconnect_client(index, false)?;
+        let gateway = self.choose_gateway(volume);
+        self.connect_client(index, gateway, true)
+    }
+
+    /// Returns whether every volume keeps an intact member without `node`.
+    fn may_lose_node(&self, node: NodeIndex) -> bool {
+        let cluster = &self.simulation.cluster;
+        self.profile.allows_total_loss
+            || (0..cluster.get_volume_count()).all(|volume| {
+                let members = cluster.get_record(volume).head.iter().flat_map(|head| &head.members);
+                let intact_members: Vec<_> =
+                    cluster.get_oracle(volume).iterate_intact_members().collect();
+                intact_members != [node] && intact_members.len() == members.count()
+            })
+    }
+
+    fn restore_backup(&mut self, node: NodeIndex, restore: Fault) -> CheckResult {
+        let delay = self.sample_duration(self.profile.max_fault_duration);
+        self.set_timer(delay, Timer::DestroyData(node, restore));
+        self.simulation.inject_fault(Fault::BackUpDisk(node))
+    }
+
+    /// The owner sometimes crashes too, so that nobody remembers the node's position.
+    pub(super) fn destroy_data(&mut self, node: NodeIndex, fault: Fault) -> CheckResult {
+        if !self.may_lose_node(node) {
+            return Ok(());
+        }
+        self.stop_node(fault, node)?;
+        if self.simulation.rng.u8(..3) == 0 {
+            let (owner, other) = (self.choose_owner(0), self.choose_node(0));
+            self.simulation.inject_fault(Fault::CrashHost(owner))?;
+            self.stop_node(Fault::KillNode(other), other)?;
+            self.simulation.inject_fault(Fault::StartNode(node))?;
+        }
+        Ok(())
+    }
+}

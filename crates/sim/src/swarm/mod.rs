@@ -1,0 +1,200 @@
+//! Seeded runs: random clients, faults and operator commands, and then convergence.
+
+mod clients;
+mod controller;
+mod convergence;
+mod disruptions;
+mod profile;
+
+use std::{collections::BTreeMap, ops::Range, sync::Mutex, time::Duration};
+
+use fastrand::Rng;
+use rayon::prelude::*;
+
+use self::{clients::Client, profile::Profile};
+use crate::{
+    naming::{NodeIndex, VolumeIndex},
+    simulation::{Coverage, Fault, Simulation},
+    trace::Trace,
+    violation::{CheckResult, Violation, catch_panic},
+};
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Outcome {
+    Converged,
+    /// The faults destroyed every replica, and the volume rightly stayed unavailable.
+    AllReplicasLost,
+    /// A check failed after rollbacks that no proof can detect.
+    DocumentedLimit,
+    Failed(Violation),
+}
+
+enum Timer {
+    Client(usize),
+    Controller(VolumeIndex),
+    Disruption,
+    Inject(Fault),
+    DestroyData(NodeIndex, Fault),
+}
+
+struct Run {
+    simulation: Simulation,
+    profile: Profile,
+    clients: Vec<Client>,
+    connection_count: u64,
+    /// Keyed by time, then by the order of insertion.
+    timers: BTreeMap<(Duration, u64), Timer>,
+    timer_count: u64,
+    remaining_disruption_count: u32,
+    /// The number of transition messages after which the next disruption strikes early.
+    trigger: Option<u32>,
+}
+
+/// Runs `seed`, writing to `trace`. The result depends on nothing else.
+pub fn run_seed(seed: u64, trace: Trace) -> (Outcome, Coverage) {
+    let mut run = Run::new(seed, trace);
+    let result = catch_panic(|| {
+        run.inject_disruptions()?;
+        run.converge_volumes()
+    });
+    let cluster = &run.simulation.cluster;
+    let is_beyond_fault_model = (0..cluster.get_volume_count())
+        .any(|volume| cluster.get_oracle(volume).is_beyond_fault_model());
+    let outcome = match result {
+        Ok(outcome) => outcome,
+        Err(violation) if violation.is_excused(is_beyond_fault_model) => Outcome::DocumentedLimit,
+        Err(violation) => Outcome::Failed(violation),
+    };
+    run.simulation.coverage.count_state(match outcome {
+        Outcome::Converged => "outcome: converged",
+        Outcome::AllReplicasLost => "outcome: all replicas lost",
+        Outcome::DocumentedLimit => "outcome: documented limit",
+        Outcome::Failed(_) => "outcome: failed",
+    });
+    (outcome, run.simulation.coverage)
+}
+
+/// Runs `seeds` on all cores, until `max_failure_count` of them have failed.
+pub fn run_seeds(seeds: Range<u64>, max_failure_count: usize) -> (Vec<(u64, Violation)>, Coverage) {
+    let results = Mutex::new((Vec::new(), Coverage::default()));
+    seeds.par_bridge().any(|seed| {
+        let (outcome, coverage) = run_seed(seed, Trace::default());
+        let (failures, total) = &mut *results.lock().expect("merging does not panic");
+        total.merge_counts(&coverage);
+        if let Outcome::Failed(violation) = outcome {
+            failures.push((seed, violation));
+        }
+        failures.len() >= max_failure_count
+    });
+    results.into_inner().expect("merging does not panic")
+}
+
+impl Run {
+    fn new(seed: u64, trace: Trace) -> Self {
+        // The generator's output for consecutive seeds is used once, to decorrelate them.
+        let mut rng = Rng::with_seed(seed).fork();
+        let (config, profile) = (profile::generate_cluster(&mut rng), Profile::generate(&mut rng));
+        let timing = profile::generate_timing(&mut rng);
+        trace.record_line(
+            Duration::ZERO,
+            format_args!("{profile:?} {timing:?} {:?}", config.coordinator),
+        );
+        let create_client = |index: usize| Client {
+            volume: index / profile.clients_per_volume,
+            connection: None,
+            unanswered: Vec::new(),
+        };
+        Self {
+            clients: (0..config.volumes.len() * profile.clients_per_volume)
+                .map(create_client)
+                .collect(),
+            simulation: Simulation::new(config, timing, rng, trace),
+            connection_count: 0,
+            timers: BTreeMap::new(),
+            timer_count: 0,
+            remaining_disruption_count: profile.disruption_count,
+            trigger: None,
+            profile,
+        }
+    }
+
+    fn sample_duration(&mut self, max: Duration) -> Duration {
+        Duration::from_micros(self.simulation.rng.u64(..=max.as_micros() as u64))
+    }
+
+    fn set_timer(&mut self, delay: Duration, timer: Timer) {
+        self.timer_count += 1;
+        self.timers.insert((self.simulation.get_time() + delay, self.timer_count), timer);
+    }
+
+    fn inject_disruptions(&mut self) -> CheckResult {
+        for node in 0..self.simulation.cluster.get_node_count() {
+            self.simulation.inject_fault(Fault::StartNode(node))?;
+        }
+        for index in 0..self.clients.len() {
+            self.set_timer(Duration::ZERO, Timer::Client(index));
+        }
+        for volume in 0..self.simulation.cluster.get_volume_count() {
+            self.set_timer(self.profile.max_disruption_gap, Timer::Controller(volume));
+        }
+        self.schedule_disruption();
+        while self.remaining_disruption_count > 0 {
+            let (&(time, _), _) =
+                self.timers.first_key_value().expect("clients always have a timer");
+            if self.simulation.run_step(time)? {
+                self.poll_trigger();
+            } else {
+                let (_, timer) = self.timers.pop_first().expect("the timer is due");
+                self.handle_timer(timer)?;
+            }
+            self.handle_notifications();
+        }
+        Ok(())
+    }
+
+    fn run_for(&mut self, duration: Duration) -> CheckResult {
+        let limit = self.simulation.get_time() + duration;
+        while self.simulation.run_step(limit)? {}
+        self.handle_notifications();
+        Ok(())
+    }
+
+    fn schedule_disruption(&mut self) {
+        let is_targeted = self.simulation.rng.u8(..100) < self.profile.targeted_percent;
+        self.trigger = is_targeted.then(|| self.simulation.rng.u32(1..24));
+        let gap =
+            self.sample_duration(self.profile.max_disruption_gap * if is_targeted { 3 } else { 1 });
+        self.set_timer(gap, Timer::Disruption);
+    }
+
+    fn poll_trigger(&mut self) {
+        if std::mem::take(&mut self.simulation.is_in_transition)
+            && let Some(count) = self.trigger.take()
+        {
+            self.trigger = count.checked_sub(1);
+            if self.trigger.is_none() {
+                self.timers.retain(|_, timer| !matches!(timer, Timer::Disruption));
+                self.set_timer(Duration::ZERO, Timer::Disruption);
+            }
+        }
+    }
+
+    fn handle_timer(&mut self, timer: Timer) -> CheckResult {
+        match timer {
+            Timer::Client(index) => self.run_client(index),
+            Timer::Controller(volume) => {
+                let gap = self.sample_duration(self.profile.max_disruption_gap * 2);
+                self.set_timer(gap, Timer::Controller(volume));
+                self.run_controller(volume)
+            }
+            Timer::Disruption => {
+                // The last period has no disruption of its own: it lets the previous one act.
+                self.remaining_disruption_count -= 1;
+                self.schedule_disruption();
+                if self.remaining_disruption_count == 0 { Ok(()) } else { self.inject_disruption() }
+            }
+            Timer::Inject(fault) => self.simulation.inject_fault(fault),
+            Timer::DestroyData(node, fault) => self.destroy_data(node, fault),
+        }
+    }
+}

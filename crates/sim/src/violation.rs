@@ -1,0 +1,85 @@
+//! The checks that a run can fail.
+
+use std::{
+    fmt,
+    panic::{AssertUnwindSafe, catch_unwind},
+};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Check {
+    /// P1: an intact member, or a committed generation, lacks an acknowledged write.
+    LostWrite,
+    /// P1: a restart lost state that the node had reported as durable.
+    LostDurableState,
+    /// P2: the reads and writes of a sector are not linearizable.
+    StaleRead,
+    /// P3: a replica that is not current was chosen for a read or as a resync source.
+    StaleReplicaUsed,
+    /// P4: a diverged history was overwritten without an operator's choice.
+    SilentDiscard,
+    /// P5: replicas at one position differ, or a replica is wrongly reported in sync.
+    ContentMismatch,
+    /// A generation became the head before all its members had prepared it.
+    UnpreparedCommit,
+    /// A replica was quarantined although no promotion was forced.
+    FalseQuarantine,
+    /// The audit found a difference in a clean region although no file was damaged.
+    BitmapAudit,
+    /// A request or an owner failed in a way that the injected faults do not explain.
+    UnexpectedError,
+    /// The volume did not recover after the faults stopped.
+    NoConvergence,
+    /// An assertion failed.
+    Panic,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Violation {
+    pub check: Check,
+    pub detail: String,
+}
+
+impl fmt::Display for Violation {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        write!(formatter, "{:?}: {}", self.check, self.detail)
+    }
+}
+
+impl Violation {
+    /// Beyond the fault model the promises are void, but no process may panic.
+    pub fn is_excused(&self, is_beyond_fault_model: bool) -> bool {
+        is_beyond_fault_model && self.check != Check::Panic
+    }
+}
+
+pub type CheckResult<T = ()> = Result<T, Violation>;
+
+/// Reports a panic in `run` as a violation.
+pub fn catch_panic<T>(run: impl FnOnce() -> CheckResult<T>) -> CheckResult<T> {
+    catch_unwind(AssertUnwindSafe(run)).unwrap_or_else(|payload| {
+        let text = payload.downcast_ref::<String>().map(String::as_str);
+        let detail = text.or(payload.downcast_ref().copied()).unwrap_or_default().into();
+        Err(Violation { check: Check::Panic, detail })
+    })
+}
+
+/// Returns a `Violation` of `$check` from the enclosing function.
+macro_rules! fail {
+    ($check:ident, $($detail:tt)*) => {
+        return Err($crate::violation::Violation {
+            check: $crate::violation::Check::$check,
+            detail: format!($($detail)*),
+        })
+    };
+}
+
+/// Fails `$check` unless `$condition` holds.
+macro_rules! ensure {
+    ($condition:expr, $check:ident, $($detail:tt)*) => {
+        if !$condition {
+            $crate::violation::fail!($check, $($detail)*);
+        }
+    };
+}
+
+pub(crate) use {ensure, fail};

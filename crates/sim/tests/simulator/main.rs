@@ -1,0 +1,4 @@
+//! Scripted scenarios, seeded runs and the exhaustive search.
+
+mod field_scenarios;
+mod script;

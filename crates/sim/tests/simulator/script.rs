@@ -1,0 +1,270 @@
+//! A simulation of one volume on nodes A, B and C, for scripted interleavings.
+//!
+//! The oracle checks every step, and any violation fails the test with the trace.
+
+use std::time::Duration;
+
+use fastrand::Rng;
+use mirrorvol_core::{
+    bitmap::REGION_BLOCKS,
+    block::BLOCK_BYTES,
+    coordinator::{CoordinatorConfig, IoReply, RequestId},
+    message::{OwnerRequest, Request},
+    node::{NodeConfig, NodeStatistics},
+    record::{Availability, OwnerKind, ReplicaState, VolumeRecord},
+    replica::{Replica, ReplicaSummary},
+};
+use mirrorvol_sim::{
+    cluster::{Channel, ClusterConfig, Message, Process, create_record},
+    content::{BLOCK_SECTORS, Layout, SECTOR_BYTES, Stamp},
+    naming::{HostIndex, NodeIndex, get_node_index},
+    oracle::{Operation, OperationKind},
+    simulation::{Fault, SCRIPT_CLIENT, Simulation, Timing},
+    trace::Trace,
+    violation::CheckResult,
+};
+
+pub const A: NodeIndex = 0;
+pub const B: NodeIndex = 1;
+pub const C: NodeIndex = 2;
+/// One block in each region.
+pub const BLOCKS: [u64; 4] = [0, REGION_BLOCKS, 2 * REGION_BLOCKS, 3 * REGION_BLOCKS];
+/// Blocks `0..LONG_RUN_BLOCKS` are tracked too. A resync needs several messages for them.
+pub const LONG_RUN_BLOCKS: u64 = 130;
+const WAIT_TIMEOUT: Duration = Duration::from_secs(20);
+const HOST_COUNT: usize = 8;
+
+pub struct Script {
+    pub simulation: Simulation,
+    /// The host of the newest owner.
+    pub host: HostIndex,
+}
+
+impl Drop for Script {
+    fn drop(&mut self) {
+        if std::thread::panicking() {
+            println!("{}", self.simulation.trace.take_text());
+        }
+    }
+}
+
+fn expect_no_violation<T>(result: CheckResult<T>) -> T {
+    result.unwrap_or_else(|violation| panic!("{violation}"))
+}
+
+/// Returns the request, if `message` is one from an owner to one of `nodes`.
+pub fn get_owner_request<'a>(
+    channel: Channel,
+    message: &'a Message,
+    nodes: &[NodeIndex],
+) -> Option<&'a OwnerRequest> {
+    match (channel, message) {
+        (Channel::Requests(connection), Message::Request(Request::Owner { body, .. })) => {
+            nodes.contains(&connection.node).then_some(body)
+        }
+        _ => None,
+    }
+}
+
+impl Script {
+    /// Starts with an attached volume whose three replicas are in sync.
+    pub fn start(seed: u64) -> Self {
+        Self::start_with(seed, 2, 3)
+    }
+
+    pub fn start_with(seed: u64, min_write_replicas: usize, node_count: usize) -> Self {
+        let record = create_record(
+            0,
+            4 * REGION_BLOCKS * BLOCK_BYTES as u64,
+            min_write_replicas,
+            &[A, B, C],
+        );
+        let config = ClusterConfig {
+            node_count,
+            volumes: vec![(record, Layout::new((0..LONG_RUN_BLOCKS).chain(BLOCKS)))],
+            hosts: vec![(OwnerKind::Gateway, 0); HOST_COUNT],
+            coordinator: CoordinatorConfig::default(),
+            node: NodeConfig::default(),
+        };
+        let simulation =
+            Simulation::new(config, Timing::default(), Rng::with_seed(seed), Trace::new());
+        let mut script = Self { simulation, host: 0 };
+        script.start_nodes(&Vec::from_iter(0..node_count));
+        script.attach_writer();
+        script.wait_until_in_sync(&[A, B, C]);
+        script.run_for(Duration::from_millis(100));
+        script
+    }
+
+    pub fn inject_fault(&mut self, fault: Fault) {
+        expect_no_violation(self.simulation.inject_fault(fault));
+    }
+
+    pub fn cut_power(&mut self, nodes: &[NodeIndex]) {
+        nodes.iter().for_each(|&node| self.inject_fault(Fault::CutPower(node)));
+    }
+
+    pub fn start_nodes(&mut self, nodes: &[NodeIndex]) {
+        nodes.iter().for_each(|&node| self.inject_fault(Fault::StartNode(node)));
+    }
+
+    pub fn crash_writer(&mut self) {
+        self.inject_fault(Fault::CrashHost(self.host));
+    }
+
+    /// Stalls both directions between `host` and each of `others`.
+    pub fn cut_off_host(&mut self, host: HostIndex, others: &[Process]) {
+        let host = Process::Host(host);
+        let links = others.iter().flat_map(|&other| [(host, other), (other, host)]);
+        self.inject_fault(Fault::BlockLinks(links.collect()));
+    }
+
+    pub fn hold_messages(&mut self, filter: impl Fn(Channel, &Message) -> bool + 'static) {
+        self.simulation.hold_messages(Some(Box::new(filter)));
+    }
+
+    pub fn release_messages(&mut self) {
+        self.simulation.hold_messages(None);
+    }
+
+    pub fn update_record(&mut self, update: impl FnOnce(&mut VolumeRecord)) {
+        expect_no_violation(self.simulation.update_record(0, "script", update));
+    }
+
+    /// Starts a takeover on the next host.
+    pub fn attach_writer(&mut self) {
+        self.host += 1;
+        expect_no_violation(self.simulation.start_owner(self.host, None));
+    }
+
+    pub fn force_promote(&mut self, node: NodeIndex) {
+        self.host += 1;
+        expect_no_violation(self.simulation.start_owner(self.host, Some(node)));
+        let epoch = self.get_record().epoch + 1;
+        self.wait_until("the promotion", |script| script.get_record().last_forced_epoch == epoch);
+    }
+
+    pub fn run_for(&mut self, duration: Duration) {
+        let limit = self.simulation.get_time() + duration;
+        while expect_no_violation(self.simulation.run_step(limit)) {}
+    }
+
+    /// Stops at the first step after which `condition` holds.
+    pub fn wait_until(&mut self, description: &str, condition: impl Fn(&Self) -> bool) {
+        let limit = self.simulation.get_time() + WAIT_TIMEOUT;
+        while !condition(self) {
+            let is_running = expect_no_violation(self.simulation.run_step(limit));
+            assert!(is_running, "timeout while waiting for {description}");
+        }
+    }
+
+    /// Waits until exactly `nodes` are the head's members and are reported in sync.
+    pub fn wait_until_in_sync(&mut self, nodes: &[NodeIndex]) {
+        self.wait_until("the replicas to be in sync", |script| {
+            let cluster = &script.simulation.cluster;
+            let members = script.get_record().head.iter().flat_map(|head| &head.members);
+            script.list_nodes(ReplicaState::InSync) == nodes
+                && members.clone().count() == nodes.len()
+                && members.clone().all(|member| cluster.is_member_running(member))
+                && cluster.get_coordinator(script.host).is_some_and(|owner| {
+                    owner.get_record().epoch == script.get_record().epoch
+                        && owner.get_availability() == Availability::Writable
+                        && owner.get_record().head == script.get_record().head
+                })
+        });
+    }
+
+    pub fn get_record(&self) -> &VolumeRecord {
+        self.simulation.cluster.get_record(0)
+    }
+
+    /// Returns the nodes that the record reports in `state`.
+    pub fn list_nodes(&self, state: ReplicaState) -> Vec<NodeIndex> {
+        let reports =
+            self.get_record().report.replicas.iter().filter(|report| report.state == state);
+        let mut nodes: Vec<_> = reports.map(|report| get_node_index(&report.node)).collect();
+        nodes.sort_unstable();
+        nodes
+    }
+
+    pub fn get_replica(&self, node: NodeIndex) -> &Replica {
+        self.simulation.cluster.get_replica(node, 0).expect("the node is running and has a replica")
+    }
+
+    pub fn get_summary(&self, node: NodeIndex) -> &ReplicaSummary {
+        &self.get_replica(node).summary
+    }
+
+    pub fn get_statistics(&self, node: NodeIndex) -> NodeStatistics {
+        self.simulation.cluster.get_node(node).expect("the node is running").get_statistics()
+    }
+
+    pub fn get_count(&self, state: &str) -> u64 {
+        self.simulation.coverage.get_count(state)
+    }
+
+    /// Returns what the replica on `node` holds in `block`, even while it is down.
+    pub fn get_stored_stamp(&self, node: NodeIndex, block: u64) -> Stamp {
+        self.simulation.cluster.get_oracle(0).get_stored_stamp(node, block)
+    }
+
+    pub fn submit_operation(&mut self, host: HostIndex, operation: Operation) -> RequestId {
+        expect_no_violation(self.simulation.submit_operation(host, SCRIPT_CLIENT, operation))
+    }
+
+    pub fn submit_write(&mut self, block: u64) -> RequestId {
+        self.submit_operation(self.host, Operation::from_block(OperationKind::Write, block))
+    }
+
+    /// Returns whether the write is acknowledged within five seconds.
+    pub fn wait_for_acknowledgement(&mut self, id: RequestId) -> bool {
+        expect_no_violation(self.simulation.wait_for_reply(id)) == Some(Ok(IoReply::Written))
+    }
+
+    pub fn write_block(&mut self, block: u64) -> Stamp {
+        let id = self.submit_write(block);
+        assert!(
+            self.wait_for_acknowledgement(id),
+            "the write to block {block} was not acknowledged"
+        );
+        Stamp::from_request(id)
+    }
+
+    /// Returns `None` if `host` does not serve the read within five seconds.
+    pub fn read_block_on(&mut self, host: HostIndex, block: u64) -> Option<Stamp> {
+        let id = self.submit_operation(host, Operation::from_block(OperationKind::Read, block));
+        match expect_no_violation(self.simulation.wait_for_reply(id))? {
+            Ok(IoReply::Data(parts)) => Some(Stamp::decode_sector(
+                block * BLOCK_SECTORS,
+                &parts[0][..SECTOR_BYTES as usize],
+            )),
+            _ => None,
+        }
+    }
+
+    pub fn read_block(&mut self, block: u64) -> Option<Stamp> {
+        self.read_block_on(self.host, block)
+    }
+
+    pub fn assert_unavailable(&mut self) {
+        assert_eq!(self.read_block(BLOCKS[0]), None);
+        let availability = &self.get_record().report.availability;
+        assert!(matches!(availability, Availability::Unavailable { .. }), "{availability:?}");
+        assert_eq!(self.list_nodes(ReplicaState::InSync), []);
+    }
+
+    /// Waits for three replicas in sync, and checks `expected` through the owner and on each disk.
+    pub fn assert_converged(&mut self, expected: &[(u64, Stamp)]) {
+        self.wait_until_in_sync(&[A, B, C]);
+        for &(block, stamp) in expected {
+            assert_eq!(self.read_block(block), Some(stamp), "block {block}");
+        }
+        self.run_for(Duration::from_millis(100));
+        self.cut_power(&[A, B, C]);
+        self.start_nodes(&[A, B, C]);
+        expect_no_violation(self.simulation.cluster.get_oracle(0).check_identical_members());
+        for &(block, stamp) in expected {
+            assert_eq!(self.get_stored_stamp(C, block), stamp, "block {block} on node C");
+        }
+    }
+}
