@@ -106,13 +106,16 @@ pub struct Engine {
     completed_reads: VecDeque<(ReadToken, ReadResult)>,
     deletions: VecDeque<Deletion>,
     removal_count: usize,
-    purposes: Slab<Purpose>,
+    /// The unfinished operations, and when they were submitted.
+    operations: Slab<(Purpose, Duration)>,
     submissions: Vec<(OperationId, Operation)>,
     completions: Vec<Completion>,
     /// `replicas.active_bytes` at the previous `drive`.
     observed_active_bytes: u64,
     idle_deadline: Option<Duration>,
     retry_deadline: Option<Duration>,
+    /// The stamps that recovery deferred are still invalid.
+    has_deferred_stamps: bool,
     is_shutting_down: bool,
     statistics: StorageStatistics,
 }
@@ -138,18 +141,20 @@ impl Engine {
             completed_reads: VecDeque::new(),
             deletions: VecDeque::new(),
             removal_count: 0,
-            purposes: Slab::new(),
+            operations: Slab::new(),
             submissions: Vec::new(),
             completions: Vec::new(),
             observed_active_bytes: 0,
             idle_deadline: None,
             retry_deadline: None,
+            has_deferred_stamps: false,
             is_shutting_down: false,
             statistics: StorageStatistics::default(),
         };
         if state.needs_checkpoint {
             engine.begin_checkpoint();
         }
+        engine.has_deferred_stamps = !state.damaged_volumes.is_empty();
         for volume in state.damaged_volumes {
             engine.append_record(volume, ReplicaRecord::MarkDamaged);
         }
@@ -182,6 +187,7 @@ impl Engine {
         }
         self.remove_deleted_files();
         self.continue_checkpoint(now);
+        self.submissions.iter().for_each(|(id, _)| self.operations[id.0].1 = now);
         disk.submit_operations(self.submissions.drain(..));
         has_completions || self.has_capacity() != had_capacity
     }
@@ -189,6 +195,15 @@ impl Engine {
     /// Returns when `drive` must be called even without input. An idle engine has no deadline.
     pub fn get_deadline(&self) -> Option<Duration> {
         self.retry_deadline.or(self.idle_deadline.filter(|_| self.running.is_none()))
+    }
+
+    /// Returns when the oldest unfinished disk operation was submitted, which exposes a hung disk.
+    pub fn get_oldest_operation_time(&self) -> Option<Duration> {
+        self.operations
+            .iter()
+            .map(|(_, &(_, time))| time)
+            .filter(|&time| time < Duration::MAX)
+            .min()
     }
 
     pub fn get_statistics(&self) -> StorageStatistics {
@@ -217,7 +232,7 @@ impl Engine {
     pub fn is_shut_down(&self) -> bool {
         self.is_shutting_down
             && self.running.is_none()
-            && self.purposes.is_empty()
+            && self.operations.is_empty()
             && self.deletions.is_empty()
             && !self.has_unapplied_changes()
     }
@@ -261,7 +276,8 @@ impl Engine {
     }
 
     fn submit_operation(&mut self, operation: Operation, purpose: Purpose) {
-        self.submissions.push((OperationId(self.purposes.insert(purpose)), operation));
+        self.submissions
+            .push((OperationId(self.operations.insert((purpose, Duration::MAX))), operation));
     }
 
     fn append_entry(&mut self, entry: &LogEntry) {
@@ -288,7 +304,7 @@ impl Engine {
     }
 
     fn handle_completion(&mut self, Completion { id, result }: Completion, now: Duration) {
-        let purpose = self.purposes.remove(id.0);
+        let (purpose, _) = self.operations.remove(id.0);
         if self.is_failed() {
             return;
         }
@@ -361,6 +377,7 @@ impl Engine {
         } else if self.running.is_none()
             && (self.get_fill_level() >= FULL
                 || self.idle_deadline.is_some_and(|deadline| deadline <= now)
+                || self.has_deferred_stamps
                 || self.is_shutting_down && self.has_unapplied_changes())
         {
             self.begin_checkpoint();
@@ -387,6 +404,7 @@ impl Engine {
         self.active_position = stamp.cursor.position;
         self.next_checkpoint_number += 1;
         self.next_checkpoint_slot ^= 1;
+        self.has_deferred_stamps = false;
         (self.observed_active_bytes, self.idle_deadline) = (0, None);
     }
 
@@ -446,7 +464,7 @@ impl Engine {
             {
                 running.checkpoint.cancel_volume(volume);
             }
-            let is_written = self.purposes.iter().any(|(_, purpose)| {
+            let is_written = self.operations.iter().any(|(_, (purpose, _))| {
                 matches!(purpose, Purpose::Checkpoint(step) if step.get_volume() == Some(volume))
             });
             if is_written {
@@ -485,6 +503,15 @@ impl Store for Engine {
                 self.get_fill_level() < INITIAL_ALLOWANCE + earned
             }
         }
+    }
+
+    fn has_background_capacity(&self) -> bool {
+        // This leaves foreground writes at least half of the initial allowance.
+        let is_on_schedule = self.running.as_ref().is_none_or(|running| {
+            self.get_fill_level()
+                < INITIAL_ALLOWANCE / 2 + running.checkpoint.get_progress() * 3 / 4
+        });
+        self.health == StoreHealth::Ready && self.has_capacity() && is_on_schedule
     }
 
     fn get_replica(&self, volume: VolumeId) -> Option<&Replica> {
