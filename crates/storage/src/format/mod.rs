@@ -7,6 +7,8 @@ pub mod batch;
 pub mod checkpoint;
 pub mod frame;
 pub mod stamp;
+#[cfg(test)]
+mod tests;
 
 use mirrorvol_core::{
     block::ChecksumKey,

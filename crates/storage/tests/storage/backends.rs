@@ -1,0 +1,107 @@
+//! The engine on real file systems, with each backend.
+
+use std::{fs, os::unix::fs::MetadataExt, path::Path};
+
+use mirrorvol_core::{
+    block::{Extent, MAX_CHECKSUM_BLOCKS},
+    id::VolumeId,
+    replica::Content,
+};
+use mirrorvol_storage::{Backend, DirectoryError, FileDisk, StorageConfig, get_image_path};
+use tempfile::TempDir;
+
+use crate::model::{TestStore, build_small_config};
+
+const VOLUME: VolumeId = VolumeId(5);
+
+/// Calls `test` with a missing directory on the build's file system and on tmpfs. `Backend::Auto`
+/// is io_uring wherever that is allowed.
+fn run_with_each_backend(test: impl Fn(&Path, &dyn Fn() -> FileDisk)) {
+    for parent in [env!("CARGO_TARGET_TMPDIR"), "/dev/shm"] {
+        for backend in [Backend::Auto, Backend::ThreadPool] {
+            println!("{backend:?} in {parent}");
+            let directory = TempDir::new_in(parent).unwrap();
+            let path = directory.path().join("node/data");
+            test(&path, &|| FileDisk::open(&path, backend).unwrap());
+        }
+    }
+}
+
+#[test]
+fn random_workload_survives_restarts() {
+    run_with_each_backend(|_, open_disk| {
+        let mut store = TestStore::open(open_disk(), build_small_config(), 1);
+        for seed in 2..8 {
+            for _ in 0..40 {
+                (0..4).for_each(|_| store.run_random_action());
+                store.run_until(mirrorvol_core::store::Store::has_capacity);
+            }
+            let candidates = store.get_candidates().to_vec();
+            drop(store);
+            store = TestStore::recover(open_disk(), build_small_config(), seed, &candidates);
+        }
+        store.verify_shutdown();
+    });
+}
+
+#[test]
+fn large_sparse_volume_stays_sparse_and_private() {
+    run_with_each_backend(|path, open_disk| {
+        let config = StorageConfig { log_bytes: 8 << 20, ..StorageConfig::default() };
+        let mut store = TestStore::open(open_disk(), config, 1);
+        let block_count = 200 << 18;
+        store.create_replica(VOLUME, block_count);
+        for first_block in [0, 64, 128, block_count / 2, block_count - 64] {
+            store.write_blocks(VOLUME, first_block..first_block + 64);
+        }
+        store.run_checkpoint();
+        let zeros = Content::Zeros { keep_allocated: false };
+        store.append_write(VOLUME, Extent::from_range(100..block_count / 2 + 3), zeros);
+        store.run_checkpoint();
+        for first_block in [0, 1 << 20, block_count / 2 - 9, block_count - MAX_CHECKSUM_BLOCKS / 16]
+        {
+            let extent = Extent { first_block, block_count: MAX_CHECKSUM_BLOCKS / 16 };
+            (0..4).for_each(|_| store.start_read(VOLUME, vec![extent]));
+            store.complete_operations();
+        }
+        store.engine.shut_down(&mut store.disk).unwrap();
+
+        let image = fs::metadata(get_image_path(path, VOLUME)).unwrap();
+        assert!(image.len() >= 200 << 30 && image.blocks() * 512 < 16 << 20, "{image:?}");
+        assert_eq!(
+            (image.mode() & 0o777, fs::metadata(path).unwrap().mode() & 0o777),
+            (0o600, 0o700)
+        );
+    });
+}
+
+#[test]
+fn missing_checkpoints_leave_the_image_as_an_orphan() {
+    run_with_each_backend(|path, open_disk| {
+        let mut store = TestStore::open(open_disk(), build_small_config(), 1);
+        store.create_replica(VOLUME, 8);
+        store.write_blocks(VOLUME, 0..2);
+        store.verify_shutdown();
+        drop(store);
+        let image_path = get_image_path(path, VOLUME);
+        let image = fs::read(&image_path).unwrap();
+        for slot in [0, 1] {
+            fs::write(path.join(format!("mirrorvol.checkpoint-{slot}")), "truncated").unwrap();
+        }
+
+        let mut store = TestStore::open(open_disk(), build_small_config(), 2);
+        store.create_replica(VOLUME, 8);
+        store.verify_shutdown();
+        assert!(fs::read(image_path.with_added_extension("orphaned")).unwrap() == image);
+    });
+}
+
+#[test]
+fn second_user_of_a_directory_is_refused() {
+    run_with_each_backend(|path, open_disk| {
+        let disk = open_disk();
+        assert!(matches!(FileDisk::open(path, Backend::Auto), Err(DirectoryError::Locked(_))));
+        drop(disk);
+        open_disk();
+    });
+}

@@ -1,0 +1,167 @@
+//! Backpressure, a full file system, and the cost of idle and large replicas.
+
+use mirrorvol_core::{
+    bitmap::{REGION_BLOCKS, RegionSet},
+    block::{BLOCK_BYTES, Extent, MAX_MESSAGE_BLOCKS, MAX_VOLUME_BYTES},
+    id::{DiskId, Incarnation, InstanceId, MAX_NAME_LENGTH, OwnerId, VolumeId},
+    lineage::{ChangeReason, Generation, Lineage, Member, RETAINED_GENERATION_COUNT},
+    replica::{Content, Fence, ReplicaRecord},
+    store::{Store, StoreHealth},
+};
+use mirrorvol_storage::{
+    Engine, FileId, MIN_LOG_BYTES, Operation, ShutdownError, SimulatedDisk, StorageConfig,
+};
+
+use crate::model::{TestStore, build_identity};
+
+const VOLUME: VolumeId = VolumeId(0);
+
+#[test]
+fn full_file_system_keeps_the_data_and_recovers() {
+    let mut store = TestStore::format(1);
+    store.create_replica(VOLUME, 32);
+    store.create_replica(VolumeId(1), 32);
+    store.write_blocks(VOLUME, 0..1);
+    store.write_blocks(VolumeId(1), 0..1);
+    store.run_checkpoint();
+    store.disk.faults.is_full = true;
+    store.write_blocks(VOLUME, 4..8);
+    store.run_checkpoint();
+    assert_eq!(*store.engine.get_health(), StoreHealth::Full);
+    assert!(store.engine.get_deadline().is_some() && !store.engine.has_background_capacity());
+
+    assert!(store.engine.has_capacity());
+    store.append_record(VOLUME, ReplicaRecord::Fence(Fence { epoch: 9, owner_id: OwnerId(1) }));
+    store.delete_replica(VolumeId(1));
+    store.run_checkpoint();
+    assert_eq!(store.engine.get_durable_index(), store.engine.get_appended_index());
+    assert_eq!(store.disk.get_allocated_bytes(FileId::Image(VolumeId(1))), 0);
+    assert!(store.matches_state(&store.get_state().clone()));
+
+    let mut disk = store.crash_copy();
+    disk.faults.is_full = true;
+    let mut restarted = TestStore::recover(disk, store.config.clone(), 2, store.get_candidates());
+    assert_eq!(restarted.engine.shut_down(&mut restarted.disk), Err(ShutdownError::Full));
+
+    store.disk.faults.is_full = false;
+    store.run_checkpoint();
+    assert_eq!(*store.engine.get_health(), StoreHealth::Ready);
+    store.verify_shutdown();
+}
+
+#[test]
+fn file_system_that_fills_at_random_loses_nothing() {
+    let mut full_count = 0;
+    for seed in 0..100 {
+        let mut store = TestStore::format(seed);
+        for _ in 0..20 {
+            store.disk.faults.is_full = store.random.bool();
+            store.run_random_steps(80);
+            full_count += usize::from(*store.engine.get_health() == StoreHealth::Full);
+            store.recover_copy();
+        }
+        store.disk.faults.is_full = false;
+        store.verify_shutdown();
+    }
+    assert!(full_count > 100, "the store was full only {full_count} times");
+}
+
+#[test]
+fn hung_checkpoint_bounds_memory_and_log_use() {
+    let mut store = TestStore::format(1);
+    store.create_replica(VOLUME, 64);
+    for block in (0..64).cycle().take(1000) {
+        if store.engine.has_capacity() {
+            let blocks = store.generate_blocks(VOLUME, &[Extent::from_block(block)], 0);
+            store.append_write(VOLUME, Extent::from_block(block), Content::Data(blocks));
+        }
+        store.drive();
+        let is_commit = |operation: &Operation| operation.get_file() == Some(FileId::Log);
+        let commit_index = store.disk.list_pending_operations().position(is_commit);
+        commit_index.inspect(|&index| store.disk.complete_operation(index));
+    }
+    assert!(!store.engine.has_capacity() && !store.engine.has_background_capacity());
+    assert!(store.engine.get_statistics().overlay_used_bytes <= store.config.overlay_bytes);
+    assert_eq!(store.engine.get_durable_index(), store.engine.get_appended_index());
+    store.run_until(Engine::has_background_capacity);
+    store.verify_shutdown();
+}
+
+#[test]
+fn smallest_log_takes_the_largest_record_at_every_fill_level() {
+    let member = Member {
+        node: "n".repeat(MAX_NAME_LENGTH).parse().unwrap(),
+        disk_id: DiskId(u64::MAX),
+        incarnation: Incarnation(u64::MAX),
+        instance: InstanceId(u64::MAX),
+    };
+    let mut lineage = Lineage::default();
+    for _ in 0..RETAINED_GENERATION_COUNT {
+        let (members, reason) = (vec![member.clone(); 3], ChangeReason::MemberRestarted);
+        lineage.append_generation(Generation::new(
+            lineage.get_last(),
+            1 << 40,
+            1 << 40,
+            members,
+            reason,
+            u64::MAX,
+        ));
+    }
+    let block_count = MAX_VOLUME_BYTES / BLOCK_BYTES as u64;
+    let mut source_regions = RegionSet::default();
+    source_regions.insert_range(0..block_count / REGION_BLOCKS);
+    let record =
+        ReplicaRecord::FinishResync { lineage, acked_sequence: 0, source_base: 0, source_regions };
+
+    let config = StorageConfig { log_bytes: MIN_LOG_BYTES, ..StorageConfig::default() };
+    let mut store = TestStore::open(SimulatedDisk::new(1), config, 1);
+    store.create_replica(VOLUME, block_count);
+    for write_count in 0..8 {
+        (0..write_count).for_each(|_| store.write_blocks(VOLUME, 0..MAX_MESSAGE_BLOCKS / 4 - 1));
+        store.run_until(Engine::has_capacity);
+        store.append_record(VOLUME, record.clone());
+        store.run_until(|engine| engine.get_durable_index() == engine.get_appended_index());
+    }
+    let recovered = TestStore::open(store.crash_copy(), store.config.clone(), 2);
+    assert!(recovered.engine.get_replica(VOLUME) == store.engine.get_replica(VOLUME));
+}
+
+#[test]
+fn idle_store_has_no_deadline_and_unwritten_replicas_have_no_files() {
+    let mut store = TestStore::format(1);
+    store.create_replica(VOLUME, 16);
+    store.complete_operations();
+    assert_eq!((store.engine.get_deadline(), store.disk.get_file_ids().len()), (None, 4));
+    store.write_blocks(VOLUME, 0..1);
+    store.run_checkpoint();
+    let statistics = store.engine.get_statistics();
+    assert_eq!((store.engine.get_deadline(), statistics.overlay_used_bytes), (None, 0));
+}
+
+#[test]
+fn zero_write_of_one_gibibyte_is_one_log_page_and_frees_blocks() {
+    let mut store = TestStore::format(1);
+    store.create_replica(VOLUME, 1 << 18);
+    store.write_blocks(VOLUME, 1000..1004);
+    store.run_checkpoint();
+    let old_bytes = store.engine.get_statistics().committed_bytes;
+    store.append_write(
+        VOLUME,
+        Extent::from_range(0..1 << 18),
+        Content::Zeros { keep_allocated: false },
+    );
+    store.complete_operations();
+    assert_eq!(store.engine.get_statistics().committed_bytes - old_bytes, BLOCK_BYTES as u64);
+    store.run_checkpoint();
+    // Only the stamp is left.
+    assert_eq!(store.disk.get_allocated_bytes(FileId::Image(VOLUME)), BLOCK_BYTES as u64);
+}
+
+#[test]
+fn log_that_is_too_small_is_refused() {
+    let config = StorageConfig { log_bytes: 1 << 20, ..StorageConfig::default() };
+    let mut disk = SimulatedDisk::new(1);
+    let error = Engine::open(&mut disk, config, &build_identity(), 1).err().unwrap();
+    assert!(error.to_string().contains("log_bytes is 1048576, but must be at least"), "{error}");
+    assert_eq!(disk.get_file_ids(), []);
+}

@@ -1,0 +1,255 @@
+//! Old, missing and damaged files: a replica is either marked as damaged or really intact.
+
+use mirrorvol_core::{
+    block::{BLOCK_BYTES, Extent},
+    id::{ClusterId, VolumeId},
+    store::{ReadResult, Store, StoreHealth},
+};
+use mirrorvol_storage::{Engine, Fault, FileId, NodeIdentity, OpenError, SimulatedDisk};
+
+use crate::model::{ModelState, TestStore, build_identity, build_small_config};
+
+const VOLUMES: [VolumeId; 2] = [VolumeId(0), VolumeId(1)];
+
+/// Returns a running store with two replicas whose blocks are in their images.
+fn build_store() -> TestStore {
+    let mut store = TestStore::format(1);
+    for volume in VOLUMES {
+        store.create_replica(volume, 16);
+        store.write_blocks(volume, 0..2);
+    }
+    store.run_checkpoint();
+    store
+}
+
+fn open_disk(disk: SimulatedDisk) -> TestStore {
+    TestStore::open(disk, build_small_config(), 99)
+}
+
+fn list_damaged(store: &TestStore) -> Vec<VolumeId> {
+    let damaged = store.engine.list_replicas().filter(|replica| replica.summary.is_damaged);
+    damaged.map(|replica| replica.volume.id).collect()
+}
+
+/// Requires one of `states` to match every replica that is not marked as damaged.
+#[track_caller]
+fn assert_not_blended(store: &mut TestStore, states: &[ModelState]) {
+    let intact = store.engine.list_replicas().filter(|replica| !replica.summary.is_damaged);
+    let intact: Vec<_> = intact.map(|replica| replica.volume.id).collect();
+    let is_consistent = states.iter().any(|state| {
+        intact
+            .iter()
+            .all(|volume| state.get(volume).is_some_and(|model| store.matches_replica(model)))
+    });
+    assert!(is_consistent, "replicas {intact:?} are blended; report: {:?}", store.report);
+}
+
+/// Crashes repeatedly while `store` stores its damage marks, and requires each to survive.
+fn assert_marks_survive(mut store: TestStore, states: &[ModelState]) {
+    let damaged = list_damaged(&store);
+    for _ in 0..3 {
+        for _ in 0..store.random.u8(0..40) {
+            store.drive();
+            store.disk.complete_random_operation();
+        }
+        let (mut disk, seed) = (store.crash_copy(), store.random.u64(..));
+        disk.faults.remaining_operation_count = Some(store.random.u64(0..40));
+        // This recovery is interrupted at a random operation, or is never driven.
+        drop(Engine::open(&mut disk, build_small_config(), &build_identity(), seed.into()));
+        disk.faults = Default::default();
+        disk.cut_power();
+        store = TestStore::open(disk, build_small_config(), seed);
+        assert_eq!(list_damaged(&store), damaged, "{:?}", store.report);
+        assert_not_blended(&mut store, states);
+    }
+    store.complete_operations();
+    assert!(store.engine.has_capacity() && *store.engine.get_health() == StoreHealth::Ready);
+    let store = open_disk(store.crash_copy());
+    assert_eq!((list_damaged(&store), &store.report.faults), (damaged, &Vec::new()));
+}
+
+#[test]
+fn old_or_missing_file_never_gives_a_blended_replica() {
+    let mut detection_count = 0;
+    for seed in 0..250 {
+        let mut store = TestStore::format(seed);
+        store.run_random_steps(200);
+        let old_disk = store.disk.clone();
+        let step_count = store.random.usize(0..300);
+        store.run_random_steps(step_count);
+        if seed % 4 == 0 {
+            store.verify_shutdown();
+        }
+        for file in store.disk.get_file_ids() {
+            let mut disk = store.crash_copy();
+            match store.random.u8(0..4) {
+                0 => disk.remove_file(file),
+                _ => disk.restore_file(&old_disk, file),
+            }
+            let mut recovered = TestStore::open(disk, build_small_config(), seed + 1);
+            // An old log that still covers the images equals an old copy of the whole directory.
+            let states =
+                if file == FileId::Log { store.get_history() } else { store.get_candidates() };
+            assert_not_blended(&mut recovered, states);
+            if let Some(volume) = file.get_volume() {
+                assert!(list_damaged(&recovered).iter().all(|damaged| *damaged == volume));
+            }
+            if !list_damaged(&recovered).is_empty() {
+                detection_count += 1;
+                assert_marks_survive(recovered, states);
+            }
+        }
+    }
+    assert!(detection_count > 500, "only {detection_count} faults were detected");
+}
+
+#[test]
+fn each_file_from_before_a_clean_shutdown_is_detected() {
+    let mut store = build_store();
+    let old_disk = store.disk.clone();
+    for _ in 0..40 {
+        store.write_blocks(VOLUMES[0], 0..2);
+    }
+    store.verify_shutdown();
+    for file in store.disk.get_file_ids() {
+        let mut disk = store.disk.clone();
+        disk.restore_file(&old_disk, file);
+        let mut recovered = open_disk(disk);
+        match file {
+            FileId::Log | FileId::Watermark => assert_eq!(list_damaged(&recovered), VOLUMES),
+            // The other slot and the log replace it.
+            FileId::Checkpoint(_) => assert!(recovered.matches_state(store.get_state())),
+            FileId::Image(volume) | FileId::Table(volume) => {
+                assert_eq!(recovered.report.faults, [Fault::OldFile(file)]);
+                assert_eq!(list_damaged(&recovered), [volume]);
+            }
+        }
+    }
+}
+
+#[test]
+fn old_node_files_with_newer_images_are_detected() {
+    let mut store = build_store();
+    let old_disk = store.disk.clone();
+    store.write_blocks(VOLUMES[0], 0..2);
+    store.run_checkpoint();
+    let mut disk = store.crash_copy();
+    for file in store.disk.get_file_ids().into_iter().filter(|file| file.get_volume().is_none()) {
+        disk.restore_file(&old_disk, file);
+    }
+    assert_eq!(list_damaged(&open_disk(disk)), VOLUMES);
+}
+
+#[test]
+fn file_from_before_the_latest_format_gives_no_blended_replica() {
+    let earlier_disk = build_store().disk;
+    let mut store = TestStore::format(2);
+    store.run_random_steps(400);
+    store.verify_shutdown();
+    for file in earlier_disk.get_file_ids() {
+        let mut disk = store.disk.clone();
+        disk.restore_file(&earlier_disk, file);
+        let mut recovered = open_disk(disk);
+        assert_eq!(recovered.engine.get_disk_id(), store.engine.get_disk_id());
+        assert_not_blended(&mut recovered, store.get_candidates());
+    }
+}
+
+#[test]
+fn damage_inside_the_log_is_not_taken_for_a_torn_tail() {
+    let mut store = build_store();
+    let start_offset = store.engine.get_statistics().committed_bytes;
+    let mut end_offsets = Vec::new();
+    for block in 0..3 {
+        store.write_blocks(VOLUMES[0], block..block + 1);
+        store.complete_operations();
+        end_offsets.push(store.engine.get_statistics().committed_bytes);
+    }
+    // A batch's header, its entry and its block.
+    for offset in [start_offset + 40, start_offset + 170, end_offsets[1] - 1] {
+        let mut disk = store.crash_copy();
+        disk.flip_bit(FileId::Log, offset);
+        let recovered = open_disk(disk);
+        assert!(
+            matches!(recovered.report.faults[..], [Fault::TruncatedLog { .. }]),
+            "offset {offset}"
+        );
+        assert_eq!(list_damaged(&recovered), VOLUMES);
+        assert_marks_survive(recovered, store.get_history());
+    }
+    let mut disk = store.crash_copy();
+    disk.flip_bit(FileId::Log, end_offsets[2] - 1);
+    let before_last_write = &store.get_history()[store.get_history().len() - 2..][..1];
+    TestStore::recover(disk, build_small_config(), 2, before_last_write);
+}
+
+#[test]
+fn bit_flip_in_a_node_file_never_gives_a_blended_replica() {
+    for seed in 0..200 {
+        let mut store = TestStore::format(seed);
+        store.run_random_steps(300);
+        for file in store.disk.get_file_ids().into_iter().filter(|file| file.get_volume().is_none())
+        {
+            let mut disk = store.crash_copy();
+            disk.corrupt_file(file);
+            disk.flip_bit(
+                file,
+                store.random.u64(0..2) * BLOCK_BYTES as u64 + store.random.u64(0..200),
+            );
+            assert_not_blended(&mut open_disk(disk), store.get_history());
+        }
+    }
+}
+
+#[test]
+fn read_reports_corrupt_and_unreadable_blocks() {
+    let mut store = build_store();
+    let read_corrupt_blocks =
+        |store: &mut TestStore| match store.read_blocks(VOLUMES[0], Extent::from_range(0..6)) {
+            ReadResult::Blocks { corrupt_blocks, .. } => corrupt_blocks,
+            other => panic!("unexpected result {other:?}"),
+        };
+    // The data of block 0, the checksum of block 1, and block 5, which should be zero.
+    store.disk.flip_bit(FileId::Image(VOLUMES[0]), 100);
+    store.disk.flip_bit(FileId::Table(VOLUMES[0]), 4096 + 16);
+    store.disk.flip_bit(FileId::Image(VOLUMES[0]), 5 * 4096);
+    assert_eq!(read_corrupt_blocks(&mut store), [0, 1, 5]);
+
+    store.write_blocks(VOLUMES[0], 0..2);
+    store.disk.faults.read_error_percent = 100;
+    assert_eq!(read_corrupt_blocks(&mut store), [2, 3, 4, 5]);
+    assert_eq!(*store.engine.get_health(), StoreHealth::Ready);
+}
+
+#[test]
+fn node_without_checkpoints_starts_blank_and_reuses_no_image() {
+    let mut store = build_store();
+    let mut disk = store.crash_copy();
+    disk.flip_bit(FileId::Checkpoint(0), 50);
+    disk.remove_file(FileId::Checkpoint(1));
+    let mut blank = TestStore::recover(disk, build_small_config(), 2, &[ModelState::new()]);
+    assert_eq!(blank.report.faults[0], Fault::NoCheckpoint);
+    assert_ne!(blank.engine.get_disk_id(), store.engine.get_disk_id());
+    blank.create_replica(VOLUMES[0], 16);
+    blank.verify_shutdown();
+}
+
+#[test]
+fn unreadable_or_foreign_directory_is_refused_untouched() {
+    let store = build_store();
+    let other_node = NodeIdentity { node: "node-1".parse().unwrap(), ..build_identity() };
+    let other_cluster = NodeIdentity { cluster: ClusterId(8), ..build_identity() };
+    for (identity, read_error_percent) in
+        [(other_node, 0), (other_cluster, 0), (build_identity(), 100)]
+    {
+        let mut disk = store.disk.clone();
+        disk.faults.read_error_percent = read_error_percent;
+        let error = Engine::open(&mut disk, build_small_config(), &identity, 1).err().unwrap();
+        match read_error_percent {
+            0 => assert!(error.to_string().contains("node node-0 of cluster 0000000000000007")),
+            _ => assert!(matches!(error, OpenError::Disk { .. })),
+        }
+        assert_eq!(disk.get_file_ids(), store.disk.get_file_ids());
+        assert!(disk.get_file_ids().into_iter().all(|file| disk.has_same_file(&store.disk, file)));
+    }
+}

@@ -1,0 +1,310 @@
+//! An engine paired with a reference model that keeps the state after every log entry.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use fastrand::Rng;
+use mirrorvol_core::{
+    block::{
+        BLOCK_BYTES, BlockHasher, Blocks, Checksum, ChecksumKey, Extent, ZERO_BLOCK, iterate_blocks,
+    },
+    id::{ClusterId, InstanceId, VolumeId},
+    replica::{Content, Replica, ReplicaRecord, VolumeDescriptor, VolumeLabel, Write},
+    store::{ReadResult, ReadToken, Store, StoreHealth},
+};
+use mirrorvol_storage::{
+    Disk, Engine, FileId, NodeIdentity, Operation, RecoveryReport, SimulatedDisk, StorageConfig,
+};
+
+#[derive(Clone, PartialEq)]
+pub struct ModelReplica {
+    pub replica: Replica,
+    /// The blocks that are not zero.
+    pub blocks: BTreeMap<u64, Bytes>,
+}
+
+pub type ModelState = BTreeMap<VolumeId, Arc<ModelReplica>>;
+
+pub struct TestStore<D = SimulatedDisk> {
+    pub disk: D,
+    pub engine: Engine,
+    pub config: StorageConfig,
+    pub report: RecoveryReport,
+    pub random: Rng,
+    pub now: Duration,
+    /// The state after each `LogIndex`.
+    history: Vec<ModelState>,
+    reads: BTreeMap<ReadToken, (Arc<ModelReplica>, Vec<Extent>)>,
+    next_token: u64,
+}
+
+pub fn build_identity() -> NodeIdentity {
+    NodeIdentity { cluster: ClusterId(7), node: "node-0".parse().unwrap() }
+}
+
+/// A checkpoint every few writes, and a log that wraps after about twenty.
+pub fn build_small_config() -> StorageConfig {
+    StorageConfig {
+        log_bytes: 192 << 10,
+        max_append_bytes: 64 << 10,
+        ..StorageConfig::for_simulation()
+    }
+}
+
+impl ModelReplica {
+    pub fn get_block(&self, block: u64) -> &[u8] {
+        self.blocks.get(&block).map_or(&ZERO_BLOCK, |data| data)
+    }
+
+    pub fn get_whole_extent(&self) -> Extent {
+        Extent::from_range(0..self.replica.volume.get_block_count())
+    }
+
+    pub fn build_hasher(&self) -> BlockHasher {
+        BlockHasher::new(self.replica.volume.checksum_key)
+    }
+
+    fn apply_record(&mut self, record: &ReplicaRecord) {
+        self.replica.apply_record(record);
+        let (extents, blocks) = match record {
+            ReplicaRecord::Install { extents, blocks } => (extents.clone(), blocks),
+            ReplicaRecord::Write { write, .. } => match &write.content {
+                Content::Data(blocks) => (vec![write.extent], blocks),
+                Content::Zeros { .. } => {
+                    return self.blocks.retain(|block, _| !write.extent.to_range().contains(block));
+                }
+            },
+            _ => return,
+        };
+        for (block, (checksum, data)) in iterate_blocks(&extents).zip(blocks.iter()) {
+            match checksum {
+                Checksum::ZERO => self.blocks.remove(&block),
+                _ => self.blocks.insert(block, Bytes::copy_from_slice(data)),
+            };
+        }
+    }
+
+    fn matches_read(&self, extents: &[Extent], result: &ReadResult) -> bool {
+        let hasher = self.build_hasher();
+        let expected: Blocks = iterate_blocks(extents)
+            .map(|block| {
+                (hasher.compute_checksum(block, self.get_block(block)), self.get_block(block))
+            })
+            .collect();
+        match result {
+            ReadResult::Blocks { blocks, corrupt_blocks } => {
+                corrupt_blocks.is_empty() && *blocks == expected
+            }
+            ReadResult::Checksums(checksums) => *checksums == expected.checksums,
+        }
+    }
+}
+
+impl<D: Disk> TestStore<D> {
+    /// Opens `disk`, with an empty model.
+    #[track_caller]
+    pub fn open(mut disk: D, config: StorageConfig, seed: u64) -> Self {
+        let mut random = Rng::with_seed(seed);
+        let (engine, report) =
+            Engine::open(&mut disk, config.clone(), &build_identity(), random.u128(..)).unwrap();
+        let history = vec![ModelState::new(); engine.get_appended_index().0 as usize + 1];
+        let (now, reads, next_token) = Default::default();
+        Self { disk, engine, config, report, random, now, history, reads, next_token }
+    }
+
+    /// Opens `disk`, and requires it to hold one of `candidates` without any damage.
+    #[track_caller]
+    pub fn recover(disk: D, config: StorageConfig, seed: u64, candidates: &[ModelState]) -> Self {
+        let mut store = Self::open(disk, config, seed);
+        assert_eq!(store.report.damaged_volumes, [], "faults: {:?}", store.report.faults);
+        let state = candidates.iter().find(|state| store.matches_state(state));
+        store.history = vec![state.expect("the recovered state is not a durable prefix").clone()];
+        store
+    }
+
+    pub fn get_state(&self) -> &ModelState {
+        self.history.last().unwrap()
+    }
+
+    pub fn get_history(&self) -> &[ModelState] {
+        &self.history
+    }
+
+    /// Returns the states that a crash may leave.
+    pub fn get_candidates(&self) -> &[ModelState] {
+        &self.history[self.engine.get_durable_index().0 as usize..]
+    }
+
+    pub fn create_replica(&mut self, volume: VolumeId, block_count: u64) {
+        let checksum_key = ChecksumKey(self.random.u128(..));
+        let size_bytes = block_count * BLOCK_BYTES as u64;
+        let label = VolumeLabel { name: "disk".parse().unwrap(), min_write_replicas: 2 };
+        let descriptor = VolumeDescriptor { id: volume, size_bytes, checksum_key };
+        let replica = Replica::new(descriptor, label, InstanceId(self.random.u64(..)));
+        self.engine.create_replica(replica.clone());
+        self.push_state()
+            .insert(volume, Arc::new(ModelReplica { replica, blocks: BTreeMap::new() }));
+    }
+
+    pub fn delete_replica(&mut self, volume: VolumeId) {
+        self.engine.delete_replica(volume);
+        self.push_state().remove(&volume);
+    }
+
+    pub fn append_record(&mut self, volume: VolumeId, record: ReplicaRecord) {
+        Arc::make_mut(self.push_state().get_mut(&volume).unwrap()).apply_record(&record);
+        self.engine.append_record(volume, record);
+    }
+
+    /// Returns new data for `extents`, in which `zero_percent` of the blocks are zero.
+    pub fn generate_blocks(
+        &mut self,
+        volume: VolumeId,
+        extents: &[Extent],
+        zero_percent: u8,
+    ) -> Blocks {
+        let hasher = self.get_state()[&volume].build_hasher();
+        let blocks: Vec<_> = iterate_blocks(extents)
+            .map(|block| {
+                let word =
+                    if self.random.u8(0..100) < zero_percent { 0 } else { self.random.u64(1..) };
+                let data = word.to_le_bytes().repeat(BLOCK_BYTES / 8);
+                (hasher.compute_checksum(block, &data), data)
+            })
+            .collect();
+        blocks.iter().map(|(checksum, data)| (*checksum, &data[..])).collect()
+    }
+
+    pub fn append_write(&mut self, volume: VolumeId, extent: Extent, content: Content) {
+        let acked_sequence = self.get_state()[&volume].replica.stream_sequence;
+        let write = Arc::new(Write { sequence: acked_sequence + 1, extent, content });
+        self.append_record(volume, ReplicaRecord::Write { write, acked_sequence });
+    }
+
+    /// Waits for capacity, then writes new data without waiting for its commit.
+    pub fn write_blocks(&mut self, volume: VolumeId, blocks: std::ops::Range<u64>) {
+        self.run_until(Engine::has_capacity);
+        let extent = Extent::from_range(blocks);
+        let blocks = self.generate_blocks(volume, &[extent], 0);
+        self.append_write(volume, extent, Content::Data(blocks));
+    }
+
+    /// `drive` compares the result with the state as of this call.
+    pub fn start_read(&mut self, volume: VolumeId, extents: Vec<Extent>) {
+        let token = ReadToken(self.next_token);
+        self.next_token += 1;
+        match self.random.bool() {
+            true => self.engine.read_blocks(token, volume, &extents),
+            false => self.engine.read_checksums(token, volume, &extents),
+        }
+        self.reads.insert(token, (self.get_state()[&volume].clone(), extents));
+    }
+
+    pub fn drive(&mut self) {
+        self.engine.drive(&mut self.disk, self.now);
+        while let Some((token, result)) = self.engine.poll_read() {
+            let (expected, extents) = self.reads.remove(&token).unwrap();
+            assert!(expected.matches_read(&extents, &result), "wrong result for {extents:?}");
+        }
+    }
+
+    #[track_caller]
+    pub fn run_until(&mut self, condition: impl Fn(&Engine) -> bool) {
+        self.drive();
+        while !condition(&self.engine) {
+            assert!(
+                self.engine.get_oldest_operation_time().is_some(),
+                "{:?}",
+                self.engine.get_health()
+            );
+            self.disk.wait_for_completion();
+            self.drive();
+        }
+    }
+
+    pub fn complete_operations(&mut self) {
+        self.run_until(|engine| engine.get_oldest_operation_time().is_none());
+        assert!(
+            self.reads.is_empty() || matches!(self.engine.get_health(), StoreHealth::Failed(_))
+        );
+    }
+
+    /// Lets the idle timeout or the retry interval pass, and completes the resulting checkpoint.
+    pub fn run_checkpoint(&mut self) {
+        self.complete_operations();
+        self.now += self.config.idle_timeout;
+        self.complete_operations();
+    }
+
+    /// Requires that no read from `start_read` is running.
+    pub fn read_blocks(&mut self, volume: VolumeId, extent: Extent) -> ReadResult {
+        self.engine.read_blocks(ReadToken(u64::MAX), volume, &[extent]);
+        loop {
+            self.engine.drive(&mut self.disk, self.now);
+            match self.engine.poll_read() {
+                Some((_, result)) => return result,
+                None => self.disk.wait_for_completion(),
+            }
+        }
+    }
+
+    pub fn matches_replica(&mut self, expected: &ModelReplica) -> bool {
+        let (volume, extent) = (expected.replica.volume.id, expected.get_whole_extent());
+        self.engine.get_replica(volume) == Some(&expected.replica)
+            && expected.matches_read(&[extent], &self.read_blocks(volume, extent))
+    }
+
+    pub fn matches_state(&mut self, state: &ModelState) -> bool {
+        self.engine.list_replicas().eq(state.values().map(|expected| &expected.replica))
+            && state.values().all(|expected| self.matches_replica(expected))
+    }
+
+    /// Shuts down, and compares each raw image with the model.
+    pub fn verify_shutdown(&mut self) {
+        self.complete_operations();
+        self.engine.shut_down(&mut self.disk).unwrap();
+        let lengths = self.disk.list_files().unwrap();
+        let state = self.get_state().clone();
+        assert_eq!(lengths.len(), 4 + 2 * state.len(), "files: {lengths:?}");
+        for (&volume, expected) in &state {
+            let (file, size_bytes) = (FileId::Image(volume), expected.replica.volume.size_bytes);
+            assert!(lengths[&file] >= size_bytes);
+            let image = self.disk.execute_operation(Operation::Read { file, range: 0..size_bytes });
+            for (block, data) in (0..).zip(image.unwrap().chunks(BLOCK_BYTES)) {
+                assert!(data == expected.get_block(block), "wrong block {block} in {file}");
+            }
+        }
+    }
+
+    fn push_state(&mut self) -> &mut ModelState {
+        self.history.push(self.get_state().clone());
+        self.history.last_mut().unwrap()
+    }
+}
+
+impl TestStore {
+    pub fn format(seed: u64) -> Self {
+        println!("seed {seed}");
+        Self::open(SimulatedDisk::new(seed), build_small_config(), seed)
+    }
+
+    /// Returns a copy of the disk after a power loss, or after a kill of the process.
+    pub fn crash_copy(&mut self) -> SimulatedDisk {
+        let mut disk = self.disk.clone();
+        disk.set_seed(self.random.u64(..));
+        disk.faults = Default::default();
+        if self.random.u8(0..3) == 0 {
+            disk.kill_process()
+        } else {
+            disk.cut_power()
+        }
+        disk
+    }
+
+    /// Crashes a copy of this store, and returns it after a verified recovery.
+    #[track_caller]
+    pub fn recover_copy(&mut self) -> Self {
+        let (disk, seed) = (self.crash_copy(), self.random.u64(..));
+        Self::recover(disk, self.config.clone(), seed, self.get_candidates())
+    }
+}
