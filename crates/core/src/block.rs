@@ -70,7 +70,7 @@ pub struct Checksum(pub u128);
 impl Checksum {
     /// The checksum of an all-zero block, and of no other. It keeps checksum tables sparse.
     pub const ZERO: Self = Self(0);
-    /// Marks a block of which no valid copy is left. It matches no data, so reads of it fail.
+    /// Stands for a checksum that is unknown. It matches no data, so reads of it fail.
     pub const LOST: Self = Self(1);
 }
 

@@ -119,7 +119,7 @@ pub struct ResyncPlan {
     /// Whether to compare the clean regions too.
     pub audit: bool,
     /// Blocks that have no valid copy, or that the owner is about to rewrite. If the source's copy
-    /// is corrupt, the target marks the block as lost and continues.
+    /// is corrupt, the target stores an unreadable placeholder and continues.
     pub lost_blocks: Vec<u64>,
 }
 

@@ -26,8 +26,8 @@ pub enum StoreHealth {
 
 #[derive(Debug)]
 pub enum ReadResult {
-    /// `corrupt_blocks` were unreadable or did not match their checksums. Their entries in
-    /// `blocks` are arbitrary.
+    /// `corrupt_blocks` were unreadable or did not match their checksums. In `blocks` their
+    /// data is arbitrary, and their checksum is the table's or `Checksum::LOST`.
     Blocks { blocks: Blocks, corrupt_blocks: Vec<u64> },
     /// An unreadable entry is `Checksum::LOST`.
     Checksums(Checksums),

@@ -93,3 +93,16 @@ impl Coordinator {
         (stalled >= timeout).then_some(timeout)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn stall_starts_when_the_lag_is_first_seen() {
+        let (mut timer, elapsed) = (StallTimer::default(), Duration::from_millis(20));
+        assert_eq!(timer.update(0, true, elapsed), Duration::ZERO);
+        assert_eq!(timer.update(0, true, elapsed), elapsed);
+        assert_eq!(timer.update(1, true, elapsed), Duration::ZERO, "progress resets the timer");
+    }
+}

@@ -382,7 +382,10 @@ impl<S: Store> Node<S> {
             if !corrupt_blocks.contains(&block) {
                 installed.push((block, content));
             } else if resync.plan.lost_blocks.contains(&block) {
-                installed.push((block, (Checksum::LOST, &ZERO_BLOCK[..])));
+                // The source's checksum still identifies a valid copy, should a replica return
+                // with one. A zero checksum would make the placeholder itself valid.
+                let checksum = if content.0 == Checksum::ZERO { Checksum::LOST } else { content.0 };
+                installed.push((block, (checksum, &ZERO_BLOCK[..])));
             } else {
                 unavailable_blocks.push(block);
             }
