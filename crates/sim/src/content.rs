@@ -7,7 +7,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use mirrorvol_core::{
-    block::{BLOCK_BYTES, Blocks, Checksum, Extent},
+    block::{BLOCK_BYTES, Blocks, Checksum, Extent, ZERO_BLOCK},
     coordinator::RequestId,
 };
 
@@ -112,12 +112,11 @@ impl Layout {
     ) {
         for (block, (checksum, data)) in indexes.into_iter().zip(blocks.iter()) {
             let sectors = block * BLOCK_SECTORS..(block + 1) * BLOCK_SECTORS;
+            let is_lost = checksum != Checksum::ZERO && data == ZERO_BLOCK;
             let contents = sectors.clone().zip(data.chunks_exact(SECTOR_BYTES as usize));
             for (index, (sector, data)) in self.find_indexes(sectors).zip(contents) {
-                image[index] = match checksum {
-                    Checksum::LOST => Stamp::UNREADABLE,
-                    _ => Stamp::decode_sector(sector, data),
-                };
+                image[index] =
+                    if is_lost { Stamp::UNREADABLE } else { Stamp::decode_sector(sector, data) };
             }
         }
     }

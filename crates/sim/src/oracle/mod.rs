@@ -111,6 +111,20 @@ impl Oracle {
         self.has_file_damage() || self.corruptions.contains_key(&block)
     }
 
+    /// Returns whether the faults explain the loss of every copy of `block`. One faulty node cannot.
+    pub fn may_be_lost(&self, block: u64) -> bool {
+        let is_faulty = |&node: &NodeIndex| {
+            let NodeModel { has_file_damage, lost_incarnation, .. } = self.nodes[node];
+            has_file_damage
+                || lost_incarnation > 0
+                || self.corruptions.get(&block).is_some_and(|nodes| nodes.contains(&node))
+        };
+        let has_single_copies =
+            self.record.min_write_replicas == 1 || self.record.last_forced_epoch > 0;
+        self.may_be_corrupt(block)
+            && (has_single_copies || (0..self.nodes.len()).filter(is_faulty).count() > 1)
+    }
+
     fn has_file_damage(&self) -> bool {
         self.nodes.iter().any(|node| node.has_file_damage)
     }

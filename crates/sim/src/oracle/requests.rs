@@ -106,7 +106,7 @@ impl Oracle {
             Err(IoError::Timeout) => None,
             Err(error) => {
                 let is_explained =
-                    matches!(error, IoError::Corrupt { block } if self.may_be_corrupt(*block));
+                    matches!(error, IoError::Corrupt { block } if self.may_be_lost(*block));
                 ensure!(is_explained, UnexpectedError, "{:?} failed: {error}", request.operation);
                 None
             }

@@ -8,6 +8,7 @@ use mirrorvol_core::{
     lineage::ChangeReason,
     message::{NodeError, OwnerReply, OwnerRequest, PeerReply, Reply, Request},
     record::SwapOutcome,
+    replica::MAX_WINDOW_WRITES,
 };
 use mirrorvol_storage::Engine;
 
@@ -58,6 +59,11 @@ impl Coverage {
                 }
                 OwnerRequest::BeginResync(plan) if plan.audit => Some("resync: by bitmap, audited"),
                 OwnerRequest::BeginResync(_) => Some("resync: by bitmap, not audited"),
+                OwnerRequest::Write { write, acked_sequence, .. }
+                    if write.sequence - acked_sequence == MAX_WINDOW_WRITES as u64 =>
+                {
+                    Some("write: window full")
+                }
                 OwnerRequest::Prepare(_)
                 | OwnerRequest::Activate(_)
                 | OwnerRequest::FinishResync { .. } => None,

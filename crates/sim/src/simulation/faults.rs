@@ -21,6 +21,10 @@ pub enum Fault {
     CutPower(NodeIndex),
     /// Unsynced sectors stay visible, and unsynced.
     KillNode(NodeIndex),
+    /// Stops the node cleanly, and checks that its raw images are complete.
+    ShutDownNode(NodeIndex),
+    /// Starts a stopped node, and cuts its power after this many disk operations of its recovery.
+    InterruptRecovery(NodeIndex, u64),
     /// Also restarts a node whose disk has failed.
     StartNode(NodeIndex),
     CrashHost(HostIndex),
@@ -38,6 +42,7 @@ pub enum Fault {
         node: NodeIndex,
         volume: VolumeIndex,
         block: u64,
+        is_checksum: bool,
     },
     /// Takes a crash-consistent copy of the disk.
     BackUpDisk(NodeIndex),
@@ -54,13 +59,17 @@ impl Simulation {
         self.trace.record_line(self.cluster.now, format_args!("FAULT {fault:?}"));
         match fault {
             Fault::CutPower(node) => self.cut_power(node)?,
-            Fault::KillNode(node) => {
-                self.stop_node(node)?;
-                self.machines[node].disk.kill_process();
+            Fault::KillNode(node) => self.kill_node(node)?,
+            Fault::ShutDownNode(node) => {
+                self.shut_down_storage(node)?;
+                self.kill_node(node)?;
+            }
+            Fault::InterruptRecovery(node, operation_count) => {
+                self.interrupt_recovery(node, operation_count)
             }
             Fault::StartNode(node) => {
                 if self.has_failed_disk(node) {
-                    self.inject_fault(Fault::KillNode(node))?;
+                    self.kill_node(node)?;
                 }
                 self.start_node(node)?;
             }
@@ -85,12 +94,12 @@ impl Simulation {
                     .iterate_oracles_mut()
                     .for_each(|oracle| oracle.record_file_damage(node));
             }
-            Fault::CorruptBlock { node, volume, block } => {
+            Fault::CorruptBlock { node, volume, block, is_checksum } => {
                 let id = VolumeId(volume as u64);
                 // A table starts with one page of header.
-                let (file, start, entry_bytes) = match self.rng.u8(..4) {
-                    0 => (FileId::Table(id), BLOCK_BYTES as u64, CHECKSUM_BYTES as u64),
-                    _ => (FileId::Image(id), 0, BLOCK_BYTES as u64),
+                let (file, start, entry_bytes) = match is_checksum {
+                    true => (FileId::Table(id), BLOCK_BYTES as u64, CHECKSUM_BYTES as u64),
+                    false => (FileId::Image(id), 0, BLOCK_BYTES as u64),
                 };
                 // An offset beyond the volume would extend the file.
                 if block
@@ -115,23 +124,15 @@ impl Simulation {
                     self.replace_disk(node, backup);
                 }
             }
-            // An old log can be an old disk, if no other file has changed since.
             Fault::RestoreFile(node) => {
                 if let Some(backup) = self.machines[node].backup.clone() {
-                    self.damage_file(node, DataLoss::Rollback, |disk, file| {
-                        disk.restore_file(&backup, file)
-                    })?;
+                    self.damage_file(node, |disk, file| disk.restore_file(&backup, file))?;
                 }
             }
-            // Damage at the end of the log looks like a torn tail.
             Fault::CorruptFile(node) => {
-                self.damage_file(node, DataLoss::Rollback, |disk, file| {
-                    _ = disk.corrupt_file(file)
-                })?;
+                self.damage_file(node, |disk, file| _ = disk.corrupt_file(file))?
             }
-            Fault::RemoveFile(node) => {
-                self.damage_file(node, DataLoss::Detectable, |disk, file| disk.remove_file(file))?;
-            }
+            Fault::RemoveFile(node) => self.damage_file(node, SimulatedDisk::remove_file)?,
             Fault::WipeDisk(node) => {
                 self.lose_data(node, DataLoss::Detectable)?;
                 let disk = SimulatedDisk::new(self.rng.u64(..));
@@ -165,13 +166,14 @@ impl Simulation {
         matches!(health, Some(StoreHealth::Failed(_)))
     }
 
-    fn stop_node(&mut self, node: NodeIndex) -> CheckResult {
+    fn kill_node(&mut self, node: NodeIndex) -> CheckResult {
         self.paused_processes.remove(&Process::Node(node));
+        self.machines[node].disk.kill_process();
         self.cluster.stop_node(node, |count| self.rng.usize(..=count))
     }
 
     fn cut_power(&mut self, node: NodeIndex) -> CheckResult {
-        self.stop_node(node)?;
+        self.kill_node(node)?;
         self.machines[node].disk.cut_power();
         Ok(())
     }
@@ -190,17 +192,21 @@ impl Simulation {
     fn damage_file(
         &mut self,
         node: NodeIndex,
-        loss: DataLoss,
         damage: impl FnOnce(&mut SimulatedDisk, FileId),
     ) -> CheckResult {
-        self.lose_data(node, loss)?;
+        let Some(file) = self.rng.choice(self.machines[node].disk.get_file_ids()) else {
+            return Ok(());
+        };
+        self.trace.record_line(self.cluster.now, format_args!("the file is {file:?}"));
+        // An old log is an old disk if no checkpoint has run since, and damage at its end looks
+        // like a torn tail.
+        self.lose_data(
+            node,
+            if file == FileId::Log { DataLoss::Rollback } else { DataLoss::Detectable },
+        )?;
         self.cluster.iterate_oracles_mut().for_each(|oracle| oracle.record_file_damage(node));
-        let machine = &mut self.machines[node];
-        machine.has_file_damage = true;
-        if let Some(file) = self.rng.choice(machine.disk.get_file_ids()) {
-            self.trace.record_line(self.cluster.now, format_args!("the file is {file:?}"));
-            damage(&mut machine.disk, file);
-        }
+        self.machines[node].has_file_damage = true;
+        damage(&mut self.machines[node].disk, file);
         Ok(())
     }
 }

@@ -1,16 +1,18 @@
 //! A node's disk, and the driver that joins it to the storage engine.
 
 use mirrorvol_core::{
-    block::{Extent, iterate_blocks},
+    block::{BLOCK_BYTES, Extent, iterate_blocks},
     id::{ClusterId, VolumeId},
     store::{ReadResult, ReadToken, Store},
 };
-use mirrorvol_storage::{Engine, NodeIdentity, SimulatedDisk, StorageConfig};
+use mirrorvol_storage::{
+    Disk, Engine, FileId, NodeIdentity, OpenError, Operation, SimulatedDisk, StorageConfig,
+};
 
 use super::{Simulation, Step};
 use crate::{
     cluster::Process,
-    content::Stamp,
+    content::{BLOCK_SECTORS, SECTOR_BYTES, Stamp},
     naming::{NodeIndex, VolumeIndex, get_node_name},
     oracle::ReplicaSnapshot,
     violation::{CheckResult, ensure, fail},
@@ -39,6 +41,12 @@ impl Machine {
             scheduled_operation_count: 0,
             has_backpressure: false,
         }
+    }
+
+    fn open_engine(&mut self, node: NodeIndex, seed: u128) -> Result<Engine, OpenError> {
+        let identity = NodeIdentity { cluster: ClusterId(1), node: get_node_name(node) };
+        let result = Engine::open(&mut self.disk, StorageConfig::for_simulation(), &identity, seed);
+        result.map(|(engine, _)| engine)
     }
 
     pub fn complete_operation(&mut self) {
@@ -82,11 +90,8 @@ impl Simulation {
         // Injected errors end with the process, so that the oracle can read what the disk holds.
         let is_full = std::mem::take(&mut machine.disk.faults).is_full;
         machine.disk.faults.is_full = is_full;
-        let identity = NodeIdentity { cluster: ClusterId(1), node: get_node_name(node) };
-        let config = StorageConfig::for_simulation();
-        let mut engine = match Engine::open(&mut machine.disk, config, &identity, self.rng.u128(..))
-        {
-            Ok((engine, _)) => engine,
+        let mut engine = match machine.open_engine(node, self.rng.u128(..)) {
+            Ok(engine) => engine,
             Err(error) => {
                 let is_explained = is_full || machine.has_file_damage;
                 ensure!(is_explained, LostDurableState, "node {node} does not start: {error}");
@@ -100,6 +105,51 @@ impl Simulation {
             .collect::<CheckResult<_>>()?;
         self.cluster.start_node(node, engine, recovered)?;
         self.drive_node(node)
+    }
+
+    pub(super) fn interrupt_recovery(&mut self, node: NodeIndex, operation_count: u64) {
+        if self.cluster.get_node(node).is_some() {
+            return;
+        }
+        let machine = &mut self.machines[node];
+        machine.disk.faults.read_error_percent = 0;
+        machine.disk.faults.remaining_operation_count = Some(operation_count);
+        if machine.open_engine(node, self.rng.u128(..)).is_err() {
+            self.coverage.count_state("node: recovery interrupted");
+        }
+        machine.disk.faults.remaining_operation_count = None;
+        machine.disk.cut_power();
+    }
+
+    /// Applies the log. Each image must then be a raw copy of its replica.
+    pub(super) fn shut_down_storage(&mut self, node: NodeIndex) -> CheckResult {
+        self.drive_node(node)?;
+        let disk = &mut self.machines[node].disk;
+        if self.cluster.get_store_mut(node).is_none_or(|engine| engine.shut_down(disk).is_err()) {
+            return Ok(());
+        }
+        disk.faults.read_error_percent = 0;
+        for volume in 0..self.cluster.get_volume_count() {
+            let Some(replica) = self.cluster.get_replica(node, volume) else { continue };
+            let oracle = self.cluster.get_oracle(volume);
+            let extents = oracle.get_layout().list_extents(replica.volume.get_block_count());
+            for block in iterate_blocks(&extents).filter(|&block| !oracle.may_be_corrupt(block)) {
+                let (file, offset) = (FileId::Image(replica.volume.id), block * BLOCK_BYTES as u64);
+                let data = disk.execute_operation(Operation::Read {
+                    file,
+                    range: offset..offset + SECTOR_BYTES,
+                });
+                let actual = data.map(|data| Stamp::decode_sector(block * BLOCK_SECTORS, &data));
+                let expected = oracle.get_stored_stamp(node, block);
+                ensure!(
+                    actual == Ok(expected),
+                    ContentMismatch,
+                    "block {block} of {file} on node {node} is {actual:?}, not {expected:?}"
+                );
+            }
+        }
+        self.coverage.count_state("node: raw images checked");
+        Ok(())
     }
 
     /// Reads the tracked blocks through an engine that no `Node` uses yet.

@@ -16,6 +16,9 @@ use crate::{
     violation::CheckResult,
 };
 
+/// Bounds the time of a run with a deep queue.
+const MAX_REQUEST_COUNT: usize = 5000;
+
 pub(super) struct Client {
     pub volume: VolumeIndex,
     /// The gateway, and the connection's id.
@@ -42,6 +45,12 @@ impl Run {
             .queue_depth
             .saturating_sub(self.simulation.cluster.count_requests(host, client));
         for _ in 0..self.simulation.rng.usize(1..=self.profile.queue_depth).min(free_count) {
+            if self.simulation.cluster.get_coordinator(host).is_none()
+                || self.request_count == MAX_REQUEST_COUNT
+            {
+                break;
+            }
+            self.request_count += 1;
             let operation = self.generate_operation(host);
             self.simulation.submit_operation(host, client, operation)?;
         }

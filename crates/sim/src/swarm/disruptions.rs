@@ -28,6 +28,9 @@ macro_rules! define_disruptions {
 define_disruptions! {
     CutPower,
     KillNode,
+    ShutDownNode,
+    /// The node is killed, and loses power during or soon after its recovery.
+    CrashTwice,
     /// Nearly all nodes, and perhaps the owner, at one instant.
     CutPowerEverywhere,
     CrashOwner,
@@ -81,12 +84,24 @@ impl Run {
         let disruption = *rng.choice(&self.profile.disruptions).expect("a profile has disruptions");
         let volume = rng.usize(..self.simulation.cluster.get_volume_count());
         let (node, owner) = (self.choose_node(volume), self.choose_owner(volume));
-        let is_heads = self.simulation.rng.bool();
+        let is_first_variant = self.simulation.rng.bool();
         self.simulation.coverage.count_state(disruption.get_name());
         match disruption {
             Disruption::CutPower => self.stop_node(Fault::CutPower(node), node),
             Disruption::KillNode => self.stop_node(Fault::KillNode(node), node),
-            Disruption::CutPowerEverywhere => self.cut_power_everywhere(is_heads.then_some(owner)),
+            Disruption::ShutDownNode => self.stop_node(Fault::ShutDownNode(node), node),
+            Disruption::CrashTwice => {
+                self.simulation.inject_fault(Fault::KillNode(node))?;
+                if is_first_variant {
+                    let operation_count = self.simulation.rng.u64(..24);
+                    return self.stop_node(Fault::InterruptRecovery(node, operation_count), node);
+                }
+                self.simulation.inject_fault(Fault::StartNode(node))?;
+                self.stop_node(Fault::CutPower(node), node)
+            }
+            Disruption::CutPowerEverywhere => {
+                self.cut_power_everywhere(is_first_variant.then_some(owner))
+            }
             Disruption::CrashOwner => self.simulation.inject_fault(Fault::CrashHost(owner)),
             Disruption::PauseNode => self.pause_process(Process::Node(node)),
             Disruption::PauseOwner => self.pause_process(Process::Host(owner)),
@@ -110,7 +125,7 @@ impl Run {
             Disruption::CutOffMetadata => {
                 let processes = self.simulation.cluster.iterate_processes();
                 let hosts: Vec<_> = processes
-                    .filter(|&process| is_heads || process == Process::Host(owner))
+                    .filter(|&process| is_first_variant || process == Process::Host(owner))
                     .collect();
                 self.block_links(&hosts, &[Process::Metadata])
             }
@@ -122,7 +137,9 @@ impl Run {
                 Fault::SetDiskFull(node, true),
                 Fault::SetDiskFull(node, false),
             ),
-            Disruption::FailDisk if is_heads => self.stop_node(Fault::FailNextWrite(node), node),
+            Disruption::FailDisk if is_first_variant => {
+                self.stop_node(Fault::FailNextWrite(node), node)
+            }
             Disruption::FailDisk => self.stop_node(Fault::FailNextSync(node), node),
             Disruption::FailReads => self.inject_temporary_fault(
                 Fault::SetReadErrorPercent(node, 30),
@@ -133,16 +150,24 @@ impl Run {
                     self.simulation.cluster.get_oracle(volume).get_layout().list_extents(u64::MAX);
                 let blocks: Vec<_> = iterate_blocks(&extents).collect();
                 let block = blocks[self.simulation.rng.usize(..blocks.len())];
-                self.simulation.inject_fault(Fault::CorruptBlock { node, volume, block })
+                let is_checksum = self.simulation.rng.u8(..4) == 0;
+                self.simulation.inject_fault(Fault::CorruptBlock {
+                    node,
+                    volume,
+                    block,
+                    is_checksum,
+                })
             }
             Disruption::RestoreDisk => self.restore_backup(node, Fault::RestoreDisk(node)),
             Disruption::RestoreFile => self.restore_backup(node, Fault::RestoreFile(node)),
             Disruption::WipeDisk => self.destroy_data(node, Fault::WipeDisk(node)),
-            Disruption::DamageFile if is_heads => self.destroy_data(node, Fault::CorruptFile(node)),
+            Disruption::DamageFile if is_first_variant => {
+                self.destroy_data(node, Fault::CorruptFile(node))
+            }
             Disruption::DamageFile => self.destroy_data(node, Fault::RemoveFile(node)),
             Disruption::Reconnect => {
                 let index = self.simulation.rng.usize(..self.clients.len());
-                self.disconnect_client(index, is_heads)
+                self.disconnect_client(index, is_first_variant)
             }
             Disruption::Takeover => self.take_over(volume),
             Disruption::Handover if self.simulation.is_paused(Process::Host(owner)) => Ok(()),
@@ -150,7 +175,7 @@ impl Run {
             Disruption::ForcePromote => self.force_promote(volume, node),
             Disruption::Resolve => {
                 let kept = self.simulation.cluster.get_record(volume).quarantined.first();
-                match kept.map(|branch| get_node_index(&branch.node)).filter(|_| is_heads) {
+                match kept.map(|branch| get_node_index(&branch.node)).filter(|_| is_first_variant) {
                     Some(node) => self.force_promote(volume, node),
                     None => self.simulation.discard_quarantined(volume),
                 }
@@ -257,6 +282,10 @@ impl Run {
             return Ok(());
         }
         self.stop_node(fault, node)?;
+        for _ in 0..self.simulation.rng.u8(..3) {
+            let operation_count = self.simulation.rng.u64(..32);
+            self.simulation.inject_fault(Fault::InterruptRecovery(node, operation_count))?;
+        }
         if self.simulation.rng.u8(..3) == 0 {
             let (owner, other) = (self.choose_owner(0), self.choose_node(0));
             self.simulation.inject_fault(Fault::CrashHost(owner))?;

@@ -42,6 +42,7 @@ struct Run {
     profile: Profile,
     clients: Vec<Client>,
     connection_count: u64,
+    request_count: usize,
     /// Keyed by time, then by the order of insertion.
     timers: BTreeMap<(Duration, u64), Timer>,
     timer_count: u64,
@@ -110,6 +111,7 @@ impl Run {
                 .collect(),
             simulation: Simulation::new(config, timing, rng, trace),
             connection_count: 0,
+            request_count: 0,
             timers: BTreeMap::new(),
             timer_count: 0,
             remaining_disruption_count: profile.disruption_count,

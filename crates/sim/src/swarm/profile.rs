@@ -8,8 +8,9 @@ use mirrorvol_core::{
     bitmap::REGION_BLOCKS,
     block::{BLOCK_BYTES, MAX_MESSAGE_BLOCKS},
     coordinator::CoordinatorConfig,
-    node::NodeConfig,
+    node::{NodeConfig, Pacing},
     record::{OwnerKind, VolumeRecord},
+    replica::MAX_WINDOW_WRITES,
 };
 
 use super::disruptions::Disruption;
@@ -55,7 +56,7 @@ impl Profile {
                 disruptions.extend(std::iter::repeat_n(*companion, rng.usize(1..=3)));
             }
         }
-        let max_disruption_gap = choose_millis(rng, &[10, 50, 200, 200, 800]);
+        let max_disruption_gap = choose_millis(rng, &[10, 50, 200, 200, 800, 2500]);
         Self {
             disruptions,
             disruption_count: rng.u32(4..=24),
@@ -64,7 +65,11 @@ impl Profile {
             targeted_percent: [0, 30, 70][rng.usize(..3)],
             allows_total_loss: rng.u8(..8) == 0,
             clients_per_volume: rng.usize(1..=2),
-            queue_depth: rng.usize(1..=6),
+            queue_depth: if rng.u32(..2000) == 0 {
+                MAX_WINDOW_WRITES * 2
+            } else {
+                rng.usize(1..=6)
+            },
             max_request_gap: max_disruption_gap / rng.u32(1..=3),
             read_percent: rng.u8(15..60),
             misaligned_percent: [0, 20, 80][rng.usize(..3)],
@@ -119,6 +124,14 @@ pub fn generate_cluster(rng: &mut Rng) -> ClusterConfig {
             takeover_timeout: choose_millis(rng, &[20, 100, 500]),
             floor_interval: choose_millis(rng, &[100, 10_000]),
         },
-        node: NodeConfig { resync_slot_count: rng.usize(1..=2), ..NodeConfig::default() },
+        node: NodeConfig {
+            // A low rate stretches a resync over many writes and faults.
+            pacing: if rng.u8(..3) == 0 {
+                Pacing::FixedRate { bytes_per_second: 2 << 20 }
+            } else {
+                NodeConfig::default().pacing
+            },
+            resync_slot_count: rng.usize(1..=2),
+        },
     }
 }

@@ -18,9 +18,7 @@ use mirrorvol_sim::{
     simulation::Fault,
 };
 
-use crate::script::{A, B, BLOCKS, C, LONG_RUN_BLOCKS, Script, get_owner_request};
-
-const SECOND: Duration = Duration::from_secs(1);
+use crate::script::{A, B, BLOCKS, C, LONG_RUN_BLOCKS, SECOND, Script, get_owner_request};
 
 #[test]
 fn f1a_replica_one_generation_behind_refuses_io_alone() {
@@ -323,8 +321,7 @@ fn f9_write_waits_until_the_exclusion_is_durable() {
         });
         let id = script.submit_write(BLOCKS[0]);
         assert!(!script.wait_for_acknowledgement(id));
-        let member_count = script.get_record().head.as_ref().map(|head| head.members.len());
-        assert_eq!(member_count, Some(if is_commit_applied { 2 } else { 3 }));
+        assert_eq!(script.count_members(), if is_commit_applied { 2 } else { 3 });
 
         script.crash_writer();
         script.cut_off_host(first_host + 1, &[Process::Node(A), Process::Node(B)]);

@@ -1,4 +1,8 @@
 //! Scripted scenarios, seeded runs and the exhaustive search.
 
+mod exhaustive_search;
 mod field_scenarios;
+mod protocol_scenarios;
+mod regression_scenarios;
 mod script;
+mod seeded_runs;

@@ -31,6 +31,7 @@ pub const C: NodeIndex = 2;
 pub const BLOCKS: [u64; 4] = [0, REGION_BLOCKS, 2 * REGION_BLOCKS, 3 * REGION_BLOCKS];
 /// Blocks `0..LONG_RUN_BLOCKS` are tracked too. A resync needs several messages for them.
 pub const LONG_RUN_BLOCKS: u64 = 130;
+pub const SECOND: Duration = Duration::from_secs(1);
 const WAIT_TIMEOUT: Duration = Duration::from_secs(20);
 const HOST_COUNT: usize = 8;
 
@@ -137,6 +138,11 @@ impl Script {
         expect_no_violation(self.simulation.start_owner(self.host, None));
     }
 
+    pub fn release_writer(&mut self) {
+        expect_no_violation(self.simulation.release_owner(self.host));
+        self.wait_until("the release", |script| script.get_record().owner.is_none());
+    }
+
     pub fn force_promote(&mut self, node: NodeIndex) {
         self.host += 1;
         expect_no_violation(self.simulation.start_owner(self.host, Some(node)));
@@ -164,7 +170,7 @@ impl Script {
             let cluster = &script.simulation.cluster;
             let members = script.get_record().head.iter().flat_map(|head| &head.members);
             script.list_nodes(ReplicaState::InSync) == nodes
-                && members.clone().count() == nodes.len()
+                && script.count_members() == nodes.len()
                 && members.clone().all(|member| cluster.is_member_running(member))
                 && cluster.get_coordinator(script.host).is_some_and(|owner| {
                     owner.get_record().epoch == script.get_record().epoch
@@ -176,6 +182,10 @@ impl Script {
 
     pub fn get_record(&self) -> &VolumeRecord {
         self.simulation.cluster.get_record(0)
+    }
+
+    pub fn count_members(&self) -> usize {
+        self.get_record().head.as_ref().map_or(0, |head| head.members.len())
     }
 
     /// Returns the nodes that the record reports in `state`.

@@ -1,0 +1,181 @@
+//! Interleavings that need one particular rule of the protocol. Random runs reach some only rarely.
+
+use mirrorvol_core::{
+    message::{OwnerReply, Reply},
+    record::{Assignment, ReplicaState},
+};
+use mirrorvol_sim::{
+    cluster::{Message, Process},
+    naming::{NodeIndex, get_node_name},
+    simulation::Fault,
+};
+
+use crate::script::{A, B, BLOCKS, C, SECOND, Script};
+
+const D: NodeIndex = 3;
+
+fn is_copy_report(message: &Message) -> bool {
+    matches!(message, Message::Reply(Reply::Owner { body: OwnerReply::ResyncCopied, .. }))
+}
+
+/// Stops the writer and all nodes, and starts C alone from its backup.
+fn start_alone_from_backup(script: &mut Script) {
+    script.crash_writer();
+    script.cut_power(&[A, B]);
+    script.inject_fault(Fault::RestoreDisk(C));
+    script.start_nodes(&[C]);
+    script.attach_writer();
+}
+
+#[test]
+fn former_owner_serves_no_read_from_a_replica_on_its_side() {
+    let mut script = Script::start(1);
+    script.write_block(BLOCKS[0]);
+    let former_host = script.host;
+    script.cut_off_host(former_host, &[Process::Metadata, Process::Node(B), Process::Node(C)]);
+    script.cut_off_host(former_host + 1, &[Process::Node(A)]);
+    script.attach_writer();
+    script.write_block(BLOCKS[0]);
+    assert_eq!(script.read_block_on(former_host, BLOCKS[0]), None);
+}
+
+#[test]
+fn former_owner_with_an_unsettled_commit_needs_both_member_sets() {
+    let mut script = Script::start_with(1, 2, 4);
+    script.cut_power(&[C]);
+    script.write_block(BLOCKS[0]);
+    let former_host = script.host;
+    script.start_nodes(&[C]);
+    script.wait_until("the commit that adds C", |script| script.count_members() == 3);
+    script.cut_off_host(former_host, &[Process::Metadata, Process::Node(C)]);
+
+    script.update_record(|record| {
+        record.assignments.push(Assignment { node: get_node_name(D), is_retiring: false });
+    });
+    script.cut_off_host(former_host + 1, &[Process::Node(A), Process::Node(B)]);
+    script.attach_writer();
+    script.write_block(BLOCKS[0]);
+    assert_eq!(script.read_block_on(former_host, BLOCKS[0]), None);
+}
+
+#[test]
+fn node_that_lost_its_fence_confirms_no_read() {
+    let mut script = Script::start(1);
+    script.cut_power(&[C]);
+    script.write_block(BLOCKS[0]);
+    let former_host = script.host;
+    script.cut_off_host(former_host, &[Process::Metadata, Process::Node(C)]);
+    script.hold_messages(move |channel, _| {
+        channel.get_ends() == (Process::Node(A), Process::Host(former_host))
+    });
+    script.cut_off_host(former_host + 1, &[Process::Node(B)]);
+    script.start_nodes(&[C]);
+    script.attach_writer();
+    script.write_block(BLOCKS[0]);
+
+    script.crash_writer();
+    // The notice that A is fenced is lost with its connection.
+    let network = &mut script.simulation.cluster.network;
+    let connection = network.iterate_connections().find(|connection| connection.node == A);
+    network.break_connection(connection.expect("the former owner is connected to A"), |_| 0);
+    script.inject_fault(Fault::WipeDisk(A));
+    script.start_nodes(&[A]);
+    script.hold_messages(|_, message| is_copy_report(message));
+    script.run_for(SECOND);
+    assert_eq!(script.get_replica(A).fence.epoch, 1, "the former owner has opened the empty node");
+    assert_eq!(script.read_block_on(former_host, BLOCKS[0]), None);
+}
+
+#[test]
+fn rolled_back_member_needs_a_witness() {
+    let mut script = Script::start(1);
+    // The seal of the previous generation must not count as a witness.
+    script.release_writer();
+    script.attach_writer();
+    script.write_block(BLOCKS[0]);
+    script.inject_fault(Fault::BackUpDisk(C));
+    let newer = script.write_block(BLOCKS[0]);
+    start_alone_from_backup(&mut script);
+    script.assert_unavailable();
+    assert_eq!(script.list_nodes(ReplicaState::Unproven), [C]);
+
+    script.start_nodes(&[A]);
+    assert_eq!(script.read_block(BLOCKS[0]), Some(newer));
+}
+
+#[test]
+fn seal_proves_only_a_member_at_its_position() {
+    for is_backup_current in [false, true] {
+        let mut script = Script::start(1);
+        script.inject_fault(Fault::BackUpDisk(C));
+        let stamp = script.write_block(BLOCKS[0]);
+        script.release_writer();
+        if is_backup_current {
+            script.inject_fault(Fault::BackUpDisk(C));
+        }
+        start_alone_from_backup(&mut script);
+        assert_eq!(script.read_block(BLOCKS[0]), is_backup_current.then_some(stamp));
+    }
+}
+
+/// C holds a block from a resync that it never finished, so its position does not give its content.
+#[test]
+fn bitmaps_are_not_trusted_across_a_forced_generation() {
+    let mut script = Script::start(1);
+    script.inject_fault(Fault::BackUpDisk(A));
+    script.cut_power(&[C]);
+    let copied = script.write_block(BLOCKS[1]);
+    script.hold_messages(|_, message| is_copy_report(message));
+    script.start_nodes(&[C]);
+    script.run_for(SECOND);
+    script.crash_writer();
+    script.release_messages();
+    script.force_promote(C);
+    script.wait_until("C's bitmap to be cleared", |script| {
+        script.get_replica(C).bitmap.get_regions().get_count() == 0
+    });
+
+    script.inject_fault(Fault::RestoreDisk(A));
+    script.start_nodes(&[A]);
+    script.wait_until_in_sync(&[A, C]);
+    assert_eq!(script.get_stored_stamp(A, BLOCKS[1]), copied);
+}
+
+#[test]
+fn partly_resynced_replica_is_quarantined_by_a_later_promotion() {
+    let mut script = Script::start(1);
+    script.inject_fault(Fault::BackUpDisk(A));
+    script.cut_power(&[C]);
+    let copied = script.write_block(BLOCKS[1]);
+    script.hold_messages(|_, message| is_copy_report(message));
+    script.start_nodes(&[C]);
+    script.run_for(SECOND);
+    script.crash_writer();
+    script.release_messages();
+    script.inject_fault(Fault::RestoreDisk(A));
+    script.start_nodes(&[A]);
+
+    script.force_promote(A);
+    script.wait_until("the quarantine", |script| {
+        script.list_nodes(ReplicaState::Quarantined) == [B, C]
+    });
+    assert_eq!(script.get_stored_stamp(C, BLOCKS[1]), copied);
+}
+
+/// B and C do not know that their last write was acknowledged.
+#[test]
+fn last_acknowledged_write_past_a_forced_fork_is_quarantined() {
+    let mut script = Script::start(1);
+    script.inject_fault(Fault::BackUpDisk(A));
+    let stamp = script.write_block(BLOCKS[0]);
+    script.crash_writer();
+    script.inject_fault(Fault::RestoreDisk(A));
+    script.start_nodes(&[A]);
+    assert_eq!(script.get_summary(B).acked_sequence, 0);
+
+    script.force_promote(A);
+    script.wait_until("the quarantine", |script| {
+        script.list_nodes(ReplicaState::Quarantined) == [B, C]
+    });
+    assert_eq!(script.get_stored_stamp(B, BLOCKS[0]), stamp);
+}

@@ -1,0 +1,82 @@
+//! Bugs that seeded runs or review found. Each is scripted, because a seed's meaning changes
+//! whenever the simulator or the protocol does.
+
+use mirrorvol_sim::{naming::NodeIndex, simulation::Fault};
+
+use crate::script::{A, B, BLOCKS, C, SECOND, Script};
+
+/// Waits until the overlay is applied, so that reads see the damage.
+fn corrupt_image(script: &mut Script, node: NodeIndex, block: u64) {
+    script.run_for(SECOND);
+    script.inject_fault(Fault::CorruptBlock { node, volume: 0, block, is_checksum: false });
+}
+
+#[test]
+fn resync_copies_blocks_whose_checksums_neither_side_can_read() {
+    let mut script = Script::start(1);
+    script.write_block(BLOCKS[0]);
+    script.run_for(SECOND);
+    script.cut_power(&[C]);
+    let newer = script.write_block(BLOCKS[0]);
+    script.run_for(SECOND);
+    script.start_nodes(&[C]);
+    for percent in [100, 0] {
+        for node in [A, B, C] {
+            script.inject_fault(Fault::SetReadErrorPercent(node, percent));
+        }
+        script.run_for(SECOND / 20);
+    }
+    script.wait_until_in_sync(&[A, B, C]);
+    assert_eq!(script.read_block(BLOCKS[0]), Some(newer));
+}
+
+#[test]
+fn resync_finishes_although_the_only_copy_of_a_block_is_corrupt() {
+    let mut script = Script::start(1);
+    script.cut_power(&[C]);
+    script.write_block(BLOCKS[0]);
+    let intact = script.write_block(BLOCKS[1]);
+    corrupt_image(&mut script, A, BLOCKS[0]);
+    script.inject_fault(Fault::WipeDisk(B));
+    script.start_nodes(&[B, C]);
+    script.wait_until_in_sync(&[A, B, C]);
+    assert_eq!(script.read_block(BLOCKS[0]), None);
+    assert_eq!(script.get_count("request: no valid copy"), 1);
+
+    let rewritten = script.write_block(BLOCKS[0]);
+    script.assert_converged(&[(BLOCKS[0], rewritten), (BLOCKS[1], intact)]);
+}
+
+#[test]
+fn resync_does_not_wait_for_a_repair_that_waits_for_it() {
+    let mut script = Script::start_with(1, 3, 3);
+    let stamp = script.write_block(BLOCKS[0]);
+    corrupt_image(&mut script, A, BLOCKS[0]);
+    script.inject_fault(Fault::WipeDisk(C));
+    while script.get_count("corruption: found") == 0 {
+        assert_eq!(script.read_block(BLOCKS[0]), Some(stamp));
+    }
+    // The owner now fetches the block from B. It then holds the only valid copy.
+    script.run_for(SECOND);
+    script.inject_fault(Fault::WipeDisk(B));
+    script.start_nodes(&[B, C]);
+    script.assert_converged(&[(BLOCKS[0], stamp)]);
+}
+
+#[test]
+fn returning_replica_keeps_the_last_valid_copy_of_a_block() {
+    let mut script = Script::start(1);
+    let stamp = script.write_block(BLOCKS[0]);
+    script.cut_power(&[C]);
+    script.write_block(BLOCKS[1]);
+    corrupt_image(&mut script, A, BLOCKS[0]);
+    script.inject_fault(Fault::WipeDisk(B));
+    script.start_nodes(&[B]);
+    script.wait_until_in_sync(&[A, B]);
+    assert_eq!(script.read_block(BLOCKS[0]), None);
+
+    script.cut_power(&[A]);
+    script.start_nodes(&[C]);
+    script.wait_until_in_sync(&[B, C]);
+    assert_eq!(script.read_block(BLOCKS[0]), Some(stamp));
+}

@@ -1,0 +1,61 @@
+//! Random faults and operator commands.
+
+use mirrorvol_sim::{
+    swarm::{run_seed, run_seeds},
+    trace::Trace,
+};
+
+const SEED_COUNT: u64 = 4000;
+const PRINTED_LINE_COUNT: usize = 200;
+
+/// If the seeds stop reaching one of these, the checks no longer cover it.
+const EXPECTED_STATES: &[&str] = &[
+    "commit: after its timeout or its owner's end",
+    "commit: forced",
+    "corruption: repaired",
+    "ejection: disk failed",
+    "ejection: disk full",
+    "ejection: lag",
+    "node: backpressure ended",
+    "node: raw images checked",
+    "node: recovery interrupted",
+    "open: damaged replica",
+    "open: interrupted resync",
+    "open: prepared generation",
+    "request: resent",
+    "resolve: history discarded",
+    "resync: by bitmap, not audited",
+    "resync: failed",
+    "takeover: unacknowledged writes loaded",
+    "verdict: diverged, not an ancestor",
+    "verdict: diverged, resync before a promotion",
+    "verdict: diverged, writes past the fork",
+];
+
+fn trace_seed(seed: u64) -> String {
+    let trace = Trace::new();
+    run_seed(seed, trace.clone());
+    trace.take_text()
+}
+
+#[test]
+fn promises_hold_and_volumes_converge() {
+    let (failures, coverage) = run_seeds(0..SEED_COUNT, 1);
+    if let Some((seed, violation)) = failures.first() {
+        let text = trace_seed(*seed);
+        let lines: Vec<_> = text.lines().collect();
+        println!("{}", lines[lines.len().saturating_sub(PRINTED_LINE_COUNT)..].join("\n"));
+        panic!("seed {seed}: {violation}. `mirrorvol-sim trace {seed}` prints the whole trace");
+    }
+    for state in EXPECTED_STATES {
+        assert!(coverage.get_count(state) > 0, "no seed reached {state:?}");
+    }
+    assert!(coverage.get_count("outcome: converged") > SEED_COUNT * 99 / 100);
+}
+
+#[test]
+fn seed_determines_the_whole_run() {
+    for seed in 0..20 {
+        assert!(trace_seed(seed) == trace_seed(seed), "two runs of seed {seed} differ");
+    }
+}
