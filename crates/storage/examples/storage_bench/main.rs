@@ -1,0 +1,197 @@
+//! Measures the storage engine without a network: one thread and one data directory per node.
+//!
+//! `cargo run --release -p mirrorvol-storage --example storage_bench -- --directory DIR`
+
+mod target;
+
+use std::{
+    collections::VecDeque,
+    error::Error,
+    path::PathBuf,
+    sync::Barrier,
+    time::{Duration, Instant},
+};
+
+use clap::{Parser, ValueEnum};
+use fastrand::Rng;
+use hdrhistogram::Histogram;
+use mirrorvol_core::block::{BLOCK_BYTES, Extent, MAX_MESSAGE_BLOCKS};
+use mirrorvol_storage::{Backend, FileDisk, StorageConfig};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+
+use crate::target::{EngineTarget, InPlaceTarget, Target};
+
+type BenchResult<T> = Result<T, Box<dyn Error + Send + Sync>>;
+
+#[derive(Clone, Copy, ValueEnum)]
+enum Pattern {
+    Uniform,
+    /// A Zipf distribution with exponent 1, scattered over each volume.
+    Zipf,
+    Sequential,
+}
+
+#[derive(Parser)]
+struct Options {
+    /// Temporary data directories are created here.
+    #[arg(long)]
+    directory: PathBuf,
+    #[arg(long, default_value_t = 3)]
+    node_count: usize,
+    #[arg(long, default_value_t = 8)]
+    volume_count: u64,
+    #[arg(long, default_value_t = 1024)]
+    volume_mib: u64,
+    /// Writes every block before the measurement.
+    #[arg(long)]
+    prefill: bool,
+    #[arg(long, value_enum, default_value_t = Pattern::Uniform)]
+    pattern: Pattern,
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u64).range(1..=MAX_MESSAGE_BLOCKS))]
+    write_blocks: u64,
+    /// The most unfinished writes per node.
+    #[arg(long, default_value_t = 128)]
+    depth: usize,
+    /// Writes per second per node, with latency from the scheduled time. Default: closed loop.
+    #[arg(long)]
+    rate: Option<u32>,
+    #[arg(long, default_value_t = 10)]
+    seconds: u64,
+    /// Runs before the measurement, so that it starts with a checkpoint in progress.
+    #[arg(long, default_value_t = 2)]
+    warmup_seconds: u64,
+    #[arg(long, default_value = "auto")]
+    backend: Backend,
+    #[arg(long, default_value_t = StorageConfig::default().overlay_bytes >> 20)]
+    overlay_mib: u64,
+    #[arg(long, default_value_t = StorageConfig::default().commit_depth)]
+    commit_depth: usize,
+    #[arg(long, default_value_t = StorageConfig::default().apply_window_bytes >> 10)]
+    apply_window_kib: u64,
+    /// Measures in-place writes behind a synchronous bitmap instead of the engine.
+    #[arg(long)]
+    in_place: bool,
+}
+
+impl Options {
+    fn get_block_count(&self) -> u64 {
+        (self.volume_mib << 20) / BLOCK_BYTES as u64
+    }
+
+    /// Returns the volume index and the extent of write number `index`.
+    fn choose_extent(&self, index: u64, random: &mut Rng) -> (u64, Extent) {
+        let slot_count = self.get_block_count() / self.write_blocks;
+        let slot = match self.pattern {
+            Pattern::Uniform => random.u64(0..slot_count),
+            Pattern::Zipf => (slot_count as f64).powf(random.f64()) as u64 * 2_654_435_761,
+            Pattern::Sequential => index / self.volume_count,
+        };
+        let first_block = slot % slot_count * self.write_blocks;
+        (index % self.volume_count, Extent { first_block, block_count: self.write_blocks })
+    }
+}
+
+fn wait_for_disk(disk: &FileDisk, timeout: Duration) -> BenchResult<()> {
+    let (notifier, timeout) = (disk.get_notifier(), Timespec::try_from(timeout)?);
+    rustix::io::retry_on_intr(|| {
+        poll(&mut [PollFd::new(&notifier, PollFlags::IN)], Some(&timeout))
+    })?;
+    Ok(())
+}
+
+fn prefill_volumes(
+    options: &Options,
+    target: &mut dyn Target,
+    disk: &mut FileDisk,
+) -> BenchResult<()> {
+    for first_block in (0..options.get_block_count()).step_by(MAX_MESSAGE_BLOCKS as usize) {
+        for volume_index in 0..options.volume_count {
+            while !target.has_capacity() {
+                wait_for_disk(disk, Duration::from_millis(1))?;
+                target.drive(disk)?;
+            }
+            target
+                .begin_write(volume_index, Extent { first_block, block_count: MAX_MESSAGE_BLOCKS });
+            target.drive(disk)?;
+        }
+    }
+    Ok(())
+}
+
+/// Returns a histogram of latencies in microseconds for each measured second.
+fn run_node(options: &Options, barrier: &Barrier) -> BenchResult<Vec<Histogram<u64>>> {
+    let directory = tempfile::tempdir_in(&options.directory)?;
+    let mut disk = FileDisk::open(directory.path(), options.backend)?;
+    let mut target: Box<dyn Target> = match options.in_place {
+        true => Box::new(InPlaceTarget::new(options, &mut disk)?),
+        false => Box::new(EngineTarget::new(options, &mut disk)?),
+    };
+    if options.prefill {
+        prefill_volumes(options, &mut *target, &mut disk)?;
+    }
+    barrier.wait();
+
+    let mut histograms =
+        vec![Histogram::new(3)?; (options.warmup_seconds + options.seconds) as usize];
+    let (origin, mut random, mut write_count) = (Instant::now(), Rng::new(), 0);
+    let mut start_times = VecDeque::new();
+    let get_due_time = |index| options.rate.map(|rate| Duration::from_secs(index) / rate);
+    while let Some(histogram) = histograms.get_mut(origin.elapsed().as_secs() as usize) {
+        let old_count = write_count;
+        let now = origin.elapsed();
+        while start_times.len() < options.depth
+            && target.has_capacity()
+            && get_due_time(write_count).is_none_or(|due_time| due_time <= now)
+        {
+            let (volume_index, extent) = options.choose_extent(write_count, &mut random);
+            let number = target.begin_write(volume_index, extent);
+            start_times.push_back((number, get_due_time(write_count).unwrap_or(now)));
+            write_count += 1;
+        }
+        let has_changed = target.drive(&mut disk)?;
+        let (durable_number, now) = (target.get_durable_number(), origin.elapsed());
+        while let Some((_, start_time)) =
+            start_times.pop_front_if(|(number, _)| *number <= durable_number)
+        {
+            histogram.record((now - start_time).as_micros() as u64)?;
+        }
+        if !has_changed && write_count == old_count {
+            let timeout = get_due_time(write_count).and_then(|due_time| due_time.checked_sub(now));
+            wait_for_disk(&disk, timeout.unwrap_or(Duration::from_millis(1)))?;
+        }
+    }
+    // Deleting one node's files would disturb the other nodes' last second.
+    barrier.wait();
+    target.verify_content(&mut disk)?;
+    Ok(histograms.split_off(options.warmup_seconds as usize))
+}
+
+fn main() -> BenchResult<()> {
+    let options = Options::parse();
+    let barrier = Barrier::new(options.node_count);
+    let seconds: Vec<_> = std::thread::scope(|scope| {
+        // The other nodes would wait at the barrier forever.
+        let run_or_exit = || {
+            run_node(&options, &barrier).unwrap_or_else(|error| {
+                eprintln!("benchmark failed: {error}");
+                std::process::exit(1)
+            })
+        };
+        let threads: Vec<_> = (0..options.node_count).map(|_| scope.spawn(run_or_exit)).collect();
+        threads.into_iter().flat_map(|thread| thread.join().expect("a node panicked")).collect()
+    });
+    let mut total = Histogram::<u64>::new(3)?;
+    seconds.iter().try_for_each(|second| total.add(second))?;
+    let rate = total.len() / seconds.len() as u64;
+    println!(
+        "per node: {rate} writes/s, {} MiB/s, slowest second {}; \
+         latency in us: p50 {}, p99 {}, p99.9 {}, worst second's p99 {}",
+        (rate * options.write_blocks * BLOCK_BYTES as u64) >> 20,
+        seconds.iter().map(Histogram::len).min().unwrap_or(0),
+        total.value_at_quantile(0.5),
+        total.value_at_quantile(0.99),
+        total.value_at_quantile(0.999),
+        seconds.iter().map(|second| second.value_at_quantile(0.99)).max().unwrap_or(0),
+    );
+    Ok(())
+}
