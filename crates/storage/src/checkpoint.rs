@@ -8,7 +8,10 @@ use std::{
     sync::Arc,
 };
 
-use mirrorvol_core::{block::BlockHasher, id::VolumeId};
+use mirrorvol_core::{
+    block::{BlockHasher, Checksums},
+    id::VolumeId,
+};
 
 use crate::{
     buffer::PAGE_BYTES,
@@ -17,18 +20,16 @@ use crate::{
         checkpoint::{CheckpointHeader, FileState, StoredReplica},
         stamp::{Watermark, build_stamp_write, get_file_length, locate_blocks},
     },
-    overlay::Overlay,
+    overlay::{Overlay, OverlayBlock},
     replicas::{FrozenOverlay, ReplicaState, StampPolicy},
 };
 
-/// A random write of any smaller size occupies the disk about as long as one of this size.
-const MIN_SEGMENT_COST_BYTES: u64 = 32 << 10;
+/// The cost of a sync, a zero range, or another operation that transfers little or no data.
+const MIN_OPERATION_COST_BYTES: u64 = 32 << 10;
 /// The cost at which an operation takes no more segments.
 const OPERATION_COST_BYTES: u64 = 512 << 10;
 /// Longer zero ranges are split, because punching a hole locks the file against reads.
 const MAX_ZERO_BLOCKS: u64 = 1 << 18;
-/// The most entries in one write to a table.
-const MAX_TABLE_ENTRIES: usize = 4096;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Stage {
@@ -65,8 +66,8 @@ pub struct Step {
     pub operation: Operation,
     /// Its share of `StorageConfig::apply_window_bytes`.
     cost_bytes: u64,
-    /// Its share of the checkpoint's progress.
-    work: u64,
+    /// Whether `cost_bytes` count as progress.
+    is_paced: bool,
 }
 
 impl Step {
@@ -81,7 +82,7 @@ impl From<Operation> for Step {
             Operation::Write { segments, .. } => segments.iter().map(Segment::get_length).sum(),
             _ => 0,
         };
-        Self { operation, cost_bytes: length.max(MIN_SEGMENT_COST_BYTES), work: 0 }
+        Self { operation, cost_bytes: length.max(MIN_OPERATION_COST_BYTES), is_paced: false }
     }
 }
 
@@ -89,22 +90,29 @@ pub struct Checkpoint {
     header: CheckpointHeader,
     file: FileId,
     stages: BTreeMap<Stage, VecDeque<Task>>,
+    seek_cost_bytes: u64,
     in_flight_bytes: u64,
-    total_work: u64,
-    completed_work: u64,
+    total_cost_bytes: u64,
+    completed_cost_bytes: u64,
 }
 
 impl Checkpoint {
     /// `watermark` has this checkpoint's number, and a cursor at or after `header`'s.
-    pub fn new(header: CheckpointHeader, slot: u8, watermark: &Watermark) -> Self {
+    pub fn new(
+        header: CheckpointHeader,
+        slot: u8,
+        watermark: &Watermark,
+        seek_cost_bytes: u64,
+    ) -> Self {
         let file = FileId::Checkpoint(slot);
         let mut checkpoint = Self {
             header,
             file,
             stages: BTreeMap::new(),
+            seek_cost_bytes,
             in_flight_bytes: 0,
-            total_work: 0,
-            completed_work: 0,
+            total_cost_bytes: 0,
+            completed_cost_bytes: 0,
         };
         checkpoint.add_operation(Stage::RaiseWatermark, watermark.build_write());
         checkpoint.add_task(Stage::WriteHeader, Task::WriteHeader);
@@ -139,7 +147,7 @@ impl Checkpoint {
 
     /// Returns the completed fraction of the work, in thousandths.
     pub fn get_progress(&self) -> u64 {
-        (self.completed_work * 1000).checked_div(self.total_work).unwrap_or(1000)
+        (self.completed_cost_bytes * 1000).checked_div(self.total_cost_bytes).unwrap_or(1000)
     }
 
     pub fn is_complete(&self) -> bool {
@@ -166,7 +174,7 @@ impl Checkpoint {
 
     pub fn complete_step(&mut self, step: &Step) {
         self.in_flight_bytes -= step.cost_bytes;
-        self.completed_work += step.work;
+        self.completed_cost_bytes += if step.is_paced { step.cost_bytes } else { 0 };
     }
 
     /// Makes `step`, which failed, the next one.
@@ -224,14 +232,18 @@ impl Checkpoint {
             for start in blocks.clone().step_by(MAX_ZERO_BLOCKS as usize) {
                 let range = locate_blocks(file, start..blocks.end.min(start + MAX_ZERO_BLOCKS));
                 let operation = Operation::Zero { file, range, keep_allocated };
-                self.add_task(Stage::ZeroRanges, Task::Ready(Step { work: 1, ..operation.into() }));
-                self.total_work += 1;
+                self.add_task(
+                    Stage::ZeroRanges,
+                    Task::Ready(Step { is_paced: true, ..operation.into() }),
+                );
+                self.total_cost_bytes += MIN_OPERATION_COST_BYTES;
             }
         }
         if !overlay.blocks.is_empty() {
             let task = Task::WriteBlocks { file, overlay: overlay.clone(), next_block: 0 };
             self.add_task(Stage::WriteBlocks, task);
-            self.total_work += overlay.blocks.len() as u64;
+            let costs = iterate_costs(file, overlay, 0, self.seek_cost_bytes);
+            self.total_cost_bytes += costs.map(|(_, _, cost_bytes)| cost_bytes).sum::<u64>();
         }
     }
 
@@ -239,10 +251,8 @@ impl Checkpoint {
         match task {
             Task::Ready(step) => step,
             Task::WriteBlocks { file, overlay, next_block } => {
-                let (step, remainder) = match file {
-                    FileId::Table(_) => build_table_write(file, &overlay, next_block),
-                    _ => build_image_write(file, &overlay, next_block),
-                };
+                let (step, remainder) =
+                    build_block_write(file, &overlay, next_block, self.seek_cost_bytes);
                 if let Some(next_block) = remainder {
                     // Files take turns, since a file system serializes allocation within one.
                     let task = Task::WriteBlocks { file, overlay, next_block };
@@ -261,55 +271,60 @@ impl Checkpoint {
     }
 }
 
-/// Returns a write of the blocks from `first_block` on, and the first block that did not fit.
-fn build_image_write(file: FileId, overlay: &Overlay, first_block: u64) -> (Step, Option<u64>) {
-    let mut segments: Vec<Segment> = Vec::new();
-    let (mut cost_bytes, mut work, mut end_offset, mut remainder) = (0, 0, None, None);
-    for (&block, content) in overlay.blocks.range(first_block..) {
-        if cost_bytes >= OPERATION_COST_BYTES {
+/// Yields the blocks from `first_block` on, each with what it adds to the cost of a write to `file`.
+/// A checksum in the same page as the previous one adds nothing.
+fn iterate_costs(
+    file: FileId,
+    overlay: &Overlay,
+    first_block: u64,
+    seek_cost_bytes: u64,
+) -> impl Iterator<Item = (u64, &OverlayBlock, u64)> {
+    let get_page = move |block| locate_blocks(file, block..block).start / PAGE_BYTES as u64;
+    let previous_block = overlay.blocks.range(..first_block).next_back();
+    let mut previous_page = previous_block.map(|(&block, _)| get_page(block));
+    overlay.blocks.range(first_block..).map(move |(&block, content)| {
+        let page = get_page(block);
+        let cost_bytes = match previous_page.replace(page).map(|previous| page - previous) {
+            Some(0) => 0,
+            Some(1) => PAGE_BYTES as u64,
+            _ => seek_cost_bytes,
+        };
+        (block, content, cost_bytes)
+    })
+}
+
+/// Returns a write of the data or checksums from `first_block` on, and the first block that did
+/// not fit. Two writes never share a page.
+fn build_block_write(
+    file: FileId,
+    overlay: &Overlay,
+    first_block: u64,
+    seek_cost_bytes: u64,
+) -> (Step, Option<u64>) {
+    let mut runs: Vec<(u64, Vec<&OverlayBlock>)> = Vec::new();
+    let (mut cost_bytes, mut remainder) = (0, None);
+    for (block, content, added_bytes) in iterate_costs(file, overlay, first_block, seek_cost_bytes)
+    {
+        if added_bytes > 0 && cost_bytes >= OPERATION_COST_BYTES {
             remainder = Some(block);
             break;
         }
-        let range = locate_blocks(file, block..block + 1);
-        match segments.last_mut().filter(|_| end_offset == Some(range.start)) {
-            Some(segment) => {
-                segment.buffers.push(content.data.clone());
-                cost_bytes += range.end - range.start;
-            }
-            None => {
-                segments.push(Segment::from_buffer(range.start, content.data.clone()));
-                cost_bytes += MIN_SEGMENT_COST_BYTES;
-            }
+        cost_bytes += added_bytes;
+        match runs.last_mut().filter(|(start, run)| start + run.len() as u64 == block) {
+            Some((_, run)) => run.push(content),
+            None => runs.push((block, vec![content])),
         }
-        (end_offset, work) = (Some(range.end), work + 1);
     }
+    let build_segment = |(start, run): (u64, Vec<&OverlayBlock>)| Segment {
+        offset: locate_blocks(file, start..start).start,
+        buffers: match file {
+            FileId::Table(_) => {
+                vec![Checksums::from_iter(run.iter().map(|block| block.checksum)).0]
+            }
+            _ => run.iter().map(|block| block.data.clone()).collect(),
+        },
+    };
+    let segments = runs.into_iter().map(build_segment).collect();
     let operation = Operation::Write { file, segments, is_durable: false };
-    (Step { operation, cost_bytes, work }, remainder)
-}
-
-/// Like `build_image_write`, for checksums. The cost counts the pages that become dirty.
-fn build_table_write(file: FileId, overlay: &Overlay, first_block: u64) -> (Step, Option<u64>) {
-    let mut runs: Vec<(u64, Vec<u8>)> = Vec::new();
-    let (mut cost_bytes, mut work, mut last_page, mut remainder) = (0, 0, None, None);
-    for (&block, content) in overlay.blocks.range(first_block..) {
-        let offset = locate_blocks(file, block..block + 1).start;
-        let page = offset / PAGE_BYTES as u64;
-        if last_page != Some(page) {
-            if cost_bytes >= OPERATION_COST_BYTES || work >= MAX_TABLE_ENTRIES as u64 {
-                remainder = Some(block);
-                break;
-            }
-            let is_adjacent = last_page.is_some_and(|last_page| last_page + 1 == page);
-            cost_bytes += MIN_SEGMENT_COST_BYTES / if is_adjacent { 8 } else { 1 };
-        }
-        let entry = content.checksum.0.to_le_bytes();
-        match runs.last_mut().filter(|(start, entries)| start + entries.len() as u64 == offset) {
-            Some((_, entries)) => entries.extend(entry),
-            None => runs.push((offset, entry.into())),
-        }
-        (last_page, work) = (Some(page), work + 1);
-    }
-    let segments = runs.into_iter().map(|(offset, run)| Segment::from_buffer(offset, run.into()));
-    let operation = Operation::Write { file, segments: segments.collect(), is_durable: false };
-    (Step { operation, cost_bytes, work }, remainder)
+    (Step { operation, cost_bytes, is_paced: true }, remainder)
 }

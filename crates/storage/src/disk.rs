@@ -88,7 +88,8 @@ pub enum Operation {
         file: FileId,
         range: Range<u64>,
     },
-    /// `segments` are disjoint. With `is_durable` they, and the length, are synced on completion.
+    /// `segments` are disjoint, and share no page with a concurrent write. In a table they are
+    /// ascending. With `is_durable` they, and the length, are synced on completion.
     Write {
         file: FileId,
         segments: Vec<Segment>,
@@ -181,7 +182,15 @@ pub struct Completion {
     pub result: Result<Bytes, DiskError>,
 }
 
+/// The `Disk::get_seek_cost_bytes` of a solid-state disk.
+pub const DEVICE_SEEK_COST_BYTES: u64 = 32 << 10;
+
 pub trait Disk {
+    /// Returns the size of a sequential write that takes as long as a random write of one page.
+    fn get_seek_cost_bytes(&self) -> u64 {
+        DEVICE_SEEK_COST_BYTES
+    }
+
     /// Returns the length of each file that storage owns.
     fn list_files(&mut self) -> Result<BTreeMap<FileId, u64>, DiskError>;
 

@@ -91,6 +91,7 @@ pub struct Engine {
     config: StorageConfig,
     label: DiskLabel,
     hasher: BlockHasher,
+    seek_cost_bytes: u64,
     health: StoreHealth,
     replicas: ReplicaMap,
     /// Deriving a hasher costs more than verifying a block.
@@ -121,7 +122,7 @@ pub struct Engine {
 }
 
 impl Engine {
-    pub(crate) fn new(state: RecoveredState, nonce: u64) -> Self {
+    pub(crate) fn new(state: RecoveredState, nonce: u64, seek_cost_bytes: u64) -> Self {
         let RecoveredState { config, label, replicas, tail_position, head, .. } = state;
         let hasher = BlockHasher::new(label.digest_key);
         let mut engine = Self {
@@ -129,6 +130,7 @@ impl Engine {
             config,
             label,
             hasher,
+            seek_cost_bytes,
             health: StoreHealth::Ready,
             replicas,
             block_hashers: BTreeMap::new(),
@@ -390,7 +392,8 @@ impl Engine {
         let watermark =
             Watermark { label: self.label.clone(), stamp: Stamp { cursor: anchor, ..stamp } };
         let header = CheckpointHeader::new(self.label.clone(), stamp);
-        let mut checkpoint = Checkpoint::new(header, self.next_checkpoint_slot, &watermark);
+        let mut checkpoint =
+            Checkpoint::new(header, self.next_checkpoint_slot, &watermark, self.seek_cost_bytes);
         for state in self.replicas.states.values_mut() {
             checkpoint.add_replica(state, &self.hasher);
         }

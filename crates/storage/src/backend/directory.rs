@@ -14,7 +14,7 @@ use std::{
     sync::Arc,
 };
 
-use bytes::Bytes;
+use bytes::{BufMut, Bytes, BytesMut};
 use parking_lot::RwLock;
 use rustix::{
     fs::{Advice, FallocateFlags, OFlags, SeekFrom},
@@ -57,6 +57,7 @@ pub struct Directory {
     path: PathBuf,
     /// The lock is on the directory itself, so that a refused directory gains no file.
     handle: File,
+    is_in_memory: bool,
     open_files: RwLock<BTreeMap<FileId, Arc<File>>>,
 }
 
@@ -69,7 +70,9 @@ impl Directory {
             for parent in path.ancestors().skip(1).take(created_count) {
                 File::open(parent)?.sync_all()?;
             }
-            Ok(Self { handle: File::open(&path)?, path, open_files: RwLock::default() })
+            let handle = File::open(&path)?;
+            let is_in_memory = rustix::fs::fstatfs(&handle)?.f_type == libc::TMPFS_MAGIC;
+            Ok(Self { handle, is_in_memory, path, open_files: RwLock::default() })
         };
         let directory =
             open_directory().map_err(|error| DirectoryError::Open { path: path.into(), error })?;
@@ -80,6 +83,10 @@ impl Directory {
                 Err(DirectoryError::Open { path: path.into(), error })
             }
         }
+    }
+
+    pub fn is_in_memory(&self) -> bool {
+        self.is_in_memory
     }
 
     pub fn release_lock(&self) {
@@ -106,14 +113,15 @@ impl Directory {
     pub fn run_operation(&self, operation: &Operation) -> io::Result<Bytes> {
         match *operation {
             Operation::Read { file, ref range } => {
-                return read_range(&*self.open_file(file, false)?, file, range.clone());
+                return read_range(&*self.open_file(file, false)?, file, range.clone())
+                    .map(BytesMut::freeze);
             }
             Operation::Write { file, ref segments, is_durable } => {
                 let handle = self.open_file(file, false)?;
                 let flags =
                     if is_durable { ReadWriteFlags::DSYNC } else { ReadWriteFlags::empty() };
                 if file.is_buffered() && !is_durable {
-                    write_through_cache(&handle, segments)?;
+                    write_through_cache(&handle, file, segments)?;
                 } else {
                     segments
                         .iter()
@@ -174,13 +182,13 @@ impl Directory {
     }
 }
 
-fn read_range(handle: &File, file: FileId, range: Range<u64>) -> io::Result<Bytes> {
+fn read_range(handle: &File, file: FileId, range: Range<u64>) -> io::Result<BytesMut> {
     let length = (range.end - range.start) as usize;
     let mut buffer = allocate_aligned(length);
     buffer.resize(length, 0);
     // Reading a hole would fill the page cache with zeros.
     if file.is_buffered() && length > PAGE_BYTES && is_hole(handle, &range) {
-        return Ok(buffer.freeze());
+        return Ok(buffer);
     }
     let mut filled_bytes = 0;
     while filled_bytes < length {
@@ -192,7 +200,7 @@ fn read_range(handle: &File, file: FileId, range: Range<u64>) -> io::Result<Byte
             break;
         }
     }
-    Ok(buffer.freeze())
+    Ok(buffer)
 }
 
 fn is_hole(handle: &File, range: &Range<u64>) -> bool {
@@ -220,30 +228,27 @@ fn write_segment(handle: &File, segment: &Segment, flags: ReadWriteFlags) -> io:
 
 /// Changes ascending parts of cached pages, and waits for their write-back. Left to the kernel,
 /// the write-back would come in one burst at the checkpoint's sync, and delay commits.
-fn write_through_cache(handle: &File, segments: &[Segment]) -> io::Result<()> {
+fn write_through_cache(handle: &File, file: FileId, segments: &[Segment]) -> io::Result<()> {
     let page_bytes = PAGE_BYTES as u64;
-    let mut page_runs: Vec<Range<u64>> = Vec::new();
-    for segment in segments {
-        let start = segment.offset / page_bytes * page_bytes;
-        let end = segment.get_end().next_multiple_of(page_bytes);
-        match page_runs.last_mut().filter(|run| run.end >= start) {
-            Some(run) => run.end = end,
-            None => page_runs.push(start..end),
+    let get_start = |segment: &Segment| segment.offset / page_bytes * page_bytes;
+    let get_end = |segment: &Segment| segment.get_end().next_multiple_of(page_bytes);
+    let runs = segments.chunk_by(|previous, next| get_end(previous) >= get_start(next));
+    let runs: Vec<_> =
+        runs.map(|run| (get_start(&run[0])..get_end(&run[run.len() - 1]), run)).collect();
+    // Uncached pages are read concurrently here, instead of one run at a time below.
+    for (pages, _) in &runs {
+        let length = NonZeroU64::new(pages.end - pages.start);
+        rustix::fs::fadvise(handle, pages.start, length, Advice::WillNeed)?;
+    }
+    for (pages, run) in &runs {
+        let mut data = read_range(handle, file, pages.clone())?;
+        for segment in *run {
+            let mut target = &mut data[(segment.offset - pages.start) as usize..];
+            segment.buffers.iter().for_each(|buffer| target.put_slice(buffer));
         }
+        handle.write_all_at(&data, pages.start)?;
     }
-    // Uncached pages are read concurrently here, instead of one at a time by the writes.
-    for run in &page_runs {
-        rustix::fs::fadvise(
-            handle,
-            run.start,
-            NonZeroU64::new(run.end - run.start),
-            Advice::WillNeed,
-        )?;
-    }
-    for segment in segments {
-        write_segment(handle, segment, ReadWriteFlags::empty())?;
-    }
-    let (Some(first), Some(last)) = (page_runs.first(), page_runs.last()) else { return Ok(()) };
+    let (Some((first, _)), Some((last, _))) = (runs.first(), runs.last()) else { return Ok(()) };
     write_back_range(handle, first.start..last.end)
 }
 

@@ -23,7 +23,10 @@ use serde::{Deserialize, Serialize};
 
 pub use self::directory::DirectoryError;
 use self::{directory::Directory, ring::Ring};
-use crate::disk::{Completion, Disk, DiskError, FileId, Operation, OperationId};
+use crate::buffer::PAGE_BYTES;
+use crate::disk::{
+    Completion, DEVICE_SEEK_COST_BYTES, Disk, DiskError, FileId, Operation, OperationId,
+};
 
 /// Larger reads of a table go to a worker, since they copy and allocate in the calling thread.
 const MAX_INLINE_TABLE_READ_BYTES: u64 = 4096;
@@ -58,7 +61,8 @@ struct Shared {
     directory: Directory,
     notifier: Arc<OwnedFd>,
     completions: Mutex<Vec<Completion>>,
-    /// `None` for the thread-pool backend.
+    /// `None` for the thread-pool backend, and on tmpfs, where io_uring would wake a kernel thread
+    /// for each segment.
     idle_rings: Option<Mutex<Vec<Ring>>>,
 }
 
@@ -80,11 +84,12 @@ impl FileDisk {
             Backend::IoUring => Some(Ring::new(Some(&notifier)).map_err(DirectoryError::IoUring)?),
             Backend::ThreadPool => None,
         };
+        let idle_rings = (ring.is_some() && !directory.is_in_memory()).then(Mutex::default);
         let shared = Shared {
             directory,
             notifier: Arc::new(notifier),
             completions: Mutex::default(),
-            idle_rings: ring.is_some().then(Mutex::default),
+            idle_rings,
         };
         let (worker_count, queued_operations) = Default::default();
         Ok(Self { shared: Arc::new(shared), ring, worker_count, queued_operations })
@@ -136,6 +141,14 @@ impl Shared {
 }
 
 impl Disk for FileDisk {
+    fn get_seek_cost_bytes(&self) -> u64 {
+        if self.shared.directory.is_in_memory() {
+            PAGE_BYTES as u64
+        } else {
+            DEVICE_SEEK_COST_BYTES
+        }
+    }
+
     fn list_files(&mut self) -> Result<BTreeMap<FileId, u64>, DiskError> {
         Ok(self.shared.directory.list_files()?)
     }

@@ -144,7 +144,7 @@ impl Engine {
                 recovery.format_directory(config, label, &headers)?
             }
         };
-        Ok((Self::new(state, nonce as u64), recovery.report))
+        Ok((Self::new(state, nonce as u64, recovery.disk.get_seek_cost_bytes()), recovery.report))
     }
 }
 

@@ -5,7 +5,7 @@ use mirrorvol_core::{
     id::{ClusterId, VolumeId},
     store::{ReadResult, Store, StoreHealth},
 };
-use mirrorvol_storage::{Engine, Fault, FileId, NodeIdentity, OpenError, SimulatedDisk};
+use mirrorvol_storage::{Engine, Fault, FileId, NodeIdentity, OpenError, Operation, SimulatedDisk};
 
 use crate::model::{ModelState, TestStore, build_identity, build_small_config};
 
@@ -124,6 +124,30 @@ fn each_file_from_before_a_clean_shutdown_is_detected() {
                 assert_eq!(list_damaged(&recovered), [volume]);
             }
         }
+    }
+}
+
+#[test]
+fn old_image_stays_detectable_until_its_damage_mark_is_durable() {
+    let mut store = build_store();
+    let old_disk = store.disk.clone();
+    store.write_blocks(VOLUMES[0], 0..2);
+    store.run_checkpoint();
+    let mut disk = store.crash_copy();
+    disk.restore_file(&old_disk, FileId::Image(VOLUMES[0]));
+    let mut recovered = open_disk(disk);
+    recovered.drive();
+    // The first commit is the checkpoint's anchor. The second one, with the mark, never completes.
+    recovered.disk.complete_operation(0);
+    while recovered.engine.get_statistics().checkpoint_count == 0 {
+        recovered.drive();
+        let is_checkpoint = |operation: &Operation| operation.get_file() != Some(FileId::Log);
+        let index = recovered.disk.list_pending_operations().position(is_checkpoint);
+        index.inspect(|&index| recovered.disk.complete_operation(index));
+    }
+    assert!(recovered.engine.get_durable_index() < recovered.engine.get_appended_index());
+    for _ in 0..20 {
+        assert_eq!(list_damaged(&open_disk(recovered.crash_copy())), [VOLUMES[0]]);
     }
 }
 
