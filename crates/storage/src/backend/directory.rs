@@ -169,7 +169,7 @@ impl Directory {
             .create(create)
             .mode(0o600)
             .open(self.path.join(file.to_string()))?;
-        if file.get_volume().is_some() {
+        if file.is_buffered() {
             rustix::fs::fadvise(&handle, 0, None, Advice::Random)?;
         } else {
             // A file system without direct I/O gives the same guarantees through its cache.

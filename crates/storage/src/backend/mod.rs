@@ -127,7 +127,7 @@ impl Shared {
         if let (Some(idle_rings), Operation::Write { file, segments, .. }) =
             (&self.idle_rings, &operation)
             && segments.len() > 1
-            && file.get_volume().is_none()
+            && !file.is_buffered()
             && let Some(handle) = self.directory.get_open_file(*file)
         {
             let idle_ring = idle_rings.lock().pop();
