@@ -52,6 +52,8 @@ struct Read {
     /// The answers so far, of which `missing_blocks` are invalid.
     partial_data: Option<Bytes>,
     missing_blocks: Vec<u64>,
+    /// Every member has failed once, and is being asked again.
+    is_last_pass: bool,
 }
 
 #[derive(Clone, Default, Hash)]
@@ -59,7 +61,8 @@ pub struct Reads {
     next_id: u64,
     /// The reads that have no valid data yet.
     pending: BTreeMap<u64, Read>,
-    /// Those of `pending` that need another attempt.
+    /// Those of `pending` that need another attempt. Retries come first: they count toward
+    /// `sent_block_count`, so a first attempt that waits for that limit must not block them.
     unsent: VecDeque<u64>,
     sent_block_count: u64,
     /// Client reads with their data, waiting for their round and barrier.
@@ -107,6 +110,7 @@ impl Reads {
             excluded_nodes: excluded_nodes.to_vec(),
             partial_data: None,
             missing_blocks: Vec::new(),
+            is_last_pass: false,
         };
         self.pending.insert(self.next_id, read);
         self.unsent.push_back(self.next_id);
@@ -202,8 +206,8 @@ impl Coordinator {
         let round = self.reads.round + 1;
         // The sessions that serve this round's client reads, as a bit mask.
         let mut readers = 0u64;
-        for _ in 0..self.reads.unsent.len() {
-            let Some(id) = self.reads.unsent.pop_front() else { break };
+        let mut unserved_ids = Vec::new();
+        while let Some(id) = self.reads.unsent.pop_front() {
             let Some(read) = self.reads.pending.get(&id) else { continue };
             if read.round == 0 && self.reads.sent_block_count >= MAX_SENT_BLOCKS {
                 self.reads.unsent.push_front(id);
@@ -212,7 +216,7 @@ impl Coordinator {
             let newest = self.window.list_overlapping(read.extent).next();
             let barrier = newest.map_or(0, |write| write.sequence);
             let Some(index) = self.select_reader(read, barrier, round) else {
-                self.defer_read(id);
+                unserved_ids.push(id);
                 continue;
             };
             let (read, session) = (self.reads.pending.get_mut(&id), &self.sessions[index]);
@@ -228,6 +232,7 @@ impl Coordinator {
                 readers |= 1 << index.min(63);
             }
         }
+        unserved_ids.into_iter().rev().for_each(|id| self.defer_read(id));
         if readers != 0 {
             self.reads.round = round;
         }
@@ -243,18 +248,30 @@ impl Coordinator {
 
     /// Keeps a read that no member can serve now, or fails it if none ever will.
     fn defer_read(&mut self, id: u64) {
-        let read = &self.reads.pending[&id];
-        // A member that needs a resync cannot supply the block, and its resync needs the block too.
+        let Some(read) = self.reads.pending.get(&id) else { return };
         let may_have_copy = |session: &Session| {
             self.is_head_member(session)
                 && !read.excluded_nodes.contains(&session.node)
-                && session.get_open().is_none_or(|open| !self.is_outdated(open))
+                && !self.is_waiting_for_resync(session)
         };
         if read.excluded_nodes.is_empty() || self.sessions.iter().any(may_have_copy) {
-            return self.reads.unsent.push_back(id);
+            return self.reads.unsent.push_front(id);
+        }
+        let block = read.missing_blocks.first().copied().unwrap_or(read.extent.first_block);
+        // A repair or a write may have replaced the block since the first member answered.
+        if let Purpose::Client { .. } = read.purpose {
+            let is_repair_ready = self.writes.is_repair_ready(block);
+            let read = self.reads.pending.get_mut(&id).expect("the read is pending");
+            if is_repair_ready || !read.is_last_pass {
+                read.is_last_pass = !is_repair_ready;
+                if read.is_last_pass {
+                    read.excluded_nodes.clear();
+                    self.has_new_input = true;
+                }
+                return self.reads.unsent.push_front(id);
+            }
         }
         let read = self.reads.remove_read(id).expect("the read is pending");
-        let block = read.missing_blocks.first().copied().unwrap_or(read.extent.first_block);
         match read.purpose {
             Purpose::Client { serial, .. } => self.fail_request(serial, IoError::Corrupt { block }),
             Purpose::Fetch => self.fail_writes_to(block),

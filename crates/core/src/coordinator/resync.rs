@@ -11,7 +11,7 @@ use crate::{
     classification::Verdict,
     id::Name,
     lineage::Member,
-    message::{OwnerReply, OwnerRequest, ResyncPlan, SessionId},
+    message::{NodeError, OwnerReply, OwnerRequest, ResyncPlan, SessionId},
     record::ResyncProgress,
     replica::{MAX_WINDOW_BYTES, MAX_WINDOW_WRITES, Write},
 };
@@ -69,12 +69,22 @@ impl Coordinator {
     }
 
     /// Returns whether the replica can become current only through a resync.
-    pub(super) fn is_outdated(&self, open: &OpenSession) -> bool {
+    fn is_outdated(&self, open: &OpenSession) -> bool {
         match open.verdict {
             _ if matches!(open.role, Role::Following) => false,
             Verdict::Blank | Verdict::Behind { .. } => true,
             Verdict::HoldsHead => open.summary.sequence < self.window.get_acked_sequence(),
             _ => false,
+        }
+    }
+
+    /// Such a replica cannot supply a block that is corrupt elsewhere: its resync needs that block.
+    pub(super) fn is_waiting_for_resync(&self, session: &Session) -> bool {
+        match session.get_open() {
+            Some(open) => self.is_outdated(open),
+            None => {
+                matches!(session.failure, Some(SessionFailure::Node(NodeError::SourceCorrupt(_))))
+            }
         }
     }
 

@@ -109,10 +109,14 @@ impl Writes {
     /// Returns the blocks that a resync must not wait for: those without a valid copy, and those
     /// whose repair is ready. Such a repair may itself be waiting for the target to join.
     pub fn list_lost_blocks(&self) -> Vec<u64> {
-        let is_fetched = |block: &&u64| {
-            self.pins.get(block).is_some_and(|pin| matches!(pin.content, PinContent::Known(_)))
-        };
-        self.lost_blocks.iter().chain(self.repairs.iter().filter(is_fetched)).copied().collect()
+        let ready_repairs = self.repairs.iter().filter(|&&block| self.is_repair_ready(block));
+        self.lost_blocks.iter().chain(ready_repairs).copied().collect()
+    }
+
+    /// Returns whether a repair of `block` has its content, and waits only to be sequenced.
+    pub fn is_repair_ready(&self, block: u64) -> bool {
+        self.repairs.contains(&block)
+            && self.pins.get(&block).is_some_and(|pin| matches!(pin.content, PinContent::Known(_)))
     }
 
     /// Accounts for a write that is being sequenced.

@@ -1,7 +1,13 @@
 //! Bugs that seeded runs or review found. Each is scripted, because a seed's meaning changes
 //! whenever the simulator or the protocol does.
 
-use mirrorvol_sim::{naming::NodeIndex, simulation::Fault};
+use mirrorvol_core::bitmap::REGION_BLOCKS;
+use mirrorvol_sim::{
+    content::{BLOCK_SECTORS, Stamp},
+    naming::NodeIndex,
+    oracle::{Operation, OperationKind},
+    simulation::Fault,
+};
 
 use crate::script::{A, B, BLOCKS, C, SECOND, Script};
 
@@ -47,8 +53,8 @@ fn resync_finishes_although_the_only_copy_of_a_block_is_corrupt() {
     script.assert_converged(&[(BLOCKS[0], rewritten), (BLOCKS[1], intact)]);
 }
 
-#[test]
-fn resync_does_not_wait_for_a_repair_that_waits_for_it() {
+/// A's copy of `BLOCKS[0]` is corrupt, and B and C are down and empty. Returns the block's stamp.
+fn start_with_content_only_in_a_repair() -> (Script, Stamp) {
     let mut script = Script::start_with(1, 3, 3);
     let stamp = script.write_block(BLOCKS[0]);
     corrupt_image(&mut script, A, BLOCKS[0]);
@@ -59,6 +65,12 @@ fn resync_does_not_wait_for_a_repair_that_waits_for_it() {
     // The owner now fetches the block from B. It then holds the only valid copy.
     script.run_for(SECOND);
     script.inject_fault(Fault::WipeDisk(B));
+    (script, stamp)
+}
+
+#[test]
+fn resync_does_not_wait_for_a_repair_that_waits_for_it() {
+    let (mut script, stamp) = start_with_content_only_in_a_repair();
     script.start_nodes(&[B, C]);
     script.assert_converged(&[(BLOCKS[0], stamp)]);
 }
@@ -79,4 +91,43 @@ fn returning_replica_keeps_the_last_valid_copy_of_a_block() {
     script.start_nodes(&[C]);
     script.wait_until_in_sync(&[B, C]);
     assert_eq!(script.read_block(BLOCKS[0]), Some(stamp));
+}
+
+#[test]
+fn retried_reads_are_not_blocked_by_reads_that_wait_for_their_limit() {
+    let mut script = Script::start(1);
+    let read =
+        Operation { kind: OperationKind::Read, sectors: 0..4 * REGION_BLOCKS * BLOCK_SECTORS };
+    let ids: Vec<_> = (0..3).map(|_| script.submit_operation(script.host, read.clone())).collect();
+    script.cut_power(&[A, B, C]);
+    script.run_for(SECOND);
+    script.start_nodes(&[A, B, C]);
+    for id in ids {
+        assert!(
+            matches!(script.simulation.wait_for_reply(id), Ok(Some(Ok(_)))),
+            "{id:?} was not served"
+        );
+    }
+}
+
+#[test]
+fn two_resyncs_that_fail_in_turn_on_a_corrupt_block_finish() {
+    let mut script = Script::start_with(1, 3, 3);
+    script.write_block(BLOCKS[0]);
+    corrupt_image(&mut script, A, BLOCKS[0]);
+    script.inject_fault(Fault::WipeDisk(B));
+    script.inject_fault(Fault::WipeDisk(C));
+    script.start_nodes(&[B]);
+    script.run_for(5 * SECOND);
+    script.start_nodes(&[C]);
+    script.wait_until_in_sync(&[A, B, C]);
+}
+
+#[test]
+fn read_of_a_corrupt_block_waits_for_a_repair_that_has_its_content() {
+    let (mut script, _) = start_with_content_only_in_a_repair();
+    let id =
+        script.submit_operation(script.host, Operation::from_block(OperationKind::Read, BLOCKS[0]));
+    script.start_nodes(&[B, C]);
+    assert!(matches!(script.simulation.wait_for_reply(id), Ok(Some(Ok(_)))));
 }
