@@ -6,7 +6,7 @@ use mirrorvol_core::{
     coordinator::{Action, CloseReason, Coordinator, RequestId},
     id::{Incarnation, OwnerId},
     message::Reply,
-    record::{Owner, OwnerKind, SwapOutcome},
+    record::{Availability, Owner, OwnerKind, SwapOutcome},
     store::Store,
 };
 
@@ -263,7 +263,8 @@ impl<S: Store> Cluster<S> {
             Action::Complete { id, .. } if owner.departed_clients.contains(&id.client) => {}
             Action::Complete { id, result } => {
                 owner.requests.remove(&id);
-                oracle.check_reply(id, &result)?;
+                let is_writable = owner.coordinator.get_availability() == Availability::Writable;
+                oracle.check_reply(id, &result, is_writable)?;
                 self.notifications.push((host, Notification::Completed { id, result }));
             }
             Action::Report(event) => self.notifications.push((host, Notification::Reported(event))),

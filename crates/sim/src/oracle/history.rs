@@ -8,16 +8,20 @@ use crate::content::{Image, Stamp};
 
 #[derive(Clone, Debug, Default, Hash)]
 pub struct History {
-    /// The position at which each generation leaves its parent.
-    forks: BTreeMap<GenerationId, Position>,
+    /// Each generation's epoch, and the position at which it leaves its parent.
+    forks: BTreeMap<GenerationId, (u64, Position)>,
     images: BTreeMap<(GenerationId, u64), Image>,
+    /// The blocks of each write that a resync target stored, by epoch and sequence. The target may
+    /// be the only replica that ever gets the write, and it passes through no position.
+    streamed_writes: BTreeMap<(u64, u64), Image>,
 }
 
 impl History {
     /// Returns the position at which `entry` starts.
     pub fn insert_generation(&mut self, entry: &Generation) -> Position {
         let sequence = entry.start_sequence;
-        self.forks.insert(entry.id, Position { generation: entry.parent_id, sequence });
+        self.forks
+            .insert(entry.id, (entry.epoch, Position { generation: entry.parent_id, sequence }));
         Position { generation: entry.id, sequence }
     }
 
@@ -41,11 +45,23 @@ impl History {
         None
     }
 
+    pub fn insert_streamed_write(&mut self, epoch: u64, sequence: u64, blocks: Image) {
+        self.streamed_writes.insert((epoch, sequence), blocks);
+    }
+
     /// Returns whether sector `index` held `stamp` at any point in the ancestry of `head`.
     pub fn contains_stamp(&self, head: GenerationId, index: usize, stamp: Stamp) -> bool {
-        let end = Position { generation: head, sequence: u64::MAX };
-        std::iter::successors(Some(end), |end| self.forks.get(&end.generation).copied())
-            .flat_map(|end| self.images.range((end.generation, 0)..=(end.generation, end.sequence)))
-            .any(|(_, image)| image[index] == stamp)
+        let mut end = Position { generation: head, sequence: u64::MAX };
+        while let Some(&(epoch, fork)) = self.forks.get(&end.generation) {
+            let images = self.images.range((end.generation, 0)..=(end.generation, end.sequence));
+            let writes = self.streamed_writes.range((epoch, 0)..=(epoch, end.sequence));
+            let mut contents =
+                images.map(|(_, image)| image).chain(writes.map(|(_, blocks)| blocks));
+            if contents.any(|image| image[index] == stamp) {
+                return true;
+            }
+            end = fork;
+        }
+        false
     }
 }

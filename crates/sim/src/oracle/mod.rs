@@ -28,6 +28,7 @@ pub use self::{
 use crate::{
     content::{Layout, Stamp},
     naming::{NodeIndex, get_node_index},
+    trace::describe_record,
     violation::{CheckResult, ensure, fail},
 };
 
@@ -186,8 +187,15 @@ impl Oracle {
             self.update_fault_model_limit();
             self.check_commit(head, &previous)?;
         }
-        let is_explained = record.quarantined.is_empty() || record.last_forced_epoch > 0;
-        ensure!(is_explained, FalseQuarantine, "the record lists {:?}", record.quarantined);
+        let mut states = record.report.replicas.iter().map(|report| report.state);
+        let has_quarantine = !record.quarantined.is_empty()
+            || states.any(|state| state == ReplicaState::Quarantined);
+        ensure!(
+            !has_quarantine || record.last_forced_epoch > 0,
+            FalseQuarantine,
+            "{}",
+            describe_record(record)
+        );
         if record.report != previous.report {
             self.check_report()?;
         }
@@ -216,7 +224,7 @@ impl Oracle {
         let now = self.advance_clock();
         for (index, (register, stamp)) in self.registers.iter_mut().zip(image).enumerate() {
             ensure!(
-                register.observe_value(stamp, Observer::Commit, now, now),
+                register.observe_value(stamp, Observer::COMMIT, now, now),
                 LostWrite,
                 "generation {:?} starts with {stamp:?} in {}",
                 head.id,

@@ -3,8 +3,8 @@
 //! Each write and the reads of its value form a group. The history is linearizable unless two
 //! groups each have an operation that finished before one of the other group started.
 //!
-//! The protocol may expose an unacknowledged write and drop it at the next takeover. So a read of
-//! such a write constrains only later reads through the same owner.
+//! A read-only volume may expose an unacknowledged write and drop it at the next takeover. So a read
+//! of such a write constrains only later reads through the same owner.
 
 use crate::content::Stamp;
 
@@ -38,11 +38,15 @@ impl Version {
 
 /// Who observes a value.
 #[derive(Clone, Copy)]
-pub enum Observer {
-    /// A client read through the owner with this epoch.
-    Owner { epoch: u64 },
-    /// The start of a committed generation, which makes the value permanent.
-    Commit,
+pub struct Observer {
+    /// The epoch of the owner that serves the read, or `None` for the start of a generation.
+    pub epoch: Option<u64>,
+    /// No takeover may drop the value.
+    pub is_permanent: bool,
+}
+
+impl Observer {
+    pub const COMMIT: Self = Self { epoch: None, is_permanent: true };
 }
 
 #[derive(Clone, Debug, Hash)]
@@ -114,21 +118,16 @@ impl Register {
         start: Instant,
         now: Instant,
     ) -> bool {
-        let epoch = match observer {
-            Observer::Owner { epoch } => Some(epoch),
-            Observer::Commit => None,
-        };
+        let Observer { epoch, is_permanent } = observer;
         let candidates: Vec<_> = self.find_candidates(value, start, epoch).take(2).collect();
         // Zeros do not identify their write. An ambiguous observation constrains nothing.
         if let [index] = candidates[..] {
             let version = &mut self.versions[index];
             version.latest_start = version.latest_start.max(start);
-            match epoch {
-                None => version.earliest_finish = version.earliest_finish.min(now),
-                Some(epoch) if version.get_finish(Some(epoch)) == NEVER => {
-                    version.exposure = Some((epoch, now));
-                }
-                Some(_) => {}
+            if is_permanent {
+                version.earliest_finish = version.earliest_finish.min(now);
+            } else if version.get_finish(epoch) == NEVER {
+                version.exposure = epoch.map(|epoch| (epoch, now));
             }
         }
         !candidates.is_empty()
@@ -141,7 +140,7 @@ mod tests {
 
     const FIRST: Stamp = Stamp(1);
     const SECOND: Stamp = Stamp(2);
-    const OWNER: Observer = Observer::Owner { epoch: 1 };
+    const OWNER: Observer = Observer { epoch: Some(1), is_permanent: false };
 
     fn create_register_with_pending_write() -> Register {
         let mut register = Register::new(Stamp::ZERO);
@@ -164,13 +163,13 @@ mod tests {
         let mut register = create_register_with_pending_write();
         assert!(register.observe_value(FIRST, OWNER, 2, 3));
         assert!(!register.observe_value(Stamp::ZERO, OWNER, 4, 5));
-        assert!(register.observe_value(Stamp::ZERO, Observer::Owner { epoch: 2 }, 4, 5));
+        assert!(register.observe_value(Stamp::ZERO, Observer { epoch: Some(2), ..OWNER }, 4, 5));
     }
 
     #[test]
     fn committed_write_is_permanent() {
         let mut register = create_register_with_pending_write();
-        assert!(register.observe_value(FIRST, Observer::Commit, 2, 2));
+        assert!(register.observe_value(FIRST, Observer::COMMIT, 2, 2));
         assert!(register.is_stale(Stamp::ZERO));
     }
 

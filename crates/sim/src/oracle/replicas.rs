@@ -148,6 +148,12 @@ impl Oracle {
         let (Some(before), Some(record), Some(after)) = (before, record, after) else {
             return Ok(());
         };
+        if let ReplicaRecord::Write { write, .. } = &record
+            && before.replica.summary.resync_epoch.is_some()
+        {
+            let blocks = self.apply_blocks(self.layout.create_image(), &record);
+            self.history.insert_streamed_write(before.replica.fence.epoch, write.sequence, blocks);
+        }
         match &record {
             ReplicaRecord::Prepare(entry) => {
                 let start = self.history.insert_generation(entry);

@@ -94,7 +94,13 @@ impl Oracle {
         operation
     }
 
-    pub fn check_reply(&mut self, id: RequestId, result: &Result<IoReply, IoError>) -> CheckResult {
+    /// `is_writable` is the state of the owner that replies.
+    pub fn check_reply(
+        &mut self,
+        id: RequestId,
+        result: &Result<IoReply, IoError>,
+        is_writable: bool,
+    ) -> CheckResult {
         let stamp = Stamp::from_request(id);
         let Some(request) = self.requests.get(&stamp).cloned() else {
             fail!(UnexpectedError, "{id:?} is not outstanding, but completed");
@@ -119,8 +125,11 @@ impl Oracle {
         let now = self.advance_clock();
         match reply {
             IoReply::Written => self.check_acknowledgement(stamp, &request, now),
-            IoReply::Data(parts) => self.check_data(&request, &parts.concat(), now),
-            IoReply::Allocation(runs) => self.check_allocation(&request, runs, now),
+            // An earlier part of a split read may have completed while the volume was read-only.
+            IoReply::Data(parts) => {
+                self.check_data(&request, &parts.concat(), is_writable && parts.len() == 1)
+            }
+            IoReply::Allocation(runs) => self.check_allocation(&request, runs),
         }
     }
 
@@ -138,7 +147,12 @@ impl Oracle {
         self.check_intact_members(indexes)
     }
 
-    fn check_data(&mut self, request: &PendingRequest, data: &[u8], now: Instant) -> CheckResult {
+    fn check_data(
+        &mut self,
+        request: &PendingRequest,
+        data: &[u8],
+        is_permanent: bool,
+    ) -> CheckResult {
         let sectors = request.operation.sectors.clone();
         let expected_bytes = (sectors.end - sectors.start) * SECTOR_BYTES;
         let length_bytes = data.len() as u64;
@@ -148,9 +162,10 @@ impl Oracle {
             let indexes = self.layout.find_indexes(sector..sector + 1);
             let is_valid = !indexes.is_empty() || value == Stamp::ZERO;
             ensure!(is_valid, StaleRead, "sector {sector} was never written, but holds {value:?}");
-            self.check_read(request, indexes, value, now)?;
+            self.check_read(request, indexes, value, is_permanent)?;
         }
-        Ok(())
+        // What a writable volume returns is as durable as an acknowledged write.
+        self.check_intact_members(self.layout.find_indexes(request.operation.sectors.clone()))
     }
 
     /// A run that is not reported as zero may hold anything.
@@ -158,7 +173,6 @@ impl Oracle {
         &mut self,
         request: &PendingRequest,
         runs: &[AllocationRun],
-        now: Instant,
     ) -> CheckResult {
         let Range { start, end } = request.operation.sectors;
         let mut sector = start;
@@ -166,7 +180,7 @@ impl Oracle {
             let sectors = sector..sector + run.length_bytes / SECTOR_BYTES;
             sector = sectors.end;
             if run.is_zero {
-                self.check_read(request, self.layout.find_indexes(sectors), Stamp::ZERO, now)?;
+                self.check_read(request, self.layout.find_indexes(sectors), Stamp::ZERO, false)?;
             }
         }
         ensure!(start < sector && sector <= end, StaleRead, "{request:?} got the runs {runs:?}");
@@ -178,13 +192,13 @@ impl Oracle {
         request: &PendingRequest,
         indexes: Range<usize>,
         value: Stamp,
-        now: Instant,
+        is_permanent: bool,
     ) -> CheckResult {
-        let observer = Observer::Owner { epoch: request.epoch };
+        let observer = Observer { epoch: Some(request.epoch), is_permanent };
         for index in indexes {
             let register = &mut self.registers[index];
             ensure!(
-                register.observe_value(value, observer, request.start, now),
+                register.observe_value(value, observer, request.start, self.clock),
                 StaleRead,
                 "{request:?} read {value:?} from {}",
                 self.layout.describe_sector(index)

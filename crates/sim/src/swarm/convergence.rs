@@ -161,7 +161,8 @@ impl Run {
     fn check_service(&mut self, volume: VolumeIndex) -> CheckResult {
         let Some(host) = self.find_live_gateway(volume) else { return Ok(()) };
         let cluster = &self.simulation.cluster;
-        let descriptor = cluster.get_record(volume).volume;
+        let descriptor =
+            cluster.get_coordinator(host).expect("the owner is running").get_record().volume;
         let extents =
             cluster.get_oracle(volume).get_layout().list_extents(descriptor.get_block_count());
         let reads = extents.iter().map(|extent| {
