@@ -10,7 +10,7 @@ use mirrorvol_core::{
     store::Store,
 };
 
-use super::{Call, Channel, Cluster, Message, Notification, Process};
+use super::{Call, Channel, Cluster, Message, Notification, Process, Volume};
 use crate::{
     naming::{HostIndex, NodeIndex, VolumeIndex, create_name, get_node_index, get_node_name},
     oracle::Operation,
@@ -241,7 +241,7 @@ impl<S: Store> Cluster<S> {
     fn perform_action(&mut self, host: HostIndex, action: Action) -> CheckResult {
         let Host { volume, owner, .. } = &mut self.hosts[host];
         let owner = owner.as_mut().expect("the action came from this coordinator");
-        let oracle = &mut self.volumes[*volume].oracle;
+        let Volume { oracle, outdated_record, .. } = &mut self.volumes[*volume];
         match action {
             Action::Send { node, request } => {
                 let node = get_node_index(&node);
@@ -270,6 +270,7 @@ impl<S: Store> Cluster<S> {
             Action::Report(event) => self.notifications.push((host, Notification::Reported(event))),
             Action::Close(reason) => {
                 let is_explained = match reason {
+                    _ if outdated_record.is_some() => true,
                     CloseReason::Released => owner.is_releasing,
                     CloseReason::Contended => oracle.get_record().epoch >= owner.epoch,
                     CloseReason::Fenced => oracle.get_record().epoch > owner.epoch,

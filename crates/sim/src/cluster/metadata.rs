@@ -5,16 +5,23 @@ use mirrorvol_core::{
     store::Store,
 };
 
-use super::{Call, Channel, Cluster, Message};
+use super::{Call, Channel, Cluster, Message, Volume};
 use crate::{
     naming::{VolumeIndex, get_node_index},
     oracle::DataLoss,
-    violation::CheckResult,
+    violation::{CheckResult, ensure},
 };
 
 impl<S: Store> Cluster<S> {
     pub fn get_record(&self, volume: VolumeIndex) -> &VolumeRecord {
-        self.volumes[volume].oracle.get_record()
+        let Volume { oracle, outdated_record, .. } = &self.volumes[volume];
+        outdated_record.as_ref().unwrap_or(oracle.get_record())
+    }
+
+    /// Restores a backup of the metadata store. The oracle keeps checking against the lost record.
+    pub fn restore_record(&mut self, volume: VolumeIndex, backup: StoredRecord) {
+        self.volumes[volume].revision = backup.revision;
+        self.volumes[volume].outdated_record = Some(backup.record);
     }
 
     pub fn read_record(&self, volume: VolumeIndex) -> StoredRecord {
@@ -41,7 +48,17 @@ impl<S: Store> Cluster<S> {
 
     fn write_record(&mut self, volume: VolumeIndex, record: &VolumeRecord) -> CheckResult {
         self.volumes[volume].revision += 1;
-        self.volumes[volume].oracle.check_record(record)?;
+        match &mut self.volumes[volume].outdated_record {
+            Some(outdated) => {
+                ensure!(
+                    record.head == outdated.head,
+                    LostWrite,
+                    "a commit derives from outdated metadata"
+                );
+                outdated.clone_from(record);
+            }
+            None => self.volumes[volume].oracle.check_record(record)?,
+        }
         for host in 0..self.hosts.len() {
             if self.get_host_volume(host) == volume && self.get_coordinator(host).is_some() {
                 let stored = Box::new(self.read_record(volume));

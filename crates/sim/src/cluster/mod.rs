@@ -74,6 +74,8 @@ pub enum Notification {
 struct Volume {
     /// It holds the record.
     oracle: Oracle,
+    /// Replaces the record after the metadata store was restored from a backup.
+    outdated_record: Option<VolumeRecord>,
     revision: i64,
 }
 
@@ -103,6 +105,7 @@ impl<S: Store> Cluster<S> {
         let ClusterConfig { node_count, volumes, hosts, coordinator, node } = config;
         let create_volume = |(record, layout)| Volume {
             oracle: Oracle::new(layout, record, node_count),
+            outdated_record: None,
             revision: 1,
         };
         Self {

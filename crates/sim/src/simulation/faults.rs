@@ -48,9 +48,9 @@ pub enum Fault {
     BackUpDisk(NodeIndex),
     /// This and the following faults cut the node's power first.
     RestoreDisk(NodeIndex),
-    RestoreFile(NodeIndex),
-    CorruptFile(NodeIndex),
-    RemoveFile(NodeIndex),
+    RestoreFile(NodeIndex, FileId),
+    CorruptFile(NodeIndex, FileId),
+    RemoveFile(NodeIndex, FileId),
     WipeDisk(NodeIndex),
 }
 
@@ -124,15 +124,17 @@ impl Simulation {
                     self.replace_disk(node, backup);
                 }
             }
-            Fault::RestoreFile(node) => {
+            Fault::RestoreFile(node, file) => {
                 if let Some(backup) = self.machines[node].backup.clone() {
-                    self.damage_file(node, |disk, file| disk.restore_file(&backup, file))?;
+                    self.damage_file(node, file, |disk| disk.restore_file(&backup, file))?;
                 }
             }
-            Fault::CorruptFile(node) => {
-                self.damage_file(node, |disk, file| _ = disk.corrupt_file(file))?
+            Fault::CorruptFile(node, file) => {
+                self.damage_file(node, file, |disk| _ = disk.corrupt_file(file))?
             }
-            Fault::RemoveFile(node) => self.damage_file(node, SimulatedDisk::remove_file)?,
+            Fault::RemoveFile(node, file) => {
+                self.damage_file(node, file, |disk| disk.remove_file(file))?
+            }
             Fault::WipeDisk(node) => {
                 self.lose_data(node, DataLoss::Detectable)?;
                 let disk = SimulatedDisk::new(self.rng.u64(..));
@@ -159,6 +161,10 @@ impl Simulation {
             }
         }
         Ok(())
+    }
+
+    pub fn list_files(&self, node: NodeIndex) -> Vec<FileId> {
+        self.machines[node].disk.get_file_ids()
     }
 
     pub fn has_failed_disk(&self, node: NodeIndex) -> bool {
@@ -192,12 +198,9 @@ impl Simulation {
     fn damage_file(
         &mut self,
         node: NodeIndex,
-        damage: impl FnOnce(&mut SimulatedDisk, FileId),
+        file: FileId,
+        damage: impl FnOnce(&mut SimulatedDisk),
     ) -> CheckResult {
-        let Some(file) = self.rng.choice(self.machines[node].disk.get_file_ids()) else {
-            return Ok(());
-        };
-        self.trace.record_line(self.cluster.now, format_args!("the file is {file:?}"));
         // An old log is an old disk if no checkpoint has run since, and damage at its end looks
         // like a torn tail.
         self.lose_data(
@@ -206,7 +209,7 @@ impl Simulation {
         )?;
         self.cluster.iterate_oracles_mut().for_each(|oracle| oracle.record_file_damage(node));
         self.machines[node].has_file_damage = true;
-        damage(&mut self.machines[node].disk, file);
+        damage(&mut self.machines[node].disk);
         Ok(())
     }
 }

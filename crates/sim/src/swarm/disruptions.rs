@@ -1,6 +1,7 @@
 //! The random choice of faults and operator commands.
 
 use mirrorvol_core::block::iterate_blocks;
+use mirrorvol_storage::FileId;
 
 use super::{Run, Timer};
 use crate::{
@@ -84,6 +85,8 @@ impl Run {
         let disruption = *rng.choice(&self.profile.disruptions).expect("a profile has disruptions");
         let volume = rng.usize(..self.simulation.cluster.get_volume_count());
         let (node, owner) = (self.choose_node(volume), self.choose_owner(volume));
+        let files = self.simulation.list_files(node);
+        let file = self.simulation.rng.choice(files).unwrap_or(FileId::Log);
         let is_first_variant = self.simulation.rng.bool();
         self.simulation.coverage.count_state(disruption.get_name());
         match disruption {
@@ -159,12 +162,12 @@ impl Run {
                 })
             }
             Disruption::RestoreDisk => self.restore_backup(node, Fault::RestoreDisk(node)),
-            Disruption::RestoreFile => self.restore_backup(node, Fault::RestoreFile(node)),
+            Disruption::RestoreFile => self.restore_backup(node, Fault::RestoreFile(node, file)),
             Disruption::WipeDisk => self.destroy_data(node, Fault::WipeDisk(node)),
             Disruption::DamageFile if is_first_variant => {
-                self.destroy_data(node, Fault::CorruptFile(node))
+                self.destroy_data(node, Fault::CorruptFile(node, file))
             }
-            Disruption::DamageFile => self.destroy_data(node, Fault::RemoveFile(node)),
+            Disruption::DamageFile => self.destroy_data(node, Fault::RemoveFile(node, file)),
             Disruption::Reconnect => {
                 let index = self.simulation.rng.usize(..self.clients.len());
                 self.disconnect_client(index, is_first_variant)

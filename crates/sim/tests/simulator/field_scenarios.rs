@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use mirrorvol_core::{
     block::{BLOCK_BYTES, MAX_MESSAGE_BLOCKS},
+    id::VolumeId,
     message::{OwnerRequest, PeerReply, PeerRequest, Reply, Request},
     record::{Availability, Branch, ReplicaState},
 };
@@ -17,6 +18,7 @@ use mirrorvol_sim::{
     oracle::{Operation, OperationKind},
     simulation::Fault,
 };
+use mirrorvol_storage::FileId;
 
 use crate::script::{A, B, BLOCKS, C, LONG_RUN_BLOCKS, SECOND, Script, get_owner_request};
 
@@ -217,12 +219,22 @@ fn f6_bitmap_covers_every_change_after_a_failed_or_torn_update() {
 
 #[test]
 fn f6_replica_with_a_damaged_file_is_verified() {
-    for seed in 0..16 {
-        let mut script = Script::start(seed);
+    let (image, table) = (FileId::Image(VolumeId(0)), FileId::Table(VolumeId(0)));
+    let files = [
+        FileId::Watermark,
+        FileId::Log,
+        FileId::Checkpoint(0),
+        FileId::Checkpoint(1),
+        image,
+        table,
+    ];
+    let faults = files.map(|file| [Fault::CorruptFile(A, file), Fault::RemoveFile(A, file)]);
+    for fault in faults.into_iter().flatten() {
+        let mut script = Script::start(6);
         script.cut_power(&[C]);
         let expected = BLOCKS.map(|block| (block, script.write_block(block)));
         script.run_for(3 * SECOND);
-        script.inject_fault(Fault::CorruptFile(A));
+        script.inject_fault(fault);
         script.simulation.heal_faults().expect("every node starts");
         script.wait_until_in_sync(&[A, B, C]);
         script.update_record(|record| record.scrub_request = 1);

@@ -2,6 +2,7 @@
 
 mod exhaustive_search;
 mod field_scenarios;
+mod metadata_scenarios;
 mod protocol_scenarios;
 mod regression_scenarios;
 mod script;

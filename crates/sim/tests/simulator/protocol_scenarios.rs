@@ -1,16 +1,19 @@
 //! Interleavings that need one particular rule of the protocol. Random runs reach some only rarely.
 
 use mirrorvol_core::{
-    message::{OwnerReply, Reply},
+    id::VolumeId,
+    message::{OwnerReply, OwnerRequest, Reply},
     record::{Assignment, ReplicaState},
 };
 use mirrorvol_sim::{
     cluster::{Message, Process},
+    content::Stamp,
     naming::{NodeIndex, get_node_name},
     simulation::Fault,
 };
+use mirrorvol_storage::FileId;
 
-use crate::script::{A, B, BLOCKS, C, SECOND, Script};
+use crate::script::{A, B, BLOCKS, C, SECOND, Script, get_owner_request};
 
 const D: NodeIndex = 3;
 
@@ -178,4 +181,37 @@ fn last_acknowledged_write_past_a_forced_fork_is_quarantined() {
         script.list_nodes(ReplicaState::Quarantined) == [B, C]
     });
     assert_eq!(script.get_stored_stamp(B, BLOCKS[0]), stamp);
+}
+
+/// The write is unacknowledged when the resync begins, and its source has not received it.
+#[test]
+fn resync_covers_a_write_that_its_source_receives_late() {
+    let mut script = Script::start(1);
+    script.cut_power(&[C]);
+    script.write_block(BLOCKS[0]);
+    script.hold_messages(|channel, message| {
+        matches!(get_owner_request(channel, message, &[A, B]), Some(OwnerRequest::Write { .. }))
+    });
+    let id = script.submit_write(BLOCKS[1]);
+    script.start_nodes(&[C]);
+    script.run_for(SECOND);
+    script.release_messages();
+    script.assert_converged(&[(BLOCKS[1], Stamp::from_request(id))]);
+}
+
+#[test]
+fn old_copies_of_an_image_and_its_table_are_detected() {
+    let mut script = Script::start(1);
+    script.write_block(BLOCKS[0]);
+    script.run_for(SECOND);
+    script.inject_fault(Fault::BackUpDisk(C));
+    let newer = script.write_block(BLOCKS[0]);
+    script.run_for(SECOND);
+    // The old blocks match the old checksums, so only the files' stamps show their age.
+    for file in [FileId::Image(VolumeId(0)), FileId::Table(VolumeId(0))] {
+        script.inject_fault(Fault::RestoreFile(C, file));
+    }
+    script.start_nodes(&[C]);
+    assert!(script.get_summary(C).is_damaged);
+    script.assert_converged(&[(BLOCKS[0], newer)]);
 }

@@ -1,0 +1,62 @@
+//! A metadata store that is unreachable, or restored from an old backup.
+
+use mirrorvol_core::record::Availability;
+use mirrorvol_sim::cluster::Process;
+
+use crate::script::{A, B, BLOCKS, C, SECOND, Script};
+
+#[test]
+fn healthy_volume_serves_io_without_the_metadata_store() {
+    let mut script = Script::start(1);
+    script.cut_off_host(script.host, &[Process::Metadata]);
+    for _ in 0..3 {
+        let stamp = script.write_block(BLOCKS[0]);
+        script.run_for(20 * SECOND);
+        assert_eq!(script.read_block(BLOCKS[0]), Some(stamp));
+    }
+}
+
+/// The backup names C as a member, and C lacks a later write.
+#[test]
+fn takeover_from_an_old_record_is_refused() {
+    for has_owner_changed in [false, true] {
+        let mut script = Script::start(1);
+        let backup = script.simulation.cluster.read_record(0);
+        script.cut_power(&[C]);
+        if has_owner_changed {
+            script.attach_writer();
+        }
+        script.write_block(BLOCKS[0]);
+        script.crash_writer();
+        script.run_for(SECOND);
+        script.simulation.cluster.restore_record(0, backup);
+        script.start_nodes(&[C]);
+
+        script.attach_writer();
+        assert_eq!(script.read_block(BLOCKS[0]), None);
+        let availability = &script.get_record().report.availability;
+        assert!(matches!(availability, Availability::MetadataOutdated { .. }), "{availability:?}");
+
+        // The record now refuses even an owner that would reach only C.
+        script.cut_power(&[A, B]);
+        script.attach_writer();
+        assert!(script.simulation.cluster.get_coordinator(script.host).is_none());
+    }
+}
+
+#[test]
+fn running_owner_keeps_its_generation_but_commits_no_other_on_an_old_record() {
+    let mut script = Script::start(1);
+    let backup = script.simulation.cluster.read_record(0);
+    script.attach_writer();
+    script.write_block(BLOCKS[0]);
+    script.run_for(SECOND);
+    script.simulation.cluster.restore_record(0, backup);
+    script.run_for(20 * SECOND);
+    let stamp = script.write_block(BLOCKS[0]);
+    assert_eq!(script.read_block(BLOCKS[0]), Some(stamp));
+
+    script.cut_power(&[C]);
+    let id = script.submit_write(BLOCKS[1]);
+    assert!(!script.wait_for_acknowledgement(id));
+}
