@@ -131,10 +131,12 @@ impl Shared {
             && let Some(handle) = self.directory.get_open_file(*file)
         {
             let idle_ring = idle_rings.lock().pop();
-            let mut ring = idle_ring.map_or_else(|| Ring::new(None), Ok)?;
-            let result = ring.run_operation(handle, operation);
-            idle_rings.lock().push(ring);
-            return result;
+            // Rings count against the user's locked memory limit. Reaching it is no disk failure.
+            if let Some(mut ring) = idle_ring.or_else(|| Ring::new(None).ok()) {
+                let result = ring.run_operation(handle, operation);
+                idle_rings.lock().push(ring);
+                return result;
+            }
         }
         Ok(self.directory.run_operation(&operation)?)
     }
