@@ -20,7 +20,7 @@ pub enum LoggingError {
     #[error(
         "invalid log filter {filter:?} ({cause}): use a level such as \"info\", or \"info,mirrorvol_wire=debug\""
     )]
-    InvalidFilter { filter: String, cause: tracing_subscriber::filter::ParseError },
+    InvalidFilter { filter: String, cause: String },
     #[error("logging is already initialized")]
     AlreadyInitialized,
 }
@@ -39,9 +39,12 @@ impl FromStr for LogFormat {
 
 /// `filter` is a comma-separated list of `level` and `target=level` entries.
 pub fn initialize_logging(format: LogFormat, filter: &str) -> Result<(), LoggingError> {
-    let targets: Targets = filter
-        .parse()
-        .map_err(|cause| LoggingError::InvalidFilter { filter: filter.into(), cause })?;
+    let wrap_error = |cause| LoggingError::InvalidFilter { filter: filter.into(), cause };
+    let targets = filter.parse::<Targets>().map_err(|error| wrap_error(error.to_string()))?;
+    // A misspelled level parses as a target, and would silence all other logs.
+    if targets.default_level().is_none() {
+        return Err(wrap_error("it has no default level".into()));
+    }
     let layer = fmt::layer().with_writer(std::io::stderr);
     let layer = match format {
         LogFormat::Text => layer.boxed(),

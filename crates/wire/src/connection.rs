@@ -77,6 +77,9 @@ pub(crate) fn configure_socket(socket: &TcpStream) -> io::Result<()> {
     let keepalive =
         TcpKeepalive::new().with_time(KEEPALIVE_IDLE_TIME).with_interval(KEEPALIVE_INTERVAL);
     socket.set_tcp_nodelay(true)?;
+    // Where BBR is the default, its pacing throttles bursts. Linux permits Reno to every user, and
+    // at data center round-trip times CUBIC acts like it. See `journal/threading-and-transport.md`.
+    socket.set_tcp_congestion(b"reno")?;
     socket.set_tcp_keepalive(&keepalive)?;
     socket.set_tcp_user_timeout(Some(TCP_USER_TIMEOUT))?;
     socket.set_tcp_notsent_lowat(MAX_UNSENT_SOCKET_BYTES)

@@ -90,7 +90,8 @@ impl QueuedMessage for Reply {
 pub(crate) struct QueueSender<T>(Arc<Mutex<SharedState<T>>>);
 
 struct SharedState<T> {
-    arrivals: Vec<T>,
+    /// Each with its cost in bytes.
+    arrivals: Vec<(T, usize)>,
     /// Includes the messages that the receiver has sorted but not released.
     queued_bytes: usize,
     limit_bytes: usize,
@@ -101,7 +102,7 @@ struct SharedState<T> {
 /// The connection task's side.
 pub(crate) struct QueueReceiver<T> {
     shared: Arc<Mutex<SharedState<T>>>,
-    spare_arrivals: Vec<T>,
+    spare_arrivals: Vec<(T, usize)>,
     backlog: BinaryHeap<Entry<T>>,
     /// Per volume, the virtual time at which its last message in `backlog` ends.
     finish_times: HashMap<Option<VolumeId>, u64>,
@@ -140,7 +141,7 @@ impl<T: QueuedMessage> QueueSender<T> {
         shared.has_overflowed |= shared.queued_bytes + cost_bytes > shared.limit_bytes;
         if !shared.has_overflowed {
             shared.queued_bytes += cost_bytes;
-            shared.arrivals.push(message);
+            shared.arrivals.push((message, cost_bytes));
         }
         let waker = shared.waker.take();
         drop(shared);
@@ -162,22 +163,24 @@ impl<T: QueuedMessage> QueueReceiver<T> {
         shared.waker.get_or_insert_with(|| context.waker().clone());
         std::mem::swap(&mut shared.arrivals, &mut self.spare_arrivals);
         drop(shared);
-        for message in self.spare_arrivals.drain(..) {
-            let cost_bytes = message.get_cost_bytes();
+        for (message, cost_bytes) in self.spare_arrivals.drain(..) {
             let finish_time = self.finish_times.entry(message.get_volume()).or_default();
             let start_time = self.virtual_time.max(*finish_time);
             *finish_time = start_time + cost_bytes as u64;
             self.arrival_count += 1;
             self.backlog_bytes += cost_bytes;
-            self.backlog.push(Entry { order: (start_time, self.arrival_count), message });
+            self.backlog.push(Entry {
+                order: (start_time, self.arrival_count),
+                cost_bytes,
+                message,
+            });
         }
         self.spare_arrivals.shrink_to(IDLE_CAPACITY);
         if self.backlog.is_empty() { Poll::Pending } else { Poll::Ready(Ok(())) }
     }
 
     pub fn pop_message(&mut self) -> Option<T> {
-        let Entry { order: (start_time, _), message } = self.backlog.pop()?;
-        let cost_bytes = message.get_cost_bytes();
+        let Entry { order: (start_time, _), cost_bytes, message } = self.backlog.pop()?;
         self.virtual_time = start_time;
         self.backlog_bytes -= cost_bytes;
         self.popped_bytes += cost_bytes;
@@ -207,6 +210,7 @@ impl<T: QueuedMessage> QueueReceiver<T> {
 /// The greatest entry has the least `order`, which is its start time and its arrival number.
 struct Entry<T> {
     order: (u64, u64),
+    cost_bytes: usize,
     message: T,
 }
 
