@@ -27,6 +27,8 @@ pub enum Check {
     BitmapAudit,
     /// A request or an owner failed in a way that the injected faults do not explain.
     UnexpectedError,
+    /// One faulty node stopped the service of a volume whose other replicas suffice.
+    Unavailable,
     /// The volume did not recover after the faults stopped.
     NoConvergence,
     /// An assertion failed.

@@ -30,6 +30,10 @@ impl Run {
     pub(super) fn converge_volumes(&mut self) -> CheckResult<Outcome> {
         self.simulation.timing = Timing::default();
         self.simulation.heal_faults()?;
+        if self.profile.keeps_one_fault {
+            self.check_degraded_service(0)?;
+            self.simulation.heal_faults()?;
+        }
         let volumes = 0..self.simulation.cluster.get_volume_count();
         for volume in volumes.clone() {
             if self.profile.converges_detached {
@@ -68,6 +72,16 @@ impl Run {
         Ok(())
     }
 
+    pub(super) fn connect_clients(&mut self, volume: VolumeIndex) -> CheckResult {
+        for index in self.list_clients(volume) {
+            if self.clients[index].connection.is_none() {
+                let gateway = self.choose_gateway(volume);
+                self.connect_client(index, gateway, false)?;
+            }
+        }
+        Ok(())
+    }
+
     fn list_clients(&self, volume: VolumeIndex) -> Vec<usize> {
         (0..self.clients.len()).filter(|&index| self.clients[index].volume == volume).collect()
     }
@@ -94,11 +108,8 @@ impl Run {
                 operator_time = now + OPERATOR_DELAY;
                 self.run_for(POLL_INTERVAL)?;
             }
-            for index in self.list_clients(volume) {
-                if is_attached && self.clients[index].connection.is_none() {
-                    let gateway = self.choose_gateway(volume);
-                    self.connect_client(index, gateway, false)?;
-                }
+            if is_attached {
+                self.connect_clients(volume)?;
             }
             self.run_controller(volume)?;
             self.run_for(POLL_INTERVAL)?;

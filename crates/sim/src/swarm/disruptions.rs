@@ -194,7 +194,7 @@ impl Run {
     }
 
     /// Prefers the nodes that hold the volume.
-    fn choose_node(&mut self, volume: VolumeIndex) -> NodeIndex {
+    pub(super) fn choose_node(&mut self, volume: VolumeIndex) -> NodeIndex {
         let (cluster, rng) = (&self.simulation.cluster, &mut self.simulation.rng);
         match rng.choice(&cluster.get_record(volume).assignments) {
             Some(assignment) if rng.u8(..10) > 0 => get_node_index(&assignment.node),

@@ -3,6 +3,7 @@
 mod clients;
 mod controller;
 mod convergence;
+mod degraded;
 mod disruptions;
 mod profile;
 

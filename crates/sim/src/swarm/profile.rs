@@ -39,6 +39,8 @@ pub struct Profile {
     pub max_request_gap: Duration,
     pub read_percent: u8,
     pub misaligned_percent: u8,
+    /// One node stays faulty for a while after the other faults have ended.
+    pub keeps_one_fault: bool,
     /// The controller, not a gateway, owns the volumes while they converge.
     pub converges_detached: bool,
 }
@@ -73,6 +75,7 @@ impl Profile {
             max_request_gap: max_disruption_gap / rng.u32(1..=3),
             read_percent: rng.u8(15..60),
             misaligned_percent: [0, 20, 80][rng.usize(..3)],
+            keeps_one_fault: rng.bool(),
             converges_detached: rng.u8(..3) == 0,
         }
     }

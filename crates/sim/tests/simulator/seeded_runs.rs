@@ -26,6 +26,7 @@ const EXPECTED_STATES: &[&str] = &[
     "resolve: history discarded",
     "resync: by bitmap, not audited",
     "resync: failed",
+    "service: with one faulty node",
     "takeover: unacknowledged writes loaded",
     "verdict: diverged, not an ancestor",
     "verdict: diverged, resync before a promotion",

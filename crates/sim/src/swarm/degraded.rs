@@ -1,0 +1,100 @@
+//! Availability with one faulty node: the other faults end, and one node stays down, hung or cut off.
+
+use std::time::Duration;
+
+use mirrorvol_core::lineage::Member;
+
+use super::Run;
+use crate::{
+    cluster::Process,
+    naming::{NodeIndex, VolumeIndex, get_node_index},
+    oracle::{Operation, OperationKind},
+    simulation::Fault,
+    trace::describe_record,
+    violation::{CheckResult, ensure},
+};
+
+/// Exceeds the timeouts that may expire one after another, such as that of a resync source.
+const SERVICE_TIMEOUT: Duration = Duration::from_secs(15);
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// The fault strikes while the volume is still recovering from the earlier ones.
+const MAX_FAULT_DELAY: Duration = Duration::from_millis(10);
+
+impl Run {
+    /// Requires reads and writes to be served if the other nodes suffice.
+    pub(super) fn check_degraded_service(&mut self, volume: VolumeIndex) -> CheckResult {
+        self.connect_clients(volume)?;
+        let delay = self.sample_duration(MAX_FAULT_DELAY);
+        self.run_for(delay)?;
+        let node = self.choose_node(volume);
+        let fault = self.choose_lasting_fault(node);
+        self.simulation.inject_fault(fault)?;
+
+        let deadline = self.simulation.get_time() + SERVICE_TIMEOUT;
+        while self.is_service_expected(volume, node) {
+            self.connect_clients(volume)?;
+            if self.try_requests(volume)? {
+                self.simulation.coverage.count_state("service: with one faulty node");
+                break;
+            }
+            let record = self.simulation.cluster.get_record(volume);
+            ensure!(
+                self.simulation.get_time() < deadline,
+                Unavailable,
+                "{}",
+                describe_record(record)
+            );
+            self.run_for(POLL_INTERVAL)?;
+        }
+        Ok(())
+    }
+
+    fn choose_lasting_fault(&mut self, node: NodeIndex) -> Fault {
+        let (process, others) = (Process::Node(node), self.simulation.cluster.iterate_processes());
+        match self.simulation.rng.u8(..6) {
+            0 => Fault::CutPower(node),
+            1 => Fault::SetDiskHung(node, true),
+            2 => Fault::SetDiskFull(node, true),
+            3 => Fault::SetPaused(process, true),
+            4 => Fault::BlockLinks(others.map(|other| (other, process)).collect()),
+            _ => Fault::BlockLinks(others.map(|other| (process, other)).collect()),
+        }
+    }
+
+    /// Returns whether the other nodes can prove a replica current, and can form a generation.
+    fn is_service_expected(&self, volume: VolumeIndex, faulty_node: NodeIndex) -> bool {
+        let cluster = &self.simulation.cluster;
+        let (oracle, record) = (cluster.get_oracle(volume), cluster.get_record(volume));
+        let is_working =
+            |&node: &NodeIndex| node != faulty_node && !self.simulation.has_failed_disk(node);
+        let witnesses: Vec<_> = oracle.iterate_intact_members().filter(is_working).collect();
+        let has_not_restarted = |member: &Member| {
+            witnesses.contains(&get_node_index(&member.node)) && cluster.is_member_running(member)
+        };
+        let assigned = record.assignments.iter().map(|assignment| get_node_index(&assignment.node));
+        (witnesses.len() >= 2
+            || record.head.iter().flat_map(|head| &head.members).any(has_not_restarted))
+            && assigned.filter(is_working).count() >= record.min_write_replicas
+            && record.last_forced_epoch == 0
+            && !oracle.has_corruption()
+    }
+
+    /// Returns whether the present gateway serves a write and then a read.
+    fn try_requests(&mut self, volume: VolumeIndex) -> CheckResult<bool> {
+        let block = self.simulation.cluster.get_oracle(volume).get_layout().get_block(0);
+        for kind in [OperationKind::Write, OperationKind::Read] {
+            let gateway = self.find_live_gateway(volume);
+            let Some(host) = gateway.filter(|&host| !self.simulation.cluster.is_releasing(host))
+            else {
+                return Ok(false);
+            };
+            let result =
+                self.simulation.execute_operation(host, Operation::from_block(kind, block))?;
+            self.handle_notifications();
+            if !matches!(result, Some(Ok(_))) {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+}
