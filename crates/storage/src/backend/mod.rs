@@ -9,7 +9,7 @@ mod ring;
 
 use std::{
     collections::{BTreeMap, VecDeque},
-    os::fd::OwnedFd,
+    os::{fd::OwnedFd, unix::fs::MetadataExt},
     path::{Path, PathBuf},
     str::FromStr,
     sync::Arc,
@@ -124,22 +124,40 @@ impl FileDisk {
 
 impl Shared {
     fn run_operation(&self, operation: Operation) -> Result<Bytes, DiskError> {
-        if let (Some(idle_rings), Operation::Write { file, segments, .. }) =
-            (&self.idle_rings, &operation)
-            && segments.len() > 1
-            && !file.is_buffered()
-            && let Some(handle) = self.directory.get_open_file(*file)
-        {
-            let idle_ring = idle_rings.lock().pop();
-            // Rings count against the user's locked memory limit. Reaching it is no disk failure.
-            if let Some(mut ring) = idle_ring.or_else(|| Ring::new(None).ok()) {
-                let result = ring.run_operation(handle, operation);
+        let scattered_file = match &operation {
+            Operation::Write { file, segments, .. } if segments.len() > 1 => Some(*file),
+            _ => None,
+        };
+        let Some((file, handle)) = scattered_file
+            .filter(|file| file.get_volume().is_some())
+            .and_then(|file| Some((file, self.directory.get_open_file(file)?)))
+        else {
+            return Ok(self.directory.run_operation(&operation)?);
+        };
+        let old_block_count = handle.metadata()?.blocks();
+        match self.idle_rings.as_ref().filter(|_| !file.is_buffered()).and_then(take_ring) {
+            Some((mut ring, idle_rings)) => {
+                let result = ring.run_operation(handle.clone(), operation);
                 idle_rings.lock().push(ring);
-                return result;
+                result?
             }
+            None => self.directory.run_operation(&operation)?,
+        };
+        // ext4 reserves 8 MiB around each newly allocated block. Scattered writes to sparse files
+        // would reserve the whole file system, which then refuses writes although it has free
+        // space. Setting the unchanged length releases the reservations.
+        let metadata = handle.metadata()?;
+        if metadata.blocks() > old_block_count && !self.directory.is_in_memory() {
+            handle.set_len(metadata.len())?;
         }
-        Ok(self.directory.run_operation(&operation)?)
+        Ok(Bytes::new())
     }
+}
+
+/// Rings count against the user's locked memory limit. Reaching it is no disk failure.
+fn take_ring(idle_rings: &Mutex<Vec<Ring>>) -> Option<(Ring, &Mutex<Vec<Ring>>)> {
+    let idle_ring = idle_rings.lock().pop();
+    Some((idle_ring.or_else(|| Ring::new(None).ok())?, idle_rings))
 }
 
 impl Disk for FileDisk {
