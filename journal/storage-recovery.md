@@ -1,0 +1,45 @@
+# Detecting old files, and testing recovery
+
+## Problem
+
+An old copy of one file gives a blend of two states that is neither. An old log is the hard case: it looks like a torn tail.
+
+## Choices
+
+- A watermark file is raised before a checkpoint changes any image, and the replay must pass its cursor. Raising it at each commit would detect every old log, but doubles
+  the commit's writes. Between checkpoints an old log is a consistent rollback, which the protocol's witness rule already covers.
+- Stamps are written after the blocks. Written before, a copy from a running node has the new stamp and old data.
+- After a fault in one image, the log may be full, so the damage mark cannot always be committed before the first checkpoint. That checkpoint therefore leaves the bad stamp in place, and a second one
+  replaces it. At first the second one waited for the log to fill, and the simulator showed that a crash in that window marked a resynced replica as damaged again. It now follows at once.
+- After a fault in the log, the position jumps ahead by twice the log's size, so stale batches can never look like evidence again.
+- An intact frame that does not decode is refused, not treated as damage. Otherwise a downgrade would reformat every node. For the same reason unknown images are renamed after a fault, not removed.
+
+## Can the tests fail?
+
+They all passed on their first run, so 16 bugs were planted, one at a time.
+
+| planted bug | failing tests |
+| --- | --- |
+| commit without `RWF_DSYNC` | 11 |
+| no sync of image and table | 11 |
+| no directory sync | 9 |
+| no checkpoint sync | 9 |
+| watermark raised after the blocks | 8 |
+| checkpoint header written before the syncs complete | 7 |
+| stamp not moved on resize | 7 |
+| apply before the commit | 7 |
+| files removed before the deletion is durable | 6 |
+| stale file not truncated | 4 |
+| recovery does not sync | 4 |
+| log overwrites its tail | 3 |
+| no check of the hash chain | 3 |
+| apply under a running read | 2 |
+| stamp written before the blocks | 1 |
+| bad stamp replaced before the mark is durable | **0** |
+
+The last one needs one commit to lag a whole checkpoint, which random schedules never did. `old_image_stays_detectable_until_its_damage_mark_is_durable` now forces that, and catches it.
+
+## File systems
+
+The backend tests run on the build's file system (ext4 here) and on tmpfs, and passed once on xfs. On FUSE (bindfs, without `fallocate`) three of four passed. The fourth trims 100 GiB,
+which the fallback has to read, and was stopped after 40 s.

@@ -1,0 +1,82 @@
+# The node's write path
+
+## Problem
+
+A write must be durable, with its checksums, position and bitmap bit, after one commit. Three nodes on one disk should each sustain 30,000 random
+4 KiB writes/s, where the disk does 91,000 to 118,000 unsynced ones in total.
+
+## Method
+
+`storage_bench` (crates/storage/examples): three engines on one virtio disk with ext4 (no journal, `discard`), 8 prefilled volumes of 160 MiB each,
+128 writes in flight per node. Figures are per node, one for each run, and variants were alternated. **They are noisy and short**: runs lasted 1 to 4 s, a few
+checkpoints at most, and the machine ran other builds and tests (load average 8 to 45). The small volumes let more writes merge than 1 GB volumes would.
+Differences under about 25% mean nothing here. No 120 s run was made.
+
+## Log first, or in place behind a bitmap
+
+The in-place variant (`--in-place`) stores no checksums or position and never clears a bit, so it is an upper bound for that design.
+
+| | log first | in place |
+| --- | --- | --- |
+| 4 KiB uniform, writes/s | 34,200, 24,100 (earlier: 33,800, 24,700, 30,000) | 17,000, 15,100 (earlier: 15,400) |
+| its p99, ms | 6.8, 9.3 | 14.3, 23.7 |
+| 256 KiB sequential at depth 8, MiB/s | 425, 412, 463 | 460, 586, 512 |
+
+Log first is about twice as fast for small writes. For large ones it writes every byte twice and reaches the disk's 2.6 GB/s, so **the goal of 560 MiB/s is missed**.
+The in-place column bounds what a bypass of the log could gain: 8 to 42%. The bypass itself was not built, for large writes or for resync installs. It needs an intent record
+and a rule for a torn block under an old position, and there was no time to prove those by crash tests.
+
+## Direct or buffered apply
+
+Commit 59b1f0a applies through the page cache; beb3b3c removes it.
+
+| | writes/s | slowest second |
+| --- | --- | --- |
+| direct | 33,800, 24,700, 30,000 | 32,400, 20,100, 28,700 |
+| buffered | 10,900, 10,900, 11,300 | 0, 0, 0 |
+
+The buffered writes finish at once, so writers use up their whole allowance, and then stop for over a second in the sync. Paced write-back, as the tables have, was not tried for images.
+
+## Overlay size
+
+Zipf writes/s: 27,000, 26,800, 31,900 with 16 MiB, and 45,000, 53,500, 59,200 with 256 MiB. The default is 256 MiB. One engine with 20 volumes of 200 GiB, saturated on tmpfs, peaked at 277 MiB RSS.
+An overwritten block keeps its memory until the checkpoint, because the log write, the overlay and the image write share one aligned copy.
+
+## Pacing
+
+The first version counted a checksum and a block as equal progress. Table writes are cheap and finished early, so writers got half of their allowance in a burst and then starved.
+Counting estimated cost instead, together with page-wise table writes, took p99 at saturation from 11.9 to 8.9 ms and the slowest second from 18,300 to 24,400 (one pair of runs; not measured separately).
+
+Open loop at 20,000 writes/s, p99 in ms:
+
+| setting | runs |
+| --- | --- |
+| 2 commits in flight, 2 MiB apply window (default) | 7.3, 3.3, 8.5 |
+| 1 commit in flight | 15.0, 2.6, 56.6 |
+| 1 MiB apply window | 9.6, 6.7, 13.3 |
+
+I expected the smaller window to lower p99. It raised it in all three rounds, probably because the checkpoint falls behind and throttles writers.
+
+## Backends
+
+Depth 1, one node, p50 in microseconds: io_uring 161, 155, 131, 231; thread pool 219, 211, 178, 266. fio needs 160 for one 4 KiB commit, and a commit here writes 8 KiB.
+
+On tmpfs at depth 512 the first version did 147,000, 129,000 and 104,000 writes/s. A profile showed mostly wake-ups: io_uring hands each tmpfs write to a kernel thread. With plain writes
+from the workers, in batches of 128 blocks, it does 345,000, 330,000 and 205,000 (the last at load average 38).
+
+Huge pages for the overlay did not help beyond the noise (uniform 33,800, 27,700, 29,800; sequential 478, 405, 489 MiB/s), and can stall the node's thread in compaction. They were not kept.
+
+## Sparse volumes
+
+Random first writes to sparse 200 GiB volumes failed with ENOSPC while 64 GB were available. ext4 reserves space around each new block: about 4,000 writes to one 20 GiB file took 10.6 GiB out of
+`/proc/fs/ext4/*/mb_groups`. Setting the file's unchanged length after an allocating scattered write releases the reservations, and the same run then took none.
+
+| first writes | writes/s |
+| --- | --- |
+| 1 GiB volumes, before and after that change | 22,700, 21,000; 19,300 |
+| 200 GiB volumes, after | 10,600; 2,200 while other files were being deleted |
+
+**200 GiB volumes miss the goal by a factor of three.** Each block dirties its own table page, and both need an allocation. Keeping checksum changes in a compact delta across several checkpoints
+would remove much of that. Full tables larger than the page cache, which add a read per block, were not measured.
+
+Deleting images that random writes have fragmented took about 30 s on this `discard` mount, and commits took 10 ms meanwhile. Removal is one `unlink` and is not paced.
