@@ -1,1 +1,12 @@
+//! The storage node daemon: it connects `core::node::Node` to a disk, sockets and etcd.
 
+mod config;
+mod daemon;
+mod driver;
+mod metrics;
+mod requests;
+mod status;
+
+pub use config::{Config, ConfigError};
+pub use daemon::{Error, run};
+pub use mirrorvol_storage::Backend;

@@ -1,0 +1,116 @@
+//! The node's metrics. They are read from the driver's snapshot at each scrape.
+
+use std::{
+    fmt, io,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use mirrorvol_core::store::StoreHealth;
+use mirrorvol_metadata::Client;
+use prometheus_client::{
+    collector::Collector,
+    encoding::{DescriptorEncoder, EncodeMetric},
+    metrics::{
+        counter::{ConstCounter, Counter},
+        gauge::ConstGauge,
+    },
+    registry::Registry,
+};
+
+use crate::status::{Snapshot, Status};
+
+pub(crate) struct Space {
+    pub total_bytes: u64,
+    pub available_bytes: u64,
+}
+
+/// Returns the space of the file system that holds `path`.
+pub(crate) fn query_space(path: &Path) -> io::Result<Space> {
+    let statistics = rustix::fs::statvfs(path)?;
+    Ok(Space {
+        total_bytes: statistics.f_blocks.saturating_mul(statistics.f_frsize),
+        available_bytes: statistics.f_bavail.saturating_mul(statistics.f_frsize),
+    })
+}
+
+pub(crate) fn build_registry(
+    status: &Arc<Status>,
+    data_dir: &Path,
+    resync_received_bytes: &Counter,
+    client: &Client,
+) -> Registry {
+    let mut registry = Registry::with_prefix("mirrorvol");
+    let help = "Frame bytes of the resync requests and replies received from other nodes";
+    registry.register("resync_received_bytes", help, resync_received_bytes.clone());
+    let collector = StatusCollector { status: status.clone(), data_dir: data_dir.into() };
+    registry.register_collector(Box::new(collector));
+    client.register_metrics(&mut registry);
+    registry
+}
+
+#[derive(Debug)]
+struct StatusCollector {
+    status: Arc<Status>,
+    data_dir: PathBuf,
+}
+
+/// A metric's name, help text and value.
+type Sample = (&'static str, &'static str, u64);
+
+#[rustfmt::skip]
+fn list_counters(Snapshot { node, engine, .. }: &Snapshot) -> Vec<Sample> {
+    vec![
+        ("node_writes", "Writes received from owners", node.write_count),
+        ("node_written_bytes", "Data bytes of those writes", node.written_bytes),
+        ("node_reads", "Reads served to owners", node.read_count),
+        ("node_read_bytes", "Data bytes of those reads", node.read_bytes),
+        ("corrupt_blocks", "Blocks that did not match their checksums", node.corrupt_block_count),
+        ("resync_copied_bytes", "Block bytes that resyncs installed", node.resync_copied_bytes),
+        ("resyncs_finished", "Resyncs that this node finished as the target", node.finished_resync_count),
+        ("bitmap_audit_mismatch", "Blocks that differed in a region which both bitmaps called clean", node.bitmap_audit_mismatch_count),
+        ("storage_commits", "Log commits", engine.commit_count),
+        ("storage_committed_bytes", "Bytes written to the log", engine.committed_bytes),
+        ("storage_checkpoints", "Checkpoints", engine.checkpoint_count),
+        ("storage_applied_bytes", "Bytes written to images", engine.applied_bytes),
+        ("storage_read_errors", "Failed disk reads", engine.read_error_count),
+    ]
+}
+
+#[rustfmt::skip]
+fn list_gauges(snapshot: &Snapshot, is_disk_healthy: bool) -> Vec<Sample> {
+    let Snapshot { node, engine, health, replica_count, connection_count } = snapshot;
+    vec![
+        ("node_replicas", "Replicas on this node", *replica_count as u64),
+        ("node_connections", "Accepted connections", *connection_count as u64),
+        ("node_disk_healthy", "1 if the disk takes writes, and 0 if it is recovering, failed, hung or full", is_disk_healthy.into()),
+        ("node_disk_full", "1 if the file system is full", (*health == Some(StoreHealth::Full)).into()),
+        ("resyncs_active", "Resyncs that this node is receiving", node.active_resync_count),
+        ("resyncs_queued", "Resyncs that wait for a slot on this node", node.queued_resync_count),
+        ("resync_remaining_regions", "Regions that the active resyncs have yet to process", node.remaining_resync_region_count),
+        ("background_rate_limit_bytes_per_second", "The present limit on background I/O", node.background_bytes_per_second),
+        ("storage_log_size_bytes", "The size of the log", engine.log_bytes),
+        ("storage_log_used_bytes", "Log space that no checkpoint has freed yet", engine.log_used_bytes),
+        ("storage_overlay_bytes", "Memory of the blocks that are not yet in their images", engine.overlay_used_bytes),
+    ]
+}
+
+impl Collector for StatusCollector {
+    fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
+        let mut encode_metric = |name, help, metric: &dyn EncodeMetric| {
+            metric.encode(encoder.encode_descriptor(name, help, None, metric.metric_type())?)
+        };
+        let snapshot = self.status.get_snapshot();
+        for (name, help, value) in list_counters(&snapshot) {
+            encode_metric(name, help, &ConstCounter::new(value))?;
+        }
+        let mut gauges = list_gauges(&snapshot, self.status.find_disk_error().is_none());
+        if let Ok(Space { total_bytes, available_bytes }) = query_space(&self.data_dir) {
+            gauges.push(("node_disk_size_bytes", "The size of the file system", total_bytes));
+            gauges.push(("node_disk_available_bytes", "Its free space", available_bytes));
+        }
+        let mut gauges = gauges.into_iter();
+        gauges
+            .try_for_each(|(name, help, value)| encode_metric(name, help, &ConstGauge::new(value)))
+    }
+}

@@ -1,0 +1,122 @@
+//! The state that the driver publishes for metrics, `/health` and the registration in etcd.
+//!
+//! Readers never wait for the driver, so they can report a driver that is blocked on the disk.
+
+use std::{
+    sync::atomic::{AtomicBool, Ordering},
+    time::{Duration, Instant},
+};
+
+use mirrorvol_core::{node::NodeStatistics, store::StoreHealth};
+use mirrorvol_metadata::{NodeRegistration, Registration};
+use mirrorvol_storage::StorageStatistics;
+use mirrorvol_telemetry::Health;
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+
+/// A disk with an operation that has been running for this long is reported as hung.
+const HUNG_DISK_TIMEOUT: Duration = Duration::from_secs(5);
+const HUNG_DISK_CHECK_INTERVAL: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Snapshot {
+    pub node: NodeStatistics,
+    pub engine: StorageStatistics,
+    /// `None` until recovery has finished.
+    pub health: Option<StoreHealth>,
+    pub replica_count: usize,
+    pub connection_count: usize,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Status {
+    snapshot: Mutex<Snapshot>,
+    oldest_operation_time: Mutex<Option<Instant>>,
+    health_change: Notify,
+    has_registered: AtomicBool,
+}
+
+impl Status {
+    pub fn get_snapshot(&self) -> Snapshot {
+        self.snapshot.lock().clone()
+    }
+
+    /// Returns the previous snapshot.
+    pub fn replace_snapshot(&self, snapshot: Snapshot) -> Snapshot {
+        let mut current = self.snapshot.lock();
+        if current.health != snapshot.health {
+            self.health_change.notify_one();
+        }
+        std::mem::replace(&mut current, snapshot)
+    }
+
+    pub fn set_oldest_operation_time(&self, time: Option<Instant>) {
+        *self.oldest_operation_time.lock() = time;
+    }
+
+    /// Returns why the disk takes no writes, if it does not.
+    pub fn find_disk_error(&self) -> Option<String> {
+        let oldest_operation_time = *self.oldest_operation_time.lock();
+        let is_hung = oldest_operation_time.is_some_and(|time| time.elapsed() >= HUNG_DISK_TIMEOUT);
+        match &self.snapshot.lock().health {
+            None => Some("recovery is running".into()),
+            Some(StoreHealth::Failed(cause)) => Some(format!("the disk has failed: {cause}")),
+            _ if is_hung => Some(format!("a disk operation has exceeded {HUNG_DISK_TIMEOUT:?}")),
+            Some(StoreHealth::Full) => Some("the file system is full".into()),
+            Some(StoreHealth::Ready) => None,
+        }
+    }
+
+    /// Only the first registration counts, because a node keeps serving while etcd is down.
+    pub fn get_health(&self) -> Health {
+        match self.find_disk_error() {
+            Some(error) => Err(error),
+            None if self.has_registered.load(Ordering::Relaxed) => Ok(()),
+            None => Err("the node is serving, but has not registered in etcd yet".into()),
+        }
+    }
+
+    /// Keeps `registration` and `get_health` up to date. It never returns.
+    pub async fn maintain_registration(&self, registration: &Registration<NodeRegistration>) {
+        let record_registration = async {
+            registration.wait_until_registered().await;
+            self.has_registered.store(true, Ordering::Relaxed);
+        };
+        tokio::join!(record_registration, self.report_disk_errors(registration));
+    }
+
+    /// Logs each change of `find_disk_error` and copies it to `registration`.
+    async fn report_disk_errors(&self, registration: &Registration<NodeRegistration>) {
+        let mut reported_error = None;
+        loop {
+            let change = self.health_change.notified();
+            let _ = tokio::time::timeout(HUNG_DISK_CHECK_INTERVAL, change).await;
+            let error = self.find_disk_error();
+            if error != reported_error {
+                match &error {
+                    Some(error) => tracing::error!(error, "the disk takes no writes"),
+                    None => tracing::info!("the disk takes writes again"),
+                }
+                registration.update_value(|value| value.disk_error.clone_from(&error));
+                reported_error = error;
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn old_operation_reports_hung_disk_until_it_completes() {
+        let status = Status::default();
+        assert_eq!(status.find_disk_error().unwrap(), "recovery is running");
+        status
+            .replace_snapshot(Snapshot { health: Some(StoreHealth::Ready), ..Default::default() });
+        status.set_oldest_operation_time(Some(Instant::now() - HUNG_DISK_TIMEOUT));
+        assert_eq!(status.find_disk_error().unwrap(), "a disk operation has exceeded 5s");
+        status.set_oldest_operation_time(None);
+        assert_eq!(status.find_disk_error(), None);
+    }
+}
