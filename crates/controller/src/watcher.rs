@@ -174,6 +174,7 @@ fn describe_process(registration: &NodeRegistration) -> NodeProcess {
     let NodeRegistration { disk_id, incarnation, .. } = *registration;
     let disk_state = match registration.disk_error {
         Some(_) => DiskState::Failed,
+        None if registration.is_disk_full => DiskState::Full,
         None => DiskState::Working,
     };
     NodeProcess { disk_id, incarnation, disk_state, address: registration.address.clone() }

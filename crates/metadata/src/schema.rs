@@ -25,8 +25,10 @@ pub struct NodeRegistration {
     pub capacity_bytes: u64,
     /// Absolute.
     pub data_dir: PathBuf,
-    /// Why the disk takes no writes, or `None` while it works.
+    /// How the disk has failed or hung, or `None` while it works.
     pub disk_error: Option<String>,
+    /// A full node serves reads, but takes no writes.
+    pub is_disk_full: bool,
 }
 
 /// A node that has registered at some time. The node updates `last_registration` when it

@@ -93,6 +93,7 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
         capacity_bytes: config.capacity_bytes.unwrap_or(file_system_bytes),
         data_dir: data_dir.clone(),
         disk_error: None,
+        is_disk_full: false,
     };
     tracing::info!(name = %value.name, address = value.address, %incarnation, "node started");
 

@@ -83,7 +83,7 @@ fn list_gauges(snapshot: &Snapshot, is_disk_healthy: bool) -> Vec<Sample> {
     vec![
         ("node_replicas", "Replicas on this node", *replica_count as u64),
         ("node_connections", "Accepted connections", *connection_count as u64),
-        ("node_disk_healthy", "1 if the disk takes writes, and 0 if it is recovering, failed, hung or full", is_disk_healthy.into()),
+        ("node_disk_healthy", "1 unless the disk is in recovery, failed or hung", is_disk_healthy.into()),
         ("node_disk_full", "1 if the file system is full", (*health == Some(StoreHealth::Full)).into()),
         ("resyncs_active", "Resyncs that this node is receiving", node.active_resync_count),
         ("resyncs_queued", "Resyncs that wait for a slot on this node", node.queued_resync_count),

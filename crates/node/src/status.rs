@@ -54,7 +54,11 @@ impl Status {
         *self.oldest_operation_time.lock() = time;
     }
 
-    /// Returns why the disk takes no writes, if it does not.
+    pub fn is_disk_full(&self) -> bool {
+        self.snapshot.lock().health == Some(StoreHealth::Full)
+    }
+
+    /// Returns why the disk serves neither reads nor writes, if that is so.
     pub fn find_disk_error(&self) -> Option<String> {
         let oldest_operation_time = *self.oldest_operation_time.lock();
         let is_hung = oldest_operation_time.is_some_and(|time| time.elapsed() >= HUNG_DISK_TIMEOUT);
@@ -62,8 +66,7 @@ impl Status {
             None => Some("recovery is running".into()),
             Some(StoreHealth::Failed(cause)) => Some(format!("the disk has failed: {cause}")),
             _ if is_hung => Some(format!("a disk operation has exceeded {HUNG_DISK_TIMEOUT:?}")),
-            Some(StoreHealth::Full) => Some("the file system is full".into()),
-            Some(StoreHealth::Ready) => None,
+            Some(StoreHealth::Full | StoreHealth::Ready) => None,
         }
     }
 
@@ -71,6 +74,7 @@ impl Status {
     pub fn get_health(&self) -> Health {
         match self.find_disk_error() {
             Some(error) => Err(error),
+            None if self.is_disk_full() => Err("the file system is full".into()),
             None if self.has_registered.load(Ordering::Relaxed) => Ok(()),
             None => Err("the node is serving, but has not registered in etcd yet".into()),
         }
@@ -85,20 +89,21 @@ impl Status {
         tokio::join!(record_registration, self.report_disk_errors(registration));
     }
 
-    /// Logs each change of `find_disk_error` and copies it to `registration`.
+    /// Logs each change of the disk's state and copies it to `registration`.
     async fn report_disk_errors(&self, registration: &Registration<NodeRegistration>) {
-        let mut reported_error = None;
+        let mut reported_state = (None, false);
         loop {
             let change = self.health_change.notified();
             let _ = tokio::time::timeout(HUNG_DISK_CHECK_INTERVAL, change).await;
-            let error = self.find_disk_error();
-            if error != reported_error {
-                match &error {
-                    Some(error) => tracing::error!(error, "the disk takes no writes"),
-                    None => tracing::info!("the disk takes writes again"),
+            let state = (self.find_disk_error(), self.is_disk_full());
+            if state != reported_state {
+                match &state {
+                    (Some(error), _) => tracing::error!(error, "the disk is unusable"),
+                    (None, true) => tracing::error!("the file system is full: free some space"),
+                    (None, false) => tracing::info!("the disk takes writes again"),
                 }
-                registration.update_value(|value| value.disk_error.clone_from(&error));
-                reported_error = error;
+                reported_state = state.clone();
+                registration.update_value(|value| (value.disk_error, value.is_disk_full) = state);
             }
         }
     }

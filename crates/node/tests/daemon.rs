@@ -1,0 +1,250 @@
+//! The daemon on a real directory and real sockets, while etcd is unreachable.
+
+use std::{collections::VecDeque, fs, net::SocketAddr, path::Path, sync::Arc, time::Duration};
+
+use mirrorvol_core::{
+    block::{BLOCK_BYTES, BlockHasher, Blocks, ChecksumKey, Extent, MAX_MESSAGE_BLOCKS},
+    id::{Name, OwnerId, VolumeId},
+    lineage::{ChangeReason, Generation, Member},
+    message::{AdminReply, AdminRequest, OwnerReply, OwnerRequest, Reply, Request, SessionId},
+    replica::{Content, ReplicaSummary, VolumeDescriptor, VolumeLabel, Write},
+};
+use mirrorvol_node::{Backend, Config, Error};
+use mirrorvol_storage::{MIN_LOG_BYTES, MIN_OVERLAY_BYTES, get_image_path};
+use mirrorvol_wire::{Authority, Credentials, LinkConfig, LinkEvent, LinkPool, Role};
+use tempfile::TempDir;
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::{TcpSocket, TcpStream},
+    sync::mpsc,
+    task::JoinHandle,
+};
+use tokio_util::sync::CancellationToken;
+
+/// Turns a hang into a failure.
+const REPLY_TIMEOUT: Duration = Duration::from_secs(120);
+const WRITE_BYTES: usize = MAX_MESSAGE_BLOCKS as usize * BLOCK_BYTES;
+/// Several times the log and the overlay, so that the writes meet backpressure.
+const WRITE_COUNT: u64 = 96;
+const VOLUME: VolumeDescriptor = VolumeDescriptor {
+    id: VolumeId(1),
+    size_bytes: WRITE_COUNT * WRITE_BYTES as u64,
+    checksum_key: ChecksumKey(2),
+};
+
+fn parse_name(text: &str) -> Name {
+    text.parse().unwrap()
+}
+
+struct TestNode {
+    config: Config,
+    directory: TempDir,
+    /// Bound but not listening. They reserve the ports, and refuse connections to etcd's.
+    _sockets: [TcpSocket; 3],
+}
+
+impl TestNode {
+    fn new(disk_backend: Backend) -> Self {
+        let (authority, directory) = (Authority::generate().unwrap(), TempDir::new().unwrap());
+        for role in [Role::Node, Role::Controller] {
+            let path = directory.path().join(role.as_str());
+            authority.issue_credentials(role, &parse_name(role.as_str()), &[], &path).unwrap();
+        }
+        let sockets = [(); 3].map(|()| {
+            let socket = TcpSocket::new_v4().unwrap();
+            socket.set_reuseaddr(true).unwrap();
+            socket.bind("127.0.0.1:0".parse().unwrap()).unwrap();
+            socket
+        });
+        let [listen_address, metrics_address, etcd_address] =
+            sockets.each_ref().map(|socket| socket.local_addr().unwrap());
+        let config = Config {
+            name: parse_name("node"),
+            rack: parse_name("rack"),
+            data_dir: directory.path().join("data"),
+            etcd_endpoints: vec![format!("https://{etcd_address}")],
+            credentials_dir: directory.path().join("node"),
+            listen_address,
+            advertised_address: None,
+            metrics_address: Some(metrics_address),
+            worker_threads: None,
+            log_bytes: Some(MIN_LOG_BYTES),
+            memory_bytes: Some(MIN_OVERLAY_BYTES),
+            capacity_bytes: None,
+            latency_target: None,
+            resync_bytes_per_second: None,
+            disk_backend,
+        };
+        Self { config, directory, _sockets: sockets }
+    }
+
+    async fn start_daemon(&self) -> (CancellationToken, JoinHandle<Result<(), Error>>) {
+        let shutdown = CancellationToken::new();
+        let task = tokio::spawn(mirrorvol_node::run(self.config.clone(), shutdown.clone()));
+        while TcpStream::connect(self.config.listen_address).await.is_err() {
+            assert!(!task.is_finished(), "{:?}", task.await);
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+        (shutdown, task)
+    }
+
+    fn connect_owner(&self, epoch: u64) -> TestOwner {
+        TestOwner::new(&self.directory.path().join("controller"), self.config.listen_address, epoch)
+    }
+
+    async fn fetch_path(&self, path: &str) -> String {
+        let mut socket = TcpStream::connect(self.config.metrics_address.unwrap()).await.unwrap();
+        socket.write_all(format!("GET {path} HTTP/1.0\r\n\r\n").as_bytes()).await.unwrap();
+        let mut response = String::new();
+        socket.read_to_string(&mut response).await.unwrap();
+        response
+    }
+}
+
+struct TestOwner {
+    pool: LinkPool,
+    events: mpsc::UnboundedReceiver<LinkEvent>,
+    replies: VecDeque<Reply>,
+    epoch: u64,
+}
+
+impl TestOwner {
+    fn new(credentials_dir: &Path, address: SocketAddr, epoch: u64) -> Self {
+        let (sender, events) = mpsc::unbounded_channel();
+        let pool = LinkPool::new(
+            &Credentials::load(credentials_dir).unwrap(),
+            LinkConfig { admin_timeout: REPLY_TIMEOUT, ..LinkConfig::default() },
+            move |_| std::future::ready(Some(address.to_string())),
+            move |_, event| drop(sender.send(event)),
+        );
+        Self { pool, events, replies: VecDeque::new(), epoch }
+    }
+
+    fn send_request(&self, body: OwnerRequest) {
+        let session = SessionId { owner_id: OwnerId(self.epoch), number: 1 };
+        self.pool.send(&parse_name("node"), Request::Owner { volume: VOLUME.id, session, body });
+    }
+
+    async fn receive_reply(&mut self) -> OwnerReply {
+        while self.replies.is_empty() {
+            match tokio::time::timeout(REPLY_TIMEOUT, self.events.recv()).await.unwrap().unwrap() {
+                LinkEvent::Replies { replies, .. } => self.replies.extend(replies),
+                LinkEvent::Failed(error) => panic!("the link failed: {error}"),
+            }
+        }
+        match self.replies.pop_front() {
+            Some(Reply::Owner { body, .. }) => body,
+            reply => panic!("unexpected reply {reply:?}"),
+        }
+    }
+
+    async fn open_session(&mut self) -> (Member, Box<ReplicaSummary>) {
+        let label = VolumeLabel { name: parse_name("volume"), min_write_replicas: 1 };
+        self.send_request(OwnerRequest::Open { volume: VOLUME, label, epoch: self.epoch });
+        match self.receive_reply().await {
+            OwnerReply::Opened { member, summary, .. } => (member, summary),
+            reply => panic!("unexpected reply {reply:?}"),
+        }
+    }
+
+    /// Sends all writes at once, and waits until they are durable.
+    async fn write_volume(&mut self, content: &[u8]) {
+        let (member, _) = self.open_session().await;
+        let entry = Generation::new(None, 0, self.epoch, vec![member], ChangeReason::Created, 0);
+        self.send_request(OwnerRequest::Prepare(Box::new(entry.clone())));
+        assert_eq!(self.receive_reply().await, OwnerReply::Prepared(entry.id));
+        self.send_request(OwnerRequest::Activate(entry.id));
+        let hasher = BlockHasher::new(VOLUME.checksum_key);
+        for (index, data) in (0..).zip(content.chunks(WRITE_BYTES)) {
+            let first_block = index * MAX_MESSAGE_BLOCKS;
+            let write = Arc::new(Write {
+                sequence: index + 1,
+                extent: Extent { first_block, block_count: MAX_MESSAGE_BLOCKS },
+                content: Content::Data(Blocks::from_data(
+                    &hasher,
+                    first_block,
+                    data.to_vec().into(),
+                )),
+            });
+            self.send_request(OwnerRequest::Write {
+                write,
+                acked_sequence: index,
+                latency_micros: 0,
+            });
+        }
+        loop {
+            match self.receive_reply().await {
+                OwnerReply::Durable { sequence: WRITE_COUNT } => return,
+                OwnerReply::Durable { .. } => {}
+                reply => panic!("unexpected reply {reply:?}"),
+            }
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn writes_reach_image_and_survive_restart() {
+    let mut content = vec![0; VOLUME.size_bytes as usize];
+    fastrand::Rng::with_seed(1).fill(&mut content);
+    for backend in [Backend::Auto, Backend::ThreadPool] {
+        let node = TestNode::new(backend);
+        let (shutdown, task) = node.start_daemon().await;
+        let mut owner = node.connect_owner(1);
+        owner.write_volume(&content).await;
+        let expected_sample = format!("\nmirrorvol_node_writes_total {WRITE_COUNT}\n");
+        let wait_for_sample = async {
+            while !node.fetch_path("/metrics").await.contains(&expected_sample) {
+                tokio::time::sleep(Duration::from_millis(10)).await;
+            }
+        };
+        tokio::time::timeout(REPLY_TIMEOUT, wait_for_sample).await.unwrap();
+        shutdown.cancel();
+        task.await.unwrap().unwrap();
+        assert!(matches!(owner.events.recv().await, Some(LinkEvent::Failed(_))));
+        let image = fs::read(get_image_path(&node.config.data_dir, VOLUME.id)).unwrap();
+        assert!(image[..content.len()] == content, "{backend:?}");
+
+        let (shutdown, task) = node.start_daemon().await;
+        let mut owner = node.connect_owner(2);
+        assert_eq!(owner.open_session().await.1.sequence, WRITE_COUNT);
+        owner.send_request(OwnerRequest::Read { id: 1, extent: Extent::from_block(0) });
+        let OwnerReply::Read { blocks, .. } = owner.receive_reply().await else { panic!() };
+        assert!(blocks.data == content[..BLOCK_BYTES]);
+        shutdown.cancel();
+        task.await.unwrap().unwrap();
+    }
+}
+
+#[tokio::test]
+async fn unregistered_node_reports_metrics_and_health() {
+    let node = TestNode::new(Backend::Auto);
+    let _daemon = node.start_daemon().await;
+    let metrics = node.fetch_path("/metrics").await;
+    for name in ["resync_received_bytes", "bitmap_audit_mismatch"] {
+        assert!(metrics.contains(&format!("\nmirrorvol_{name}_total 0\n")), "{metrics}");
+    }
+    assert!(node.fetch_path("/health").await.contains("has not registered"));
+}
+
+#[tokio::test]
+async fn second_daemon_on_one_directory_is_refused() {
+    let node = TestNode::new(Backend::Auto);
+    let _daemon = node.start_daemon().await;
+    let result = mirrorvol_node::run(node.config.clone(), CancellationToken::new()).await;
+    assert!(matches!(result, Err(Error::Directory(_))), "{result:?}");
+    assert_eq!(node.connect_owner(1).open_session().await.1.sequence, 0);
+}
+
+#[tokio::test]
+async fn replica_is_not_deleted_without_confirmation_from_etcd() {
+    let node = TestNode::new(Backend::Auto);
+    let _daemon = node.start_daemon().await;
+    let (mut owner, name) = (node.connect_owner(1), parse_name("node"));
+    let (_, summary) = owner.open_session().await;
+    let (instance, position) = (summary.instance, summary.get_position());
+    let deletion = AdminRequest::DeleteReplica { volume: VOLUME.id, instance, position };
+    let error = owner.pool.call_admin(&name, deletion).await.unwrap_err();
+    assert!(error.to_string().contains("cannot delete a replica now"), "{error}");
+    let replicas = owner.pool.call_admin(&name, AdminRequest::ListReplicas).await.unwrap();
+    assert_eq!(replicas, AdminReply::Replicas(vec![(VOLUME.id, instance)]));
+}
