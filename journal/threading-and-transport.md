@@ -1,0 +1,70 @@
+# Threading and transport
+
+## Problem
+
+One gateway and three nodes must carry 300,000 mirrored 4 KiB writes/s, which is 1.26 GB/s through
+each of three TLS connections, with depth-1 latency near the bare network hop. The same code must
+leave 13,000 idle links almost free.
+
+## Design
+
+- **One tokio task per connection** encodes, encrypts, decrypts and decodes. A sender only appends
+  to a vector under a lock. Under load one system call carries up to 128 KiB out or 256 KiB in.
+- **rustls is driven directly after the handshake.** It asks its reader for 4 KiB at a time, so the
+  socket is read into a per-thread buffer first. Idle connections therefore own no read buffer.
+- **One batch per poll.** tokio cannot steal a task from a worker's LIFO slot, so a task that loops
+  starves the task that it has just woken. Connections and the node's driver wake themselves and
+  return instead. A woken task runs next on the same thread, and an idle worker can take the rest.
+- **Start-time fair queueing per volume**, with `TCP_NOTSENT_LOWAT` at 128 KiB.
+- **The node is one task** around the protocol and the storage engine. It waits on the disk's
+  eventfd in the runtime's epoll set, and has no timer of its own while idle.
+
+A thread per connection and thread-per-core runtimes were not built or measured.
+
+## Measurements
+
+`cargo run --release -p mirrorvol-wire --example transport_benchmark`: loopback, no disk, closed
+loop, 2 s per row, glibc's allocator. The 32-core AMD EPYC virtual machine was running other builds
+and tests (load average 3 to 18), so differences below about 30% are noise. CPU time is per mirrored
+write and covers all four endpoints. Three consecutive runs of the final code:
+
+| workload | writes/s | p50 | CPU |
+| --- | --- | --- | --- |
+| bare TCP without TLS, depth 1 | 7,500, 9,100, 7,000 | 128, 101, 119 us | 149 to 181 us |
+| 4 KiB, depth 1 | 6,100, 6,300, 3,900 | 150, 145, 204 us | 302 to 414 us |
+| 4 KiB, 8 volumes at depth 16 | 228,000, 203,000, 148,000 | 0.53, 0.58, 0.75 ms | 23 to 30 us |
+| 4 KiB, 8 volumes at depth 64 | 254,000, 223,000, 192,000 | 1.9, 2.2, 2.5 ms | 22 to 28 us |
+| 256 KiB, depth 16 | 6,200, 5,700, 4,900 | 2.4, 2.7, 3.0 ms | 1.0 to 1.2 ms |
+| 4 KiB, depth 1, beside the 256 KiB writer | 670, 750, 640 | 1.4, 1.2, 1.3 ms | |
+
+**The goal of 300,000 writes/s is not met reliably.** One run reached 360,000 at depth 64, with
+mimalloc; another of the same build reached 218,000.
+
+A profile at depth 64 shows 36% kernel, 20% AES-GCM, 9% allocator and 7.5% `memmove`. One direction
+of one connection runs on one core at a time, so the next step would be several connections per
+node, or separate tasks for encryption and for the system call.
+
+`--example idle_links`, one run: 1,000 identities are issued in 1.2 s. An idle link takes 22 KiB of
+process memory for both ends, and 6,500 of them took 0.16 s of process CPU time in 20 s. That leaves
+out the kernel's sockets and keepalive timers.
+
+## What was tried
+
+| change | result | kept |
+| --- | --- | --- |
+| Reno instead of the host's BBR | 256 KiB writes/s in three adjacent pairs: 3,800 to 5,700, 3,300 to 5,200, 4,200 to 9,300. At 4 KiB and depth 64: 192,000 to 236,000, 110,000 to 218,000, 215,000 to 360,000 | yes |
+| `TCP_NOTSENT_LOWAT` of 8 MiB | no gain in throughput (178,000 against 244,000 at depth 64) | no |
+| batches of 48 KiB out and 64 KiB in | 30 us of CPU per write instead of 23 | no |
+| batches of 256 KiB | within the noise | no |
+| glibc without heap trimming | within the noise | no |
+| mimalloc | within the noise by itself | |
+
+My first guesses for the limit of about 1 GB/s per link were the low-water mark and page faults
+from heap trimming. Both were wrong; changing the congestion control lifted it. I also expected
+rustls's unbuffered API to remove most copies, but it still copies each plaintext record, and all
+user-space copies together are only 7.5%, so I did not build it.
+
+Reno has a cost. With BBR the small writer beside the bulk writer had a p50 of 0.5 to 0.7 ms, and
+with Reno 0.5 to 1.4 ms, probably because the backlog moves into the receiver's socket buffer, where
+nothing can overtake it. Either is far from the 0.15 ms of the small writer alone. A cap on that
+buffer, or a separate connection for bulk volumes, has not been tried.
