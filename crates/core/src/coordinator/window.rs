@@ -93,7 +93,10 @@ impl Window {
         }
         let latency_micros = self.reported_latency.as_micros().try_into().unwrap_or(u32::MAX);
         for Entry { write, .. } in self.entries.range(first_index..) {
-            let (write, acked_sequence) = (write.clone(), self.acked_sequence);
+            // A member that answers a takeover late can extend the window beyond its limit. The
+            // earlier owner kept that limit, so it had acknowledged everything below it.
+            let window_start = write.sequence.saturating_sub(MAX_WINDOW_WRITES as u64);
+            let (write, acked_sequence) = (write.clone(), self.acked_sequence.max(window_start));
             outbox.send_request(
                 session,
                 OwnerRequest::Write { write, acked_sequence, latency_micros },

@@ -4,7 +4,7 @@ use std::{collections::VecDeque, ops::Range, sync::Arc};
 
 use mirrorvol_core::{
     block::iterate_blocks,
-    lineage::{Generation, Member, Position},
+    lineage::{Generation, GenerationId, Member, Position},
     record::Branch,
     replica::{Content, Replica, ReplicaRecord},
     store::LogIndex,
@@ -29,6 +29,16 @@ impl ReplicaSnapshot {
     fn has_generation(&self, entry: &Generation) -> bool {
         let summary = &self.replica.summary;
         summary.prepared.as_ref() == Some(entry) || summary.lineage.contains(entry)
+    }
+
+    /// Counts a prepared `head` as active, since a crash may lose the activation.
+    fn get_position(&self, head: GenerationId) -> Position {
+        let summary = &self.replica.summary;
+        let prepared = summary.prepared.as_ref().map(|entry| entry.id).filter(|&id| id == head);
+        Position {
+            generation: prepared.unwrap_or(summary.lineage.get_last_id()),
+            sequence: summary.sequence,
+        }
     }
 
     /// Lists each block's first sector.
@@ -282,7 +292,9 @@ impl Oracle {
             |member: &Member| self.nodes[get_node_index(&member.node)].replica.get_latest();
         let snapshots = || self.iterate_members().map(get_snapshot);
         let states: Vec<_> = snapshots()
-            .map(|found| found.map(|found| (found.replica.summary.get_position(), &found.image)))
+            .map(|found| {
+                found.map(|found| (found.get_position(self.record.get_head_id()), &found.image))
+            })
             .collect();
         ensure!(
             states.iter().all(|state| state.is_some() && *state == states[0]),

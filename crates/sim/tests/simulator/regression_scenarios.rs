@@ -1,15 +1,16 @@
 //! Bugs that seeded runs or review found. Each is scripted, because a seed's meaning changes
 //! whenever the simulator or the protocol does.
 
-use mirrorvol_core::bitmap::REGION_BLOCKS;
+use mirrorvol_core::{bitmap::REGION_BLOCKS, message::OwnerRequest, replica::MAX_WINDOW_WRITES};
 use mirrorvol_sim::{
+    cluster::Process,
     content::{BLOCK_SECTORS, Stamp},
     naming::NodeIndex,
     oracle::{Operation, OperationKind},
     simulation::Fault,
 };
 
-use crate::script::{A, B, BLOCKS, C, SECOND, Script};
+use crate::script::{A, B, BLOCKS, C, SECOND, Script, get_owner_request};
 
 /// Waits until the overlay is applied, so that reads see the damage.
 fn corrupt_image(script: &mut Script, node: NodeIndex, block: u64) {
@@ -130,4 +131,37 @@ fn read_of_a_corrupt_block_waits_for_a_repair_that_has_its_content() {
         script.submit_operation(script.host, Operation::from_block(OperationKind::Read, BLOCKS[0]));
     script.start_nodes(&[B, C]);
     assert!(matches!(script.simulation.wait_for_reply(id), Ok(Some(Ok(_)))));
+}
+
+/// B's retained writes fill the new owner's window, and A then adds more.
+#[test]
+fn late_member_may_extend_a_full_window() {
+    let mut script = Script::start(1);
+    let window_end = MAX_WINDOW_WRITES as u64;
+    script.hold_messages(move |channel, message| {
+        matches!(get_owner_request(channel, message, &[B, C]),
+            Some(OwnerRequest::Write { write, .. }) if write.sequence > window_end)
+    });
+    let zeros =
+        Operation::from_block(OperationKind::WriteZeros { keep_allocated: false }, BLOCKS[1]);
+    for _ in 0..window_end {
+        script.submit_operation(script.host, zeros.clone());
+    }
+    let last = Stamp::from_request(script.submit_write(BLOCKS[0]));
+    script.wait_until("a full window on B", |script| script.get_summary(B).sequence == window_end);
+    script.wait_until("the last write on A", |script| script.get_summary(A).sequence > window_end);
+    script.crash_writer();
+    script.cut_off_host(script.host, &[B, C].map(Process::Node));
+    script.release_messages();
+
+    script.cut_off_host(script.host + 1, &[A, C].map(Process::Node));
+    script.attach_writer();
+    script.run_for(SECOND);
+    let links = vec![
+        (Process::Host(script.host), Process::Node(A)),
+        (Process::Node(A), Process::Host(script.host)),
+    ];
+    script.inject_fault(Fault::UnblockLinks(links));
+    script.wait_until_in_sync(&[A, B]);
+    assert_eq!(script.read_block(BLOCKS[0]), Some(last));
 }
