@@ -69,7 +69,7 @@ Huge pages for the overlay did not help beyond the noise (uniform 33,800, 27,700
 ## Sparse volumes
 
 Random first writes to sparse 200 GiB volumes failed with ENOSPC while 64 GB were available. ext4 reserves space around each new block: about 4,000 writes to one 20 GiB file took 10.6 GiB out of
-`/proc/fs/ext4/*/mb_groups`. Setting the file's unchanged length after an allocating scattered write releases the reservations, and the same run then took none.
+`/proc/fs/ext4/*/mb_groups`. Setting the file's unchanged length after an allocating scattered write releases the reservations, and the same run then took at most 1 GiB.
 
 | first writes | writes/s |
 | --- | --- |

@@ -49,9 +49,7 @@ pub trait Store {
 
     /// Returns whether `Install` records can be appended without soon using up `has_capacity`,
     /// which would stall foreground writes. It becomes true without further appends.
-    fn has_background_capacity(&self) -> bool {
-        self.has_capacity()
-    }
+    fn has_background_capacity(&self) -> bool;
 
     fn get_replica(&self, volume: VolumeId) -> Option<&Replica>;
 
