@@ -1,0 +1,141 @@
+# The simulator, and what it found
+
+## Problem
+
+The protocol model treats a request and its reply as one step, and has no storage, corruption or
+client. The production code needed its own evidence.
+
+## Decisions
+
+**One cluster, three schedulers.** `Cluster` makes no choices. Seeds, scripts and the exhaustive
+search drive it, and share one oracle.
+
+**The oracle sees appended records, not only replies.** It keeps each node's durable and unsynced
+states, and the content at every position. So a missing sync fails at the next crash and a bad
+resync at `FinishResync`, whether or not a client reads the block.
+
+**Regressions are scripts.** Any change to the code changes what a seed does.
+
+**Search reductions.** States for one takeover and one write:
+
+| Search | States |
+| --- | --- |
+| Every message delayed independently | 611,218 |
+| A reply arrives with its request | 12,883 |
+
+Delivering housekeeping messages at once then took the same bounds plus one read from 289,179 to
+54,274 states. A state costs about 200 microseconds, spread over cloning and hashing. The binary uses
+mimalloc; its gain was not measured by itself.
+
+## Bugs in the protocol
+
+All are fixed, and each has a regression test.
+
+| # | Bug | Effect | Found by |
+| --- | --- | --- | --- |
+| 1 | Unreadable checksums on both sides of a resync compared equal | A member kept an old block under a valid checksum | Seeds |
+| 2 | A block that a resync could not copy got the checksum `LOST` | A returning replica's resync overwrote the last valid copy | Review, then a script |
+| 3 | Read retries queued behind a first attempt that waited for the read limit | All reads stalled until the I/O timeout | Seeds with deep queues |
+| 4 | A resync waited for a repair that waited for the resync's target as a copy | Read-only for ever | Review and seeds |
+| 5 | A resync waited for a repair that needed a writable volume | Read-only for ever | Seeds |
+| 6 | Two targets that failed in turn each waited for the other's copy | Read-only for ever | Seeds |
+| 7 | A late member extended the window beyond 1,024 writes, which nodes refuse | Read-only for ever | 1 seed in 1,000,000 |
+| 8 | A read failed although the block's repair had its content | Needless EIO | Seeds |
+| 9 | The first tick after an idle period counted as lag | Ejection up to 20 ms early | Seeds |
+
+The fix for 4 looked only at open sessions, which left 6. The fix for 5 made 8 reachable.
+
+## Open
+
+- **Old image and table together** (seed 467756 at `ce3d1b1`). Both came from one crash-consistent
+  copy, and recovery accepted them with an old block. Unconfirmed guess: the copy fell between a
+  checkpoint's stamp writes and its sync, so it has the new stamps without the blocks.
+- **Timeout behind another volume's backlog** (seed 855117 at `ce3d1b1`), with a 500 ms timeout.
+  Probably overload and not a stall; not analysed.
+- A replica that was resynced after file damage is marked damaged again if it crashes before the
+  second checkpoint. The oracle counts that as a loss of the member.
+- If all replicas are damaged before generation 1, the empty volume stays unavailable.
+- `no-floor-check` survives. The argument that the rule is redundant has not been tested.
+- `confirm-by-any-incarnation` is caught only by `Unavailable`, at one seed after 10,000. Its
+  scripted scenario passes with the bug, so that scenario does not test the rule.
+
+## Wrong guesses
+
+- A write that a client abandoned took effect after later writes. The simulated gateway had accepted
+  requests before it fenced its predecessor, which the real handshake does not. The model now notices
+  such a client's departure at once. So that wait in the handshake is a safety rule.
+- P3 was first checked when the owner chose a replica. Catch-up writes precede the read on the same
+  link, so it must be checked when the node answers.
+- Seven planted bugs survived the first pass. Two needed stronger checks (a writable volume's reads
+  must be durable; a reported quarantine counts). `bitmap-read-before-stream-start` needed a second
+  patch, since streams start at a sequence that every source has. Scripts and the `Unavailable`
+  check catch three more.
+
+## 1,000,000 seeds
+
+Seeds 200,000 to 1,199,999 at `ce3d1b1`: 9 min 57 s on 11 cores, 6.6 ms of CPU per seed. The run
+was not repeated after the fix of bug 7.
+
+| State | Count |
+| --- | --- |
+| commit: after its timeout or its owner's end | 43,678 |
+| commit: created | 1,183,236 |
+| commit: forced | 231,291 |
+| commit: member added | 2,879,373 |
+| commit: member removed | 1,623,179 |
+| commit: member restarted | 608,648 |
+| commit: owner changed | 1,958,866 |
+| controller: surplus replica unassigned | 248,860 |
+| corruption: found | 5,257,668 |
+| corruption: repaired | 3,012,150 |
+| ejection: disk failed | 186,455 |
+| ejection: disk full | 113,828 |
+| ejection: lag | 986,800 |
+| ejection: link failed | 1,846,846 |
+| ejection: other | 105,436 |
+| metadata: linearizable read | 3,502,888 |
+| metadata: swap conflict | 2,383,303 |
+| node: backpressure ended | 7,066,439 |
+| node: raw images checked | 278,370 |
+| node: recovery interrupted | 474,766 |
+| node: refused to start | 2,571 |
+| open: damaged replica | 231,006 |
+| open: interrupted resync | 505,409 |
+| open: prepared generation | 2,902,867 |
+| operator: promotion needed to converge | 2,498 |
+| outcome: all replicas lost | 1,640 |
+| outcome: converged | 998,322 |
+| outcome: documented limit | 34 |
+| outcome: failed | 4 |
+| owner: contended | 1,072,716 |
+| owner: crashed | 1,335,006 |
+| owner: fenced | 1,370,912 |
+| owner: promotion refused | 70,698 |
+| owner: released | 1,647,081 |
+| request: block status served | 2,811,036 |
+| request: no valid copy | 16,917 |
+| request: read served | 30,497,323 |
+| request: resent | 11,251,505 |
+| request: timeout | 3,363,916 |
+| request: write acknowledged | 40,687,306 |
+| resolve: history discarded | 59,501 |
+| resync: all regions | 1,367,044 |
+| resync: by bitmap, audited | 1,697,279 |
+| resync: by bitmap, not audited | 833,236 |
+| resync: failed | 213,637 |
+| resync: finished | 3,419,540 |
+| resync: pull | 2,385,070 |
+| resync: started | 3,936,444 |
+| resync: with lost blocks | 31,670 |
+| scrub: finished | 680,140 |
+| session: fenced by a replica | 5,360,126 |
+| takeover: unacknowledged writes loaded | 1,023,591 |
+| verdict: already quarantined | 252,338 |
+| verdict: behind | 3,967,330 |
+| verdict: blank | 5,018,477 |
+| verdict: diverged, not an ancestor | 50,970 |
+| verdict: diverged, resync before a promotion | 18,700 |
+| verdict: diverged, writes past the fork | 7,116 |
+| verdict: holds the head | 9,416,258 |
+| verdict: pending | 1,056 |
+| write: window full | 2,932 |
