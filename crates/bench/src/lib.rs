@@ -2,7 +2,10 @@
 
 pub mod client;
 pub mod histogram;
+pub mod images;
 pub mod load;
+pub mod local_cluster;
+pub mod rack_outage;
 pub mod report;
 mod sector;
 pub mod verified_volume;

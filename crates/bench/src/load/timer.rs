@@ -11,12 +11,14 @@ use tokio::io::{Interest, unix::AsyncFd};
 pub struct PreciseTimer(AsyncFd<OwnedFd>);
 
 impl PreciseTimer {
+    #[allow(unsafe_code)]
     pub fn new() -> io::Result<Self> {
         let timer = timerfd_create(
             TimerfdClockId::Monotonic,
             TimerfdFlags::NONBLOCK | TimerfdFlags::CLOEXEC,
         )?;
-        Ok(Self(AsyncFd::with_interest(timer, Interest::READABLE)?))
+        // SAFETY: the `AsyncFd` owns `timer`, so the descriptor stays open and unchanged.
+        Ok(Self(unsafe { AsyncFd::register_with_interest(timer, Interest::READABLE) }?))
     }
 
     /// Always lets other tasks run, and may return early.

@@ -1,0 +1,53 @@
+//! Compares raw images without reading the ranges that are holes in both.
+
+use std::{fs::File, io, os::unix::fs::FileExt, path::Path};
+
+use rustix::{fs::{SeekFrom, seek}, io::Errno};
+
+const CHUNK_BYTES: u64 = 64 << 10;
+
+/// Returns the offset of the first of `size_bytes` bytes that differs, if any.
+pub fn find_first_difference(paths: [&Path; 2], size_bytes: u64) -> io::Result<Option<u64>> {
+    let files = [File::open(paths[0])?, File::open(paths[1])?];
+    let mut buffers = [Vec::new(), Vec::new()];
+    let mut offset_bytes = 0;
+    loop {
+        offset_bytes = find_data(&files[0], offset_bytes)?.min(find_data(&files[1], offset_bytes)?);
+        if offset_bytes >= size_bytes {
+            return Ok(None);
+        }
+        for (file, buffer) in files.iter().zip(&mut buffers) {
+            buffer.resize(CHUNK_BYTES.min(size_bytes - offset_bytes) as usize, 0);
+            file.read_exact_at(buffer, offset_bytes)?;
+        }
+        if buffers[0] != buffers[1] {
+            let equal_count = buffers[0].iter().zip(&buffers[1]).take_while(|(a, b)| a == b).count();
+            return Ok(Some(offset_bytes + equal_count as u64));
+        }
+        offset_bytes += CHUNK_BYTES;
+    }
+}
+
+fn find_data(file: &File, offset_bytes: u64) -> io::Result<u64> {
+    match seek(file, SeekFrom::Data(offset_bytes)) {
+        Err(Errno::NXIO) => Ok(u64::MAX),
+        result => Ok(result?),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn holes_equal_zeros_and_one_differing_byte_is_found() {
+        let size_bytes = 200 << 30;
+        let files = [(); 2].map(|()| tempfile::NamedTempFile::new().unwrap());
+        let compare = || find_first_difference([files[0].path(), files[1].path()], size_bytes).unwrap();
+        files.iter().for_each(|file| file.as_file().set_len(size_bytes).unwrap());
+        files[0].as_file().write_all_at(&[0; 4096], 1 << 30).unwrap();
+        assert_eq!(compare(), None);
+        files[1].as_file().write_all_at(&[1], size_bytes - 1).unwrap();
+        assert_eq!(compare(), Some(size_bytes - 1));
+    }
+}
