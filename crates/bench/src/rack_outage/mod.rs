@@ -1,1 +1,280 @@
-//! The rack outage scenario.
+//! The main job as a measurement: under load, a rack fails, returns and is resynced.
+
+mod plot;
+
+use std::{
+    ops::Range,
+    sync::atomic::{AtomicBool, Ordering},
+    time::{Duration, Instant},
+};
+
+use mirrorvol_api::{cluster::ClusterStatus, volume::VolumeStatus};
+use rustix::process::Signal;
+use serde::Serialize;
+
+pub use self::plot::draw_plot;
+use crate::{
+    load::{LoadConfig, LoadError, LoadRun, Target},
+    local_cluster::{AUDIT_MISMATCH_METRIC, ClusterError, LocalCluster, RESYNC_BYTES_METRIC, Topology, compare_images},
+    report::{INTERVAL_MS, Operation, Report, Summary, get_unix_ms},
+};
+
+const FAILED_RACK: &str = "rack-0";
+/// The volumes with a replica in the failed rack. Every figure is for these alone.
+pub const AFFECTED_GROUP: &str = "affected";
+const EJECTION_METRIC: &str = "mirrorvol_volume_events_total{event=\"ejected\"}";
+/// The length of the failure phase, and of the recovered phase.
+const TRANSITION_DURATION: Duration = Duration::from_secs(2);
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum FailureKind {
+    /// SIGKILL: connections are reset.
+    Kill,
+    /// SIGSTOP: the rack goes silent.
+    Stop,
+    /// SIGKILL, and the nodes return with empty disks.
+    Wipe,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Scenario {
+    pub topology: Topology,
+    pub volume_count: usize,
+    pub volume_bytes: u64,
+    pub load: LoadConfig,
+    pub failure: FailureKind,
+    pub healthy_duration: Duration,
+    pub outage_duration: Duration,
+    pub resync_timeout: Duration,
+}
+
+#[derive(Debug, Serialize)]
+pub struct Phase {
+    pub name: &'static str,
+    pub window_unix_ms: Range<u64>,
+    pub write: Summary,
+    pub read: Summary,
+}
+
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct ResyncSample {
+    pub unix_ms: u64,
+    pub out_of_sync_replica_count: usize,
+    /// By the returned rack: blocks, checksums and framing.
+    pub received_bytes: u64,
+}
+
+#[derive(Debug, Serialize)]
+pub struct Outcome {
+    pub scenario: Scenario,
+    pub affected_volume_count: usize,
+    /// In order: healthy, failure, degraded, resync, recovered.
+    pub phases: Vec<Phase>,
+    /// From the start of the nodes' processes. `None` if the resync timed out.
+    pub redundancy_seconds: Option<f64>,
+    /// Distinct blocks of the affected volumes that were written while the rack was away.
+    pub changed_bytes: u64,
+    pub copied_bytes: u64,
+    pub ejection_count: u64,
+    pub audit_mismatch_count: u64,
+    /// One message for each affected volume whose images are not identical.
+    pub image_differences: Vec<String>,
+    pub resync_samples: Vec<ResyncSample>,
+    pub report: Report,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum ScenarioError {
+    #[error(transparent)]
+    Cluster(#[from] ClusterError),
+    #[error(transparent)]
+    Load(#[from] LoadError),
+    #[error("no volume has a replica in {FAILED_RACK}; use more volumes")]
+    NoAffectedVolume,
+    #[error("interrupted")]
+    Interrupted,
+}
+
+pub struct Runner<'a> {
+    pub scenario: &'a Scenario,
+    pub cluster: &'a LocalCluster,
+    pub is_interrupted: &'a AtomicBool,
+    /// Receives one sentence for each step.
+    pub narrate: &'a dyn Fn(String),
+}
+
+fn is_affected(volume: &VolumeStatus) -> bool {
+    volume.replicas.iter().any(|replica| replica.rack.as_ref().is_some_and(|rack| rack.as_str() == FAILED_RACK))
+}
+
+impl Runner<'_> {
+    /// Needs a cluster without volumes, and leaves its nodes stopped.
+    pub fn run_scenario(&self) -> Result<Outcome, ScenarioError> {
+        let Self { scenario, cluster, narrate, .. } = self;
+        let targets = self.create_targets()?;
+        let affected_volume_count = targets.iter().filter(|target| target.group == AFFECTED_GROUP).count();
+        if affected_volume_count == 0 {
+            return Err(ScenarioError::NoAffectedVolume);
+        }
+        narrate(format!("Created {} volumes. Connecting over NBD.", targets.len()));
+        let load = LoadRun::start(&targets, &scenario.load)?;
+        let take_changed_bytes = || -> u64 {
+            let affected = load.get_verifiers().iter().zip(&targets).filter(|(_, target)| target.group == AFFECTED_GROUP);
+            affected.map(|(verifier, _)| verifier.lock().take_changed_bytes()).sum()
+        };
+        let healthy_ms = get_unix_ms();
+        narrate("The load is running, and every read is verified.".into());
+        self.sleep_for(scenario.healthy_duration)?;
+
+        let initial_bytes = self.sum_metric(FAILED_RACK, RESYNC_BYTES_METRIC)?;
+        let failure_ms = self.begin_phase()?;
+        take_changed_bytes();
+        self.fail_rack()?;
+        narrate(format!("{FAILED_RACK} is down. {affected_volume_count} volumes continue on two replicas."));
+        let transition = TRANSITION_DURATION.min(scenario.outage_duration / 2);
+        self.sleep_for(transition)?;
+        let degraded_ms = self.begin_phase()?;
+        self.sleep_for(scenario.outage_duration - transition)?;
+
+        narrate(format!("{FAILED_RACK} returns. Its replicas are classified by lineage and resynced."));
+        let resync_ms = self.begin_phase()?;
+        let changed_bytes = take_changed_bytes();
+        let returned_at = Instant::now();
+        self.restore_rack()?;
+        // A restart resets the counter, and a pause does not.
+        let resync_samples = self.observe_resync(if scenario.failure == FailureKind::Stop { initial_bytes } else { 0 })?;
+        let last_sample = resync_samples[resync_samples.len() - 1];
+        let redundancy_seconds = (last_sample.out_of_sync_replica_count == 0).then(|| returned_at.elapsed().as_secs_f64());
+        let recovered_ms = self.begin_phase()?;
+        self.sleep_for(TRANSITION_DURATION)?;
+        let end_ms = self.begin_phase()?;
+
+        let ejection_count = match self.sum_metric("gateway", EJECTION_METRIC) {
+            Err(ClusterError::MissingMetric { .. }) => 0,
+            count => count?,
+        };
+        narrate("Stopping the load, reading back every write and comparing the images.".into());
+        let report = load.stop()?;
+        let audit_mismatch_count = self.sum_metric("node", AUDIT_MISMATCH_METRIC)?;
+        let volumes = self.wait_for_final_volumes()?;
+        cluster.control_processes("stop", &["node"])?;
+        let differences = volumes.iter().filter(|volume| is_affected(volume)).filter_map(|volume| compare_images(volume).err());
+
+        let phases = [
+            ("healthy", healthy_ms..failure_ms),
+            ("failure", failure_ms..degraded_ms),
+            ("degraded", degraded_ms..resync_ms),
+            ("resync", resync_ms..recovered_ms),
+            ("recovered", recovered_ms..end_ms),
+        ];
+        let phases = phases.map(|(name, window_unix_ms)| {
+            let summarize = |operation| report.summarize(&window_unix_ms, Some(AFFECTED_GROUP), operation);
+            Phase { name, write: summarize(Operation::Write), read: summarize(Operation::Read), window_unix_ms }
+        });
+        Ok(Outcome {
+            scenario: (*scenario).clone(),
+            affected_volume_count,
+            phases: phases.into(),
+            redundancy_seconds,
+            changed_bytes,
+            copied_bytes: last_sample.received_bytes,
+            ejection_count,
+            audit_mismatch_count,
+            image_differences: differences.map(|error| error.to_string()).collect(),
+            resync_samples,
+            report,
+        })
+    }
+
+    fn create_targets(&self) -> Result<Vec<Target>, ClusterError> {
+        let names: Vec<_> = (0..self.scenario.volume_count).map(|index| format!("vm-{index}")).collect();
+        self.cluster.create_volumes(&names, self.scenario.volume_bytes)?;
+        let volumes: Vec<VolumeStatus> = self.cluster.query_json(&["volume", "list"])?;
+        let gateways = self.cluster.select_processes("gateway");
+        let targets = volumes.iter().zip(gateways.iter().cycle()).map(|(volume, gateway)| Target {
+            uri: self.cluster.get_uri(&gateway.name, volume.name.as_str()),
+            group: if is_affected(volume) { AFFECTED_GROUP } else { "unaffected" }.to_owned(),
+        });
+        Ok(targets.collect())
+    }
+
+    fn fail_rack(&self) -> Result<(), ClusterError> {
+        let nodes = self.cluster.select_processes(FAILED_RACK);
+        if self.scenario.failure == FailureKind::Stop {
+            return nodes.iter().try_for_each(|node| node.send_signal(Signal::STOP));
+        }
+        self.cluster.control_processes("kill", &[FAILED_RACK])?;
+        if self.scenario.failure == FailureKind::Wipe {
+            nodes.iter().try_for_each(|node| node.wipe_data_dir())?;
+        }
+        Ok(())
+    }
+
+    fn restore_rack(&self) -> Result<(), ClusterError> {
+        match self.scenario.failure {
+            FailureKind::Stop => self.cluster.select_processes(FAILED_RACK).iter().try_for_each(|node| node.send_signal(Signal::CONT)),
+            FailureKind::Kill | FailureKind::Wipe => self.cluster.control_processes("start", &[FAILED_RACK]),
+        }
+    }
+
+    /// Samples until every replica is in sync or the timeout expires. Returns at least one sample.
+    fn observe_resync(&self, initial_bytes: u64) -> Result<Vec<ResyncSample>, ScenarioError> {
+        let started_at = Instant::now();
+        let mut next_narration = started_at;
+        let mut samples = Vec::new();
+        loop {
+            let out_of_sync_replica_count = self.count_out_of_sync_replicas()?;
+            let received_bytes = self.sum_metric(FAILED_RACK, RESYNC_BYTES_METRIC)?.saturating_sub(initial_bytes);
+            samples.push(ResyncSample { unix_ms: get_unix_ms(), out_of_sync_replica_count, received_bytes });
+            let is_finished = out_of_sync_replica_count == 0 || started_at.elapsed() > self.scenario.resync_timeout;
+            if is_finished || Instant::now() >= next_narration {
+                next_narration += Duration::from_secs(1);
+                (self.narrate)(format!("  {out_of_sync_replica_count} replicas out of sync, {} MiB copied", received_bytes >> 20));
+            }
+            if is_finished {
+                return Ok(samples);
+            }
+            self.sleep_for(POLL_INTERVAL)?;
+        }
+    }
+
+    fn count_out_of_sync_replicas(&self) -> Result<usize, ClusterError> {
+        let status: ClusterStatus = self.cluster.query_json(&["cluster", "status"])?;
+        Ok(status.racks.iter().map(|rack| rack.replica_count.saturating_sub(rack.in_sync_replica_count)).sum())
+    }
+
+    /// A replica that was ejected late in the run must catch up before the images are compared.
+    fn wait_for_final_volumes(&self) -> Result<Vec<VolumeStatus>, ScenarioError> {
+        let deadline = Instant::now() + self.scenario.resync_timeout;
+        while self.count_out_of_sync_replicas()? > 0 && Instant::now() < deadline {
+            self.sleep_for(POLL_INTERVAL)?;
+        }
+        Ok(self.cluster.query_json(&["volume", "list"])?)
+    }
+
+    fn sum_metric(&self, selector: &str, metric: &str) -> Result<u64, ClusterError> {
+        self.cluster.select_processes(selector).iter().map(|process| process.read_metric(metric)).sum()
+    }
+
+    /// Returns the start of the next report interval, shortly after it. The delay keeps requests
+    /// that the next step stalls out of the previous phase.
+    fn begin_phase(&self) -> Result<u64, ScenarioError> {
+        let now_ms = get_unix_ms();
+        let start_ms = now_ms.next_multiple_of(INTERVAL_MS);
+        self.sleep_for(Duration::from_millis(start_ms - now_ms + INTERVAL_MS / 5))?;
+        Ok(start_ms)
+    }
+
+    fn sleep_for(&self, duration: Duration) -> Result<(), ScenarioError> {
+        let started_at = Instant::now();
+        while let Some(remaining) = duration.checked_sub(started_at.elapsed()) {
+            if self.is_interrupted.load(Ordering::Relaxed) {
+                return Err(ScenarioError::Interrupted);
+            }
+            std::thread::sleep(remaining.min(POLL_INTERVAL));
+        }
+        Ok(())
+    }
+}
