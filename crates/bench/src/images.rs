@@ -2,7 +2,10 @@
 
 use std::{fs::File, io, os::unix::fs::FileExt, path::Path};
 
-use rustix::{fs::{SeekFrom, seek}, io::Errno};
+use rustix::{
+    fs::{SeekFrom, seek},
+    io::Errno,
+};
 
 const CHUNK_BYTES: u64 = 64 << 10;
 
@@ -21,7 +24,8 @@ pub fn find_first_difference(paths: [&Path; 2], size_bytes: u64) -> io::Result<O
             file.read_exact_at(buffer, offset_bytes)?;
         }
         if buffers[0] != buffers[1] {
-            let equal_count = buffers[0].iter().zip(&buffers[1]).take_while(|(a, b)| a == b).count();
+            let equal_count =
+                buffers[0].iter().zip(&buffers[1]).take_while(|(a, b)| a == b).count();
             return Ok(Some(offset_bytes + equal_count as u64));
         }
         offset_bytes += CHUNK_BYTES;
@@ -43,7 +47,8 @@ mod tests {
     fn holes_equal_zeros_and_one_differing_byte_is_found() {
         let size_bytes = 200 << 30;
         let files = [(); 2].map(|()| tempfile::NamedTempFile::new().unwrap());
-        let compare = || find_first_difference([files[0].path(), files[1].path()], size_bytes).unwrap();
+        let compare =
+            || find_first_difference([files[0].path(), files[1].path()], size_bytes).unwrap();
         files.iter().for_each(|file| file.as_file().set_len(size_bytes).unwrap());
         files[0].as_file().write_all_at(&[0; 4096], 1 << 30).unwrap();
         assert_eq!(compare(), None);

@@ -8,7 +8,7 @@ use std::{
     time::Duration,
 };
 
-use mirrorvol_api::volume::VolumeStatus;
+use mirrorvol_api::VolumeStatus;
 use rustix::process::{Pid, Signal, kill_process};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
@@ -76,13 +76,22 @@ pub struct LocalCluster {
 
 impl LocalCluster {
     /// `options` are passed to `local up`.
-    pub fn start(binary: &Path, directory: &Path, topology: Topology, options: &[&str]) -> Result<Self, ClusterError> {
+    pub fn start(
+        binary: &Path,
+        directory: &Path,
+        topology: Topology,
+        options: &[&str],
+    ) -> Result<Self, ClusterError> {
         #[derive(Deserialize)]
         struct ClusterFile {
             processes: Vec<Process>,
         }
 
-        let mut cluster = Self { binary: binary.to_owned(), directory: directory.to_owned(), processes: Vec::new() };
+        let mut cluster = Self {
+            binary: binary.to_owned(),
+            directory: directory.to_owned(),
+            processes: Vec::new(),
+        };
         let mut arguments = vec![
             format!("--racks={}", topology.racks),
             format!("--nodes-per-rack={}", topology.nodes_per_rack),
@@ -92,7 +101,8 @@ impl LocalCluster {
         arguments.extend(options.iter().map(|option| option.to_string()));
         cluster.run_local_command("up", &arguments)?;
         let path = directory.join("cluster.json");
-        let file: ClusterFile = serde_json::from_slice(&fs::read(&path).map_err(describe_file_error(&path))?)?;
+        let file: ClusterFile =
+            serde_json::from_slice(&fs::read(&path).map_err(describe_file_error(&path))?)?;
         cluster.processes = file.processes;
         Ok(cluster)
     }
@@ -108,7 +118,9 @@ impl LocalCluster {
     /// `selector` is a process name, a rack or a role. Panics if it matches nothing.
     pub fn select_processes(&self, selector: &str) -> Vec<&Process> {
         let is_selected = |process: &&Process| {
-            process.name == selector || process.role == selector || process.rack.as_deref() == Some(selector)
+            process.name == selector
+                || process.role == selector
+                || process.rack.as_deref() == Some(selector)
         };
         let processes: Vec<_> = self.processes.iter().filter(is_selected).collect();
         assert!(!processes.is_empty(), "no process matches selector {selector:?}");
@@ -120,7 +132,10 @@ impl LocalCluster {
     }
 
     pub fn get_uri(&self, gateway: &str, volume: &str) -> NbdUri {
-        NbdUri::from_socket(self.get_process(gateway).nbd_socket.as_ref().expect("a gateway has a socket"), volume)
+        NbdUri::from_socket(
+            self.get_process(gateway).nbd_socket.as_ref().expect("a gateway has a socket"),
+            volume,
+        )
     }
 
     /// Returns a `mirrorvol` command that addresses this cluster.
@@ -132,16 +147,24 @@ impl LocalCluster {
 
     /// Returns the command's standard output.
     pub fn run_command(&self, arguments: &[&str]) -> Result<String, ClusterError> {
-        let output = self.build_command(arguments).output().map_err(describe_file_error(&self.binary))?;
+        let output =
+            self.build_command(arguments).output().map_err(describe_file_error(&self.binary))?;
         if !output.status.success() {
             let stderr = String::from_utf8_lossy(&output.stderr).trim().to_owned();
-            return Err(ClusterError::Command { arguments: arguments[..arguments.len().min(10)].join(" "), stderr });
+            return Err(ClusterError::Command {
+                arguments: arguments[..arguments.len().min(10)].join(" "),
+                stderr,
+            });
         }
         Ok(String::from_utf8_lossy(&output.stdout).into_owned())
     }
 
     /// Runs `mirrorvol local ACTION --dir DIRECTORY ARGUMENTS`.
-    pub fn run_local_command(&self, action: &str, arguments: &[impl AsRef<str>]) -> Result<(), ClusterError> {
+    pub fn run_local_command(
+        &self,
+        action: &str,
+        arguments: &[impl AsRef<str>],
+    ) -> Result<(), ClusterError> {
         let directory = self.directory.to_string_lossy();
         let mut all_arguments = vec!["local", action, "--dir", &directory];
         all_arguments.extend(arguments.iter().map(AsRef::as_ref));
@@ -158,7 +181,11 @@ impl LocalCluster {
         Ok(serde_json::from_str(&self.run_command(&[arguments, &["--json"]].concat())?)?)
     }
 
-    pub fn create_volumes(&self, names: &[impl AsRef<str>], size_bytes: u64) -> Result<(), ClusterError> {
+    pub fn create_volumes(
+        &self,
+        names: &[impl AsRef<str>],
+        size_bytes: u64,
+    ) -> Result<(), ClusterError> {
         let size = format!("--size={size_bytes}");
         let mut arguments = vec!["volume", "create", &size];
         arguments.extend(names.iter().map(AsRef::as_ref));
@@ -177,12 +204,20 @@ impl Drop for LocalCluster {
 impl Process {
     pub fn read_pid(&self) -> Result<Pid, ClusterError> {
         fs::read_to_string(&self.pid_file)
-            .and_then(|text| text.trim().parse().ok().and_then(Pid::from_raw).ok_or(io::ErrorKind::InvalidData.into()))
+            .and_then(|text| {
+                text.trim()
+                    .parse()
+                    .ok()
+                    .and_then(Pid::from_raw)
+                    .ok_or(io::ErrorKind::InvalidData.into())
+            })
             .map_err(describe_file_error(&self.pid_file))
     }
 
     pub fn send_signal(&self, signal: Signal) -> Result<(), ClusterError> {
-        kill_process(self.read_pid()?, signal).map_err(io::Error::from).map_err(describe_file_error(&self.pid_file))
+        kill_process(self.read_pid()?, signal)
+            .map_err(io::Error::from)
+            .map_err(describe_file_error(&self.pid_file))
     }
 
     pub fn get_data_dir(&self) -> &Path {
@@ -207,7 +242,10 @@ impl Process {
             .filter_map(|line| line.strip_prefix(metric)?.rsplit(' ').next()?.parse::<f64>().ok())
             .reduce(|a, b| a + b)
             .map(|sum| sum as u64)
-            .ok_or_else(|| ClusterError::MissingMetric { process: self.name.clone(), metric: metric.to_owned() })
+            .ok_or_else(|| ClusterError::MissingMetric {
+                process: self.name.clone(),
+                metric: metric.to_owned(),
+            })
     }
 }
 
@@ -218,8 +256,13 @@ pub fn compare_images(volume: &VolumeStatus) -> Result<(), ClusterError> {
         .collect();
     for pair in paths.windows(2) {
         let paths = [pair[0], pair[1]];
-        if let Some(offset_bytes) = find_first_difference(paths, volume.size_bytes).map_err(describe_file_error(paths[1]))? {
-            return Err(ClusterError::ImagesDiffer { paths: paths.map(Path::to_owned), offset_bytes });
+        if let Some(offset_bytes) = find_first_difference(paths, volume.size_bytes)
+            .map_err(describe_file_error(paths[1]))?
+        {
+            return Err(ClusterError::ImagesDiffer {
+                paths: paths.map(Path::to_owned),
+                offset_bytes,
+            });
         }
     }
     Ok(())

@@ -1,9 +1,13 @@
 //! The one binary: the daemons, the operator's commands, the local cluster and the load generator.
 
+mod bench;
 mod cli;
 mod credentials;
 mod init;
+mod local;
 mod manual;
+mod serve;
+mod settings;
 
 use std::{
     io::{self, Write},
@@ -30,15 +34,26 @@ struct Arguments {
 enum Command {
     #[command(flatten)]
     Operator(cli::Command),
+    /// Run a daemon in the foreground
+    #[command(subcommand)]
+    Serve(serve::Command),
+    /// Run a whole cluster on this machine
+    #[command(subcommand)]
+    Local(local::Command),
+    Bench(Box<bench::Options>),
     /// Create a cluster's certificates and keys
     #[command(subcommand)]
     Credentials(credentials::Command),
     /// Initialize a new cluster's empty etcd
     Init(init::Options),
     /// Print a shell completion script
-    Completions { shell: clap_complete::Shell },
+    Completions {
+        shell: clap_complete::Shell,
+    },
     /// Write the man pages to a directory
-    ManPages { output_directory: std::path::PathBuf },
+    ManPages {
+        output_directory: std::path::PathBuf,
+    },
 }
 
 fn main() -> ExitCode {
@@ -59,8 +74,15 @@ fn main() -> ExitCode {
 fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let limit = getrlimit(Resource::Nofile);
     setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit })?;
+    // reqwest needs a process-wide provider even for plain HTTP.
+    rustls::crypto::ring::default_provider()
+        .install_default()
+        .expect("no provider is installed before main runs");
     match arguments.command {
         Command::Operator(command) => run_future(cli::run_command(arguments.options, command)),
+        Command::Serve(command) => serve::run_command(command),
+        Command::Local(command) => run_future(local::run_command(command)),
+        Command::Bench(options) => run_future(bench::run_command(*options, arguments.options.json)),
         Command::Credentials(command) => credentials::run_command(command),
         Command::Init(options) => run_future(init::run_command(options)),
         Command::Completions { shell } => manual::print_completions(shell),

@@ -40,7 +40,8 @@ enum Stage {
     MoveStamps,
     ZeroRanges,
     WriteBlocks,
-    /// After the blocks, so that a file with the new stamp has them all.
+    SyncBlocks,
+    /// After the blocks are durable, so that any copy of a file with the new stamp has them all.
     WriteStamps,
     SyncFiles,
     /// After the syncs, because the header allows the log to be overwritten.
@@ -222,6 +223,7 @@ impl Checkpoint {
                 self.add_operation(Stage::MoveStamps, write);
             }
             let write = build_stamp_write(hasher, file, block_count, self.header.stamp, false);
+            self.add_operation(Stage::SyncBlocks, Operation::Sync(file));
             self.add_operation(Stage::WriteStamps, write);
         }
         self.add_operation(Stage::SyncFiles, Operation::Sync(file));

@@ -8,21 +8,24 @@ use std::{
     time::{Duration, Instant},
 };
 
-use mirrorvol_api::{cluster::ClusterStatus, volume::VolumeStatus};
+use mirrorvol_api::{ClusterStatus, VolumeStatus};
 use rustix::process::Signal;
 use serde::Serialize;
 
 pub use self::plot::draw_plot;
 use crate::{
     load::{LoadConfig, LoadError, LoadRun, Target},
-    local_cluster::{AUDIT_MISMATCH_METRIC, ClusterError, LocalCluster, RESYNC_BYTES_METRIC, Topology, compare_images},
+    local_cluster::{
+        AUDIT_MISMATCH_METRIC, ClusterError, LocalCluster, RESYNC_BYTES_METRIC, Topology,
+        compare_images,
+    },
     report::{INTERVAL_MS, Operation, Report, Summary, get_unix_ms},
 };
 
 const FAILED_RACK: &str = "rack-0";
 /// The volumes with a replica in the failed rack. Every figure is for these alone.
 pub const AFFECTED_GROUP: &str = "affected";
-const EJECTION_METRIC: &str = "mirrorvol_volume_events_total{event=\"ejected\"}";
+const EJECTION_METRIC: &str = "mirrorvol_volume_events_total{kind=\"replica_ejected\"}";
 /// The length of the failure phase, and of the recovered phase.
 const TRANSITION_DURATION: Duration = Duration::from_secs(2);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -106,7 +109,10 @@ pub struct Runner<'a> {
 }
 
 fn is_affected(volume: &VolumeStatus) -> bool {
-    volume.replicas.iter().any(|replica| replica.rack.as_ref().is_some_and(|rack| rack.as_str() == FAILED_RACK))
+    volume
+        .replicas
+        .iter()
+        .any(|replica| replica.rack.as_ref().is_some_and(|rack| rack.as_str() == FAILED_RACK))
 }
 
 impl Runner<'_> {
@@ -114,14 +120,19 @@ impl Runner<'_> {
     pub fn run_scenario(&self) -> Result<Outcome, ScenarioError> {
         let Self { scenario, cluster, narrate, .. } = self;
         let targets = self.create_targets()?;
-        let affected_volume_count = targets.iter().filter(|target| target.group == AFFECTED_GROUP).count();
+        let affected_volume_count =
+            targets.iter().filter(|target| target.group == AFFECTED_GROUP).count();
         if affected_volume_count == 0 {
             return Err(ScenarioError::NoAffectedVolume);
         }
         narrate(format!("Created {} volumes. Connecting over NBD.", targets.len()));
         let load = LoadRun::start(&targets, &scenario.load)?;
         let take_changed_bytes = || -> u64 {
-            let affected = load.get_verifiers().iter().zip(&targets).filter(|(_, target)| target.group == AFFECTED_GROUP);
+            let affected = load
+                .get_verifiers()
+                .iter()
+                .zip(&targets)
+                .filter(|(_, target)| target.group == AFFECTED_GROUP);
             affected.map(|(verifier, _)| verifier.lock().take_changed_bytes()).sum()
         };
         let healthy_ms = get_unix_ms();
@@ -132,21 +143,30 @@ impl Runner<'_> {
         let failure_ms = self.begin_phase()?;
         take_changed_bytes();
         self.fail_rack()?;
-        narrate(format!("{FAILED_RACK} is down. {affected_volume_count} volumes continue on two replicas."));
+        narrate(format!(
+            "{FAILED_RACK} is down. {affected_volume_count} volumes continue on two replicas."
+        ));
         let transition = TRANSITION_DURATION.min(scenario.outage_duration / 2);
         self.sleep_for(transition)?;
         let degraded_ms = self.begin_phase()?;
         self.sleep_for(scenario.outage_duration - transition)?;
 
-        narrate(format!("{FAILED_RACK} returns. Its replicas are classified by lineage and resynced."));
+        narrate(format!(
+            "{FAILED_RACK} returns. Its replicas are classified by lineage and resynced."
+        ));
         let resync_ms = self.begin_phase()?;
         let changed_bytes = take_changed_bytes();
         let returned_at = Instant::now();
         self.restore_rack()?;
         // A restart resets the counter, and a pause does not.
-        let resync_samples = self.observe_resync(if scenario.failure == FailureKind::Stop { initial_bytes } else { 0 })?;
+        let resync_samples = self.observe_resync(if scenario.failure == FailureKind::Stop {
+            initial_bytes
+        } else {
+            0
+        })?;
         let last_sample = resync_samples[resync_samples.len() - 1];
-        let redundancy_seconds = (last_sample.out_of_sync_replica_count == 0).then(|| returned_at.elapsed().as_secs_f64());
+        let redundancy_seconds = (last_sample.out_of_sync_replica_count == 0)
+            .then(|| returned_at.elapsed().as_secs_f64());
         let recovered_ms = self.begin_phase()?;
         self.sleep_for(TRANSITION_DURATION)?;
         let end_ms = self.begin_phase()?;
@@ -160,7 +180,10 @@ impl Runner<'_> {
         let audit_mismatch_count = self.sum_metric("node", AUDIT_MISMATCH_METRIC)?;
         let volumes = self.wait_for_final_volumes()?;
         cluster.control_processes("stop", &["node"])?;
-        let differences = volumes.iter().filter(|volume| is_affected(volume)).filter_map(|volume| compare_images(volume).err());
+        let differences = volumes
+            .iter()
+            .filter(|volume| is_affected(volume))
+            .filter_map(|volume| compare_images(volume).err());
 
         let phases = [
             ("healthy", healthy_ms..failure_ms),
@@ -170,8 +193,14 @@ impl Runner<'_> {
             ("recovered", recovered_ms..end_ms),
         ];
         let phases = phases.map(|(name, window_unix_ms)| {
-            let summarize = |operation| report.summarize(&window_unix_ms, Some(AFFECTED_GROUP), operation);
-            Phase { name, write: summarize(Operation::Write), read: summarize(Operation::Read), window_unix_ms }
+            let summarize =
+                |operation| report.summarize(&window_unix_ms, Some(AFFECTED_GROUP), operation);
+            Phase {
+                name,
+                write: summarize(Operation::Write),
+                read: summarize(Operation::Read),
+                window_unix_ms,
+            }
         });
         Ok(Outcome {
             scenario: (*scenario).clone(),
@@ -189,7 +218,8 @@ impl Runner<'_> {
     }
 
     fn create_targets(&self) -> Result<Vec<Target>, ClusterError> {
-        let names: Vec<_> = (0..self.scenario.volume_count).map(|index| format!("vm-{index}")).collect();
+        let names: Vec<_> =
+            (0..self.scenario.volume_count).map(|index| format!("vm-{index}")).collect();
         self.cluster.create_volumes(&names, self.scenario.volume_bytes)?;
         let volumes: Vec<VolumeStatus> = self.cluster.query_json(&["volume", "list"])?;
         let gateways = self.cluster.select_processes("gateway");
@@ -214,8 +244,14 @@ impl Runner<'_> {
 
     fn restore_rack(&self) -> Result<(), ClusterError> {
         match self.scenario.failure {
-            FailureKind::Stop => self.cluster.select_processes(FAILED_RACK).iter().try_for_each(|node| node.send_signal(Signal::CONT)),
-            FailureKind::Kill | FailureKind::Wipe => self.cluster.control_processes("start", &[FAILED_RACK]),
+            FailureKind::Stop => self
+                .cluster
+                .select_processes(FAILED_RACK)
+                .iter()
+                .try_for_each(|node| node.send_signal(Signal::CONT)),
+            FailureKind::Kill | FailureKind::Wipe => {
+                self.cluster.control_processes("start", &[FAILED_RACK])
+            }
         }
     }
 
@@ -226,12 +262,21 @@ impl Runner<'_> {
         let mut samples = Vec::new();
         loop {
             let out_of_sync_replica_count = self.count_out_of_sync_replicas()?;
-            let received_bytes = self.sum_metric(FAILED_RACK, RESYNC_BYTES_METRIC)?.saturating_sub(initial_bytes);
-            samples.push(ResyncSample { unix_ms: get_unix_ms(), out_of_sync_replica_count, received_bytes });
-            let is_finished = out_of_sync_replica_count == 0 || started_at.elapsed() > self.scenario.resync_timeout;
+            let received_bytes =
+                self.sum_metric(FAILED_RACK, RESYNC_BYTES_METRIC)?.saturating_sub(initial_bytes);
+            samples.push(ResyncSample {
+                unix_ms: get_unix_ms(),
+                out_of_sync_replica_count,
+                received_bytes,
+            });
+            let is_finished = out_of_sync_replica_count == 0
+                || started_at.elapsed() > self.scenario.resync_timeout;
             if is_finished || Instant::now() >= next_narration {
                 next_narration += Duration::from_secs(1);
-                (self.narrate)(format!("  {out_of_sync_replica_count} replicas out of sync, {} MiB copied", received_bytes >> 20));
+                (self.narrate)(format!(
+                    "  {out_of_sync_replica_count} replicas out of sync, {} MiB copied",
+                    received_bytes >> 20
+                ));
             }
             if is_finished {
                 return Ok(samples);
@@ -242,7 +287,11 @@ impl Runner<'_> {
 
     fn count_out_of_sync_replicas(&self) -> Result<usize, ClusterError> {
         let status: ClusterStatus = self.cluster.query_json(&["cluster", "status"])?;
-        Ok(status.racks.iter().map(|rack| rack.replica_count.saturating_sub(rack.in_sync_replica_count)).sum())
+        Ok(status
+            .racks
+            .iter()
+            .map(|rack| rack.replica_count.saturating_sub(rack.in_sync_replica_count))
+            .sum())
     }
 
     /// A replica that was ejected late in the run must catch up before the images are compared.
@@ -255,7 +304,11 @@ impl Runner<'_> {
     }
 
     fn sum_metric(&self, selector: &str, metric: &str) -> Result<u64, ClusterError> {
-        self.cluster.select_processes(selector).iter().map(|process| process.read_metric(metric)).sum()
+        self.cluster
+            .select_processes(selector)
+            .iter()
+            .map(|process| process.read_metric(metric))
+            .sum()
     }
 
     /// Returns the start of the next report interval, shortly after it. The delay keeps requests

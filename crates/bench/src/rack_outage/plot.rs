@@ -30,7 +30,9 @@ struct Timeline {
 impl Timeline {
     fn new(outcome: &Outcome) -> Self {
         let start_unix_ms = outcome.phases[0].window_unix_ms.start;
-        let [failure, resync, recovered, end] = [0, 2, 3, 4].map(|index| (outcome.phases[index].window_unix_ms.end - start_unix_ms) as f64 / 1000.0);
+        let [failure, resync, recovered, end] = [0, 2, 3, 4].map(|index| {
+            (outcome.phases[index].window_unix_ms.end - start_unix_ms) as f64 / 1000.0
+        });
         Self { start_unix_ms, failure, resync, recovered, end }
     }
 
@@ -51,7 +53,10 @@ pub fn draw_plot(outcome: &Outcome) -> Result<String, PlotError> {
     {
         let root = SVGBackend::with_string(&mut svg, (960, 600)).into_drawing_area();
         root.fill(&WHITE)?;
-        let title = format!("Rack outage: {} affected volumes, {:.0} writes/s", outcome.affected_volume_count, outcome.phases[0].write.requests_per_second);
+        let title = format!(
+            "Rack outage: {} affected volumes, {:.0} writes/s",
+            outcome.affected_volume_count, outcome.phases[0].write.requests_per_second
+        );
         let (upper, lower) = root.titled(&title, ("sans-serif", 22))?.split_vertically(340);
         let timeline = Timeline::new(outcome);
         draw_latency(&upper, outcome, &timeline)?;
@@ -76,51 +81,116 @@ fn draw_latency(area: &Area, outcome: &Outcome, timeline: &Timeline) -> Result<(
     let summaries: Vec<_> = (window.start.next_multiple_of(WINDOW_MS)..window.end)
         .step_by(WINDOW_MS as usize)
         .map(|start_ms| {
-            let summary = outcome.report.summarize(&(start_ms..start_ms + WINDOW_MS), Some(AFFECTED_GROUP), Operation::Write);
+            let summary = outcome.report.summarize(
+                &(start_ms..start_ms + WINDOW_MS),
+                Some(AFFECTED_GROUP),
+                Operation::Write,
+            );
             (timeline.get_seconds(start_ms + WINDOW_MS / 2), summary)
         })
         .filter(|(seconds, summary)| *seconds <= timeline.end && summary.max_ms > 0.0)
         .collect();
-    let latencies = summaries.iter().map(|(_, summary)| summary.max_ms).filter(|latency_ms| latency_ms.is_finite());
+    let latencies = summaries
+        .iter()
+        .map(|(_, summary)| summary.max_ms)
+        .filter(|latency_ms| latency_ms.is_finite());
     let top_ms = latencies.fold(GOAL_MS, f64::max) * 4.0;
 
-    let mut chart = create_chart_builder(area).x_label_area_size(24).build_cartesian_2d(0.0..timeline.end, (MIN_LATENCY_MS..top_ms).log_scale())?;
+    let mut chart = create_chart_builder(area)
+        .x_label_area_size(24)
+        .build_cartesian_2d(0.0..timeline.end, (MIN_LATENCY_MS..top_ms).log_scale())?;
     chart.draw_series(timeline.get_shading(MIN_LATENCY_MS, top_ms))?;
     let format_tick = |value: &f64| format!("{}", (value * 10.0).round() / 10.0);
-    chart.configure_mesh().max_light_lines(0).bold_line_style(BLACK.mix(0.1)).label_style(FONT).x_label_formatter(&format_tick).y_label_formatter(&format_tick).y_desc("write latency (ms)").draw()?;
+    chart
+        .configure_mesh()
+        .max_light_lines(0)
+        .bold_line_style(BLACK.mix(0.1))
+        .label_style(FONT)
+        .x_label_formatter(&format_tick)
+        .y_label_formatter(&format_tick)
+        .y_desc("write latency (ms)")
+        .draw()?;
     for (label, seconds) in [(" rack down", timeline.failure), (" resync", timeline.resync)] {
         chart.draw_series([Text::new(label, (seconds, top_ms * 0.85), FONT)])?;
     }
     let get_points = |select: fn(&crate::report::Summary) -> f64| -> Vec<_> {
-        summaries.iter().map(|(seconds, summary)| (*seconds, select(summary).clamp(MIN_LATENCY_MS, top_ms))).collect()
+        summaries
+            .iter()
+            .map(|(seconds, summary)| (*seconds, select(summary).clamp(MIN_LATENCY_MS, top_ms)))
+            .collect()
     };
     for (label, color, width, points) in [
         ("maximum", SECONDARY_COLOR, 1, get_points(|summary| summary.max_ms)),
         ("p99 goal", ACCENT_COLOR, 1, vec![(0.0, GOAL_MS), (timeline.end, GOAL_MS)]),
         ("p99 per 0.5 s", PRIMARY_COLOR, 2, get_points(|summary| summary.p99_ms)),
     ] {
-        chart.draw_series(LineSeries::new(points, color.stroke_width(width)))?.label(label).legend(draw_legend_line(color));
+        chart
+            .draw_series(LineSeries::new(points, color.stroke_width(width)))?
+            .label(label)
+            .legend(draw_legend_line(color));
     }
-    chart.configure_series_labels().position(SeriesLabelPosition::LowerLeft).label_font(FONT).background_style(WHITE.mix(0.8)).draw()
+    chart
+        .configure_series_labels()
+        .position(SeriesLabelPosition::LowerLeft)
+        .label_font(FONT)
+        .background_style(WHITE.mix(0.8))
+        .draw()
 }
 
-fn draw_remaining_work(area: &Area, outcome: &Outcome, timeline: &Timeline) -> Result<(), PlotError> {
-    let mut chart = create_chart_builder(area).x_label_area_size(48).build_cartesian_2d(0.0..timeline.end, 0.0..105.0)?;
+fn draw_remaining_work(
+    area: &Area,
+    outcome: &Outcome,
+    timeline: &Timeline,
+) -> Result<(), PlotError> {
+    let mut chart = create_chart_builder(area)
+        .x_label_area_size(48)
+        .build_cartesian_2d(0.0..timeline.end, 0.0..105.0)?;
     chart.draw_series(timeline.get_shading(0.0, 105.0))?;
     let format_tick = |value: &f64| format!("{value}");
-    chart.configure_mesh().max_light_lines(0).bold_line_style(BLACK.mix(0.1)).label_style(FONT).y_labels(6).x_label_formatter(&format_tick).y_label_formatter(&format_tick).x_desc("time (s)").y_desc("remaining (%)").draw()?;
+    chart
+        .configure_mesh()
+        .max_light_lines(0)
+        .bold_line_style(BLACK.mix(0.1))
+        .label_style(FONT)
+        .y_labels(6)
+        .x_label_formatter(&format_tick)
+        .y_label_formatter(&format_tick)
+        .x_desc("time (s)")
+        .y_desc("remaining (%)")
+        .draw()?;
 
-    let (mut replica_points, mut byte_points) = (vec![(timeline.resync, 100.0)], vec![(timeline.resync, 100.0)]);
+    let (mut replica_points, mut byte_points) =
+        (vec![(timeline.resync, 100.0)], vec![(timeline.resync, 100.0)]);
     for sample in &outcome.resync_samples {
-        let get_point = |part: u64, total: u64| (timeline.get_seconds(sample.unix_ms), 100.0 * part as f64 / total.max(1) as f64);
-        replica_points.push(get_point(sample.out_of_sync_replica_count as u64, outcome.affected_volume_count as u64));
-        byte_points.push(get_point(outcome.copied_bytes.saturating_sub(sample.received_bytes), outcome.copied_bytes));
+        let get_point = |part: u64, total: u64| {
+            (timeline.get_seconds(sample.unix_ms), 100.0 * part as f64 / total.max(1) as f64)
+        };
+        replica_points.push(get_point(
+            sample.out_of_sync_replica_count as u64,
+            outcome.affected_volume_count as u64,
+        ));
+        byte_points.push(get_point(
+            outcome.copied_bytes.saturating_sub(sample.received_bytes),
+            outcome.copied_bytes,
+        ));
     }
     for (label, color, points) in [
-        (format!("of {} replicas to resync", outcome.affected_volume_count), PRIMARY_COLOR, replica_points),
+        (
+            format!("of {} replicas to resync", outcome.affected_volume_count),
+            PRIMARY_COLOR,
+            replica_points,
+        ),
         (format!("of {} MiB to copy", outcome.copied_bytes >> 20), ACCENT_COLOR, byte_points),
     ] {
-        chart.draw_series(LineSeries::new(points, color.stroke_width(2)))?.label(label).legend(draw_legend_line(color));
+        chart
+            .draw_series(LineSeries::new(points, color.stroke_width(2)))?
+            .label(label)
+            .legend(draw_legend_line(color));
     }
-    chart.configure_series_labels().position(SeriesLabelPosition::LowerLeft).label_font(FONT).background_style(WHITE.mix(0.8)).draw()
+    chart
+        .configure_series_labels()
+        .position(SeriesLabelPosition::LowerLeft)
+        .label_font(FONT)
+        .background_style(WHITE.mix(0.8))
+        .draw()
 }

@@ -12,10 +12,11 @@ use mirrorvol_bench::{
     report::{FORMAT_VERSION, Report},
     verifier::InitialContent,
 };
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use tokio::task::block_in_place;
 
-use self::{output::OutputOptions, workload::{Preset, WorkloadOptions}};
+use self::{
+    output::OutputOptions,
+    workload::{Preset, WorkloadOptions},
+};
 
 /// Generate load on NBD servers, verify every read and report latency
 #[derive(clap::Args)]
@@ -80,9 +81,6 @@ struct ReportOptions {
 }
 
 pub async fn run_command(options: Options, is_json: bool) -> Result<()> {
-    // Each volume needs a descriptor, and the usual soft limit is 1,024.
-    let limit = getrlimit(Resource::Nofile);
-    setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit })?;
     match options.command {
         None => run_load(options.load, is_json).await,
         Some(Command::RackOutage(options)) => rack_outage::run_command(*options, is_json).await,
@@ -91,22 +89,30 @@ pub async fn run_command(options: Options, is_json: bool) -> Result<()> {
 }
 
 fn parse_target(text: &str) -> Result<Target> {
-    let (group, uri) = text.split_once('=').filter(|(group, _)| !group.contains(':')).unwrap_or(("default", text));
+    let (group, uri) =
+        text.split_once('=').filter(|(group, _)| !group.contains(':')).unwrap_or(("default", text));
     ensure!(group != output::TOTAL_GROUP, "the group name {group:?} is reserved for the total");
     Ok(Target { uri: uri.parse()?, group: group.to_owned() })
 }
 
 async fn run_load(mut options: LoadOptions, is_json: bool) -> Result<()> {
     if let Some(path) = &options.uri_file {
-        let text = fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
+        let text =
+            fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
         for line in text.lines().map(str::trim).filter(|line| !line.is_empty()) {
             options.targets.push(parse_target(line)?);
         }
     }
-    let initial_content = if options.expect_zeros { InitialContent::Zeros } else { InitialContent::Unknown };
-    let config = options.workload.build_config(options.preset, options.rate, initial_content, options.read_back);
+    let initial_content =
+        if options.expect_zeros { InitialContent::Zeros } else { InitialContent::Unknown };
+    let config = options.workload.build_config(
+        options.preset,
+        options.rate,
+        initial_content,
+        options.read_back,
+    );
     let output = options.output.open_output(is_json)?;
-    let run = block_in_place(|| LoadRun::start(&options.targets, &config))?;
+    let run = LoadRun::start(&options.targets, &config)?;
     tokio::select! {
         () = tokio::time::sleep(options.duration) => {}
         result = tokio::signal::ctrl_c() => result?,
@@ -121,16 +127,26 @@ async fn run_load(mut options: LoadOptions, is_json: bool) -> Result<()> {
 fn merge_reports(options: &ReportOptions, is_json: bool) -> Result<()> {
     let read_report = |path: &PathBuf| -> Result<Report> {
         let report: Report = serde_json::from_slice(&fs::read(path)?)?;
-        ensure!(report.format_version == FORMAT_VERSION, "format_version {} is not {FORMAT_VERSION}", report.format_version);
+        ensure!(
+            report.format_version == FORMAT_VERSION,
+            "format_version {} is not {FORMAT_VERSION}",
+            report.format_version
+        );
         Ok(report)
     };
-    let mut reports = (options.files.iter()).map(|path| read_report(path).with_context(|| format!("cannot read the report {}", path.display())));
+    let mut reports = (options.files.iter()).map(|path| {
+        read_report(path).with_context(|| format!("cannot read the report {}", path.display()))
+    });
     let mut total = reports.next().context("no report was given")??;
     for report in reports {
         total.merge(report?);
     }
     let run_window = &total.window_unix_ms;
-    let window = options.from.max(run_window.start)..options.to.unwrap_or(u64::MAX).min(run_window.end);
-    ensure!(!window.is_empty(), "--from and --to select nothing of the run, which covers Unix milliseconds {run_window:?}");
+    let window =
+        options.from.max(run_window.start)..options.to.unwrap_or(u64::MAX).min(run_window.end);
+    ensure!(
+        !window.is_empty(),
+        "--from and --to select nothing of the run, which covers Unix milliseconds {run_window:?}"
+    );
     options.output.open_output(is_json)?.write_report(&total, window)
 }

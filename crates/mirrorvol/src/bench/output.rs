@@ -49,8 +49,14 @@ struct Document<'a> {
 impl OutputOptions {
     /// Creates the file at once, so that a bad path does not cost a run.
     pub fn open_output(&self, is_json: bool) -> Result<Output> {
-        let create_file = |path: &PathBuf| File::create(path).with_context(|| format!("cannot create {}", path.display()));
-        Ok(Output { file: self.output.as_ref().map(create_file).transpose()?, has_second_rows: self.per_second, is_json })
+        let create_file = |path: &PathBuf| {
+            File::create(path).with_context(|| format!("cannot create {}", path.display()))
+        };
+        Ok(Output {
+            file: self.output.as_ref().map(create_file).transpose()?,
+            has_second_rows: self.per_second,
+            is_json,
+        })
     }
 }
 
@@ -60,10 +66,26 @@ impl Output {
         let series = report.list_series();
         let summary = summarize_series(report, &series, &window_unix_ms);
         let seconds = (window_unix_ms.start / 1000..window_unix_ms.end.div_ceil(1000))
-            .map(|second| (second * 1000, summarize_series(report, &series, &((second * 1000).max(window_unix_ms.start)..(second * 1000 + 1000).min(window_unix_ms.end)))))
+            .map(|second| {
+                (
+                    second * 1000,
+                    summarize_series(
+                        report,
+                        &series,
+                        &((second * 1000).max(window_unix_ms.start)
+                            ..(second * 1000 + 1000).min(window_unix_ms.end)),
+                    ),
+                )
+            })
             .collect();
-        let scheduling_lag_p99_ms = report.get_scheduling_lag(&window_unix_ms).get_quantile_ms(0.99);
-        let json = serde_json::to_string(&Document { summary: &summary, scheduling_lag_p99_ms, seconds: &seconds, report })?;
+        let scheduling_lag_p99_ms =
+            report.get_scheduling_lag(&window_unix_ms).get_quantile_ms(0.99);
+        let json = serde_json::to_string(&Document {
+            summary: &summary,
+            scheduling_lag_p99_ms,
+            seconds: &seconds,
+            report,
+        })?;
         if let Some(mut file) = self.file {
             writeln!(file, "{json}").context("cannot write the --output file")?;
         }
@@ -77,29 +99,46 @@ impl Output {
                 rows.extend(label_summaries(&format!("{} ", unix_ms / 1000), summaries));
             }
             rows.extend(label_summaries("", &summary));
-            writeln!(stdout, "{}\n{}", format_summaries(rows), describe_verification(report, &window_unix_ms))?;
+            writeln!(
+                stdout,
+                "{}\n{}",
+                format_summaries(rows),
+                describe_verification(report, &window_unix_ms)
+            )?;
         }
         Ok(report.check_success()?)
     }
 }
 
 /// Lists single groups only if there are several.
-fn summarize_series<'a>(report: &Report, series: &[(&'a str, Operation)], window_unix_ms: &Range<u64>) -> Summaries<'a> {
+fn summarize_series<'a>(
+    report: &Report,
+    series: &[(&'a str, Operation)],
+    window_unix_ms: &Range<u64>,
+) -> Summaries<'a> {
     let has_several_groups = series.iter().any(|(group, _)| *group != series[0].0);
     let mut summaries = Summaries::new();
     for &(group, operation) in series {
         let total = summaries.entry(TOTAL_GROUP).or_default().entry(operation);
         total.or_insert_with(|| report.summarize(window_unix_ms, None, operation));
         if has_several_groups {
-            summaries.entry(group).or_default().insert(operation, report.summarize(window_unix_ms, Some(group), operation));
+            summaries
+                .entry(group)
+                .or_default()
+                .insert(operation, report.summarize(window_unix_ms, Some(group), operation));
         }
     }
     summaries
 }
 
-fn label_summaries<'a>(prefix: &str, summaries: &'a Summaries) -> Vec<(String, Operation, &'a Summary)> {
+fn label_summaries<'a>(
+    prefix: &str,
+    summaries: &'a Summaries,
+) -> Vec<(String, Operation, &'a Summary)> {
     let rows = summaries.iter().flat_map(|(group, operations)| {
-        operations.iter().map(move |(operation, summary)| (format!("{prefix}{group}"), *operation, summary))
+        operations
+            .iter()
+            .map(move |(operation, summary)| (format!("{prefix}{group}"), *operation, summary))
     });
     rows.collect()
 }
@@ -107,8 +146,20 @@ fn label_summaries<'a>(prefix: &str, summaries: &'a Summaries) -> Vec<(String, O
 /// Formats one row for each labeled summary.
 pub fn format_summaries(rows: Vec<(String, Operation, &Summary)>) -> String {
     let mut table = Table::new();
-    table.load_preset(presets::NOTHING);
-    table.set_header(["", "", "req/s", "MiB/s", "p50 ms", "p99 ms", "p99.9 ms", "max ms", "worst 1 s p99", "stall ms", "failed"]);
+    table.load_style(presets::NOTHING);
+    table.set_header([
+        "",
+        "",
+        "req/s",
+        "MiB/s",
+        "p50 ms",
+        "p99 ms",
+        "p99.9 ms",
+        "max ms",
+        "worst 1 s p99",
+        "stall ms",
+        "failed",
+    ]);
     for (label, operation, summary) in rows {
         let mut row = vec![
             label,
@@ -116,12 +167,22 @@ pub fn format_summaries(rows: Vec<(String, Operation, &Summary)>) -> String {
             format!("{:.0}", summary.requests_per_second),
             format!("{:.1}", summary.bytes_per_second / f64::from(1 << 20)),
         ];
-        let latencies = [summary.p50_ms, summary.p99_ms, summary.p999_ms, summary.max_ms, summary.worst_second_p99_ms, summary.longest_stall_ms];
+        let latencies = [
+            summary.p50_ms,
+            summary.p99_ms,
+            summary.p999_ms,
+            summary.max_ms,
+            summary.worst_second_p99_ms,
+            summary.longest_stall_ms,
+        ];
         row.extend(latencies.map(|latency_ms| format!("{latency_ms:.2}")));
         row.push(summary.failed_count.to_string());
         table.add_row(row);
     }
-    table.column_iter_mut().skip(2).for_each(|column| column.set_cell_alignment(CellAlignment::Right));
+    table
+        .column_iter_mut()
+        .skip(2)
+        .for_each(|column| column.set_cell_alignment(CellAlignment::Right));
     table.trim_fmt()
 }
 
@@ -137,7 +198,10 @@ pub fn describe_verification(report: &Report, window_unix_ms: &Range<u64>) -> St
         report.read_back_bytes >> 20,
     );
     if report.unverified_sector_count > 0 {
-        text += &format!("\n{} sectors were read before their first write and not verified; use --prefill or --expect-zeros.", report.unverified_sector_count);
+        text += &format!(
+            "\n{} sectors were read before their first write and not verified; use --prefill or --expect-zeros.",
+            report.unverified_sector_count
+        );
     }
     text
 }

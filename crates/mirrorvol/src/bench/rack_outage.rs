@@ -4,7 +4,10 @@ use std::{
     env, fs,
     io::{self, Write},
     path::{Path, PathBuf},
-    sync::{Arc, atomic::{AtomicBool, Ordering}},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
     time::{Duration, Instant},
 };
 
@@ -94,9 +97,11 @@ pub async fn run_command(options: Options, is_json: bool) -> Result<()> {
             is_interrupted.store(true, Ordering::Relaxed);
         });
     }
-    let directory = &options.output_dir;
-    fs::create_dir_all(directory).with_context(|| format!("cannot create {}", directory.display()))?;
-    let outcome = tokio::task::block_in_place(|| run_scenario(&options, &is_interrupted))?;
+    let directory = &options.output_dir.clone();
+    fs::create_dir_all(directory)
+        .with_context(|| format!("cannot create {}", directory.display()))?;
+    let outcome =
+        tokio::task::spawn_blocking(move || run_scenario(&options, &is_interrupted)).await??;
 
     let json = serde_json::to_string(&outcome)?;
     fs::write(directory.join("result.json"), &json)?;
@@ -104,9 +109,17 @@ pub async fn run_command(options: Options, is_json: bool) -> Result<()> {
     writeln!(io::stdout(), "{}", if is_json { json } else { format_outcome(&outcome, directory) })?;
 
     outcome.report.check_success()?;
-    ensure!(outcome.redundancy_seconds.is_some(), "the resync exceeded --resync-timeout; see the logs in {}", directory.display());
+    ensure!(
+        outcome.redundancy_seconds.is_some(),
+        "the resync exceeded --resync-timeout; see the logs in {}",
+        directory.display()
+    );
     ensure!(outcome.image_differences.is_empty(), "{}", outcome.image_differences.join("\n"));
-    ensure!(outcome.audit_mismatch_count == 0, "the bitmap audit found {} differing blocks", outcome.audit_mismatch_count);
+    ensure!(
+        outcome.audit_mismatch_count == 0,
+        "the bitmap audit found {} differing blocks",
+        outcome.audit_mismatch_count
+    );
     Ok(())
 }
 
@@ -120,7 +133,12 @@ fn run_scenario(options: &Options, is_interrupted: &AtomicBool) -> Result<Outcom
         },
         volume_count: options.volumes.into(),
         volume_bytes: options.size,
-        load: options.workload.build_config(options.preset, Some(options.rate), InitialContent::Zeros, true),
+        load: options.workload.build_config(
+            options.preset,
+            Some(options.rate),
+            InitialContent::Zeros,
+            true,
+        ),
         failure: match options.failure {
             Failure::Kill => FailureKind::Kill,
             Failure::Stop => FailureKind::Stop,
@@ -132,13 +150,24 @@ fn run_scenario(options: &Options, is_interrupted: &AtomicBool) -> Result<Outcom
     };
     let started_at = Instant::now();
     let narrate = |sentence| eprintln!("[{:5.1} s] {sentence}", started_at.elapsed().as_secs_f64());
-    narrate(format!("Starting {} racks of {} nodes, with etcd, a controller and the gateways.", options.racks, options.nodes_per_rack));
+    narrate(format!(
+        "Starting {} racks of {} nodes, with etcd, a controller and the gateways.",
+        options.racks, options.nodes_per_rack
+    ));
 
     let parent = options.dir.clone().unwrap_or_else(env::temp_dir);
-    let directory = TempDir::with_prefix_in("mirrorvol-", &parent).with_context(|| format!("cannot create a directory in {}", parent.display()))?;
+    let directory = TempDir::with_prefix_in("mirrorvol-", &parent)
+        .with_context(|| format!("cannot create a directory in {}", parent.display()))?;
     let up_options: Vec<_> = options.local_up_options.iter().map(String::as_str).collect();
-    let cluster = LocalCluster::start(&env::current_exe()?, directory.path(), scenario.topology, &up_options)?;
-    let outcome = Runner { scenario: &scenario, cluster: &cluster, is_interrupted, narrate: &narrate }.run_scenario();
+    let cluster = LocalCluster::start(
+        &env::current_exe()?,
+        directory.path(),
+        scenario.topology,
+        &up_options,
+    )?;
+    let outcome =
+        Runner { scenario: &scenario, cluster: &cluster, is_interrupted, narrate: &narrate }
+            .run_scenario();
     for process in cluster.get_processes() {
         fs::copy(&process.log_file, options.output_dir.join(format!("{}.log", process.name)))?;
     }
@@ -146,9 +175,13 @@ fn run_scenario(options: &Options, is_interrupted: &AtomicBool) -> Result<Outcom
 }
 
 fn format_outcome(outcome: &Outcome, directory: &Path) -> String {
-    let writes = outcome.phases.iter().map(|phase| (phase.name.to_owned(), Operation::Write, &phase.write));
-    let reads = outcome.phases.iter().map(|phase| (phase.name.to_owned(), Operation::Read, &phase.read));
-    let rows = writes.chain(reads).filter(|(_, _, summary)| summary.completed_count + summary.failed_count > 0);
+    let writes =
+        outcome.phases.iter().map(|phase| (phase.name.to_owned(), Operation::Write, &phase.write));
+    let reads =
+        outcome.phases.iter().map(|phase| (phase.name.to_owned(), Operation::Read, &phase.read));
+    let rows = writes
+        .chain(reads)
+        .filter(|(_, _, summary)| summary.completed_count + summary.failed_count > 0);
     let to_mib = |bytes: u64| bytes as f64 / f64::from(1 << 20);
     let volume_count = outcome.affected_volume_count;
     [
@@ -156,7 +189,10 @@ fn format_outcome(outcome: &Outcome, directory: &Path) -> String {
         format_summaries(rows.collect()),
         describe_verification(&outcome.report, &outcome.report.window_unix_ms),
         match outcome.redundancy_seconds {
-            Some(seconds) => format!("Full redundancy {seconds:.1} s after the rack returned. Ejections: {}.", outcome.ejection_count),
+            Some(seconds) => format!(
+                "Full redundancy {seconds:.1} s after the rack returned. Ejections: {}.",
+                outcome.ejection_count
+            ),
             None => "Full redundancy was not reached.".to_owned(),
         },
         format!(
@@ -165,7 +201,10 @@ fn format_outcome(outcome: &Outcome, directory: &Path) -> String {
             to_mib(outcome.changed_bytes),
             outcome.copied_bytes as f64 / outcome.changed_bytes.max(1) as f64,
         ),
-        format!("Images: all replicas are identical in {} of {volume_count} volumes.", volume_count - outcome.image_differences.len()),
+        format!(
+            "Images: all replicas are identical in {} of {volume_count} volumes.",
+            volume_count - outcome.image_differences.len()
+        ),
         format!("Plot: {}", directory.join("plot.svg").display()),
     ]
     .join("\n")

@@ -84,18 +84,37 @@ fn parse_weighted_size(text: &str) -> Result<(u32, f64)> {
 
 impl WorkloadOptions {
     /// `initial_content` applies without `--prefill`.
-    pub fn build_config(&self, preset: Preset, rate: Option<f64>, initial_content: InitialContent, reads_back: bool) -> LoadConfig {
+    pub fn build_config(
+        &self,
+        preset: Preset,
+        rate: Option<f64>,
+        initial_content: InitialContent,
+        reads_back: bool,
+    ) -> LoadConfig {
         let (pattern, volume_skew, bursty_share) = match preset {
             Preset::Uniform => (Pattern::default(), 0.0, 0.0),
             Preset::Cloud => {
                 let sizes = [(4, 50.0), (8, 15.0), (16, 10.0), (32, 5.0), (64, 12.0), (128, 8.0)];
                 let sizes = sizes.map(|(size_kib, weight)| (size_kib << 10, weight)).into();
-                (Pattern { sizes, read_share: 0.2, misaligned_share: 0.05, block_skew: 0.9, ..Pattern::default() }, 0.9, 0.2)
+                (
+                    Pattern {
+                        sizes,
+                        read_share: 0.2,
+                        misaligned_share: 0.05,
+                        block_skew: 0.9,
+                        ..Pattern::default()
+                    },
+                    0.9,
+                    0.2,
+                )
             }
         };
         LoadConfig {
             rate,
-            depth: self.depth.or(rate.and(Some(OPEN_LOOP_DEPTH))).unwrap_or(LoadConfig::default().depth),
+            depth: self
+                .depth
+                .or(rate.and(Some(OPEN_LOOP_DEPTH)))
+                .unwrap_or(LoadConfig::default().depth),
             volume_skew: self.volume_skew.unwrap_or(volume_skew),
             bursts: Some(Bursts {
                 volume_share: self.bursty_share.unwrap_or(bursty_share),

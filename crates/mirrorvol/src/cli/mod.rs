@@ -36,7 +36,7 @@ pub struct GlobalOptions {
     cluster: Option<PathBuf>,
     /// Print the result as JSON
     #[arg(long, global = true)]
-    json: bool,
+    pub json: bool,
 }
 
 #[derive(Subcommand)]

@@ -27,14 +27,17 @@ fn kill_and_restart(cluster: &TestCluster, selector: &str, wait_for_progress: &d
 
 #[test]
 fn writes_continue_while_each_rack_is_killed_in_turn() {
-    run_under_load(Topology { nodes_per_rack: 2, ..Topology::default() }, |cluster, wait_for_progress| {
-        for selector in ["node-1-1", "rack-0", "rack-1", "rack-2"] {
-            kill_and_restart(cluster, selector, wait_for_progress);
-            for volume in VOLUMES {
-                cluster.wait_for_state(volume, VolumeState::Healthy);
+    run_under_load(
+        Topology { nodes_per_rack: 2, ..Topology::default() },
+        |cluster, wait_for_progress| {
+            for selector in ["node-1-1", "rack-0", "rack-1", "rack-2"] {
+                kill_and_restart(cluster, selector, wait_for_progress);
+                for volume in VOLUMES {
+                    cluster.wait_for_state(volume, VolumeState::Healthy);
+                }
             }
-        }
-    });
+        },
+    );
 }
 
 #[test]
@@ -70,23 +73,30 @@ fn failover_needs_no_controller() {
 
 #[test]
 fn failover_survives_the_loss_of_any_etcd_member() {
-    run_under_load(Topology { etcd_members: 3, ..Topology::default() }, |cluster, wait_for_progress| {
-        for (member, rack) in [("etcd-0", "rack-0"), ("etcd-1", "rack-1"), ("etcd-2", "rack-2")] {
-            cluster.kill(&[member]);
-            kill_and_restart(cluster, rack, wait_for_progress);
-            cluster.start_processes(&[member]);
-        }
-    });
+    run_under_load(
+        Topology { etcd_members: 3, ..Topology::default() },
+        |cluster, wait_for_progress| {
+            for (member, rack) in [("etcd-0", "rack-0"), ("etcd-1", "rack-1"), ("etcd-2", "rack-2")]
+            {
+                cluster.kill(&[member]);
+                kill_and_restart(cluster, rack, wait_for_progress);
+                cluster.start_processes(&[member]);
+            }
+        },
+    );
 }
 
 #[test]
 fn healthy_volumes_serve_io_without_an_etcd_quorum() {
-    run_under_load(Topology { etcd_members: 3, ..Topology::default() }, |cluster, wait_for_progress| {
-        cluster.kill(&["etcd-0", "etcd-1"]);
-        // About 12 s of traffic, which outlasts every lease.
-        (0..20).for_each(|_| wait_for_progress());
-        cluster.start_processes(&["etcd-0", "etcd-1"]);
-    });
+    run_under_load(
+        Topology { etcd_members: 3, ..Topology::default() },
+        |cluster, wait_for_progress| {
+            cluster.kill(&["etcd-0", "etcd-1"]);
+            // About 12 s of traffic, which outlasts every lease.
+            (0..20).for_each(|_| wait_for_progress());
+            cluster.start_processes(&["etcd-0", "etcd-1"]);
+        },
+    );
 }
 
 #[test]

@@ -1,4 +1,4 @@
 //! Tests against real processes. Each test starts its own cluster through `harness`.
 
 mod crashes;
-mod harness;
+pub mod harness;

@@ -35,9 +35,12 @@ impl TestCluster {
 
     /// Makes one attempt. The history assumes that only `Disk` and `Load` write to the volume.
     pub fn try_attach(&self, gateway: &str, volume: &str) -> Result<Disk, ClientError> {
-        let client = Disk::block_on(Client::connect(&self.get_uri(gateway, volume), Duration::ZERO))?;
-        let create_verifier = || Arc::new(Mutex::new(Verifier::new(fastrand::u64(..), 0, InitialContent::Zeros)));
-        let verifier = self.verifiers.lock().entry(volume.to_owned()).or_insert_with(create_verifier).clone();
+        let client =
+            Disk::block_on(Client::connect(&self.get_uri(gateway, volume), Duration::ZERO))?;
+        let create_verifier =
+            || Arc::new(Mutex::new(Verifier::new(fastrand::u64(..), 0, InitialContent::Zeros)));
+        let verifier =
+            self.verifiers.lock().entry(volume.to_owned()).or_insert_with(create_verifier).clone();
         Ok(Disk { volume: VerifiedVolume { client, verifier } })
     }
 
@@ -52,7 +55,9 @@ impl TestCluster {
 impl Disk {
     #[track_caller]
     pub fn block_on<T>(future: impl Future<Output = T>) -> T {
-        RUNTIME.block_on(async { tokio::time::timeout(TIMEOUT, future).await }).expect("the NBD request hung")
+        RUNTIME
+            .block_on(async { tokio::time::timeout(TIMEOUT, future).await })
+            .expect("the NBD request hung")
     }
 
     /// Writes fresh, self-describing data.
@@ -90,6 +95,7 @@ impl Disk {
     /// Reads without verification.
     #[track_caller]
     pub fn read_range(&self, range: Range<u64>) -> Bytes {
-        Self::block_on(self.volume.client.read(range.start, (range.end - range.start) as u32)).unwrap()
+        Self::block_on(self.volume.client.read(range.start, (range.end - range.start) as u32))
+            .unwrap()
     }
 }

@@ -48,7 +48,8 @@ impl Load {
     #[track_caller]
     pub fn wait_for_progress(&self) {
         let verifiers = self.0.get_verifiers();
-        let get_counts = || verifiers.iter().map(|verifier| verifier.lock().get_acknowledged_write_count());
+        let get_counts =
+            || verifiers.iter().map(|verifier| verifier.lock().get_acknowledged_write_count());
         let share = PROGRESS_WRITE_COUNT.div_ceil(verifiers.len() as u64);
         let target_counts: Vec<_> = get_counts().map(|count| count + share).collect();
         wait_until("every volume acknowledges more writes", || {

@@ -18,7 +18,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-pub use mirrorvol_api::volume::{ReplicaState, ReplicaStatus, VolumeState, VolumeStatus};
+pub use mirrorvol_api::{ReplicaState, ReplicaStatus, VolumeState, VolumeStatus};
 pub use mirrorvol_bench::local_cluster::Topology;
 use mirrorvol_bench::{
     local_cluster::{AUDIT_MISMATCH_METRIC, LocalCluster, compare_images},
@@ -40,12 +40,17 @@ const LOG_TAIL_LINE_COUNT: usize = 25;
 
 /// Polls `probe` until it returns `Ok`. The last `Err` explains a timeout.
 #[track_caller]
-pub fn wait_until<T, E: std::fmt::Debug>(condition: &str, mut probe: impl FnMut() -> Result<T, E>) -> T {
+pub fn wait_until<T, E: std::fmt::Debug>(
+    condition: &str,
+    mut probe: impl FnMut() -> Result<T, E>,
+) -> T {
     let deadline = Instant::now() + TIMEOUT;
     loop {
         match probe() {
             Ok(value) => return value,
-            Err(last) => assert!(Instant::now() < deadline, "timed out until {condition}: {last:#?}"),
+            Err(last) => {
+                assert!(Instant::now() < deadline, "timed out until {condition}: {last:#?}")
+            }
         }
         thread::sleep(POLL_INTERVAL);
     }
@@ -55,8 +60,10 @@ pub fn wait_until<T, E: std::fmt::Debug>(condition: &str, mut probe: impl FnMut(
 #[track_caller]
 pub fn run_program(program: &str, arguments: &[&str]) -> String {
     let output = Command::new(program).args(arguments).output();
-    let output = output.unwrap_or_else(|error| panic!("cannot run {program}: {error}; run scripts/setup"));
-    let (stdout, stderr) = (String::from_utf8_lossy(&output.stdout), String::from_utf8_lossy(&output.stderr));
+    let output =
+        output.unwrap_or_else(|error| panic!("cannot run {program}: {error}; run scripts/setup"));
+    let (stdout, stderr) =
+        (String::from_utf8_lossy(&output.stdout), String::from_utf8_lossy(&output.stderr));
     assert!(output.status.success(), "{program} {arguments:?} failed: {stdout}{stderr}");
     stdout.into_owned()
 }
@@ -76,7 +83,9 @@ pub struct ClusterPermit(());
 impl ClusterPermit {
     pub fn acquire() -> Self {
         let limit = (thread::available_parallelism().unwrap().get() / 4).max(2);
-        *CLUSTER_STOPPED.wait_while(RUNNING_CLUSTER_COUNT.lock().unwrap(), |count| *count >= limit).unwrap() += 1;
+        *CLUSTER_STOPPED
+            .wait_while(RUNNING_CLUSTER_COUNT.lock().unwrap(), |count| *count >= limit)
+            .unwrap() += 1;
         Self(())
     }
 }
@@ -117,7 +126,12 @@ impl TestCluster {
     pub fn start_with_options(topology: Topology, options: &[&str]) -> Self {
         let permit = ClusterPermit::acquire();
         let directory = TempDir::with_prefix("mirrorvol-").unwrap();
-        let cluster = LocalCluster::start(Path::new(BINARY), &directory.path().join("cluster"), topology, options);
+        let cluster = LocalCluster::start(
+            Path::new(BINARY),
+            &directory.path().join("cluster"),
+            topology,
+            options,
+        );
         Self {
             cluster: cluster.unwrap_or_else(|error| panic!("{error}")),
             verifiers: Default::default(),
@@ -144,7 +158,11 @@ impl TestCluster {
     pub fn run_failing(&self, arguments: &[&str]) -> String {
         let output = self.build_command(arguments).output().unwrap();
         let stderr = String::from_utf8_lossy(&output.stderr).into_owned();
-        assert!(matches!(output.status.code(), Some(1 | 2)), "{arguments:?} ended with {}: {stderr}", output.status);
+        assert!(
+            matches!(output.status.code(), Some(1 | 2)),
+            "{arguments:?} ended with {}: {stderr}",
+            output.status
+        );
         stderr
     }
 
@@ -176,11 +194,13 @@ impl TestCluster {
     /// Sends SIGSTOP.
     pub fn pause(&self, selectors: &[&str]) {
         self.check_audit_counters(selectors);
-        self.mark_paused(selectors, true).for_each(|process| process.send_signal(Signal::STOP).unwrap());
+        self.mark_paused(selectors, true)
+            .for_each(|process| process.send_signal(Signal::STOP).unwrap());
     }
 
     pub fn resume(&self, selectors: &[&str]) {
-        self.mark_paused(selectors, false).for_each(|process| process.send_signal(Signal::CONT).unwrap());
+        self.mark_paused(selectors, false)
+            .for_each(|process| process.send_signal(Signal::CONT).unwrap());
     }
 
     #[track_caller]
@@ -193,10 +213,17 @@ impl TestCluster {
     }
 
     #[track_caller]
-    pub fn wait_for_status(&self, volume: &str, condition: &str, predicate: impl Fn(&VolumeStatus) -> bool) -> VolumeStatus {
-        wait_until(&format!("{volume} {condition}"), || match self.query_json(&["volume", "status", volume]) {
-            Ok(status) if predicate(&status) => Ok(status),
-            other => Err(other),
+    pub fn wait_for_status(
+        &self,
+        volume: &str,
+        condition: &str,
+        predicate: impl Fn(&VolumeStatus) -> bool,
+    ) -> VolumeStatus {
+        wait_until(&format!("{volume} {condition}"), || {
+            match self.query_json(&["volume", "status", volume]) {
+                Ok(status) if predicate(&status) => Ok(status),
+                other => Err(other),
+            }
         })
     }
 
@@ -206,9 +233,17 @@ impl TestCluster {
     }
 
     #[track_caller]
-    pub fn wait_for_replica_state(&self, volume: &str, node: &str, state: ReplicaState) -> VolumeStatus {
+    pub fn wait_for_replica_state(
+        &self,
+        volume: &str,
+        node: &str,
+        state: ReplicaState,
+    ) -> VolumeStatus {
         self.wait_for_status(volume, &format!("is {state:?} on {node}"), |status| {
-            status.replicas.iter().any(|replica| replica.node.as_str() == node && replica.state == state)
+            status
+                .replicas
+                .iter()
+                .any(|replica| replica.node.as_str() == node && replica.state == state)
         })
     }
 
@@ -216,7 +251,8 @@ impl TestCluster {
     #[track_caller]
     pub fn assert_images_converge(&self, volumes: &[&str]) {
         let is_converged = |status: &VolumeStatus| {
-            status.state == VolumeState::Healthy && status.replicas.iter().all(|replica| replica.state == ReplicaState::InSync)
+            status.state == VolumeState::Healthy
+                && status.replicas.iter().all(|replica| replica.state == ReplicaState::InSync)
         };
         let mut statuses = Vec::new();
         for volume in volumes {
@@ -228,8 +264,13 @@ impl TestCluster {
         }
     }
 
-    fn mark_paused(&self, selectors: &[&str], is_paused: bool) -> std::vec::IntoIter<&mirrorvol_bench::local_cluster::Process> {
-        let processes: Vec<_> = selectors.iter().flat_map(|selector| self.select_processes(selector)).collect();
+    fn mark_paused(
+        &self,
+        selectors: &[&str],
+        is_paused: bool,
+    ) -> std::vec::IntoIter<&mirrorvol_bench::local_cluster::Process> {
+        let processes: Vec<_> =
+            selectors.iter().flat_map(|selector| self.select_processes(selector)).collect();
         let mut paused = self.paused_processes.lock();
         for process in &processes {
             match is_paused {
@@ -245,13 +286,18 @@ impl TestCluster {
         use mirrorvol_bench::local_cluster::ClusterError;
 
         for process in selectors.iter().flat_map(|selector| self.select_processes(selector)) {
-            if process.role != "node" || self.has_damaged_files || self.paused_processes.lock().contains(&process.name) {
+            if process.role != "node"
+                || self.has_damaged_files
+                || self.paused_processes.lock().contains(&process.name)
+            {
                 continue;
             }
             match process.read_metric(AUDIT_MISMATCH_METRIC) {
                 // The node is down, and was checked before it stopped.
                 Err(ClusterError::Scrape { .. }) => {}
-                count => assert_eq!(count.unwrap(), 0, "{AUDIT_MISMATCH_METRIC} of {}", process.name),
+                count => {
+                    assert_eq!(count.unwrap(), 0, "{AUDIT_MISMATCH_METRIC} of {}", process.name)
+                }
             }
         }
     }
@@ -260,12 +306,19 @@ impl TestCluster {
 impl Drop for TestCluster {
     fn drop(&mut self) {
         let logs = self.get_processes().iter().map(|process| {
-            (&process.name, String::from_utf8_lossy(&fs::read(&process.log_file).unwrap_or_default()).into_owned())
+            (
+                &process.name,
+                String::from_utf8_lossy(&fs::read(&process.log_file).unwrap_or_default())
+                    .into_owned(),
+            )
         });
         if thread::panicking() {
             for (name, log) in logs {
                 let lines: Vec<_> = log.lines().collect();
-                eprintln!("--- {name}\n{}", lines[lines.len().saturating_sub(LOG_TAIL_LINE_COUNT)..].join("\n"));
+                eprintln!(
+                    "--- {name}\n{}",
+                    lines[lines.len().saturating_sub(LOG_TAIL_LINE_COUNT)..].join("\n")
+                );
             }
             return;
         }

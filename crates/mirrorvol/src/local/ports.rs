@@ -1,0 +1,68 @@
+//! TCP ports for local clusters.
+//!
+//! A port must stay free while its process is stopped. So ports are taken from outside the kernel's
+//! ephemeral range, and are recorded in a per-user file for as long as their cluster exists.
+
+use std::{
+    collections::{BTreeMap, HashSet},
+    fs::{self, DirBuilder},
+    net::{Ipv4Addr, TcpListener},
+    os::unix::fs::{DirBuilderExt, MetadataExt},
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, Result, ensure};
+
+use super::manifest::lock_directory;
+
+const FIRST_PORT: u16 = 10_000;
+
+/// Returns a private directory with a short path, which all of this user's clusters share.
+pub fn open_state_directory() -> Result<PathBuf> {
+    let user_id = rustix::process::geteuid().as_raw();
+    let path = PathBuf::from(format!("/var/tmp/mirrorvol-{user_id}"));
+    let created = DirBuilder::new().recursive(true).mode(0o700).create(&path);
+    created.with_context(|| format!("cannot create {path:?}"))?;
+    let metadata = fs::symlink_metadata(&path)?;
+    let is_private = metadata.is_dir() && metadata.uid() == user_id && metadata.mode() & 0o077 == 0;
+    ensure!(is_private, "{path:?} is not a private directory of user {user_id}: remove it");
+    Ok(path)
+}
+
+/// Reserves `count` ports for as long as the path `holder` exists.
+pub fn reserve_ports(holder: &Path, count: usize) -> Result<Vec<u16>> {
+    let state_directory = open_state_directory()?;
+    let _lock = lock_directory(&state_directory)?;
+    let path = state_directory.join("ports.json");
+    // Without the file, only the ports of stopped processes can collide.
+    let mut reservations: BTreeMap<PathBuf, Vec<u16>> =
+        serde_json::from_slice(&fs::read(&path).unwrap_or_default()).unwrap_or_default();
+    reservations.retain(|other, _| other != holder && other.exists());
+    let reserved: HashSet<_> = reservations.values().flatten().copied().collect();
+
+    let ephemeral_ports = read_ephemeral_range()?;
+    let mut candidates: Vec<_> = (FIRST_PORT..=u16::MAX).collect();
+    // A random start separates the clusters of different users.
+    let start_index = fastrand::usize(..candidates.len());
+    candidates.rotate_left(start_index);
+    candidates.sort_by_key(|port| ephemeral_ports.contains(port));
+    let is_free = |port: &u16| {
+        !reserved.contains(port) && TcpListener::bind((Ipv4Addr::LOCALHOST, *port)).is_ok()
+    };
+    let ports: Vec<_> = candidates.into_iter().filter(is_free).take(count).collect();
+    ensure!(
+        ports.len() == count,
+        "the cluster needs {count} TCP ports and {} are free: delete unused clusters (see {path:?})",
+        ports.len()
+    );
+    reservations.insert(holder.into(), ports.clone());
+    fs::write(&path, serde_json::to_vec(&reservations)?)?;
+    Ok(ports)
+}
+
+fn read_ephemeral_range() -> Result<std::ops::RangeInclusive<u16>> {
+    const PATH: &str = "/proc/sys/net/ipv4/ip_local_port_range";
+    let text = fs::read_to_string(PATH).with_context(|| format!("cannot read {PATH}"))?;
+    let (first, last) = text.trim().split_once('\t').with_context(|| format!("invalid {PATH}"))?;
+    Ok(first.parse()?..=last.parse()?)
+}
