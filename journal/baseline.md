@@ -1,6 +1,6 @@
 # The baseline
 
-The first commit that does the whole job has the subject "Baseline: run the main job end to end".
+The first commit that does the whole job is `80bd44b`, "Baseline: run the main job end to end".
 Later versions are measured against it. Nothing in it is tuned on a running cluster.
 
 ## The main job
