@@ -75,6 +75,7 @@ fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let limit = getrlimit(Resource::Nofile);
     setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit })?;
     // reqwest needs a process-wide provider even for plain HTTP.
+    #[expect(deprecated, reason = "ring builds with only a C compiler")]
     rustls::crypto::ring::default_provider()
         .install_default()
         .expect("no provider is installed before main runs");

@@ -37,6 +37,8 @@ pub const NODES: [&str; 3] = ["node-0-0", "node-1-0", "node-2-0"];
 pub const TIMEOUT: Duration = Duration::from_secs(90);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 const LOG_TAIL_LINE_COUNT: usize = 25;
+/// If this environment variable is set, a failing test keeps its cluster's logs and data.
+const KEEP_FAILED_VARIABLE: &str = "MIRRORVOL_KEEP_FAILED";
 
 /// Polls `probe` until it returns `Ok`. The last `Err` explains a timeout.
 #[track_caller]
@@ -126,11 +128,12 @@ impl TestCluster {
     pub fn start_with_options(topology: Topology, options: &[&str]) -> Self {
         let permit = ClusterPermit::acquire();
         let directory = TempDir::with_prefix("mirrorvol-").unwrap();
+        let options = [&["--set", "node.log_bytes=16MiB"], options].concat();
         let cluster = LocalCluster::start(
             Path::new(BINARY),
             &directory.path().join("cluster"),
             topology,
-            options,
+            &options,
         );
         Self {
             cluster: cluster.unwrap_or_else(|error| panic!("{error}")),
@@ -222,7 +225,7 @@ impl TestCluster {
         wait_until(&format!("{volume} {condition}"), || {
             match self.query_json(&["volume", "status", volume]) {
                 Ok(status) if predicate(&status) => Ok(status),
-                other => Err(other),
+                other => Err(Box::new(other)),
             }
         })
     }
@@ -305,7 +308,7 @@ impl TestCluster {
 
 impl Drop for TestCluster {
     fn drop(&mut self) {
-        let logs = self.get_processes().iter().map(|process| {
+        let logs = self.cluster.get_processes().iter().map(|process| {
             (
                 &process.name,
                 String::from_utf8_lossy(&fs::read(&process.log_file).unwrap_or_default())
@@ -313,6 +316,7 @@ impl Drop for TestCluster {
             )
         });
         if thread::panicking() {
+            eprintln!("--- the cluster in {:?}", self.cluster.get_directory());
             for (name, log) in logs {
                 let lines: Vec<_> = log.lines().collect();
                 eprintln!(
@@ -320,6 +324,7 @@ impl Drop for TestCluster {
                     lines[lines.len().saturating_sub(LOG_TAIL_LINE_COUNT)..].join("\n")
                 );
             }
+            self.directory.disable_cleanup(std::env::var_os(KEEP_FAILED_VARIABLE).is_some());
             return;
         }
         for (name, log) in logs {
