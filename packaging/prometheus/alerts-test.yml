@@ -1,0 +1,213 @@
+# For `promtool test rules`. Each fault begins at minute 30: its alert is silent before, and fires after its delay.
+rule_files:
+  - alerts.yml
+
+tests:
+  - interval: 1m
+    input_series:
+      - series: mirrorvol_volumes{state="unavailable"}
+        values: 0x29 2x90
+      - series: mirrorvol_volumes{state="healthy"}
+        values: 9x120
+    alert_rule_test:
+      - { alertname: MirrorvolVolumesUnavailable, eval_time: 30m }
+      - alertname: MirrorvolVolumesUnavailable
+        eval_time: 31m
+        exp_alerts:
+          - exp_labels: { severity: critical }
+            exp_annotations:
+              summary: "2 volume(s) refuse I/O. Run `mirrorvol volume list --needs-attention`."
+  - interval: 1m
+    input_series:
+      - series: mirrorvol_volumes{state="read_only"}
+        values: 0x29 2x90
+    alert_rule_test:
+      - { alertname: MirrorvolVolumesReadOnly, eval_time: 30m }
+      - alertname: MirrorvolVolumesReadOnly
+        eval_time: 31m
+        exp_alerts:
+          - exp_labels: { severity: critical }
+            exp_annotations:
+              summary: "2 volume(s) have too few replicas to accept writes."
+  - interval: 1m
+    input_series:
+      - series: mirrorvol_volumes{state="degraded"}
+        values: 0x29 2x90
+    alert_rule_test:
+      - { alertname: MirrorvolVolumesDegraded, eval_time: 74m }
+      - alertname: MirrorvolVolumesDegraded
+        eval_time: 75m
+        exp_alerts:
+          - exp_labels: { severity: warning }
+            exp_annotations:
+              summary: "2 volume(s) have fewer than three replicas in sync."
+  - interval: 1m
+    input_series:
+      - series: mirrorvol_quarantined_volumes
+        values: 0x29 2x90
+    alert_rule_test:
+      - { alertname: MirrorvolReplicasQuarantined, eval_time: 29m }
+      - alertname: MirrorvolReplicasQuarantined
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: { severity: warning }
+            exp_annotations:
+              summary: "2 volume(s) have a diverged replica. Run `mirrorvol volume lineage NAME`."
+  - interval: 1m
+    input_series:
+      - series: mirrorvol_volumes_with_lost_blocks
+        values: 0x29 2x90
+    alert_rule_test:
+      - { alertname: MirrorvolBlocksLost, eval_time: 29m }
+      - alertname: MirrorvolBlocksLost
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: { severity: critical }
+            exp_annotations:
+              summary: "2 volume(s) have blocks that are corrupt on every replica."
+  - interval: 1m
+    input_series:
+      - series: mirrorvol_metadata_outdated
+        values: 0x29 1x90
+    alert_rule_test:
+      - { alertname: MirrorvolMetadataOutdated, eval_time: 29m }
+      - alertname: MirrorvolMetadataOutdated
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: { severity: critical }
+            exp_annotations:
+              summary: "etcd is older than the replicas. Run `mirrorvol cluster rebuild`."
+  - interval: 1m
+    input_series:
+      - series: mirrorvol_metadata_available{instance="c1"}
+        values: 0x120
+      - series: mirrorvol_metadata_available{instance="c2"}
+        values: 1x29 0x90
+    alert_rule_test:
+      - { alertname: MirrorvolMetadataUnavailable, eval_time: 30m }
+      - alertname: MirrorvolMetadataUnavailable
+        eval_time: 31m
+        exp_alerts:
+          - exp_labels: { severity: critical }
+            exp_annotations:
+              summary: "No controller reaches etcd. No volume can attach or fail over."
+  - interval: 1m
+    input_series:
+      - series: mirrorvol_controller_elected{instance="c1"}
+        values: 0x120
+      - series: mirrorvol_controller_elected{instance="c2"}
+        values: 1x29 stale
+    alert_rule_test:
+      - { alertname: MirrorvolNoElectedController, eval_time: 31m }
+      - alertname: MirrorvolNoElectedController
+        eval_time: 32m
+        exp_alerts:
+          - exp_labels: { severity: critical }
+            exp_annotations:
+              summary: "No controller is elected. Nothing is repaired, and the volume alerts may be silent."
+  - interval: 1m
+    input_series:
+      - series: mirrorvol_nodes{state="down"}
+        values: 0x29 2x90
+    alert_rule_test:
+      - { alertname: MirrorvolNodesDown, eval_time: 34m }
+      - alertname: MirrorvolNodesDown
+        eval_time: 35m
+        exp_alerts:
+          - exp_labels: { severity: warning }
+            exp_annotations:
+              summary: "2 node(s) are down. Run `mirrorvol node list`."
+  - interval: 1m
+    input_series:
+      - series: up{job="mirrorvol-gateway", instance="g1"}
+        values: 1x29 0x90
+      - series: up{job="other"}
+        values: 0x120
+    alert_rule_test:
+      - { alertname: MirrorvolTargetDown, eval_time: 31m }
+      - alertname: MirrorvolTargetDown
+        eval_time: 32m
+        exp_alerts:
+          - exp_labels: { severity: warning, job: mirrorvol-gateway, instance: g1 }
+            exp_annotations:
+              summary: "g1 does not answer."
+  - interval: 1m
+    input_series:
+      - series: mirrorvol_node_disk_healthy{job="mirrorvol-node", instance="n1"}
+        values: 1x29 0x90
+    alert_rule_test:
+      - { alertname: MirrorvolDiskFailed, eval_time: 34m }
+      - alertname: MirrorvolDiskFailed
+        eval_time: 35m
+        exp_alerts:
+          - exp_labels: { severity: warning, job: mirrorvol-node, instance: n1 }
+            exp_annotations:
+              summary: "The disk of n1 has failed or hangs."
+  - interval: 1m
+    input_series:
+      - series: mirrorvol_node_disk_available_bytes{job="mirrorvol-node", instance="n1"}
+        values: 16x29 14x90
+      - series: mirrorvol_node_disk_size_bytes{job="mirrorvol-node", instance="n1"}
+        values: 100x120
+    alert_rule_test:
+      - { alertname: MirrorvolDiskAlmostFull, eval_time: 34m }
+      - alertname: MirrorvolDiskAlmostFull
+        eval_time: 35m
+        exp_alerts:
+          - exp_labels: { severity: warning, job: mirrorvol-node, instance: n1 }
+            exp_annotations:
+              summary: "n1 has less than 15% free space. Add nodes or drain it."
+  - interval: 1m
+    input_series:
+      - series: mirrorvol_corrupt_blocks_total{job="mirrorvol-node", instance="n1"}
+        values: 0x29 1x90
+    alert_rule_test:
+      - { alertname: MirrorvolCorruptBlocks, eval_time: 29m }
+      - alertname: MirrorvolCorruptBlocks
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: { severity: warning, job: mirrorvol-node, instance: n1 }
+            exp_annotations:
+              summary: "n1 read blocks that failed their checksums. Check its disk."
+  - interval: 1m
+    input_series:
+      - series: mirrorvol_bitmap_audit_mismatch_total{job="mirrorvol-node", instance="n1"}
+        values: 0x29 1x90
+    alert_rule_test:
+      - { alertname: MirrorvolBitmapAuditMismatch, eval_time: 29m }
+      - alertname: MirrorvolBitmapAuditMismatch
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: { severity: warning, job: mirrorvol-node, instance: n1 }
+            exp_annotations:
+              summary: "A resync to n1 repaired blocks that no bitmap had marked."
+  - interval: 1m
+    input_series:
+      - series: mirrorvol_request_errors_total{job="mirrorvol-gateway", instance="g1", operation="write"}
+        values: 0x29 1+1x90
+      - series: mirrorvol_request_errors_total{job="mirrorvol-controller", instance="c1"}
+        values: 0+1x120
+    alert_rule_test:
+      - { alertname: MirrorvolRequestsFailing, eval_time: 29m }
+      - alertname: MirrorvolRequestsFailing
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: { severity: critical, instance: g1 }
+            exp_annotations:
+              summary: "Clients of g1 receive I/O errors."
+  - interval: 1m
+    input_series:
+      - series: mirrorvol_request_duration_seconds_bucket{job="mirrorvol-gateway", instance="g1", operation="write", le="0.05"}
+        values: 0+100x29 2950+50x90
+      - series: mirrorvol_request_duration_seconds_bucket{job="mirrorvol-gateway", instance="g1", operation="write", le="0.1"}
+        values: 0+100x120
+      - series: mirrorvol_request_duration_seconds_bucket{job="mirrorvol-gateway", instance="g1", operation="write", le="+Inf"}
+        values: 0+100x120
+    alert_rule_test:
+      - { alertname: MirrorvolWriteLatencyHigh, eval_time: 39m }
+      - alertname: MirrorvolWriteLatencyHigh
+        eval_time: 40m
+        exp_alerts:
+          - exp_labels: { severity: warning, instance: g1 }
+            exp_annotations:
+              summary: "The write p99 of g1 exceeds 50 ms."
