@@ -1,0 +1,111 @@
+//! Import and export of raw images.
+
+use std::{
+    fs::{self, File},
+    os::unix::fs::{FileExt, MetadataExt},
+    path::Path,
+    process::Stdio,
+};
+
+use mirrorvol_bench::images::find_first_difference;
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::Value;
+
+use crate::{
+    clients::write_random_image,
+    harness::{BINARY, MIB, NODES, TestCluster, Topology, run_program},
+};
+
+#[test]
+fn large_sparse_image_stays_sparse_through_import_and_export() {
+    const SIZE_BYTES: u64 = 200_000_000_000;
+    let cluster = TestCluster::start(Topology::default());
+    let [input, output] = ["input.raw", "output.raw"].map(|name| cluster.get_scratch_path(name));
+    let file = File::create(&input).unwrap();
+    for offset_bytes in [0, (4 << 30) - MIB / 2, SIZE_BYTES - MIB] {
+        let mut data = vec![0; MIB as usize];
+        fastrand::fill(&mut data);
+        file.write_all_at(&data, offset_bytes).unwrap();
+    }
+    file.write_all_at(&vec![0; 16 * MIB as usize], 8 << 30).unwrap();
+
+    for arguments in [
+        ["volume", "import", "vm", "--input", &input],
+        ["volume", "export", "vm", "--output", &output],
+    ] {
+        let summary: Value = cluster.query_json(&arguments).unwrap();
+        assert_eq!([&summary["size_bytes"], &summary["data_bytes"]], [SIZE_BYTES, 3 * MIB]);
+    }
+    let image_path = cluster.get_image_path("vm", NODES[0]);
+    cluster.stop(&["node"]);
+    for path in [Path::new(&output), &image_path] {
+        assert_eq!(find_first_difference([Path::new(&input), path], SIZE_BYTES).unwrap(), None);
+        assert!(path.metadata().unwrap().blocks() * 512 < 8 * MIB, "{path:?} is not sparse");
+    }
+    let metadata = fs::metadata(&output).unwrap();
+    assert_eq!((metadata.len(), metadata.mode() & 0o077), (SIZE_BYTES, 0));
+}
+
+#[test]
+fn transfers_pad_an_unaligned_image_and_draw_progress_on_a_terminal() {
+    let cluster = TestCluster::start(Topology::default());
+    let [input, output] = ["input.raw", "output.raw"].map(|name| cluster.get_scratch_path(name));
+    write_random_image(&input, 8 * MIB + 100);
+    for command in
+        [format!("import vm --input '{input}'"), format!("export vm --output '{output}'")]
+    {
+        let directory = cluster.get_directory().display();
+        let command = format!("TERM=xterm '{BINARY}' --cluster '{directory}' volume {command}");
+        let screen =
+            run_program("script", &["--quiet", "--return", "--command", &command, "/dev/null"]);
+        assert!(screen.contains(" of 8.00 MiB"), "{screen}");
+    }
+    assert!(fs::read(&output).unwrap() == [fs::read(&input).unwrap(), vec![0; 412]].concat());
+}
+
+#[test]
+fn refused_and_interrupted_transfers_lose_nothing_and_leave_nothing() {
+    let cluster = TestCluster::start(Topology::default());
+    let directory = cluster.get_scratch_path("images");
+    fs::create_dir(&directory).unwrap();
+    let [input, qcow2, output] =
+        ["input.raw", "input.qcow2", "output.raw"].map(|name| format!("{directory}/{name}"));
+    write_random_image(&input, MIB);
+    let content = fs::read(&input).unwrap();
+    run_program("qemu-img", &["create", "-f", "qcow2", &qcow2, "1M"]);
+    cluster.create_volume("vm", 64 * MIB);
+    let disk = cluster.attach("vm");
+    disk.write(0..8 * MIB);
+
+    let cases: [(&[&str], _); 8] = [
+        (&["import", "vm", "--input", &input], "already exists"),
+        (&["import", "new", "--input", &output], "correct --input"),
+        (&["import", "new", "--input", &directory], "neither a regular file"),
+        (&["import", "new", "--input", &qcow2], "qemu-img convert"),
+        (&["import", "new", "--input", &input, "--size=512"], "raise or omit --size"),
+        (&["export", "vm", "--output", &input], "--overwrite"),
+        (&["export", "vm", "--output", &output], "disconnect its clients"),
+        (&["export", "new", "--output", &output], "no volume new"),
+    ];
+    for (arguments, expected) in cases {
+        cluster.assert_refused(&[&["volume"], arguments].concat(), expected);
+    }
+    disk.verify_writes();
+    cluster.detach("vm", disk);
+
+    // The limit keeps the export running until the signal arrives.
+    cluster.run(&["volume", "limits", "vm", "--bandwidth=1KiB"]);
+    let mut export =
+        cluster.build_command(&["volume", "export", "vm", "--overwrite", "--output", &input]);
+    let mut export = export.stderr(Stdio::null()).spawn().unwrap();
+    cluster.wait_for_status("vm", "is being exported", |status| status.owner.is_some());
+    kill_process(Pid::from_child(&export), Signal::INT).unwrap();
+    assert_eq!(export.wait().unwrap().code(), Some(1));
+    cluster.wait_for_status("vm", "is released", |status| status.owner.is_none());
+
+    cluster.stop(&["gateway"]);
+    cluster.assert_refused(&["volume", "import", "new", "--input", &input], "was deleted");
+    cluster.assert_refused(&["volume", "status", "new"], "no volume new");
+    assert!(fs::read(&input).unwrap() == content);
+    assert_eq!(fs::read_dir(&directory).unwrap().count(), 2);
+}
