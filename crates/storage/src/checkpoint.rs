@@ -18,7 +18,7 @@ use crate::{
     disk::{FileId, Operation, Segment},
     format::{
         checkpoint::{CheckpointHeader, FileState, StoredReplica},
-        stamp::{Watermark, build_stamp_write, get_file_length, locate_blocks},
+        stamp::{FileStamp, Watermark, build_stamp_write, get_file_length, locate_blocks},
     },
     overlay::{Overlay, OverlayBlock},
     replicas::{FrozenOverlay, ReplicaState, StampPolicy},
@@ -36,8 +36,9 @@ enum Stage {
     /// From here on recovery requires the log to reach the checkpoint, since files change.
     RaiseWatermark,
     SetLengths,
-    /// A grown image gets its old stamp at the new end before the old end is zeroed.
-    MoveStamps,
+    /// A grown image gets its old stamp at the new end before the old end is zeroed. A table gets
+    /// a pending stamp, so that old copies of the log and the watermark cannot hide its changes.
+    PrepareStamps,
     ZeroRanges,
     WriteBlocks,
     SyncBlocks,
@@ -218,11 +219,14 @@ impl Checkpoint {
             }
         }
         if policy != StampPolicy::Defer {
-            if let (Some(old), FileId::Image(_), true) = (old_files, file, is_resized) {
-                let write = build_stamp_write(hasher, file, block_count, old.stamp, true);
-                self.add_operation(Stage::MoveStamps, write);
+            if let Some(old) = old_files.filter(|_| is_resized || matches!(file, FileId::Table(_)))
+            {
+                let stamp = FileStamp { applied: old.stamp, pending: Some(self.header.stamp) };
+                let write = build_stamp_write(hasher, file, block_count, stamp, true);
+                self.add_operation(Stage::PrepareStamps, write);
             }
-            let write = build_stamp_write(hasher, file, block_count, self.header.stamp, false);
+            let write =
+                build_stamp_write(hasher, file, block_count, self.header.stamp.into(), false);
             self.add_operation(Stage::SyncBlocks, Operation::Sync(file));
             self.add_operation(Stage::WriteStamps, write);
         }

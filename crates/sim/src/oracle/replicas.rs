@@ -101,9 +101,9 @@ impl Oracle {
         incarnation: u64,
         recovered: Option<ReplicaSnapshot>,
     ) -> CheckResult {
-        // The evidence of file damage stays until a checkpoint replaces it, even after a resync.
+        // A promotion clears the damage mark without waiting until the damaged file is replaced.
         let is_damaged = recovered.as_ref().is_some_and(|found| found.replica.summary.is_damaged);
-        if is_damaged && self.nodes[node].has_file_damage {
+        if is_damaged && self.nodes[node].has_file_damage && self.record.last_forced_epoch > 0 {
             self.record_data_loss(node, DataLoss::Detectable);
         }
         let model = &mut self.nodes[node];

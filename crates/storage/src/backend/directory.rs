@@ -76,13 +76,23 @@ impl Directory {
         };
         let directory =
             open_directory().map_err(|error| DirectoryError::Open { path: path.into(), error })?;
-        match directory.handle.try_lock() {
-            Ok(()) => Ok(directory),
-            Err(TryLockError::WouldBlock) => Err(DirectoryError::Locked(path.into())),
-            Err(TryLockError::Error(error)) => {
-                Err(DirectoryError::Open { path: path.into(), error })
-            }
-        }
+        let result = match directory.handle.try_lock() {
+            Ok(()) => directory.wait_for_earlier_writes(),
+            Err(TryLockError::WouldBlock) => return Err(DirectoryError::Locked(path.into())),
+            Err(TryLockError::Error(error)) => Err(error),
+        };
+        result
+            .map(|()| directory)
+            .map_err(|error| DirectoryError::Open { path: path.into(), error })
+    }
+
+    /// A killed process exits, and unlocks the directory, without waiting for its io_uring writes.
+    /// One could then overwrite newer data. Each keeps its file open, and so its shared lock.
+    fn wait_for_earlier_writes(&self) -> io::Result<()> {
+        let mut files = self.list_files()?.into_keys();
+        files.try_for_each(|file| {
+            File::options().write(true).open(self.path.join(file.to_string()))?.lock()
+        })
     }
 
     pub fn is_in_memory(&self) -> bool {
@@ -169,12 +179,14 @@ impl Directory {
             .create(create)
             .mode(0o600)
             .open(self.path.join(file.to_string()))?;
+        handle.lock_shared()?;
         if file.is_buffered() {
             rustix::fs::fadvise(&handle, 0, None, Advice::Random)?;
         } else {
-            // A file system without direct I/O gives the same guarantees through its cache.
+            // A file system without direct I/O gives the same guarantees through its cache, once
+            // that has dropped the pages whose write-back failed in an earlier process.
             match rustix::fs::fcntl_setfl(&handle, OFlags::DIRECT) {
-                Err(Errno::INVAL) => {}
+                Err(Errno::INVAL) => rustix::fs::fadvise(&handle, 0, None, Advice::DontNeed)?,
                 result => result?,
             }
         }

@@ -99,8 +99,8 @@ pub struct Engine {
     observed_active_bytes: u64,
     idle_deadline: Option<Duration>,
     retry_deadline: Option<Duration>,
-    /// The stamps that recovery deferred are still invalid.
-    has_deferred_stamps: bool,
+    /// The checkpoints that must finish before the stamps that recovery deferred are valid again.
+    restamp_checkpoint_count: u8,
     is_shutting_down: bool,
     statistics: StorageStatistics,
 }
@@ -133,14 +133,14 @@ impl Engine {
             observed_active_bytes: 0,
             idle_deadline: None,
             retry_deadline: None,
-            has_deferred_stamps: false,
+            restamp_checkpoint_count: if state.damaged_volumes.is_empty() { 0 } else { 2 },
             is_shutting_down: false,
             statistics: StorageStatistics::default(),
         };
         if state.needs_checkpoint {
             engine.begin_checkpoint();
         }
-        engine.has_deferred_stamps = !state.damaged_volumes.is_empty();
+
         for volume in state.damaged_volumes {
             engine.append_record(volume, ReplicaRecord::MarkDamaged);
         }

@@ -55,7 +55,12 @@ impl Engine {
             self.get_fill_level()
                 < INITIAL_ALLOWANCE / 2 + running.checkpoint.get_progress() * 3 / 4
         });
-        self.health == StoreHealth::Ready && self.can_admit_record() && is_on_schedule
+        // A resync must not clear a damage mark that the next recovery would set again.
+        let are_stamps_valid = self.restamp_checkpoint_count == 0;
+        self.health == StoreHealth::Ready
+            && self.can_admit_record()
+            && is_on_schedule
+            && are_stamps_valid
     }
 
     fn get_active_log_bytes(&self) -> u64 {
@@ -108,7 +113,7 @@ impl Engine {
         } else if self.running.is_none()
             && (self.get_fill_level() >= FULL
                 || self.idle_deadline.is_some_and(|deadline| deadline <= now)
-                || self.has_deferred_stamps
+                || self.restamp_checkpoint_count > 0
                 || self.is_shutting_down && self.has_unapplied_changes())
         {
             self.begin_checkpoint();
@@ -136,7 +141,6 @@ impl Engine {
         self.active_position = stamp.cursor.position;
         self.next_checkpoint_number += 1;
         self.next_checkpoint_slot ^= 1;
-        self.has_deferred_stamps = false;
         (self.observed_active_bytes, self.idle_deadline) = (0, None);
     }
 
@@ -180,6 +184,7 @@ impl Engine {
         if self.replicas.active_bytes == 0 {
             self.replicas.arena.release_chunks();
         }
+        self.restamp_checkpoint_count = self.restamp_checkpoint_count.saturating_sub(1);
         self.statistics.checkpoint_count += 1;
         self.health = StoreHealth::Ready;
     }

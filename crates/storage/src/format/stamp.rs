@@ -60,17 +60,31 @@ pub fn get_file_length(file: FileId, block_count: u64) -> u64 {
     locate_blocks(file, 0..block_count).end.max(locate_stamp(file, block_count).end)
 }
 
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct FileStamp {
+    /// The file holds every change of this checkpoint.
+    pub applied: Stamp,
+    /// The file may hold some changes of this later one.
+    pub pending: Option<Stamp>,
+}
+
+impl From<Stamp> for FileStamp {
+    fn from(applied: Stamp) -> Self {
+        Self { applied, pending: None }
+    }
+}
+
 #[derive(Serialize, Deserialize)]
 struct StampPage {
     file_name: String,
-    stamp: Stamp,
+    stamp: FileStamp,
 }
 
 pub fn build_stamp_write(
     hasher: &BlockHasher,
     file: FileId,
     block_count: u64,
-    stamp: Stamp,
+    stamp: FileStamp,
     is_durable: bool,
 ) -> Operation {
     let value = StampPage { file_name: file.to_string(), stamp };
@@ -78,7 +92,11 @@ pub fn build_stamp_write(
     Operation::from_buffer(file, locate_stamp(file, block_count).start, page, is_durable)
 }
 
-pub fn decode_stamp(hasher: &BlockHasher, file: FileId, page: &[u8]) -> Result<Stamp, FrameError> {
+pub fn decode_stamp(
+    hasher: &BlockHasher,
+    file: FileId,
+    page: &[u8],
+) -> Result<FileStamp, FrameError> {
     let value: StampPage = frame::decode_value(hasher, STAMP_MAGIC, page)?;
     (value.file_name == file.to_string()).then_some(value.stamp).ok_or(FrameError::Invalid)
 }

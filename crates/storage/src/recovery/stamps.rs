@@ -8,7 +8,7 @@ use crate::{
     format::{
         Stamp,
         checkpoint::FileState,
-        stamp::{decode_stamp, get_file_length, locate_stamp},
+        stamp::{FileStamp, decode_stamp, get_file_length, locate_stamp},
     },
     replicas::{ReplicaMap, StampPolicy},
 };
@@ -31,13 +31,17 @@ impl<D: Disk> Recovery<'_, D> {
         for (&volume, state) in &mut replicas.states {
             let Some(expected) = state.stored.files else { continue };
             let later_counts = replay.block_counts.get(&volume).map_or(&[][..], Vec::as_slice);
+            let is_newer = |stamp: &Stamp| stamp.number > expected.stamp.number;
             let fault_count = self.report.faults.len();
             for file in FileId::list_for_volume(volume) {
                 match self.read_stamp(hasher, file, expected, later_counts)? {
-                    Some(stamp) if stamp == expected.stamp => {}
-                    Some(stamp) if stamp.number > expected.stamp.number => {
-                        survey.newer_stamps.push(stamp);
-                        state.stamp_policy = StampPolicy::Always;
+                    Some(FileStamp { applied, pending })
+                        if applied == expected.stamp || is_newer(&applied) =>
+                    {
+                        for stamp in pending.into_iter().chain([applied]).filter(is_newer) {
+                            survey.newer_stamps.push(stamp);
+                            state.stamp_policy = StampPolicy::Always;
+                        }
                     }
                     Some(_) => self.report.faults.push(Fault::OldFile(file)),
                     None => self.report.faults.push(Fault::DamagedFile(file)),
@@ -58,7 +62,7 @@ impl<D: Disk> Recovery<'_, D> {
         file: FileId,
         expected: FileState,
         later_counts: &[u64],
-    ) -> Result<Option<Stamp>, OpenError> {
+    ) -> Result<Option<FileStamp>, OpenError> {
         if self.lengths.get(&file) < Some(&get_file_length(file, expected.block_count)) {
             return Ok(None);
         }
@@ -67,6 +71,6 @@ impl<D: Disk> Recovery<'_, D> {
             let page = self.read_range(file, locate_stamp(file, block_count))?.unwrap_or_default();
             stamps.extend(check_frame(file, decode_stamp(hasher, file, &page))?);
         }
-        Ok(stamps.into_iter().max_by_key(|stamp| stamp.number))
+        Ok(stamps.into_iter().max_by_key(|stamp| stamp.pending.unwrap_or(stamp.applied).number))
     }
 }

@@ -1,6 +1,13 @@
 //! The engine on real file systems, with each backend.
 
-use std::{fs, os::unix::fs::MetadataExt, path::Path};
+use std::{
+    fs,
+    os::unix::fs::MetadataExt,
+    path::Path,
+    sync::atomic::{AtomicBool, Ordering},
+    thread,
+    time::Duration,
+};
 
 use mirrorvol_core::{
     block::{Extent, MAX_CHECKSUM_BLOCKS},
@@ -103,5 +110,27 @@ fn second_user_of_a_directory_is_refused() {
         assert!(matches!(FileDisk::open(path, Backend::Auto), Err(DirectoryError::Locked(_))));
         drop(disk);
         open_disk();
+    });
+}
+
+/// A shared lock on the log stands for a write that outlives its process.
+#[test]
+fn opening_waits_until_no_earlier_write_references_a_file() {
+    run_with_each_backend(|path, open_disk| {
+        let store = TestStore::open(open_disk(), build_small_config(), 1);
+        let earlier_write = fs::File::open(path.join("mirrorvol.wal")).unwrap();
+        assert!(earlier_write.try_lock().is_err(), "an open file must hold a shared lock");
+        earlier_write.lock_shared().unwrap();
+        drop(store);
+        let is_complete = AtomicBool::new(false);
+        thread::scope(|scope| {
+            scope.spawn(|| {
+                thread::sleep(Duration::from_millis(100));
+                is_complete.store(true, Ordering::SeqCst);
+                earlier_write.unlock().unwrap();
+            });
+            open_disk();
+            assert!(is_complete.load(Ordering::SeqCst));
+        });
     });
 }

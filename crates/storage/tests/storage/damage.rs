@@ -3,11 +3,12 @@
 use mirrorvol_core::{
     block::{BLOCK_BYTES, Extent},
     id::{ClusterId, VolumeId},
+    replica::Content,
     store::{ReadResult, Store, StoreHealth},
 };
 use mirrorvol_storage::{Engine, Fault, FileId, NodeIdentity, OpenError, Operation, SimulatedDisk};
 
-use crate::model::{ModelState, TestStore, build_identity, build_small_config};
+use crate::model::{ModelReplica, ModelState, TestStore, build_identity, build_small_config};
 
 const VOLUMES: [VolumeId; 2] = [VolumeId(0), VolumeId(1)];
 
@@ -103,6 +104,67 @@ fn old_or_missing_file_never_gives_a_blended_replica() {
     assert!(detection_count > 500, "only {detection_count} faults were detected");
 }
 
+/// A block may fail its checksum, since only the table has a pending stamp. None may pass with
+/// content from another point in time.
+#[test]
+fn no_set_of_files_from_during_a_checkpoint_gives_a_wrong_block() {
+    let mut store = build_store();
+    let mut copies = vec![store.disk.clone()];
+    store.write_blocks(VOLUMES[0], 0..2);
+    store.write_blocks(VOLUMES[0], 8..10);
+    store.complete_operations();
+    store.append_write(VOLUMES[0], Extent::from_block(1), Content::Zeros { keep_allocated: false });
+
+    while store.engine.get_statistics().checkpoint_count < 2 {
+        store.drive();
+        store.now += store.config.idle_timeout;
+        copies.extend([store.crash_copy(), store.crash_copy(), store.crash_copy()]);
+        store.disk.complete_random_operation();
+    }
+    let mut files = store.disk.get_file_ids();
+    files.retain(|file| file.get_volume() != Some(VOLUMES[1]));
+    let (first, last) = (&copies[0], &store.disk);
+    for (old, new) in copies.iter().flat_map(|copy| [(first, copy), (copy, last)]) {
+        for mask in 0..1 << files.len() {
+            let mut disk = new.clone();
+            let selected = files.iter().enumerate().filter(|(index, _)| mask >> index & 1 == 1);
+            selected.for_each(|(_, &file)| disk.restore_file(old, file));
+            let mut recovered = open_disk(disk);
+            assert!(
+                list_damaged(&recovered).contains(&VOLUMES[0])
+                    || store
+                        .get_history()
+                        .iter()
+                        .filter_map(|state| state.get(&VOLUMES[0]))
+                        .any(|model| has_no_wrong_block(&mut recovered, model)),
+                "mask {mask:#b} of {files:?}: {:?}",
+                recovered.report
+            );
+        }
+    }
+}
+
+fn has_no_wrong_block(store: &mut TestStore, model: &ModelReplica) -> bool {
+    let ReadResult::Blocks { blocks, corrupt_blocks } =
+        store.read_blocks(VOLUMES[0], model.get_whole_extent())
+    else {
+        panic!("a read of blocks returned checksums");
+    };
+    store.engine.get_replica(VOLUMES[0]) == Some(&model.replica)
+        && (0..).zip(blocks.iter()).all(|(block, (_, data))| {
+            corrupt_blocks.contains(&block) || data == model.get_block(block)
+        })
+}
+
+#[test]
+fn resync_is_admitted_only_when_a_crash_no_longer_finds_the_old_image() {
+    let mut recovered = recover_with_old_image();
+    recovered.run_until(Engine::has_background_capacity);
+    for _ in 0..20 {
+        assert_eq!(open_disk(recovered.crash_copy()).report.damaged_volumes, []);
+    }
+}
+
 #[test]
 fn each_file_from_before_a_clean_shutdown_is_detected() {
     let mut store = build_store();
@@ -127,15 +189,19 @@ fn each_file_from_before_a_clean_shutdown_is_detected() {
     }
 }
 
-#[test]
-fn old_image_stays_detectable_until_its_damage_mark_is_durable() {
+fn recover_with_old_image() -> TestStore {
     let mut store = build_store();
     let old_disk = store.disk.clone();
     store.write_blocks(VOLUMES[0], 0..2);
     store.run_checkpoint();
     let mut disk = store.crash_copy();
     disk.restore_file(&old_disk, FileId::Image(VOLUMES[0]));
-    let mut recovered = open_disk(disk);
+    open_disk(disk)
+}
+
+#[test]
+fn old_image_stays_detectable_until_its_damage_mark_is_durable() {
+    let mut recovered = recover_with_old_image();
     recovered.drive();
     // The first commit is the checkpoint's anchor. The second one, with the mark, never completes.
     recovered.disk.complete_operation(0);
