@@ -78,6 +78,23 @@ export function createBadge(state, text = formatState(state)) {
   return createElement("span", { class: "badge", "data-state": state }, text);
 }
 
+/**
+ * Shows the parts of `message` that are between backticks as code.
+ * @param {string} tag
+ * @param {Attributes} attributes
+ * @param {string} message
+ */
+export function createMessage(tag, attributes, message) {
+  const parts = message.split(/`([^`]+)`/);
+  const children = parts.map((part, index) => (index % 2 ? createElement("code", {}, part) : part));
+  return createElement(tag, attributes, ...children);
+}
+
+/** @param {string} message */
+export function createNotice(message) {
+  return createMessage("p", { class: "notice" }, message);
+}
+
 /** @param {string} text */
 export function createMutedText(text) {
   return createElement("span", { class: "muted" }, text);

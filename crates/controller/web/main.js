@@ -1,7 +1,7 @@
 // The page's entry point: sign-in, and the loops that refresh each part of the page.
 
 import { UnauthorizedError, fetchJson, hasToken, setToken } from "./api.js";
-import { createElement, getElement, updateContent } from "./dom.js";
+import { createElement, createNotice, getElement, updateContent } from "./dom.js";
 import { renderOverview } from "./overview.js";
 import { renderRackMap } from "./rack-map.js";
 import { buildFragment, getSelected } from "./selection.js";
@@ -51,11 +51,6 @@ function setErrorMessage(message) {
   errorNotice.textContent = message;
   errorNotice.hidden = !message;
   dashboard.classList.toggle("stale", Boolean(message));
-}
-
-/** @param {string} message */
-function createNotice(message) {
-  return createElement("p", { class: "notice" }, message);
 }
 
 /** @param {[ClusterStatus, NodeStatus[], VolumeStatus[]]} responses */

@@ -58,7 +58,7 @@ export function renderOverview(cluster) {
         formatNumber(outOfSyncCount),
         `of ${formatNumber(replicaCount)} replicas not in sync`,
       ],
-      createMutedText(describeResync(resync)),
+      ...describeResync(resync).map(createMutedText),
       ...createChart("resyncing", (sample) => sample.outOfSyncCount, formatNumber),
     ),
     createPanel(
@@ -77,9 +77,12 @@ export function renderOverview(cluster) {
 
 /** @param {ClusterStatus["resync"]} resync */
 function describeResync({ running_count, waiting_count, bytes_per_second, remaining_seconds }) {
-  if (running_count + waiting_count === 0) return "Idle";
+  if (running_count + waiting_count === 0) return ["No resync is running"];
   const remaining = remaining_seconds === null ? "" : `, ${formatSeconds(remaining_seconds)} left`;
-  return `${running_count} running, ${waiting_count} waiting, ${formatBytes(bytes_per_second)}/s${remaining}`;
+  return [
+    `${running_count} running, ${waiting_count} waiting`,
+    `${formatBytes(bytes_per_second)}/s${remaining}`,
+  ];
 }
 
 /**

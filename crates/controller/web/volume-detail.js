@@ -1,7 +1,14 @@
 // One volume: its replicas, lineage graph and events.
 
 import { fetchJson } from "./api.js";
-import { createBadge, createElement, createMutedText, createTable } from "./dom.js";
+import {
+  createBadge,
+  createElement,
+  createMessage,
+  createMutedText,
+  createNotice,
+  createTable,
+} from "./dom.js";
 import { formatBytes } from "./format.js";
 import { createLineageGraph } from "./lineage-graph.js";
 import { createResyncBar, createVolumeBadges } from "./volume-table.js";
@@ -25,7 +32,7 @@ export async function loadVolumeDetail(name) {
       replica.rack,
       createElement("div", {}, createBadge(replica.state), createResyncBar([replica])),
       lineage ? createBadge(lineage.verdict) : null,
-      lineage?.reason ?? replica.reason,
+      lineage?.reason.replace(`${lineage.verdict}: `, "") ?? replica.reason,
     ];
   });
   const eventRows = events
@@ -44,9 +51,9 @@ export async function loadVolumeDetail(name) {
         `${formatBytes(volume.size_bytes)}, generation ${volume.generation}, ${attachment}`,
       ),
     ),
-    volume.reason !== null && createElement("p", { class: "notice" }, volume.reason),
+    volume.reason !== null && createNotice(volume.reason),
     volume.options.length > 0 &&
-      createElement("ol", {}, ...volume.options.map((option) => createElement("li", {}, option))),
+      createElement("ol", {}, ...volume.options.map((option) => createMessage("li", {}, option))),
     createElement("h3", {}, "Replicas"),
     createTable(["Node", "Rack", "State", "Verdict", "Reason"], replicaRows),
     createElement("h3", {}, "Lineage"),
