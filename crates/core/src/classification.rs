@@ -57,7 +57,9 @@ impl fmt::Display for Verdict {
 impl fmt::Display for Divergence {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
         match self {
-            Self::AlreadyQuarantined => write!(formatter, "it is quarantined"),
+            Self::AlreadyQuarantined => {
+                write!(formatter, "it stays quarantined until `volume resolve`")
+            }
             Self::ForcedBeyondHistory => {
                 write!(formatter, "it is older than the retained history and a forced promotion")
             }

@@ -95,6 +95,9 @@ pub struct ReplicaReport {
     /// Why the replica is not in sync.
     pub reason: Option<String>,
     pub progress: Option<ResyncProgress>,
+    /// The replica's last generation, if it has one and neither follows the owner nor is resynced.
+    #[serde(default)]
+    pub last_generation_number: Option<u64>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -151,8 +151,8 @@ fn list_promotion_risks(record: &VolumeRecord, kept: &ReplicaDetails) -> Vec<Str
             record.get_head_floor().map_or(head.start_sequence, |floor| floor.position.sequence);
         if head.id != summary.lineage.get_last_id() || summary.sequence < floor {
             risks.push(format!(
-                "Writes up to at least sequence {floor} were acknowledged in generation {}. {node} \
-                 has not reached that position.",
+                "The volume's present history was acknowledged up to at least generation {}, write \
+                 {floor}. {node} is not at that position.",
                 head.number
             ));
         }

@@ -198,6 +198,7 @@ fn seal_record(record: &mut VolumeRecord, head: Generation) {
         incarnation: Some(member.incarnation),
         reason: None,
         progress: None,
+        last_generation_number: None,
     });
     record.report =
         OwnerReport { availability: Availability::Writable, replicas: replicas.collect() };

@@ -7,6 +7,7 @@ pub mod choice;
 #[cfg(test)]
 pub mod fixture;
 pub mod garbage;
+mod guidance;
 pub mod lineage;
 pub mod ownership;
 pub mod placement;

@@ -1,4 +1,4 @@
-//! A volume's status as the API reports it, with reasons and the operator's options.
+//! A volume's status as the API reports it, with the reason for each replica's state.
 
 use mirrorvol_api::{
     ReplicaState, ReplicaStatus, ResyncProgress, ScrubStatus, VolumeLimits, VolumeQuery,
@@ -6,13 +6,16 @@ use mirrorvol_api::{
 };
 use mirrorvol_core::{
     id::Name,
-    record::{Assignment, REPLICA_COUNT},
+    record::{self, Assignment},
 };
 use mirrorvol_storage::get_image_path;
 
-use super::assessment::{
-    Assessment, find_current_report, find_report, is_head_member, is_metadata_outdated,
-    is_quarantined, is_scrub_pending,
+use super::{
+    assessment::{
+        Assessment, find_current_report, find_report, is_metadata_outdated, is_quarantined,
+        is_scrub_pending,
+    },
+    guidance::explain_state,
 };
 use crate::view::{DiskState, View};
 
@@ -77,65 +80,6 @@ pub fn join_names<'a>(names: impl IntoIterator<Item = &'a Name>) -> String {
     names.into_iter().map(Name::as_str).collect::<Vec<_>>().join(", ")
 }
 
-fn explain_state(assessment: &Assessment, status: &mut VolumeStatus) {
-    let record = assessment.record;
-    let volume = &record.name;
-    let in_sync_count = assessment.count_replicas(ReplicaState::InSync);
-    let offline = assessment.iter_replicas().filter(|&(_, state)| state == ReplicaState::Offline);
-    let offline = offline.map(|(assignment, _)| assignment.node.clone());
-    status.reason = Some(match assessment.state {
-        VolumeState::Unavailable => {
-            let is_needed = |node: &Name| record.head.is_none() || is_head_member(record, node);
-            status.waiting_for = offline.filter(is_needed).collect();
-            match join_names(&status.waiting_for).as_str() {
-                "" => "no replica is proven current".into(),
-                nodes => format!("no reachable replica is proven current; waiting for {nodes}"),
-            }
-        }
-        VolumeState::ReadOnly => {
-            status.waiting_for = offline.collect();
-            let minimum = record.min_write_replicas;
-            format!("fewer than min_write_replicas ({minimum}) replicas can take writes")
-        }
-        VolumeState::Degraded if record.head.is_none() => "it is being created".into(),
-        VolumeState::Degraded => format!("{in_sync_count} of {REPLICA_COUNT} replicas are in sync"),
-        VolumeState::Healthy => "a diverged replica is quarantined".into(),
-    });
-    if !status.waiting_for.is_empty() {
-        let nodes = join_names(&status.waiting_for);
-        status.options.push(format!("Start or reconnect {nodes}. This loses no data."));
-    }
-    if assessment.state == VolumeState::ReadOnly {
-        let option = "Wait for a new replica, which needs a live node in another rack.";
-        status.options.push(option.into());
-    }
-    let is_unavailable = assessment.state == VolumeState::Unavailable;
-    if is_unavailable
-        && !status.waiting_for.is_empty()
-        && assessment.count_replicas(ReplicaState::Unproven) > 0
-    {
-        status.options.push(
-            "If those nodes are lost for good, run `mirrorvol node remove NODE --yes` for each. \
-             The remaining member is then trusted."
-                .into(),
-        );
-    }
-    for (Assignment { node, .. }, state) in assessment.iter_replicas() {
-        if is_quarantined(record, node) {
-            status.options.push(format!(
-                "{node} holds a diverged history. Inspect it with `mirrorvol volume lineage \
-                 {volume}`, save it with `mirrorvol replica export {volume} --node {node} --output \
-                 FILE`, then choose one with `mirrorvol volume resolve {volume} --keep NODE --yes`."
-            ));
-        } else if is_unavailable && state != ReplicaState::Offline {
-            status.options.push(format!(
-                "Give up the writes that {node} lacks, with `mirrorvol volume force-promote \
-                 {volume} --node {node} --accept-data-loss`."
-            ));
-        }
-    }
-}
-
 fn describe_replica(
     view: &View,
     assessment: &Assessment,
@@ -172,8 +116,9 @@ fn explain_replica(
 ) -> Option<String> {
     let record = assessment.record;
     let process = view.nodes.get(node).and_then(|node| node.process.as_ref());
-    let reported =
-        find_current_report(view, record, node).and_then(|entry| entry.reason.as_deref());
+    let report = find_current_report(view, record, node);
+    let reported = report.and_then(|entry| entry.reason.as_deref());
+    let is_interrupted = report.is_some_and(|entry| entry.state == record::ReplicaState::Resyncing);
     let reason = match (state, process.map(|process| process.disk_state)) {
         (ReplicaState::InSync, _) => return None,
         (_, None) if is_quarantined(record, node) => "its node is down, and it is quarantined",
@@ -184,6 +129,7 @@ fn explain_replica(
         (ReplicaState::Offline, _) => find_report(record, node)
             .and_then(|report| report.reason.as_deref())
             .unwrap_or("the volume's owner cannot reach its node"),
+        (ReplicaState::Behind, _) if is_interrupted => "its resync waits for the next owner",
         (ReplicaState::Behind, _) => {
             reported.unwrap_or("it is not a member of the head generation")
         }
@@ -193,25 +139,4 @@ fn explain_replica(
         }
     };
     Some(reason.to_owned())
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::policy::fixture::Fleet;
-
-    #[test]
-    fn unavailable_volume_names_the_awaited_nodes_and_the_options() {
-        let mut fleet = Fleet::with_one_volume(3, 1);
-        fleet.stop_node("node-0-0");
-        fleet.settle_volumes();
-        fleet.stop_node("node-1-0");
-        fleet.stop_node("node-2-0");
-        fleet.start_node("node-0-0");
-        let query = VolumeQuery { needs_attention: true, ..VolumeQuery::default() };
-        let status = &list_volumes(&fleet.view, &query)[0];
-        assert_eq!(join_names(&status.waiting_for), "node-1-0, node-2-0");
-        assert!(status.options[0].starts_with("Start or reconnect node-1-0, node-2-0"));
-        assert!(status.options[1].contains("force-promote volume-0 --node node-0-0"));
-    }
 }

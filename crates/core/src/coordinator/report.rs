@@ -64,7 +64,11 @@ impl Coordinator {
                 _ => None,
             };
             let incarnation = open.map(|open| open.member.incarnation);
-            ReplicaReport { node: session.node.clone(), state, incarnation, reason, progress }
+            let idle = open.filter(|open| matches!(open.role, Role::Idle));
+            let last_generation_number =
+                idle.and_then(|open| Some(open.summary.lineage.get_last()?.number));
+            let node = session.node.clone();
+            ReplicaReport { node, state, incarnation, reason, progress, last_generation_number }
         });
         OwnerReport { availability, replicas: replicas.collect() }
     }

@@ -6,6 +6,7 @@ use anyhow::{Result, ensure};
 use clap::Subcommand;
 use console::Term;
 use mirrorvol_api::{ClusterStatus, RebuildCluster, RebuildReport, ResyncSummary, routes};
+use mirrorvol_core::id::Name;
 
 use super::{
     Context,
@@ -32,6 +33,9 @@ pub enum ClusterCommand {
         /// Write the records. Without it, the command only shows what it would write
         #[arg(long)]
         yes: bool,
+        /// Give up the data that this node held, and any write that only it had. May be repeated
+        #[arg(long = "lost-node", value_name = "NODE")]
+        lost_nodes: Vec<Name>,
     },
 }
 
@@ -42,8 +46,8 @@ pub async fn run_command(context: &Context, command: ClusterCommand) -> Result<(
             let status = context.api.fetch_value(routes::GET_CLUSTER, &[]).await?;
             context.print_result(&status, render_status)
         }
-        ClusterCommand::Rebuild { yes } => {
-            let request = RebuildCluster { is_dry_run: !yes, lost_nodes: Vec::new() };
+        ClusterCommand::Rebuild { yes, lost_nodes } => {
+            let request = RebuildCluster { is_dry_run: !yes, lost_nodes };
             let report = context.api.call_route(routes::REBUILD_CLUSTER, &[], &request).await?;
             context.print_result(&report, |report| render_rebuild(report, yes))?;
             ensure!(yes, "nothing was changed: add --yes to write these records");

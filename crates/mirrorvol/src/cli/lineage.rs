@@ -3,7 +3,8 @@
 use mirrorvol_api::{GraphEntry, GraphRow, LineageGraph, RECENT_GENERATION_COUNT, VolumeLineage};
 
 use super::format::{
-    build_row, build_state_cell, format_count, format_list, format_optional, render_table,
+    build_row, build_state_cell, format_count, format_list, format_optional, format_state,
+    render_table,
 };
 
 const SHORT_ID_LENGTH: usize = 8;
@@ -15,12 +16,13 @@ pub fn render_lineage(lineage: VolumeLineage, shows_all: bool) -> String {
         let position = replica.position.as_ref();
         let generation =
             position.map(|last| format_generation(last.generation_number, &last.generation_id));
+        let reason = replica.reason.strip_prefix(&format!("{}: ", format_state(replica.verdict)));
         build_row![
             &replica.node,
             build_state_cell(replica.verdict),
             format_optional(generation),
             format_optional(position.map(|position| position.sequence)),
-            &replica.reason,
+            reason.unwrap_or(&replica.reason),
         ]
     });
     let table = render_table(&["NODE", "VERDICT", "GENERATION", "LAST WRITE", "REASON"], replicas);

@@ -15,7 +15,7 @@ use mirrorvol_bench::{
 use parking_lot::Mutex;
 use tokio::{runtime::Runtime, task::JoinHandle};
 
-use super::{TIMEOUT, TestCluster, wait_until};
+use super::{BLOCK_BYTES, TIMEOUT, TestCluster, wait_until};
 
 static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
     tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build().unwrap()
@@ -64,6 +64,13 @@ impl Disk {
     #[track_caller]
     pub fn write(&self, range: Range<u64>) {
         Self::block_on(self.volume.write_ranges([range])).unwrap();
+    }
+
+    /// Writes the listed blocks, pipelined.
+    #[track_caller]
+    pub fn write_blocks(&self, block_indexes: impl IntoIterator<Item = u64>) {
+        let get_range = |index| index * BLOCK_BYTES..(index + 1) * BLOCK_BYTES;
+        Self::block_on(self.volume.write_ranges(block_indexes.into_iter().map(get_range))).unwrap();
     }
 
     /// Starts `write` in the background. Pass the result to `block_on`.

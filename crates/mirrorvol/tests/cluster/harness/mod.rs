@@ -4,8 +4,10 @@
 //! process name, a rack or a role. Every node's bitmap audit counter is checked before the node
 //! stops and when the test ends.
 
+pub mod data_directory;
 mod disk;
 mod load;
+pub mod scenario;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -31,6 +33,7 @@ pub use self::disk::Disk;
 
 pub const BINARY: &str = env!("CARGO_BIN_EXE_mirrorvol");
 pub const MIB: u64 = 1 << 20;
+pub const BLOCK_BYTES: u64 = 4096;
 /// The nodes of the default topology.
 pub const NODES: [&str; 3] = ["node-0-0", "node-1-0", "node-2-0"];
 /// Detects a hang. It is not a performance requirement.
@@ -204,6 +207,44 @@ impl TestCluster {
     pub fn resume(&self, selectors: &[&str]) {
         self.mark_paused(selectors, false)
             .for_each(|process| process.send_signal(Signal::CONT).unwrap());
+    }
+
+    /// Kills every process, and starts all but the nodes.
+    #[track_caller]
+    pub fn crash_cluster(&self) {
+        self.kill(&["gateway", "controller", "node", "etcd"]);
+        self.start_processes(&["etcd", "controller", "gateway"]);
+    }
+
+    /// Changes the configuration files of the selected processes, for their next start.
+    pub fn edit_config(&self, selector: &str, edit: impl Fn(&mut toml::Table)) {
+        for process in self.select_processes(selector) {
+            let path = self.get_directory().join(format!("config/{}.toml", process.name));
+            let mut config = fs::read_to_string(&path).unwrap().parse().unwrap();
+            edit(&mut config);
+            fs::write(&path, config.to_string()).unwrap();
+        }
+    }
+
+    #[track_caller]
+    pub fn read_metric(&self, process: &str, metric: &str) -> u64 {
+        self.get_process(process).read_metric(metric).unwrap()
+    }
+
+    #[track_caller]
+    pub fn wait_for_metric(&self, process: &str, metric: &str, minimum: u64) {
+        wait_until(&format!("{metric} of {process} reaches {minimum}"), || {
+            match self.get_process(process).read_metric(metric) {
+                Ok(value) if value >= minimum => Ok(()),
+                other => Err(other),
+            }
+        });
+    }
+
+    /// Returns the logs of all processes, concatenated.
+    pub fn read_logs(&self) -> String {
+        let logs = self.get_processes().iter().map(|process| fs::read(&process.log_file).unwrap());
+        logs.map(|log| String::from_utf8_lossy(&log).into_owned()).collect()
     }
 
     #[track_caller]

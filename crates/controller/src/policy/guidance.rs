@@ -1,0 +1,141 @@
+//! Why a volume needs attention, and what the operator can do about it, the safest option first.
+
+use std::cmp::Reverse;
+
+use mirrorvol_api::{ReplicaState, VolumeState, VolumeStatus};
+use mirrorvol_core::{id::Name, lineage::Generation, record::REPLICA_COUNT};
+
+use super::{
+    assessment::{Assessment, find_report, is_head_member, is_quarantined},
+    status::join_names,
+};
+
+/// Sets the `reason`, `waiting_for` and `options` of `status`.
+pub fn explain_state(assessment: &Assessment, status: &mut VolumeStatus) {
+    let record = assessment.record;
+    let mut offline = list_nodes(assessment, |state| state == ReplicaState::Offline);
+    status.reason = Some(match assessment.state {
+        VolumeState::Unavailable => {
+            offline.retain(|node| record.head.is_none() || is_head_member(record, node));
+            status.options = list_unavailable_options(assessment, &offline);
+            status.waiting_for = offline;
+            match join_names(&status.waiting_for).as_str() {
+                "" => "no replica is proven current".into(),
+                nodes => format!("no reachable replica is proven current; waiting for {nodes}"),
+            }
+        }
+        VolumeState::ReadOnly => {
+            offline.retain(|node| !is_quarantined(record, node));
+            status.options = list_read_only_options(assessment, &offline);
+            status.waiting_for = offline;
+            let minimum = record.min_write_replicas;
+            format!("fewer than min_write_replicas ({minimum}) replicas can take writes")
+        }
+        VolumeState::Degraded if record.head.is_none() => "it is being created".into(),
+        VolumeState::Degraded => {
+            let in_sync_count = assessment.count_replicas(ReplicaState::InSync);
+            format!("{in_sync_count} of {REPLICA_COUNT} replicas are in sync")
+        }
+        VolumeState::Healthy => "a diverged replica is quarantined".into(),
+    });
+    if assessment.has_quarantined_replica() {
+        let nodes = record.assignments.iter().map(|assignment| &assignment.node);
+        let (nodes, volume) =
+            (join_names(nodes.filter(|node| is_quarantined(record, node))), &record.name);
+        status.options.push(format!(
+            "Choose between the volume's history and the quarantined one on {nodes}. Compare them \
+             with `mirrorvol volume lineage {volume}`, save either with `mirrorvol replica export \
+             {volume} --node NODE --output FILE`, then run `mirrorvol volume resolve {volume} \
+             --keep NODE`."
+        ));
+    }
+}
+
+fn list_nodes(assessment: &Assessment, predicate: impl Fn(ReplicaState) -> bool) -> Vec<Name> {
+    let replicas = assessment.iter_replicas().filter(|&(_, state)| predicate(state));
+    replicas.map(|(assignment, _)| assignment.node.clone()).collect()
+}
+
+fn is_returning(state: ReplicaState) -> bool {
+    matches!(state, ReplicaState::Behind | ReplicaState::Resyncing | ReplicaState::Unproven)
+}
+
+fn describe_restart(nodes: &[Name]) -> String {
+    format!("Start or reconnect {}. This loses no data.", join_names(nodes))
+}
+
+fn list_read_only_options(assessment: &Assessment, offline: &[Name]) -> Vec<String> {
+    let returning = list_nodes(assessment, |state| {
+        matches!(state, ReplicaState::Behind | ReplicaState::Resyncing)
+    });
+    if !returning.is_empty() {
+        return vec![format!("Wait for the resync of {}.", join_names(&returning))];
+    }
+    let mut options = Vec::new();
+    if !offline.is_empty() {
+        let is_forced = assessment.record.head.as_ref().is_some_and(Generation::is_forced);
+        let caveat = " A replica with writes that the promoted one lacks is quarantined.";
+        options.push(describe_restart(offline) + if is_forced { caveat } else { "" });
+    }
+    options.push("Wait for a new replica, which needs a live node in another rack.".into());
+    options
+}
+
+fn list_unavailable_options(assessment: &Assessment, awaited: &[Name]) -> Vec<String> {
+    let (record, mut options) = (assessment.record, Vec::new());
+    let volume = &record.name;
+    if !awaited.is_empty() {
+        options.push(describe_restart(awaited));
+        if assessment.count_replicas(ReplicaState::Unproven) > 0 {
+            options.push(
+                "If those nodes are lost for good, run `mirrorvol node remove NODE --yes` for \
+                 each. The remaining member is then trusted."
+                    .into(),
+            );
+        }
+    }
+    // A replica without a generation cannot be promoted. A later generation loses fewer writes.
+    let mut candidates: Vec<_> = (list_nodes(assessment, is_returning).into_iter())
+        .filter_map(|node| Some((find_report(record, &node)?.last_generation_number?, node)))
+        .collect();
+    candidates.sort_by_key(|&(number, _)| Reverse(number));
+    options.extend(candidates.iter().map(|(number, node)| {
+        format!(
+            "Give up the writes that {node} (generation {number}) lacks, with `mirrorvol volume \
+             force-promote {volume} --node {node} --accept-data-loss`."
+        )
+    }));
+    if candidates.is_empty() && awaited.is_empty() && !assessment.has_quarantined_replica() {
+        options.push(format!(
+            "If `mirrorvol volume lineage {volume}` shows that no replica holds its data, delete \
+             the volume and restore it from a backup."
+        ));
+    }
+    options
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::policy::{fixture::Fleet, status::describe_volume};
+
+    #[test]
+    fn unavailable_volume_names_the_awaited_nodes_and_only_replicas_with_a_history() {
+        let mut fleet = Fleet::with_one_volume(3, 1);
+        fleet.stop_node("node-0-0");
+        fleet.settle_volumes();
+        fleet.stop_node("node-1-0");
+        fleet.stop_node("node-2-0");
+        fleet.start_node("node-0-0");
+        for (last_generation_number, option_count) in [(Some(1), 2), (None, 1)] {
+            let report = &mut fleet.edit_record().report.replicas[0];
+            report.node = "node-0-0".parse().unwrap();
+            report.last_generation_number = last_generation_number;
+            let assessment = Assessment::new(&fleet.view, fleet.get_record());
+            let status = describe_volume(&fleet.view, &assessment);
+            assert_eq!(join_names(&status.waiting_for), "node-1-0, node-2-0");
+            assert!(status.options[0].starts_with("Start or reconnect node-1-0, node-2-0"));
+            assert_eq!(status.options.len(), option_count, "{:?}", status.options);
+        }
+    }
+}
