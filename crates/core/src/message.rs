@@ -106,6 +106,8 @@ pub enum OwnerRequest {
     },
     Quarantine,
     DiscardHistory,
+    /// Deletes a replica that has no history, so that the next `Open` creates an undamaged one.
+    DeleteEmpty,
     Close,
 }
 

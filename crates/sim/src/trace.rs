@@ -100,7 +100,7 @@ fn describe_message(message: &Message) -> String {
         Message::SwapOutcome(SwapOutcome::Conflict(Some(stored))) => {
             format!("Conflict with revision {}", stored.revision)
         }
-        Message::Record(stored) => format!("Record revision {}", stored.revision),
+        Message::Record(Some(stored)) => format!("Record revision {}", stored.revision),
         _ => format!("{message:?}"),
     }
 }

@@ -209,6 +209,11 @@ impl Coordinator {
                 }
                 // Nothing is written before generation 1, so a blank replica is complete.
                 Verdict::Blank if !has_head => self.start_following(index),
+                // A damaged one is replaced instead of resynced, since there may be no source.
+                Verdict::Behind { .. } if !has_head => {
+                    self.outbox.send_request(session, OwnerRequest::DeleteEmpty);
+                    self.restart_session(index);
+                }
                 Verdict::Diverged(_) => self.isolate_replica(index),
                 _ => {}
             }

@@ -182,6 +182,11 @@ impl<S: Store> Node<S> {
                 self.finish_resync(volume, lineage, acked_sequence)?;
             }
             OwnerRequest::Quarantine => self.store.append_record(volume, ReplicaRecord::Quarantine),
+            OwnerRequest::DeleteEmpty => {
+                require(replica.summary.lineage.get_last().is_none(), "the lineage must be empty")?;
+                self.close_session(volume, Some(NodeError::SessionClosed));
+                self.store.delete_replica(volume);
+            }
             OwnerRequest::DiscardHistory => {
                 self.store.append_record(volume, ReplicaRecord::DiscardHistory);
                 self.close_session(volume, Some(NodeError::SessionClosed));

@@ -212,7 +212,7 @@ impl<S: Store> Cluster<S> {
                 coordinator.handle_link_failure(&get_node_name(connection.node), now);
             }
             (Channel::Watch(_), Message::Record(stored)) => {
-                coordinator.handle_record_change(Some(*stored), now);
+                coordinator.handle_record_change(stored.map(|stored| *stored), now);
             }
             (Channel::MetadataReply(call), message) => {
                 match (awaited_calls.remove(&call.number), message) {
@@ -220,7 +220,7 @@ impl<S: Store> Cluster<S> {
                         coordinator.handle_swap_outcome(outcome, now)
                     }
                     (Some(_), Message::Record(stored)) => {
-                        coordinator.handle_record_read(Ok(Some(*stored)), now)
+                        coordinator.handle_record_read(Ok(stored.map(|stored| *stored)), now)
                     }
                     _ => {}
                 }
@@ -241,7 +241,7 @@ impl<S: Store> Cluster<S> {
     fn perform_action(&mut self, host: HostIndex, action: Action) -> CheckResult {
         let Host { volume, owner, .. } = &mut self.hosts[host];
         let owner = owner.as_mut().expect("the action came from this coordinator");
-        let Volume { oracle, outdated_record, .. } = &mut self.volumes[*volume];
+        let Volume { oracle, outdated_record, is_deleted, .. } = &mut self.volumes[*volume];
         match action {
             Action::Send { node, request } => {
                 let node = get_node_index(&node);
@@ -274,6 +274,7 @@ impl<S: Store> Cluster<S> {
                     CloseReason::Released => owner.is_releasing,
                     CloseReason::Contended => oracle.get_record().epoch >= owner.epoch,
                     CloseReason::Fenced => oracle.get_record().epoch > owner.epoch,
+                    CloseReason::Deleted => *is_deleted,
                     CloseReason::PromotionFailed { .. } => true,
                     _ => false,
                 };

@@ -29,12 +29,29 @@ impl<S: Store> Cluster<S> {
         StoredRecord { revision, record: self.get_record(volume).clone() }
     }
 
+    /// Returns the record that is stored under the name of `volume`.
+    fn read_by_name(&self, volume: VolumeIndex) -> Option<Box<StoredRecord>> {
+        let Volume { is_deleted, successor, .. } = self.volumes[volume];
+        let named_volume = if is_deleted { successor } else { Some(volume) };
+        named_volume.map(|volume| self.read_record(volume).into())
+    }
+
+    /// `read_record` keeps returning the last record, as the view of a lagging controller does.
+    pub fn delete_record(&mut self, volume: VolumeIndex, successor: Option<VolumeIndex>) {
+        let state = &mut self.volumes[volume];
+        (state.is_deleted, state.successor) = (true, successor);
+        self.notify_watchers(volume);
+    }
+
     /// Changes the record atomically, as the controller does for an operator.
     pub fn update_record(
         &mut self,
         volume: VolumeIndex,
         update: impl FnOnce(&mut VolumeRecord),
     ) -> CheckResult {
+        if self.is_deleted(volume) {
+            return Ok(());
+        }
         let mut record = self.get_record(volume).clone();
         update(&mut record);
         record.version += 1;
@@ -59,13 +76,17 @@ impl<S: Store> Cluster<S> {
             }
             None => self.volumes[volume].oracle.check_record(record)?,
         }
+        self.notify_watchers(volume);
+        Ok(())
+    }
+
+    fn notify_watchers(&mut self, volume: VolumeIndex) {
         for host in 0..self.hosts.len() {
             if self.get_host_volume(host) == volume && self.get_coordinator(host).is_some() {
-                let stored = Box::new(self.read_record(volume));
+                let stored = self.read_by_name(volume);
                 self.network.push_message(Channel::Watch(host), Message::Record(stored));
             }
         }
-        Ok(())
     }
 
     /// A call takes effect even if its caller has timed out or crashed.
@@ -73,15 +94,16 @@ impl<S: Store> Cluster<S> {
         let volume = self.get_host_volume(call.host);
         let reply = match message {
             Message::SwapRecord { expected_revision, record }
-                if expected_revision == self.volumes[volume].revision =>
+                if expected_revision == self.volumes[volume].revision
+                    && !self.is_deleted(volume) =>
             {
                 self.write_record(volume, &record)?;
                 Message::SwapOutcome(SwapOutcome::Written { revision: expected_revision + 1 })
             }
             Message::SwapRecord { .. } => {
-                Message::SwapOutcome(SwapOutcome::Conflict(Some(self.read_record(volume).into())))
+                Message::SwapOutcome(SwapOutcome::Conflict(self.read_by_name(volume)))
             }
-            _ => Message::Record(self.read_record(volume).into()),
+            _ => Message::Record(self.read_by_name(volume)),
         };
         if self.is_call_awaited(call) {
             self.network.push_message(Channel::MetadataReply(call), reply);

@@ -77,6 +77,9 @@ struct Volume {
     /// Replaces the record after the metadata store was restored from a backup.
     outdated_record: Option<VolumeRecord>,
     revision: i64,
+    is_deleted: bool,
+    /// The volume that was created under the same name after the deletion.
+    successor: Option<VolumeIndex>,
 }
 
 #[derive(Clone)]
@@ -107,6 +110,8 @@ impl<S: Store> Cluster<S> {
             oracle: Oracle::new(layout, record, node_count),
             outdated_record: None,
             revision: 1,
+            is_deleted: false,
+            successor: None,
         };
         Self {
             now: Duration::ZERO,
@@ -134,6 +139,14 @@ impl<S: Store> Cluster<S> {
 
     pub fn get_volume_count(&self) -> usize {
         self.volumes.len()
+    }
+
+    pub fn is_deleted(&self, volume: VolumeIndex) -> bool {
+        self.volumes[volume].is_deleted
+    }
+
+    pub fn list_existing_volumes(&self) -> Vec<VolumeIndex> {
+        (0..self.volumes.len()).filter(|&volume| !self.is_deleted(volume)).collect()
     }
 
     pub fn iterate_processes(&self) -> impl Iterator<Item = Process> + use<S> {

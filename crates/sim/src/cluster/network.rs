@@ -86,7 +86,7 @@ pub enum Message {
     },
     ReadRecord,
     SwapOutcome(SwapOutcome),
-    Record(Box<StoredRecord>),
+    Record(Option<Box<StoredRecord>>),
 }
 
 #[derive(Clone, Debug, Default, Hash)]
@@ -111,6 +111,10 @@ impl Network {
 
     pub fn peek_message(&self, channel: Channel) -> Option<&Message> {
         self.queues.get(&channel)?.front()
+    }
+
+    pub fn peek_message_mut(&mut self, channel: Channel) -> Option<&mut Message> {
+        self.queues.get_mut(&channel)?.front_mut()
     }
 
     pub fn push_message(&mut self, channel: Channel, message: Message) {

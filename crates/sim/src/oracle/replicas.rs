@@ -152,7 +152,7 @@ impl Oracle {
             Arc::new(ReplicaSnapshot { replica, image })
         });
         self.nodes[node].replica.unsynced.push_back((index.0, after.clone()));
-        if after.is_none() {
+        if after.is_none() && self.record.head.is_some() {
             self.record_data_loss(node, DataLoss::Detectable);
         }
         let (Some(before), Some(record), Some(after)) = (before, record, after) else {

@@ -48,6 +48,12 @@ impl Simulation {
         result
     }
 
+    /// With a `successor`, the deleted volume's owners find that volume's record under their name.
+    pub fn delete_volume(&mut self, volume: VolumeIndex, successor: Option<VolumeIndex>) {
+        self.trace.record_line(self.cluster.now, format_args!("COMMAND delete v{volume}"));
+        self.cluster.delete_record(volume, successor);
+    }
+
     pub fn request_scrub(&mut self, volume: VolumeIndex) -> CheckResult {
         self.update_record(volume, "scrub", |record| record.scrub_request += 1)
     }

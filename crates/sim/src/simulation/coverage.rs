@@ -64,6 +64,7 @@ impl Coverage {
                 {
                     Some("write: window full")
                 }
+                OwnerRequest::DeleteEmpty => Some("open: damaged before generation 1"),
                 OwnerRequest::Prepare(_)
                 | OwnerRequest::Activate(_)
                 | OwnerRequest::FinishResync { .. } => None,
@@ -114,6 +115,7 @@ impl Coverage {
             Notification::Closed { reason, .. } => match reason {
                 None => "owner: crashed",
                 Some(CloseReason::Released) => "owner: released",
+                Some(CloseReason::Deleted) => "owner: volume deleted",
                 Some(CloseReason::Contended) => "owner: contended",
                 Some(CloseReason::PromotionFailed { .. }) => "owner: promotion refused",
                 Some(_) => "owner: fenced",

@@ -48,7 +48,7 @@ pub enum Fault {
     BackUpDisk(NodeIndex),
     /// This and the following faults cut the node's power first.
     RestoreDisk(NodeIndex),
-    RestoreFile(NodeIndex, FileId),
+    RestoreFiles(NodeIndex, Vec<FileId>),
     CorruptFile(NodeIndex, FileId),
     RemoveFile(NodeIndex, FileId),
     WipeDisk(NodeIndex),
@@ -124,9 +124,11 @@ impl Simulation {
                     self.replace_disk(node, backup);
                 }
             }
-            Fault::RestoreFile(node, file) => {
+            Fault::RestoreFiles(node, files) => {
                 if let Some(backup) = self.machines[node].backup.clone() {
-                    self.damage_file(node, file, |disk| disk.restore_file(&backup, file))?;
+                    for file in files {
+                        self.damage_file(node, file, |disk| disk.restore_file(&backup, file))?;
+                    }
                 }
             }
             Fault::CorruptFile(node, file) => {

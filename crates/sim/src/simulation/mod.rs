@@ -258,13 +258,19 @@ impl Simulation {
         self.parked_steps.push(step);
     }
 
+    /// A channel's messages stay together. So each channel has the same chance to go first whatever
+    /// its backlog, like the connections that a real node reads in turn.
     fn unpark_steps(&mut self) {
+        let mut channel_delays = BTreeMap::new();
         for step in std::mem::take(&mut self.parked_steps) {
             if self.is_step_blocked(step) {
                 self.park_step(step);
             } else {
-                let delay =
+                let mut delay =
                     Duration::from_micros(self.rng.u64(self.timing.network.usual_micros.clone()));
+                if let Step::Deliver(channel) = step {
+                    delay = *channel_delays.entry(channel).or_insert(delay);
+                }
                 self.schedule_step(self.cluster.now + delay, step);
             }
         }

@@ -35,6 +35,11 @@ impl Run {
         if self.simulation.is_paused(Process::Host(host)) {
             return Ok(());
         }
+        if self.simulation.cluster.is_deleted(volume) {
+            (0..self.simulation.cluster.get_node_count())
+                .for_each(|node| self.delete_replica(volume, node));
+            return Ok(());
+        }
         if count_staying(self.simulation.cluster.get_record(volume)) < REPLICA_COUNT {
             self.add_replica(volume)?;
         }
@@ -95,6 +100,11 @@ impl Run {
         let node = get_node_index(&surplus.node);
         self.unassign_replica(volume, node)?;
         self.simulation.coverage.count_state("controller: surplus replica unassigned");
+        self.delete_replica(volume, node);
+        Ok(())
+    }
+
+    fn delete_replica(&mut self, volume: VolumeIndex, node: NodeIndex) {
         if let Some(replica) = self.simulation.cluster.get_replica(node, volume) {
             let (host, instance) = (self.get_controller(volume), replica.summary.instance);
             let request = AdminRequest::DeleteReplica {
@@ -104,7 +114,6 @@ impl Run {
             };
             self.simulation.cluster.send_admin_request(host, node, request);
         }
-        Ok(())
     }
 
     /// For a member of the head, this is `node remove`.

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use mirrorvol_core::{
     coordinator::IoError,
+    id::VolumeId,
     record::{Availability, OwnerKind},
 };
 
@@ -34,8 +35,11 @@ impl Run {
             self.check_degraded_service(0)?;
             self.simulation.heal_faults()?;
         }
-        let volumes = 0..self.simulation.cluster.get_volume_count();
-        for volume in volumes.clone() {
+        for volume in 0..self.simulation.cluster.get_volume_count() {
+            if self.simulation.cluster.is_deleted(volume) {
+                self.wait_until_deleted(volume)?;
+                continue;
+            }
             if self.profile.converges_detached {
                 self.detach_volume(volume)?;
             }
@@ -55,7 +59,7 @@ impl Run {
             self.simulation.inject_fault(Fault::CutPower(node))?;
             self.simulation.inject_fault(Fault::StartNode(node))?;
         }
-        for volume in volumes {
+        for volume in self.simulation.cluster.list_existing_volumes() {
             self.simulation.cluster.get_oracle(volume).check_identical_members()?;
         }
         Ok(Outcome::Converged)
@@ -86,6 +90,49 @@ impl Run {
         (0..self.clients.len()).filter(|&index| self.clients[index].volume == volume).collect()
     }
 
+    /// Requires every owner of a deleted volume to end, and its replicas and files to disappear.
+    fn wait_until_deleted(&mut self, volume: VolumeIndex) -> CheckResult {
+        let deadline = self.simulation.get_time() + CONVERGENCE_TIMEOUT;
+        loop {
+            self.run_controller(volume)?;
+            self.run_poll_interval()?;
+            let (simulation, cluster) = (&self.simulation, &self.simulation.cluster);
+            let is_used_by = |process: &Process| match *process {
+                Process::Host(host) => {
+                    cluster.get_host_volume(host) == volume
+                        && cluster.get_coordinator(host).is_some()
+                }
+                Process::Node(node) => {
+                    cluster.get_replica(node, volume).is_some()
+                        || simulation
+                            .list_files(node)
+                            .iter()
+                            .any(|file| file.get_volume() == Some(VolumeId(volume as u64)))
+                }
+                Process::Metadata => false,
+            };
+            let Some(process) = cluster.iterate_processes().find(is_used_by) else { break };
+            ensure!(
+                simulation.get_time() < deadline,
+                NoConvergence,
+                "{process:?} still uses the deleted v{volume}"
+            );
+        }
+        self.simulation.coverage.count_state("controller: deleted volume collected");
+        Ok(())
+    }
+
+    fn run_poll_interval(&mut self) -> CheckResult {
+        self.run_for(POLL_INTERVAL)?;
+        // An injected disk error may have surfaced only now.
+        for node in 0..self.simulation.cluster.get_node_count() {
+            if self.simulation.has_failed_disk(node) {
+                self.simulation.inject_fault(Fault::StartNode(node))?;
+            }
+        }
+        Ok(())
+    }
+
     /// Returns `false` if no replica with a history is left.
     fn wait_until_healthy(&mut self, volume: VolumeIndex, is_attached: bool) -> CheckResult<bool> {
         let start = self.simulation.get_time();
@@ -112,13 +159,7 @@ impl Run {
                 self.connect_clients(volume)?;
             }
             self.run_controller(volume)?;
-            self.run_for(POLL_INTERVAL)?;
-            // An injected disk error may have surfaced only now.
-            for node in 0..self.simulation.cluster.get_node_count() {
-                if self.simulation.has_failed_disk(node) {
-                    self.simulation.inject_fault(Fault::StartNode(node))?;
-                }
-            }
+            self.run_poll_interval()?;
             if self.is_healthy(volume) && (!is_attached || self.are_clients_idle(volume)?) {
                 return Ok(true);
             }
@@ -158,10 +199,9 @@ impl Run {
         let has_history = |&node: &usize| {
             get_summary(node).is_some_and(|summary| summary.lineage.get_last().is_some())
         };
-        let Some(node) = nodes.clone().find(has_history) else {
-            // Before generation 1, any undamaged replica is complete.
-            let is_undamaged = |node| get_summary(node).is_none_or(|summary| summary.is_intact());
-            return Ok(cluster.get_record(volume).head.is_none() && nodes.any(is_undamaged));
+        let Some(node) = nodes.find(has_history) else {
+            // Before generation 1 there is nothing to lose.
+            return Ok(cluster.get_record(volume).head.is_none());
         };
         self.simulation.coverage.count_state("operator: promotion needed to converge");
         self.force_promote(volume, node)?;

@@ -52,7 +52,8 @@ define_disruptions! {
     CorruptBlock,
     WipeDisk,
     RestoreDisk,
-    RestoreFile,
+    /// One file, or any subset of them.
+    RestoreFiles,
     DamageFile,
     Reconnect,
     Takeover,
@@ -64,13 +65,15 @@ define_disruptions! {
     RetireReplica,
     Resize,
     Scrub,
+    /// The second volume, if there is one. The first one may then have its name.
+    DeleteVolume,
 }
 
 impl Disruption {
     /// Returns the disruptions without which this one rarely matters.
     pub fn list_companions(self) -> &'static [Self] {
         match self {
-            Self::RestoreDisk | Self::RestoreFile => &[Self::CrashOwner, Self::StallLink],
+            Self::RestoreDisk | Self::RestoreFiles => &[Self::CrashOwner, Self::StallLink],
             Self::ForcePromote => &[Self::CutPower, Self::Resolve],
             Self::Resolve => &[Self::ForcePromote, Self::StallLink],
             Self::SplitOwners => &[Self::RetireReplica],
@@ -85,8 +88,8 @@ impl Run {
         let disruption = *rng.choice(&self.profile.disruptions).expect("a profile has disruptions");
         let volume = rng.usize(..self.simulation.cluster.get_volume_count());
         let (node, owner) = (self.choose_node(volume), self.choose_owner(volume));
-        let files = self.simulation.list_files(node);
-        let file = self.simulation.rng.choice(files).unwrap_or(FileId::Log);
+        let mut files = self.simulation.list_files(node);
+        let file = *self.simulation.rng.choice(&files).unwrap_or(&FileId::Log);
         let is_first_variant = self.simulation.rng.bool();
         self.simulation.coverage.count_state(disruption.get_name());
         match disruption {
@@ -162,7 +165,12 @@ impl Run {
                 })
             }
             Disruption::RestoreDisk => self.restore_backup(node, Fault::RestoreDisk(node)),
-            Disruption::RestoreFile => self.restore_backup(node, Fault::RestoreFile(node, file)),
+            Disruption::RestoreFiles => {
+                files.retain(|&other| {
+                    other == file || is_first_variant && self.simulation.rng.bool()
+                });
+                self.restore_backup(node, Fault::RestoreFiles(node, files))
+            }
             Disruption::WipeDisk => self.destroy_data(node, Fault::WipeDisk(node)),
             Disruption::DamageFile if is_first_variant => {
                 self.destroy_data(node, Fault::CorruptFile(node, file))
@@ -190,6 +198,12 @@ impl Run {
             Disruption::RetireReplica => self.retire_replica(volume, node),
             Disruption::Resize => self.grow_volume(volume),
             Disruption::Scrub => self.simulation.request_scrub(volume),
+            Disruption::DeleteVolume => {
+                if self.simulation.cluster.get_volume_count() > 1 {
+                    self.simulation.delete_volume(1, is_first_variant.then_some(0));
+                }
+                Ok(())
+            }
         }
     }
 
@@ -265,7 +279,7 @@ impl Run {
     fn may_lose_node(&self, node: NodeIndex) -> bool {
         let cluster = &self.simulation.cluster;
         self.profile.allows_total_loss
-            || (0..cluster.get_volume_count()).all(|volume| {
+            || cluster.list_existing_volumes().into_iter().all(|volume| {
                 let members = cluster.get_record(volume).head.iter().flat_map(|head| &head.members);
                 let intact_members: Vec<_> =
                     cluster.get_oracle(volume).iterate_intact_members().collect();

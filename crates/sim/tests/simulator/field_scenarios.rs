@@ -6,16 +6,15 @@
 use std::time::Duration;
 
 use mirrorvol_core::{
-    block::{BLOCK_BYTES, MAX_MESSAGE_BLOCKS},
+    block::BLOCK_BYTES,
     id::VolumeId,
-    message::{OwnerRequest, PeerReply, PeerRequest, Reply, Request},
+    message::{OwnerRequest, PeerReply, Reply},
     record::{Availability, Branch, ReplicaState},
 };
 use mirrorvol_sim::{
     cluster::{Channel, Message, Process},
-    content::{BLOCK_SECTORS, Stamp},
+    content::Stamp,
     naming::get_node_name,
-    oracle::{Operation, OperationKind},
     simulation::Fault,
 };
 use mirrorvol_storage::FileId;
@@ -84,7 +83,7 @@ fn create_divergence() -> Divergence {
     let forced_side = script.write_block(BLOCKS[0]);
     script.write_block(BLOCKS[1]);
     script.start_nodes(&[A, B]);
-    script.wait_until("the quarantine", |script| script.get_record().quarantined.len() == 2);
+    script.wait_until_quarantined(&[A, B]);
     Divergence { script, old_side, forced_side }
 }
 
@@ -112,18 +111,7 @@ fn f2_diverged_replicas_with_equal_counts_are_quarantined() {
 #[test]
 fn f3_interrupted_full_copy_is_not_a_source() {
     let mut script = Script::start(3);
-    let sectors = 0..LONG_RUN_BLOCKS * BLOCK_SECTORS;
-    let id =
-        script.submit_operation(script.host, Operation { kind: OperationKind::Write, sectors });
-    assert!(script.wait_for_acknowledgement(id));
-    let (stamp, last_block) = (Stamp::from_request(id), LONG_RUN_BLOCKS - 1);
-    script.hold_messages(|_, message| {
-        matches!(message, Message::Request(Request::Peer { body: PeerRequest::Pull { extents }, .. })
-            if extents[0].first_block >= MAX_MESSAGE_BLOCKS)
-    });
-    script.inject_fault(Fault::WipeDisk(C));
-    script.start_nodes(&[C]);
-    script.run_for(2 * SECOND);
+    let (stamp, last_block) = (script.start_partial_copy(), LONG_RUN_BLOCKS - 1);
     script.crash_writer();
     script.cut_power(&[A, B, C]);
     script.release_messages();
@@ -163,13 +151,7 @@ fn f5_partly_delivered_overwrites_read_the_same_from_every_replica() {
     let flushed = script.write_block(BLOCKS[2]);
     let sequence = script.get_summary(A).sequence;
     // A gets both overwrites, B gets the first, and C gets none.
-    script.hold_messages(move |channel, message| {
-        let is_after = |node, limit| {
-            matches!(get_owner_request(channel, message, &[node]),
-                Some(OwnerRequest::Write { write, .. }) if write.sequence > limit)
-        };
-        is_after(B, sequence + 1) || is_after(C, sequence)
-    });
+    script.hold_writes([(B, sequence + 1), (C, sequence)]);
     script.submit_write(BLOCKS[0]);
     script.submit_write(BLOCKS[1]);
     script.run_for(SECOND / 100);
@@ -248,9 +230,7 @@ fn f7_copy_that_finishes_before_the_stream_is_not_in_sync() {
     let mut script = Script::start(7);
     script.cut_power(&[C]);
     script.write_block(BLOCKS[0]);
-    script.hold_messages(|channel, message| {
-        matches!(get_owner_request(channel, message, &[C]), Some(OwnerRequest::Write { .. }))
-    });
+    script.hold_writes([(C, 0)]);
     script.start_nodes(&[C]);
     script.wait_until("the resync", |script| script.get_summary(C).resync_epoch.is_some());
     let id = script.submit_write(BLOCKS[1]);
@@ -292,9 +272,7 @@ fn f8_resolving_an_old_divergence_replaces_every_differing_block() {
     let Divergence { mut script, old_side, .. } = create_divergence();
     script.crash_writer();
     script.force_promote(A);
-    script.wait_until("C's quarantine", |script| {
-        script.list_nodes(ReplicaState::Quarantined) == [B, C]
-    });
+    script.wait_until_quarantined(&[B, C]);
     script.update_record(|record| {
         let is_kept_side = |branch: &&Branch| branch.node == get_node_name(B);
         record.discards = record.quarantined.iter().filter(is_kept_side).cloned().collect();
@@ -307,9 +285,7 @@ fn f8_resolving_an_old_divergence_replaces_every_differing_block() {
         script.start_nodes(&[node]);
     }
     script.wait_until_in_sync(&[A, B]);
-    script.wait_until("cleared bitmaps", |script| {
-        [A, B].iter().all(|&node| script.get_replica(node).bitmap.get_regions().get_count() == 0)
-    });
+    script.wait_until("cleared bitmaps", |script| script.are_bitmaps_clear(&[A, B]));
 
     script.update_record(|record| record.discards = record.quarantined.clone());
     script.assert_converged(&[

@@ -1,9 +1,12 @@
 //! Scripted scenarios, seeded runs and the exhaustive search.
 
+mod crash_scenarios;
 mod exhaustive_search;
 mod field_scenarios;
+mod lifecycle_scenarios;
 mod metadata_scenarios;
 mod protocol_scenarios;
 mod regression_scenarios;
+mod resync_scenarios;
 mod script;
 mod seeded_runs;

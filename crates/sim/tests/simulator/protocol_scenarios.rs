@@ -2,31 +2,41 @@
 
 use mirrorvol_core::{
     id::VolumeId,
-    message::{OwnerReply, OwnerRequest, Reply},
-    record::{Assignment, ReplicaState},
+    message::{OwnerReply, Reply},
+    record::ReplicaState,
 };
 use mirrorvol_sim::{
     cluster::{Message, Process},
     content::Stamp,
-    naming::{NodeIndex, get_node_name},
     simulation::Fault,
 };
 use mirrorvol_storage::FileId;
 
-use crate::script::{A, B, BLOCKS, C, SECOND, Script, get_owner_request};
-
-const D: NodeIndex = 3;
+use crate::script::{A, B, BLOCKS, C, D, SECOND, Script};
 
 fn is_copy_report(message: &Message) -> bool {
     matches!(message, Message::Reply(Reply::Owner { body: OwnerReply::ResyncCopied, .. }))
+}
+
+/// C has copied `BLOCKS[1]`, whose stamp is returned, and A's backup lacks it. There is no owner.
+fn start_with_unfinished_resync() -> (Script, Stamp) {
+    let mut script = Script::start(1);
+    script.inject_fault(Fault::BackUpDisk(A));
+    script.cut_power(&[C]);
+    let copied = script.write_block(BLOCKS[1]);
+    script.hold_messages(|_, message| is_copy_report(message));
+    script.start_nodes(&[C]);
+    script.run_for(SECOND);
+    script.crash_writer();
+    script.release_messages();
+    (script, copied)
 }
 
 /// Stops the writer and all nodes, and starts C alone from its backup.
 fn start_alone_from_backup(script: &mut Script) {
     script.crash_writer();
     script.cut_power(&[A, B]);
-    script.inject_fault(Fault::RestoreDisk(C));
-    script.start_nodes(&[C]);
+    script.restart_from_backup(C);
     script.attach_writer();
 }
 
@@ -52,9 +62,7 @@ fn former_owner_with_an_unsettled_commit_needs_both_member_sets() {
     script.wait_until("the commit that adds C", |script| script.count_members() == 3);
     script.cut_off_host(former_host, &[Process::Metadata, Process::Node(C)]);
 
-    script.update_record(|record| {
-        record.assignments.push(Assignment { node: get_node_name(D), is_retiring: false });
-    });
+    script.assign_node(D);
     script.cut_off_host(former_host + 1, &[Process::Node(A), Process::Node(B)]);
     script.attach_writer();
     script.write_block(BLOCKS[0]);
@@ -78,9 +86,7 @@ fn node_that_lost_its_fence_confirms_no_read() {
 
     script.crash_writer();
     // The notice that A is fenced is lost with its connection.
-    let network = &mut script.simulation.cluster.network;
-    let connection = network.iterate_connections().find(|connection| connection.node == A);
-    network.break_connection(connection.expect("the former owner is connected to A"), |_| 0);
+    script.break_connection(former_host, A);
     script.inject_fault(Fault::WipeDisk(A));
     script.start_nodes(&[A]);
     script.hold_messages(|_, message| is_copy_report(message));
@@ -124,44 +130,22 @@ fn seal_proves_only_a_member_at_its_position() {
 /// C holds a block from a resync that it never finished, so its position does not give its content.
 #[test]
 fn bitmaps_are_not_trusted_across_a_forced_generation() {
-    let mut script = Script::start(1);
-    script.inject_fault(Fault::BackUpDisk(A));
-    script.cut_power(&[C]);
-    let copied = script.write_block(BLOCKS[1]);
-    script.hold_messages(|_, message| is_copy_report(message));
-    script.start_nodes(&[C]);
-    script.run_for(SECOND);
-    script.crash_writer();
-    script.release_messages();
+    let (mut script, copied) = start_with_unfinished_resync();
     script.force_promote(C);
-    script.wait_until("C's bitmap to be cleared", |script| {
-        script.get_replica(C).bitmap.get_regions().get_count() == 0
-    });
+    script.wait_until("C's bitmap to be cleared", |script| script.are_bitmaps_clear(&[C]));
 
-    script.inject_fault(Fault::RestoreDisk(A));
-    script.start_nodes(&[A]);
+    script.restart_from_backup(A);
     script.wait_until_in_sync(&[A, C]);
     assert_eq!(script.get_stored_stamp(A, BLOCKS[1]), copied);
 }
 
 #[test]
 fn partly_resynced_replica_is_quarantined_by_a_later_promotion() {
-    let mut script = Script::start(1);
-    script.inject_fault(Fault::BackUpDisk(A));
-    script.cut_power(&[C]);
-    let copied = script.write_block(BLOCKS[1]);
-    script.hold_messages(|_, message| is_copy_report(message));
-    script.start_nodes(&[C]);
-    script.run_for(SECOND);
-    script.crash_writer();
-    script.release_messages();
-    script.inject_fault(Fault::RestoreDisk(A));
-    script.start_nodes(&[A]);
+    let (mut script, copied) = start_with_unfinished_resync();
+    script.restart_from_backup(A);
 
     script.force_promote(A);
-    script.wait_until("the quarantine", |script| {
-        script.list_nodes(ReplicaState::Quarantined) == [B, C]
-    });
+    script.wait_until_quarantined(&[B, C]);
     assert_eq!(script.get_stored_stamp(C, BLOCKS[1]), copied);
 }
 
@@ -172,14 +156,11 @@ fn last_acknowledged_write_past_a_forced_fork_is_quarantined() {
     script.inject_fault(Fault::BackUpDisk(A));
     let stamp = script.write_block(BLOCKS[0]);
     script.crash_writer();
-    script.inject_fault(Fault::RestoreDisk(A));
-    script.start_nodes(&[A]);
+    script.restart_from_backup(A);
     assert_eq!(script.get_summary(B).acked_sequence, 0);
 
     script.force_promote(A);
-    script.wait_until("the quarantine", |script| {
-        script.list_nodes(ReplicaState::Quarantined) == [B, C]
-    });
+    script.wait_until_quarantined(&[B, C]);
     assert_eq!(script.get_stored_stamp(B, BLOCKS[0]), stamp);
 }
 
@@ -189,9 +170,7 @@ fn resync_covers_a_write_that_its_source_receives_late() {
     let mut script = Script::start(1);
     script.cut_power(&[C]);
     script.write_block(BLOCKS[0]);
-    script.hold_messages(|channel, message| {
-        matches!(get_owner_request(channel, message, &[A, B]), Some(OwnerRequest::Write { .. }))
-    });
+    script.hold_writes([(A, 0), (B, 0)]);
     let id = script.submit_write(BLOCKS[1]);
     script.start_nodes(&[C]);
     script.run_for(SECOND);
@@ -208,10 +187,28 @@ fn old_copies_of_an_image_and_its_table_are_detected() {
     let newer = script.write_block(BLOCKS[0]);
     script.run_for(SECOND);
     // The old blocks match the old checksums, so only the files' stamps show their age.
-    for file in [FileId::Image(VolumeId(0)), FileId::Table(VolumeId(0))] {
-        script.inject_fault(Fault::RestoreFile(C, file));
-    }
+    let files = vec![FileId::Image(VolumeId(0)), FileId::Table(VolumeId(0))];
+    script.inject_fault(Fault::RestoreFiles(C, files));
     script.start_nodes(&[C]);
     assert!(script.get_summary(C).is_damaged);
     script.assert_converged(&[(BLOCKS[0], newer)]);
+}
+
+/// The two would be each other's witness.
+#[test]
+fn published_floor_exposes_two_rolled_back_members() {
+    let mut script = Script::start(1);
+    [A, B].into_iter().for_each(|node| script.inject_fault(Fault::BackUpDisk(node)));
+    script.write_block(BLOCKS[0]);
+    script.wait_until("the floor", |script| script.get_record().floor.position.sequence == 1);
+    let stamp = script.write_block(BLOCKS[0]);
+    script.write_block(BLOCKS[1]);
+    script.crash_writer();
+    script.cut_power(&[C]);
+    [A, B].into_iter().for_each(|node| script.restart_from_backup(node));
+    script.attach_writer();
+    script.assert_unavailable();
+    // An owner that had adopted the floor as its position could not continue from C.
+    script.start_nodes(&[C]);
+    script.assert_converged(&[(BLOCKS[0], stamp)]);
 }

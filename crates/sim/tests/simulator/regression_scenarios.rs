@@ -9,6 +9,7 @@ use mirrorvol_sim::{
     oracle::{Operation, OperationKind},
     simulation::Fault,
 };
+use mirrorvol_storage::FileId;
 
 use crate::script::{A, B, BLOCKS, C, SECOND, Script, get_owner_request};
 
@@ -138,10 +139,7 @@ fn read_of_a_corrupt_block_waits_for_a_repair_that_has_its_content() {
 fn late_member_may_extend_a_full_window() {
     let mut script = Script::start(1);
     let window_end = MAX_WINDOW_WRITES as u64;
-    script.hold_messages(move |channel, message| {
-        matches!(get_owner_request(channel, message, &[B, C]),
-            Some(OwnerRequest::Write { write, .. }) if write.sequence > window_end)
-    });
+    script.hold_writes([(B, window_end), (C, window_end)]);
     let zeros =
         Operation::from_block(OperationKind::WriteZeros { keep_allocated: false }, BLOCKS[1]);
     for _ in 0..window_end {
@@ -157,11 +155,25 @@ fn late_member_may_extend_a_full_window() {
     script.cut_off_host(script.host + 1, &[A, C].map(Process::Node));
     script.attach_writer();
     script.run_for(SECOND);
-    let links = vec![
-        (Process::Host(script.host), Process::Node(A)),
-        (Process::Node(A), Process::Host(script.host)),
-    ];
-    script.inject_fault(Fault::UnblockLinks(links));
+    script.reconnect_host(script.host, &[Process::Node(A)]);
     script.wait_until_in_sync(&[A, B]);
     assert_eq!(script.read_block(BLOCKS[0]), Some(last));
+}
+
+#[test]
+fn volume_starts_although_every_replica_was_damaged_before_generation_1() {
+    let mut script = Script::start_detached(1, 2, 3);
+    script.hold_messages(|channel, message| {
+        matches!(get_owner_request(channel, message, &[A, B, C]), Some(OwnerRequest::Prepare(_)))
+    });
+    script.attach_writer();
+    script.run_for(SECOND);
+    for node in [A, B, C] {
+        script.inject_fault(Fault::RemoveFile(node, FileId::Watermark));
+    }
+    script.release_messages();
+    script.start_nodes(&[A, B, C]);
+    assert!([A, B, C].iter().all(|&node| script.get_summary(node).is_damaged));
+    let stamp = script.write_block(BLOCKS[0]);
+    script.assert_converged(&[(BLOCKS[0], stamp), (BLOCKS[1], Stamp::ZERO)]);
 }

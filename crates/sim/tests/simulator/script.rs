@@ -7,17 +7,17 @@ use std::time::Duration;
 use fastrand::Rng;
 use mirrorvol_core::{
     bitmap::REGION_BLOCKS,
-    block::BLOCK_BYTES,
+    block::{BLOCK_BYTES, MAX_MESSAGE_BLOCKS},
     coordinator::{CoordinatorConfig, IoReply, RequestId},
-    message::{OwnerRequest, Request},
+    message::{OwnerRequest, PeerRequest, Request},
     node::{NodeConfig, NodeStatistics},
-    record::{Availability, OwnerKind, ReplicaState, VolumeRecord},
+    record::{Assignment, Availability, OwnerKind, ReplicaState, VolumeRecord},
     replica::{Replica, ReplicaSummary},
 };
 use mirrorvol_sim::{
     cluster::{Channel, ClusterConfig, Message, Process, create_record},
     content::{BLOCK_SECTORS, Layout, SECTOR_BYTES, Stamp},
-    naming::{HostIndex, NodeIndex, get_node_index},
+    naming::{HostIndex, NodeIndex, get_node_index, get_node_name},
     oracle::{Operation, OperationKind},
     simulation::{Fault, SCRIPT_CLIENT, Simulation, Timing},
     trace::Trace,
@@ -27,6 +27,8 @@ use mirrorvol_sim::{
 pub const A: NodeIndex = 0;
 pub const B: NodeIndex = 1;
 pub const C: NodeIndex = 2;
+/// A spare node, if `node_count` is 4.
+pub const D: NodeIndex = 3;
 /// One block in each region.
 pub const BLOCKS: [u64; 4] = [0, REGION_BLOCKS, 2 * REGION_BLOCKS, 3 * REGION_BLOCKS];
 /// Blocks `0..LONG_RUN_BLOCKS` are tracked too. A resync needs several messages for them.
@@ -67,6 +69,11 @@ pub fn get_owner_request<'a>(
     }
 }
 
+fn list_links(host: HostIndex, others: &[Process]) -> Vec<(Process, Process)> {
+    let host = Process::Host(host);
+    others.iter().flat_map(|&other| [(host, other), (other, host)]).collect()
+}
+
 impl Script {
     /// Starts with an attached volume whose three replicas are in sync.
     pub fn start(seed: u64) -> Self {
@@ -74,6 +81,15 @@ impl Script {
     }
 
     pub fn start_with(seed: u64, min_write_replicas: usize, node_count: usize) -> Self {
+        let mut script = Self::start_detached(seed, min_write_replicas, node_count);
+        script.attach_writer();
+        script.wait_until_in_sync(&[A, B, C]);
+        script.run_for(Duration::from_millis(100));
+        script
+    }
+
+    /// Starts with running nodes, and a volume that has never had an owner.
+    pub fn start_detached(seed: u64, min_write_replicas: usize, node_count: usize) -> Self {
         let record = create_record(
             0,
             4 * REGION_BLOCKS * BLOCK_BYTES as u64,
@@ -91,9 +107,6 @@ impl Script {
             Simulation::new(config, Timing::default(), Rng::with_seed(seed), Trace::new());
         let mut script = Self { simulation, host: 0 };
         script.start_nodes(&Vec::from_iter(0..node_count));
-        script.attach_writer();
-        script.wait_until_in_sync(&[A, B, C]);
-        script.run_for(Duration::from_millis(100));
         script
     }
 
@@ -113,11 +126,62 @@ impl Script {
         self.inject_fault(Fault::CrashHost(self.host));
     }
 
+    /// Stops the node, and starts it on the copy that `Fault::BackUpDisk` took.
+    pub fn restart_from_backup(&mut self, node: NodeIndex) {
+        self.inject_fault(Fault::RestoreDisk(node));
+        self.start_nodes(&[node]);
+    }
+
     /// Stalls both directions between `host` and each of `others`.
     pub fn cut_off_host(&mut self, host: HostIndex, others: &[Process]) {
-        let host = Process::Host(host);
-        let links = others.iter().flat_map(|&other| [(host, other), (other, host)]);
-        self.inject_fault(Fault::BlockLinks(links.collect()));
+        self.inject_fault(Fault::BlockLinks(list_links(host, others)));
+    }
+
+    pub fn reconnect_host(&mut self, host: HostIndex, others: &[Process]) {
+        self.inject_fault(Fault::UnblockLinks(list_links(host, others)));
+    }
+
+    /// Drops everything in transit between `host` and `node`.
+    pub fn break_connection(&mut self, host: HostIndex, node: NodeIndex) {
+        let network = &mut self.simulation.cluster.network;
+        let ends = (Process::Host(host), node);
+        let connection = network
+            .iterate_connections()
+            .find(|connection| (connection.client, connection.node) == ends);
+        connection.inspect(|&connection| network.break_connection(connection, |_| 0));
+    }
+
+    /// Holds back each node's writes after the sequence that it is paired with.
+    pub fn hold_writes<const COUNT: usize>(&mut self, limits: [(NodeIndex, u64); COUNT]) {
+        self.hold_messages(move |channel, message| {
+            limits.iter().any(|&(node, limit)| {
+                let request = get_owner_request(channel, message, &[node]);
+                matches!(request, Some(OwnerRequest::Write { write, .. }) if write.sequence > limit)
+            })
+        });
+    }
+
+    /// Writes the long run, wipes C, and stalls its resync halfway. Returns the run's stamp.
+    pub fn start_partial_copy(&mut self) -> Stamp {
+        let sectors = 0..LONG_RUN_BLOCKS * BLOCK_SECTORS;
+        let id =
+            self.submit_operation(self.host, Operation { kind: OperationKind::Write, sectors });
+        assert!(self.wait_for_acknowledgement(id));
+        self.hold_messages(|_, message| match message {
+            Message::Request(Request::Peer { body: PeerRequest::Pull { extents }, .. }) => {
+                extents[0].first_block >= MAX_MESSAGE_BLOCKS
+            }
+            _ => false,
+        });
+        self.inject_fault(Fault::WipeDisk(C));
+        self.start_nodes(&[C]);
+        self.run_for(2 * SECOND);
+        Stamp::from_request(id)
+    }
+
+    pub fn assign_node(&mut self, node: NodeIndex) {
+        let assignment = Assignment { node: get_node_name(node), is_retiring: false };
+        self.update_record(|record| record.assignments.push(assignment));
     }
 
     pub fn hold_messages(&mut self, filter: impl Fn(Channel, &Message) -> bool + 'static) {
@@ -155,6 +219,13 @@ impl Script {
         while expect_no_violation(self.simulation.run_step(limit)) {}
     }
 
+    pub fn run_steps(&mut self, step_count: usize) {
+        for _ in 0..step_count {
+            let limit = self.simulation.get_time() + WAIT_TIMEOUT;
+            expect_no_violation(self.simulation.run_step(limit));
+        }
+    }
+
     /// Stops at the first step after which `condition` holds.
     pub fn wait_until(&mut self, description: &str, condition: impl Fn(&Self) -> bool) {
         let limit = self.simulation.get_time() + WAIT_TIMEOUT;
@@ -166,18 +237,30 @@ impl Script {
 
     /// Waits until exactly `nodes` are the head's members and are reported in sync.
     pub fn wait_until_in_sync(&mut self, nodes: &[NodeIndex]) {
-        self.wait_until("the replicas to be in sync", |script| {
-            let cluster = &script.simulation.cluster;
-            let members = script.get_record().head.iter().flat_map(|head| &head.members);
-            script.list_nodes(ReplicaState::InSync) == nodes
-                && script.count_members() == nodes.len()
-                && members.clone().all(|member| cluster.is_member_running(member))
-                && cluster.get_coordinator(script.host).is_some_and(|owner| {
-                    owner.get_record().epoch == script.get_record().epoch
-                        && owner.get_availability() == Availability::Writable
-                        && owner.get_record().head == script.get_record().head
-                })
+        self.wait_until("the replicas to be in sync", |script| script.are_in_sync(nodes));
+    }
+
+    pub fn are_in_sync(&self, nodes: &[NodeIndex]) -> bool {
+        let (cluster, record) = (&self.simulation.cluster, self.get_record());
+        let mut members = record.head.iter().flat_map(|head| &head.members);
+        self.list_nodes(ReplicaState::InSync) == nodes
+            && self.count_members() == nodes.len()
+            && members.all(|member| cluster.is_member_running(member))
+            && cluster.get_coordinator(self.host).is_some_and(|owner| {
+                owner.get_record().epoch == record.epoch
+                    && owner.get_availability() == Availability::Writable
+                    && owner.get_record().head == record.head
+            })
+    }
+
+    pub fn wait_until_quarantined(&mut self, nodes: &[NodeIndex]) {
+        self.wait_until("the quarantine", |script| {
+            script.list_nodes(ReplicaState::Quarantined) == nodes
         });
+    }
+
+    pub fn are_bitmaps_clear(&self, nodes: &[NodeIndex]) -> bool {
+        nodes.iter().all(|&node| self.get_replica(node).bitmap.get_regions().get_count() == 0)
     }
 
     pub fn get_record(&self) -> &VolumeRecord {

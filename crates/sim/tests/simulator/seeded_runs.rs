@@ -12,6 +12,8 @@ const PRINTED_LINE_COUNT: usize = 200;
 const EXPECTED_STATES: &[&str] = &[
     "commit: after its timeout or its owner's end",
     "commit: forced",
+    "controller: deleted volume collected",
+    "controller: surplus replica unassigned",
     "corruption: repaired",
     "ejection: disk failed",
     "ejection: disk full",
@@ -22,6 +24,7 @@ const EXPECTED_STATES: &[&str] = &[
     "open: damaged replica",
     "open: interrupted resync",
     "open: prepared generation",
+    "owner: volume deleted",
     "request: resent",
     "resolve: history discarded",
     "resync: by bitmap, not audited",

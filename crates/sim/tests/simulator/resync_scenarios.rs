@@ -1,0 +1,72 @@
+//! What repeated failures cost: blocks copied and generations committed.
+
+use std::time::Duration;
+
+use mirrorvol_core::block::BLOCK_BYTES;
+use mirrorvol_sim::cluster::Process;
+
+use crate::script::{A, B, BLOCKS, C, LONG_RUN_BLOCKS, SECOND, Script};
+
+/// Either A or B is the source. `None` stands for the owner.
+#[test]
+fn second_failure_during_a_resync_copies_nothing_twice() {
+    for failed_node in [Some(A), Some(B), Some(C), None] {
+        let mut script = Script::start(1);
+        let stamp = script.start_partial_copy();
+        let missing =
+            (0..LONG_RUN_BLOCKS).filter(|&block| script.get_stored_stamp(C, block) != stamp);
+        let missing_count = missing.count() as u64;
+        assert!(
+            (1..LONG_RUN_BLOCKS).contains(&missing_count),
+            "{missing_count} blocks are missing"
+        );
+        match failed_node {
+            Some(node) => {
+                script.cut_power(&[node]);
+                script.run_for(SECOND);
+                script.start_nodes(&[node]);
+            }
+            None => {
+                script.crash_writer();
+                script.attach_writer();
+            }
+        }
+        let count_copied_bytes = |script: &Script| -> u64 {
+            [A, B, C].iter().map(|&node| script.get_statistics(node).resync_copied_bytes).sum()
+        };
+        let earlier_bytes = count_copied_bytes(&script);
+        script.release_messages();
+        script.wait_until_in_sync(&[A, B, C]);
+        let copied_bytes = count_copied_bytes(&script) - earlier_bytes;
+        assert_eq!(copied_bytes, missing_count * BLOCK_BYTES as u64, "{failed_node:?} failed");
+        script.assert_converged(&[(0, stamp), (LONG_RUN_BLOCKS - 1, stamp)]);
+    }
+}
+
+/// Fails the link to C 200 times, 300 ms apart. Every write must succeed meanwhile.
+fn check_flapping_link(fail_link: fn(&mut Script)) {
+    let mut script = Script::start(1);
+    for _ in 0..200 {
+        let id = script.submit_write(BLOCKS[0]);
+        fail_link(&mut script);
+        assert!(script.wait_for_acknowledgement(id));
+        script.reconnect_host(script.host, &[Process::Node(C)]);
+        script.run_for(Duration::from_millis(300));
+    }
+    // Without a backoff, each failure would cost an ejection and a rejoin.
+    let generation_count = script.get_record().head.as_ref().map_or(0, |head| head.number);
+    assert!((3..40).contains(&generation_count), "{generation_count} generations");
+    let stamp = script.write_block(BLOCKS[0]);
+    script.run_for(10 * SECOND);
+    script.assert_converged(&[(BLOCKS[0], stamp)]);
+}
+
+#[test]
+fn link_that_keeps_breaking_causes_few_generations() {
+    check_flapping_link(|script| script.break_connection(script.host, C));
+}
+
+#[test]
+fn link_that_keeps_stalling_causes_few_generations() {
+    check_flapping_link(|script| script.cut_off_host(script.host, &[Process::Node(C)]));
+}
