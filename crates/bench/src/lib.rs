@@ -7,6 +7,6 @@ pub mod load;
 pub mod local_cluster;
 pub mod rack_outage;
 pub mod report;
-mod sector;
+pub mod sector;
 pub mod verified_volume;
 pub mod verifier;

@@ -41,6 +41,8 @@ pub struct Process {
     pub rack: Option<String>,
     pub pid_file: PathBuf,
     pub log_file: PathBuf,
+    pub config_file: Option<PathBuf>,
+    pub address: Option<std::net::SocketAddr>,
     pub data_dir: Option<PathBuf>,
     pub nbd_socket: Option<PathBuf>,
     pub metrics_url: Option<String>,

@@ -1,0 +1,139 @@
+use fastrand::Rng;
+
+use super::{ViolationKind::*, *};
+use crate::history::Content::{Invalid, Write, Zeros};
+
+fn build_request(operation: Operation, interval: Range<Time>, content: Option<Content>) -> Request {
+    Request {
+        volume_index: 0,
+        gateway_index: 0,
+        operation,
+        sectors: 7..9,
+        start: interval.start,
+        end: interval.end,
+        error: None,
+        contents: content.into_iter().map(|content| (content, 2)).collect(),
+    }
+}
+
+fn build_write(interval: Range<Time>) -> Request {
+    build_request(Operation::Write, interval, None)
+}
+
+fn build_failed_write(interval: Range<Time>) -> Request {
+    Request { error: Some("errno 5".into()), ..build_write(interval) }
+}
+
+fn build_trim(interval: Range<Time>) -> Request {
+    build_request(Operation::Trim, interval, None)
+}
+
+fn build_read(interval: Range<Time>, content: Content) -> Request {
+    build_request(Operation::Read, interval, Some(content))
+}
+
+fn find_violation(requests: &[Request]) -> Option<ViolationKind> {
+    let events: Vec<_> = requests.iter().cloned().map(Event::Request).collect();
+    check_history(&events).err().map(|violation| violation.kind)
+}
+
+#[test]
+fn wrong_histories_are_rejected() {
+    let (first, second) = (build_write(1..2), build_write(3..4));
+    let cases = [
+        (vec![first.clone(), build_read(5..6, Zeros)], LostWrite),
+        (vec![build_trim(1..2), second.clone(), build_read(5..6, Zeros)], LostWrite),
+        (vec![first.clone(), second.clone(), build_read(5..6, Write(1))], StaleRead),
+        (vec![first.clone(), build_trim(3..4), build_read(5..6, Write(1))], StaleRead),
+        (vec![first.clone(), build_read(5..6, Invalid)], UnwrittenData),
+        (vec![build_read(1..2, Write(3)), second], UnwrittenData),
+        // A failed write is read, and then disappears.
+        (
+            vec![
+                first,
+                build_failed_write(3..4),
+                build_read(5..6, Write(3)),
+                build_read(7..8, Write(1)),
+            ],
+            StaleRead,
+        ),
+        (
+            vec![build_failed_write(1..2), build_write(3..4), build_read(5..6, Write(1))],
+            LateFailedWrite,
+        ),
+    ];
+    for (requests, expected) in cases {
+        assert_eq!(find_violation(&requests), Some(expected), "{requests:#?}");
+    }
+}
+
+#[test]
+fn failed_write_may_appear_late_or_never() {
+    let requests = [build_failed_write(1..2), build_read(3..4, Zeros), build_read(5..6, Write(1))];
+    assert_eq!(find_violation(&requests), None);
+    assert_eq!(find_violation(&requests[..2]), None);
+}
+
+#[test]
+fn sector_of_another_index_or_volume_is_invalid() {
+    let write = build_write(1..2);
+    let decode = |mut read: Request| {
+        read.decode_contents(&write.generate_data());
+        read.contents
+    };
+    let read = build_request(Operation::Read, 3..4, None);
+    assert_eq!(decode(read.clone()), [(Write(1), 2)]);
+    assert_eq!(decode(Request { sectors: 8..10, ..read.clone() }), [(Invalid, 2)]);
+    assert_eq!(decode(Request { volume_index: 1, ..read }), [(Invalid, 2)]);
+}
+
+#[test]
+fn success_during_required_refusal_is_rejected() {
+    let events = [Event::RequiredRefusal(1..4), Event::Request(build_read(2..3, Zeros))];
+    assert_eq!(check_history(&events).unwrap_err().kind, MissingRefusal);
+}
+
+/// The definition: tries every order that respects real time.
+fn is_linearizable(requests: &[&Request], content: Content) -> bool {
+    let is_first = |request: &Request| requests.iter().all(|other| other.end > request.start);
+    requests.is_empty()
+        || (0..requests.len()).filter(|index| is_first(requests[*index])).any(|index| {
+            let mut rest = requests.to_vec();
+            let request = rest.remove(index);
+            match request.operation {
+                Operation::Read => {
+                    request.get_content(7) == content && is_linearizable(&rest, content)
+                }
+                Operation::Write => is_linearizable(&rest, Write(request.start)),
+                _ => is_linearizable(&rest, Zeros),
+            }
+        })
+}
+
+/// With zero writes the checker may accept too much, but must never reject a legal history.
+#[test]
+fn verdict_matches_exhaustive_search() {
+    let (mut random, mut verdict_counts) = (Rng::with_seed(1), [0; 2]);
+    for iteration in 0..40_000 {
+        let has_trims = iteration % 2 == 0;
+        let mut times: Vec<Time> = (1..=14).collect();
+        random.shuffle(&mut times);
+        let (mut requests, mut contents) = (Vec::new(), vec![Zeros]);
+        for (index, pair) in times.chunks(2).enumerate() {
+            let interval = pair[0].min(pair[1])..pair[0].max(pair[1]);
+            requests.push(if index >= 3 {
+                build_read(interval, contents[random.usize(..contents.len())])
+            } else if has_trims && random.bool() {
+                build_trim(interval)
+            } else {
+                contents.push(Write(interval.start));
+                build_write(interval)
+            });
+        }
+        let expected = is_linearizable(&requests.iter().collect::<Vec<_>>(), Zeros);
+        let actual = find_violation(&requests).is_none();
+        assert!(actual == expected || has_trims && actual, "expected={expected}: {requests:#?}");
+        verdict_counts[usize::from(actual)] += 1;
+    }
+    assert!(verdict_counts.iter().all(|count| *count > 5000), "verdict_counts={verdict_counts:?}");
+}

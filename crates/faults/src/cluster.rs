@@ -1,0 +1,150 @@
+//! A local cluster whose links pass through proxies and whose nodes may have faulty disks.
+
+use std::{
+    collections::BTreeMap,
+    fs,
+    ops::Deref,
+    path::Path,
+    sync::atomic::{AtomicBool, AtomicU64, Ordering},
+};
+
+use anyhow::{Context, Result, ensure};
+use mirrorvol_bench::local_cluster::{AUDIT_MISMATCH_METRIC, LocalCluster, Process, Topology};
+use rustix::process::Signal;
+use toml::{Table, Value};
+
+use crate::{disk::FaultyDisk, network::Network};
+
+/// Small logs wrap within seconds. Replicas move only when a fault asks for it, so that none moves
+/// between the last status and the comparison of the images.
+const SETTINGS: [&str; 3] = [
+    "--set=node.log_bytes=8MiB",
+    "--set=node.memory_bytes=4MiB",
+    "--set=controller.policy.rebalance_delay=1000h",
+];
+
+pub struct Cluster {
+    // Dropped first: the processes must exit before their disks are unmounted.
+    local: LocalCluster,
+    pub network: Network,
+    disks: BTreeMap<String, FaultyDisk>,
+    /// Until this is set, every bitmap audit counter must be zero.
+    pub has_damaged_files: AtomicBool,
+    pub audit_check_count: AtomicU64,
+}
+
+impl Deref for Cluster {
+    type Target = LocalCluster;
+
+    fn deref(&self) -> &LocalCluster {
+        &self.local
+    }
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        self.disks.values().for_each(|disk| disk.set_fault(None));
+    }
+}
+
+impl Cluster {
+    pub fn start(
+        binary: &Path,
+        directory: &Path,
+        topology: Topology,
+        has_faulty_disks: bool,
+    ) -> Result<Self> {
+        let local = LocalCluster::start(binary, directory, topology, &SETTINGS)?;
+        local.control_processes("stop", &["gateway", "controller", "node"])?;
+        let mut cluster = Self {
+            network: Network::new(local.get_processes())?,
+            local,
+            disks: BTreeMap::new(),
+            has_damaged_files: false.into(),
+            audit_check_count: 0.into(),
+        };
+        cluster.insert_proxies()?;
+        for node in cluster.local.select_processes("node").into_iter().filter(|_| has_faulty_disks)
+        {
+            let disk = FaultyDisk::mount(node.get_data_dir());
+            let disk = disk.context("cannot mount a FUSE file system: use --no-fuse")?;
+            cluster.disks.insert(node.name.clone(), disk);
+        }
+        cluster.run_local_command("up", &[""; 0])?;
+        Ok(cluster)
+    }
+
+    /// Links between etcd members, and from the CLI, stay direct.
+    fn insert_proxies(&self) -> Result<()> {
+        let mut etcd_endpoints = Vec::new();
+        let add_proxy = |process: &Process| {
+            let address = process.address.context("cluster.json lacks an address")?;
+            anyhow::Ok(self.network.add_proxy(&process.name, address)?)
+        };
+        for member in self.select_processes("etcd") {
+            etcd_endpoints.push(format!("https://{}", add_proxy(member)?));
+        }
+        for process in self.get_processes() {
+            let Some(path) = &process.config_file else { continue };
+            let mut config: Table = fs::read_to_string(path)?.parse()?;
+            config.insert("etcd_endpoints".into(), etcd_endpoints.clone().into());
+            if process.role == "node" {
+                let address = Value::from(add_proxy(process)?.to_string());
+                config.insert("advertised_address".into(), address);
+            }
+            fs::write(path, config.to_string())?;
+        }
+        Ok(())
+    }
+
+    pub fn get_disk(&self, node: &Process) -> Option<&FaultyDisk> {
+        self.disks.get(&node.name)
+    }
+
+    /// Call this before a node exits, which resets its counter.
+    pub fn check_audit_counters(&self, processes: &[&Process]) -> Result<()> {
+        for node in processes.iter().filter(|process| process.role == "node") {
+            let mismatch_count = node.read_metric(AUDIT_MISMATCH_METRIC)?;
+            if !self.has_damaged_files.load(Ordering::SeqCst) {
+                ensure!(
+                    mismatch_count == 0,
+                    "{} has {AUDIT_MISMATCH_METRIC} {mismatch_count}",
+                    node.name
+                );
+                self.audit_check_count.fetch_add(1, Ordering::Relaxed);
+            }
+        }
+        Ok(())
+    }
+
+    /// Fails if a process had exited by itself.
+    pub fn send_signal(&self, processes: &[&Process], signal: Signal) -> Result<()> {
+        processes.iter().try_for_each(|process| {
+            process.send_signal(signal).with_context(|| format!("{} is not running", process.name))
+        })
+    }
+
+    pub fn kill_processes(&self, processes: &[&Process]) -> Result<()> {
+        self.check_audit_counters(processes)?;
+        self.send_signal(processes, Signal::KILL)?;
+        self.apply_action("kill", processes)
+    }
+
+    pub fn stop_processes(&self, processes: &[&Process]) -> Result<()> {
+        self.check_audit_counters(processes)?;
+        self.send_signal(processes, Signal::CONT)?;
+        self.apply_action("stop", processes)
+    }
+
+    pub fn start_processes(&self, processes: &[&Process]) -> Result<()> {
+        self.apply_action("start", processes)
+    }
+
+    pub fn apply_action(&self, action: &str, processes: &[&Process]) -> Result<()> {
+        Ok(self.run_local_command(action, &get_names(processes))?)
+    }
+}
+
+pub fn get_names<'a>(processes: &[&'a Process]) -> Vec<&'a str> {
+    processes.iter().map(|process| process.name.as_str()).collect()
+}

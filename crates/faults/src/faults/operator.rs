@@ -1,0 +1,87 @@
+//! Operator commands. They overlap other faults, so each is repeated until it succeeds.
+
+use anyhow::{Result, ensure};
+
+use super::Fault;
+use crate::{invariants::RECOVERY_TIMEOUT, wait_until};
+
+impl Fault<'_> {
+    pub(super) fn retry_command(&self, arguments: &[&str]) -> Result<()> {
+        self.record_note(arguments.join(" "));
+        self.run.retry_command(arguments)
+    }
+
+    pub(super) fn take_over_volume(&mut self) -> Result<()> {
+        let name = &self.volume.name;
+        let owner = self.run.get_status(name).ok().and_then(|status| status.owner);
+        let is_first_owner = owner.is_some_and(|owner| owner.as_str() == "gateway-0");
+        let gateway = format!("--gateway=gateway-{}", u8::from(is_first_owner));
+        self.retry_command(&["volume", "takeover", name, &gateway])
+    }
+
+    /// Both gateways have a client, so the volume moves back and forth while the permit lasts.
+    pub(super) fn permit_migration(&mut self) -> Result<()> {
+        let name = &self.volume.name;
+        self.retry_command(&[
+            "volume",
+            "migration",
+            name,
+            "--gateway=gateway-0",
+            "--gateway=gateway-1",
+        ])?;
+        self.hold_fault();
+        self.hold_fault();
+        self.retry_command(&["volume", "migration", name, "--revoke"])
+    }
+
+    pub(super) fn resize_volume(&mut self) -> Result<()> {
+        let name = &self.volume.name;
+        let status =
+            wait_until("the status is known", RECOVERY_TIMEOUT, || self.run.get_status(name))?;
+        let size = format!("--size={}", status.size_bytes + 512 * self.random.u64(1..4096));
+        self.retry_command(&["volume", "resize", name, &size])
+    }
+
+    pub(super) fn scrub_volume(&mut self) -> Result<()> {
+        self.retry_command(&["volume", "scrub", &self.volume.name])
+    }
+
+    pub(super) fn drain_node(&mut self) -> Result<()> {
+        let node = &self.targets[0].name;
+        self.retry_command(&["node", "drain", node])?;
+        self.hold_fault();
+        self.retry_command(&["node", "drain", node, "--cancel"])
+    }
+
+    pub(super) fn detach_volume(&mut self) -> Result<()> {
+        self.record_note(&self.volume.name);
+        self.volume.stop_clients();
+        self.hold_fault();
+        self.volume.start_clients(&mut self.random);
+        Ok(())
+    }
+
+    pub(super) fn recreate_volume(&mut self) -> Result<()> {
+        let (run, name) = (self.run, &self.volume.name);
+        self.record_note(name);
+        self.volume.stop_clients();
+        let size = format!("--size={}MiB", run.options.volume_mib);
+        let steps = [
+            (["volume", "delete", name, "--yes"], false),
+            (["volume", "create", name, &size], true),
+        ];
+        for (arguments, is_expected) in steps {
+            // A failed command has an unknown outcome, so the listing decides.
+            wait_until("the command takes effect", RECOVERY_TIMEOUT, || {
+                let result = run.cluster.run_command(&arguments);
+                let is_listed =
+                    run.list_volumes()?.iter().any(|volume| volume.name.as_str() == name);
+                ensure!(is_listed == is_expected, "{arguments:?} returned {result:?}");
+                Ok(())
+            })?;
+        }
+        *self.volume.volume.lock() = run.build_volume(name);
+        self.volume.start_clients(&mut self.random);
+        Ok(())
+    }
+}

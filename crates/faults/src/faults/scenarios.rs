@@ -1,0 +1,132 @@
+//! Sequences of faults. Each starts with every volume healthy, and has a round to itself.
+
+use std::{thread, time::Duration};
+
+use anyhow::{Result, ensure};
+use mirrorvol_api::{ReplicaState, VolumeLineage, VolumeState};
+use mirrorvol_bench::local_cluster::Process;
+
+use super::Fault;
+use crate::{
+    disk::{OperationFilter, PowerCut},
+    history::Event,
+    invariants::RECOVERY_TIMEOUT,
+    wait_until,
+};
+
+/// Selects the log batches that hold a prepared generation, by the name of the record's variant.
+fn is_generation_update(file_name: &str, data: &[u8]) -> bool {
+    file_name.ends_with(".wal") && data.windows(8).take(16384).any(|bytes| bytes == b"\xa7Prepare")
+}
+
+impl<'a> Fault<'a> {
+    /// Returns the nodes of a random rack, and all other nodes.
+    fn choose_rack(&mut self) -> (Vec<&'a Process>, Vec<&'a Process>) {
+        let rack = Some(format!("rack-{}", self.random.u8(..3)));
+        self.record_note(rack.as_deref().unwrap_or_default());
+        self.run.cluster.select_processes("node").into_iter().partition(|node| node.rack == rack)
+    }
+
+    pub(super) fn run_stale_rack_alone(&mut self) -> Result<()> {
+        let (run, cluster) = (self.run, &self.run.cluster);
+        let (stale_nodes, current_nodes) = self.choose_rack();
+        cluster.kill_processes(&stale_nodes)?;
+        run.wait_for_writes()?;
+        cluster.kill_processes(&current_nodes)?;
+        let start = run.recorder.read_clock();
+        if self.random.bool() {
+            let gateways = cluster.select_processes("gateway");
+            cluster.kill_processes(&gateways)?;
+            cluster.start_processes(&gateways)?;
+        }
+        cluster.start_processes(&stale_nodes)?;
+        let result = wait_until("every volume is unavailable", RECOVERY_TIMEOUT, || {
+            run.list_volumes()?.iter().try_for_each(|volume| {
+                let has_replica = volume.replicas.iter().any(|it| it.state == ReplicaState::InSync);
+                ensure!(volume.state == VolumeState::Unavailable && !has_replica, "{volume:?}");
+                Ok(())
+            })
+        });
+        self.hold_fault();
+        run.recorder.record_event(&Event::RequiredRefusal(start..run.recorder.read_clock()));
+        self.targets = current_nodes;
+        result.and_then(|()| self.restart_targets())
+    }
+
+    /// Wipes nothing if the remaining rack was ejected just before, which is beyond the fault model.
+    pub(super) fn wipe_two_racks(&mut self) -> Result<()> {
+        let (run, cluster) = (self.run, &self.run.cluster);
+        let (remaining_nodes, wiped_nodes) = self.choose_rack();
+        cluster.kill_processes(&wiped_nodes)?;
+        // A generation that was prepared before the kill may still be committed.
+        thread::sleep(Duration::from_secs(1));
+        let mut is_within_model = true;
+        for slot in &run.volumes {
+            let lineage: VolumeLineage =
+                wait_until("the lineage is known", RECOVERY_TIMEOUT, || {
+                    Ok(cluster.query_json(&["volume", "lineage", &slot.name])?)
+                })?;
+            let head = lineage.generations.iter().find(|it| Some(&it.id) == lineage.head.as_ref());
+            let mut members = head.iter().flat_map(|head| &head.members);
+            is_within_model &=
+                members.any(|it| remaining_nodes.iter().any(|node| node.name == it.as_str()));
+        }
+        for node in wiped_nodes.iter().filter(|_| is_within_model) {
+            self.write_directory(node, &Default::default())?;
+        }
+        run.count_effect("double_wipes", is_within_model.into());
+        if self.random.bool() {
+            let others = [remaining_nodes, cluster.select_processes("gateway")].concat();
+            cluster.kill_processes(&others)?;
+            cluster.start_processes(&others)?;
+        }
+        self.targets = wiped_nodes;
+        self.restart_targets()
+    }
+
+    /// Restarting the gateways makes every volume change its generation at once.
+    pub(super) fn cut_power_during_generation_changes(&mut self) -> Result<()> {
+        let (run, cluster) = (self.run, &self.run.cluster);
+        let (rack, _) = self.choose_rack();
+        let gateways = cluster.select_processes("gateway");
+        cluster.kill_processes(&gateways)?;
+        // One batch can hold the updates of all of a node's volumes.
+        let max_batch_count = rack.len().min(run.volumes.len()).div_ceil(2) as u64;
+        let cut = PowerCut::new(self.random.u64(1..=max_batch_count), is_generation_update);
+        self.schedule_power_cut(&rack, &cut);
+        cluster.start_processes(&gateways)?;
+        let has_occurred = self.complete_power_cut(&rack, &cut, Duration::from_secs(20))?;
+        run.count_effect("power_cuts_in_generation_update", has_occurred.into());
+        run.wait_for_writes()?;
+        self.hold_fault();
+        self.hold_fault();
+        cluster.start_processes(&rack)?;
+        run.count_effect("replicas_in_rack_resync", run.volumes.len() as u64);
+        Ok(())
+    }
+
+    /// A bitmap bit is in the log first, and later in a checkpoint, which also changes the image.
+    /// Whichever write is interrupted, the absent rack's resync must find every changed block.
+    pub(super) fn cut_power_during_checkpoints(&mut self) -> Result<()> {
+        const FILTERS: [(OperationFilter, u64); 5] = [
+            (|name, _| name.ends_with(".wal"), 50),
+            (|name, _| name.ends_with(".watermark"), 1),
+            (|name, _| name.ends_with(".img"), 20),
+            (|name, _| name.ends_with(".checksums"), 6),
+            (|name, _| name.contains(".checkpoint-"), 4),
+        ];
+        let (run, cluster) = (self.run, &self.run.cluster);
+        let (absent_nodes, other_nodes) = self.choose_rack();
+        cluster.kill_processes(&absent_nodes)?;
+        for (filter, max_count) in FILTERS {
+            run.wait_for_writes()?;
+            let cut = PowerCut::new(self.random.u64(1..=max_count), filter);
+            self.schedule_power_cut(&other_nodes, &cut);
+            let has_occurred =
+                self.complete_power_cut(&other_nodes, &cut, Duration::from_secs(20))?;
+            run.count_effect("power_cuts_between_bitmap_and_data", has_occurred.into());
+            cluster.start_processes(&other_nodes)?;
+        }
+        cluster.start_processes(&absent_nodes)
+    }
+}

@@ -1,0 +1,181 @@
+//! Faults of disks.
+
+use std::{
+    collections::BTreeMap,
+    ffi::OsString,
+    fs::{self, File},
+    io,
+    os::unix::fs::FileExt,
+    path::Path,
+    sync::{Arc, atomic::Ordering},
+    time::Duration,
+};
+
+use anyhow::{Context, Result, ensure};
+use mirrorvol_bench::local_cluster::Process;
+use rustix::process::Signal;
+
+use super::Fault;
+use crate::{
+    disk::{DiskFault, FaultyDisk, PowerCut},
+    wait_until,
+};
+
+const PAGE_BYTES: usize = 4096;
+
+/// The content of a data directory, by file name.
+type DirectoryCopy = BTreeMap<OsString, Vec<u8>>;
+
+fn read_directory(node: &Process) -> io::Result<DirectoryCopy> {
+    let read_entry = |entry: io::Result<fs::DirEntry>| {
+        entry.and_then(|entry| Ok((entry.file_name(), fs::read(entry.path())?)))
+    };
+    fs::read_dir(node.get_data_dir())?.map(read_entry).collect()
+}
+
+/// Keeps images sparse and the log allocated.
+fn write_file(path: &Path, data: &[u8]) -> io::Result<()> {
+    let file = File::create(path)?;
+    file.set_len(data.len() as u64)?;
+    let is_sparse = path.extension().is_some_and(|it| it == "img" || it == "orphaned");
+    for (index, chunk) in data.chunks(16 * PAGE_BYTES).enumerate() {
+        if !is_sparse || chunk.iter().any(|byte| *byte != 0) {
+            file.write_all_at(chunk, (index * 16 * PAGE_BYTES) as u64)?;
+        }
+    }
+    Ok(())
+}
+
+impl<'a> Fault<'a> {
+    fn get_disk(&self, node: &Process) -> &'a FaultyDisk {
+        self.run.cluster.get_disk(node).expect("without FUSE this kind of fault is excluded")
+    }
+
+    /// The node must be stopped.
+    pub(super) fn write_directory(&self, node: &Process, copy: &DirectoryCopy) -> Result<()> {
+        for entry in fs::read_dir(node.get_data_dir())? {
+            fs::remove_file(entry?.path())?;
+        }
+        for (name, data) in copy {
+            write_file(&node.get_data_dir().join(name), data)?;
+        }
+        self.run.cluster.get_disk(node).into_iter().for_each(FaultyDisk::sync_all_files);
+        Ok(())
+    }
+
+    pub(super) fn schedule_power_cut(&self, nodes: &[&Process], cut: &Arc<PowerCut>) {
+        nodes.iter().for_each(|node| self.get_disk(node).schedule_power_cut(cut.clone()));
+    }
+
+    /// Waits for `cut`, and kills the nodes. Returns false if it had to be forced after `timeout`.
+    pub(super) fn complete_power_cut(
+        &mut self,
+        nodes: &[&Process],
+        cut: &PowerCut,
+        timeout: Duration,
+    ) -> Result<bool> {
+        let probe = || cut.has_occurred().then_some(()).context("too few operations matched");
+        let has_occurred = wait_until("the power is cut", timeout, probe).is_ok();
+        self.schedule_power_cut(nodes, &PowerCut::new(0, |_, _| true));
+        let audit_result = self.run.cluster.check_audit_counters(nodes);
+        let signal_result = self.run.cluster.send_signal(nodes, Signal::KILL);
+        for node in nodes {
+            let lost_sector_count = self.get_disk(node).restore_power(&mut self.random)?;
+            self.run.count_effect("lost_unsynced_sectors", lost_sector_count);
+        }
+        self.run.cluster.apply_action("kill", nodes)?;
+        audit_result.and(signal_result).map(|()| has_occurred)
+    }
+
+    pub(super) fn interrupt_power(&mut self) -> Result<()> {
+        let cut = if self.random.bool() {
+            PowerCut::new(self.random.u64(1..100), |_, _| true)
+        } else {
+            PowerCut::new(self.random.u64(1..100), |name, _| !name.ends_with(".wal"))
+        };
+        let targets = self.targets.clone();
+        self.schedule_power_cut(&targets, &cut);
+        self.complete_power_cut(&targets, &cut, Duration::from_secs(2))?;
+        self.restart_targets()
+    }
+
+    /// After an I/O error a node may consider its disk failed, until it is restarted.
+    pub(super) fn impair_disks(&mut self, fault: DiskFault) -> Result<()> {
+        self.targets.iter().for_each(|node| self.get_disk(node).set_fault(Some(fault)));
+        self.hold_fault();
+        self.targets.iter().for_each(|node| self.get_disk(node).set_fault(None));
+        match fault {
+            DiskFault::Hang | DiskFault::Full => Ok(()),
+            _ if self.random.bool() => self.stop_targets(),
+            _ => self.kill_targets(),
+        }
+    }
+
+    pub(super) fn replace_disk(&mut self, is_removed: bool) -> Result<()> {
+        let node = self.targets[0];
+        self.run.cluster.kill_processes(&[node])?;
+        self.write_directory(node, &DirectoryCopy::new())?;
+        if is_removed {
+            self.retry_command(&["node", "remove", &node.name, "--yes"])?;
+        }
+        self.restart_targets()
+    }
+
+    /// Copies the paused or stopped node, lets it run on, and kills or stops it.
+    fn copy_directory_and_stop_later(&mut self) -> Result<DirectoryCopy> {
+        let (cluster, node) = (&self.run.cluster, self.targets[0]);
+        let end_process = |is_clean| {
+            if is_clean { cluster.stop_processes(&[node]) } else { cluster.kill_processes(&[node]) }
+        };
+        let variant = self.random.u8(..3);
+        if variant == 0 {
+            cluster.send_signal(&[node], Signal::STOP)?;
+        } else {
+            end_process(variant == 1)?;
+        }
+        // A paused process completes the operations that the kernel has accepted.
+        let copy = wait_until("the files stop changing", Duration::from_secs(60), || {
+            let copy = read_directory(node)?;
+            ensure!(variant != 0 || copy == read_directory(node)?, "two copies differ");
+            Ok(copy)
+        })?;
+        cluster.start_processes(&[node])?;
+        self.hold_fault();
+        end_process(self.random.bool())?;
+        Ok(copy)
+    }
+
+    pub(super) fn restore_old_disk(&mut self) -> Result<()> {
+        let copy = self.copy_directory_and_stop_later()?;
+        self.write_directory(self.targets[0], &copy)?;
+        self.restart_targets()
+    }
+
+    pub(super) fn damage_file(&mut self) -> Result<()> {
+        let mut old_copy = self.copy_directory_and_stop_later()?;
+        self.run.cluster.has_damaged_files.store(true, Ordering::SeqCst);
+        let mut copy = read_directory(self.targets[0])?;
+        let name = self.random.choice(copy.keys()).context("the data directory is empty")?.clone();
+        let action = match (self.random.u8(..4), old_copy.remove(&name), copy.remove(&name)) {
+            (0 | 1, Some(old_data), _) => {
+                copy.insert(name.clone(), old_data);
+                "restored"
+            }
+            (2, _, Some(mut data)) => {
+                let pages =
+                    data.chunks_mut(PAGE_BYTES).filter(|page| page.iter().any(|byte| *byte != 0));
+                pages
+                    .step_by(self.random.usize(1..100))
+                    .for_each(|page| page[self.random.usize(..page.len())] ^= 1);
+                copy.insert(name.clone(), data);
+                "corrupted"
+            }
+            _ => "deleted",
+        };
+        self.record_note(format_args!("{name:?} is {action}"));
+        self.write_directory(self.targets[0], &copy)?;
+        self.restart_targets()?;
+        self.run.has_latent_corruption.store(true, Ordering::SeqCst);
+        Ok(())
+    }
+}

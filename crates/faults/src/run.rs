@@ -1,0 +1,210 @@
+//! One run: starts a cluster and its clients, injects rounds of faults, and checks the result.
+
+use std::{
+    collections::BTreeMap,
+    fs,
+    path::PathBuf,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicU64, Ordering},
+    },
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result, ensure};
+use fastrand::Rng;
+use mirrorvol_api::VolumeStatus;
+use mirrorvol_bench::local_cluster::Topology;
+use parking_lot::Mutex;
+use serde::Serialize;
+
+use crate::{
+    FaultKind,
+    checker::{HistorySummary, check_history},
+    cluster::Cluster,
+    history::{Recorder, read_history},
+    workload::{Clients, Progress, Volume},
+};
+
+const GATEWAY_COUNT: usize = 2;
+
+#[derive(clap::Parser)]
+pub struct Options {
+    /// The mirrorvol executable
+    #[arg(long)]
+    pub binary: PathBuf,
+    /// A new directory for the cluster, its logs and history.jsonl
+    #[arg(long)]
+    pub directory: PathBuf,
+    /// Decides the faults, their targets and their durations, but not the processes' timing
+    #[arg(long, default_value_t = 0)]
+    pub seed: u64,
+    /// Inject at least this many faults. Every kind occurs once before any repeats
+    #[arg(long, default_value_t = 50, value_parser = clap::value_parser!(u64).range(1..))]
+    pub fault_count: u64,
+    /// Inject faults for at least this long
+    #[arg(long, default_value = "0s", value_parser = humantime::parse_duration)]
+    pub duration: Duration,
+    /// The kinds of faults, separated by commas [default: all]
+    #[arg(long, value_delimiter = ',', value_name = "KINDS")]
+    pub faults: Vec<FaultKind>,
+    /// The longest time for which a fault lasts. Registrations expire after 7s
+    #[arg(long, default_value = "12s", value_parser = humantime::parse_duration)]
+    pub max_fault_duration: Duration,
+    /// Use plain directories, and omit the faults that need FUSE: power loss and disk errors
+    #[arg(long)]
+    pub no_fuse: bool,
+    /// The number of nodes in each of the three racks
+    #[arg(long, default_value_t = 2, value_parser = clap::value_parser!(u16).range(2..))]
+    pub nodes_per_rack: u16,
+    #[arg(long, default_value_t = 6, value_parser = clap::value_parser!(u16).range(1..))]
+    pub volume_count: u16,
+    /// The initial size of each volume
+    #[arg(long, default_value_t = 32, value_parser = clap::value_parser!(u64).range(1..=1024))]
+    pub volume_mib: u64,
+    /// The mean wait between a reply and the next request, in each of a client's six queue slots
+    #[arg(long, default_value = "10ms", value_parser = humantime::parse_duration)]
+    pub request_interval: Duration,
+}
+
+#[derive(Debug, Serialize)]
+pub struct Report {
+    pub seed: u64,
+    pub load_seconds: u64,
+    pub fault_counts: BTreeMap<FaultKind, u64>,
+    /// Evidence that the faults had their effect, such as `lost_unsynced_sectors`.
+    pub effect_counts: BTreeMap<&'static str, u64>,
+    /// The sum of the volumes' last generation numbers.
+    pub generation_count: u64,
+    pub zero_audit_counter_count: u64,
+    pub compared_image_count: usize,
+    #[serde(flatten)]
+    pub history: HistorySummary,
+}
+
+/// A volume name, with the volume that it has now and that volume's clients.
+pub(crate) struct VolumeSlot {
+    pub name: String,
+    pub volume: Mutex<Arc<Volume>>,
+    pub clients: Mutex<Option<Clients>>,
+}
+
+impl VolumeSlot {
+    pub fn get_volume(&self) -> Arc<Volume> {
+        self.volume.lock().clone()
+    }
+
+    pub fn start_clients(&self, random: &mut Rng) {
+        *self.clients.lock() = Some(Clients::start(&self.get_volume(), random));
+    }
+
+    pub fn stop_clients(&self) {
+        *self.clients.lock() = None;
+    }
+}
+
+pub(crate) struct Run {
+    pub volumes: Vec<VolumeSlot>,
+    pub cluster: Cluster,
+    pub options: Options,
+    pub recorder: Arc<Recorder>,
+    pub quarantined_volume: Mutex<Option<VolumeStatus>>,
+    pub fault_counts: Mutex<BTreeMap<FaultKind, u64>>,
+    /// A file was damaged since the last scrub.
+    pub has_latent_corruption: AtomicBool,
+    effect_counts: Mutex<BTreeMap<&'static str, u64>>,
+    next_volume_index: AtomicU64,
+}
+
+pub fn run_faults(options: Options) -> Result<Report> {
+    let (seed, history_path) = (options.seed, options.directory.join("history.jsonl"));
+    ensure!(
+        !options.directory.exists(),
+        "--directory {:?} exists: choose a new one",
+        options.directory
+    );
+    fs::create_dir_all(&options.directory)?;
+    let recorder = Arc::new(Recorder::create(&history_path)?);
+    let run = Run::start(options, recorder.clone())?;
+    let start = Instant::now();
+    let result = run.inject_rounds(&mut Rng::with_seed(seed));
+    run.stop_all_clients();
+    let load_seconds = start.elapsed().as_secs();
+    let result = result.and_then(|()| {
+        let generation_count = run.wait_until_healthy()?.iter().map(|it| it.generation).sum();
+        Ok((generation_count, run.compare_final_images()?))
+    });
+    recorder.flush_file()?;
+    // A wrong answer or a panic is reported first, because it may explain the other failures.
+    let history = check_history(&read_history(&history_path)?)?;
+    run.check_logs()?;
+    let (generation_count, compared_image_count) = result?;
+    Ok(Report {
+        seed,
+        load_seconds,
+        fault_counts: run.fault_counts.lock().clone(),
+        effect_counts: run.effect_counts.lock().clone(),
+        generation_count,
+        zero_audit_counter_count: run.cluster.audit_check_count.load(Ordering::Relaxed),
+        compared_image_count,
+        history,
+    })
+}
+
+impl Run {
+    fn start(options: Options, recorder: Arc<Recorder>) -> Result<Self> {
+        let nodes_per_rack = options.nodes_per_rack.into();
+        let topology =
+            Topology { racks: 3, nodes_per_rack, gateways: GATEWAY_COUNT, etcd_members: 3 };
+        let directory = options.directory.canonicalize()?.join("cluster");
+        let mut run = Self {
+            volumes: Vec::new(),
+            cluster: Cluster::start(&options.binary, &directory, topology, !options.no_fuse)?,
+            options,
+            recorder,
+            quarantined_volume: Mutex::default(),
+            fault_counts: Mutex::default(),
+            has_latent_corruption: false.into(),
+            effect_counts: Mutex::default(),
+            next_volume_index: 0.into(),
+        };
+        let names: Vec<_> = (0..run.options.volume_count).map(|i| format!("volume-{i}")).collect();
+        run.cluster
+            .create_volumes(&names, run.options.volume_mib << 20)
+            .context("cannot create the volumes")?;
+        let mut random = Rng::with_seed(!run.options.seed);
+        for name in names {
+            let slot =
+                VolumeSlot { volume: run.build_volume(&name).into(), name, clients: None.into() };
+            slot.start_clients(&mut random);
+            run.volumes.push(slot);
+        }
+        Ok(run)
+    }
+
+    /// Returns the clients' view of a newly created volume.
+    pub fn build_volume(&self, name: &str) -> Arc<Volume> {
+        let gateways = self.cluster.select_processes("gateway");
+        Arc::new(Volume {
+            index: self.next_volume_index.fetch_add(1, Ordering::Relaxed),
+            uris: gateways
+                .iter()
+                .map(|gateway| self.cluster.get_uri(&gateway.name, name))
+                .collect(),
+            recorder: self.recorder.clone(),
+            request_interval: self.options.request_interval,
+            progress: Progress::default(),
+        })
+    }
+
+    pub fn count_effect(&self, name: &'static str, count: u64) {
+        *self.effect_counts.lock().entry(name).or_default() += count;
+    }
+
+    fn stop_all_clients(&self) {
+        for slot in &self.volumes {
+            slot.clients.lock().iter().for_each(Clients::request_stop);
+        }
+        self.volumes.iter().for_each(VolumeSlot::stop_clients);
+    }
+}

@@ -1,0 +1,275 @@
+//! NBD clients that record every request.
+//!
+//! Each volume has a client at every gateway, and each client keeps trying to connect. So a volume
+//! moves as soon as its owner fails, while the former owner still receives requests.
+
+use std::{
+    collections::BTreeMap,
+    ops::Range,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
+    thread::{self, JoinHandle},
+    time::Duration,
+};
+
+use anyhow::{Result, bail};
+use fastrand::Rng;
+use futures_util::{FutureExt, TryFutureExt, future::try_join_all};
+use mirrorvol_bench::{
+    client::{Client, ClientError, NbdUri},
+    sector::SECTOR_BYTES,
+};
+use parking_lot::Mutex;
+use tokio::{
+    runtime::{Builder, Runtime},
+    time::{sleep, timeout},
+};
+use tokio_util::sync::CancellationToken;
+
+use crate::{
+    history::{Event, Operation, Recorder, Request, Time},
+    invariants::RECOVERY_TIMEOUT,
+    wait_until,
+};
+
+const QUEUE_DEPTH: usize = 6;
+/// Longer than a gateway's default `io_timeout`.
+const REPLY_TIMEOUT: Duration = Duration::from_secs(40);
+const DISCONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+const RECONNECT_INTERVAL: Duration = Duration::from_millis(50);
+/// Requests go to a range of this size, so that they overlap and most regions stay clean.
+const WINDOW_SECTOR_COUNT: u64 = 512;
+const REQUESTS_PER_WINDOW: u64 = 100;
+const FULL_READ_SECTOR_COUNT: u64 = 2048;
+
+/// One volume, from its creation to its deletion.
+pub struct Volume {
+    pub index: u64,
+    /// One for each gateway.
+    pub uris: Vec<NbdUri>,
+    pub recorder: Arc<Recorder>,
+    /// The mean wait between a reply and the next request of each queue slot.
+    pub request_interval: Duration,
+    pub progress: Progress,
+}
+
+#[derive(Default)]
+pub struct Progress {
+    request_count: AtomicU64,
+    /// The start of the newest acknowledged write.
+    last_write_start: AtomicU64,
+}
+
+impl Progress {
+    pub fn has_written_since(&self, time: Time) -> bool {
+        self.last_write_start.load(Ordering::Relaxed) > time
+    }
+}
+
+/// Dropping it stops the clients, and waits until their requests are recorded.
+pub struct Clients {
+    stop: CancellationToken,
+    threads: Vec<JoinHandle<()>>,
+}
+
+impl Drop for Clients {
+    fn drop(&mut self) {
+        self.request_stop();
+        self.threads.drain(..).for_each(|thread| thread.join().expect("a client panicked"));
+    }
+}
+
+impl Clients {
+    pub fn start(volume: &Arc<Volume>, random: &mut Rng) -> Self {
+        let stop = CancellationToken::new();
+        let spawn_client = |gateway_index| {
+            let (volume, stop, mut random) = (volume.clone(), stop.clone(), random.fork());
+            thread::spawn(move || {
+                let mut unanswered = Vec::new();
+                while !stop.is_cancelled() {
+                    let session = Session::new(&volume, gateway_index);
+                    build_runtime().block_on(session.run_load(&stop, &mut unanswered, &mut random));
+                    unanswered.extend(session.fail_outstanding_requests());
+                    thread::sleep(RECONNECT_INTERVAL);
+                }
+            })
+        };
+        let threads = (0..volume.uris.len()).map(spawn_client).collect();
+        Self { stop, threads }
+    }
+
+    pub fn request_stop(&self) {
+        self.stop.cancel();
+    }
+}
+
+/// A connection has a runtime of its own, because dropping that closes the socket synchronously.
+fn build_runtime() -> Runtime {
+    Builder::new_current_thread().enable_all().build().expect("cannot create a runtime")
+}
+
+impl Volume {
+    /// Reads and records every sector, and returns the data.
+    pub fn read_all_sectors(&self) -> Result<Vec<u8>> {
+        let mut attempt_count = 0;
+        wait_until(&format!("volume {} is readable", self.index), RECOVERY_TIMEOUT, || {
+            attempt_count += 1;
+            build_runtime()
+                .block_on(Session::new(self, attempt_count % self.uris.len()).read_all_sectors())
+        })
+    }
+
+    fn choose_request(&self, sector_count: u64, random: &mut Rng) -> (Operation, Range<u64>) {
+        let operation = match random.u8(..100) {
+            0..45 => Operation::Read,
+            45..97 => Operation::Write,
+            97..99 => Operation::WriteZeroes,
+            _ => Operation::Trim,
+        };
+        let request_index = self.progress.request_count.fetch_add(1, Ordering::Relaxed);
+        let mut window = request_index / REQUESTS_PER_WINDOW;
+        if operation == Operation::Read && random.bool() {
+            window = window.saturating_sub(1 << random.u8(..7));
+        }
+        let window_start = Rng::with_seed(window ^ self.index << 32).u64(..sector_count / 8) * 8;
+        let (alignment, length) = match random.u8(..100) {
+            0..55 => (8, 8),
+            55..80 => (1, random.u64(1..24)),
+            80..99 => (8, 8 * random.u64(2..=16)),
+            // A gateway splits these.
+            _ => (1, random.u64(513..800)),
+        };
+        let offset = random.u64(..WINDOW_SECTOR_COUNT / alignment) * alignment;
+        let start = (window_start + offset) % sector_count;
+        (operation, start..sector_count.min(start + length))
+    }
+}
+
+/// One connection.
+struct Session<'a> {
+    volume: &'a Volume,
+    gateway_index: usize,
+    outstanding: Mutex<BTreeMap<Time, Request>>,
+}
+
+impl<'a> Session<'a> {
+    fn new(volume: &'a Volume, gateway_index: usize) -> Self {
+        Self { volume, gateway_index, outstanding: Mutex::default() }
+    }
+
+    async fn connect_client(&self) -> Result<Client> {
+        let uri = &self.volume.uris[self.gateway_index];
+        Ok(timeout(REPLY_TIMEOUT, Client::connect(uri, Duration::ZERO)).await??)
+    }
+
+    /// Ends with a failure, or after a random time with or without a clean disconnect.
+    async fn run_load(
+        &self,
+        stop: &CancellationToken,
+        unanswered: &mut Vec<Request>,
+        random: &mut Rng,
+    ) {
+        let Some(Ok(client)) = stop.run_until_cancelled(self.connect_client()).await else {
+            return;
+        };
+        let sector_count = client.get_size_bytes() / SECTOR_BYTES as u64;
+        let (lifetime, is_clean) = (Duration::from_millis(random.u64(..40_000)), random.bool());
+        let is_ending = CancellationToken::new();
+        let run_slot = async |mut random: Rng, mut resent: Option<Request>| -> Result<()> {
+            while !is_ending.is_cancelled() {
+                let (operation, sectors) = match resent.take() {
+                    Some(request) => (request.operation, request.sectors),
+                    None => self.volume.choose_request(sector_count, &mut random),
+                };
+                self.send_request(&client, operation, sectors).await?;
+                sleep(self.volume.request_interval.mul_f64(2.0 * random.f64())).await;
+            }
+            Ok(())
+        };
+        let slots =
+            try_join_all((0..QUEUE_DEPTH).map(|_| run_slot(random.fork(), unanswered.pop())));
+        let run_timer = async {
+            stop.run_until_cancelled(sleep(lifetime)).await;
+            if is_clean {
+                is_ending.cancel();
+                sleep(DISCONNECT_TIMEOUT).await;
+            }
+        };
+        tokio::select! {
+            _ = slots.and_then(|_| client.disconnect().map(Ok)) => {}
+            () = run_timer => {}
+        }
+    }
+
+    async fn read_all_sectors(&self) -> Result<Vec<u8>> {
+        let client = self.connect_client().await?;
+        let sector_count = client.get_size_bytes() / SECTOR_BYTES as u64;
+        let mut data = Vec::new();
+        for start in (0..sector_count).step_by(FULL_READ_SECTOR_COUNT as usize) {
+            let sectors = start..sector_count.min(start + FULL_READ_SECTOR_COUNT);
+            match self.send_request(&client, Operation::Read, sectors).await? {
+                Some(part) => data.extend(part),
+                None => bail!("the read at sector {start} failed"),
+            }
+        }
+        timeout(REPLY_TIMEOUT, client.disconnect()).await?;
+        Ok(data)
+    }
+
+    /// Returns the reply's data, `None` for an error reply, and `Err` if no reply arrived.
+    async fn send_request(
+        &self,
+        client: &Client,
+        operation: Operation,
+        sectors: Range<u64>,
+    ) -> Result<Option<Vec<u8>>> {
+        let Volume { recorder, progress, .. } = self.volume;
+        let mut request = Request {
+            volume_index: self.volume.index,
+            gateway_index: self.gateway_index,
+            operation,
+            sectors,
+            start: recorder.read_clock(),
+            end: 0,
+            error: None,
+            contents: Vec::new(),
+        };
+        self.outstanding.lock().insert(request.start, request.clone());
+        let (offset, length) = (request.get_offset_bytes(), request.get_length_bytes());
+        let exchange = async {
+            match operation {
+                Operation::Read => return client.read(offset, length).await.map(Vec::from),
+                Operation::Write => client.write(offset, request.generate_data().into()).await?,
+                Operation::WriteZeroes => client.write_zeroes(offset, length).await?,
+                Operation::Trim => client.trim(offset, length).await?,
+            }
+            Ok(Vec::new())
+        };
+        let result = timeout(REPLY_TIMEOUT, exchange).await?;
+        request.end = recorder.read_clock();
+        match &result {
+            Ok(data) if operation == Operation::Read => request.decode_contents(data),
+            Ok(_) => drop(progress.last_write_start.fetch_max(request.start, Ordering::Relaxed)),
+            Err(ClientError::Request { errno }) => request.error = Some(format!("errno {errno}")),
+            // The checker rejects a successful read without contents.
+            Err(ClientError::Protocol(_)) => request.operation = Operation::Read,
+            Err(error) => return Err(error.clone().into()),
+        }
+        self.outstanding.lock().remove(&request.start);
+        recorder.record_event(&Event::Request(request));
+        Ok(result.ok())
+    }
+
+    /// The connection must be closed.
+    fn fail_outstanding_requests(self) -> Vec<Request> {
+        let mut requests: Vec<_> = self.outstanding.into_inner().into_values().collect();
+        for request in &mut requests {
+            request.end = self.volume.recorder.read_clock();
+            request.error = Some("connection closed".into());
+            self.volume.recorder.record_event(&Event::Request(request.clone()));
+        }
+        requests
+    }
+}
