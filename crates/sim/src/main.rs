@@ -2,16 +2,29 @@
 
 use std::process::ExitCode;
 
-use clap::Parser;
+use clap::{Args, Parser};
 use mirrorvol_sim::{
     search::{Bounds, run_search},
-    swarm::{Outcome, run_seed, run_seeds},
+    swarm::{Outcome, Runner, fuzz_messages, run_seed, run_seeds},
     trace::Trace,
 };
 
 /// The search clones its state for each transition, so allocation dominates its time.
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+#[derive(Args)]
+struct Mode {
+    /// Mutates messages in transit, and fails only on a panic.
+    #[arg(long)]
+    fuzz: bool,
+}
+
+impl Mode {
+    fn get_runner(&self) -> Runner {
+        if self.fuzz { fuzz_messages } else { run_seed }
+    }
+}
 
 #[derive(Parser)]
 enum Command {
@@ -24,18 +37,24 @@ enum Command {
         /// Stops after this many failures.
         #[arg(long, default_value_t = 10)]
         max_failures: usize,
+        #[command(flatten)]
+        mode: Mode,
     },
     /// Prints every message, fault and event of one seed.
-    Trace { seed: u64 },
+    Trace {
+        seed: u64,
+        #[command(flatten)]
+        mode: Mode,
+    },
     /// Explores every interleaving within the given bounds.
     Search(Bounds),
 }
 
 fn main() -> ExitCode {
     let is_success = match Command::parse() {
-        Command::Run { first_seed, seed_count, max_failures } => {
+        Command::Run { first_seed, seed_count, max_failures, mode } => {
             let seeds = first_seed..first_seed.saturating_add(seed_count);
-            let (failures, coverage) = run_seeds(seeds, max_failures);
+            let (failures, coverage) = run_seeds(mode.get_runner(), seeds, max_failures);
             coverage.0.iter().for_each(|(state, count)| println!("{count:>12} {state}"));
             failures
                 .iter()
@@ -50,9 +69,9 @@ fn main() -> ExitCode {
             }
             result.is_ok()
         }
-        Command::Trace { seed } => {
+        Command::Trace { seed, mode } => {
             let trace = Trace::new();
-            let (outcome, _) = run_seed(seed, trace.clone());
+            let (outcome, _) = mode.get_runner()(seed, trace.clone());
             println!("{}{outcome:?}", trace.take_text());
             !matches!(outcome, Outcome::Failed(_))
         }

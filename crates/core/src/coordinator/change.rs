@@ -2,13 +2,14 @@
 //!
 //! No write is sequenced from the proposal until its outcome is known.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use super::{
     CloseReason, Coordinator, Event,
     session::{Role, Session},
 };
 use crate::{
+    classification::Verdict,
     lineage::{ChangeReason, Generation, Member},
     message::{OwnerRequest, SessionId},
     record::REPLICA_COUNT,
@@ -21,6 +22,7 @@ pub struct Change {
     pub sessions: Vec<SessionId>,
     /// A compare-and-swap that makes the entry the head may have succeeded, or may still.
     pub is_commit_sent: bool,
+    start_time: Duration,
 }
 
 impl Coordinator {
@@ -139,16 +141,25 @@ impl Coordinator {
             self.outbox.send_request(session, OwnerRequest::Prepare(Box::new(entry.clone())));
         }
         let sessions = sessions().map(|session| session.id).collect();
-        self.change = Some(Change { entry, sessions, is_commit_sent: false });
+        self.change = Some(Change { entry, sessions, is_commit_sent: false, start_time: self.now });
     }
 
+    /// Abandons an uncommitted change that has lost a session, or that is slow while a member of
+    /// the head has returned. All its own members may be silent, and then none of them lags.
     pub(super) fn abort_broken_change(&mut self) {
+        let Some(change) = self.change.as_ref().filter(|change| !change.is_commit_sent) else {
+            return;
+        };
         let is_open = |&id: &SessionId| {
             self.find_session(id).is_some_and(|index| self.sessions[index].get_open().is_some())
         };
-        if let Some(change) = &self.change
-            && !change.is_commit_sent
-            && !change.sessions.iter().all(is_open)
+        let has_returned = |session: &Session| {
+            self.is_head_member(session)
+                && session.get_open().is_some_and(|open| open.verdict == Verdict::Pending)
+        };
+        let has_alternative = self.promotion.is_none() && self.sessions.iter().any(has_returned);
+        let deadline = change.start_time + self.get_eject_timeout();
+        if !change.sessions.iter().all(is_open) || (has_alternative && self.poll_deadline(deadline))
         {
             self.change = None;
         }

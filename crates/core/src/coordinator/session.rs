@@ -210,6 +210,7 @@ impl Coordinator {
         };
         if member.node != session.node
             || !summary.lineage.is_authentic()
+            || (summary.lineage.get_last().is_none() && summary.sequence > 0)
             || summary.prepared.as_ref().is_some_and(|entry| !summary.lineage.can_append(entry))
         {
             return Err(SessionFailure::InvalidReply);

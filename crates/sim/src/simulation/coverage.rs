@@ -60,7 +60,8 @@ impl Coverage {
                 OwnerRequest::BeginResync(plan) if plan.audit => Some("resync: by bitmap, audited"),
                 OwnerRequest::BeginResync(_) => Some("resync: by bitmap, not audited"),
                 OwnerRequest::Write { write, acked_sequence, .. }
-                    if write.sequence - acked_sequence == MAX_WINDOW_WRITES as u64 =>
+                    if write.sequence.saturating_sub(*acked_sequence)
+                        == MAX_WINDOW_WRITES as u64 =>
                 {
                     Some("write: window full")
                 }

@@ -6,6 +6,7 @@ mod commands;
 mod coverage;
 mod faults;
 mod machine;
+mod mutation;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -88,6 +89,8 @@ pub struct Simulation {
     notifications: Vec<(HostIndex, Notification)>,
     /// Set by each message of a takeover, a generation change or a resync. The workload clears it.
     pub is_in_transition: bool,
+    /// The share of messages that are changed in transit. That is outside the fault model.
+    pub mutation_percent: u8,
     machines: Vec<Machine>,
     /// Keyed by time, then by the order of insertion.
     steps: BTreeMap<(Duration, u64), Step>,
@@ -113,6 +116,7 @@ impl Simulation {
             trace,
             notifications: Vec::new(),
             is_in_transition: false,
+            mutation_percent: 0,
             steps: BTreeMap::new(),
             step_count: 0,
             parked_steps: Vec::new(),
@@ -203,6 +207,9 @@ impl Simulation {
         }
         match step {
             Step::Deliver(channel) => {
+                if self.mutation_percent > 0 && self.rng.u8(..100) < self.mutation_percent {
+                    self.mutate_message(channel);
+                }
                 let Some(message) = self.cluster.network.peek_message(channel) else {
                     return Ok(());
                 };

@@ -30,6 +30,9 @@ pub enum Outcome {
     Failed(Violation),
 }
 
+/// `run_seed` or `fuzz_messages`.
+pub type Runner = fn(u64, Trace) -> (Outcome, Coverage);
+
 enum Timer {
     Client(usize),
     Controller(VolumeIndex),
@@ -76,8 +79,24 @@ pub fn run_seed(seed: u64, trace: Trace) -> (Outcome, Coverage) {
     (outcome, run.simulation.coverage)
 }
 
+/// Runs the disruptions of `seed` while messages are mutated, up to the first violation. The
+/// promises are void then, so only a panic is a failure.
+pub fn fuzz_messages(seed: u64, trace: Trace) -> (Outcome, Coverage) {
+    let mut run = Run::new(seed, trace);
+    run.simulation.mutation_percent = 2;
+    let outcome = match catch_panic(|| run.inject_disruptions()) {
+        Err(violation) if !violation.is_excused(true) => Outcome::Failed(violation),
+        _ => Outcome::DocumentedLimit,
+    };
+    (outcome, run.simulation.coverage)
+}
+
 /// Runs `seeds` on all cores, until `max_failure_count` of them have failed.
-pub fn run_seeds(seeds: Range<u64>, max_failure_count: usize) -> (Vec<(u64, Violation)>, Coverage) {
+pub fn run_seeds(
+    run_seed: Runner,
+    seeds: Range<u64>,
+    max_failure_count: usize,
+) -> (Vec<(u64, Violation)>, Coverage) {
     let results = Mutex::new((Vec::new(), Coverage::default()));
     seeds.par_bridge().any(|seed| {
         let (outcome, coverage) = run_seed(seed, Trace::default());

@@ -89,7 +89,8 @@ fn node_that_lost_its_fence_confirms_no_read() {
     script.break_connection(former_host, A);
     script.inject_fault(Fault::WipeDisk(A));
     script.start_nodes(&[A]);
-    script.hold_messages(|_, message| is_copy_report(message));
+    // This stalls A's resync, and not its replies to the former owner.
+    script.hold_messages(|channel, _| channel.get_ends() == (Process::Node(A), Process::Node(B)));
     script.run_for(SECOND);
     assert_eq!(script.get_replica(A).fence.epoch, 1, "the former owner has opened the empty node");
     assert_eq!(script.read_block_on(former_host, BLOCKS[0]), None);

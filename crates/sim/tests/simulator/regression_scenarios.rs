@@ -177,3 +177,14 @@ fn volume_starts_although_every_replica_was_damaged_before_generation_1() {
     let stamp = script.write_block(BLOCKS[0]);
     script.assert_converged(&[(BLOCKS[0], stamp), (BLOCKS[1], Stamp::ZERO)]);
 }
+
+#[test]
+fn returning_member_replaces_a_change_whose_only_member_is_silent() {
+    let mut script = Script::start_with(1, 1, 3);
+    script.cut_power(&[C]);
+    script.wait_until_in_sync(&[A, B]);
+    script.cut_off_host(script.host, &[Process::Node(B)]);
+    script.break_connection(script.host, A);
+    script.write_block(BLOCKS[0]);
+    script.wait_until_in_sync(&[A]);
+}

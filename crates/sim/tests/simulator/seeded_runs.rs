@@ -1,7 +1,7 @@
 //! Random faults and operator commands.
 
 use mirrorvol_sim::{
-    swarm::{run_seed, run_seeds},
+    swarm::{fuzz_messages, run_seed, run_seeds},
     trace::Trace,
 };
 
@@ -44,7 +44,7 @@ fn trace_seed(seed: u64) -> String {
 
 #[test]
 fn promises_hold_and_volumes_converge() {
-    let (failures, coverage) = run_seeds(0..SEED_COUNT, 1);
+    let (failures, coverage) = run_seeds(run_seed, 0..SEED_COUNT, 1);
     if let Some((seed, violation)) = failures.first() {
         let text = trace_seed(*seed);
         let lines: Vec<_> = text.lines().collect();
@@ -62,4 +62,11 @@ fn seed_determines_the_whole_run() {
     for seed in 0..20 {
         assert!(trace_seed(seed) == trace_seed(seed), "two runs of seed {seed} differ");
     }
+}
+
+#[test]
+fn mutated_messages_cause_no_panic() {
+    let (failures, coverage) = run_seeds(fuzz_messages, 0..SEED_COUNT, 1);
+    assert_eq!(failures, [], "`mirrorvol-sim trace --fuzz SEED` prints the trace");
+    assert!(coverage.get_count("fuzz: message mutated") > SEED_COUNT);
 }
