@@ -142,8 +142,13 @@ impl Gateway {
     }
 
     fn get_health(&self) -> Health {
-        let is_registered = self.registration.is_registered();
-        if is_registered { Ok(()) } else { Err("the gateway is not registered in etcd".into()) }
+        if !self.registration.is_etcd_reachable() {
+            Err("etcd does not answer, so no volume can attach or fail over".into())
+        } else if !self.registration.is_registered() {
+            Err("the gateway is not registered in etcd".into())
+        } else {
+            Ok(())
+        }
     }
 
     /// An idle gateway's load does not change, so it writes nothing.

@@ -4,7 +4,13 @@
 //! registers again at once if the lease expires while it is alive. An unanswered keep-alive never
 //! ends a lease here: a new etcd leader extends all leases, so they outlast a loss of quorum.
 
-use std::time::Duration;
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+    time::Duration,
+};
 
 use mirrorvol_core::id::Incarnation;
 use tokio::{
@@ -39,6 +45,7 @@ pub struct Registration<T> {
     pub(crate) value: watch::Sender<T>,
     /// The lease under which the entry is registered, as far as this process knows.
     lease: watch::Receiver<Option<i64>>,
+    is_etcd_reachable: Arc<AtomicBool>,
     task: AbortOnDropHandle<()>,
 }
 
@@ -54,6 +61,11 @@ impl<T: Registered> Registration<T> {
 
     pub fn is_registered(&self) -> bool {
         self.lease.borrow().is_some()
+    }
+
+    /// Returns whether etcd answered the last grant or renewal of the lease.
+    pub fn is_etcd_reachable(&self) -> bool {
+        self.is_etcd_reachable.load(Ordering::Relaxed)
     }
 
     pub async fn wait_until_registered(&self) {
@@ -100,10 +112,12 @@ impl Client {
     ) -> Registration<T> {
         let (value, value_receiver) = watch::channel(value);
         let (lease_sender, lease) = watch::channel(None);
+        let is_etcd_reachable = Arc::<AtomicBool>::default();
         let mut registrar = Registrar {
             client: self.create_background_client(),
             value: value_receiver,
             registered_lease: lease_sender,
+            is_etcd_reachable: is_etcd_reachable.clone(),
             lease: None,
             has_registered: false,
         };
@@ -123,7 +137,13 @@ impl Client {
                 }
             }
         });
-        Registration { client: self.clone(), value, lease, task: AbortOnDropHandle::new(task) }
+        Registration {
+            client: self.clone(),
+            value,
+            lease,
+            is_etcd_reachable,
+            task: AbortOnDropHandle::new(task),
+        }
     }
 }
 
@@ -131,6 +151,7 @@ struct Registrar<T> {
     client: Client,
     value: watch::Receiver<T>,
     registered_lease: watch::Sender<Option<i64>>,
+    is_etcd_reachable: Arc<AtomicBool>,
     lease: Option<i64>,
     has_registered: bool,
 }
@@ -200,12 +221,14 @@ impl<T: Registered> Registrar<T> {
     async fn renew_lease(&mut self) -> Result<i64, Error> {
         let (transport, priority) = (&self.client.transport, Priority::Background);
         let answer = match self.lease {
-            Some(id) => transport.call(LeaseKeepAliveRequest { id }, priority).await?,
+            Some(id) => transport.call(LeaseKeepAliveRequest { id }, priority).await,
             None => {
                 let ttl_seconds = LEASE_TTL.as_secs() as i64;
-                transport.call(LeaseGrantRequest { ttl_seconds }, priority).await?
+                transport.call(LeaseGrantRequest { ttl_seconds }, priority).await
             }
         };
+        self.is_etcd_reachable.store(answer.is_ok(), Ordering::Relaxed);
+        let answer = answer?;
         if answer.response.ttl_seconds <= 0 {
             return Err(Error::LeaseExpired);
         }
