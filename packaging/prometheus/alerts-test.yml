@@ -93,6 +93,18 @@ tests:
               summary: "No controller reaches etcd. No volume can attach or fail over."
   - interval: 1m
     input_series:
+      - series: mirrorvol_etcd_failed_calls_total{job="mirrorvol-gateway", instance="g1"}
+        values: 0x29 1+1x90
+    alert_rule_test:
+      - { alertname: MirrorvolGatewayWithoutEtcd, eval_time: 32m }
+      - alertname: MirrorvolGatewayWithoutEtcd
+        eval_time: 33m
+        exp_alerts:
+          - exp_labels: { severity: critical, job: mirrorvol-gateway, instance: g1 }
+            exp_annotations:
+              summary: "g1 cannot reach etcd. Its volumes cannot attach or fail over."
+  - interval: 1m
+    input_series:
       - series: mirrorvol_controller_elected{instance="c1"}
         values: 0x120
       - series: mirrorvol_controller_elected{instance="c2"}

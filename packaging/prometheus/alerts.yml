@@ -41,6 +41,12 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "No controller reaches etcd. No volume can attach or fail over."
+      - alert: MirrorvolGatewayWithoutEtcd
+        expr: increase(mirrorvol_etcd_failed_calls_total{job="mirrorvol-gateway"}[2m]) > 0
+        for: 3m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} cannot reach etcd. Its volumes cannot attach or fail over."
       - alert: MirrorvolNoElectedController
         expr: absent(mirrorvol_controller_elected == 1)
         for: 2m

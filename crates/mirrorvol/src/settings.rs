@@ -10,7 +10,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use clap::{Arg, ArgMatches, Command, value_parser};
 use schemars::{JsonSchema, generate::SchemaSettings};
 use serde::de::DeserializeOwned;
@@ -108,6 +108,13 @@ impl Setting {
     }
 }
 
+/// Returns an absolute path. An empty `base_directory` is the working directory.
+fn resolve_path(key: &str, base_directory: &Path, path: &str) -> Result<String> {
+    ensure!(!path.is_empty(), "{key} is empty: set it to a path");
+    ensure!(!path.starts_with('~'), "{key} is {path:?}, and ~ is not expanded: use the full path");
+    Ok(std::path::absolute(base_directory.join(path))?.to_string_lossy().into())
+}
+
 fn list_choices(schema: &Schema) -> Vec<&str> {
     let list_items = |keyword| schema[keyword].as_array().into_iter().flatten();
     let own = list_items("enum").chain([&schema["const"]]).filter_map(Schema::as_str);
@@ -162,8 +169,7 @@ impl<T: JsonSchema + DeserializeOwned> Settings<T> {
                     *value = setting.parse_text(&text)?;
                 }
                 (Kind::Path, Some(Value::String(path))) => {
-                    anyhow::ensure!(!path.is_empty(), "{} is empty: set it to a path", setting.key);
-                    *path = base_directory.join(&path).to_string_lossy().into();
+                    *path = resolve_path(&setting.key, base_directory, path)?;
                 }
                 (_, None) if setting.is_required => missing = missing.or(Some(setting)),
                 _ => {}
@@ -205,8 +211,8 @@ impl<T: JsonSchema + DeserializeOwned> ConfigOptions<T> {
         let settings = Settings::<T>::new();
         for Setting { key, kind, .. } in &settings.settings {
             let Some(mut text) = self.matches.get_one::<String>(key).cloned() else { continue };
-            if *kind == Kind::Path && !text.is_empty() {
-                text = std::path::absolute(&text)?.to_string_lossy().into();
+            if *kind == Kind::Path {
+                text = resolve_path(key, Path::new(""), &text)?;
             }
             settings.apply_override(&mut table, key, &text)?;
         }

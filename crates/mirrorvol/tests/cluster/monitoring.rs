@@ -1,0 +1,125 @@
+//! Metrics, health endpoints, the OpenAPI document and the event history.
+
+use std::collections::BTreeSet;
+
+use mirrorvol_metadata::{Client, Event, EventLevel, MAX_EVENTS_PER_SUBJECT};
+use mirrorvol_wire::Credentials;
+use regex::Regex;
+use serde_json::Value;
+
+use crate::harness::{Disk, MIB, TestCluster, Topology, VolumeState, wait_until};
+
+const ALERT_RULES: &str = include_str!("../../../../packaging/prometheus/alerts.yml");
+const MONITORING_PAGE: &str = include_str!("../../../../docs/monitoring.md");
+const DAEMONS: [&str; 3] = ["node-0-0", "gateway-0", "controller-0"];
+
+/// Returns the status code and the body.
+fn fetch_url(url: &str) -> (u16, String) {
+    let request = ureq::get(url).config().proxy(None).http_status_as_error(false).build();
+    let mut response = request.call().unwrap();
+    (response.status().as_u16(), response.body_mut().read_to_string().unwrap())
+}
+
+#[test]
+fn alert_rules_and_manual_name_only_exported_series() {
+    let cluster = TestCluster::start(Topology::default());
+    cluster.create_volume("vm", MIB);
+    cluster.attach("vm").write(0..MIB);
+    let metrics = DAEMONS.map(|name| cluster.get_process(name).scrape_metrics().unwrap()).concat();
+    let selector_pattern = Regex::new(r"(mirrorvol_\w+)(\{[^}]*\})?").unwrap();
+    // Prometheus adds the label `job`.
+    let label_pattern = Regex::new(r#"(state|operation)="\w+""#).unwrap();
+    for text in [ALERT_RULES, MONITORING_PAGE] {
+        assert!(selector_pattern.is_match(text));
+        for selector in selector_pattern.captures_iter(text) {
+            let labels = selector.get(2).map_or("", |labels| labels.as_str());
+            let is_match = |line: &str| {
+                line.split([' ', '{']).next() == Some(&selector[1])
+                    && label_pattern.find_iter(labels).all(|label| line.contains(label.as_str()))
+            };
+            assert!(metrics.lines().any(is_match), "no daemon exports {}", &selector[0]);
+        }
+    }
+}
+
+#[test]
+fn health_endpoints_follow_an_etcd_outage() {
+    let cluster = TestCluster::start(Topology::default());
+    let wait_for_statuses = |expected: [u16; 4]| {
+        let urls = DAEMONS.map(|name| cluster.read_manifest_field(name, "metrics_url"));
+        let mut urls = urls.map(|url| url.replace("/metrics", "/health")).to_vec();
+        urls.push(cluster.read_manifest_field("controller-0", "url") + "/health");
+        wait_until(&format!("the health statuses are {expected:?}"), || {
+            let actual: Vec<_> = urls.iter().map(|url| fetch_url(url)).collect();
+            actual.iter().map(|(status, _)| *status).eq(expected).then_some(()).ok_or(actual)
+        });
+    };
+    wait_for_statuses([200; 4]);
+    cluster.kill(&["etcd"]);
+    wait_for_statuses([200, 503, 503, 503]);
+    let controller = cluster.get_process("controller-0");
+    assert_eq!(controller.read_metric("mirrorvol_metadata_available").unwrap(), 0);
+    let gateway = cluster.get_process("gateway-0");
+    assert_ne!(gateway.read_metric("mirrorvol_etcd_failed_calls_total").unwrap(), 0);
+    cluster.start_processes(&["etcd"]);
+    wait_for_statuses([200; 4]);
+}
+
+#[test]
+fn openapi_document_resolves_its_references_and_describes_each_operation() {
+    let cluster = TestCluster::start(Topology::default());
+    let (_, text) =
+        fetch_url(&(cluster.read_manifest_field("controller-0", "url") + "/openapi.json"));
+    let document: Value = serde_json::from_str(&text).unwrap();
+    assert!(document.pointer("/components/schemas/VolumeStatus").is_some());
+    for reference in Regex::new(r##""\$ref":"#([^"]+)""##).unwrap().captures_iter(&text) {
+        assert!(document.pointer(&reference[1]).is_some(), "{} is undefined", &reference[1]);
+    }
+    let mut operation_ids = BTreeSet::new();
+    for (path, operations) in document["paths"].as_object().unwrap() {
+        for operation in operations.as_object().unwrap().values() {
+            assert!(operation["summary"].is_string(), "{path} has no summary");
+            assert!(operation_ids.insert(operation["operationId"].to_string()), "{operation}");
+        }
+    }
+}
+
+#[test]
+fn event_history_explains_an_outage_and_outlasts_the_volume() {
+    let cluster = TestCluster::start(Topology::default());
+    cluster.create_volume("vm", MIB);
+    let disk = cluster.attach("vm");
+    disk.write(0..MIB);
+    cluster.kill(&["rack-1"]);
+    disk.write(0..MIB);
+    cluster.start_processes(&["rack-1"]);
+    cluster.wait_for_state("vm", VolumeState::Healthy);
+    cluster.detach("vm", disk);
+    cluster.run(&["volume", "delete", "vm", "--yes"]);
+    let expected = "(?s)created.*ejected the replica on node-1-0.*finished the resync.*deleted";
+    wait_until("the events are stored", || {
+        let actual = cluster.run(&["volume", "events", "vm"]);
+        Regex::new(expected).unwrap().is_match(&actual).then_some(()).ok_or(actual)
+    });
+}
+
+#[test]
+fn controller_deletes_the_oldest_events_of_a_volume() {
+    const SURPLUS_COUNT: usize = 20;
+    let cluster = TestCluster::start(Topology::default());
+    let credentials = Credentials::load(&cluster.get_credentials_dir("operator/admin")).unwrap();
+    let endpoint = format!("https://{}", cluster.read_manifest_field("etcd-0", "address"));
+    let client = Disk::block_on(async { Client::new(&[endpoint], &credentials) }).unwrap();
+    let volume = Some("vm".parse().unwrap());
+    let messages: Vec<_> =
+        (0..MAX_EVENTS_PER_SUBJECT + SURPLUS_COUNT).map(|index| index.to_string()).collect();
+    for message in &messages {
+        let event = Event::new(EventLevel::Info, "test".parse().unwrap(), message.clone());
+        Disk::block_on(client.store_event(&Event { volume: volume.clone(), ..event })).unwrap();
+    }
+    wait_until("only the newest events remain", || {
+        let events = Disk::block_on(client.list_events(volume.as_ref(), usize::MAX)).unwrap();
+        let actual: Vec<_> = events.into_iter().map(|event| event.message).collect();
+        (actual == messages[SURPLUS_COUNT..]).then_some(()).ok_or(actual)
+    });
+}

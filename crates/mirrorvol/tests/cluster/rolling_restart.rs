@@ -1,0 +1,27 @@
+//! The procedure under "Restarts and upgrades" in `docs/deployment.md`.
+
+use crate::harness::{MIB, TestCluster, Topology};
+
+#[test]
+fn rolling_restart_under_load_causes_no_io_error() {
+    const VOLUMES: [&str; 4] = ["vm-0", "vm-1", "vm-2", "vm-3"];
+    let topology = Topology { nodes_per_rack: 2, etcd_members: 3, ..Topology::default() };
+    let cluster = TestCluster::start_with_options(topology, &["--controllers=3"]);
+    cluster.create_volumes(&VOLUMES, 32 * MIB).unwrap();
+    let load = cluster.start_load(&VOLUMES);
+    for index in 0..3 {
+        let processes = ["rack", "etcd", "controller"].map(|prefix| format!("{prefix}-{index}"));
+        let processes @ [rack, ..] = processes.each_ref().map(String::as_str);
+        cluster.run(&["node", "maintenance", "start", rack, "--wait"]);
+        cluster.stop(&processes);
+        // Writes need two replicas, so this also proves that the previous rack had rejoined.
+        load.wait_for_progress();
+        cluster.start_processes(&processes);
+        cluster.run(&["node", "maintenance", "end", rack]);
+    }
+    cluster.stop(&["gateway"]);
+    cluster.start_processes(&["gateway"]);
+    load.wait_for_progress();
+    load.finish();
+    cluster.assert_images_converge(&VOLUMES);
+}

@@ -1,0 +1,143 @@
+//! Configuration files, the reference pages and the Debian package. No cluster runs here.
+
+use std::{fs, path::Path, process::Command};
+
+use regex::Regex;
+use tempfile::TempDir;
+use toml::Table;
+
+const BINARY: &str = env!("CARGO_BIN_EXE_mirrorvol");
+const REPOSITORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
+const ROLES: [&str; 3] = ["node", "gateway", "controller"];
+
+/// Returns the standard output of a success, or the standard error of a failure.
+fn run_command(command: &mut Command) -> Result<String, String> {
+    let output = command.output().unwrap();
+    let [stdout, stderr] =
+        [output.stdout, output.stderr].map(|bytes| String::from_utf8(bytes).unwrap());
+    if output.status.success() { Ok(stdout) } else { Err(stderr) }
+}
+
+fn read_repository_file(path: &str) -> String {
+    fs::read_to_string(Path::new(REPOSITORY).join(path)).unwrap()
+}
+
+fn read_example(role: &str) -> String {
+    let template = read_repository_file(&format!("packaging/examples/{role}.toml"));
+    template.replace("@NAME@", "store-1").replace("@RACK@", "rack-1")
+}
+
+/// Returns the effective configuration of the file `directory/config.toml` with content `text`.
+fn load_config(
+    directory: &Path,
+    role: &str,
+    text: &str,
+    options: &[&str],
+) -> Result<Table, String> {
+    let path = directory.join("config.toml");
+    fs::write(&path, text).unwrap();
+    let mut command = Command::new(BINARY);
+    command.args(["serve", role, "--print-config", "--config"]).arg(path).args(options);
+    run_command(&mut command).map(|output| output.parse().unwrap())
+}
+
+fn read_help(command: &[&str]) -> String {
+    run_command(Command::new(BINARY).args(command).arg("-h")).unwrap()
+}
+
+#[test]
+fn example_files_load_and_an_unknown_key_is_named() {
+    let directory = TempDir::new().unwrap();
+    for role in ROLES {
+        let example = read_example(role);
+        let config = load_config(directory.path(), role, &example, &[]).unwrap();
+        assert_eq!(config["name"].as_str(), Some("store-1"));
+        let misspelled = example.replace("credentials_dir", "credential_dir");
+        let error = load_config(directory.path(), role, &misspelled, &[]).unwrap_err();
+        assert!(error.contains("unknown field `credential_dir`"), "{error}");
+    }
+    let text = read_example("controller") + "[policy]\nscrub_intervall = '1d'";
+    let error = load_config(directory.path(), "controller", &text, &[]).unwrap_err();
+    assert!(error.contains("unknown field `scrub_intervall`"), "{error}");
+}
+
+#[test]
+fn options_override_the_file_and_its_paths_start_at_its_directory() {
+    let directory = TempDir::new().unwrap();
+    let text = read_example("node").replace("/var/lib/mirrorvol/", "") + "log_bytes = '1 GiB'";
+    let text = format!("\u{feff}{}", text.replace('\n', "\r\n"));
+    let config = load_config(directory.path(), "node", &text, &["--rack=other"]).unwrap();
+    assert_eq!(config["rack"].as_str(), Some("other"));
+    assert_eq!(config["log_bytes"].as_integer(), Some(1 << 30));
+    assert_eq!(config["data_dir"].as_str(), directory.path().join("store-1").to_str());
+}
+
+#[test]
+fn path_with_an_unexpanded_tilde_is_refused() {
+    let directory = TempDir::new().unwrap();
+    let example = read_example("node");
+    for (text, options) in
+        [(example.replace("/var/lib", "~"), &[][..]), (example, &["--data-dir=~/data"])]
+    {
+        let error = load_config(directory.path(), "node", &text, options).unwrap_err();
+        assert!(error.contains("data_dir") && error.contains("not expanded"), "{error}");
+    }
+}
+
+#[test]
+fn configuration_page_lists_every_key() {
+    let pages = ["docs/configuration.md", "docs/placement.md"].map(read_repository_file);
+    let page = pages.concat().replace('_', "-");
+    let option_pattern = Regex::new(r"(?m)^ +--([a-z-]+)").unwrap();
+    for role in ROLES {
+        let help = read_help(&["serve", role]);
+        assert!(option_pattern.is_match(&help));
+        let (own_help, _) = help.split_once("Cluster options").unwrap();
+        for option in option_pattern.captures_iter(own_help) {
+            let key = option[1].trim_start_matches("policy-");
+            assert!(
+                page.contains(&format!("{key}`")) || key == "config",
+                "docs/configuration.md lacks {key}"
+            );
+        }
+    }
+}
+
+#[test]
+fn command_page_lists_every_command() {
+    fn check_command(page: &str, command: &[&str]) {
+        let help = read_help(command);
+        let Some((_, list)) = help.split_once("Commands:\n") else {
+            let name = command.join(" ");
+            return assert!(page.contains(&format!("`{name}")), "docs/cli.md lacks {name}");
+        };
+        let lines = list.lines().take_while(|line| !line.is_empty());
+        let names = lines.filter_map(|line| line[2..].split(' ').next());
+        for name in names.filter(|name| !["", "help"].contains(name)) {
+            check_command(page, &[command, &[name]].concat());
+        }
+    }
+    check_command(&read_repository_file("docs/cli.md"), &[]);
+}
+
+#[test]
+fn package_holds_a_working_binary_and_the_files_that_the_guide_uses() {
+    let directory = TempDir::new().unwrap();
+    let mut build = Command::new(Path::new(REPOSITORY).join("scripts/build-package"));
+    let package = run_command(build.arg(directory.path()).arg(BINARY)).unwrap();
+    let root = directory.path().join("root");
+    run_command(Command::new("dpkg-deb").args(["--extract", package.trim()]).arg(&root)).unwrap();
+
+    let version = run_command(Command::new(root.join("usr/bin/mirrorvol")).arg("--version"));
+    assert_eq!(version.unwrap().trim(), concat!("mirrorvol ", env!("CARGO_PKG_VERSION")));
+    let guide = read_repository_file("docs/deployment.md");
+    let example_pattern = Regex::new(r"usr/share/mirrorvol/[\w.]+").unwrap();
+    let expected_paths = [
+        "lib/systemd/system/mirrorvol-node@.service",
+        "usr/share/man/man1/mirrorvol-serve-node.1.gz",
+        "usr/share/bash-completion/completions/mirrorvol",
+    ];
+    for path in example_pattern.find_iter(&guide).map(|path| path.as_str()).chain(expected_paths) {
+        assert!(fs::read(root.join(path)).is_ok_and(|bytes| !bytes.is_empty()), "{path}");
+    }
+}
