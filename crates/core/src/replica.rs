@@ -209,6 +209,9 @@ impl Replica {
                 self.stream_sequence = write.sequence;
                 if summary.resync_epoch.is_none() {
                     summary.sequence = write.sequence;
+                    // A committed entry is activated before the next write. A rebuild of the
+                    // metadata must not take an abandoned one for the head.
+                    summary.prepared = None;
                 }
                 self.bitmap.mark_extent(write.extent);
                 self.retained_writes.push_back(write.clone());

@@ -30,7 +30,7 @@ use crate::{
     connection::Connection,
     daemon::Gateway,
     limiter::RateLimiter,
-    takeover::{Purpose, Takeover, TakeoverOutcome, describe_refusal},
+    takeover::{Purpose, Takeover, TakeoverOutcome, describe_refusal, wait_until_started},
 };
 
 /// A new connection to an owned volume waits this long for the present record.
@@ -262,9 +262,13 @@ impl Attachment {
         let State::Owning { volume, .. } = &self.state else {
             unreachable!("the takeover succeeded")
         };
-        let status = volume.get_status();
+        // An earlier open may have timed out during the takeover. Until the former owner is fenced,
+        // this client could resend a queued write there, and overwrite it before it takes effect.
+        let status = wait_until_started(&self.name, volume)
+            .await?
+            .map_err(|reason| describe_refusal(&self.name, reason))?;
         match status.availability {
-            Availability::Writable | Availability::ReadOnly | Availability::Starting => {
+            Availability::Writable | Availability::ReadOnly => {
                 let size_bytes = status.record.volume.size_bytes;
                 Ok(OpenedVolume { size_bytes, ownership: Some(volume.clone()) })
             }
@@ -301,8 +305,8 @@ impl Attachment {
                 }
             };
             self.state = State::Owning { volume: volume.clone(), start_time: Instant::now() };
-            match takeover.wait_until_started(&volume).await? {
-                Ok(()) => {
+            match wait_until_started(&self.name, &volume).await? {
+                Ok(_) => {
                     self.state = State::Owning { volume, start_time: Instant::now() };
                     return Ok(record);
                 }

@@ -9,7 +9,7 @@ use mirrorvol_core::{
 };
 use mirrorvol_metadata::{EntryWatch, GatewayRegistration};
 use mirrorvol_nbd::Refusal;
-use mirrorvol_owner::OwnedVolume;
+use mirrorvol_owner::{OwnedVolume, VolumeStatus};
 use tokio::time::{Instant, timeout};
 
 use crate::{
@@ -48,6 +48,23 @@ pub fn describe_refusal(name: &Name, reason: impl Display) -> Refusal {
 
 pub fn describe_missing_volume(name: &Name) -> Refusal {
     Refusal::NotFound(format!("volume {name} does not exist; see `mirrorvol volume list`"))
+}
+
+/// Waits until the takeover has classified the replicas, or has ended with the inner error.
+pub async fn wait_until_started(
+    name: &Name,
+    volume: &OwnedVolume,
+) -> Result<Result<VolumeStatus, CloseReason>, Refusal> {
+    let start = volume.wait_until(|status| status.availability != Availability::Starting);
+    match timeout(OPEN_TIMEOUT, start).await {
+        Ok(result) => Ok(result),
+        Err(_) => Err(describe_refusal(
+            name,
+            format_args!(
+                "the takeover did not finish within {OPEN_TIMEOUT:?}; check etcd and the nodes"
+            ),
+        )),
+    }
 }
 
 pub struct Takeover {
@@ -91,23 +108,6 @@ impl Takeover {
             let metadata = &self.gateway.metadata;
             let watch = self.watch.get_or_insert_with(|| metadata.watch_entry(&self.name));
             timeout(POLL_INTERVAL, watch.recv()).await.ok();
-        }
-    }
-
-    /// Waits until the takeover has classified the replicas, or has ended with the inner error.
-    pub async fn wait_until_started(
-        &self,
-        volume: &OwnedVolume,
-    ) -> Result<Result<(), CloseReason>, Refusal> {
-        let start = volume.wait_until(|status| status.availability != Availability::Starting);
-        match timeout(OPEN_TIMEOUT, start).await {
-            Ok(result) => Ok(result.map(drop)),
-            Err(_) => Err(describe_refusal(
-                &self.name,
-                format_args!(
-                    "the takeover did not finish within {OPEN_TIMEOUT:?}; check etcd and the nodes"
-                ),
-            )),
         }
     }
 

@@ -1,9 +1,13 @@
 //! Bugs that seeded runs or review found. Each is scripted, because a seed's meaning changes
 //! whenever the simulator or the protocol does.
 
-use mirrorvol_core::{bitmap::REGION_BLOCKS, message::OwnerRequest, replica::MAX_WINDOW_WRITES};
+use mirrorvol_core::{
+    bitmap::REGION_BLOCKS,
+    message::{OwnerReply, OwnerRequest, Reply},
+    replica::MAX_WINDOW_WRITES,
+};
 use mirrorvol_sim::{
-    cluster::Process,
+    cluster::{Message, Process},
     content::{BLOCK_SECTORS, Stamp},
     naming::NodeIndex,
     oracle::{Operation, OperationKind},
@@ -187,4 +191,21 @@ fn returning_member_replaces_a_change_whose_only_member_is_silent() {
     script.break_connection(script.host, A);
     script.write_block(BLOCKS[0]);
     script.wait_until_in_sync(&[A]);
+}
+
+/// Otherwise a rebuild makes it the head, and A's later writes are then past the fork.
+#[test]
+fn write_in_the_old_generation_drops_an_abandoned_entry() {
+    let mut script = Script::start(1);
+    let head_id = script.get_record().get_head_id();
+    script.hold_messages(|_, message| {
+        matches!(message, Message::Reply(Reply::Owner { body: OwnerReply::Prepared(_), .. }))
+    });
+    script.break_connection(script.host, A);
+    script.wait_until("the entry", |script| script.get_summary(B).prepared.is_some());
+    script.run_for(SECOND / 5);
+    script.release_messages();
+    script.write_block(BLOCKS[0]);
+    assert_eq!(script.get_record().get_head_id(), head_id);
+    assert_eq!([B, C].map(|node| script.get_summary(node).prepared.clone()), [None, None]);
 }
