@@ -5,6 +5,7 @@
 
 use std::{
     collections::{BTreeMap, VecDeque},
+    ops::RangeInclusive,
     sync::Arc,
 };
 
@@ -24,10 +25,14 @@ use crate::{
     replicas::{FrozenOverlay, ReplicaState, StampPolicy},
 };
 
-/// The cost of a sync, a zero range, or another operation that transfers little or no data.
+/// Progress and fill levels are in millionths.
+pub const FULL: u64 = 1_000_000;
+/// The cost of a zero range, or another operation that transfers little or no data.
 const MIN_OPERATION_COST_BYTES: u64 = 32 << 10;
-/// The cost at which an operation takes no more segments.
-const OPERATION_COST_BYTES: u64 = 512 << 10;
+/// A sync writes the file's metadata and flushes the device, which delays every commit on it.
+const SYNC_COST_BYTES: u64 = 128 << 10;
+/// A write takes no more segments once it costs half of the window, within these limits.
+const WRITE_COST_BYTES: RangeInclusive<u64> = 128 << 10..=1 << 20;
 /// Longer zero ranges are split, because punching a hole locks the file against reads.
 const MAX_ZERO_BLOCKS: u64 = 1 << 18;
 
@@ -66,10 +71,8 @@ enum Task {
 #[derive(Clone)]
 pub struct Step {
     pub operation: Operation,
-    /// Its share of `StorageConfig::apply_window_bytes`.
-    cost_bytes: u64,
-    /// Whether `cost_bytes` count as progress.
-    is_paced: bool,
+    /// The size of a sequential write that occupies the disk for as long.
+    pub cost_bytes: u64,
 }
 
 impl Step {
@@ -80,11 +83,13 @@ impl Step {
 
 impl From<Operation> for Step {
     fn from(operation: Operation) -> Self {
-        let length = match &operation {
+        let cost_bytes = match &operation {
+            Operation::Write { is_durable: true, .. } => SYNC_COST_BYTES,
             Operation::Write { segments, .. } => segments.iter().map(Segment::get_length).sum(),
+            operation if operation.is_sync() => SYNC_COST_BYTES,
             _ => 0,
         };
-        Self { operation, cost_bytes: length.max(MIN_OPERATION_COST_BYTES), is_paced: false }
+        Self { operation, cost_bytes: cost_bytes.max(MIN_OPERATION_COST_BYTES) }
     }
 }
 
@@ -147,9 +152,13 @@ impl Checkpoint {
         &self.header
     }
 
-    /// Returns the completed fraction of the work, in thousandths.
+    /// Returns the completed fraction of the work, up to `FULL`.
     pub fn get_progress(&self) -> u64 {
-        (self.completed_cost_bytes * 1000).checked_div(self.total_cost_bytes).unwrap_or(1000)
+        self.completed_cost_bytes.min(self.total_cost_bytes) * FULL / self.total_cost_bytes
+    }
+
+    pub fn has_steps_in_flight(&self) -> bool {
+        self.in_flight_bytes > 0
     }
 
     pub fn is_complete(&self) -> bool {
@@ -169,14 +178,16 @@ impl Checkpoint {
                 None => stage.remove(),
             };
         };
-        let step = self.build_step(task);
+        let max_cost_bytes =
+            (window_bytes / 2).clamp(*WRITE_COST_BYTES.start(), *WRITE_COST_BYTES.end());
+        let step = self.build_step(task, max_cost_bytes);
         self.in_flight_bytes += step.cost_bytes;
         Some(step)
     }
 
     pub fn complete_step(&mut self, step: &Step) {
         self.in_flight_bytes -= step.cost_bytes;
-        self.completed_cost_bytes += if step.is_paced { step.cost_bytes } else { 0 };
+        self.completed_cost_bytes += step.cost_bytes;
     }
 
     /// Makes `step`, which failed, the next one.
@@ -199,6 +210,14 @@ impl Checkpoint {
     }
 
     fn add_task(&mut self, stage: Stage, task: Task) {
+        self.total_cost_bytes += match &task {
+            Task::Ready(step) => step.cost_bytes,
+            Task::WriteBlocks { file, overlay, .. } => {
+                let costs = iterate_costs(*file, overlay, 0, self.seek_cost_bytes);
+                costs.map(|(_, _, cost_bytes)| cost_bytes).sum()
+            }
+            Task::WriteReplica(_) | Task::WriteHeader => MIN_OPERATION_COST_BYTES,
+        };
         self.stages.entry(stage).or_default().push_back(task);
     }
 
@@ -237,32 +256,33 @@ impl Checkpoint {
         for (blocks, &keep_allocated) in overlay.zero_ranges.iter() {
             for start in blocks.clone().step_by(MAX_ZERO_BLOCKS as usize) {
                 let range = locate_blocks(file, start..blocks.end.min(start + MAX_ZERO_BLOCKS));
-                let operation = Operation::Zero { file, range, keep_allocated };
-                self.add_task(
+                self.add_operation(
                     Stage::ZeroRanges,
-                    Task::Ready(Step { is_paced: true, ..operation.into() }),
+                    Operation::Zero { file, range, keep_allocated },
                 );
-                self.total_cost_bytes += MIN_OPERATION_COST_BYTES;
             }
         }
         if !overlay.blocks.is_empty() {
             let task = Task::WriteBlocks { file, overlay: overlay.clone(), next_block: 0 };
             self.add_task(Stage::WriteBlocks, task);
-            let costs = iterate_costs(file, overlay, 0, self.seek_cost_bytes);
-            self.total_cost_bytes += costs.map(|(_, _, cost_bytes)| cost_bytes).sum::<u64>();
         }
     }
 
-    fn build_step(&mut self, task: Task) -> Step {
+    fn build_step(&mut self, task: Task, max_cost_bytes: u64) -> Step {
         match task {
             Task::Ready(step) => step,
             Task::WriteBlocks { file, overlay, next_block } => {
-                let (step, remainder) =
-                    build_block_write(file, &overlay, next_block, self.seek_cost_bytes);
+                let (step, remainder) = build_block_write(
+                    file,
+                    &overlay,
+                    next_block,
+                    self.seek_cost_bytes,
+                    max_cost_bytes,
+                );
                 if let Some(next_block) = remainder {
                     // Files take turns, since a file system serializes allocation within one.
                     let task = Task::WriteBlocks { file, overlay, next_block };
-                    self.add_task(Stage::WriteBlocks, task);
+                    self.stages.entry(Stage::WriteBlocks).or_default().push_back(task);
                 }
                 step
             }
@@ -306,12 +326,13 @@ fn build_block_write(
     overlay: &Overlay,
     first_block: u64,
     seek_cost_bytes: u64,
+    max_cost_bytes: u64,
 ) -> (Step, Option<u64>) {
     let mut runs: Vec<(u64, Vec<&OverlayBlock>)> = Vec::new();
     let (mut cost_bytes, mut remainder) = (0, None);
     for (block, content, added_bytes) in iterate_costs(file, overlay, first_block, seek_cost_bytes)
     {
-        if added_bytes > 0 && cost_bytes >= OPERATION_COST_BYTES {
+        if added_bytes > 0 && cost_bytes >= max_cost_bytes {
             remainder = Some(block);
             break;
         }
@@ -332,5 +353,5 @@ fn build_block_write(
     };
     let segments = runs.into_iter().map(build_segment).collect();
     let operation = Operation::Write { file, segments, is_durable: false };
-    (Step { operation, cost_bytes, is_paced: true }, remainder)
+    (Step { operation, cost_bytes }, remainder)
 }

@@ -24,6 +24,8 @@ pub struct StorageConfig {
     pub commit_depth: usize,
     /// The most checkpoint I/O in flight. It bounds the delay that a checkpoint adds to a commit.
     pub apply_window_bytes: u64,
+    /// The rate of a checkpoint that writers do not drive. A seek counts as 32 KiB.
+    pub min_apply_bytes_per_second: u64,
     /// The overlay is applied and freed once no block has been written for this long.
     pub idle_timeout: Duration,
     /// The time between attempts to continue a checkpoint on a full file system.
@@ -47,6 +49,7 @@ impl Default for StorageConfig {
             batch_bytes: 512 << 10,
             commit_depth: 2,
             apply_window_bytes: 2 << 20,
+            min_apply_bytes_per_second: 8 << 20,
             idle_timeout: Duration::from_secs(10),
             retry_interval: Duration::from_secs(1),
         }
@@ -62,6 +65,7 @@ impl StorageConfig {
             max_append_bytes: 384 << 10,
             batch_bytes: 16 << 10,
             apply_window_bytes: 256 << 10,
+            min_apply_bytes_per_second: 64 << 20,
             idle_timeout: Duration::from_millis(500),
             retry_interval: Duration::from_millis(100),
             ..Self::default()
@@ -76,6 +80,7 @@ impl StorageConfig {
             ("log_bytes", log_bytes, self.max_append_bytes.saturating_add(4 * page_bytes)),
             ("overlay_bytes", self.overlay_bytes, 4 * page_bytes),
             ("commit_depth", self.commit_depth as u64, 1),
+            ("min_apply_bytes_per_second", self.min_apply_bytes_per_second, 1),
         ];
         match limits.into_iter().find(|(_, value, minimum)| value < minimum) {
             Some((name, value, minimum)) => Err(ConfigError { name, value, minimum }),

@@ -215,7 +215,7 @@ fn read_range(handle: &File, file: FileId, range: Range<u64>) -> io::Result<Byte
     Ok(buffer)
 }
 
-fn is_hole(handle: &File, range: &Range<u64>) -> bool {
+pub fn is_hole(handle: &File, range: &Range<u64>) -> bool {
     match rustix::fs::seek(handle, SeekFrom::Data(range.start)) {
         Ok(data_offset) => data_offset >= range.end,
         Err(error) => error == Errno::NXIO,
@@ -253,6 +253,10 @@ fn write_through_cache(handle: &File, file: FileId, segments: &[Segment]) -> io:
         rustix::fs::fadvise(handle, pages.start, length, Advice::WillNeed)?;
     }
     for (pages, run) in &runs {
+        if let [segment] = run {
+            write_segment(handle, segment, ReadWriteFlags::empty())?;
+            continue;
+        }
         let mut data = read_range(handle, file, pages.clone())?;
         for segment in *run {
             let mut target = &mut data[(segment.offset - pages.start) as usize..];

@@ -4,12 +4,13 @@
 //! io_uring the submitting thread issues commits and reads itself, which saves two context
 //! switches, and each worker issues the segments of a write concurrently.
 
+mod allocation;
 mod directory;
 mod ring;
 
 use std::{
     collections::{BTreeMap, VecDeque},
-    os::{fd::OwnedFd, unix::fs::MetadataExt},
+    os::fd::OwnedFd,
     path::{Path, PathBuf},
     str::FromStr,
     sync::Arc,
@@ -22,7 +23,7 @@ use rustix::event::{EventfdFlags, PollFd, PollFlags, eventfd, poll};
 use serde::{Deserialize, Serialize};
 
 pub use self::directory::DirectoryError;
-use self::{directory::Directory, ring::Ring};
+use self::{allocation::Allocation, directory::Directory, ring::Ring};
 use crate::buffer::PAGE_BYTES;
 use crate::disk::{
     Completion, DEVICE_SEEK_COST_BYTES, Disk, DiskError, FileId, Operation, OperationId,
@@ -124,18 +125,19 @@ impl FileDisk {
 
 impl Shared {
     fn run_operation(&self, operation: Operation) -> Result<Bytes, DiskError> {
-        let scattered_file = match &operation {
-            Operation::Write { file, segments, .. } if segments.len() > 1 => Some(*file),
+        let volume_write = match &operation {
+            Operation::Write { file, segments, .. } if !self.directory.is_in_memory() => {
+                let handle = file.get_volume().and_then(|_| self.directory.get_open_file(*file));
+                handle.map(|handle| (*file, segments, handle))
+            }
             _ => None,
         };
-        let Some((file, handle)) = scattered_file
-            .filter(|file| file.get_volume().is_some())
-            .and_then(|file| Some((file, self.directory.get_open_file(file)?)))
-        else {
+        let Some((file, segments, handle)) = volume_write else {
             return Ok(self.directory.run_operation(&operation)?);
         };
-        let old_block_count = handle.metadata()?.blocks();
-        match self.idle_rings.as_ref().filter(|_| !file.is_buffered()).and_then(take_ring) {
+        let allocation = Allocation::allocate_holes(&handle, segments)?;
+        let is_scattered = segments.len() > 1 && !file.is_buffered();
+        match self.idle_rings.as_ref().filter(|_| is_scattered).and_then(take_ring) {
             Some((mut ring, idle_rings)) => {
                 let result = ring.run_operation(handle.clone(), operation);
                 idle_rings.lock().push(ring);
@@ -143,13 +145,7 @@ impl Shared {
             }
             None => self.directory.run_operation(&operation)?,
         };
-        // ext4 reserves 8 MiB around each newly allocated block. Scattered writes to sparse files
-        // would reserve the whole file system, which then refuses writes although it has free
-        // space. Setting the unchanged length releases the reservations.
-        let metadata = handle.metadata()?;
-        if metadata.blocks() > old_block_count && !self.directory.is_in_memory() {
-            handle.set_len(metadata.len())?;
-        }
+        allocation.map(Allocation::release_reservations).transpose()?;
         Ok(Bytes::new())
     }
 }

@@ -164,7 +164,6 @@ impl Engine {
             self.schedule_checkpoint(now);
         }
         if self.is_failed() {
-            (self.idle_deadline, self.retry_deadline) = (None, None);
             self.submissions.clear();
             return has_completions || !was_failed;
         }
@@ -180,7 +179,8 @@ impl Engine {
 
     /// Returns when `drive` must be called even without input. An idle engine has no deadline.
     pub fn get_deadline(&self) -> Option<Duration> {
-        self.retry_deadline.or(self.idle_deadline.filter(|_| self.running.is_none()))
+        let deadline = self.running.as_ref().map_or(self.idle_deadline, |running| running.deadline);
+        self.retry_deadline.or(deadline).filter(|_| !self.is_failed())
     }
 
     /// Returns when the oldest unfinished disk operation was submitted, which exposes a hung disk.

@@ -1,8 +1,10 @@
 //! When checkpoints start, how fast they run, and when writers must wait for them.
 //!
 //! Changes collect in the active overlays. When those are full, a checkpoint freezes and applies
-//! them while new ones fill. Appends are admitted in proportion to that checkpoint's progress, so
-//! overload slows writers evenly instead of stopping them once per checkpoint.
+//! them while new ones fill. It runs in proportion to that fill, so its I/O is as even as the load.
+//! Appends are admitted in proportion to its progress, so overload slows writers evenly too.
+//!
+//! Invariant: whenever an append is refused for lack of progress, the checkpoint is behind schedule.
 
 use std::time::Duration;
 
@@ -10,16 +12,16 @@ use mirrorvol_core::store::{LogIndex, StoreHealth};
 
 use super::{Engine, Purpose};
 use crate::{
-    checkpoint::{Checkpoint, Step},
+    checkpoint::{Checkpoint, FULL, Step},
     config::StorageConfig,
     disk::{DiskError, FileId, Operation},
     format::{Stamp, checkpoint::CheckpointHeader, stamp::Watermark},
 };
 
-/// Fill levels and progress are in thousandths.
-const FULL: u64 = 1000;
-/// The fill level that writers may reach before a checkpoint has made any progress.
-const INITIAL_ALLOWANCE: u64 = 150;
+/// How far the fill level may run ahead of a checkpoint's schedule before writers wait.
+const MAX_LAG: u64 = FULL * 15 / 100;
+/// The most that a frozen and an active overlay should hold together. The log fits 2.66 `FULL`.
+const MAX_TOTAL_FILL: u64 = FULL * 5 / 2;
 
 pub(super) struct RunningCheckpoint {
     pub checkpoint: Checkpoint,
@@ -29,6 +31,12 @@ pub(super) struct RunningCheckpoint {
     first_read_number: u64,
     pub last_index: LogIndex,
     pub overlay_bytes: u64,
+    /// The fill level by which it should finish.
+    target_fill: u64,
+    /// When it takes a step although it is on schedule.
+    next_step_time: Duration,
+    /// Set while it waits for nothing but that time.
+    pub deadline: Option<Duration>,
 }
 
 impl Engine {
@@ -42,25 +50,26 @@ impl Engine {
                     && self.log.get_used_bytes() <= log_bytes - log_bytes / 16
             }
             (StoreHealth::Ready, None) => self.get_fill_level() < FULL,
-            (StoreHealth::Ready, Some(running)) => {
-                let earned = running.checkpoint.get_progress() * (FULL - INITIAL_ALLOWANCE) / FULL;
-                self.get_fill_level() < INITIAL_ALLOWANCE + earned
-            }
+            (StoreHealth::Ready, Some(running)) => self.get_lag(running) < MAX_LAG,
         }
     }
 
     pub(super) fn can_admit_install(&self) -> bool {
-        // This leaves foreground writes at least half of the initial allowance.
-        let is_on_schedule = self.running.as_ref().is_none_or(|running| {
-            self.get_fill_level()
-                < INITIAL_ALLOWANCE / 2 + running.checkpoint.get_progress() * 3 / 4
-        });
+        // This leaves foreground writes at least half of the permitted lag.
+        let is_on_schedule =
+            self.running.as_ref().is_none_or(|running| self.get_lag(running) < MAX_LAG / 2);
         // A resync must not clear a damage mark that the next recovery would set again.
         let are_stamps_valid = self.restamp_checkpoint_count == 0;
         self.health == StoreHealth::Ready
             && self.can_admit_record()
             && is_on_schedule
             && are_stamps_valid
+    }
+
+    /// Returns how far the fill level is ahead of the checkpoint's progress.
+    fn get_lag(&self, running: &RunningCheckpoint) -> u64 {
+        let scheduled_fill = running.checkpoint.get_progress() * running.target_fill / FULL;
+        self.get_fill_level().saturating_sub(scheduled_fill)
     }
 
     fn get_active_log_bytes(&self) -> u64 {
@@ -121,6 +130,8 @@ impl Engine {
     }
 
     pub(super) fn begin_checkpoint(&mut self) {
+        // After a crash one checkpoint covers the log of two, which leaves less room.
+        let target_fill = MAX_TOTAL_FILL.saturating_sub(self.get_fill_level()).min(FULL);
         let stamp = Stamp { number: self.next_checkpoint_number, cursor: self.log.close_entries() };
         let anchor = self.log.append_anchor();
         let watermark =
@@ -137,6 +148,9 @@ impl Engine {
             first_read_number: self.next_read_number,
             last_index: self.log.get_appended_index(),
             overlay_bytes: std::mem::take(&mut self.replicas.active_bytes),
+            target_fill: target_fill.saturating_sub(MAX_LAG),
+            next_step_time: Duration::ZERO,
+            deadline: None,
         });
         self.active_position = stamp.cursor.position;
         self.next_checkpoint_number += 1;
@@ -145,30 +159,46 @@ impl Engine {
     }
 
     pub(super) fn continue_checkpoint(&mut self, now: Duration) {
-        let Some(running) = &self.running else { return };
         self.retry_deadline.take_if(|deadline| *deadline <= now);
-        if self.retry_deadline.is_some()
-            || self.log.get_durable_position() < running.required_position
-            || self.has_reads_before(running.first_read_number)
-            || self.deletions.front().is_some_and(|deletion| deletion.index <= running.last_index)
-            || self.removal_count > 0
-        {
-            return;
-        }
-        // The window opens as writers gain on the checkpoint, which aims to finish at 75% fill.
-        let lag =
-            (self.get_fill_level() * 4 / 3 + 25).saturating_sub(running.checkpoint.get_progress());
-        let window_bytes = match self.is_shutting_down {
-            true => self.config.apply_window_bytes,
-            false => {
-                self.config.apply_window_bytes * lag.min(INITIAL_ALLOWANCE) / INITIAL_ALLOWANCE
+        let Some(mut running) = self.running.take() else { return };
+        running.deadline = None;
+        if self.can_continue(&running) {
+            let window_bytes = self.choose_window(&running, now);
+            while let Some(step) = running.checkpoint.poll_step(window_bytes) {
+                let seconds =
+                    step.cost_bytes as f64 / self.config.min_apply_bytes_per_second as f64;
+                running.next_step_time = now + Duration::from_secs_f64(seconds);
+                self.submit_operation(step.operation.clone(), Purpose::Checkpoint(step));
             }
-        };
-        let window_bytes = window_bytes.max(self.config.apply_window_bytes / 8).max(1);
-        while let Some(step) =
-            self.running.as_mut().and_then(|running| running.checkpoint.poll_step(window_bytes))
+            if !running.checkpoint.has_steps_in_flight() {
+                running.deadline = Some(running.next_step_time);
+            }
+        }
+        self.running = Some(running);
+    }
+
+    fn can_continue(&self, running: &RunningCheckpoint) -> bool {
+        self.retry_deadline.is_none()
+            && self.log.get_durable_position() >= running.required_position
+            && !self.has_reads_before(running.first_read_number)
+            && self.deletions.front().is_none_or(|deletion| deletion.index > running.last_index)
+            && self.removal_count == 0
+    }
+
+    /// Returns the cost that may be in flight. Any window but 0 admits one step.
+    fn choose_window(&self, running: &RunningCheckpoint, now: Duration) -> u64 {
+        let max_bytes = self.config.apply_window_bytes;
+        // In these states a client or a resync waits for the end of the checkpoint.
+        if self.is_shutting_down
+            || self.health == StoreHealth::Full
+            || self.restamp_checkpoint_count > 0
+            || running.target_fill == 0
         {
-            self.submit_operation(step.operation.clone(), Purpose::Checkpoint(step));
+            return max_bytes.max(1);
+        }
+        match self.get_lag(running) {
+            0 => u64::from(running.next_step_time <= now),
+            lag => (max_bytes * lag / (MAX_LAG / 2)).min(max_bytes).max(1),
         }
     }
 

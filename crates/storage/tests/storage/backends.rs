@@ -14,10 +14,10 @@ use mirrorvol_core::{
     id::VolumeId,
     replica::Content,
 };
-use mirrorvol_storage::{Backend, DirectoryError, FileDisk, StorageConfig, get_image_path};
+use mirrorvol_storage::{Backend, DirectoryError, FileDisk, get_image_path};
 use tempfile::TempDir;
 
-use crate::model::{TestStore, build_small_config};
+use crate::model::{TestStore, build_default_config, build_small_config};
 
 const VOLUME: VolumeId = VolumeId(5);
 
@@ -54,7 +54,7 @@ fn random_workload_survives_restarts() {
 #[test]
 fn large_sparse_volume_stays_sparse_and_private() {
     run_with_each_backend(|path, open_disk| {
-        let config = StorageConfig { log_bytes: 8 << 20, ..StorageConfig::default() };
+        let config = build_default_config(8 << 20);
         let mut store = TestStore::open(open_disk(), config, 1);
         let block_count = 200 << 18;
         store.create_replica(VOLUME, block_count);

@@ -12,7 +12,7 @@ use mirrorvol_storage::{
     Engine, FileId, MIN_LOG_BYTES, Operation, ShutdownError, SimulatedDisk, StorageConfig,
 };
 
-use crate::model::{TestStore, build_identity};
+use crate::model::{TestStore, build_default_config, build_identity};
 
 const VOLUME: VolumeId = VolumeId(0);
 
@@ -113,7 +113,7 @@ fn smallest_log_takes_the_largest_record_at_every_fill_level() {
     let record =
         ReplicaRecord::FinishResync { lineage, acked_sequence: 0, source_base: 0, source_regions };
 
-    let config = StorageConfig { log_bytes: MIN_LOG_BYTES, ..StorageConfig::default() };
+    let config = build_default_config(MIN_LOG_BYTES);
     let mut store = TestStore::open(SimulatedDisk::new(1), config, 1);
     store.create_replica(VOLUME, block_count);
     for write_count in 0..8 {
@@ -136,6 +136,30 @@ fn idle_store_has_no_deadline_and_unwritten_replicas_have_no_files() {
     store.run_checkpoint();
     let statistics = store.engine.get_statistics();
     assert_eq!((store.engine.get_deadline(), statistics.overlay_used_bytes), (None, 0));
+}
+
+#[test]
+fn checkpoint_keeps_step_with_writers_and_finishes_without_them() {
+    const OVERLAY_BYTES: u64 = 64 << 20;
+    const FROZEN_BYTES: u64 = OVERLAY_BYTES / 2;
+    const WRITE_BYTES: u64 = MAX_MESSAGE_BLOCKS * BLOCK_BYTES as u64;
+    let config =
+        StorageConfig { overlay_bytes: OVERLAY_BYTES, log_bytes: 96 << 20, ..Default::default() };
+    let mut store = TestStore::open(SimulatedDisk::new(1), config, 1);
+    store.create_replica(VOLUME, OVERLAY_BYTES / BLOCK_BYTES as u64);
+    for index in 0..FROZEN_BYTES * 3 / 2 / WRITE_BYTES {
+        store.write_blocks(VOLUME, index * MAX_MESSAGE_BLOCKS..(index + 1) * MAX_MESSAGE_BLOCKS);
+        store.complete_operations();
+        let written_bytes = ((index + 1) * WRITE_BYTES).saturating_sub(FROZEN_BYTES);
+        let applied_bytes = store.engine.get_statistics().applied_bytes;
+        assert!(applied_bytes.abs_diff(written_bytes * 100 / 85) < 2 << 20, "write {index}");
+    }
+    while store.engine.get_statistics().checkpoint_count == 0 {
+        store.now = store.engine.get_deadline().expect("a waiting checkpoint has a deadline");
+        store.complete_operations();
+    }
+    let seconds = store.now.as_secs_f64();
+    assert!((1.0..3.0).contains(&seconds), "the last 13 MiB took {seconds} s at 8 MiB/s");
 }
 
 #[test]

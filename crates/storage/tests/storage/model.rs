@@ -42,11 +42,19 @@ pub fn build_identity() -> NodeIdentity {
     NodeIdentity { cluster: ClusterId(7), node: "node-0".parse().unwrap() }
 }
 
+/// Time stands still in these tests, so a checkpoint must not wait for it.
+const UNLIMITED_RATE: u64 = u64::MAX;
+
+pub fn build_default_config(log_bytes: u64) -> StorageConfig {
+    StorageConfig { log_bytes, min_apply_bytes_per_second: UNLIMITED_RATE, ..Default::default() }
+}
+
 /// A checkpoint every few writes, and a log that wraps after about twenty.
 pub fn build_small_config() -> StorageConfig {
     StorageConfig {
         log_bytes: 192 << 10,
         max_append_bytes: 64 << 10,
+        min_apply_bytes_per_second: UNLIMITED_RATE,
         ..StorageConfig::for_simulation()
     }
 }
