@@ -91,6 +91,10 @@ impl Cluster {
             if process.role == "node" {
                 let address = Value::from(add_proxy(process)?.to_string());
                 config.insert("advertised_address".into(), address);
+                // On FUSE io_uring blocks the submitting thread, so a hung disk would also silence its node.
+                if process.name.ends_with('1') {
+                    config.insert("disk_backend".into(), "thread-pool".into());
+                }
             }
             fs::write(path, config.to_string())?;
         }

@@ -2,15 +2,16 @@
 
 use std::{
     ffi::OsStr,
+    io,
     sync::Arc,
     time::{Duration, SystemTime},
 };
 
 use fuser::{
     Errno, FallocateFlags, FileAttr, FileHandle, FileType, Filesystem, FopenFlags, Generation,
-    INodeNo, LockOwner, Mode, OpenFlags, Owner, RenameFlags, ReplyAttr, ReplyCreate, ReplyData,
-    ReplyDirectory, ReplyEmpty, ReplyEntry, ReplyLseek, ReplyOpen, ReplyStatfs, ReplyWrite,
-    Request, SecurityContext, SetAttr, Whence, WriteFlags,
+    INodeNo, InitFlags, KernelConfig, LockOwner, Mode, OpenFlags, Owner, RenameFlags, ReplyAttr,
+    ReplyCreate, ReplyData, ReplyDirectory, ReplyEmpty, ReplyEntry, ReplyLseek, ReplyOpen,
+    ReplyStatfs, ReplyWrite, Request, SecurityContext, SetAttr, Whence, WriteFlags,
 };
 use parking_lot::Mutex;
 use rustix::fs::OFlags;
@@ -20,7 +21,8 @@ use super::{DiskFault, file::PAGE_BYTES, state::State};
 const CAPACITY_PAGE_COUNT: u64 = (64 << 30) / PAGE_BYTES;
 /// The kernel must cache nothing, because a power loss changes the files without its knowledge.
 const NO_CACHING: Duration = Duration::ZERO;
-const OPEN_FLAGS: FopenFlags = FopenFlags::FOPEN_DIRECT_IO;
+const OPEN_FLAGS: FopenFlags =
+    FopenFlags::FOPEN_DIRECT_IO.union(FopenFlags::FOPEN_PARALLEL_DIRECT_WRITES);
 
 pub struct Handler(pub Arc<Mutex<State>>);
 
@@ -57,6 +59,11 @@ macro_rules! submit {
 }
 
 impl Filesystem for Handler {
+    fn init(&mut self, _: &Request, config: &mut KernelConfig) -> io::Result<()> {
+        // Without it, a thread has only one operation in flight.
+        let _ = config.add_capabilities(InitFlags::FUSE_ASYNC_DIO);
+        Ok(())
+    }
     fn lookup(&self, _: &Request, _: INodeNo, name: &OsStr, reply: ReplyEntry) {
         let mut state = self.0.lock();
         match state.entries.get(&*name.to_string_lossy()).copied() {

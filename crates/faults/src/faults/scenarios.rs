@@ -93,7 +93,7 @@ impl<'a> Fault<'a> {
         // One batch can hold the updates of all of a node's volumes.
         let max_batch_count = rack.len().min(run.volumes.len()).div_ceil(2) as u64;
         let cut = PowerCut::new(self.random.u64(1..=max_batch_count), is_generation_update);
-        self.schedule_power_cut(&rack, &cut);
+        self.schedule_power_cut(&rack, &cut)?;
         cluster.start_processes(&gateways)?;
         let has_occurred = self.complete_power_cut(&rack, &cut, Duration::from_secs(20))?;
         run.count_effect("power_cuts_in_generation_update", has_occurred.into());
@@ -121,7 +121,7 @@ impl<'a> Fault<'a> {
         for (filter, max_count) in FILTERS {
             run.wait_for_writes()?;
             let cut = PowerCut::new(self.random.u64(1..=max_count), filter);
-            self.schedule_power_cut(&other_nodes, &cut);
+            self.schedule_power_cut(&other_nodes, &cut)?;
             let has_occurred =
                 self.complete_power_cut(&other_nodes, &cut, Duration::from_secs(20))?;
             run.count_effect("power_cuts_between_bitmap_and_data", has_occurred.into());

@@ -63,8 +63,10 @@ impl<'a> Fault<'a> {
         Ok(())
     }
 
-    pub(super) fn schedule_power_cut(&self, nodes: &[&Process], cut: &Arc<PowerCut>) {
+    pub(super) fn schedule_power_cut(&self, nodes: &[&Process], cut: &Arc<PowerCut>) -> Result<()> {
+        self.run.cluster.check_audit_counters(nodes)?;
         nodes.iter().for_each(|node| self.get_disk(node).schedule_power_cut(cut.clone()));
+        Ok(())
     }
 
     /// Waits for `cut`, and kills the nodes. Returns false if it had to be forced after `timeout`.
@@ -76,15 +78,16 @@ impl<'a> Fault<'a> {
     ) -> Result<bool> {
         let probe = || cut.has_occurred().then_some(()).context("too few operations matched");
         let has_occurred = wait_until("the power is cut", timeout, probe).is_ok();
-        self.schedule_power_cut(nodes, &PowerCut::new(0, |_, _| true));
-        let audit_result = self.run.cluster.check_audit_counters(nodes);
+        nodes
+            .iter()
+            .for_each(|node| self.get_disk(node).schedule_power_cut(PowerCut::new(0, |_, _| true)));
         let signal_result = self.run.cluster.send_signal(nodes, Signal::KILL);
         for node in nodes {
             let lost_sector_count = self.get_disk(node).restore_power(&mut self.random)?;
             self.run.count_effect("lost_unsynced_sectors", lost_sector_count);
         }
         self.run.cluster.apply_action("kill", nodes)?;
-        audit_result.and(signal_result).map(|()| has_occurred)
+        signal_result.map(|()| has_occurred)
     }
 
     pub(super) fn interrupt_power(&mut self) -> Result<()> {
@@ -94,7 +97,7 @@ impl<'a> Fault<'a> {
             PowerCut::new(self.random.u64(1..100), |name, _| !name.ends_with(".wal"))
         };
         let targets = self.targets.clone();
-        self.schedule_power_cut(&targets, &cut);
+        self.schedule_power_cut(&targets, &cut)?;
         self.complete_power_cut(&targets, &cut, Duration::from_secs(2))?;
         self.restart_targets()
     }
