@@ -1,6 +1,6 @@
 //! What status, logs and images must show.
 
-use std::{fs, io::Read, time::Duration};
+use std::{collections::BTreeSet, fs, io::Read, time::Duration};
 
 use anyhow::{Context, Result, bail, ensure};
 use mirrorvol_api::{ReplicaState, VolumeState, VolumeStatus};
@@ -53,14 +53,16 @@ impl Run {
         Ok(self.cluster.query_json(&["volume", "status", name])?)
     }
 
-    /// Waits until every volume has exactly three replicas, all in sync.
+    /// Waits until every volume has exactly three replicas, in three racks and in sync.
     pub(crate) fn wait_until_healthy(&self) -> Result<Vec<VolumeStatus>> {
         let result = wait_until("every volume is healthy", RECOVERY_TIMEOUT, || {
             let volumes = self.list_volumes()?;
             ensure!(volumes.len() == self.volumes.len(), "{} volumes are listed", volumes.len());
             for volume in &volumes {
-                let is_healthy = volume.state == VolumeState::Healthy && volume.replicas.len() == 3;
-                ensure!(is_healthy, "{volume:?}");
+                let racks: BTreeSet<_> =
+                    volume.replicas.iter().map(|replica| &replica.rack).collect();
+                let is_spread = racks.len() == 3 && volume.replicas.len() == 3;
+                ensure!(volume.state == VolumeState::Healthy && is_spread, "{volume:?}");
             }
             Ok(volumes)
         });

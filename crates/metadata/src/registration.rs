@@ -96,6 +96,8 @@ impl Client {
 
     async fn store_node_record(self, registration: NodeRegistration) -> Result<(), Error> {
         let change = |record: &mut NodeRecord| {
+            // The operator's removal declared one disk lost, not every later one of that name.
+            record.is_removed &= record.last_registration.disk_id == registration.disk_id;
             record.last_registration = registration.clone();
             Ok::<(), Error>(())
         };

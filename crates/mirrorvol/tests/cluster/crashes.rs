@@ -109,3 +109,17 @@ fn killing_every_process_at_once_loses_nothing() {
         }
     });
 }
+
+#[test]
+fn removed_node_rejoins_only_with_an_empty_disk() {
+    run_under_load(Topology::default(), |cluster, wait_for_writes| {
+        cluster.kill(&["node-1-0"]);
+        cluster.run(&["node", "remove", "node-1-0", "--yes"]);
+        cluster.run_local_command("up", &[""; 0]).unwrap();
+        wait_for_writes();
+        assert!(cluster.run(&["node", "list"]).contains("removed"));
+        cluster.kill(&["node-1-0"]);
+        cluster.get_process("node-1-0").wipe_data_dir().unwrap();
+        cluster.start_processes(&["node-1-0"]);
+    });
+}
