@@ -83,6 +83,10 @@ impl Checksums {
         self.0.len() / CHECKSUM_BYTES
     }
 
+    pub fn is_all_zero(&self) -> bool {
+        self.iter().all(|checksum| checksum == Checksum::ZERO)
+    }
+
     pub fn iter(&self) -> impl Iterator<Item = Checksum> + '_ {
         self.0.as_chunks().0.iter().map(|bytes| Checksum(u128::from_le_bytes(*bytes)))
     }

@@ -152,6 +152,8 @@ pub enum OwnerReply {
         id: u64,
         checksums: Checksums,
         corrupt_blocks: Vec<u64>,
+        /// The length of the hole that follows the extent. It is 0 unless the extent is all zeros.
+        hole_block_count: u64,
     },
     ResyncAdmitted,
     ResyncProgress(ResyncProgress),
@@ -228,8 +230,15 @@ pub enum AdminReply {
     Replicas(Vec<(VolumeId, InstanceId)>),
     Replica(Box<ReplicaDetails>),
     Deleted,
-    Blocks { blocks: Blocks, corrupt_blocks: Vec<u64> },
+    Blocks {
+        blocks: Blocks,
+        corrupt_blocks: Vec<u64>,
+    },
     Checksums(Checksums),
+    /// Replaces `Checksums` if the extent and `hole_block_count` further blocks are zero.
+    Zeros {
+        hole_block_count: u64,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Hash, Serialize, Deserialize)]

@@ -24,13 +24,15 @@ pub enum StoreHealth {
     Failed(String),
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug, Hash)]
 pub enum ReadResult {
     /// `corrupt_blocks` were unreadable or did not match their checksums. In `blocks` their
     /// data is arbitrary, and their checksum is the table's or `Checksum::LOST`.
     Blocks { blocks: Blocks, corrupt_blocks: Vec<u64> },
     /// An unreadable entry is `Checksum::LOST`.
     Checksums(Checksums),
+    /// The first block that may not be zero, or the replica's block count.
+    NextData(u64),
 }
 
 /// The replicas of one disk, after recovery.
@@ -73,6 +75,10 @@ pub trait Store {
 
     /// Reads the checksum table entries of `extents`, which are ascending and disjoint.
     fn read_checksums(&mut self, token: ReadToken, volume: VolumeId, extents: &[Extent]);
+
+    /// Finds the end of the hole that starts at `first_block`, which may be empty. The image and
+    /// the checksum table both have the hole, so its blocks are zero and need no verification.
+    fn find_data(&mut self, token: ReadToken, volume: VolumeId, first_block: u64);
 
     fn poll_read(&mut self) -> Option<(ReadToken, ReadResult)>;
 }

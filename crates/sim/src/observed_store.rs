@@ -101,6 +101,10 @@ impl<S: Store> Store for ObservedStore<S> {
         self.inner.read_checksums(token, volume, extents);
     }
 
+    fn find_data(&mut self, token: ReadToken, volume: VolumeId, first_block: u64) {
+        self.inner.find_data(token, volume, first_block);
+    }
+
     fn poll_read(&mut self) -> Option<(ReadToken, ReadResult)> {
         self.inner.poll_read()
     }

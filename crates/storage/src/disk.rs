@@ -88,6 +88,12 @@ pub enum Operation {
         file: FileId,
         range: Range<u64>,
     },
+    /// Returns, as 8 little-endian bytes, the first offset from `offset` on that may not be in a
+    /// hole, or `u64::MAX`.
+    FindData {
+        file: FileId,
+        offset: u64,
+    },
     /// `segments` are disjoint, and share no page with a concurrent write. In a table they are
     /// ascending. With `is_durable` they, and the length, are synced on completion.
     Write {
@@ -124,6 +130,7 @@ impl Operation {
     pub fn get_file(&self) -> Option<FileId> {
         match *self {
             Self::Read { file, .. }
+            | Self::FindData { file, .. }
             | Self::Write { file, .. }
             | Self::Zero { file, .. }
             | Self::SetLength { file, .. }
@@ -144,6 +151,7 @@ impl fmt::Display for Operation {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
         match self {
             Self::Read { file, range } => write!(formatter, "read of bytes {range:?} of {file}"),
+            Self::FindData { file, .. } => write!(formatter, "search for data in {file}"),
             Self::Write { file, .. } => write!(formatter, "write to {file}"),
             Self::Zero { file, range, .. } => write!(formatter, "zeroing of {range:?} in {file}"),
             Self::SetLength { file, length, .. } => {

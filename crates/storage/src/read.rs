@@ -5,7 +5,7 @@
 
 use std::ops::Range;
 
-use bytes::Bytes;
+use bytes::{Buf, Bytes};
 use mirrorvol_core::{
     block::{
         BLOCK_BYTES, BlockHasher, Blocks, CHECKSUM_BYTES, Checksum, Checksums, Extent, ZERO_BLOCK,
@@ -17,6 +17,7 @@ use mirrorvol_core::{
 use crate::{
     disk::{DiskError, FileId, Operation},
     format::stamp::locate_blocks,
+    overlay::Overlay,
     replicas::ReplicaState,
 };
 
@@ -25,6 +26,11 @@ use crate::{
 pub enum ReadPart {
     Checksums(Range<usize>),
     Data(Range<usize>),
+    /// A search for data in `file`, from the volume's block `first_block` on.
+    NextData {
+        file: FileId,
+        first_block: u64,
+    },
 }
 
 /// Where each block's data comes from.
@@ -42,12 +48,15 @@ struct BlockRead {
     sources: Vec<BlockSource>,
 }
 
+#[derive(Default)]
 pub struct PendingRead {
     /// Little-endian entries, one for each block.
     checksums: Vec<u8>,
     /// Replace entries of `checksums`, in this order.
     overlay_checksums: Vec<(Range<usize>, Checksum)>,
     block_read: Option<BlockRead>,
+    /// For a search, the first block that any source so far has not shown to be in a hole.
+    next_data_block: Option<u64>,
     pending_count: usize,
 }
 
@@ -63,13 +72,13 @@ impl PendingRead {
         let source = if has_files { BlockSource::Image(None) } else { get_zero_source() };
         let mut read = Self {
             checksums: vec![0; block_count * CHECKSUM_BYTES],
-            overlay_checksums: Vec::new(),
+
             block_read: hasher.map(|hasher| BlockRead {
                 hasher,
                 blocks: iterate_blocks(extents).collect(),
                 sources: vec![source; block_count],
             }),
-            pending_count: 0,
+            ..Self::default()
         };
         let (mut operations, mut first_index) = (Vec::new(), 0);
         for &extent in extents {
@@ -81,6 +90,25 @@ impl PendingRead {
         }
         read.pending_count = operations.len();
         (read, operations)
+    }
+
+    /// Returns a search for the first block from `first_block` on that is in an overlay or is
+    /// allocated in a file, and its disk operations.
+    pub fn new_search(
+        state: &ReplicaState,
+        first_block: u64,
+    ) -> (Self, Vec<(ReadPart, Operation)>) {
+        let volume = state.stored.replica.volume;
+        let overlay_blocks = iterate_overlays(state)
+            .filter_map(|overlay| Some(*overlay.blocks.range(first_block..).next()?.0));
+        let next_data_block = Some(overlay_blocks.fold(volume.get_block_count(), u64::min));
+        let files = state.stored.files.iter().flat_map(|_| FileId::list_for_volume(volume.id));
+        let build_search = |file| {
+            let offset = locate_blocks(file, first_block..first_block).start;
+            (ReadPart::NextData { file, first_block }, Operation::FindData { file, offset })
+        };
+        let operations: Vec<_> = files.map(build_search).collect();
+        (Self { next_data_block, pending_count: operations.len(), ..Self::default() }, operations)
     }
 
     pub fn is_complete(&self) -> bool {
@@ -101,10 +129,20 @@ impl PendingRead {
                 }
             }
             (ReadPart::Data(_), Err(_)) => {}
+            (ReadPart::NextData { file, first_block }, result) => {
+                let entry = locate_blocks(file, first_block..first_block + 1);
+                let offset = result.map_or(entry.start, |mut offset| offset.get_u64_le());
+                let hole_block_count = (offset - entry.start) / (entry.end - entry.start);
+                self.next_data_block =
+                    self.next_data_block.min(Some(first_block + hole_block_count));
+            }
         }
     }
 
     pub fn into_result(mut self) -> ReadResult {
+        if let Some(block) = self.next_data_block {
+            return ReadResult::NextData(block);
+        }
         for (indexes, checksum) in std::mem::take(&mut self.overlay_checksums) {
             self.fill_checksums(indexes, checksum);
         }
@@ -117,7 +155,7 @@ impl PendingRead {
 
     fn copy_overlays(&mut self, state: &ReplicaState, extent: Extent, first_index: usize) {
         let get_index = |block| first_index + (block - extent.first_block) as usize;
-        for overlay in state.frozen.iter().map(|frozen| &*frozen.overlay).chain([&state.active]) {
+        for overlay in iterate_overlays(state) {
             overlay.visit_changes(extent.to_range(), |blocks, content| {
                 let indexes = get_index(blocks.start)..get_index(blocks.end);
                 if let Some(block_read) = &mut self.block_read {
@@ -197,6 +235,11 @@ impl BlockRead {
         let data = stored.concat().into();
         ReadResult::Blocks { blocks: Blocks { checksums, data }, corrupt_blocks }
     }
+}
+
+/// Older changes come first.
+fn iterate_overlays(state: &ReplicaState) -> impl Iterator<Item = &Overlay> {
+    state.frozen.iter().map(|frozen| &*frozen.overlay).chain([&state.active])
 }
 
 fn get_zero_source() -> BlockSource {

@@ -110,9 +110,12 @@ impl Export {
         });
         let size_bytes = size_bytes.max(volume.size_bytes);
         self.send_frame(ExportFrame::Start { size_bytes, warning }).await;
-        let whole = Extent::from_range(0..volume.get_block_count());
-        for chunk in split_extent(whole, MAX_CHECKSUM_BLOCKS) {
-            let extents = self.find_data_extents(chunk).await?;
+        let (mut next_block, block_count) = (0, volume.get_block_count());
+        while next_block < block_count {
+            let chunk =
+                Extent::from_range(next_block..block_count.min(next_block + MAX_CHECKSUM_BLOCKS));
+            let (extents, hole_block_count) = self.find_data_extents(chunk).await?;
+            next_block = block_count.min(chunk.get_end().saturating_add(hole_block_count));
             let mut reads = pin!(
                 stream::iter(extents).map(|extent| self.read_frames(extent)).buffered(WINDOW_COUNT)
             );
@@ -121,7 +124,7 @@ impl Export {
                     self.send_frame(frame).await;
                 }
             }
-            let offset_bytes = size_bytes.min(chunk.get_end() * BLOCK_BYTES as u64);
+            let offset_bytes = size_bytes.min(next_block * BLOCK_BYTES as u64);
             self.send_frame(ExportFrame::Progress { offset_bytes }).await;
         }
         let after = read_details(&self.context, &member.node, volume.id).await?;
@@ -135,7 +138,8 @@ impl Export {
         Ok(())
     }
 
-    async fn find_data_extents(&self, chunk: Extent) -> Result<Vec<Extent>, Failure> {
+    /// Also returns the number of blocks after `chunk` that are known to be zero.
+    async fn find_data_extents(&self, chunk: Extent) -> Result<(Vec<Extent>, u64), Failure> {
         let (node, volume) = (&self.details.member.node, self.details.volume.id);
         let checksums = match call_node(
             &self.context,
@@ -149,12 +153,13 @@ impl Export {
             {
                 checksums
             }
+            AdminReply::Zeros { hole_block_count } => return Ok((Vec::new(), hole_block_count)),
             _ => return Err(reject_reply(node)),
         };
         let blocks =
             chunk.to_range().zip(checksums.iter()).filter(|&(_, entry)| entry != Checksum::ZERO);
         let extents = Extent::merge_blocks(blocks.map(|(block, _)| block)).into_iter();
-        Ok(extents.flat_map(|extent| split_extent(extent, MAX_MESSAGE_BLOCKS)).collect())
+        Ok((extents.flat_map(|extent| split_extent(extent, MAX_MESSAGE_BLOCKS)).collect(), 0))
     }
 
     async fn read_frames(&self, extent: Extent) -> Result<Vec<ExportFrame>, Failure> {

@@ -1,5 +1,6 @@
 //! Inspections ask every member for the checksums of an extent. They serve allocation queries and
-//! scrubs.
+//! scrubs. A hole that follows the extent on every member is skipped, so the time that a scan takes
+//! depends on the data and not on the size of the volume.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -14,7 +15,7 @@ use super::{
     writes::MAX_REPAIR_COUNT,
 };
 use crate::{
-    block::{Checksum, Checksums, Extent, MAX_CHECKSUM_BLOCKS, MAX_MESSAGE_BLOCKS},
+    block::{BLOCK_BYTES, Checksum, Checksums, Extent, MAX_CHECKSUM_BLOCKS, MAX_MESSAGE_BLOCKS},
     id::Name,
     message::{OwnerRequest, SessionId},
     record::ScrubResult,
@@ -29,6 +30,8 @@ const SCRUB_TIMEOUT: Duration = Duration::from_secs(60);
 #[derive(Clone, Hash)]
 struct Inspection {
     extent: Extent,
+    /// The end of the hole that follows `extent` in all answers so far, and that no write touches.
+    hole_end_block: u64,
     /// The request and its range, for an allocation query.
     query: Option<(Serial, Range<u64>)>,
     deadline: Duration,
@@ -41,17 +44,41 @@ struct Inspection {
 }
 
 impl Inspection {
+    fn note_write(&mut self, extent: Extent) {
+        if self.extent.overlaps(extent) && !self.written.contains(&extent) {
+            self.written.push(extent);
+        }
+        if extent.get_end() > self.extent.get_end() {
+            self.end_hole_at(extent.first_block);
+        }
+    }
+
+    fn end_hole_at(&mut self, block: u64) {
+        self.hole_end_block = block.clamp(self.extent.get_end(), self.hole_end_block);
+    }
+
+    /// Returns the end of `extent` if no hole follows it.
+    fn get_hole_end(&self) -> u64 {
+        if self.is_incomplete { self.extent.get_end() } else { self.hole_end_block }
+    }
+
     fn is_written(&self, block: u64) -> bool {
         self.written.iter().any(|extent| extent.to_range().contains(&block))
     }
 
     /// Reports a block as zero only if every member does, so that one damaged table hides no data.
     fn build_runs(&self, bytes: Range<u64>) -> Vec<AllocationRun> {
-        let mut runs: Vec<AllocationRun> = Vec::new();
-        for (index, part) in split_bytes(bytes, 1).enumerate() {
+        let [extent_end, hole_end] = [self.extent.get_end(), self.get_hole_end()]
+            .map(|block| bytes.end.min(block * BLOCK_BYTES as u64));
+        let parts = split_bytes(bytes.start..extent_end, 1).enumerate().map(|(index, part)| {
             let is_zero = !self.is_incomplete
                 && self.answers.iter().all(|(_, checksums)| checksums[index] == Checksum::ZERO)
                 && !self.is_written(self.extent.first_block + index as u64);
+            (part, is_zero)
+        });
+        let hole = (extent_end < hole_end).then_some((extent_end..hole_end, true));
+        let mut runs: Vec<AllocationRun> = Vec::new();
+        for (part, is_zero) in parts.chain(hole) {
             let length_bytes = part.end - part.start;
             match runs.last_mut() {
                 Some(last) if last.is_zero == is_zero => last.length_bytes += length_bytes,
@@ -88,8 +115,11 @@ impl Inspections {
 
     /// Returns the number of parts: 1, or 0 for an empty range.
     pub fn queue_allocation(&mut self, serial: Serial, bytes: Range<u64>) -> usize {
-        let prefix = split_bytes(bytes, MAX_CHECKSUM_BLOCKS).take(1);
-        prefix.map(|prefix| self.queries.push_back((serial, prefix))).count()
+        if bytes.is_empty() {
+            return 0;
+        }
+        self.queries.push_back((serial, bytes));
+        1
     }
 
     pub fn discard_orphans(&mut self, requests: &Requests) {
@@ -105,9 +135,7 @@ impl Inspections {
 
     pub fn note_write(&mut self, extent: Extent) {
         for inspection in self.running.values_mut() {
-            if inspection.extent.overlaps(extent) && !inspection.written.contains(&extent) {
-                inspection.written.push(extent);
-            }
+            inspection.note_write(extent);
         }
     }
 
@@ -130,23 +158,34 @@ impl Coordinator {
             && self.change.is_none()
             && let Some(query) = self.inspections.queries.pop_front()
         {
-            self.start_inspection(cover_bytes(&query.1), Some(query));
+            let prefix = split_bytes(query.1.clone(), MAX_CHECKSUM_BLOCKS).next();
+            self.start_inspection(
+                cover_bytes(&prefix.expect("the range is not empty")),
+                Some(query),
+            );
         }
         self.run_scrub();
     }
 
     fn start_inspection(&mut self, extent: Extent, query: Option<(Serial, Range<u64>)>) {
         let verify = query.is_none();
+        let block_count = self.stored.record.volume.get_block_count();
         let mut inspection = Inspection {
             extent,
+            hole_end_block: block_count,
             query,
             deadline: self.now + if verify { SCRUB_TIMEOUT } else { ALLOCATION_TIMEOUT },
             waiting: Vec::new(),
             answers: Vec::new(),
             // Only answers from all members show that this owner is not fenced.
             is_incomplete: !self.can_acknowledge(),
-            written: self.window.list_overlapping(extent).map(|write| write.extent).collect(),
+            written: Vec::new(),
         };
+        for write in
+            self.window.list_overlapping(Extent::from_range(extent.first_block..block_count))
+        {
+            inspection.note_write(write.extent);
+        }
         if inspection.is_incomplete {
             return self.finish_inspection(inspection);
         }
@@ -167,6 +206,7 @@ impl Coordinator {
         id: u64,
         checksums: Checksums,
         corrupt_blocks: Vec<u64>,
+        hole_block_count: u64,
     ) -> Result<(), SessionFailure> {
         let session = &self.sessions[index];
         let Some(inspection) = self.inspections.running.get_mut(&id) else { return Ok(()) };
@@ -183,6 +223,7 @@ impl Coordinator {
             *entry.ok_or(SessionFailure::InvalidReply)? = Checksum::LOST;
         }
         inspection.waiting.retain(|&waiting| waiting != session.id);
+        inspection.end_hole_at(inspection.extent.get_end().saturating_add(hole_block_count));
         inspection.answers.push((session.node.clone(), checksums));
         Ok(())
     }
@@ -211,6 +252,10 @@ impl Coordinator {
         let Some(scrub) = &mut self.inspections.scrub else { return };
         scrub.result.replica_count =
             scrub.result.replica_count.min(inspection.answers.len() as u64);
+        // An inspection of an abandoned scrub may be ahead of this one.
+        if inspection.extent.get_end() <= scrub.next_block {
+            scrub.next_block = scrub.next_block.max(inspection.get_hole_end());
+        }
         for (index, block) in inspection.extent.to_range().enumerate() {
             let copies =
                 inspection.answers.iter().map(|(node, checksums)| (node, checksums[index]));

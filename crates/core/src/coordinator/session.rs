@@ -190,8 +190,8 @@ impl Coordinator {
             OwnerReply::Read { id, blocks, corrupt_blocks } => {
                 self.handle_read_reply(index, id, blocks, corrupt_blocks)?;
             }
-            OwnerReply::Inspected { id, checksums, corrupt_blocks } => {
-                self.handle_inspected(index, id, checksums, corrupt_blocks)?;
+            OwnerReply::Inspected { id, checksums, corrupt_blocks, hole_block_count } => {
+                self.handle_inspected(index, id, checksums, corrupt_blocks, hole_block_count)?;
             }
             OwnerReply::Prepared(id) => {
                 open.prepared_id = Some(id);

@@ -12,8 +12,7 @@ use super::{
 };
 use crate::{
     block::{
-        BLOCK_BYTES, CHECKSUM_BYTES, Checksum, Checksums, Extent, MAX_CHECKSUM_BLOCKS,
-        MAX_MESSAGE_BLOCKS,
+        BLOCK_BYTES, CHECKSUM_BYTES, Checksums, Extent, MAX_CHECKSUM_BLOCKS, MAX_MESSAGE_BLOCKS,
     },
     id::VolumeId,
     message::{AdminReply, NodeError, OwnerReply, PeerReply, Reply, SessionId},
@@ -73,6 +72,20 @@ impl ReadJob {
 
     fn get_entry_bytes(&self) -> u64 {
         (if self.is_table_read() { CHECKSUM_BYTES } else { BLOCK_BYTES }) as u64
+    }
+
+    /// Returns whether the requester scans the volume, and `result` may be the start of a hole.
+    fn should_find_data(&self, result: &ReadResult) -> bool {
+        match (&self.requester, result) {
+            (Requester::Inspection { .. }, ReadResult::Blocks { blocks, corrupt_blocks }) => {
+                corrupt_blocks.is_empty() && blocks.checksums.is_all_zero()
+            }
+            (
+                Requester::Inspection { .. } | Requester::Admin { .. },
+                ReadResult::Checksums(checksums),
+            ) => checksums.is_all_zero(),
+            _ => false,
+        }
     }
 
     fn count_blocks(&self) -> u64 {
@@ -225,14 +238,23 @@ impl<S: Store> Node<S> {
 
     /// Handles the store's completed reads, and returns whether there were any.
     pub(super) fn finish_reads(&mut self) -> bool {
-        let count_before = self.reads.running.len();
+        let mut has_results = false;
         while let Some((token, result)) = self.store.poll_read() {
+            has_results = true;
             if let ReadResult::Blocks { corrupt_blocks, .. } = &result {
                 self.statistics.corrupt_block_count += corrupt_blocks.len() as u64;
             }
             match self.reads.running.remove(&token).expect("the store returns known tokens") {
                 RunningRead::Comparison { volume, id, part_index } => {
                     self.handle_own_checksums(volume, id, part_index, result);
+                }
+                RunningRead::Job { job, sequence, start_time, permit }
+                    if job.should_find_data(&result) && self.check_job(&job).is_ok() =>
+                {
+                    let (volume, first_block) = (job.volume, job.extents[0].get_end());
+                    let read = RunningRead::Job { job, sequence, start_time, permit };
+                    let token = self.reads.register_read(read);
+                    self.store.find_data(token, volume, first_block);
                 }
                 RunningRead::Job { job, sequence, start_time, permit } => {
                     self.reads.running_bytes -= job.count_blocks() * job.get_entry_bytes();
@@ -244,7 +266,7 @@ impl<S: Store> Node<S> {
                 }
             }
         }
-        self.reads.running.len() < count_before
+        has_results
     }
 
     fn answer_job(&mut self, job: ReadJob, sequence: u64, result: ReadResult) {
@@ -259,16 +281,17 @@ impl<S: Store> Node<S> {
                     .reply_to_owner(volume, OwnerReply::Read { id, blocks, corrupt_blocks });
             }
             (Requester::Inspection { id, .. }, result) => {
-                let (mut checksums, corrupt_blocks) = match result {
+                let (checksums, corrupt_blocks, hole_block_count) = match result {
                     ReadResult::Blocks { blocks, corrupt_blocks } => {
-                        (blocks.checksums, corrupt_blocks)
+                        (blocks.checksums, corrupt_blocks, 0)
                     }
-                    ReadResult::Checksums(checksums) => (checksums, Vec::new()),
+                    ReadResult::Checksums(checksums) => (checksums, Vec::new(), 0),
+                    ReadResult::NextData(block) => {
+                        (Checksums::default(), Vec::new(), block - job.extents[0].get_end())
+                    }
                 };
-                if checksums.iter().all(|checksum| checksum == Checksum::ZERO) {
-                    checksums = Checksums::default();
-                }
-                let body = OwnerReply::Inspected { id, checksums, corrupt_blocks };
+                let body =
+                    OwnerReply::Inspected { id, checksums, corrupt_blocks, hole_block_count };
                 return self.reply_to_owner(volume, body);
             }
             (Requester::Comparison { id, digests }, ReadResult::Checksums(checksums)) => {
@@ -288,6 +311,10 @@ impl<S: Store> Node<S> {
             }
             (Requester::Admin { id, .. }, ReadResult::Checksums(checksums)) => {
                 Reply::Admin { id, result: Ok(AdminReply::Checksums(checksums)) }
+            }
+            (Requester::Admin { id, .. }, ReadResult::NextData(block)) => {
+                let hole_block_count = block - job.extents[0].get_end();
+                Reply::Admin { id, result: Ok(AdminReply::Zeros { hole_block_count }) }
             }
             (_, result) => unreachable!("the store returned the wrong kind of result: {result:?}"),
         };

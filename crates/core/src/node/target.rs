@@ -503,6 +503,7 @@ impl<S: Store> Node<S> {
         let Some(Operation::Comparison(comparison, _)) = operation else { return };
         comparison.parts[part_index] = Some(match result {
             ReadResult::Checksums(checksums) => checksums,
+            ReadResult::NextData(_) => unreachable!("a comparison reads blocks or checksums"),
             ReadResult::Blocks { blocks, corrupt_blocks } => {
                 let first_block =
                     comparison.extents[0].first_block + part_index as u64 * MAX_MESSAGE_BLOCKS;

@@ -26,7 +26,7 @@ use super::{
 const SECTOR_BYTES: usize = 512;
 const CHUNK_BYTES: u32 = 1 << 20;
 const CHUNKS_IN_FLIGHT: usize = 8;
-const ALLOCATION_QUERY_BYTES: u64 = 1 << 30;
+const ALLOCATION_QUERY_BYTES: u64 = 2 << 30;
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(60);
 /// A gateway releases a volume shortly after its last client has exited.
 const RELEASE_TIMEOUT: Duration = Duration::from_secs(2);

@@ -3,10 +3,14 @@
 use std::{
     fs,
     ops::Range,
-    os::unix::fs::MetadataExt,
+    os::unix::fs::{FileExt, MetadataExt},
     path::Path,
     time::{Duration, Instant},
 };
+
+use mirrorvol_bench::{client::Extent, images::find_first_difference};
+use mirrorvol_core::block::MAX_VOLUME_BYTES;
+use rustix::fs::{FallocateFlags, fallocate};
 
 use crate::harness::{
     Disk, MIB, NODES, ReplicaState, TestCluster, Topology, VolumeState, wait_until,
@@ -214,4 +218,47 @@ fn recreated_volume_shows_no_data_that_was_still_in_the_log() {
         drop(disk);
         cluster.run(&["volume", "delete", "vm", "--yes"]);
     }
+}
+
+/// Reading the holes of the largest volume would take far longer than the harness waits.
+#[test]
+fn scans_skip_holes_but_not_what_one_replica_has_inside_them() {
+    let mut cluster = TestCluster::start(Topology::default());
+    cluster.has_damaged_files = true;
+    cluster.create_volume("vm", MAX_VOLUME_BYTES);
+    let [corrupt_offset, lost_offset, logged_offset] = [3 << 40, 7 << 40, 9 << 40];
+    let disk = cluster.attach("vm");
+    disk.write(lost_offset..lost_offset + 4096);
+    cluster.detach("vm", disk);
+    let image_paths = NODES.map(|node| cluster.get_image_path("vm", node));
+    cluster.stop(&["node"]);
+    let open_image =
+        |index: usize| fs::File::options().write(true).open(&image_paths[index]).unwrap();
+    open_image(0).write_all_at(b"corrupt", corrupt_offset).unwrap();
+    let punch_hole = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+    fallocate(open_image(1), punch_hole, lost_offset, 4096).unwrap();
+    cluster.start_processes(&["node"]);
+    cluster.wait_for_state("vm", VolumeState::Healthy);
+
+    let disk = cluster.attach("vm");
+    disk.write(logged_offset..logged_offset + 4096);
+    for offset_bytes in [lost_offset, logged_offset] {
+        let extents =
+            Disk::block_on(disk.volume.client.read_allocation(offset_bytes - (1 << 30), 2 << 30));
+        assert_eq!(extents.unwrap()[0], Extent { length_bytes: 1 << 30, is_zero: true });
+    }
+    cluster.run(&["volume", "scrub", "vm"]);
+    let status = cluster.wait_for_status("vm", "is scrubbed", |status| !status.is_scrub_pending);
+    let scrub = status.last_scrub.unwrap();
+    assert_eq!(
+        (scrub.replica_count, scrub.repaired_block_count, scrub.lost_block_count),
+        (3, 2, 0)
+    );
+
+    cluster.detach("vm", disk);
+    let output = cluster.get_scratch_path("replica.raw");
+    cluster.run(&["replica", "export", "vm", "--node", NODES[1], "--output", &output]);
+    cluster.assert_images_converge(&["vm"]);
+    let difference = find_first_difference([Path::new(&output), &image_paths[2]], MAX_VOLUME_BYTES);
+    assert_eq!(difference.unwrap(), None);
 }

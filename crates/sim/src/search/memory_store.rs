@@ -19,8 +19,7 @@ pub struct MemoryStore {
     disk_id: DiskId,
     replica: Option<Replica>,
     blocks: BTreeMap<u64, (Checksum, Bytes)>,
-    /// The content that each read found, and whether it asked only for checksums.
-    reads: VecDeque<(u64, Blocks, bool)>,
+    reads: VecDeque<(ReadToken, ReadResult)>,
 }
 
 impl MemoryStore {
@@ -108,19 +107,19 @@ impl Store for MemoryStore {
     }
 
     fn read_blocks(&mut self, token: ReadToken, _: VolumeId, extents: &[Extent]) {
-        self.reads.push_back((token.0, self.load_blocks(extents), false));
+        let blocks = self.load_blocks(extents);
+        self.reads.push_back((token, ReadResult::Blocks { blocks, corrupt_blocks: Vec::new() }));
     }
 
     fn read_checksums(&mut self, token: ReadToken, _: VolumeId, extents: &[Extent]) {
-        self.reads.push_back((token.0, self.load_blocks(extents), true));
+        self.reads.push_back((token, ReadResult::Checksums(self.load_blocks(extents).checksums)));
+    }
+
+    fn find_data(&mut self, token: ReadToken, _: VolumeId, first_block: u64) {
+        self.reads.push_back((token, ReadResult::NextData(first_block)));
     }
 
     fn poll_read(&mut self) -> Option<(ReadToken, ReadResult)> {
-        let (token, blocks, is_table_read) = self.reads.pop_front()?;
-        let result = match is_table_read {
-            true => ReadResult::Checksums(blocks.checksums),
-            false => ReadResult::Blocks { blocks, corrupt_blocks: Vec::new() },
-        };
-        Some((ReadToken(token), result))
+        self.reads.pop_front()
     }
 }

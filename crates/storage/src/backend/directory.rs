@@ -126,6 +126,10 @@ impl Directory {
                 return read_range(&*self.open_file(file, false)?, file, range.clone())
                     .map(BytesMut::freeze);
             }
+            Operation::FindData { file, offset } => {
+                let data_offset = find_data(&*self.open_file(file, false)?, offset);
+                return Ok(Bytes::copy_from_slice(&data_offset.to_le_bytes()));
+            }
             Operation::Write { file, ref segments, is_durable } => {
                 let handle = self.open_file(file, false)?;
                 let flags =
@@ -216,9 +220,15 @@ fn read_range(handle: &File, file: FileId, range: Range<u64>) -> io::Result<Byte
 }
 
 pub fn is_hole(handle: &File, range: &Range<u64>) -> bool {
-    match rustix::fs::seek(handle, SeekFrom::Data(range.start)) {
-        Ok(data_offset) => data_offset >= range.end,
-        Err(error) => error == Errno::NXIO,
+    find_data(handle, range.start) >= range.end
+}
+
+/// Returns the first offset from `offset` on that may not be in a hole, or `u64::MAX`.
+fn find_data(handle: &File, offset: u64) -> u64 {
+    match rustix::fs::seek(handle, SeekFrom::Data(offset)) {
+        Ok(data_offset) => data_offset,
+        Err(Errno::NXIO) => u64::MAX,
+        Err(_) => offset,
     }
 }
 

@@ -267,6 +267,15 @@ impl Engine {
             self.block_hashers.entry(volume).or_insert_with(build_hasher).clone()
         });
         let (read, operations) = PendingRead::new(state, extents, hasher);
+        self.submit_read(token, read, operations);
+    }
+
+    fn submit_read(
+        &mut self,
+        token: ReadToken,
+        read: PendingRead,
+        operations: Vec<(ReadPart, Operation)>,
+    ) {
         if read.is_complete() {
             return self.completed_reads.push_back((token, read.into_result()));
         }
@@ -394,6 +403,12 @@ impl Store for Engine {
 
     fn read_checksums(&mut self, token: ReadToken, volume: VolumeId, extents: &[Extent]) {
         self.begin_read(token, volume, extents, false);
+    }
+
+    fn find_data(&mut self, token: ReadToken, volume: VolumeId, first_block: u64) {
+        let (read, operations) =
+            PendingRead::new_search(&self.replicas.states[&volume], first_block);
+        self.submit_read(token, read, operations);
     }
 
     fn poll_read(&mut self) -> Option<(ReadToken, ReadResult)> {

@@ -44,6 +44,11 @@ impl FileContent {
         data.into()
     }
 
+    pub fn find_data(&self, offset: u64) -> u64 {
+        let first_page = self.pages.range(offset / PAGE..).next();
+        first_page.map_or(u64::MAX, |(index, _)| offset.max(index * PAGE))
+    }
+
     pub fn is_allocated(&self, range: Range<u64>) -> bool {
         (range.start / PAGE..range.end.div_ceil(PAGE)).all(|index| self.pages.contains_key(&index))
     }

@@ -282,6 +282,10 @@ impl Disk for SimulatedDisk {
             Operation::Read { file, range } => {
                 return Ok(self.get_file(file)?.visible.read_range(range));
             }
+            Operation::FindData { file, offset } => {
+                let data_offset = self.get_file(file)?.visible.find_data(offset);
+                return Ok(Bytes::copy_from_slice(&data_offset.to_le_bytes()));
+            }
             Operation::Write { file, segments, is_durable } => {
                 self.write_segments(file, segments, is_durable)?;
             }

@@ -104,6 +104,10 @@ impl ModelReplica {
                 corrupt_blocks.is_empty() && *blocks == expected
             }
             ReadResult::Checksums(checksums) => *checksums == expected.checksums,
+            ReadResult::NextData(block) => {
+                *block <= self.replica.volume.get_block_count()
+                    && self.blocks.range(extents[0].first_block..*block).next().is_none()
+            }
         }
     }
 }
@@ -201,9 +205,10 @@ impl<D: Disk> TestStore<D> {
     pub fn start_read(&mut self, volume: VolumeId, extents: Vec<Extent>) {
         let token = ReadToken(self.next_token);
         self.next_token += 1;
-        match self.random.bool() {
-            true => self.engine.read_blocks(token, volume, &extents),
-            false => self.engine.read_checksums(token, volume, &extents),
+        match (self.random.u8(0..5), extents.first()) {
+            (0, Some(first)) => self.engine.find_data(token, volume, first.first_block),
+            (1 | 2, _) => self.engine.read_checksums(token, volume, &extents),
+            _ => self.engine.read_blocks(token, volume, &extents),
         }
         self.reads.insert(token, (self.get_state()[&volume].clone(), extents));
     }
