@@ -2,7 +2,7 @@
 
 use super::{
     Coordinator,
-    session::{OpenSession, Role, Session},
+    session::{OpenSession, Role, Session, SessionState},
     takeover::Proof,
 };
 use crate::{
@@ -10,6 +10,9 @@ use crate::{
     message::NodeError,
     record::{Availability, OwnerReport, ReplicaReport, ReplicaState},
 };
+
+/// A takeover that cannot succeed without a silent node waits this many more `takeover_timeout`s.
+const REQUIRED_ANSWER_TIMEOUT_COUNT: u32 = 9;
 
 impl Coordinator {
     pub fn get_availability(&self) -> Availability {
@@ -25,6 +28,8 @@ impl Coordinator {
         let is_readable = |session: &Session| self.get_reader(session).is_some();
         if self.count_writable_followers() >= record.min_write_replicas {
             if self.owns_head() { Availability::Writable } else { Availability::Starting }
+        } else if self.is_awaiting_first_answers() {
+            Availability::Starting
         } else if self.sessions.iter().any(is_readable) {
             Availability::ReadOnly
         } else {
@@ -37,6 +42,18 @@ impl Coordinator {
                 waiting_for: absent.map(|session| session.node.clone()).collect(),
             }
         }
+    }
+
+    /// Returns whether a node has neither answered this takeover nor failed. When thousands of
+    /// volumes are attached at once, connections to healthy nodes exceed `takeover_timeout`.
+    fn is_awaiting_first_answers(&self) -> bool {
+        let extension = self.config.takeover_timeout * REQUIRED_ANSWER_TIMEOUT_COUNT;
+        !self.owns_head()
+            && self.sessions.iter().any(|session| {
+                session.failure.is_none()
+                    && matches!(session.state, SessionState::Opening { deadline }
+                        if self.now < deadline + extension)
+            })
     }
 
     /// Describes the state in which the entry being committed, if any, is the head.
