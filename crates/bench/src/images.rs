@@ -1,11 +1,15 @@
-//! Compares raw images without reading the ranges that are holes in both.
+//! Compares and checksums raw images without reading their holes.
 
 use std::{fs::File, io, os::unix::fs::FileExt, path::Path};
 
 use rustix::{
-    fs::{SeekFrom, seek},
+    fs::{Advice, SeekFrom, fadvise, seek},
     io::Errno,
 };
+
+use twox_hash::XxHash3_128;
+
+use crate::verifier::BLOCK_BYTES;
 
 const CHUNK_BYTES: u64 = 64 << 10;
 
@@ -32,6 +36,28 @@ pub fn find_first_difference(paths: [&Path; 2], size_bytes: u64) -> io::Result<O
     }
 }
 
+/// Returns a checksum of the first `size_bytes` bytes, in which a hole equals written zeros.
+pub fn compute_checksum(path: &Path, size_bytes: u64) -> io::Result<u64> {
+    let file = File::open(path)?;
+    // Readahead would fill the page cache with the holes' zeros.
+    fadvise(&file, 0, None, Advice::Random)?;
+    let (mut buffer, mut checksum) = (Vec::new(), 0);
+    let mut offset_bytes = find_data(&file, 0)?;
+    while offset_bytes < size_bytes {
+        offset_bytes -= offset_bytes % BLOCK_BYTES;
+        buffer.resize(CHUNK_BYTES.min(size_bytes - offset_bytes) as usize, 0);
+        file.read_exact_at(&mut buffer, offset_bytes)?;
+        for block in buffer.chunks(BLOCK_BYTES as usize) {
+            if block.iter().any(|&byte| byte != 0) {
+                checksum = XxHash3_128::oneshot_with_seed(checksum ^ offset_bytes, block) as u64;
+            }
+            offset_bytes += block.len() as u64;
+        }
+        offset_bytes = find_data(&file, offset_bytes)?;
+    }
+    Ok(checksum)
+}
+
 fn find_data(file: &File, offset_bytes: u64) -> io::Result<u64> {
     match seek(file, SeekFrom::Data(offset_bytes)) {
         Err(Errno::NXIO) => Ok(u64::MAX),
@@ -52,7 +78,10 @@ mod tests {
         files.iter().for_each(|file| file.as_file().set_len(size_bytes).unwrap());
         files[0].as_file().write_all_at(&[0; 4096], 1 << 30).unwrap();
         assert_eq!(compare(), None);
+        let compute = |index: usize| compute_checksum(files[index].path(), size_bytes).unwrap();
+        assert_eq!(compute(0), compute(1));
         files[1].as_file().write_all_at(&[1], size_bytes - 1).unwrap();
         assert_eq!(compare(), Some(size_bytes - 1));
+        assert_ne!(compute(0), compute(1));
     }
 }

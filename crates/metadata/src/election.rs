@@ -14,6 +14,7 @@ use tokio::{sync::watch, time::sleep};
 use crate::{Client, ControllerRegistration, Error, Registration};
 
 const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(30);
+const LEADERSHIP_POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// History is kept for this many maintenance intervals.
 const RETAINED_INTERVAL_COUNT: usize = 2;
 
@@ -72,12 +73,13 @@ async fn follow_election(client: &Client, leader: &watch::Sender<Option<Controll
 async fn maintain_etcd(client: &Client, is_leader: impl Fn() -> bool) {
     let mut revisions = VecDeque::new();
     loop {
-        sleep(MAINTENANCE_INTERVAL).await;
-        if is_leader()
-            && let Err(error) = run_maintenance(client, &mut revisions).await
-        {
+        while !is_leader() {
+            sleep(LEADERSHIP_POLL_INTERVAL).await;
+        }
+        if let Err(error) = run_maintenance(client, &mut revisions).await {
             tracing::warn!(%error, "cannot compact etcd");
         }
+        sleep(MAINTENANCE_INTERVAL).await;
     }
 }
 

@@ -182,7 +182,12 @@ impl<T: Registered> Registrar<T> {
             && holder.is_some_and(|holder| holder.value == value);
         let mut needs_write = !is_current;
         let stream = &self.client.watch_stream;
-        let mut changes = stream.subscribe_to_range(key.clone(), String::new(), read_revision);
+        let mut changes = stream.subscribe_to_range(
+            key.clone(),
+            String::new(),
+            read_revision,
+            Priority::Background,
+        );
         let mut next_renewal = Instant::now() + add_jitter(KEEP_ALIVE_INTERVAL / 2);
         loop {
             if needs_write {

@@ -13,6 +13,7 @@ use crate::{
     etcd::{
         add_jitter,
         messages::{WatchEvent, get_prefix_end},
+        transport::Priority,
     },
 };
 
@@ -99,7 +100,8 @@ impl Client {
         sender: mpsc::Sender<Option<Stored<T>>>,
     ) -> Result<(), Error> {
         let (current, revision) = self.read_key(&key).await?;
-        let mut changes = self.watch_stream.subscribe_to_range(key, String::new(), revision);
+        let mut changes =
+            self.watch_stream.subscribe_to_range(key, String::new(), revision, Priority::Urgent);
         let _ = sender.send(current.as_ref().map(decode_value).transpose()?).await;
         while let Some(events) = changes.recv().await {
             for WatchEvent { is_deletion, kv } in events {
@@ -118,8 +120,12 @@ impl Client {
     ) -> Result<(), Error> {
         let (pairs, revision) = self.list_prefix(&listed_prefix, false).await?;
         let range_end = get_prefix_end(&watched_prefix);
-        let mut responses =
-            self.watch_stream.subscribe_to_range(watched_prefix, range_end, revision);
+        let mut responses = self.watch_stream.subscribe_to_range(
+            watched_prefix,
+            range_end,
+            revision,
+            Priority::Urgent,
+        );
         let puts = pairs.into_iter().map(|kv| EncodedChange(WatchEvent { is_deletion: false, kv }));
         let _ =
             sender.send(StoreUpdate { is_snapshot: true, revision, changes: puts.collect() }).await;

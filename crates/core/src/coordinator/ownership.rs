@@ -151,7 +151,7 @@ impl Coordinator {
                 self.phase = Phase::Owning;
                 let deadline = self.now + self.config.takeover_timeout;
                 self.proof = Proof::Collecting { deadline };
-                self.record_access.next_floor_time = self.now + self.config.floor_interval;
+                self.schedule_floor();
             }
             Phase::Acquiring
                 if theirs.epoch == ours.epoch
@@ -242,6 +242,14 @@ impl Coordinator {
         self.phase = Phase::Releasing { floor, report: self.build_report(), reason };
     }
 
+    /// A process's volumes share its clock. Rounding to a tenth of the interval makes their floors
+    /// due in groups, each of which is one etcd transaction and too small to delay an ejection.
+    fn schedule_floor(&mut self) {
+        let step = (self.config.floor_interval / 10).max(Duration::from_nanos(1));
+        let excess = Duration::from_nanos((self.now.as_nanos() % step.as_nanos()) as u64);
+        self.record_access.next_floor_time = self.now - excess + self.config.floor_interval;
+    }
+
     /// Only the owner that committed the head knows what was acknowledged in it.
     fn compute_floor(&self, is_sealed: bool) -> Floor {
         let record = &self.stored.record;
@@ -276,6 +284,7 @@ impl Coordinator {
         if self.phase == Phase::Closed {
             return;
         }
+        self.poll_deadline(self.record_access.next_floor_time);
         let mut record = self.build_record();
         self.record_access.is_write_needed = record != self.stored.record;
         let access = &self.record_access;
@@ -291,7 +300,7 @@ impl Coordinator {
         }
         if self.is_serving() {
             record.floor = self.compute_floor(false);
-            self.record_access.next_floor_time = self.now + self.config.floor_interval;
+            self.schedule_floor();
         }
         if let Some(change) = &mut self.change {
             change.is_commit_sent |= record.head.as_ref() == Some(&change.entry);

@@ -17,16 +17,18 @@ use super::{
     messages::{
         WATCH_PATH, WatchCancelRequest, WatchCreateRequest, WatchEvent, WatchRequest, WatchResponse,
     },
-    transport::{Transport, require_leader},
+    transport::{Priority, Transport, require_leader},
 };
 
-/// A stream is probed after this much silence, and fails after as much again.
+/// A stream with an urgent subscription is probed after this much silence, and fails after as much
+/// again. Others rely on the connection's pings: probes from every node would double etcd's load.
 const PROBE_INTERVAL: Duration = Duration::from_millis(2500);
 const MAX_QUEUED_RESPONSES: usize = 4096;
 
 struct Subscription {
     request: WatchCreateRequest,
     sender: mpsc::Sender<Vec<WatchEvent>>,
+    priority: Priority,
 }
 
 pub struct WatchStream {
@@ -54,11 +56,12 @@ impl WatchStream {
         key: String,
         range_end: String,
         revision: i64,
+        priority: Priority,
     ) -> mpsc::Receiver<Vec<WatchEvent>> {
         let (sender, receiver) = mpsc::channel(MAX_QUEUED_RESPONSES);
         let request =
             WatchCreateRequest { key, range_end, start_revision: revision + 1, watch_id: 0 };
-        let _ = self.subscriptions.send(Subscription { request, sender });
+        let _ = self.subscriptions.send(Subscription { request, sender, priority });
         receiver
     }
 }
@@ -69,6 +72,7 @@ struct Subscribers {
     requests: mpsc::UnboundedSender<WatchRequest>,
     senders: HashMap<i64, mpsc::Sender<Vec<WatchEvent>>>,
     last_watch_id: i64,
+    is_probed: bool,
 }
 
 impl Subscribers {
@@ -77,7 +81,8 @@ impl Subscribers {
         let _ = self.requests.send(request);
     }
 
-    fn add_subscription(&mut self, Subscription { mut request, sender }: Subscription) {
+    fn add_subscription(&mut self, Subscription { mut request, sender, priority }: Subscription) {
+        self.is_probed |= matches!(priority, Priority::Urgent);
         let closed = self.senders.iter().filter(|(_, sender)| sender.is_closed());
         for watch_id in closed.map(|(watch_id, _)| *watch_id).collect::<Vec<_>>() {
             self.cancel_subscription(watch_id);
@@ -109,7 +114,8 @@ async fn run_stream(
     subscriptions: &mut mpsc::UnboundedReceiver<Subscription>,
 ) -> Result<(), Status> {
     let (requests, request_receiver) = mpsc::unbounded_channel();
-    let mut subscribers = Subscribers { requests, senders: HashMap::new(), last_watch_id: 0 };
+    let mut subscribers =
+        Subscribers { requests, senders: HashMap::new(), last_watch_id: 0, is_probed: false };
     subscribers.add_subscription(first);
     let mut regressions = transport.subscribe_to_regressions();
     let open = async {
@@ -137,7 +143,7 @@ async fn run_stream(
                 subscribers.handle_response(response);
                 (deadline, is_probing) = (Instant::now() + PROBE_INTERVAL, false);
             }
-            () = sleep_until(deadline) => {
+            () = sleep_until(deadline), if subscribers.is_probed => {
                 if is_probing {
                     return Err(silent());
                 }

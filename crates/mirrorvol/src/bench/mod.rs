@@ -4,10 +4,11 @@ mod output;
 mod rack_outage;
 mod workload;
 
-use std::{fs, path::PathBuf, time::Duration};
+use std::{fs, io::Write, path::PathBuf, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use mirrorvol_bench::{
+    images::compute_checksum,
     load::{LoadRun, Target},
     report::{FORMAT_VERSION, Report},
     verifier::InitialContent,
@@ -34,6 +35,14 @@ enum Command {
     RackOutage(Box<rack_outage::Options>),
     /// Merge saved reports, and summarize any time window
     Report(ReportOptions),
+    /// Print a checksum of each sparse raw image, to compare replicas on different machines
+    ChecksumImages {
+        /// The volume's size. The rest of a file is ignored
+        #[arg(long, value_parser = crate::cli::parse_size)]
+        size: u64,
+        #[arg(required = true)]
+        files: Vec<PathBuf>,
+    },
 }
 
 #[derive(clap::Args)]
@@ -85,6 +94,11 @@ pub async fn run_command(options: Options, is_json: bool) -> Result<()> {
         None => run_load(options.load, is_json).await,
         Some(Command::RackOutage(options)) => rack_outage::run_command(*options, is_json).await,
         Some(Command::Report(options)) => merge_reports(&options, is_json),
+        Some(Command::ChecksumImages { size, files }) => files.iter().try_for_each(|path| {
+            let checksum = compute_checksum(path, size)
+                .with_context(|| format!("cannot read {size} bytes of {}", path.display()))?;
+            Ok(writeln!(std::io::stdout(), "{checksum:016x} {}", path.display())?)
+        }),
     }
 }
 

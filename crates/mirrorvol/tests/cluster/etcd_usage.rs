@@ -1,0 +1,110 @@
+//! The metadata client against a real etcd: batches, pages, compaction and watches.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use futures_util::future::join_all;
+use mirrorvol_core::id::Name;
+use mirrorvol_metadata::{
+    Client, Entry, Event, EventLevel, MAX_EVENTS_PER_SUBJECT, Stored, WriteOutcome,
+};
+use mirrorvol_wire::Credentials;
+use serde::{Deserialize, Serialize};
+
+use crate::harness::{Disk, MIB, TestCluster, Topology, VolumeState, wait_until};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+struct TestEntry {
+    name: Name,
+}
+
+impl Entry for TestEntry {
+    const TABLE: &str = "test-entries";
+
+    fn get_name(&self) -> &Name {
+        &self.name
+    }
+}
+
+/// Must be called in a runtime.
+fn connect_client(cluster: &TestCluster) -> Client {
+    let members = cluster.select_processes("etcd").into_iter();
+    let addresses = members.map(|member| cluster.read_manifest_field(&member.name, "address"));
+    let endpoints: Vec<_> = addresses.map(|address| format!("https://{address}")).collect();
+    let credentials = Credentials::load(&cluster.get_credentials_dir("operator/admin")).unwrap();
+    Client::new(&endpoints, &credentials).unwrap()
+}
+
+/// Creates the entries concurrently, and returns the revisions of their transactions.
+async fn create_entries(client: &Client, indexes: std::ops::Range<usize>) -> BTreeSet<i64> {
+    let creations = indexes.map(async |index| {
+        let entry = TestEntry { name: format!("entry-{index}").parse().unwrap() };
+        match client.create_entry(&entry).await.unwrap() {
+            WriteOutcome::Written { revision } => revision,
+            conflict => panic!("{conflict:?}"),
+        }
+    });
+    join_all(creations).await.into_iter().collect()
+}
+
+#[test]
+fn concurrent_writes_share_transactions_and_a_listing_spans_pages() {
+    const ENTRY_COUNT: usize = 2500;
+    let cluster = TestCluster::start(Topology::default());
+    Disk::block_on(async {
+        let client = connect_client(&cluster);
+        let transaction_count = create_entries(&client, 0..ENTRY_COUNT).await.len();
+        assert!(transaction_count < ENTRY_COUNT / 10, "{transaction_count} transactions");
+        assert_eq!(client.list_entries::<TestEntry>().await.unwrap().len(), ENTRY_COUNT);
+    });
+}
+
+#[test]
+fn watch_misses_nothing_while_each_member_fails_and_the_history_is_compacted() {
+    let cluster = TestCluster::start(Topology { etcd_members: 3, ..Topology::default() });
+    let (client, mut watch) = Disk::block_on(async {
+        let client = connect_client(&cluster);
+        (client.clone(), client.watch_entries::<TestEntry>())
+    });
+    let mut table: BTreeMap<Name, Stored<TestEntry>> = BTreeMap::new();
+    for index in 0..3 {
+        let member = format!("etcd-{index}");
+        cluster.pause(&[&member]);
+        wait_until("etcd has a leader", || Disk::block_on(client.get_revision()));
+        Disk::block_on(async {
+            let revisions = create_entries(&client, index * 10..index * 10 + 10).await;
+            client.compact_history(*revisions.last().unwrap()).await.unwrap();
+            while table.len() < index * 10 + 10 {
+                watch.recv().await.unwrap().apply_to_table(&mut table);
+            }
+        });
+        cluster.resume(&[&member]);
+    }
+    // The daemons' watches have been through the same.
+    cluster.wait_for_cluster("has all nodes", |it| it.racks.iter().all(|it| it.up_node_count == 1));
+    cluster.create_volume("vm", MIB);
+    cluster.kill(&["node-0-0"]);
+    cluster.wait_for_state("vm", VolumeState::Degraded);
+}
+
+#[test]
+fn elected_controller_compacts_the_history_and_trims_the_events() {
+    let cluster = TestCluster::start(Topology::default());
+    let volume: Name = "vm".parse().unwrap();
+    let client = Disk::block_on(async { connect_client(&cluster) });
+    for index in 0..MAX_EVENTS_PER_SUBJECT + 20 {
+        let event = Event::new(EventLevel::Info, volume.clone(), index.to_string());
+        let event = Event { volume: Some(volume.clone()), ..event };
+        Disk::block_on(client.store_event(&event)).unwrap();
+    }
+    wait_until("only the newest events remain", || {
+        let events = Disk::block_on(client.list_events(Some(&volume), usize::MAX)).unwrap();
+        let actual = (events.len(), events[0].message.clone());
+        if actual == (MAX_EVENTS_PER_SUBJECT, "20".into()) { Ok(()) } else { Err(actual) }
+    });
+    wait_until("etcd is compacted", || {
+        match cluster.get_process("etcd-0").read_metric("etcd_debugging_mvcc_compact_revision") {
+            Ok(1..) => Ok(()),
+            other => Err(other),
+        }
+    });
+}

@@ -1,0 +1,120 @@
+//! Drains, rebalancing and maintenance never lower redundancy, whichever controller finishes them.
+
+use crate::{
+    fleet::{SLOW_RESYNC, VOLUME, list_nodes},
+    harness::{MIB, ReplicaState, TestCluster, Topology, wait_until},
+};
+
+const TWO_PER_RACK: Topology =
+    Topology { racks: 3, nodes_per_rack: 2, gateways: 1, etcd_members: 1 };
+/// Only the move changes the members, however slow the machine is.
+const NO_EJECTION: &str = "gateway.eject_timeout=1min";
+
+/// Asserts that no generation of `volume` has had fewer than three members.
+#[track_caller]
+fn assert_redundancy_was_kept(cluster: &TestCluster, volume: &str) {
+    let log = std::fs::read_to_string(&cluster.get_process("gateway-0").log_file).unwrap();
+    let lines = log.lines().filter(|line| line.contains(&format!("volume={volume} ")));
+    let member_lists = lines.filter_map(|line| line.split_once("; members ")?.1.split_once(';'));
+    let counts: Vec<_> = member_lists.map(|(members, _)| members.split(',').count()).collect();
+    let first_full_index = counts.iter().position(|&count| count == 3).unwrap();
+    assert!(counts[first_full_index..].iter().all(|&count| count >= 3), "{volume}: {counts:?}");
+}
+
+#[test]
+fn drain_moves_attached_and_detached_volumes_and_frees_the_node() {
+    let cluster = TestCluster::start_with_settings(TWO_PER_RACK, &[NO_EJECTION]);
+    cluster.stop(&["node-0-1"]);
+    cluster.create_filled_volume(4 * MIB);
+    cluster.create_volume("attached", 16 * MIB);
+    let load = cluster.start_load(&["attached"]);
+    cluster.wait_for_three_replicas("attached", &[]);
+    cluster.assert_refused(&["node", "drain", "node-0-0", "--wait"], "has no other node");
+
+    cluster.start_processes(&["node-0-1"]);
+    cluster.run(&["node", "drain", "node-0-0", "--wait"]);
+    for volume in [VOLUME, "attached"] {
+        assert!(list_nodes(&cluster.get_status(volume)).contains(&"node-0-1".into()));
+    }
+    cluster.wait_until_images_are_deleted("node-0-0");
+    load.finish();
+    assert_redundancy_was_kept(&cluster, "attached");
+    cluster.verify_volume();
+}
+
+#[test]
+fn added_nodes_receive_an_even_share_under_load() {
+    let settings = [NO_EJECTION, "controller.policy.rebalance_delay=1s"];
+    let cluster = TestCluster::start_with_settings(TWO_PER_RACK, &settings);
+    let added_nodes = ["node-0-1", "node-1-1", "node-2-1"];
+    let volumes = ["vm-0", "vm-1", "vm-2", "vm-3"];
+    cluster.stop(&added_nodes);
+    cluster.create_volumes(&volumes, 16 * MIB).unwrap();
+    let load = cluster.start_load(&volumes);
+    cluster.start_processes(&added_nodes);
+    wait_until("each node holds two replicas", || {
+        let nodes = cluster.list_node_statuses();
+        let is_even = nodes.iter().all(|it| (it.replica_count, it.in_sync_replica_count) == (2, 2));
+        if is_even { Ok(()) } else { Err(nodes) }
+    });
+    load.finish();
+    volumes.iter().for_each(|volume| assert_redundancy_was_kept(&cluster, volume));
+    cluster.assert_images_converge(&volumes);
+}
+
+#[test]
+fn maintenance_says_whether_a_rack_is_safe_to_stop() {
+    let cluster = TestCluster::start(Topology::default());
+    cluster.create_filled_volume(MIB);
+    cluster.run(&["node", "maintenance", "start", "rack-0"]);
+    cluster.stop(&["rack-0"]);
+    cluster.wait_for_replica_state(VOLUME, "node-0-0", ReplicaState::Offline);
+    cluster.assert_refused(&["node", "maintenance", "check", "rack-1"], "too few replicas");
+
+    cluster.start_processes(&["rack-0"]);
+    cluster.run(&["node", "maintenance", "end", "rack-0"]);
+    cluster.run(&["node", "maintenance", "start", "rack-1", "--wait"]);
+    cluster.stop(&["rack-1"]);
+    let disk = cluster.attach(VOLUME);
+    disk.write(0..MIB);
+    disk.verify_writes();
+}
+
+/// Drains a node of a detached volume, so that the elected controller also owns the volume, and
+/// calls `interrupt` with that controller's name during the copy. Returns the name.
+fn interrupt_move(interrupt: impl FnOnce(&TestCluster, &str)) -> (TestCluster, String) {
+    let options = ["--controllers", "2", "--set", SLOW_RESYNC];
+    let cluster = TestCluster::start_with_options(TWO_PER_RACK, &options);
+    let drained_node = &cluster.create_filled_volume(8 * MIB)[0];
+    let status = cluster.wait_for_cluster("is led", |status| status.elected_controller.is_some());
+    let leader = status.elected_controller.unwrap().to_string();
+    cluster.run(&["node", "drain", drained_node]);
+    cluster.wait_for_copy();
+    interrupt(&cluster, &leader);
+    cluster.wait_for_three_replicas(VOLUME, &[drained_node]);
+    cluster.wait_until_images_are_deleted(drained_node);
+    let status = cluster.wait_for_cluster("has one controller", |it| it.controllers.len() == 1);
+    assert_ne!(status.elected_controller.unwrap().as_str(), leader);
+    (cluster, leader)
+}
+
+#[test]
+fn move_is_finished_by_the_successor_of_a_killed_controller() {
+    let (cluster, _) = interrupt_move(|cluster, leader| cluster.kill(&[leader]));
+    cluster.verify_volume();
+}
+
+#[test]
+fn paused_controller_that_resumes_after_its_move_changes_nothing() {
+    let (cluster, former_leader) = interrupt_move(|cluster, leader| cluster.pause(&[leader]));
+    let expected_nodes = list_nodes(&cluster.get_status(VOLUME));
+    let disk = cluster.attach(VOLUME);
+    disk.write(0..MIB);
+    cluster.resume(&[&former_leader]);
+    let status = cluster.wait_for_cluster("has both controllers", |it| it.controllers.len() == 2);
+    assert_ne!(status.elected_controller.unwrap().as_str(), former_leader);
+    disk.write(MIB..2 * MIB);
+    assert_eq!(list_nodes(&cluster.get_status(VOLUME)), expected_nodes);
+    cluster.detach(VOLUME, disk);
+    cluster.verify_volume();
+}
