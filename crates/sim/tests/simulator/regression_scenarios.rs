@@ -209,3 +209,18 @@ fn write_in_the_old_generation_drops_an_abandoned_entry() {
     assert_eq!(script.get_record().get_head_id(), head_id);
     assert_eq!([B, C].map(|node| script.get_summary(node).prepared.clone()), [None, None]);
 }
+
+#[test]
+fn takeover_does_not_report_slow_nodes_as_unavailable() {
+    let mut script = Script::start(1);
+    let stamp = script.write_block(BLOCKS[0]);
+    script.release_writer();
+    script.hold_messages(|channel, message| {
+        get_owner_request(channel, message, &[A, B, C]).is_some()
+    });
+    script.attach_writer();
+    script.run_for(2 * SECOND);
+    assert_eq!(script.get_record().report.availability, Availability::Starting);
+    script.release_messages();
+    assert_eq!(script.read_block(BLOCKS[0]), Some(stamp));
+}
