@@ -215,8 +215,12 @@ impl<T: Registered> Registrar<T> {
                 events = changes.recv() => match events {
                     Some(events) if events.iter().all(|e| e.kv.mod_revision <= revision) => {}
                     Some(_) => return Ok(()),
+                    // An election ends every process's watch at once. Renewals are spread evenly.
                     None => {
-                        sleep(add_jitter(RETRY_DELAY)).await;
+                        tokio::select! {
+                            () = sleep_until(next_renewal) => {}
+                            _ = self.value.changed() => {}
+                        }
                         return Ok(());
                     }
                 },

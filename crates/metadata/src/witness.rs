@@ -28,6 +28,8 @@ use crate::{
 const FILE_NAME: &str = "etcd-witness.json";
 const FORMAT_VERSION: u32 = 1;
 const ADVANCE_INTERVAL: Duration = Duration::from_secs(60);
+/// Applies while etcd does not answer, when every node's advance becomes due sooner or later.
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(10);
 /// Merges the requests that a burst of new replicas causes.
 const MIN_ADVANCE_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -94,6 +96,7 @@ struct VerifiedCounter {
 
 impl SharedState {
     async fn run_advances(self: Arc<Self>) {
+        let mut retry_delay = Duration::ZERO;
         loop {
             let result = self.advance_counter().await;
             sleep(add_jitter(MIN_ADVANCE_INTERVAL)).await;
@@ -103,8 +106,12 @@ impl SharedState {
                     tracing::warn!(%error);
                     ADVANCE_INTERVAL
                 }
+                Err(Error::Unavailable(_)) => {
+                    (2 * retry_delay).clamp(MIN_ADVANCE_INTERVAL, MAX_RETRY_DELAY)
+                }
                 Err(_) => MIN_ADVANCE_INTERVAL,
             };
+            retry_delay = if interval == ADVANCE_INTERVAL { Duration::ZERO } else { interval };
             let _ = timeout(add_jitter(interval), self.advance_request.notified()).await;
         }
     }

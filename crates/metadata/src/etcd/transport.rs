@@ -2,7 +2,7 @@
 //!
 //! A member that is frozen or cut off gives no error, and a follower silently drops a proposal that
 //! it forwarded to a dead leader. So a call that has no answer yet is repeated on the next member at
-//! a fixed interval, while the earlier attempts stay open. The first answer wins, and its member is
+//! intervals, while the earlier attempts stay open. The first answer wins, and its member is
 //! preferred from then on. Every request must be safe to execute more than once.
 
 use std::{
@@ -10,7 +10,7 @@ use std::{
     io,
     sync::{
         Arc,
-        atomic::{AtomicI64, AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicI64, AtomicU64, AtomicUsize, Ordering::Relaxed},
     },
     time::Duration,
 };
@@ -57,10 +57,17 @@ pub enum Priority {
 }
 
 impl Priority {
-    fn get_repeat_interval(self, elapsed: Duration) -> Duration {
-        // An election ends within 2 s. A longer delay means overload or the loss of quorum.
-        let is_frequent = matches!(self, Self::Urgent) && elapsed < Duration::from_secs(2);
-        Duration::from_millis(if is_frequent { 100 } else { 700 })
+    /// `mean_latency` is that of recent calls. Repeating a call that is merely as slow as those
+    /// would multiply the load of an overloaded etcd (journal/etcd-load.md).
+    fn get_repeat_interval(self, elapsed: Duration, mean_latency: Duration) -> Duration {
+        let (shortest, longest) = (Duration::from_millis(100), Duration::from_millis(700));
+        match self {
+            // An election ends within 2 s. A longer delay means overload or the loss of quorum.
+            Self::Urgent if elapsed >= Duration::from_secs(2) => longest,
+            Self::Urgent => (2 * mean_latency).clamp(shortest, longest),
+            // Two repetitions of a keep-alive still fit into its lease.
+            Self::Background => Duration::from_millis(fastrand::u64(1200..1800)),
+        }
     }
 }
 
@@ -104,6 +111,8 @@ struct Member {
 pub struct Transport {
     members: Vec<Member>,
     preferred_index: AtomicUsize,
+    /// A moving average over the attempts that were answered.
+    mean_latency_micros: AtomicU64,
     /// The highest revision in any response. etcd reports only committed revisions.
     highest_revision: AtomicI64,
     /// Describes the latest decrease of etcd's revision.
@@ -125,6 +134,7 @@ impl Transport {
         Ok(Self {
             members: members.collect::<Result<_, _>>()?,
             preferred_index: fastrand::usize(..endpoints.len()).into(),
+            mean_latency_micros: 0.into(),
             highest_revision: 0.into(),
             regression: watch::Sender::new(None),
             metrics: Metrics::default(),
@@ -168,17 +178,19 @@ impl Transport {
             if now >= next_attempt {
                 let index = (first_index + attempt_count) % self.members.len();
                 let request = request.clone();
-                attempts.push(async move { (index, self.send_request(index, request).await) });
+                attempts.push(async move { (index, now, self.send_request(index, request).await) });
                 attempt_count += 1;
-                next_attempt = now + priority.get_repeat_interval(now - start);
+                let mean_latency = Duration::from_micros(self.mean_latency_micros.load(Relaxed));
+                next_attempt = now + priority.get_repeat_interval(now - start, mean_latency);
             }
-            let (index, result) = tokio::select! {
+            let (index, attempt_start, result) = tokio::select! {
                 biased;
                 Some(finished) = attempts.next() => finished,
                 () = sleep_until(next_attempt.min(start + CALL_TIMEOUT)) => continue,
             };
             match result {
                 Ok(response) => {
+                    self.record_latency(attempt_start.elapsed());
                     self.preferred_index.store(index, Relaxed);
                     self.highest_revision.fetch_max(C::get_revision(&response), Relaxed);
                     return Ok(Answer { response, is_repeated: attempt_count > 1 });
@@ -186,12 +198,20 @@ impl Transport {
                 Err(status) => {
                     classify_status(&status)?;
                     cause = format!("{}: {}", self.members[index].endpoint, get_cause(&status));
-                    if attempt_count % self.members.len() != 0 {
+                    // During an election every member refuses, and trying each at once would
+                    // connect the whole fleet to all of them.
+                    let is_refused = status.source().is_none();
+                    if !is_refused && attempt_count % self.members.len() != 0 {
                         next_attempt = now;
                     }
                 }
             }
         }
+    }
+
+    fn record_latency(&self, latency: Duration) {
+        let mean_micros = self.mean_latency_micros.load(Relaxed);
+        self.mean_latency_micros.store((3 * mean_micros + latency.as_micros() as u64) / 4, Relaxed);
     }
 
     async fn send_request<C: Call>(&self, index: usize, request: C) -> Result<C::Response, Status> {

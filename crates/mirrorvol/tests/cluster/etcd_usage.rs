@@ -1,6 +1,9 @@
 //! The metadata client against a real etcd: batches, pages, compaction and watches.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Instant,
+};
 
 use futures_util::future::join_all;
 use mirrorvol_core::id::Name;
@@ -107,4 +110,26 @@ fn elected_controller_compacts_the_history_and_trims_the_events() {
             other => Err(other),
         }
     });
+}
+
+/// A slow machine can only lower the rate.
+#[test]
+fn node_does_not_flood_a_member_that_has_no_quorum() {
+    let cluster = TestCluster::start(Topology { etcd_members: 3, ..Topology::default() });
+    let read_metric = |name| cluster.get_process("node-0-0").read_metric(name).unwrap();
+    let wait_for_failed_calls = |count| {
+        wait_until("calls to etcd fail", || {
+            (read_metric("mirrorvol_etcd_failed_calls_total") >= count).then_some(()).ok_or(())
+        });
+    };
+    cluster.pause(&["etcd-0", "etcd-1"]);
+    wait_for_failed_calls(1);
+    let (start_time, start_count) = (Instant::now(), read_metric("mirrorvol_etcd_requests_total"));
+    wait_for_failed_calls(3);
+    let request_count = read_metric("mirrorvol_etcd_requests_total") - start_count;
+    // Up to two calls are in progress: the keep-alive and the witness's.
+    let limit = 2 + (start_time.elapsed().as_secs_f64() * 1.7) as u64;
+    assert!(request_count <= limit, "{request_count} requests, limit {limit}");
+    cluster.resume(&["etcd-0", "etcd-1"]);
+    cluster.wait_for_cluster("has all nodes", |it| it.racks.iter().all(|it| it.up_node_count == 1));
 }

@@ -14,8 +14,6 @@ mod migration;
 mod monitoring;
 mod moves;
 mod raw_nbd;
-mod raw_nbd;
-mod rejoin;
 mod rejoin;
 mod repair;
 mod rolling_restart;

@@ -4,6 +4,7 @@
 use mirrorvol_core::{
     bitmap::REGION_BLOCKS,
     message::{OwnerReply, OwnerRequest, Reply},
+    record::Availability,
     replica::MAX_WINDOW_WRITES,
 };
 use mirrorvol_sim::{
