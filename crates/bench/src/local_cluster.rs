@@ -179,6 +179,17 @@ impl LocalCluster {
         self.run_local_command(action, &processes.map(|process| &process.name).collect::<Vec<_>>())
     }
 
+    /// Removes the data of stopped nodes. A file system that discards freed blocks takes minutes to
+    /// remove fragmented images one by one.
+    pub fn wipe_nodes(&self, selector: &str) -> Result<(), ClusterError> {
+        let nodes = self.select_processes(selector);
+        std::thread::scope(|scope| {
+            let removals: Vec<_> =
+                nodes.iter().map(|node| scope.spawn(|| node.wipe_data_dir())).collect();
+            removals.into_iter().try_for_each(|removal| removal.join().expect("a removal panicked"))
+        })
+    }
+
     pub fn query_json<T: DeserializeOwned>(&self, arguments: &[&str]) -> Result<T, ClusterError> {
         Ok(serde_json::from_str(&self.run_command(&[arguments, &["--json"]].concat())?)?)
     }

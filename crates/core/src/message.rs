@@ -100,6 +100,10 @@ pub enum OwnerRequest {
         is_urgent: bool,
     },
     BeginResync(Box<ResyncPlan>),
+    /// An urgent resync is not paced, because the volume's writes wait for it.
+    SetResyncUrgency {
+        is_urgent: bool,
+    },
     FinishResync {
         lineage: Lineage,
         acked_sequence: u64,
@@ -181,6 +185,8 @@ pub enum PeerReply {
     Bitmap {
         base: u64,
         regions: RegionSet,
+        /// The source's foreground p99 without background I/O. A restarted target has not measured one.
+        baseline_micros: u32,
     },
     /// The regions whose digests differ.
     Compared(Vec<RegionChecksums>),

@@ -3,10 +3,10 @@
 //! Invariants: `tail_position <= durable_position <= head.position`, and no write overlaps the
 //! log after `tail_position`. A batch that does not fit waits in memory for a checkpoint.
 
-use std::collections::VecDeque;
+use std::{collections::VecDeque, time::Duration};
 
 use bytes::Bytes;
-use mirrorvol_core::{block::BlockHasher, store::LogIndex};
+use mirrorvol_core::{block::BlockHasher, replica::ReplicaRecord, store::LogIndex};
 
 use crate::{
     config::StorageConfig,
@@ -16,6 +16,11 @@ use crate::{
         batch::{BatchBuilder, LogEntry},
     },
 };
+
+/// Records that no request waits for share a later commit, for at most this long and this size.
+/// Each commit flushes the device, which delays the commits of foreground writes.
+const MAX_DEFERRAL: Duration = Duration::from_millis(10);
+const MAX_DEFERRED_BYTES: u64 = 128 << 10;
 
 /// A batch that is closed but not yet durable along with all earlier ones.
 struct ClosedBatch {
@@ -31,6 +36,8 @@ pub struct LogWriter {
     hasher: BlockHasher,
     nonce: u64,
     open_batch: BatchBuilder,
+    /// When `open_batch` must be committed. `poll_commit` sets it if all entries are deferrable.
+    commit_deadline: Option<Duration>,
     closed_batches: VecDeque<ClosedBatch>,
     /// The number of `closed_batches`, from the front, that have been submitted.
     submitted_count: usize,
@@ -56,6 +63,7 @@ impl LogWriter {
             hasher,
             nonce,
             open_batch: BatchBuilder::default(),
+            commit_deadline: None,
             closed_batches: VecDeque::new(),
             submitted_count: 0,
             head,
@@ -92,6 +100,13 @@ impl LogWriter {
     pub fn append_entry(&mut self, entry: &LogEntry, data: Bytes) {
         self.open_batch.add_entry(&self.hasher, entry, data);
         self.appended_index.0 += 1;
+        let is_deferrable = matches!(
+            entry,
+            LogEntry::Record(_, ReplicaRecord::Advance { .. } | ReplicaRecord::Install { .. })
+        );
+        if !is_deferrable || self.open_batch.get_length() >= MAX_DEFERRED_BYTES {
+            self.commit_deadline = Some(Duration::ZERO);
+        }
         if self.open_batch.get_length() >= self.config.batch_bytes {
             self.close_batch();
         }
@@ -115,13 +130,21 @@ impl LogWriter {
         self.head
     }
 
+    /// Returns when `poll_commit` is due, unless a completion will make it so.
+    pub fn get_deadline(&self) -> Option<Duration> {
+        self.commit_deadline.filter(|_| self.closed_batches.is_empty())
+    }
+
     /// Returns the next write to submit, and the end position that identifies it.
-    pub fn poll_commit(&mut self) -> Option<(u64, Operation)> {
+    pub fn poll_commit(&mut self, now: Duration) -> Option<(u64, Operation)> {
         if self.submitted_count >= self.config.commit_depth {
             return None;
         }
-        if self.submitted_count == self.closed_batches.len() {
-            self.close_entries();
+        if self.submitted_count == self.closed_batches.len()
+            && !self.open_batch.is_empty()
+            && *self.commit_deadline.get_or_insert(now + MAX_DEFERRAL) <= now
+        {
+            self.close_batch();
         }
         let batch = self.closed_batches.get_mut(self.submitted_count)?;
         if batch.end_position - self.tail_position > self.config.log_bytes {
@@ -157,7 +180,7 @@ impl LogWriter {
             write: Some(Operation::Write { file: FileId::Log, segments, is_durable: true }),
             is_written: false,
         });
-        self.head = end;
+        (self.head, self.commit_deadline) = (end, None);
     }
 }
 

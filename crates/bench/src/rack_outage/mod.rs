@@ -28,6 +28,8 @@ pub const AFFECTED_GROUP: &str = "affected";
 const EJECTION_METRIC: &str = "mirrorvol_volume_events_total{kind=\"replica_ejected\"}";
 /// The length of the failure phase, and of the recovered phase.
 const TRANSITION_DURATION: Duration = Duration::from_secs(2);
+/// Nodes need this long to notice that the load has stopped.
+const IDLE_DELAY: Duration = Duration::from_secs(1);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize)]
@@ -51,6 +53,8 @@ pub struct Scenario {
     pub healthy_duration: Duration,
     pub outage_duration: Duration,
     pub resync_timeout: Duration,
+    /// Stops the load and disconnects before the rack returns.
+    pub is_resync_idle: bool,
 }
 
 #[derive(Debug, Serialize)]
@@ -127,12 +131,10 @@ impl Runner<'_> {
         }
         narrate(format!("Created {} volumes. Connecting over NBD.", targets.len()));
         let load = LoadRun::start(&targets, &scenario.load)?;
+        let verifiers = load.get_verifiers().to_vec();
         let take_changed_bytes = || -> u64 {
-            let affected = load
-                .get_verifiers()
-                .iter()
-                .zip(&targets)
-                .filter(|(_, target)| target.group == AFFECTED_GROUP);
+            let affected =
+                verifiers.iter().zip(&targets).filter(|(_, target)| target.group == AFFECTED_GROUP);
             affected.map(|(verifier, _)| verifier.lock().take_changed_bytes()).sum()
         };
         let healthy_ms = get_unix_ms();
@@ -151,6 +153,12 @@ impl Runner<'_> {
         let degraded_ms = self.begin_phase()?;
         self.sleep_for(scenario.outage_duration - transition)?;
 
+        let mut load = Some(load);
+        let early_report =
+            load.take_if(|_| scenario.is_resync_idle).map(LoadRun::stop).transpose()?;
+        if early_report.is_some() {
+            self.sleep_for(IDLE_DELAY)?;
+        }
         narrate(format!(
             "{FAILED_RACK} returns. Its replicas are classified by lineage and resynced."
         ));
@@ -176,7 +184,7 @@ impl Runner<'_> {
             count => count?,
         };
         narrate("Stopping the load, reading back every write and comparing the images.".into());
-        let report = load.stop()?;
+        let report = load.map(LoadRun::stop).transpose()?.or(early_report).expect("the load ran");
         let audit_mismatch_count = self.sum_metric("node", AUDIT_MISMATCH_METRIC)?;
         let volumes = self.wait_for_final_volumes()?;
         cluster.control_processes("stop", &["node"])?;
@@ -237,7 +245,7 @@ impl Runner<'_> {
         }
         self.cluster.control_processes("kill", &[FAILED_RACK])?;
         if self.scenario.failure == FailureKind::Wipe {
-            nodes.iter().try_for_each(|node| node.wipe_data_dir())?;
+            self.cluster.wipe_nodes(FAILED_RACK)?;
         }
         Ok(())
     }

@@ -25,6 +25,9 @@ use crate::{
 
 /// Bounds the replies that one volume can have queued on its nodes.
 const MAX_SENT_BLOCKS: u64 = 2048;
+/// A read is repeated after this fraction of the ejection timeout. The ejection of a silent replica
+/// only starts then, so a longer wait would add to the stall.
+const READ_RETRY_DIVISOR: u32 = 5;
 /// For how long reads avoid a replica after it was slow to answer one.
 const SLOW_REPLICA_DELAY: Duration = Duration::from_secs(2);
 
@@ -347,7 +350,10 @@ impl Coordinator {
 
     /// Also asks another member for each read that has waited too long. The first answer counts.
     pub(super) fn retry_slow_reads(&mut self) {
-        let Some(threshold) = self.now.checked_sub(self.get_eject_timeout()) else { return };
+        let Some(threshold) = self.now.checked_sub(self.get_eject_timeout() / READ_RETRY_DIVISOR)
+        else {
+            return;
+        };
         for (&id, read) in &mut self.reads.pending {
             if read.sent_time <= threshold && read.schedule_retry() {
                 self.reads.unsent.push_front(id);

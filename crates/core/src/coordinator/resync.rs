@@ -113,6 +113,24 @@ impl Coordinator {
                 _ => {}
             }
         }
+        self.send_urgency();
+    }
+
+    fn is_resync_urgent(&self) -> bool {
+        self.count_writable_followers() < self.stored.record.min_write_replicas
+    }
+
+    fn send_urgency(&mut self) {
+        let is_resyncing =
+            |session: &Session| matches!(session.get_role(), Some(Role::Resyncing(_)));
+        let is_urgent = self.is_resync_urgent() && self.sessions.iter().any(is_resyncing);
+        for session in &mut self.sessions {
+            if let Some(open) = session.get_open_mut()
+                && std::mem::replace(&mut open.is_resync_urgent, is_urgent) != is_urgent
+            {
+                self.outbox.send_request(session, OwnerRequest::SetResyncUrgency { is_urgent });
+            }
+        }
     }
 
     fn get_common_sequence(&self, open: &OpenSession) -> Option<u64> {
@@ -126,7 +144,7 @@ impl Coordinator {
 
     fn request_resync(&mut self, index: usize) {
         let current_replica_count = self.count_writable_followers();
-        let is_urgent = current_replica_count < self.stored.record.min_write_replicas;
+        let is_urgent = self.is_resync_urgent();
         if !is_urgent && !self.poll_deadline(self.sessions[index].rejoin.not_before) {
             return;
         }

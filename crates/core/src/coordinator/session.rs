@@ -57,6 +57,8 @@ pub struct OpenSession {
     /// Reads avoid the replica until this time.
     pub slow_until: Duration,
     pub lag: LagTimers,
+    /// What the node was last told.
+    pub is_resync_urgent: bool,
 }
 
 #[derive(Clone, Hash)]
@@ -230,6 +232,7 @@ impl Coordinator {
             confirmed_round: 0,
             slow_until: Duration::ZERO,
             lag: LagTimers::default(),
+            is_resync_urgent: false,
         }));
         self.request_control();
         Ok(())

@@ -13,7 +13,7 @@ pub struct ConnectionId(pub u64);
 
 #[derive(Clone, Copy, Debug, PartialEq, Hash)]
 pub enum Pacing {
-    /// Adapts the background rate so that foreground writes stay below `latency_target`.
+    /// Adapts the background rate so that the foreground p99 stays below `latency_target`.
     Feedback { latency_target: Duration },
     /// Predictable, but either slower or more disruptive than `Feedback`. For links that are
     /// billed or shared with traffic that mirrorvol cannot observe. See `journal/resync-pacing.md`.
@@ -29,7 +29,7 @@ pub struct NodeConfig {
 
 impl Default for NodeConfig {
     fn default() -> Self {
-        let pacing = Pacing::Feedback { latency_target: Duration::from_millis(5) };
+        let pacing = Pacing::Feedback { latency_target: Duration::from_millis(10) };
         Self { pacing, resync_slot_count: 4 }
     }
 }

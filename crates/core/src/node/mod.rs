@@ -8,6 +8,7 @@
 mod admin;
 mod admission;
 mod comparison;
+mod feedback;
 mod interface;
 mod pacer;
 mod reads;
@@ -23,7 +24,7 @@ use std::{
 pub use interface::*;
 
 use self::{
-    pacer::{Pacer, Permit},
+    pacer::{Direction, Pacer, Permit},
     reads::Reads,
     session::Session,
     target::Resync,
@@ -111,7 +112,7 @@ impl<S: Store> Node<S> {
             active_resync_count: active().count() as u64,
             queued_resync_count: self.count_queued_resyncs() as u64,
             remaining_resync_region_count: active().map(Resync::count_remaining_regions).sum(),
-            background_bytes_per_second: self.pacer.get_rate_limit(),
+            background_bytes_per_second: self.pacer.get_rate() as u64,
             ..self.statistics
         }
     }
@@ -206,6 +207,12 @@ impl<S: Store> Node<S> {
 
     fn get_replica(&self, volume: VolumeId) -> Result<&Replica, NodeError> {
         self.store.get_replica(volume).ok_or(NodeError::NoSuchReplica)
+    }
+
+    /// Returns whether background I/O for `volume` may start now.
+    fn can_start_background(&mut self, volume: VolumeId, direction: Direction) -> bool {
+        let is_urgent = self.sessions.get(&volume).is_some_and(|session| session.is_resync_urgent);
+        self.pacer.can_start(direction, is_urgent, self.now)
     }
 
     fn get_member(&self, replica: &Replica) -> Member {

@@ -8,27 +8,24 @@ use std::{
     time::Duration,
 };
 
-use super::Pacing;
-use crate::block::{Extent, MAX_MESSAGE_BLOCKS};
+use super::{Pacing, feedback::Feedback};
+use crate::{
+    block::{BLOCK_BYTES, CHECKSUM_BYTES, Extent, MAX_MESSAGE_BLOCKS},
+    message::RegionChecksums,
+};
 
-const MIB: f64 = (1 << 20) as f64;
 /// The cost of one more disk operation, in bytes.
 const OPERATION_COST: u64 = 8 << 10;
 /// The node is idle if it has seen no foreground request for this long.
-const IDLE_TIMEOUT: Duration = Duration::from_millis(250);
-const ADJUSTMENT_INTERVAL: Duration = Duration::from_millis(50);
-/// The rate settles where this share of requests exceeds the target, which keeps p99 below it.
-const SLOW_SHARE: f64 = 0.005;
-const MAX_INCREASE: f64 = 1.1;
-const MAX_DECREASE: f64 = 0.5;
-/// Background work finishes even if the foreground load alone misses the target.
-const MIN_RATE: f64 = 16.0 * MIB;
-const INITIAL_RATE: f64 = 64.0 * MIB;
+const IDLE_TIMEOUT: Duration = Duration::from_secs(1);
 /// Unused rate accumulates for this long, which covers the resolution of timers.
 const BURST_SECONDS: f64 = 0.002;
-const IDLE_IN_FLIGHT_BYTES: u64 = 8 << 20;
-const LOADED_IN_FLIGHT_BYTES: u64 = 1 << 20;
-const LOADED_BATCH_BLOCKS: u64 = 16;
+/// The work in flight takes this long at the present rate.
+const IN_FLIGHT_SECONDS: f64 = 0.02;
+const MAX_IN_FLIGHT_COST: u64 = 8 << 20;
+/// One request takes this long at the present rate.
+const BATCH_SECONDS: f64 = 0.001;
+const MIN_BATCH_BLOCKS: u64 = 16;
 
 /// Each direction has its own bound on bytes in flight. With a shared one, two nodes that resync
 /// from each other could fill it with requests that neither can then serve.
@@ -46,27 +43,28 @@ pub struct Permit {
     cost: u64,
 }
 
+/// A table entry counts as one byte: it is read sequentially, often from a hole, and is charged in
+/// full only if it is sent.
 pub fn compute_cost(extents: &[Extent], entry_bytes: u64) -> u64 {
+    let entry_bytes = if entry_bytes == CHECKSUM_BYTES as u64 { 1 } else { entry_bytes };
     extents.iter().map(|extent| OPERATION_COST + extent.block_count * entry_bytes).sum()
 }
 
 #[derive(Clone)]
+enum RateSource {
+    Feedback(Feedback),
+    Fixed(f64),
+}
+
+#[derive(Clone)]
 pub struct Pacer {
-    pacing: Pacing,
-    /// In cost bytes per second.
-    rate: f64,
+    source: RateSource,
     /// The cost that may start now. It is negative after a start that exceeded it.
     credit: f64,
     last_refill: Duration,
     in_flight: [u64; 2],
     deadline: Option<Duration>,
-
     last_sample: Option<Duration>,
-    interval_start: Duration,
-    sample_count: u64,
-    slow_count: u64,
-    /// Whether the rate delayed any work in this interval. A rate that did not is not raised.
-    was_limiting: bool,
 }
 
 /// The rate only delays work, so an exhaustive search need not tell rates apart.
@@ -78,81 +76,118 @@ impl Hash for Pacer {
 
 impl Pacer {
     pub fn new(pacing: Pacing) -> Self {
+        let source = match pacing {
+            Pacing::Feedback { latency_target } => {
+                RateSource::Feedback(Feedback::new(latency_target))
+            }
+            Pacing::FixedRate { bytes_per_second } => {
+                RateSource::Fixed(bytes_per_second.max(1) as f64)
+            }
+        };
         Self {
-            pacing,
-            rate: match pacing {
-                Pacing::Feedback { .. } => INITIAL_RATE,
-                Pacing::FixedRate { bytes_per_second } => bytes_per_second.max(1) as f64,
-            },
+            source,
             credit: 0.0,
             last_refill: Duration::ZERO,
             in_flight: [0; 2],
             deadline: None,
             last_sample: None,
-            interval_start: Duration::ZERO,
-            sample_count: 0,
-            slow_count: 0,
-            was_limiting: false,
         }
     }
 
-    pub fn get_rate_limit(&self) -> u64 {
-        self.rate as u64
+    /// Returns the cost per second that applies under foreground load.
+    pub fn get_rate(&self) -> f64 {
+        match &self.source {
+            RateSource::Feedback(feedback) => feedback.get_rate(),
+            RateSource::Fixed(rate) => *rate,
+        }
     }
 
-    fn is_idle(&self, now: Duration) -> bool {
-        self.last_sample.is_none_or(|time| now >= time + IDLE_TIMEOUT)
+    /// Returns `None` if only the bound on bytes in flight applies.
+    fn get_rate_limit(&self, now: Duration) -> Option<f64> {
+        let is_idle = self.last_sample.is_none_or(|time| now >= time + IDLE_TIMEOUT);
+        (!is_idle || matches!(self.source, RateSource::Fixed(_))).then(|| self.get_rate())
     }
 
     pub fn record_latency(&mut self, latency: Duration, now: Duration) {
         self.last_sample = Some(now);
-        if let Pacing::Feedback { latency_target } = self.pacing {
-            self.sample_count += 1;
-            self.slow_count += u64::from(latency > latency_target);
+        if let RateSource::Feedback(feedback) = &mut self.source {
+            feedback.record_latency(latency);
+        }
+    }
+
+    /// Returns the foreground p99 without background I/O, or zero if it is unknown.
+    pub fn get_baseline(&self) -> Duration {
+        match &self.source {
+            RateSource::Feedback(feedback) => feedback.get_baseline(),
+            RateSource::Fixed(_) => Duration::ZERO,
+        }
+    }
+
+    pub fn adopt_baseline(&mut self, baseline: Duration) {
+        if let RateSource::Feedback(feedback) = &mut self.source {
+            feedback.adopt_baseline(baseline);
+        }
+    }
+
+    pub fn record_foreground_request(&mut self, data_bytes: u64) {
+        if let RateSource::Feedback(feedback) = &mut self.source {
+            feedback.record_foreground_cost(OPERATION_COST + data_bytes);
         }
     }
 
     pub fn update_rate(&mut self, now: Duration) {
-        let refill = (now - self.last_refill).as_secs_f64() * self.rate;
-        self.credit = (self.credit + refill).min(self.rate * BURST_SECONDS);
+        let rate = self.get_rate();
+        let refill = (now - self.last_refill).as_secs_f64() * rate;
+        self.credit = (self.credit + refill).min(rate * BURST_SECONDS);
         self.last_refill = now;
-        if now < self.interval_start + ADJUSTMENT_INTERVAL || self.sample_count == 0 {
-            return;
+        if let RateSource::Feedback(feedback) = &mut self.source {
+            feedback.adjust_rate(now);
         }
-        let slow_share = self.slow_count as f64 / self.sample_count as f64;
-        let factor = MAX_INCREASE.powf(1.0 - slow_share / SLOW_SHARE).max(MAX_DECREASE);
-        if factor < 1.0 || self.was_limiting {
-            self.rate = (self.rate * factor).max(MIN_RATE);
-        }
-        (self.interval_start, self.sample_count, self.slow_count) = (now, 0, 0);
-        self.was_limiting = false;
     }
 
     pub fn get_batch_blocks(&self, now: Duration) -> u64 {
-        if self.is_idle(now) { MAX_MESSAGE_BLOCKS } else { LOADED_BATCH_BLOCKS }
+        self.get_rate_limit(now).map_or(MAX_MESSAGE_BLOCKS, |rate| {
+            let block_count = (rate * BATCH_SECONDS) as u64 / BLOCK_BYTES as u64;
+            block_count.clamp(MIN_BATCH_BLOCKS, MAX_MESSAGE_BLOCKS)
+        })
     }
 
-    pub fn can_start(&mut self, direction: Direction, now: Duration) -> bool {
-        let is_idle = self.is_idle(now);
-        let limit = if is_idle { IDLE_IN_FLIGHT_BYTES } else { LOADED_IN_FLIGHT_BYTES };
-        if self.in_flight[direction as usize] >= limit {
-            return false;
-        }
-        if is_idle && matches!(self.pacing, Pacing::Feedback { .. }) {
+    pub fn can_start(&mut self, direction: Direction, is_urgent: bool, now: Duration) -> bool {
+        let in_flight = self.in_flight[direction as usize];
+        let Some(rate) = self.get_rate_limit(now) else {
             self.credit = 0.0;
+            return in_flight < MAX_IN_FLIGHT_COST;
+        };
+        if is_urgent || in_flight >= MAX_IN_FLIGHT_COST {
+            return in_flight < MAX_IN_FLIGHT_COST;
         }
         if self.credit < 0.0 {
-            self.was_limiting = true;
-            let delay = Duration::from_secs_f64(-self.credit / self.rate);
+            let delay = Duration::from_secs_f64(-self.credit / rate);
             self.deadline = Some(now + delay + Duration::from_micros(1));
         }
-        self.credit >= 0.0
+        let can_start = self.credit >= 0.0 && in_flight as f64 <= rate * IN_FLIGHT_SECONDS;
+        if let RateSource::Feedback(feedback) = &mut self.source {
+            feedback.record_demand(!can_start, now);
+        }
+        can_start
     }
 
     pub fn take_permit(&mut self, direction: Direction, cost: u64) -> Permit {
-        self.credit -= cost as f64;
+        self.charge_cost(cost);
         self.in_flight[direction as usize] += cost;
         Permit { direction, cost }
+    }
+
+    /// Accounts for checksums that cross the network.
+    pub fn charge_checksums(&mut self, regions: &[RegionChecksums]) {
+        self.charge_cost(regions.iter().map(|region| region.checksums.0.len() as u64).sum());
+    }
+
+    fn charge_cost(&mut self, cost: u64) {
+        self.credit = (self.credit - cost as f64).max(-(MAX_IN_FLIGHT_COST as f64));
+        if let RateSource::Feedback(feedback) = &mut self.source {
+            feedback.record_background_cost(cost);
+        }
     }
 
     pub fn return_permit(&mut self, permit: Permit) {

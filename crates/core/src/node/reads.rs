@@ -181,7 +181,9 @@ impl<S: Store> Node<S> {
         let sequence = replica.summary.sequence;
         if let Requester::Bitmap { id } = job.requester {
             let (base, regions) = (replica.bitmap.get_base(), replica.bitmap.get_regions());
-            let body = PeerReply::Bitmap { base, regions };
+            let baseline_micros =
+                self.pacer.get_baseline().as_micros().try_into().unwrap_or(u32::MAX);
+            let body = PeerReply::Bitmap { base, regions, baseline_micros };
             return self.send_reply(job.connection, Reply::Peer { volume, id, sequence, body });
         }
         let token = ReadToken(self.reads.next_token + 1);
@@ -207,10 +209,11 @@ impl<S: Store> Node<S> {
             }
             let mut permit = None;
             if result.is_ok() && !job.extents.is_empty() {
-                if !self.pacer.can_start(Direction::Outgoing, self.now) {
-                    return;
-                }
                 let cost = compute_cost(&job.extents, job.get_entry_bytes());
+                if !self.can_start_background(job.volume, Direction::Outgoing) {
+                    index += 1;
+                    continue;
+                }
                 permit = Some(self.pacer.take_permit(Direction::Outgoing, cost));
             }
             let job = self.reads.queued.remove(index).expect("the index is valid").job;

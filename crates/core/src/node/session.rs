@@ -9,7 +9,7 @@ use super::{
     require,
 };
 use crate::{
-    block::{BlockHasher, Extent, MAX_VOLUME_BYTES},
+    block::{BLOCK_BYTES, BlockHasher, Extent, MAX_VOLUME_BYTES},
     id::{InstanceId, VolumeId},
     lineage::Generation,
     message::{NodeError, OwnerReply, OwnerRequest, Reply, SessionId},
@@ -28,6 +28,7 @@ pub struct Session {
     /// The owner was told that the replica takes no writes.
     pub is_full: bool,
     pub admission: Admission,
+    pub is_resync_urgent: bool,
 }
 
 fn check_size(size_bytes: u64) -> Result<(), NodeError> {
@@ -112,7 +113,10 @@ impl<S: Store> Node<S> {
             self.store.append_record(volume, ReplicaRecord::Fence(fence));
         }
         let (hasher, admission) = (BlockHasher::new(descriptor.checksum_key), Admission::None);
-        self.sessions.insert(volume, Session { id, connection, hasher, is_full, admission });
+        self.sessions.insert(
+            volume,
+            Session { id, connection, hasher, is_full, admission, is_resync_urgent: false },
+        );
         self.newest_sessions.insert(volume, id);
         self.reply_when_durable(volume, body);
         Ok(())
@@ -133,6 +137,7 @@ impl<S: Store> Node<S> {
             }
             OwnerRequest::Read { id, extent } => {
                 let job = self.create_owner_job(volume, extent, Requester::OwnerRead { id })?;
+                self.pacer.record_foreground_request(extent.block_count * BLOCK_BYTES as u64);
                 self.statistics.read_count += 1;
                 self.start_read(job, None);
             }
@@ -178,6 +183,10 @@ impl<S: Store> Node<S> {
                 );
             }
             OwnerRequest::BeginResync(plan) => self.begin_resync(volume, *plan)?,
+            OwnerRequest::SetResyncUrgency { is_urgent } => {
+                self.sessions.get_mut(&volume).expect("the session is open").is_resync_urgent =
+                    is_urgent;
+            }
             OwnerRequest::FinishResync { lineage, acked_sequence } => {
                 self.finish_resync(volume, lineage, acked_sequence)?;
             }
@@ -238,6 +247,7 @@ impl<S: Store> Node<S> {
         if let Some(resync) = self.resyncs.get_mut(&volume) {
             resync.note_write(write.extent);
         }
+        self.pacer.record_foreground_request(write.get_data_bytes() as u64);
         self.statistics.write_count += 1;
         self.statistics.written_bytes += write.get_data_bytes() as u64;
         self.store.append_record(volume, ReplicaRecord::Write { write, acked_sequence });

@@ -38,7 +38,7 @@ impl<S: Store> Node<S> {
 
     /// Returns the checksums of the regions whose digests differ from the target's.
     pub(super) fn compare_regions(
-        &self,
+        &mut self,
         volume: VolumeId,
         extents: &[Extent],
         target_digests: &Checksums,
@@ -52,6 +52,8 @@ impl<S: Store> Node<S> {
                 target_digests.next() != Some(compute_digest(hasher, region))
             })
             .map(|(index, (_, region))| encode_region(index, region));
-        PeerReply::Compared(differing.collect())
+        let differing: Vec<_> = differing.collect();
+        self.pacer.charge_checksums(&differing);
+        PeerReply::Compared(differing)
     }
 }

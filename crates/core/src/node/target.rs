@@ -309,11 +309,13 @@ impl<S: Store> Node<S> {
                 break;
             };
             match (resync.operations.remove(&id), reply) {
-                (Some(Operation::Bitmap), PeerReply::Bitmap { base, regions }) => {
+                (Some(Operation::Bitmap), PeerReply::Bitmap { base, regions, baseline_micros }) => {
+                    self.pacer.adopt_baseline(Duration::from_micros(baseline_micros.into()));
                     self.set_scope(volume, base, regions)?;
                 }
                 (Some(Operation::Comparison(comparison, permit)), PeerReply::Compared(regions)) => {
                     let mismatch_count = resync.queue_differences(&comparison, &regions);
+                    self.pacer.charge_checksums(&regions);
                     self.pacer.return_permit(permit);
                     self.statistics.bitmap_audit_mismatch_count +=
                         mismatch_count.ok_or_else(report_malformed_reply)?;
@@ -442,7 +444,8 @@ impl<S: Store> Node<S> {
             && block_count < MAX_UNREQUESTED_BLOCKS
             && (comparison_count == 0 || block_count < batch_blocks as usize)
             && resync.seek_region();
-        if !(can_compare || block_count > 0) || !self.pacer.can_start(Direction::Incoming, self.now)
+        if !(can_compare || block_count > 0)
+            || !self.can_start_background(volume, Direction::Incoming)
         {
             return false;
         }

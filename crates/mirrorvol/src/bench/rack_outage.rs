@@ -74,6 +74,9 @@ pub struct Options {
     /// Fail if full redundancy takes longer than this
     #[arg(long, value_name = "DURATION", default_value = "10m", value_parser = humantime::parse_duration)]
     resync_timeout: Duration,
+    /// Stop the load before the rack returns
+    #[arg(long)]
+    idle_resync: bool,
     /// Create the temporary cluster under this directory, whose disk is measured [default: $TMPDIR]
     #[arg(long)]
     dir: Option<PathBuf>,
@@ -147,6 +150,7 @@ fn run_scenario(options: &Options, is_interrupted: &AtomicBool) -> Result<Outcom
         healthy_duration: options.healthy,
         outage_duration: options.outage,
         resync_timeout: options.resync_timeout,
+        is_resync_idle: options.idle_resync,
     };
     let started_at = Instant::now();
     let narrate = |sentence| eprintln!("[{:5.1} s] {sentence}", started_at.elapsed().as_secs_f64());
@@ -171,6 +175,9 @@ fn run_scenario(options: &Options, is_interrupted: &AtomicBool) -> Result<Outcom
     for process in cluster.get_processes() {
         fs::copy(&process.log_file, options.output_dir.join(format!("{}.log", process.name)))?;
     }
+    narrate("Removing the cluster.".into());
+    cluster.control_processes("kill", &["node"])?;
+    cluster.wipe_nodes("node")?;
     Ok(outcome?)
 }
 

@@ -167,7 +167,7 @@ impl Engine {
             self.submissions.clear();
             return has_completions || !was_failed;
         }
-        while let Some((end_position, write)) = self.log.poll_commit() {
+        while let Some((end_position, write)) = self.log.poll_commit(now) {
             self.submit_operation(write, Purpose::Commit { end_position });
         }
         self.remove_deleted_files();
@@ -180,7 +180,8 @@ impl Engine {
     /// Returns when `drive` must be called even without input. An idle engine has no deadline.
     pub fn get_deadline(&self) -> Option<Duration> {
         let deadline = self.running.as_ref().map_or(self.idle_deadline, |running| running.deadline);
-        self.retry_deadline.or(deadline).filter(|_| !self.is_failed())
+        let deadlines = [self.retry_deadline.or(deadline), self.log.get_deadline()];
+        deadlines.into_iter().flatten().min().filter(|_| !self.is_failed())
     }
 
     /// Returns when the oldest unfinished disk operation was submitted, which exposes a hung disk.
@@ -205,6 +206,7 @@ impl Engine {
     /// Makes `drive` apply everything, until `is_shut_down`. Nothing may be appended afterwards.
     pub fn begin_shutdown(&mut self) {
         self.is_shutting_down = true;
+        self.log.close_entries();
         self.retry_deadline = None;
         if self.health == StoreHealth::Full {
             self.health = StoreHealth::Ready;

@@ -1,0 +1,247 @@
+//! Chooses the rate of background I/O from the latency of foreground requests.
+//!
+//! The rate settles where a small share of requests exceeds a threshold. The threshold follows the
+//! p99 without background I/O, and stays below the operator's target. Rates are costs per second.
+
+use std::time::Duration;
+
+const MIB: f64 = (1 << 20) as f64;
+const ADJUSTMENT_INTERVAL: Duration = Duration::from_millis(50);
+/// The share of requests above the threshold at which the rate is stable.
+const SLOW_SHARE: f64 = 0.005;
+const MAX_INCREASE: f64 = 1.1;
+const MAX_DECREASE: f64 = 0.5;
+/// Background work finishes even if the foreground load alone misses the target.
+const MIN_RATE: f64 = 4.0 * MIB;
+/// The same under heavy load, relative to the cost of the foreground requests.
+const MIN_SHARE: f64 = 0.125;
+const INITIAL_RATE: f64 = 16.0 * MIB;
+/// The rate stays within this multiple of the work that starts, so that a decrease has an effect.
+const MAX_HEADROOM: f64 = 2.0;
+/// The weight of one interval in the mean costs.
+const MEAN_WEIGHT: f64 = 0.25;
+
+/// The threshold as a multiple of the baseline, and its limits as shares of the target.
+const BASELINE_MULTIPLE: f64 = 1.75;
+const MIN_THRESHOLD_SHARE: f64 = 0.2;
+const MAX_THRESHOLD_SHARE: f64 = 0.7;
+/// The threshold as a multiple of a baseline that misses the target by itself.
+const OVERLOAD_MULTIPLE: f64 = 1.5;
+/// The baseline's relative decrease after an interval without a latency above it.
+const BASELINE_STEP: f64 = 0.015;
+/// Limits the baseline's increase per interval, so that one stall hardly moves it.
+const MAX_BASELINE_STEP_COUNT: f64 = 4.0;
+/// A baseline from fewer intervals than this yields to a peer's.
+const MIN_BASELINE_INTERVAL_COUNT: u32 = 100;
+/// Background work affects latency for this long after its end, through checkpoints.
+const SETTLING_TIME: Duration = Duration::from_secs(5);
+
+#[derive(Clone, Default)]
+struct Interval {
+    start: Duration,
+    sample_count: u64,
+    slow_count: u64,
+    above_baseline_count: u64,
+    foreground_cost: u64,
+    background_cost: u64,
+    /// Whether the rate delayed any work. A rate that did not is not raised.
+    was_limiting: bool,
+}
+
+#[derive(Clone)]
+pub struct Feedback {
+    target_seconds: f64,
+    /// Estimates the p99 without background I/O.
+    baseline_seconds: f64,
+    baseline_interval_count: u32,
+    rate: f64,
+    foreground_rate: f64,
+    background_rate: f64,
+    last_demand: Option<Duration>,
+    interval: Interval,
+}
+
+impl Feedback {
+    pub fn new(latency_target: Duration) -> Self {
+        let target_seconds = latency_target.as_secs_f64();
+        Self {
+            target_seconds,
+            baseline_seconds: target_seconds * MAX_THRESHOLD_SHARE / BASELINE_MULTIPLE,
+            baseline_interval_count: 0,
+            rate: INITIAL_RATE,
+            foreground_rate: 0.0,
+            background_rate: 0.0,
+            last_demand: None,
+            interval: Interval::default(),
+        }
+    }
+
+    pub fn get_rate(&self) -> f64 {
+        self.rate
+    }
+
+    fn is_settled(&self, now: Duration) -> bool {
+        self.last_demand.is_none_or(|time| now >= time + SETTLING_TIME)
+    }
+
+    /// Returns zero if too few requests were measured.
+    pub fn get_baseline(&self) -> Duration {
+        let is_known = self.baseline_interval_count >= MIN_BASELINE_INTERVAL_COUNT;
+        Duration::from_secs_f64(if is_known { self.baseline_seconds } else { 0.0 })
+    }
+
+    pub fn adopt_baseline(&mut self, baseline: Duration) {
+        if self.get_baseline().is_zero() && !baseline.is_zero() {
+            self.baseline_seconds = baseline.as_secs_f64();
+        }
+    }
+
+    fn get_threshold_seconds(&self) -> f64 {
+        let Self { baseline_seconds, target_seconds, .. } = *self;
+        if baseline_seconds > target_seconds {
+            return baseline_seconds * OVERLOAD_MULTIPLE;
+        }
+        (baseline_seconds * BASELINE_MULTIPLE)
+            .clamp(target_seconds * MIN_THRESHOLD_SHARE, target_seconds * MAX_THRESHOLD_SHARE)
+    }
+
+    pub fn record_latency(&mut self, latency: Duration) {
+        let seconds = latency.as_secs_f64();
+        self.interval.sample_count += 1;
+        self.interval.slow_count += u64::from(seconds > self.get_threshold_seconds());
+        self.interval.above_baseline_count += u64::from(seconds > self.baseline_seconds);
+    }
+
+    /// Moves the baseline toward the latency that 1% of the samples exceed.
+    fn update_baseline(&mut self, interval: &Interval) {
+        let percent = 100.0 * interval.above_baseline_count as f64 / interval.sample_count as f64;
+        let factor = 1.0 + BASELINE_STEP * (percent - 1.0).min(MAX_BASELINE_STEP_COUNT);
+        self.baseline_seconds = (self.baseline_seconds * factor)
+            .max(self.target_seconds * MIN_THRESHOLD_SHARE / BASELINE_MULTIPLE);
+        self.baseline_interval_count = self.baseline_interval_count.saturating_add(1);
+    }
+
+    pub fn record_foreground_cost(&mut self, cost: u64) {
+        self.interval.foreground_cost += cost;
+    }
+
+    pub fn record_background_cost(&mut self, cost: u64) {
+        self.interval.background_cost += cost;
+    }
+
+    /// Notes that background work is ready, and whether the rate delays it.
+    pub fn record_demand(&mut self, is_delayed: bool, now: Duration) {
+        if self.is_settled(now) {
+            (self.rate, self.background_rate) = (INITIAL_RATE, INITIAL_RATE);
+        }
+        self.last_demand = Some(now);
+        self.interval.was_limiting |= is_delayed;
+    }
+
+    pub fn adjust_rate(&mut self, now: Duration) {
+        let elapsed = now - self.interval.start;
+        if elapsed < ADJUSTMENT_INTERVAL || self.interval.sample_count == 0 {
+            return;
+        }
+        let interval =
+            std::mem::replace(&mut self.interval, Interval { start: now, ..Interval::default() });
+        let update_mean = |mean: &mut f64, cost: u64| {
+            *mean += (cost as f64 / elapsed.as_secs_f64() - *mean) * MEAN_WEIGHT;
+        };
+        update_mean(&mut self.foreground_rate, interval.foreground_cost);
+        update_mean(&mut self.background_rate, interval.background_cost);
+
+        if self.is_settled(now) {
+            self.update_baseline(&interval);
+        }
+
+        let slow_share = interval.slow_count as f64 / interval.sample_count as f64;
+        let factor = MAX_INCREASE.powf(1.0 - slow_share / SLOW_SHARE).max(MAX_DECREASE);
+        if factor < 1.0 || interval.was_limiting {
+            let max_rate = (self.background_rate * MAX_HEADROOM).max(INITIAL_RATE);
+            let min_rate = (self.foreground_rate * MIN_SHARE).max(MIN_RATE);
+            self.rate = (self.rate * factor).min(max_rate).max(min_rate);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const STEP: Duration = Duration::from_millis(1);
+
+    /// A node with one request per millisecond, whose latency rises with the background rate.
+    struct Model {
+        feedback: Feedback,
+        now: Duration,
+        rng: fastrand::Rng,
+    }
+
+    impl Model {
+        /// Starts with 20 s of foreground load alone.
+        fn new(healthy_p99_ms: f64) -> Self {
+            let feedback = Feedback::new(Duration::from_millis(10));
+            let mut model =
+                Self { feedback, now: Duration::ZERO, rng: fastrand::Rng::with_seed(1) };
+            model.run_load(20, healthy_p99_ms, None);
+            model
+        }
+
+        /// A background rate of `doubling_rate` doubles the latency. Returns the p99 in
+        /// milliseconds and the mean background rate.
+        fn run_load(
+            &mut self,
+            seconds: usize,
+            healthy_p99_ms: f64,
+            doubling_rate: Option<f64>,
+        ) -> (f64, f64) {
+            let (mut latencies, mut total_cost) = (Vec::new(), 0.0);
+            for _ in 0..seconds * 1000 {
+                self.now += STEP;
+                let mut p99_ms = healthy_p99_ms;
+                if let Some(doubling_rate) = doubling_rate {
+                    self.feedback.record_demand(true, self.now);
+                    let cost = self.feedback.get_rate() * STEP.as_secs_f64();
+                    self.feedback.record_background_cost(cost as u64);
+                    total_cost += cost;
+                    p99_ms *= 1.0 + self.feedback.get_rate() / doubling_rate;
+                }
+                // Exponential, with the given p99.
+                let latency_ms = -(1.0 - self.rng.f64()).log(100.0) * p99_ms;
+                latencies.push(latency_ms);
+                self.feedback.record_latency(Duration::from_secs_f64(latency_ms / 1000.0));
+                self.feedback.adjust_rate(self.now);
+            }
+            latencies.sort_by(f64::total_cmp);
+            (latencies[latencies.len() * 99 / 100], total_cost / seconds as f64)
+        }
+    }
+
+    #[test]
+    fn p99_stays_below_the_target_and_twice_the_healthy_one() {
+        for healthy_p99_ms in [1.5, 3.0, 5.0] {
+            let (p99_ms, rate) =
+                Model::new(healthy_p99_ms).run_load(30, healthy_p99_ms, Some(400.0 * MIB));
+            assert!(
+                p99_ms < (2.0 * healthy_p99_ms).min(10.0),
+                "p99 {p99_ms} from {healthy_p99_ms}"
+            );
+            assert!(rate > 40.0 * MIB, "rate {rate} at a healthy p99 of {healthy_p99_ms}");
+        }
+    }
+
+    #[test]
+    fn burst_lowers_the_rate_to_its_minimum_within_a_second() {
+        let mut model = Model::new(2.0);
+        assert!(model.run_load(10, 2.0, Some(1000.0 * MIB)).1 > 100.0 * MIB);
+        model.run_load(1, 8.0, Some(1000.0 * MIB));
+        assert_eq!(model.feedback.get_rate(), MIN_RATE);
+    }
+
+    #[test]
+    fn work_continues_if_the_foreground_alone_misses_the_target() {
+        let (p99_ms, rate) = Model::new(25.0).run_load(30, 25.0, Some(1000.0 * MIB));
+        assert!(p99_ms < 40.0 && rate > 4.0 * MIN_RATE, "p99 {p99_ms}, rate {rate}");
+    }
+}
