@@ -46,7 +46,8 @@ use crate::{
 };
 
 /// The size of the reads and writes that cover the whole log.
-const LOG_CHUNK_BYTES: u64 = 1 << 20;
+/// Larger transfers delay the commits of other nodes on the same device by tens of milliseconds.
+const LOG_CHUNK_BYTES: u64 = 128 << 10;
 
 #[derive(Debug, thiserror::Error)]
 pub enum OpenError {
