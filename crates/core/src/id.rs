@@ -89,3 +89,7 @@ impl fmt::Debug for Name {
         formatter.pad(&self.0)
     }
 }
+
+pub fn join_names<'a>(names: impl IntoIterator<Item = &'a Name>) -> String {
+    names.into_iter().map(Name::as_str).collect::<Vec<_>>().join(", ")
+}

@@ -13,8 +13,9 @@ pub mod ownership;
 pub mod placement;
 pub mod planner;
 pub mod rebalance;
-pub mod rebuild;
 pub mod rebuild_plan;
+#[cfg(test)]
+mod rebuild_tests;
 pub mod repair;
 #[cfg(test)]
 mod scale_tests;

@@ -8,14 +8,11 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use mirrorvol_core::{
     id::{MAX_NAME_LENGTH, Name, VolumeId},
     message::ReplicaDetails,
+    rebuild::{RebuildInput, rebuild_record},
     record::{Availability, OwnerReport, StoredRecord, VolumeRecord},
 };
 
-use super::{
-    assessment::is_marked_outdated,
-    lineage::is_newer_than_record,
-    rebuild::{RebuildInput, rebuild_record},
-};
+use super::{assessment::is_marked_outdated, lineage::is_newer_than_record};
 
 pub struct FleetSurvey {
     /// The whole metadata store is known to be lost or restored, so no record is trusted.

@@ -4,6 +4,7 @@ use mirrorvol_api::{
     ReplicaState, ReplicaStatus, ResyncProgress, ScrubStatus, VolumeLimits, VolumeQuery,
     VolumeState, VolumeStatus,
 };
+pub use mirrorvol_core::id::join_names;
 use mirrorvol_core::{
     id::Name,
     record::{self, Assignment},
@@ -74,10 +75,6 @@ pub fn describe_volume(view: &View, assessment: &Assessment) -> VolumeStatus {
         explain_state(assessment, &mut status);
     }
     status
-}
-
-pub fn join_names<'a>(names: impl IntoIterator<Item = &'a Name>) -> String {
-    names.into_iter().map(Name::as_str).collect::<Vec<_>>().join(", ")
 }
 
 fn describe_replica(

@@ -44,14 +44,7 @@ impl<S: Store> Node<S> {
                 )
             }
             AdminRequest::QueryReplica { volume } => {
-                let replica = self.get_replica(volume)?;
-                AdminReply::Replica(Box::new(ReplicaDetails {
-                    member: self.get_member(replica),
-                    volume: replica.volume,
-                    label: replica.label.clone(),
-                    fence: replica.fence,
-                    summary: replica.summary.clone(),
-                }))
+                AdminReply::Replica(Box::new(self.describe_replica(volume)?))
             }
             AdminRequest::DeleteReplica { volume, instance, position } => {
                 self.delete_replica(volume, instance, position)?;
@@ -68,6 +61,17 @@ impl<S: Store> Node<S> {
             }
         };
         Ok(Some(reply))
+    }
+
+    pub fn describe_replica(&self, volume: VolumeId) -> Result<ReplicaDetails, NodeError> {
+        let replica = self.get_replica(volume)?;
+        Ok(ReplicaDetails {
+            member: self.get_member(replica),
+            volume: replica.volume,
+            label: replica.label.clone(),
+            fence: replica.fence,
+            summary: replica.summary.clone(),
+        })
     }
 
     fn delete_replica(

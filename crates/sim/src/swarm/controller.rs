@@ -43,6 +43,11 @@ impl Run {
         if count_staying(self.simulation.cluster.get_record(volume)) < REPLICA_COUNT {
             self.add_replica(volume)?;
         }
+        let record = self.simulation.cluster.get_record(volume);
+        if count_staying(record) > REPLICA_COUNT {
+            let last = record.assignments.iter().rfind(|assignment| !assignment.is_retiring);
+            self.retire_replica(volume, get_node_index(&last.expect("some are staying").node))?;
+        }
         self.delete_surplus_replica(volume)?;
         self.simulation.cluster.flush_process(Process::Host(host))?;
         let cluster = &self.simulation.cluster;

@@ -45,6 +45,8 @@ define_disruptions! {
     /// The owner and its client keep a subset of the nodes, and another gateway takes over.
     SplitOwners,
     CutOffMetadata,
+    /// Every process restarts, and the record is rebuilt from nothing or from a backup.
+    RebuildMetadata,
     HangDisk,
     FillDisk,
     FailDisk,
@@ -135,6 +137,7 @@ impl Run {
                     .collect();
                 self.block_links(&hosts, &[Process::Metadata])
             }
+            Disruption::RebuildMetadata => self.rebuild_metadata(volume, is_first_variant),
             Disruption::HangDisk => self.inject_temporary_fault(
                 Fault::SetDiskHung(node, true),
                 Fault::SetDiskHung(node, false),

@@ -6,10 +6,12 @@ mod convergence;
 mod degraded;
 mod disruptions;
 mod profile;
+mod rebuild;
 
 use std::{collections::BTreeMap, ops::Range, sync::Mutex, time::Duration};
 
 use fastrand::Rng;
+use mirrorvol_core::record::VolumeRecord;
 use rayon::prelude::*;
 
 use self::{clients::Client, profile::Profile};
@@ -53,6 +55,8 @@ struct Run {
     remaining_disruption_count: u32,
     /// The number of transition messages after which the next disruption strikes early.
     trigger: Option<u32>,
+    /// A backup of the metadata store, with one record per volume.
+    record_backup: Vec<VolumeRecord>,
 }
 
 /// Runs `seed`, writing to `trace`. The result depends on nothing else.
@@ -136,6 +140,7 @@ impl Run {
             timer_count: 0,
             remaining_disruption_count: profile.disruption_count,
             trigger: None,
+            record_backup: Vec::new(),
             profile,
         }
     }

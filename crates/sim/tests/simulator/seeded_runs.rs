@@ -18,6 +18,7 @@ const EXPECTED_STATES: &[&str] = &[
     "ejection: disk failed",
     "ejection: disk full",
     "ejection: lag",
+    "metadata: rebuilt",
     "node: backpressure ended",
     "node: raw images checked",
     "node: recovery interrupted",

@@ -1,0 +1,107 @@
+//! The rebuild of a record from replicas that the fleet fixture describes.
+
+use std::collections::BTreeSet;
+
+use mirrorvol_core::{
+    id::Name,
+    lineage::{ChangeReason, Generation},
+    message::ReplicaDetails,
+    rebuild::{RebuildInput, RebuildRefusal, rebuild_record},
+    record::VolumeRecord,
+    replica::ReplicaSummary,
+};
+
+use crate::policy::fixture::{Divergence, Fleet};
+
+fn parse_names(names: &[&str]) -> BTreeSet<Name> {
+    names.iter().map(|name| name.parse().unwrap()).collect()
+}
+
+/// Exactly the nodes of `replicas` answered.
+fn rebuild(
+    replicas: &[ReplicaDetails],
+    lost_nodes: &[&str],
+) -> Result<VolumeRecord, RebuildRefusal> {
+    let answered_nodes = &replicas.iter().map(|details| details.member.node.clone()).collect();
+    rebuild_record(&RebuildInput {
+        record: None,
+        replicas,
+        answered_nodes,
+        lost_nodes: &parse_names(lost_nodes),
+    })
+}
+
+/// Returns generation 1 and its three replicas.
+fn build_replicas() -> (Generation, Vec<ReplicaDetails>) {
+    let fleet = Fleet::with_one_volume(3, 1);
+    let head = fleet.get_record().head.clone().unwrap();
+    let answers = ["node-0-0", "node-1-0", "node-2-0"]
+        .map(|node| fleet.build_answer(node, std::slice::from_ref(&head), 7));
+    (head, answers.iter().map(|(_, answer)| answer.get_details().unwrap().clone()).collect())
+}
+
+#[test]
+fn forced_branch_becomes_the_unsealed_head_above_every_fence() {
+    let mut divergence = Divergence::new();
+    divergence.edit_details("node-1-0").fence.epoch = 40;
+    let replicas: Vec<_> =
+        divergence.answers.values().filter_map(|answer| answer.get_details().cloned()).collect();
+    let rebuilt = rebuild(&replicas, &[]).unwrap();
+    let original = divergence.fleet.get_record();
+    assert_eq!(
+        (&rebuilt.head, rebuilt.last_forced_epoch),
+        (&original.head, original.last_forced_epoch)
+    );
+    assert_eq!((rebuilt.epoch, rebuilt.is_sealed()), (41, false));
+    assert_eq!((rebuilt.assignments.len(), rebuilt.quarantined.len()), (3, 2));
+}
+
+#[test]
+fn absent_member_blocks_the_rebuild_until_it_is_declared_lost() {
+    let (_, replicas) = build_replicas();
+    let expected = RebuildRefusal::AbsentNodes(parse_names(&["node-2-0"]));
+    assert_eq!(rebuild(&replicas[..2], &[]), Err(expected));
+    assert_eq!(rebuild(&replicas[..2], &["node-2-0"]).unwrap().assignments.len(), 2);
+}
+
+#[test]
+fn two_blank_members_may_have_held_later_writes() {
+    let (_, mut replicas) = build_replicas();
+    replicas[0].summary = ReplicaSummary::default();
+    assert!(rebuild(&replicas, &[]).is_ok());
+    replicas[1].summary = ReplicaSummary::default();
+    let expected = RebuildRefusal::BlankMembers(parse_names(&["node-0-0", "node-1-0"]));
+    assert_eq!(rebuild(&replicas, &[]), Err(expected));
+}
+
+#[test]
+fn prepared_entry_is_the_head_only_if_all_its_members_have_it() {
+    let (first, mut replicas) = build_replicas();
+    let members = first.members[..2].to_vec();
+    let second =
+        Generation::new(Some(&first), 7, first.epoch, members, ChangeReason::MemberRemoved, 0);
+    replicas[0].summary.prepared = Some(second.clone());
+    assert_eq!(rebuild(&replicas, &[]).unwrap().head, Some(first));
+    replicas[1].summary.prepared = Some(second.clone());
+    assert_eq!(rebuild(&replicas, &[]).unwrap().head, Some(second));
+}
+
+#[test]
+fn prepared_entry_is_not_the_head_if_its_parent_has_later_writes() {
+    let (first, mut replicas) = build_replicas();
+    let members = first.members[..1].to_vec();
+    let reason = ChangeReason::MemberRemoved;
+    replicas[0].summary.prepared =
+        Some(Generation::new(Some(&first), 7, first.epoch, members, reason, 0));
+    (replicas[1].summary.sequence, replicas[1].summary.acked_sequence) = (9, 8);
+    let rebuilt = rebuild(&replicas, &[]).unwrap();
+    assert_eq!(rebuilt.get_head_floor().map(|floor| floor.position.sequence), Some(8));
+    assert_eq!(rebuilt.head, Some(first));
+}
+
+#[test]
+fn blank_replicas_do_not_become_an_empty_volume() {
+    let (_, mut replicas) = build_replicas();
+    replicas.iter_mut().for_each(|details| details.summary = ReplicaSummary::default());
+    assert_eq!(rebuild(&replicas, &[]), Err(RebuildRefusal::NoHistory));
+}
