@@ -11,14 +11,6 @@ use crate::block::Extent;
 
 /// A region is 1 MiB, so that its checksums fill one 4 KiB page of the checksum table.
 pub const REGION_BLOCKS: u64 = 256;
-/// For one comparison of resync methods: the region size, from the environment.
-pub static TRIAL_REGION_BLOCKS: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| {
-    std::env::var("MIRRORVOL_REGION_BLOCKS")
-        .map_or(REGION_BLOCKS, |text| text.parse().expect("a block count"))
-});
-/// For the same comparison: copy whole dirty regions, without comparing checksums.
-pub static TRIAL_COPIES_REGIONS: std::sync::LazyLock<bool> =
-    std::sync::LazyLock::new(|| std::env::var_os("MIRRORVOL_COPY_REGIONS").is_some());
 
 /// A set of region indexes, one bit each. It grows as regions are inserted.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -89,8 +81,8 @@ impl IntentBitmap {
     }
 
     pub fn mark_extent(&mut self, extent: Extent) {
-        let end_region = extent.get_end().div_ceil(*TRIAL_REGION_BLOCKS);
-        self.newer.insert_range(extent.first_block / *TRIAL_REGION_BLOCKS..end_region);
+        let end_region = extent.get_end().div_ceil(REGION_BLOCKS);
+        self.newer.insert_range(extent.first_block / REGION_BLOCKS..end_region);
     }
 
     /// Clears the older set if every replica holds all writes up to `limit`, and that covers it.

@@ -4,7 +4,7 @@
 use bytes::Bytes;
 
 use crate::{
-    bitmap::TRIAL_REGION_BLOCKS,
+    bitmap::REGION_BLOCKS,
     block::{BlockHasher, CHECKSUM_BYTES, Checksum, Checksums, Extent},
     message::RegionChecksums,
 };
@@ -16,8 +16,8 @@ pub fn split_regions<'a>(
 ) -> impl Iterator<Item = (u64, Checksums)> + 'a {
     let mut remaining = checksums.0.clone();
     let regions = extents.iter().flat_map(|extent| {
-        let first_blocks = extent.to_range().step_by(*TRIAL_REGION_BLOCKS as usize);
-        first_blocks.map(|first| (first, (*TRIAL_REGION_BLOCKS).min(extent.get_end() - first)))
+        let first_blocks = extent.to_range().step_by(REGION_BLOCKS as usize);
+        first_blocks.map(|first| (first, REGION_BLOCKS.min(extent.get_end() - first)))
     });
     regions.map(move |(first_block, block_count)| {
         (first_block, Checksums(remaining.split_to(block_count as usize * CHECKSUM_BYTES)))

@@ -19,7 +19,7 @@ use super::{
     require,
 };
 use crate::{
-    bitmap::{RegionSet, TRIAL_REGION_BLOCKS},
+    bitmap::{REGION_BLOCKS, RegionSet},
     block::{
         BLOCK_BYTES, Blocks, CHECKSUM_BYTES, Checksum, Checksums, Extent, MAX_CHECKSUM_BLOCKS,
         MAX_MESSAGE_BLOCKS, ZERO_BLOCK, iterate_blocks,
@@ -103,10 +103,8 @@ impl Resync {
 
     fn get_progress(&self) -> ResyncProgress {
         let block_count = (self.unrequested_blocks.len() + self.requested_blocks.len()) as u64;
-        let finished_region_count = self
-            .progress
-            .finished_region_count
-            .saturating_sub(block_count.div_ceil(*TRIAL_REGION_BLOCKS));
+        let finished_region_count =
+            self.progress.finished_region_count.saturating_sub(block_count.div_ceil(REGION_BLOCKS));
         ResyncProgress { finished_region_count, ..self.progress }
     }
 
@@ -135,7 +133,7 @@ impl Resync {
     /// Advances `next_region` to a region that must be compared, and returns whether there is one.
     fn seek_region(&mut self) -> bool {
         let Some(scope) = &self.scope else { return false };
-        let region_count = self.block_count.div_ceil(*TRIAL_REGION_BLOCKS);
+        let region_count = self.block_count.div_ceil(REGION_BLOCKS);
         let next = (self.next_region..region_count)
             .find(|&region| self.plan.audit || scope.is_dirty(region));
         self.next_region = next.unwrap_or(region_count);
@@ -151,8 +149,8 @@ impl Resync {
         });
         let merged = Extent::merge_blocks(regions.take(max_count as usize));
         let to_blocks = |regions: Extent| {
-            let end = (regions.get_end() * *TRIAL_REGION_BLOCKS).min(self.block_count);
-            Extent::from_range(regions.first_block * *TRIAL_REGION_BLOCKS..end)
+            let end = (regions.get_end() * REGION_BLOCKS).min(self.block_count);
+            Extent::from_range(regions.first_block * REGION_BLOCKS..end)
         };
         merged.into_iter().map(to_blocks).collect()
     }
@@ -173,7 +171,7 @@ impl Resync {
         let mut audit_mismatch_count = 0;
         for source in source_regions {
             let (first_block, target) = regions.get(source.index)?;
-            let is_clean = !self.scope.as_ref()?.is_dirty(first_block / *TRIAL_REGION_BLOCKS);
+            let is_clean = !self.scope.as_ref()?.is_dirty(first_block / REGION_BLOCKS);
             for offset in find_differences(source, target)? {
                 let block = first_block + offset;
                 if !comparison.written.iter().any(|extent| extent.to_range().contains(&block)) {
@@ -358,7 +356,7 @@ impl<S: Store> Node<S> {
             source_regions,
             dirty_regions: are_bitmaps_valid.then_some(regions),
         };
-        let all_regions = 0..resync.block_count.div_ceil(*TRIAL_REGION_BLOCKS);
+        let all_regions = 0..resync.block_count.div_ceil(REGION_BLOCKS);
         let compared = all_regions.filter(|&region| resync.plan.audit || scope.is_dirty(region));
         resync.progress.region_count = compared.count() as u64;
         resync.scope = Some(scope);
@@ -438,15 +436,7 @@ impl<S: Store> Node<S> {
     /// Starts one comparison or pull, and returns whether it did.
     fn start_operation(&mut self, volume: VolumeId) -> bool {
         let batch_blocks = self.pacer.get_batch_blocks(self.now);
-        let stream_sequence = self.get_replica(volume).map_or(0, |replica| replica.stream_sequence);
         let resync = self.get_resync(volume);
-        if *crate::bitmap::TRIAL_COPIES_REGIONS {
-            resync.plan.audit = false;
-            while resync.unrequested_blocks.len() < MAX_UNREQUESTED_BLOCKS && resync.seek_region() {
-                let extents = resync.take_regions(1);
-                resync.unrequested_blocks.extend(iterate_blocks(&extents));
-            }
-        }
         let (comparison_count, block_count) =
             (resync.count_comparisons(), resync.unrequested_blocks.len());
         // Comparisons run ahead of pulls, so that neither waits for a round trip of the other.
@@ -470,7 +460,7 @@ impl<S: Store> Node<S> {
         let cost = compute_cost(&extents, BLOCK_BYTES as u64);
         let permit = self.pacer.take_permit(Direction::Incoming, cost);
         let id = self.add_operation(volume, Operation::Pull(extents.clone(), permit));
-        self.send_to_source(volume, id, stream_sequence, PeerRequest::Pull { extents });
+        self.send_to_source(volume, id, 0, PeerRequest::Pull { extents });
         true
     }
 
@@ -478,11 +468,8 @@ impl<S: Store> Node<S> {
     fn start_comparison(&mut self, volume: VolumeId, batch_blocks: u64) {
         let replica = self.store.get_replica(volume).expect("a session implies a replica");
         let (is_damaged, sequence) = (replica.summary.is_damaged, replica.stream_sequence);
-        let region_count = if is_damaged {
-            1
-        } else {
-            batch_blocks.min(MAX_CHECKSUM_BLOCKS / *TRIAL_REGION_BLOCKS)
-        };
+        let region_count =
+            if is_damaged { 1 } else { batch_blocks.min(MAX_CHECKSUM_BLOCKS / REGION_BLOCKS) };
         let extents = self.get_resync(volume).take_regions(region_count);
         let entry_bytes = if is_damaged { BLOCK_BYTES } else { CHECKSUM_BYTES };
         let permit =
