@@ -81,6 +81,8 @@ pub struct GatewayStatus {
 pub struct RebuildCluster {
     /// Report what would be written, and write nothing.
     pub is_dry_run: bool,
+    /// etcd was restored from a backup. No record is trusted, even if no process has noticed that.
+    pub is_restored: bool,
     /// Nodes whose former data is lost for good. The rebuild does not wait for them, and any
     /// writes that only they held are given up.
     #[schema(value_type = Vec<String>)]

@@ -51,11 +51,14 @@ impl Context {
 
     /// Waits until the view shows every write that was committed before this call.
     pub async fn synchronize_view(&self) -> Result<(), Failure> {
+        let earlier_position = self.watcher.read_state().get_position();
         let revision = self.metadata.get_revision().await;
         if self.watcher.read_state().is_etcd_available != revision.is_ok() {
             self.watcher.edit_state(|state| state.is_etcd_available = revision.is_ok());
         }
-        self.watcher.wait_for_revision(revision?).await
+        let revision = revision?;
+        self.watcher.wait_for_reload(earlier_position, revision).await?;
+        self.watcher.wait_for_revision(revision).await
     }
 
     /// Like `synchronize_view`, and also updates `View::outdated_reason`.

@@ -84,6 +84,11 @@ impl View {
         self.nodes.get(node)?.get_live_process()
     }
 
+    /// Returns `None` if the node is down.
+    pub fn get_disk_state(&self, node: &Name) -> Option<DiskState> {
+        Some(self.nodes.get(node)?.process.as_ref()?.disk_state)
+    }
+
     pub fn is_owner_live(&self, owner: &Owner) -> bool {
         let registered = match owner.kind {
             OwnerKind::Gateway => self.gateways.get(&owner.name).map(|entry| entry.incarnation),

@@ -39,8 +39,16 @@ pub struct WatchedState {
     pub is_etcd_available: bool,
     /// 0 until the view is loaded.
     revision: i64,
+    /// How often the view was loaded.
+    load_count: u64,
     node_records: HashMap<Name, NodeRecord>,
     node_registrations: HashMap<Name, NodeRegistration>,
+}
+
+#[derive(Clone, Copy)]
+pub struct ViewPosition {
+    revision: i64,
+    load_count: u64,
 }
 
 pub struct Watcher {
@@ -98,7 +106,27 @@ impl Watcher {
 
     /// Waits until the view shows every write up to `revision`.
     pub async fn wait_for_revision(&self, revision: i64) -> Result<(), Failure> {
-        if self.wait_until(CATCH_UP_TIMEOUT, |state| state.revision >= revision).await {
+        self.wait_for_watch(|state| state.revision >= revision).await
+    }
+
+    /// If etcd answered with `revision` after the view had a higher one, etcd lost writes. The view
+    /// then shows entries that no longer exist, until it is loaded again.
+    pub async fn wait_for_reload(
+        &self,
+        earlier: ViewPosition,
+        revision: i64,
+    ) -> Result<(), Failure> {
+        self.wait_for_watch(|state| {
+            revision >= earlier.revision || state.load_count > earlier.load_count
+        })
+        .await
+    }
+
+    async fn wait_for_watch(
+        &self,
+        condition: impl Fn(&WatchedState) -> bool,
+    ) -> Result<(), Failure> {
+        if self.wait_until(CATCH_UP_TIMEOUT, condition).await {
             return Ok(());
         }
         let message = format!(
@@ -120,12 +148,16 @@ pub async fn follow_metadata(context: Arc<Context>) {
                 state.apply_update::<GatewayRegistration>(&update, now);
                 state.apply_update::<ControllerRegistration>(&update, now);
                 state.revision = update.revision;
+                state.load_count += u64::from(update.is_snapshot);
             }
         });
     }
 }
 
 impl WatchedState {
+    pub fn get_position(&self) -> ViewPosition {
+        ViewPosition { revision: self.revision, load_count: self.load_count }
+    }
     pub fn is_loaded(&self) -> bool {
         self.revision > 0
     }

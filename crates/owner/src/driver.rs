@@ -14,7 +14,7 @@ use std::{
 use mirrorvol_core::{
     coordinator::{Action, CloseReason, Coordinator},
     id::Name,
-    record::{StoredRecord, VolumeRecord},
+    record::{StoredRecord, SwapOutcome, VolumeRecord},
 };
 use parking_lot::Mutex;
 use tokio::{
@@ -26,6 +26,7 @@ use crate::{VolumeStatus, client::Clients, metrics::RequestSample, pool::PoolSta
 
 /// Keeps the deadline of a closed coordinator, `Duration::MAX`, from overflowing an `Instant`.
 const MAX_TIMER_DURATION: Duration = Duration::from_secs(3600);
+const LOST_RECORD_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 pub struct Driver {
     pool: Arc<PoolState>,
@@ -164,15 +165,37 @@ impl Driver {
     }
 
     async fn swap_record(self: Arc<Self>, expected_revision: i64, record: Box<VolumeRecord>) {
-        let outcome = self.pool.metadata.swap_record(expected_revision, &record).await;
+        let mut outcome = self.pool.metadata.swap_record(expected_revision, &record).await;
+        if let SwapOutcome::Conflict(stored) = &outcome
+            && self.is_record_lost(stored.as_deref()).await
+        {
+            outcome = SwapOutcome::Unknown;
+        }
         self.apply_input(|state, now| state.coordinator.handle_swap_outcome(outcome, now));
     }
 
     async fn read_record(self: Arc<Self>) {
-        let result = self.pool.metadata.read_record(&self.name).await.map_err(|error| {
+        let mut result = self.pool.metadata.read_record(&self.name).await.map_err(|error| {
             tracing::debug!(volume = %self.name, %error, "cannot read the volume record");
         });
+        if let Ok(stored) = &result
+            && self.is_record_lost(stored.as_ref()).await
+        {
+            result = Err(());
+        }
         self.apply_input(|state, now| state.coordinator.handle_record_read(result, now));
+    }
+
+    /// A missing record means a deletion only if etcd has lost no data. Otherwise the volume keeps
+    /// serving as during an outage of etcd, and this delays the coordinator's next attempt.
+    async fn is_record_lost(&self, stored: Option<&StoredRecord>) -> bool {
+        let id = self.status.borrow().record.volume.id;
+        let is_lost = stored.is_none_or(|stored| stored.record.volume.id != id)
+            && self.pool.metadata.check_cluster().await.is_err();
+        if is_lost {
+            sleep(LOST_RECORD_RETRY_DELAY).await;
+        }
+        is_lost
     }
 }
 

@@ -50,7 +50,11 @@ async fn rebuild_cluster(
     Json(request): Json<RebuildCluster>,
 ) -> Reply<RebuildReport> {
     let _allocation_guard = context.allocation_lock.lock().await;
-    let (survey, absent_nodes) = survey_fleet(&context, request.lost_nodes).await?;
+    if request.is_restored && !request.is_dry_run {
+        context.metadata.mark_outdated("an operator reported a restore".into()).await?;
+    }
+    let (mut survey, absent_nodes) = survey_fleet(&context, request.lost_nodes).await?;
+    survey.is_outdated |= request.is_restored;
     if survey.answered_nodes.is_empty() {
         let message = "no node answered; start the nodes, and rebuild again";
         return Err(Failure::new(ErrorCode::Conflict, message));

@@ -9,7 +9,7 @@ use mirrorvol_core::{
     record::{self, Availability, OwnerKind, REPLICA_COUNT, ReplicaReport, VolumeRecord},
 };
 
-use crate::view::View;
+use crate::view::{DiskState, View};
 
 pub struct Assessment<'a> {
     pub record: &'a VolumeRecord,
@@ -68,9 +68,12 @@ impl<'a> Assessment<'a> {
         self.record.assignments.iter().any(|assignment| assignment.is_retiring)
     }
 
-    fn has_live_member(&self) -> bool {
+    /// A replica on a full disk is `Offline`, but serves reads.
+    fn has_live_member(&self, view: &View) -> bool {
         self.iter_replicas().any(|(assignment, state)| {
-            !matches!(state, ReplicaState::Offline | ReplicaState::Quarantined)
+            let is_full = view.get_disk_state(&assignment.node) == Some(DiskState::Full);
+            (is_full || state != ReplicaState::Offline)
+                && state != ReplicaState::Quarantined
                 && is_head_member(self.record, &assignment.node)
         })
     }
@@ -92,7 +95,7 @@ impl<'a> Assessment<'a> {
         let usable_count = in_sync_count + self.count_replicas(ReplicaState::Unproven);
         let has_proof = match &record.report.availability {
             Availability::Unavailable { .. } if is_report_current => false,
-            Availability::ReadOnly if is_report_current && self.has_live_member() => {
+            Availability::ReadOnly if is_report_current && self.has_live_member(view) => {
                 return VolumeState::ReadOnly;
             }
             Availability::Writable if self.has_live_owner => true,
@@ -198,7 +201,7 @@ mod tests {
     use mirrorvol_api::{ReplicaState::*, VolumeState::*};
 
     use super::*;
-    use crate::{policy::fixture::Fleet, view::DiskState};
+    use crate::policy::fixture::Fleet;
 
     fn assess_first(fleet: &Fleet) -> (VolumeState, Vec<ReplicaState>) {
         let assessment = Assessment::new(&fleet.view, fleet.get_record());

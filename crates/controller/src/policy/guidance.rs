@@ -1,6 +1,6 @@
 //! Why a volume needs attention, and what the operator can do about it, the safest option first.
 
-use std::cmp::Reverse;
+use std::{cmp::Reverse, collections::BTreeMap};
 
 use mirrorvol_api::{ReplicaState, VolumeState, VolumeStatus};
 use mirrorvol_core::{id::Name, lineage::Generation, record::REPLICA_COUNT};
@@ -9,15 +9,16 @@ use super::{
     assessment::{Assessment, find_report, is_head_member, is_quarantined},
     status::join_names,
 };
+use crate::view::{DiskState, View};
 
 /// Sets the `reason`, `waiting_for` and `options` of `status`.
-pub fn explain_state(assessment: &Assessment, status: &mut VolumeStatus) {
+pub fn explain_state(view: &View, assessment: &Assessment, status: &mut VolumeStatus) {
     let record = assessment.record;
     let mut offline = list_nodes(assessment, |state| state == ReplicaState::Offline);
     status.reason = Some(match assessment.state {
         VolumeState::Unavailable => {
             offline.retain(|node| record.head.is_none() || is_head_member(record, node));
-            status.options = list_unavailable_options(assessment, &offline);
+            status.options = list_unavailable_options(view, assessment, &offline);
             status.waiting_for = offline;
             match join_names(&status.waiting_for).as_str() {
                 "" => "no replica is proven current".into(),
@@ -26,7 +27,7 @@ pub fn explain_state(assessment: &Assessment, status: &mut VolumeStatus) {
         }
         VolumeState::ReadOnly => {
             offline.retain(|node| !is_quarantined(record, node));
-            status.options = list_read_only_options(assessment, &offline);
+            status.options = list_read_only_options(view, assessment, &offline);
             status.waiting_for = offline;
             let minimum = record.min_write_replicas;
             format!("fewer than min_write_replicas ({minimum}) replicas can take writes")
@@ -60,39 +61,45 @@ fn is_returning(state: ReplicaState) -> bool {
     matches!(state, ReplicaState::Behind | ReplicaState::Resyncing | ReplicaState::Unproven)
 }
 
-fn describe_restart(nodes: &[Name]) -> String {
-    format!("Start or reconnect {}. This loses no data.", join_names(nodes))
+/// Returns one option for each reason why `nodes` are offline.
+fn list_remedies(view: &View, nodes: &[Name]) -> Vec<String> {
+    let get_remedy = |node| match view.get_disk_state(node) {
+        Some(DiskState::Full) => "Free some space on",
+        Some(DiskState::Failed) => "Fix the disk errors and restart",
+        Some(DiskState::Working) | None => "Start or reconnect",
+    };
+    let mut groups: BTreeMap<_, Vec<_>> = BTreeMap::new();
+    nodes.iter().for_each(|node| groups.entry(get_remedy(node)).or_default().push(node));
+    let describe_group =
+        |(remedy, nodes)| format!("{remedy} {}. This loses no data.", join_names(nodes));
+    groups.into_iter().map(describe_group).collect()
 }
 
-fn list_read_only_options(assessment: &Assessment, offline: &[Name]) -> Vec<String> {
+fn list_read_only_options(view: &View, assessment: &Assessment, offline: &[Name]) -> Vec<String> {
     let returning = list_nodes(assessment, |state| {
         matches!(state, ReplicaState::Behind | ReplicaState::Resyncing)
     });
     if !returning.is_empty() {
         return vec![format!("Wait for the resync of {}.", join_names(&returning))];
     }
-    let mut options = Vec::new();
-    if !offline.is_empty() {
-        let is_forced = assessment.record.head.as_ref().is_some_and(Generation::is_forced);
+    let mut options = list_remedies(view, offline);
+    if assessment.record.head.as_ref().is_some_and(Generation::is_forced) {
         let caveat = " A replica with writes that the promoted one lacks is quarantined.";
-        options.push(describe_restart(offline) + if is_forced { caveat } else { "" });
+        options.iter_mut().for_each(|option| option.push_str(caveat));
     }
     options.push("Wait for a new replica, which needs a live node in another rack.".into());
     options
 }
 
-fn list_unavailable_options(assessment: &Assessment, awaited: &[Name]) -> Vec<String> {
-    let (record, mut options) = (assessment.record, Vec::new());
+fn list_unavailable_options(view: &View, assessment: &Assessment, awaited: &[Name]) -> Vec<String> {
+    let (record, mut options) = (assessment.record, list_remedies(view, awaited));
     let volume = &record.name;
-    if !awaited.is_empty() {
-        options.push(describe_restart(awaited));
-        if assessment.count_replicas(ReplicaState::Unproven) > 0 {
-            options.push(
-                "If those nodes are lost for good, run `mirrorvol node remove NODE --yes` for \
+    if !awaited.is_empty() && assessment.count_replicas(ReplicaState::Unproven) > 0 {
+        options.push(
+            "If those nodes are lost for good, run `mirrorvol node remove NODE --yes` for \
                  each. The remaining member is then trusted."
-                    .into(),
-            );
-        }
+                .into(),
+        );
     }
     // A replica without a generation cannot be promoted. A later generation loses fewer writes.
     let mut candidates: Vec<_> = (list_nodes(assessment, is_returning).into_iter())

@@ -72,7 +72,7 @@ pub fn describe_volume(view: &View, assessment: &Assessment) -> VolumeStatus {
         status.reason = Some("its record in etcd may be older than its replicas".into());
         status.options.push("Start all nodes, then run `mirrorvol cluster rebuild`.".into());
     } else if assessment.needs_attention() {
-        explain_state(assessment, &mut status);
+        explain_state(view, assessment, &mut status);
     }
     status
 }
@@ -112,11 +112,11 @@ fn explain_replica(
     state: ReplicaState,
 ) -> Option<String> {
     let record = assessment.record;
-    let process = view.nodes.get(node).and_then(|node| node.process.as_ref());
+
     let report = find_current_report(view, record, node);
     let reported = report.and_then(|entry| entry.reason.as_deref());
     let is_interrupted = report.is_some_and(|entry| entry.state == record::ReplicaState::Resyncing);
-    let reason = match (state, process.map(|process| process.disk_state)) {
+    let reason = match (state, view.get_disk_state(node)) {
         (ReplicaState::InSync, _) => return None,
         (_, None) if is_quarantined(record, node) => "its node is down, and it is quarantined",
         (_, None) => "its node is down",

@@ -35,6 +35,7 @@ use crate::{
 };
 
 const SOURCE_TIMEOUT: Duration = Duration::from_secs(10);
+const MAX_UNAVAILABLE_BLOCKS: usize = 512;
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(500);
 /// No comparison starts while this many differing blocks wait to be pulled.
 const MAX_UNREQUESTED_BLOCKS: usize = 1024;
@@ -52,6 +53,8 @@ pub struct Resync {
     /// The source's replies, with their request id and position.
     replies: VecDeque<(u64, u64, PeerReply)>,
     /// Differing blocks that the stream has not written.
+    /// Blocks that are corrupt on the source. The owner repairs them before the next attempt.
+    unavailable_blocks: Vec<u64>,
     unrequested_blocks: BTreeSet<u64>,
     requested_blocks: BTreeSet<u64>,
     progress: ResyncProgress,
@@ -232,6 +235,7 @@ impl<S: Store> Node<S> {
             next_region: 0,
             operations: BTreeMap::new(),
             replies: VecDeque::new(),
+            unavailable_blocks: Vec::new(),
             unrequested_blocks: BTreeSet::new(),
             requested_blocks: BTreeSet::new(),
             progress: ResyncProgress::default(),
@@ -376,7 +380,7 @@ impl<S: Store> Node<S> {
         let hasher = &self.sessions[&volume].hasher;
         corrupt_blocks.extend(pulled.find_mismatches(hasher, iterate_blocks(extents)));
         let resync = self.get_resync(volume);
-        let (mut installed, mut unavailable_blocks) = (Vec::new(), Vec::new());
+        let mut installed = Vec::new();
         for (block, content) in iterate_blocks(extents).zip(pulled.iter()) {
             if !resync.requested_blocks.remove(&block) {
                 continue;
@@ -389,7 +393,7 @@ impl<S: Store> Node<S> {
                 let checksum = if content.0 == Checksum::ZERO { Checksum::LOST } else { content.0 };
                 installed.push((block, (checksum, &ZERO_BLOCK[..])));
             } else {
-                unavailable_blocks.push(block);
+                resync.unavailable_blocks.push(block);
             }
         }
         if !installed.is_empty() {
@@ -405,11 +409,7 @@ impl<S: Store> Node<S> {
             let extents = Extent::merge_blocks(installed.iter().map(|&(block, _)| block));
             self.store.append_record(volume, ReplicaRecord::Install { extents, blocks });
         }
-        if unavailable_blocks.is_empty() {
-            Ok(())
-        } else {
-            Err(NodeError::SourceCorrupt(unavailable_blocks))
-        }
+        Ok(())
     }
 
     fn report_progress(&mut self, volume: VolumeId) -> Result<(), NodeError> {
@@ -419,6 +419,12 @@ impl<S: Store> Node<S> {
             resync.is_copied = resync.unrequested_blocks.is_empty() && !resync.seek_region();
         } else if now >= resync.last_activity + SOURCE_TIMEOUT {
             return Err(NodeError::SourceFailed(format!("no progress for {SOURCE_TIMEOUT:?}")));
+        }
+        // Each attempt compares the checksums again, so one attempt collects many such blocks.
+        let unavailable_count = resync.unavailable_blocks.len();
+        if unavailable_count >= MAX_UNAVAILABLE_BLOCKS || resync.is_copied && unavailable_count > 0
+        {
+            return Err(NodeError::SourceCorrupt(std::mem::take(&mut resync.unavailable_blocks)));
         }
         if resync.is_copied {
             self.reply_to_owner(volume, OwnerReply::ResyncCopied);

@@ -33,6 +33,9 @@ pub enum ClusterCommand {
         /// Write the records. Without it, the command only shows what it would write
         #[arg(long)]
         yes: bool,
+        /// Check every record, even if no process has noticed that etcd was restored from a backup
+        #[arg(long)]
+        restored: bool,
         /// Give up the data that this node held, and any write that only it had. May be repeated
         #[arg(long = "lost-node", value_name = "NODE")]
         lost_nodes: Vec<Name>,
@@ -46,8 +49,8 @@ pub async fn run_command(context: &Context, command: ClusterCommand) -> Result<(
             let status = context.api.fetch_value(routes::GET_CLUSTER, &[]).await?;
             context.print_result(&status, render_status)
         }
-        ClusterCommand::Rebuild { yes, lost_nodes } => {
-            let request = RebuildCluster { is_dry_run: !yes, lost_nodes };
+        ClusterCommand::Rebuild { yes, restored, lost_nodes } => {
+            let request = RebuildCluster { is_dry_run: !yes, is_restored: restored, lost_nodes };
             let report = context.api.call_route(routes::REBUILD_CLUSTER, &[], &request).await?;
             context.print_result(&report, |report| render_rebuild(report, yes))?;
             ensure!(yes, "nothing was changed: add --yes to write these records");

@@ -11,6 +11,7 @@ mod image_file;
 mod lineage;
 mod node;
 mod replica;
+mod scrub;
 mod size;
 mod transfer;
 mod volume;

@@ -10,12 +10,13 @@ use mirrorvol_api::{
 use mirrorvol_core::id::Name;
 
 use super::{
-    Context, POLL_INTERVAL,
+    Context,
     choice::{self, ForcePromoteOptions, ResolveOptions},
     format::{build_row, format_bytes, format_count, format_list, render_table},
     lineage, parse_size,
+    scrub::scrub_volume,
     transfer::{self, ExportOptions, ImportOptions},
-    volume_view::{render_limits, render_list, render_scrub, render_status},
+    volume_view::{render_limits, render_list, render_status},
 };
 
 #[derive(Subcommand)]
@@ -229,28 +230,4 @@ async fn set_limits(
         limits = context.api.call_route(routes::SET_LIMITS, &[name], &request).await?.limits;
     }
     context.print_result(&limits, render_limits)
-}
-
-async fn scrub_volume(context: &Context, name: &Name, should_wait: bool) -> Result<()> {
-    let started = context.api.fetch_value(routes::START_SCRUB, &[name]).await?;
-    if !should_wait {
-        return context.print_result(&started, |_| {
-            format!("Requested a scrub. `mirrorvol volume status {name}` will show its result.")
-        });
-    }
-    let result = loop {
-        let status = context.api.poll_value(routes::GET_VOLUME, &[name]).await?;
-        if let Some(result) = status.last_scrub.filter(|scrub| scrub.request >= started.request) {
-            break result;
-        }
-        tokio::time::sleep(POLL_INTERVAL).await;
-    };
-    context
-        .print_result(&result, |result| format!("Scrubbed {name}: {}.", render_scrub(result)))?;
-    ensure!(
-        result.lost_block_count == 0,
-        "{name} has {} without a valid copy: overwrite them, or restore the volume from a backup",
-        format_count(result.lost_block_count, "block")
-    );
-    Ok(())
 }

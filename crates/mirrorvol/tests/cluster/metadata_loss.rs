@@ -1,0 +1,239 @@
+//! An etcd that lost data is detected, nothing is guessed, and `cluster rebuild` recovers.
+
+use mirrorvol_api::{NodeState, NodeStatus, RebuildReport};
+
+use crate::harness::{
+    Disk, MIB, ReplicaState, TestCluster, Topology, VolumeState, get_replica,
+    scenario::{NODE_A, NODE_B, NODE_C, VOLUME, VOLUME_BYTES, assert_contains, get_region},
+    wait_until,
+};
+
+const REBUILD: [&str; 3] = ["cluster", "rebuild", "--yes"];
+
+/// Replaces the data of `etcd-0`. `None` leaves it empty.
+fn replace_etcd(cluster: &TestCluster, backup: Option<&str>) {
+    cluster.kill(&["etcd-0"]);
+    match backup {
+        Some(backup) => cluster.restore_data_dir("etcd-0", backup),
+        None => cluster.wipe_data_dir("etcd-0"),
+    }
+    cluster.start_processes(&["etcd-0"]);
+}
+
+/// After a loss of etcd, each node registers again when it next renews its lease.
+fn wait_for_nodes(cluster: &TestCluster, expected_count: usize) {
+    wait_until(&format!("{expected_count} nodes are up"), || {
+        let nodes: Vec<NodeStatus> = cluster.query_json(&["node", "list"]).unwrap_or_default();
+        let up_count = nodes.iter().filter(|node| node.state == NodeState::Up).count();
+        if up_count >= expected_count { Ok(()) } else { Err(nodes) }
+    });
+}
+
+fn back_up_etcd(cluster: &TestCluster, member: &str) -> String {
+    cluster.kill(&[member]);
+    let backup = cluster.back_up_data_dir(member);
+    cluster.start_processes(&[member]);
+    backup
+}
+
+/// Waits until the operator is told to rebuild, and asserts that the volume is not served.
+fn wait_for_detection(cluster: &TestCluster, node_count: usize) {
+    wait_for_nodes(cluster, node_count);
+    wait_until("the cluster's status asks for a rebuild", || {
+        match cluster.run_command(&["cluster", "status"]) {
+            Ok(text) if text.contains("mirrorvol cluster rebuild") => Ok(()),
+            other => Err(other),
+        }
+    });
+    let refusal = cluster.try_attach("gateway-0", VOLUME).err().expect("the volume is served");
+    assert_contains(&refusal.to_string(), "cluster rebuild");
+    assert_eq!(cluster.read_metric("controller-0", "mirrorvol_metadata_outdated"), 1);
+}
+
+#[test]
+fn lost_etcd_is_rebuilt_from_the_replicas() {
+    let cluster = TestCluster::start_with_volume(&[]);
+    cluster.create_volume("unwritten", MIB);
+    cluster.create_volume("deleted", MIB);
+    cluster.run(&["volume", "delete", "deleted", "--yes"]);
+    cluster.wait_for_metric("controller-0", "mirrorvol_deleted_replicas_total", 3);
+    cluster.write_detached(0..2 * MIB);
+    cluster.stop(&[NODE_C]);
+    cluster.write_detached(get_region(1));
+    replace_etcd(&cluster, None);
+    cluster.start_processes(&[NODE_C]);
+    wait_for_detection(&cluster, 3);
+    cluster.assert_refused(&["volume", "list"], "cluster rebuild");
+    cluster.assert_refused(&["volume", "create", VOLUME, "--size", "1MiB"], "cluster rebuild");
+    cluster.assert_refused(&["cluster", "rebuild"], "nothing was changed");
+
+    let report: RebuildReport = cluster.query_json(&REBUILD).unwrap();
+    assert_eq!((report.rebuilt.len(), report.refused.len()), (2, 0), "{report:#?}");
+    assert_eq!(cluster.attach("unwritten").read_range(0..MIB), vec![0; MIB as usize]);
+    cluster.write_detached(get_region(2));
+    cluster.assert_recovery();
+}
+
+#[test]
+fn old_backup_is_detected_after_a_restart_of_every_process() {
+    let cluster = TestCluster::start_with_volume(&[]);
+    cluster.write_detached(0..2 * MIB);
+    let backup = back_up_etcd(&cluster, "etcd-0");
+    cluster.stop(&[NODE_C]);
+    cluster.write_detached(get_region(1));
+    cluster.start_processes(&[NODE_C]);
+    cluster.create_volume("later", MIB);
+    let disk = cluster.attach("later");
+    disk.write(0..MIB);
+    cluster.detach("later", disk);
+    cluster.kill(&["gateway", "controller", "node"]);
+    replace_etcd(&cluster, Some(&backup));
+    cluster.start_processes(&["gateway", "controller", "node"]);
+    wait_for_detection(&cluster, 3);
+    cluster.run(&REBUILD);
+    cluster.attach("later").verify_writes();
+    cluster.assert_recovery();
+}
+
+#[test]
+fn reported_restore_blocks_a_stale_replica_that_no_process_would_notice() {
+    let cluster = TestCluster::start_with_volume(&[]);
+    cluster.write_detached(0..2 * MIB);
+    cluster.wait_for_state(VOLUME, VolumeState::Healthy);
+    cluster.stop(&[NODE_C]);
+    let backup = back_up_etcd(&cluster, "etcd-0");
+    cluster.write_detached(get_region(1));
+    cluster.kill(&["gateway", "controller", NODE_A, NODE_B]);
+    replace_etcd(&cluster, Some(&backup));
+    cluster.start_processes(&["controller", NODE_C]);
+    cluster.wait_for_status(VOLUME, "has a live replica", |status| {
+        get_replica(status, NODE_C).state != ReplicaState::Offline
+    });
+    cluster.assert_refused(&[&REBUILD[..], &["--restored"]].concat(), "refused 1 volume");
+    cluster.start_processes(&["gateway"]);
+    assert!(cluster.try_attach("gateway-0", VOLUME).is_err());
+    cluster.start_processes(&[NODE_A, NODE_B]);
+    wait_for_nodes(&cluster, 3);
+    cluster.run(&REBUILD);
+    cluster.assert_recovery();
+}
+
+#[test]
+fn stale_replica_that_matches_an_old_backup_is_not_served() {
+    let cluster = TestCluster::start_with_volume(&[]);
+    cluster.write_detached(0..2 * MIB);
+    cluster.wait_for_state(VOLUME, VolumeState::Healthy);
+    cluster.stop(&[NODE_C]);
+    let backup = back_up_etcd(&cluster, "etcd-0");
+    cluster.write_detached(get_region(1));
+    cluster.kill(&[NODE_A, NODE_B]);
+    replace_etcd(&cluster, Some(&backup));
+    cluster.start_processes(&[NODE_C]);
+    wait_for_detection(&cluster, 1);
+    cluster.assert_refused(&REBUILD, "refused 1 volume");
+    assert!(cluster.try_attach("gateway-0", VOLUME).is_err());
+    cluster.start_processes(&[NODE_A, NODE_B]);
+    wait_for_nodes(&cluster, 3);
+    cluster.run(&REBUILD);
+    cluster.assert_recovery();
+}
+
+#[test]
+fn attached_volume_loses_nothing_across_a_restore_and_a_loss_of_etcd() {
+    let cluster = TestCluster::start_with_volume(&[]);
+    let backup = back_up_etcd(&cluster, "etcd-0");
+    let load = cluster.start_load(&[VOLUME]);
+    for backup in [Some(backup.as_str()), None] {
+        replace_etcd(&cluster, backup);
+        cluster.wait_for_metric("controller-0", "mirrorvol_metadata_outdated", 1);
+        // Longer than the interval at which the owner writes its floor.
+        (0..25).for_each(|_| load.wait_for_progress());
+        cluster.run(&REBUILD);
+        load.wait_for_progress();
+        cluster.kill(&[NODE_A]);
+        load.wait_for_progress();
+        cluster.start_processes(&[NODE_A]);
+        cluster.wait_for_state(VOLUME, VolumeState::Healthy);
+    }
+    load.finish();
+    cluster.assert_recovery();
+}
+
+#[test]
+fn rebuild_waits_for_an_absent_node_until_it_is_declared_lost() {
+    let cluster = TestCluster::start_with_volume(&[]);
+    cluster.write_detached(0..VOLUME_BYTES);
+    cluster.kill(&[NODE_C]);
+    replace_etcd(&cluster, None);
+    wait_for_detection(&cluster, 2);
+    cluster.assert_refused(&REBUILD, "refused 1 volume");
+    assert_eq!(cluster.get_status(VOLUME).state, VolumeState::Unavailable);
+    cluster.run(&[&REBUILD[..], &["--lost-node", NODE_C]].concat());
+    cluster.write_detached(get_region(0));
+    cluster.start_processes(&[NODE_C]);
+    cluster.wait_for_replica_state(VOLUME, NODE_C, ReplicaState::InSync);
+    cluster.assert_recovery();
+}
+
+#[test]
+fn rebuild_keeps_a_quarantine() {
+    let cluster = TestCluster::start_with_single_writer_volume();
+    let (content_a, content_c) = cluster.create_divergence();
+    replace_etcd(&cluster, None);
+    wait_for_detection(&cluster, 3);
+    cluster.run(&REBUILD);
+    cluster.assert_volume_content(&content_c);
+    cluster.wait_for_quarantine(&[NODE_A, NODE_B]);
+    cluster.run(&["volume", "resolve", VOLUME, "--keep", NODE_A, "--yes"]);
+    cluster.assert_volume_content(&content_a);
+}
+
+#[test]
+fn rebuild_of_an_intact_cluster_changes_nothing() {
+    let cluster = TestCluster::start_with_volume(&[]);
+    let disk = cluster.attach(VOLUME);
+    let report: RebuildReport = cluster.query_json(&REBUILD).unwrap();
+    assert_eq!((report.unchanged_volume_count, report.rebuilt.len()), (1, 0));
+    disk.write(get_region(0));
+}
+
+#[test]
+fn etcd_member_that_returns_empty_or_old_causes_no_wrong_answer() {
+    let cluster = TestCluster::start(Topology { etcd_members: 3, ..Topology::default() });
+    cluster.create_volume(VOLUME, VOLUME_BYTES);
+    let backup = back_up_etcd(&cluster, "etcd-0");
+    let load = cluster.start_load(&[VOLUME]);
+    for (backup, node) in [(Some(backup.as_str()), NODE_A), (None, NODE_B)] {
+        cluster.kill(&["etcd-0"]);
+        match backup {
+            Some(backup) => cluster.restore_data_dir("etcd-0", backup),
+            None => cluster.wipe_data_dir("etcd-0"),
+        }
+        // etcd may refuse to run on such a directory.
+        let _ = cluster.control_processes("start", &["etcd-0"]);
+        cluster.kill(&[node]);
+        load.wait_for_progress();
+        cluster.start_processes(&[node]);
+        cluster.wait_for_state(VOLUME, VolumeState::Healthy);
+    }
+    load.finish();
+    cluster.assert_recovery();
+}
+
+#[test]
+fn write_that_needs_an_ejection_waits_for_the_quorum() {
+    let cluster = TestCluster::start(Topology { etcd_members: 3, ..Topology::default() });
+    cluster.create_volume(VOLUME, VOLUME_BYTES);
+    let disk = cluster.attach(VOLUME);
+    disk.write(get_region(0));
+    cluster.wait_for_state(VOLUME, VolumeState::Healthy);
+    cluster.kill(&["etcd-0", "etcd-1", NODE_C]);
+    let write = disk.spawn_write(get_region(0));
+    cluster.assert_refused(&["volume", "status", VOLUME], "etcd is unavailable");
+    assert!(!write.is_finished());
+    cluster.start_processes(&["etcd-0"]);
+    Disk::block_on(write).unwrap().unwrap();
+    cluster.start_processes(&[NODE_C]);
+    cluster.detach(VOLUME, disk);
+    cluster.assert_recovery();
+}

@@ -1,0 +1,219 @@
+//! A node that returns with an old, empty or foreign data directory causes no wrong answer.
+
+use std::{fs, path::Path};
+
+use mirrorvol_bench::verified_volume::VerifiedIoError;
+
+use crate::harness::{
+    Disk, MIB, NODES, ReplicaState, TestCluster, Topology, VolumeState, run_program,
+    scenario::{NODE_A, NODE_B, NODE_C, VOLUME, VOLUME_BYTES, assert_contains, get_region},
+};
+
+/// Asserts that `node` alone either refuses the volume or returns every acknowledged write.
+fn assert_no_stale_read(cluster: &TestCluster, node: &str) {
+    cluster.start_processes(&[node]);
+    if let Ok(disk) = cluster.try_attach("gateway-0", VOLUME) {
+        let result = Disk::block_on(disk.volume.read_ranges([0..VOLUME_BYTES; 1]));
+        assert!(!matches!(result, Err(VerifiedIoError::WrongAnswer(_))), "{result:?}");
+        cluster.detach(VOLUME, disk);
+    }
+}
+
+#[test]
+fn old_copy_of_a_stopped_node_is_resynced() {
+    let cluster = TestCluster::start_with_volume(&[]);
+    cluster.write_detached(0..4 * MIB);
+    cluster.stop(&[NODE_C]);
+    let backup = cluster.back_up_data_dir(NODE_C);
+    cluster.start_processes(&[NODE_C]);
+    cluster.wait_for_state(VOLUME, VolumeState::Healthy);
+    cluster.write_detached(2 * MIB..6 * MIB);
+    cluster.wait_for_state(VOLUME, VolumeState::Healthy);
+    cluster.stop(&["node"]);
+    cluster.restore_data_dir(NODE_C, &backup);
+    cluster.start_processes(&[NODE_C]);
+    cluster.assert_unavailable();
+    cluster.start_processes(&[NODE_A, NODE_B]);
+    cluster.assert_recovery();
+}
+
+#[test]
+fn old_copy_from_inside_the_head_generation_is_not_trusted() {
+    for is_sealed in [false, true] {
+        let mut cluster = TestCluster::start_with_volume(&[]);
+        cluster.has_damaged_files = true;
+        let disk = cluster.attach(VOLUME);
+        disk.write(0..4 * MIB);
+        cluster.wait_for_state(VOLUME, VolumeState::Healthy);
+        let backup = cluster.back_up_data_dir(NODE_C);
+        disk.write(2 * MIB..6 * MIB);
+        if is_sealed {
+            cluster.detach(VOLUME, disk);
+        }
+        cluster.crash_cluster();
+        cluster.restore_data_dir(NODE_C, &backup);
+        cluster.start_processes(&[NODE_C]);
+        cluster.assert_unavailable();
+        cluster.start_processes(&[NODE_A]);
+        cluster.attach(VOLUME).verify_writes();
+        cluster.start_processes(&[NODE_B]);
+        cluster.assert_recovery();
+    }
+}
+
+#[test]
+fn copy_taken_under_load_is_restored_under_load() {
+    let mut cluster = TestCluster::start_with_volume(&[]);
+    cluster.has_damaged_files = true;
+    let load = cluster.start_load(&[VOLUME]);
+    for node in NODES {
+        let backup = cluster.back_up_data_dir(node);
+        load.wait_for_progress();
+        cluster.kill(&[node]);
+        cluster.restore_data_dir(node, &backup);
+        cluster.start_processes(&[node]);
+        cluster.wait_for_state(VOLUME, VolumeState::Healthy);
+    }
+    load.finish();
+    cluster.assert_recovery();
+}
+
+/// Replaces each file of C in turn with the result of `damage(old_copy, path)`.
+fn damage_each_file(is_running_copy: bool, damage: impl Fn(&Path, &Path)) {
+    let mut cluster = TestCluster::start_with_volume(&["--set", "gateway.io_timeout=2s"]);
+    cluster.has_damaged_files = true;
+    cluster.write_detached(0..VOLUME_BYTES);
+    cluster.stop(&[NODE_C]);
+    let data_dir = cluster.get_process(NODE_C).get_data_dir();
+    let entries = fs::read_dir(data_dir).unwrap();
+    let file_names: Vec<_> = entries.map(|entry| entry.unwrap().file_name()).collect();
+    assert!(file_names.len() >= 6, "{file_names:?}");
+    for (index, file_name) in file_names.iter().enumerate() {
+        println!("file_name={file_name:?}");
+        let stopped_copy = (!is_running_copy).then(|| cluster.back_up_data_dir(NODE_C));
+        cluster.start_processes(&[NODE_C]);
+        cluster.wait_for_state(VOLUME, VolumeState::Healthy);
+        let disk = cluster.attach(VOLUME);
+        let backup = stopped_copy.unwrap_or_else(|| cluster.back_up_data_dir(NODE_C));
+        disk.write(get_region(index as u64));
+        cluster.detach(VOLUME, disk);
+        cluster.wait_for_state(VOLUME, VolumeState::Healthy);
+        cluster.stop(&["node"]);
+
+        damage(&Path::new(&backup).join(file_name), &data_dir.join(file_name));
+        assert_no_stale_read(&cluster, NODE_C);
+        cluster.start_processes(&[NODE_A, NODE_B]);
+        cluster.assert_recovery();
+        cluster.start_processes(&[NODE_A, NODE_B]);
+        fs::remove_dir_all(backup).unwrap();
+    }
+}
+
+#[test]
+fn old_copy_of_any_one_file_of_a_stopped_node_is_repaired() {
+    damage_each_file(false, |old_copy, path| _ = fs::copy(old_copy, path).unwrap());
+}
+
+#[test]
+fn old_copy_of_any_one_file_of_a_running_node_is_repaired() {
+    damage_each_file(true, |old_copy, path| _ = fs::copy(old_copy, path).unwrap());
+}
+
+#[test]
+fn loss_of_any_one_file_is_repaired() {
+    damage_each_file(false, |_, path| fs::remove_file(path).unwrap());
+}
+
+#[test]
+fn truncation_of_any_one_file_is_repaired() {
+    damage_each_file(false, |_, path| {
+        let file = fs::File::options().write(true).open(path).unwrap();
+        file.set_len(file.metadata().unwrap().len() / 2).unwrap();
+    });
+}
+
+#[test]
+fn two_wiped_replicas_are_rebuilt_from_the_third() {
+    let cluster = TestCluster::start_with_volume(&[]);
+    let disk = cluster.attach(VOLUME);
+    disk.write(0..VOLUME_BYTES);
+    cluster.wait_for_state(VOLUME, VolumeState::Healthy);
+    cluster.crash_cluster();
+    cluster.wipe_data_dir(NODE_A);
+    cluster.wipe_data_dir(NODE_B);
+    cluster.start_processes(&[NODE_A, NODE_B]);
+    let status = cluster.assert_unavailable();
+    assert_eq!(status.waiting_for, [NODE_C.parse().unwrap()]);
+    cluster.start_processes(&[NODE_C]);
+    cluster.assert_recovery();
+}
+
+#[test]
+fn volume_whose_replicas_are_all_wiped_never_reads_as_zeros() {
+    let cluster = TestCluster::start_with_volume(&[]);
+    cluster.write_detached(get_region(0));
+    cluster.kill(&["node"]);
+    NODES.iter().for_each(|node| cluster.wipe_data_dir(node));
+    cluster.start_processes(&["node"]);
+    cluster.assert_unavailable();
+    assert_contains(&cluster.run(&["volume", "status", VOLUME]), "restore it from a backup");
+    cluster.run(&["volume", "delete", VOLUME, "--yes"]);
+}
+
+#[test]
+fn removal_of_two_lost_nodes_proves_the_third_and_replaces_them() {
+    let cluster = TestCluster::start(Topology { nodes_per_rack: 2, ..Topology::default() });
+    cluster.create_volume(VOLUME, VOLUME_BYTES);
+    let disk = cluster.attach(VOLUME);
+    disk.write(0..VOLUME_BYTES);
+    let replicas = cluster.wait_for_state(VOLUME, VolumeState::Healthy).replicas;
+    let lost_nodes = [0, 1].map(|index| replicas[index].node.as_str());
+    cluster.crash_cluster();
+    let nodes = cluster.select_processes("node").into_iter().map(|process| process.name.as_str());
+    let remaining_nodes: Vec<_> = nodes.filter(|node| !lost_nodes.contains(node)).collect();
+    cluster.start_processes(&remaining_nodes);
+    cluster.assert_unavailable();
+    cluster.wait_for_status(VOLUME, "offers the removal", |status| {
+        status.options.iter().any(|option| option.contains("node remove"))
+    });
+    cluster.run(&["node", "remove", lost_nodes[0], "--yes"]);
+    cluster.assert_unavailable();
+    cluster.run(&["node", "remove", lost_nodes[1], "--yes"]);
+    cluster.assert_recovery();
+}
+
+#[test]
+fn node_refuses_the_directory_of_another_node() {
+    let cluster = TestCluster::start_with_volume(&[]);
+    cluster.write_detached(get_region(0));
+    cluster.stop(&[NODE_B, NODE_C]);
+    let [backup_b, backup_c] = [NODE_B, NODE_C].map(|node| cluster.back_up_data_dir(node));
+    cluster.start_processes(&[NODE_B]);
+    cluster.write_detached(get_region(0));
+    cluster.restore_data_dir(NODE_C, &backup_b);
+    let error = cluster.control_processes("start", &[NODE_C]).unwrap_err().to_string();
+    assert_contains(&error, NODE_B);
+    cluster.wait_for_replica_state(VOLUME, NODE_C, ReplicaState::Offline);
+    let data_dir = cluster.get_process(NODE_C).get_data_dir().to_str().unwrap();
+    run_program("diff", &["-r", &backup_b, data_dir]);
+
+    cluster.restore_data_dir(NODE_C, &backup_c);
+    cluster.start_processes(&[NODE_C]);
+    cluster.assert_recovery();
+}
+
+#[test]
+fn node_at_the_address_of_another_is_not_taken_for_it() {
+    let cluster = TestCluster::start_with_volume(&[]);
+    let load = cluster.start_load(&[VOLUME]);
+    let [address_b, address_c] =
+        [NODE_B, NODE_C].map(|node| cluster.read_manifest_field(node, "address"));
+    cluster.kill(&[NODE_B, NODE_C]);
+    for (node, address) in [(NODE_B, address_c), (NODE_C, address_b)] {
+        cluster.edit_config(node, |config| config["listen_address"] = address.clone().into());
+        cluster.start_processes(&[node]);
+        load.wait_for_progress();
+    }
+    load.finish();
+    cluster.assert_recovery();
+}
