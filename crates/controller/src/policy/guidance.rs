@@ -6,7 +6,7 @@ use mirrorvol_api::{ReplicaState, VolumeState, VolumeStatus};
 use mirrorvol_core::{id::Name, lineage::Generation, record::REPLICA_COUNT};
 
 use super::{
-    assessment::{Assessment, find_report, is_head_member, is_quarantined},
+    assessment::{Assessment, find_current_report, is_head_member, is_quarantined},
     status::join_names,
 };
 use crate::view::{DiskState, View};
@@ -102,8 +102,17 @@ fn list_unavailable_options(view: &View, assessment: &Assessment, awaited: &[Nam
         );
     }
     // A replica without a generation cannot be promoted. A later generation loses fewer writes.
-    let mut candidates: Vec<_> = (list_nodes(assessment, is_returning).into_iter())
-        .filter_map(|node| Some((find_report(record, &node)?.last_generation_number?, node)))
+    let live_nodes = list_nodes(assessment, is_returning);
+    let reports = live_nodes.iter().map(|node| find_current_report(view, record, node));
+    let Some(reports) = reports.collect::<Option<Vec<_>>>() else {
+        options.push(format!(
+            "Choose a replica from `mirrorvol volume lineage {volume}`, and give up the writes that \
+             it lacks, with `mirrorvol volume force-promote {volume} --node NODE --accept-data-loss`."
+        ));
+        return options;
+    };
+    let mut candidates: Vec<_> = (reports.into_iter())
+        .filter_map(|report| Some((report.last_generation_number?, &report.node)))
         .collect();
     candidates.sort_by_key(|&(number, _)| Reverse(number));
     options.extend(candidates.iter().map(|(number, node)| {
@@ -135,8 +144,10 @@ mod tests {
         fleet.stop_node("node-2-0");
         fleet.start_node("node-0-0");
         for (last_generation_number, option_count) in [(Some(1), 2), (None, 1)] {
+            let node: Name = "node-0-0".parse().unwrap();
+            let incarnation = fleet.view.find_live_process(&node).map(|it| it.incarnation);
             let report = &mut fleet.edit_record().report.replicas[0];
-            report.node = "node-0-0".parse().unwrap();
+            (report.node, report.incarnation) = (node, incarnation);
             report.last_generation_number = last_generation_number;
             let assessment = Assessment::new(&fleet.view, fleet.get_record());
             let status = describe_volume(&fleet.view, &assessment);

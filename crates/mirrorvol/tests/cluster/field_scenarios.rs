@@ -235,8 +235,8 @@ fn f10_volume_waits_for_the_operator_if_the_erased_member_wrote_alone() {
     cluster.crash_cluster();
     cluster.wipe_data_dir(NODE_C);
     cluster.start_processes(&["node"]);
-    let status = cluster.assert_unavailable();
-    let options = status.options.join("\n");
+    cluster.assert_unavailable();
+    let options = cluster.wait_for_status_text(&format!("1. Give up the writes that {NODE_B}"));
     assert!(
         !options.contains(&format!("--node {NODE_C}")),
         "a blank replica is offered: {options}"

@@ -156,7 +156,7 @@ fn volume_whose_replicas_are_all_wiped_never_reads_as_zeros() {
     NODES.iter().for_each(|node| cluster.wipe_data_dir(node));
     cluster.start_processes(&["node"]);
     cluster.assert_unavailable();
-    assert_contains(&cluster.run(&["volume", "status", VOLUME]), "restore it from a backup");
+    cluster.wait_for_status_text("restore it from a backup");
     cluster.run(&["volume", "delete", VOLUME, "--yes"]);
 }
 
@@ -173,9 +173,7 @@ fn removal_of_two_lost_nodes_proves_the_third_and_replaces_them() {
     let remaining_nodes: Vec<_> = nodes.filter(|node| !lost_nodes.contains(node)).collect();
     cluster.start_processes(&remaining_nodes);
     cluster.assert_unavailable();
-    cluster.wait_for_status(VOLUME, "offers the removal", |status| {
-        status.options.iter().any(|option| option.contains("node remove"))
-    });
+    cluster.wait_for_status_text("node remove");
     cluster.run(&["node", "remove", lost_nodes[0], "--yes"]);
     cluster.assert_unavailable();
     cluster.run(&["node", "remove", lost_nodes[1], "--yes"]);

@@ -18,9 +18,8 @@ fn stale_replica_alone_refuses_io_and_names_the_awaited_nodes() {
     cluster.stop(&[NODE_A, NODE_B]);
     cluster.start_processes(&[NODE_C]);
     cluster.assert_unavailable();
-    let text = cluster.run(&["volume", "status", VOLUME]);
+    let text = cluster.wait_for_status_text(&format!("force-promote {VOLUME} --node {NODE_C}"));
     assert_contains(&text, &format!("Start or reconnect {NODE_A}, {NODE_B}"));
-    assert_contains(&text, &format!("volume force-promote {VOLUME} --node {NODE_C}"));
 
     // The record is sealed, so one member suffices as the source.
     cluster.start_processes(&[NODE_A]);

@@ -96,6 +96,15 @@ impl TestCluster {
         status
     }
 
+    /// Waits until the text of `volume status` contains `expected`, and returns it.
+    #[track_caller]
+    pub fn wait_for_status_text(&self, expected: &str) -> String {
+        wait_until(&format!("the status contains {expected:?}"), || {
+            let text = self.run(&["volume", "status", VOLUME]);
+            if text.contains(expected) { Ok(text) } else { Err(text) }
+        })
+    }
+
     /// Verifies every write and the images, and that no replica was ever quarantined.
     #[track_caller]
     pub fn assert_recovery(&self) {
