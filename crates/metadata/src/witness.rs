@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use tempfile::NamedTempFile;
 use tokio::{
     sync::{Mutex, Notify},
-    time::{sleep, timeout},
+    time::{Instant, sleep, timeout},
 };
 use tokio_util::task::AbortOnDropHandle;
 
@@ -28,10 +28,10 @@ use crate::{
 const FILE_NAME: &str = "etcd-witness.json";
 const FORMAT_VERSION: u32 = 1;
 const ADVANCE_INTERVAL: Duration = Duration::from_secs(60);
-/// Applies while etcd does not answer, when every node's advance becomes due sooner or later.
-const MAX_RETRY_DELAY: Duration = Duration::from_secs(10);
-/// Merges the requests that a burst of new replicas causes.
-const MIN_ADVANCE_INTERVAL: Duration = Duration::from_secs(1);
+/// The pause after an advance doubles while failures or requests continue. Every node of the fleet
+/// has both at the same time: when etcd is down, and when thousands of volumes are created.
+const MIN_PAUSE: Duration = Duration::from_secs(1);
+const MAX_PAUSE: Duration = Duration::from_secs(8);
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 struct WitnessFile {
@@ -96,23 +96,20 @@ struct VerifiedCounter {
 
 impl SharedState {
     async fn run_advances(self: Arc<Self>) {
-        let mut retry_delay = Duration::ZERO;
+        let mut pause = MIN_PAUSE;
         loop {
-            let result = self.advance_counter().await;
-            sleep(add_jitter(MIN_ADVANCE_INTERVAL)).await;
-            let interval = match result {
+            let interval = match self.advance_counter().await {
                 Ok(()) => ADVANCE_INTERVAL,
                 Err(error @ Error::WitnessFile { .. }) => {
                     tracing::warn!(%error);
                     ADVANCE_INTERVAL
                 }
-                Err(Error::Unavailable(_)) => {
-                    (2 * retry_delay).clamp(MIN_ADVANCE_INTERVAL, MAX_RETRY_DELAY)
-                }
-                Err(_) => MIN_ADVANCE_INTERVAL,
+                Err(_) => Duration::ZERO,
             };
-            retry_delay = if interval == ADVANCE_INTERVAL { Duration::ZERO } else { interval };
+            sleep(add_jitter(pause)).await;
+            let pause_end = Instant::now();
             let _ = timeout(add_jitter(interval), self.advance_request.notified()).await;
+            pause = if pause_end.elapsed() < pause { MAX_PAUSE.min(2 * pause) } else { MIN_PAUSE };
         }
     }
 
