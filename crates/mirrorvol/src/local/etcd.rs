@@ -74,8 +74,11 @@ pub fn build_command(manifest: &Manifest, member: &Process) -> Result<Command> {
         format!("--peer-cert-allowed-hostname={}", Role::Etcd.get_host_name()),
     ]);
     command.args(["--client-cert-auth", "--peer-client-cert-auth", "--enable-grpc-gateway=false"]);
-    // Writes wait for an election if a replica and etcd's leader fail together.
-    command.args(["--heartbeat-interval=50", "--election-timeout=500", "--pre-vote"]);
+    // Writes wait for an election if a replica and etcd's leader fail together. But among hundreds
+    // of runnable processes a leader misses short timeouts, and each election adds to the load.
+    let election_timeout_ms = if manifest.processes.len() > 200 { 3000 } else { 500 };
+    command.arg(format!("--election-timeout={election_timeout_ms}"));
+    command.args(["--heartbeat-interval=50", "--pre-vote"]);
     command.args(["--snapshot-count=10000", "--logger=zap"]);
     for (option, file) in [
         ("trusted-ca-file", CA_CERTIFICATE_FILE),
