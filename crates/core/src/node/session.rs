@@ -85,6 +85,7 @@ impl<S: Store> Node<S> {
     ) -> Result<(), NodeError> {
         self.check_disk()?;
         check_size(descriptor.size_bytes)?;
+        require(epoch < u64::MAX / 2, "the epoch must leave room for later owners")?;
         let volume = descriptor.id;
         if self.store.get_replica(volume).is_none() {
             self.check_space()?;

@@ -43,9 +43,14 @@ impl Machine {
         }
     }
 
-    fn open_engine(&mut self, node: NodeIndex, seed: u128) -> Result<Engine, OpenError> {
+    fn open_engine(
+        &mut self,
+        node: NodeIndex,
+        config: &StorageConfig,
+        seed: u128,
+    ) -> Result<Engine, OpenError> {
         let identity = NodeIdentity { cluster: ClusterId(1), node: get_node_name(node) };
-        let result = Engine::open(&mut self.disk, StorageConfig::for_simulation(), &identity, seed);
+        let result = Engine::open(&mut self.disk, config.clone(), &identity, seed);
         result.map(|(engine, _)| engine)
     }
 
@@ -90,7 +95,7 @@ impl Simulation {
         // Injected errors end with the process, so that the oracle can read what the disk holds.
         let is_full = std::mem::take(&mut machine.disk.faults).is_full;
         machine.disk.faults.is_full = is_full;
-        let mut engine = match machine.open_engine(node, self.rng.u128(..)) {
+        let mut engine = match machine.open_engine(node, &self.storage_config, self.rng.u128(..)) {
             Ok(engine) => engine,
             Err(error) => {
                 let is_explained = is_full || machine.has_file_damage;
@@ -114,7 +119,7 @@ impl Simulation {
         let machine = &mut self.machines[node];
         machine.disk.faults.read_error_percent = 0;
         machine.disk.faults.remaining_operation_count = Some(operation_count);
-        if machine.open_engine(node, self.rng.u128(..)).is_err() {
+        if machine.open_engine(node, &self.storage_config, self.rng.u128(..)).is_err() {
             self.coverage.count_state("node: recovery interrupted");
         }
         machine.disk.faults.remaining_operation_count = None;

@@ -15,7 +15,7 @@ use std::{
 };
 
 use fastrand::Rng;
-use mirrorvol_storage::Engine;
+use mirrorvol_storage::{Engine, StorageConfig};
 
 use self::machine::Machine;
 pub use self::{commands::SCRIPT_CLIENT, coverage::Coverage, faults::Fault};
@@ -84,6 +84,7 @@ pub struct Simulation {
     pub cluster: Cluster<Engine>,
     pub rng: Rng,
     pub timing: Timing,
+    pub storage_config: StorageConfig,
     pub coverage: Coverage,
     pub trace: Trace,
     notifications: Vec<(HostIndex, Notification)>,
@@ -112,6 +113,7 @@ impl Simulation {
             cluster: Cluster::new(config),
             rng,
             timing,
+            storage_config: StorageConfig::for_simulation(),
             coverage: Coverage::default(),
             trace,
             notifications: Vec::new(),

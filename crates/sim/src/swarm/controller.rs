@@ -153,7 +153,8 @@ impl Run {
         let max_sector_count = MAX_REGION_COUNT * REGION_BLOCKS * BLOCK_BYTES as u64 / SECTOR_BYTES;
         let sector_count =
             self.simulation.cluster.get_record(volume).volume.size_bytes / SECTOR_BYTES;
-        let size_bytes = self.simulation.rng.u64(sector_count..=max_sector_count) * SECTOR_BYTES;
+        let size_bytes = self.simulation.rng.u64(sector_count..=max_sector_count.max(sector_count))
+            * SECTOR_BYTES;
         self.simulation
             .update_record(volume, "resize", |record| record.volume.size_bytes = size_bytes)
     }

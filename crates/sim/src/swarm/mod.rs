@@ -120,20 +120,22 @@ impl Run {
         let mut rng = Rng::with_seed(seed).fork();
         let (config, profile) = (profile::generate_cluster(&mut rng), Profile::generate(&mut rng));
         let timing = profile::generate_timing(&mut rng);
+        let storage_config = profile::generate_storage_config(&mut rng);
         trace.record_line(
             Duration::ZERO,
-            format_args!("{profile:?} {timing:?} {:?}", config.coordinator),
+            format_args!("{profile:?} {timing:?} {storage_config:?} {:?}", config.coordinator),
         );
         let create_client = |index: usize| Client {
             volume: index / profile.clients_per_volume,
             connection: None,
             unanswered: Vec::new(),
         };
+        let client_count = config.volumes.len() * profile.clients_per_volume;
+        let mut simulation = Simulation::new(config, timing, rng, trace);
+        simulation.storage_config = storage_config;
         Self {
-            clients: (0..config.volumes.len() * profile.clients_per_volume)
-                .map(create_client)
-                .collect(),
-            simulation: Simulation::new(config, timing, rng, trace),
+            clients: (0..client_count).map(create_client).collect(),
+            simulation,
             connection_count: 0,
             request_count: 0,
             timers: BTreeMap::new(),

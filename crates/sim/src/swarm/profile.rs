@@ -12,6 +12,7 @@ use mirrorvol_core::{
     record::{OwnerKind, VolumeRecord},
     replica::MAX_WINDOW_WRITES,
 };
+use mirrorvol_storage::StorageConfig;
 
 use super::disruptions::Disruption;
 use crate::{
@@ -91,6 +92,17 @@ pub fn generate_timing(rng: &mut Rng) -> Timing {
         disk: generate_latency(50, [0, 0, 500, 60]),
         metadata: generate_latency(300, [0, 0, 20, 4]),
         batching_percent: [0, 20, 70][rng.usize(..3)],
+    }
+}
+
+/// A slow checkpoint spans many faults, and a large overlay lets the log fill first.
+pub fn generate_storage_config(rng: &mut Rng) -> StorageConfig {
+    let config = StorageConfig::for_simulation();
+    StorageConfig {
+        overlay_bytes: config.overlay_bytes << [0, 0, 4][rng.usize(..3)],
+        commit_depth: rng.usize(1..=3),
+        min_apply_bytes_per_second: config.min_apply_bytes_per_second >> [0, 5][rng.usize(..2)],
+        ..config
     }
 }
 
