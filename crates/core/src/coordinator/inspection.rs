@@ -15,13 +15,18 @@ use super::{
     writes::MAX_REPAIR_COUNT,
 };
 use crate::{
-    block::{BLOCK_BYTES, Checksum, Checksums, Extent, MAX_CHECKSUM_BLOCKS, MAX_MESSAGE_BLOCKS},
+    block::{
+        BLOCK_BYTES, CHECKSUM_BYTES, Checksum, Checksums, Extent, MAX_CHECKSUM_BLOCKS,
+        MAX_MESSAGE_BLOCKS,
+    },
     id::Name,
     message::{OwnerRequest, SessionId},
     record::ScrubResult,
 };
 
 const MAX_INSPECTION_COUNT: usize = 8;
+/// One page of a checksum table.
+const MIN_QUERY_BLOCKS: u64 = (BLOCK_BYTES / CHECKSUM_BYTES) as u64;
 /// After this, an allocation query reports its whole range as allocated.
 const ALLOCATION_TIMEOUT: Duration = Duration::from_secs(1);
 /// After this, a member that has not answered a scrub is presumed to have a hung disk.
@@ -99,6 +104,10 @@ struct Scrub {
 pub struct Inspections {
     next_id: u64,
     queries: VecDeque<(Serial, Range<u64>)>,
+    /// The bytes that the last answer to a query described.
+    answered_bytes: Range<u64>,
+    /// The most checksums that the last query read.
+    query_block_count: Option<u64>,
     running: BTreeMap<u64, Inspection>,
     scrub: Option<Scrub>,
     last_scrub: Option<ScrubResult>,
@@ -120,6 +129,20 @@ impl Inspections {
         }
         self.queries.push_back((serial, bytes));
         1
+    }
+
+    /// Returns the blocks whose checksums a query reads. QEMU uses only the first run of an answer
+    /// and then asks again, so a query within the last answer reads little. Others read twice as
+    /// much as the one before.
+    fn choose_query_extent(&mut self, bytes: &Range<u64>) -> Extent {
+        let block_count = match self.query_block_count {
+            _ if self.answered_bytes.contains(&bytes.start) => MIN_QUERY_BLOCKS,
+            Some(last_count) => MAX_CHECKSUM_BLOCKS.min(2 * last_count),
+            None => MAX_CHECKSUM_BLOCKS,
+        };
+        self.query_block_count = Some(block_count);
+        let extent = cover_bytes(bytes);
+        Extent { block_count: extent.block_count.min(block_count), ..extent }
     }
 
     pub fn discard_orphans(&mut self, requests: &Requests) {
@@ -158,11 +181,8 @@ impl Coordinator {
             && self.change.is_none()
             && let Some(query) = self.inspections.queries.pop_front()
         {
-            let prefix = split_bytes(query.1.clone(), MAX_CHECKSUM_BLOCKS).next();
-            self.start_inspection(
-                cover_bytes(&prefix.expect("the range is not empty")),
-                Some(query),
-            );
+            let extent = self.inspections.choose_query_extent(&query.1);
+            self.start_inspection(extent, Some(query));
         }
         self.run_scrub();
     }
@@ -246,7 +266,9 @@ impl Coordinator {
 
     fn finish_inspection(&mut self, inspection: Inspection) {
         if let Some((serial, bytes)) = inspection.query.clone() {
-            let runs = inspection.build_runs(bytes);
+            let runs = inspection.build_runs(bytes.clone());
+            let length_bytes: u64 = runs.iter().map(|run| run.length_bytes).sum();
+            self.inspections.answered_bytes = bytes.start..bytes.start + length_bytes;
             return self.complete_part(serial, |reply| *reply = IoReply::Allocation(runs));
         }
         let Some(scrub) = &mut self.inspections.scrub else { return };

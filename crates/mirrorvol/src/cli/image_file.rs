@@ -4,6 +4,7 @@
 //! durable, and replaces an existing file only on request.
 
 use std::{
+    cell::Cell,
     fs::File,
     io::{self, Seek, SeekFrom},
     ops::Range,
@@ -125,6 +126,8 @@ pub struct InputImage {
     pub size_bytes: u64,
     /// Block devices do not support `SEEK_DATA`.
     is_block_device: bool,
+    /// The start of the hole that follows the last read. Reads never go back past a hole.
+    data_end_bytes: Cell<u64>,
 }
 
 impl InputImage {
@@ -135,24 +138,32 @@ impl InputImage {
             return Err(io::Error::other("it is neither a regular file nor a block device"));
         }
         let mut file = File::open(path)?;
-        Ok(Self { size_bytes: file.seek(SeekFrom::End(0))?, file, is_block_device })
+        let size_bytes = file.seek(SeekFrom::End(0))?;
+        Ok(Self { size_bytes, file, is_block_device, data_end_bytes: Cell::new(0) })
     }
 
     /// Skips the hole at `offset_bytes`, if any, and returns the next offset and up to
-    /// `max_bytes` from there. Returns `None` if no data follows.
+    /// `max_bytes` from there, as far as the next hole. Returns `None` if no data follows.
     pub fn read_data(
         &self,
         mut offset_bytes: u64,
         max_bytes: u32,
     ) -> io::Result<Option<(u64, Vec<u8>)>> {
+        let mut end_bytes = self.size_bytes;
         if !self.is_block_device {
             match rustix::fs::seek(&self.file, rustix::fs::SeekFrom::Data(offset_bytes)) {
                 Ok(data_offset) => offset_bytes = data_offset,
                 Err(Errno::NXIO) => return Ok(None),
                 Err(errno) => return Err(errno.into()),
             }
+            // The search for a hole takes time in proportion to the distance on some file systems.
+            if offset_bytes >= self.data_end_bytes.get() {
+                let hole = rustix::fs::seek(&self.file, rustix::fs::SeekFrom::Hole(offset_bytes))?;
+                self.data_end_bytes.set(hole);
+            }
+            end_bytes = end_bytes.min(self.data_end_bytes.get());
         }
-        let length = self.size_bytes.saturating_sub(offset_bytes).min(max_bytes.into());
+        let length = end_bytes.saturating_sub(offset_bytes).min(max_bytes.into());
         let mut data = vec![0; length as usize];
         self.file.read_exact_at(&mut data, offset_bytes)?;
         Ok((length > 0).then_some((offset_bytes, data)))

@@ -3,7 +3,7 @@
 //! An import creates its volume, so it overwrites nothing and can skip zeros. It deletes that
 //! volume if it fails. Neither command reconnects: another client may have written in between.
 
-use std::{path::PathBuf, pin::pin, time::Duration};
+use std::{ops::Range, path::PathBuf, pin::pin, time::Duration};
 
 use anyhow::{Context as _, Result, anyhow, bail, ensure};
 use bytes::Bytes;
@@ -25,7 +25,8 @@ use super::{
 
 const SECTOR_BYTES: usize = 512;
 const CHUNK_BYTES: u32 = 1 << 20;
-const CHUNKS_IN_FLIGHT: usize = 8;
+const CHUNKS_IN_FLIGHT: usize = 32;
+const QUERIES_IN_FLIGHT: usize = 4;
 const ALLOCATION_QUERY_BYTES: u64 = 2 << 30;
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(60);
 /// A gateway releases a volume shortly after its last client has exited.
@@ -213,29 +214,40 @@ async fn download_image(client: &Client, image: &mut OutputImage) -> Result<()> 
     let size_bytes = client.get_size_bytes();
     image.set_size(size_bytes)?;
     let bar = start_transfer_bar(size_bytes);
-    let mut offset_bytes = 0;
-    while offset_bytes < size_bytes {
-        let length_bytes = (size_bytes - offset_bytes).min(ALLOCATION_QUERY_BYTES) as u32;
-        let extents = client.read_allocation(offset_bytes, length_bytes).await;
-        let mut chunks = Vec::new();
-        for extent in extents.map_err(describe_io_failure)? {
-            let end_bytes = offset_bytes + u64::from(extent.length_bytes);
-            if !extent.is_zero {
-                let starts = (offset_bytes..end_bytes).step_by(CHUNK_BYTES as usize);
-                chunks.extend(
-                    starts.map(|start| (start, (end_bytes - start).min(CHUNK_BYTES.into()))),
-                );
-            }
-            offset_bytes = end_bytes;
-        }
-        let reads = stream::iter(chunks)
-            .map(async |(start, length)| (start, client.read(start, length as u32).await));
-        let mut reads = pin!(reads.buffered(CHUNKS_IN_FLIGHT));
-        while let Some((start, result)) = reads.next().await {
-            image.write_data(start, &result.map_err(describe_io_failure)?)?;
-            bar.set_position(start);
-        }
-        bar.set_position(offset_bytes);
+    let queries = stream::iter(split_range(0..size_bytes, ALLOCATION_QUERY_BYTES))
+        .map(|range| list_data_chunks(client, range));
+    let chunks = queries.buffered(QUERIES_IN_FLIGHT).map_ok(|chunks| stream::iter(chunks).map(Ok));
+    let reads = chunks.try_flatten().map_ok(async |chunk: Range<u64>| {
+        Ok((chunk.start, client.read(chunk.start, (chunk.end - chunk.start) as u32).await?))
+    });
+    let mut reads = pin!(reads.try_buffered(CHUNKS_IN_FLIGHT).map_err(describe_io_failure));
+    while let Some((start, data)) = reads.try_next().await? {
+        image.write_data(start, &data)?;
+        bar.set_position(start + data.len() as u64);
     }
+    bar.set_position(size_bytes);
     Ok(())
+}
+
+/// Returns the parts of `range` that may not be zero, each of at most `CHUNK_BYTES`.
+async fn list_data_chunks(
+    client: &Client,
+    mut range: Range<u64>,
+) -> Result<Vec<Range<u64>>, ClientError> {
+    let mut chunks = Vec::new();
+    while !range.is_empty() {
+        for extent in client.read_allocation(range.start, (range.end - range.start) as u32).await? {
+            let end_bytes = range.start + u64::from(extent.length_bytes);
+            if !extent.is_zero {
+                chunks.extend(split_range(range.start..end_bytes, CHUNK_BYTES.into()));
+            }
+            range.start = end_bytes;
+        }
+    }
+    Ok(chunks)
+}
+
+fn split_range(range: Range<u64>, max_bytes: u64) -> impl Iterator<Item = Range<u64>> {
+    let starts = range.clone().step_by(max_bytes as usize);
+    starts.map(move |start| start..range.end.min(start + max_bytes))
 }
