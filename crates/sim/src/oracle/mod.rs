@@ -11,7 +11,7 @@ mod requests;
 use std::collections::{BTreeMap, BTreeSet};
 
 use mirrorvol_core::{
-    lineage::{Generation, Member},
+    lineage::{Generation, GenerationId, Member},
     record::{Branch, ReplicaState, VolumeRecord},
 };
 
@@ -165,12 +165,25 @@ impl Oracle {
         self.update_fault_model_limit();
     }
 
-    fn update_fault_model_limit(&mut self) {
+    /// Without the metadata, only the head's members know of it. So a rebuild may choose another
+    /// head if one of them was rolled back, or if no intact one is running.
+    pub fn record_rebuild(&mut self, head: GenerationId, running_nodes: &[NodeIndex]) {
+        let has_witness = self.count_rolled_back_members() == 0
+            && self.iterate_intact_members().any(|node| running_nodes.contains(&node));
+        self.is_beyond_fault_model |=
+            self.record.head.is_some() && head != self.record.get_head_id() && !has_witness;
+    }
+
+    fn count_rolled_back_members(&self) -> usize {
         let is_rolled_back = |member: &&Member| {
             member.incarnation.0 <= self.nodes[get_node_index(&member.node)].rolled_back_incarnation
         };
+        self.iterate_members().filter(is_rolled_back).count()
+    }
+
+    fn update_fault_model_limit(&mut self) {
         // Two members are each other's witness.
-        let is_limit_reached = match self.iterate_members().filter(is_rolled_back).count() {
+        let is_limit_reached = match self.count_rolled_back_members() {
             0 => false,
             1 => self.iterate_intact_members().next().is_none(),
             _ => true,
