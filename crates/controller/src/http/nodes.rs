@@ -91,7 +91,11 @@ async fn remove_node(
         );
         return Err(Failure::new(ErrorCode::Conflict, message));
     }
-    update_node(&context, &name, "removed", |record| record.is_removed = true).await?;
+    // If it returns with an empty disk, it is a new node, to which neither flag applies.
+    let remove = |record: &mut NodeRecord| {
+        (record.is_removed, record.is_draining, record.is_in_maintenance) = (true, false, false);
+    };
+    update_node(&context, &name, "removed", remove).await?;
     // The elected controller unassigns it.
     let is_assigned = |record: &VolumeRecord| {
         record.find_assignment(&name).is_some() && !is_marked_outdated(record)

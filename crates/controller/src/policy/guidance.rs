@@ -14,21 +14,25 @@ use crate::view::{DiskState, View};
 /// Sets the `reason`, `waiting_for` and `options` of `status`.
 pub fn explain_state(view: &View, assessment: &Assessment, status: &mut VolumeStatus) {
     let record = assessment.record;
-    let mut offline = list_nodes(assessment, |state| state == ReplicaState::Offline);
+
     status.reason = Some(match assessment.state {
         VolumeState::Unavailable => {
-            offline.retain(|node| record.head.is_none() || is_head_member(record, node));
-            status.options = list_unavailable_options(view, assessment, &offline);
-            status.waiting_for = offline;
+            status.waiting_for = list_nodes(assessment, |node, state| {
+                state == ReplicaState::Offline
+                    && (record.head.is_none() || is_head_member(record, node))
+            });
+            status.options = list_unavailable_options(view, assessment, &status.waiting_for);
             match join_names(&status.waiting_for).as_str() {
                 "" => "no replica is proven current".into(),
                 nodes => format!("no reachable replica is proven current; waiting for {nodes}"),
             }
         }
         VolumeState::ReadOnly => {
-            offline.retain(|node| !is_quarantined(record, node));
-            status.options = list_read_only_options(view, assessment, &offline);
-            status.waiting_for = offline;
+            status.waiting_for = list_nodes(assessment, |node, state| {
+                let is_full = view.get_disk_state(node) == Some(DiskState::Full);
+                (is_full || state == ReplicaState::Offline) && !is_quarantined(record, node)
+            });
+            status.options = list_read_only_options(view, assessment, &status.waiting_for);
             let minimum = record.min_write_replicas;
             format!("fewer than min_write_replicas ({minimum}) replicas can take writes")
         }
@@ -52,16 +56,16 @@ pub fn explain_state(view: &View, assessment: &Assessment, status: &mut VolumeSt
     }
 }
 
-fn list_nodes(assessment: &Assessment, predicate: impl Fn(ReplicaState) -> bool) -> Vec<Name> {
-    let replicas = assessment.iter_replicas().filter(|&(_, state)| predicate(state));
+fn list_nodes(
+    assessment: &Assessment,
+    predicate: impl Fn(&Name, ReplicaState) -> bool,
+) -> Vec<Name> {
+    let replicas =
+        assessment.iter_replicas().filter(|&(entry, state)| predicate(&entry.node, state));
     replicas.map(|(assignment, _)| assignment.node.clone()).collect()
 }
 
-fn is_returning(state: ReplicaState) -> bool {
-    matches!(state, ReplicaState::Behind | ReplicaState::Resyncing | ReplicaState::Unproven)
-}
-
-/// Returns one option for each reason why `nodes` are offline.
+/// Returns one option for each reason why `nodes` take no writes.
 fn list_remedies(view: &View, nodes: &[Name]) -> Vec<String> {
     let get_remedy = |node| match view.get_disk_state(node) {
         Some(DiskState::Full) => "Free some space on",
@@ -75,14 +79,14 @@ fn list_remedies(view: &View, nodes: &[Name]) -> Vec<String> {
     groups.into_iter().map(describe_group).collect()
 }
 
-fn list_read_only_options(view: &View, assessment: &Assessment, offline: &[Name]) -> Vec<String> {
-    let returning = list_nodes(assessment, |state| {
-        matches!(state, ReplicaState::Behind | ReplicaState::Resyncing)
+fn list_read_only_options(view: &View, assessment: &Assessment, awaited: &[Name]) -> Vec<String> {
+    let returning = list_nodes(assessment, |node, state| {
+        matches!(state, ReplicaState::Behind | ReplicaState::Resyncing) && !awaited.contains(node)
     });
     if !returning.is_empty() {
         return vec![format!("Wait for the resync of {}.", join_names(&returning))];
     }
-    let mut options = list_remedies(view, offline);
+    let mut options = list_remedies(view, awaited);
     if assessment.record.head.as_ref().is_some_and(Generation::is_forced) {
         let caveat = " A replica with writes that the promoted one lacks is quarantined.";
         options.iter_mut().for_each(|option| option.push_str(caveat));
@@ -102,7 +106,9 @@ fn list_unavailable_options(view: &View, assessment: &Assessment, awaited: &[Nam
         );
     }
     // A replica without a generation cannot be promoted. A later generation loses fewer writes.
-    let live_nodes = list_nodes(assessment, is_returning);
+    let live_nodes = list_nodes(assessment, |_, state| {
+        !matches!(state, ReplicaState::Offline | ReplicaState::Quarantined)
+    });
     let reports = live_nodes.iter().map(|node| find_current_report(view, record, node));
     let Some(reports) = reports.collect::<Option<Vec<_>>>() else {
         options.push(format!(

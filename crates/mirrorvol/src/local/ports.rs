@@ -41,11 +41,12 @@ pub fn reserve_ports(holder: &Path, count: usize) -> Result<Vec<u16>> {
     let reserved: HashSet<_> = reservations.values().flatten().copied().collect();
 
     let ephemeral_ports = read_ephemeral_range()?;
-    let mut candidates: Vec<_> = (FIRST_PORT..=u16::MAX).collect();
+    let (fallback_ports, mut candidates): (Vec<_>, Vec<_>) =
+        (FIRST_PORT..=u16::MAX).partition(|port| ephemeral_ports.contains(port));
     // A random start separates the clusters of different users.
-    let start_index = fastrand::usize(..candidates.len());
+    let start_index = fastrand::usize(..=candidates.len());
     candidates.rotate_left(start_index);
-    candidates.sort_by_key(|port| ephemeral_ports.contains(port));
+    candidates.extend(fallback_ports);
     let is_free = |port: &u16| {
         !reserved.contains(port) && TcpListener::bind((Ipv4Addr::LOCALHOST, *port)).is_ok()
     };

@@ -6,7 +6,9 @@ use mirrorvol_bench::client::ClientError;
 use crate::harness::{
     BLOCK_BYTES, Disk, NODES, TestCluster, VolumeState,
     data_directory::corrupt_block,
-    scenario::{NODE_A, NODE_B, NODE_C, VOLUME, VOLUME_BYTES, assert_contains},
+    scenario::{
+        NODE_A, NODE_B, NODE_C, VOLUME, VOLUME_BYTES, assert_contains, assert_same_content,
+    },
 };
 
 const CORRUPT_BLOCK_METRIC: &str = "mirrorvol_corrupt_blocks_total";
@@ -110,6 +112,15 @@ fn block_without_a_valid_copy_fails_alone_until_it_is_overwritten() {
     assert!(matches!(read, Err(ClientError::Request { errno: 5 })), "{read:?}");
     disk.verify_range(6 * BLOCK_BYTES..VOLUME_BYTES);
     assert_contains(&cluster.run_failing(&["volume", "scrub", VOLUME, "--wait"]), "1 block");
+
+    let path = cluster.get_scratch_path("export.img");
+    let export = ["replica", "export", VOLUME, "--node", NODE_A, "--output", &path];
+    cluster.assert_refused(&export, "the block at offset 20480 fails its checksum");
+    cluster.run(&[&export[..], &["--skip-corrupt-blocks"]].concat());
+    let mut expected = disk.read_range(0..5 * BLOCK_BYTES).to_vec();
+    expected.extend([0; BLOCK_BYTES as usize]);
+    expected.extend(disk.read_range(6 * BLOCK_BYTES..VOLUME_BYTES));
+    assert_same_content(&std::fs::read(&path).unwrap(), &expected);
 
     // A lost block must not prevent a rebuild, or become zeros in it.
     cluster.kill(&[NODE_C]);

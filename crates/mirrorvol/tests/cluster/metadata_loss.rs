@@ -1,5 +1,11 @@
 //! An etcd that lost data is detected, nothing is guessed, and `cluster rebuild` recovers.
 
+use std::{
+    fs,
+    panic::{AssertUnwindSafe, catch_unwind},
+    process::{Command, Stdio},
+};
+
 use mirrorvol_api::{NodeState, NodeStatus, RebuildReport};
 
 use crate::harness::{
@@ -198,10 +204,12 @@ fn rebuild_of_an_intact_cluster_changes_nothing() {
 }
 
 #[test]
-fn etcd_member_that_returns_empty_or_old_causes_no_wrong_answer() {
+fn etcd_member_that_returns_empty_or_old_causes_no_wrong_answer_and_can_rejoin() {
     let cluster = TestCluster::start(Topology { etcd_members: 3, ..Topology::default() });
     cluster.create_volume(VOLUME, VOLUME_BYTES);
     let backup = back_up_etcd(&cluster, "etcd-0");
+    let pid = cluster.get_process("etcd-0").read_pid().unwrap().as_raw_nonzero();
+    let etcd_arguments = fs::read_to_string(format!("/proc/{pid}/cmdline")).unwrap();
     let load = cluster.start_load(&[VOLUME]);
     for (backup, node) in [(Some(backup.as_str()), NODE_A), (None, NODE_B)] {
         cluster.kill(&["etcd-0"]);
@@ -216,7 +224,63 @@ fn etcd_member_that_returns_empty_or_old_causes_no_wrong_answer() {
         cluster.start_processes(&[node]);
         cluster.wait_for_state(VOLUME, VolumeState::Healthy);
     }
+    rejoin_etcd_member(&cluster, &etcd_arguments);
+    // The new member is now part of every quorum.
+    cluster.kill(&["etcd-1", NODE_C]);
+    load.wait_for_progress();
+    cluster.start_processes(&[NODE_C]);
     load.finish();
+    cluster.assert_recovery();
+}
+
+/// Replaces `etcd-0` as docs/runbook.md describes. `arguments` are its former command line.
+fn rejoin_etcd_member(cluster: &TestCluster, arguments: &str) {
+    let credentials = cluster.get_credentials_dir("operator/admin");
+    let run_etcdctl = |member: &str, command: &[&str]| {
+        wait_until(&format!("etcdctl {command:?} succeeds"), || {
+            let endpoint = format!("https://{}", cluster.read_manifest_field(member, "address"));
+            let output = Command::new("etcdctl")
+                .current_dir(&credentials)
+                .args(["--cacert=ca-cert.pem", "--cert=cert.pem", "--key=key.pem"])
+                .args(["--endpoints", &endpoint])
+                .args(command)
+                .output()
+                .expect("etcdctl is on PATH");
+            if output.status.success() { Ok(output.stdout) } else { Err(output) }
+        })
+    };
+    cluster.kill(&["etcd-0"]);
+    let _ = fs::remove_dir_all(cluster.get_process("etcd-0").get_data_dir());
+    let members = String::from_utf8(run_etcdctl("etcd-1", &["member", "list"])).unwrap();
+    let member = members.lines().find(|line| line.contains("etcd-0")).unwrap();
+    run_etcdctl("etcd-1", &["member", "remove", member.split(',').next().unwrap()]);
+    let peer_url = cluster.read_manifest_field("etcd-0", "peer_url");
+    run_etcdctl("etcd-1", &["member", "add", "etcd-0", "--peer-urls", &peer_url]);
+
+    let mut arguments = arguments.split_terminator('\0');
+    let mut command = Command::new(arguments.next().unwrap());
+    command.args(arguments).arg("--initial-cluster-state=existing").stderr(Stdio::null());
+    let mut etcd = command.spawn().unwrap();
+    let result = catch_unwind(AssertUnwindSafe(|| run_etcdctl("etcd-0", &["endpoint", "health"])));
+    etcd.kill().unwrap();
+    etcd.wait().unwrap();
+    result.expect("the new member joined");
+    cluster.start_processes(&["etcd-0"]);
+}
+
+#[test]
+fn init_on_a_lost_etcd_does_not_hide_the_loss() {
+    let cluster = TestCluster::start_with_volume(&[]);
+    cluster.write_detached(get_region(0));
+    cluster.stop(&["gateway", "controller", "node"]);
+    replace_etcd(&cluster, None);
+    let endpoint = format!("https://{}", cluster.read_manifest_field("etcd-0", "address"));
+    let credentials = cluster.get_credentials_dir("operator/admin");
+    let credentials = credentials.to_str().unwrap();
+    cluster.run(&["init", "--etcd-endpoints", &endpoint, "--credentials-dir", credentials]);
+    cluster.start_processes(&["gateway", "controller", "node"]);
+    wait_for_detection(&cluster, 3);
+    cluster.run(&REBUILD);
     cluster.assert_recovery();
 }
 

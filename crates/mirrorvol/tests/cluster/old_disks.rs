@@ -6,7 +6,9 @@ use mirrorvol_bench::verified_volume::VerifiedIoError;
 
 use crate::harness::{
     Disk, MIB, NODES, ReplicaState, TestCluster, Topology, VolumeState, run_program,
-    scenario::{NODE_A, NODE_B, NODE_C, VOLUME, VOLUME_BYTES, assert_contains, get_region},
+    scenario::{
+        NODE_A, NODE_B, NODE_C, VOLUME, VOLUME_BYTES, assert_contains, build_content, get_region,
+    },
 };
 
 /// Asserts that `node` alone either refuses the volume or returns every acknowledged write.
@@ -213,5 +215,63 @@ fn node_at_the_address_of_another_is_not_taken_for_it() {
         load.wait_for_progress();
     }
     load.finish();
+    cluster.assert_recovery();
+}
+
+#[test]
+fn two_old_copies_do_not_outvote_the_seal_or_a_live_owner() {
+    for is_sealed in [false, true] {
+        let mut cluster = TestCluster::start_with_volume(&[]);
+        cluster.has_damaged_files = true;
+        let disk = cluster.attach(VOLUME);
+        disk.write(0..4 * MIB);
+        cluster.wait_for_state(VOLUME, VolumeState::Healthy);
+        let backups = [NODE_A, NODE_B].map(|node| (node, cluster.back_up_data_dir(node)));
+        disk.write(2 * MIB..6 * MIB);
+        if is_sealed {
+            cluster.detach(VOLUME, disk);
+        }
+        cluster.pause(&["gateway"]);
+        cluster.kill(&["node"]);
+        cluster.resume(&["gateway"]);
+        for (node, backup) in &backups {
+            cluster.restore_data_dir(node, backup);
+        }
+        cluster.start_processes(&[NODE_A, NODE_B]);
+        cluster.assert_unavailable();
+        cluster.start_processes(&[NODE_C]);
+        cluster.attach(VOLUME).verify_writes();
+        cluster.assert_images_converge(&[VOLUME]);
+    }
+}
+
+#[test]
+fn replica_of_a_deleted_volume_is_not_taken_for_a_new_one_of_that_name() {
+    let cluster = TestCluster::start_with_volume(&[]);
+    cluster.fill_regions(&[(0, 1), (1, 1)]);
+    cluster.stop(&[NODE_C]);
+    let backup = cluster.back_up_data_dir(NODE_C);
+    cluster.start_processes(&[NODE_C]);
+    cluster.run(&["volume", "delete", VOLUME, "--yes"]);
+    cluster.create_volume(VOLUME, VOLUME_BYTES);
+    cluster.fill_regions(&[(1, 2)]);
+    cluster.stop(&["node"]);
+    cluster.restore_data_dir(NODE_C, &backup);
+    cluster.start_processes(&[NODE_C]);
+    cluster.assert_unavailable();
+    cluster.start_processes(&[NODE_A, NODE_B]);
+    cluster.assert_volume_content(&build_content(&[(1, 2)]));
+    cluster.assert_images_converge(&[VOLUME]);
+}
+
+#[test]
+fn drained_and_removed_node_takes_replicas_again_on_an_empty_disk() {
+    let cluster = TestCluster::start_with_volume(&[]);
+    cluster.write_detached(get_region(0));
+    cluster.run(&["node", "drain", NODE_C]);
+    cluster.stop(&[NODE_C]);
+    cluster.run(&["node", "remove", NODE_C, "--yes"]);
+    cluster.wipe_data_dir(NODE_C);
+    cluster.start_processes(&[NODE_C]);
     cluster.assert_recovery();
 }
