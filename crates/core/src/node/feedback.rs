@@ -11,22 +11,25 @@ const ADJUSTMENT_INTERVAL: Duration = Duration::from_millis(50);
 const SLOW_SHARE: f64 = 0.005;
 const MAX_INCREASE: f64 = 1.1;
 const MAX_DECREASE: f64 = 0.5;
-/// Background work finishes even if the foreground load alone misses the target.
-const MIN_RATE: f64 = 4.0 * MIB;
-/// The same under heavy load, relative to the cost of the foreground requests.
+/// Background work always finishes.
+const MIN_RATE: f64 = 3.0 * MIB;
+/// Applies if the foreground load alone misses the target, so that yielding cannot meet it.
+const OVERLOAD_MIN_RATE: f64 = 16.0 * MIB;
+/// The minimum under heavy load, relative to the cost of the foreground requests.
 const MIN_SHARE: f64 = 0.125;
-const INITIAL_RATE: f64 = 16.0 * MIB;
+const INITIAL_RATE: f64 = 8.0 * MIB;
 /// The rate stays within this multiple of the work that starts, so that a decrease has an effect.
 const MAX_HEADROOM: f64 = 2.0;
 /// The weight of one interval in the mean costs.
 const MEAN_WEIGHT: f64 = 0.25;
 
-/// The threshold as a multiple of the baseline, and its limits as shares of the target.
-const BASELINE_MULTIPLE: f64 = 1.75;
+/// The threshold as a multiple of the baseline, and its limits as shares of the target. The rest
+/// of the target covers the time that a request spends outside the gateway's window.
+const BASELINE_MULTIPLE: f64 = 1.5;
 const MIN_THRESHOLD_SHARE: f64 = 0.2;
-const MAX_THRESHOLD_SHARE: f64 = 0.7;
-/// The threshold as a multiple of a baseline that misses the target by itself.
-const OVERLOAD_MULTIPLE: f64 = 1.5;
+const MAX_THRESHOLD_SHARE: f64 = 0.5;
+/// Overrides the upper limit, since no rate keeps the latency below the baseline.
+const MIN_BASELINE_MULTIPLE: f64 = 1.25;
 /// The baseline's relative decrease after an interval without a latency above it.
 const BASELINE_STEP: f64 = 0.015;
 /// Limits the baseline's increase per interval, so that one stall hardly moves it.
@@ -34,7 +37,7 @@ const MAX_BASELINE_STEP_COUNT: f64 = 4.0;
 /// A baseline from fewer intervals than this yields to a peer's.
 const MIN_BASELINE_INTERVAL_COUNT: u32 = 100;
 /// Background work affects latency for this long after its end, through checkpoints.
-const SETTLING_TIME: Duration = Duration::from_secs(5);
+const SETTLING_TIME: Duration = Duration::from_secs(15);
 
 #[derive(Clone, Default)]
 struct Interval {
@@ -98,11 +101,10 @@ impl Feedback {
 
     fn get_threshold_seconds(&self) -> f64 {
         let Self { baseline_seconds, target_seconds, .. } = *self;
-        if baseline_seconds > target_seconds {
-            return baseline_seconds * OVERLOAD_MULTIPLE;
-        }
+
         (baseline_seconds * BASELINE_MULTIPLE)
             .clamp(target_seconds * MIN_THRESHOLD_SHARE, target_seconds * MAX_THRESHOLD_SHARE)
+            .max(baseline_seconds * MIN_BASELINE_MULTIPLE)
     }
 
     pub fn record_latency(&mut self, latency: Duration) {
@@ -159,7 +161,12 @@ impl Feedback {
         let factor = MAX_INCREASE.powf(1.0 - slow_share / SLOW_SHARE).max(MAX_DECREASE);
         if factor < 1.0 || interval.was_limiting {
             let max_rate = (self.background_rate * MAX_HEADROOM).max(INITIAL_RATE);
-            let min_rate = (self.foreground_rate * MIN_SHARE).max(MIN_RATE);
+            let is_overloaded = self.baseline_seconds > self.target_seconds;
+            let min_rate = (self.foreground_rate * MIN_SHARE).max(if is_overloaded {
+                OVERLOAD_MIN_RATE
+            } else {
+                MIN_RATE
+            });
             self.rate = (self.rate * factor).min(max_rate).max(min_rate);
         }
     }
@@ -227,7 +234,7 @@ mod tests {
                 p99_ms < (2.0 * healthy_p99_ms).min(10.0),
                 "p99 {p99_ms} from {healthy_p99_ms}"
             );
-            assert!(rate > 40.0 * MIB, "rate {rate} at a healthy p99 of {healthy_p99_ms}");
+            assert!(rate > 4.0 * MIN_RATE, "rate {rate} at a healthy p99 of {healthy_p99_ms}");
         }
     }
 
@@ -242,6 +249,6 @@ mod tests {
     #[test]
     fn work_continues_if_the_foreground_alone_misses_the_target() {
         let (p99_ms, rate) = Model::new(25.0).run_load(30, 25.0, Some(1000.0 * MIB));
-        assert!(p99_ms < 40.0 && rate > 4.0 * MIN_RATE, "p99 {p99_ms}, rate {rate}");
+        assert!(p99_ms < 40.0 && rate > OVERLOAD_MIN_RATE, "p99 {p99_ms}, rate {rate}");
     }
 }
