@@ -139,6 +139,10 @@ pub struct CreatedVolumes {
 pub struct ResizeVolume {
     /// A multiple of 512, and at least the present size.
     pub size_bytes: u64,
+    /// Close each client's connection at its next request, so that it reconnects and sees the size.
+    /// A client that does not reconnect loses its disk.
+    #[serde(default)]
+    pub reconnect: bool,
 }
 
 /// Null means unlimited. A request replaces both limits.

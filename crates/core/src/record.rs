@@ -146,6 +146,9 @@ pub struct VolumeRecord {
     /// A member of the head that is missing here was declared lost by an operator.
     pub assignments: Vec<Assignment>,
     pub limits: IoLimits,
+    /// A client that was told a smaller size is disconnected at its next request, so that it
+    /// reconnects and learns the present size.
+    pub min_connection_bytes: u64,
     /// The only gateway that may attach next. Its takeover clears this.
     pub reserved_gateway: Option<Name>,
     /// Gateways that may hold clients at the same time, and hand the volume to each other.
@@ -184,6 +187,7 @@ impl VolumeRecord {
             min_write_replicas,
             assignments: assignments.collect(),
             limits: IoLimits::default(),
+            min_connection_bytes: 0,
             reserved_gateway: None,
             migration_gateways: Vec::new(),
             handover_request: None,

@@ -61,7 +61,7 @@ impl ExportProvider for VolumeProvider {
         let connection = Arc::new(Connection::new(self.socket.clone(), self.transport, replies));
         let (attached, opened) =
             AttachedConnection::open_volume(&self.gateway, parse_name(name)?, connection).await?;
-        let mut export = VolumeExport { ownership: None, attached };
+        let mut export = VolumeExport { ownership: None, attached, size_bytes: opened.size_bytes };
         export.ownership = opened.ownership.map(|volume| export.join_ownership(&volume));
         let can_multi_conn = self.transport.can_multi_conn();
         Ok((ExportInfo { size_bytes: opened.size_bytes, can_multi_conn }, export))
@@ -73,31 +73,33 @@ pub struct VolumeExport {
     /// a release does not wait for this connection's requests.
     ownership: Option<JoinedOwnership>,
     attached: AttachedConnection,
+    /// The size that the client was told.
+    size_bytes: u64,
 }
 
 struct JoinedOwnership {
     client: VolumeClient,
     status: watch::Receiver<VolumeStatus>,
-    limits: IoLimits,
+    record: Arc<VolumeRecord>,
 }
 
 impl JoinedOwnership {
-    fn get_limits(&mut self) -> IoLimits {
+    fn get_record(&mut self) -> &VolumeRecord {
         if self.status.has_changed().unwrap_or(false) {
-            self.limits = self.status.borrow_and_update().record.limits;
+            self.record = self.status.borrow_and_update().record.clone();
         }
-        self.limits
+        &self.record
     }
 }
 
 impl VolumeExport {
     fn join_ownership(&self, volume: &OwnedVolume) -> JoinedOwnership {
         let mut status = volume.watch_status();
-        let limits = status.borrow_and_update().record.limits;
+        let record = status.borrow_and_update().record.clone();
         JoinedOwnership {
             client: volume.add_client(self.attached.connection.clone()),
             status,
-            limits,
+            record,
         }
     }
 
@@ -106,7 +108,13 @@ impl VolumeExport {
         let result = match &mut self.ownership {
             None => Err(SubmitError::OwnershipEnded),
             Some(ownership) => {
-                let limits = ownership.get_limits();
+                let VolumeRecord { limits, min_connection_bytes, .. } = *ownership.get_record();
+                if self.size_bytes < min_connection_bytes {
+                    // Not earlier: QEMU reconnects only for a request, and an idle guest would
+                    // leave its volume without an owner.
+                    let reason = "`volume resize --reconnect` asked its client to reconnect";
+                    return self.attached.connection.close_connection(reason);
+                }
                 let admission = if limits == IoLimits::default() {
                     Ok(batch.len())
                 } else {

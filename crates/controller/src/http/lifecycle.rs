@@ -92,9 +92,10 @@ fn check_size(size_bytes: u64) -> Result<(), Failure> {
     if (1..=MAX_VOLUME_BYTES).contains(&size_bytes) && size_bytes.is_multiple_of(SECTOR_BYTES) {
         return Ok(());
     }
+    let nearest_bytes = size_bytes.clamp(1, MAX_VOLUME_BYTES).next_multiple_of(SECTOR_BYTES);
     let message = format!(
-        "invalid size {size_bytes}: choose a positive multiple of {SECTOR_BYTES} bytes, up to \
-         {MAX_VOLUME_BYTES}"
+        "invalid size {size_bytes}: choose a positive multiple of {SECTOR_BYTES} bytes up to \
+         {MAX_VOLUME_BYTES}, such as {nearest_bytes}"
     );
     Err(Failure::new(ErrorCode::InvalidRequest, message))
 }
@@ -183,7 +184,7 @@ async fn resize_volume(
     Path(name): Path<Name>,
     Json(request): Json<ResizeVolume>,
 ) -> Reply<VolumeStatus> {
-    let size_bytes = request.size_bytes;
+    let ResizeVolume { size_bytes, reconnect } = request;
     check_size(size_bytes)?;
     context.metadata.check_cluster().await?;
     let allocation_guard = context.allocation_lock.lock().await;
@@ -195,6 +196,9 @@ async fn resize_volume(
             );
             return Err(Failure::new(ErrorCode::InvalidRequest, message));
         };
+        if reconnect {
+            record.min_connection_bytes = size_bytes;
+        }
         let ratio = context.policy.overcommit_ratio;
         let placer = Placer::new(&context.watcher.read_state().view, ratio, 0);
         let mut nodes =

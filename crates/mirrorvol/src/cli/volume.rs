@@ -45,6 +45,10 @@ pub enum VolumeCommand {
         /// The new size
         #[arg(long, value_parser = parse_size)]
         size: u64,
+        /// Close each client's connection at its next request. Use it only if all of them reconnect,
+        /// as QEMU does with reconnect-delay
+        #[arg(long)]
+        reconnect: bool,
     },
     /// List volumes
     List {
@@ -138,12 +142,14 @@ pub async fn run_command(context: &Context, command: VolumeCommand) -> Result<()
             })
         }
         VolumeCommand::Delete { name, yes } => delete_volume(context, &name, yes).await,
-        VolumeCommand::Resize { name, size } => {
-            let request = ResizeVolume { size_bytes: size };
+        VolumeCommand::Resize { name, size, reconnect } => {
+            let request = ResizeVolume { size_bytes: size, reconnect };
             let status = api.call_route(routes::RESIZE_VOLUME, &[&name], &request).await?;
             context.print_result(&status, |status| {
                 let size = format_bytes(status.size_bytes);
-                format!("Resized {name} to {size}. Clients see the size when they reconnect.")
+                let occasion =
+                    if reconnect { "at their next request" } else { "when they reconnect" };
+                format!("Resized {name} to {size}. Clients see the size {occasion}.")
             })
         }
         VolumeCommand::List { needs_attention, node, search } => {

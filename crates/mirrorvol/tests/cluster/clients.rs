@@ -1,12 +1,14 @@
 //! Standard NBD clients work over the Unix socket and TCP, and the gateway follows the protocol.
 
-use std::{fs, io::Write};
+use std::{fs, io::Write, time::Duration};
+
+use mirrorvol_bench::client::Client;
 
 use mirrorvol_nbd::protocol::*;
 use serde_json::Value;
 
 use crate::{
-    harness::{MIB, TestCluster, Topology, run_program},
+    harness::{Disk, MIB, TestCluster, Topology, run_program},
     raw_nbd::{LOOPBACK_TCP_OPTION, RawClient},
 };
 
@@ -194,4 +196,39 @@ fn longest_requests_work_and_disconnect_completes_outstanding_writes() {
     assert_eq!(client.read_value::<SimpleReplyHeader>().error, 0);
     client.assert_closed();
     assert_eq!(RawClient::open_export(&cluster, "vm").read_data(512, 512), [0x77; 512]);
+}
+
+/// A client resends such requests on a new connection, and may then overwrite their blocks.
+#[test]
+fn waiting_requests_of_a_closed_connection_never_take_effect() {
+    let cluster = TestCluster::start(Topology::default());
+    cluster.create_volume("vm", SIZE_BYTES);
+    cluster.run(&["volume", "limits", "vm", "--iops=1"]);
+    let [mut old_client, mut new_client] = [(); 2].map(|()| RawClient::open_export(&cluster, "vm"));
+    // The limit holds the last write back for longer than the harness waits.
+    (0..100).for_each(|_| old_client.send_request(CMD_TRIM, 0, MIB, 512));
+    old_client.send_request(CMD_WRITE, 0, 0, 512);
+    old_client.send_bytes(&[0x77; 512]);
+    drop(old_client);
+    assert_eq!(new_client.call_command(CMD_WRITE, 0, 0, 512), 0);
+    cluster.run(&["volume", "limits", "vm", "--iops=unlimited"]);
+    drop(new_client);
+    cluster.wait_for_status("vm", "has no connection", |status| status.owner.is_none());
+    assert_eq!(RawClient::open_export(&cluster, "vm").read_data(0, 512), [0xee; 512]);
+}
+
+#[test]
+fn first_write_on_a_tcp_connection_closes_the_earlier_ones() {
+    let cluster = TestCluster::start_with_options(Topology::default(), &[LOOPBACK_TCP_OPTION]);
+    cluster.create_volume("vm", SIZE_BYTES);
+    let uri = format!("nbd://{}/vm", cluster.get_tcp_address("gateway-0")).parse().unwrap();
+    Disk::block_on(async {
+        let old_client = Client::connect(&uri, Duration::ZERO).await.unwrap();
+        let new_client = Client::connect(&uri, Duration::ZERO).await.unwrap();
+        new_client.read(0, 512).await.unwrap();
+        old_client.write(0, vec![1; 512].into()).await.unwrap();
+        new_client.write(0, vec![2; 512].into()).await.unwrap();
+        old_client.write(0, vec![3; 512].into()).await.unwrap_err();
+        assert_eq!(new_client.read(0, 512).await.unwrap(), vec![2; 512]);
+    });
 }

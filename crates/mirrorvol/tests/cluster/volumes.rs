@@ -117,9 +117,26 @@ fn repeated_growth_under_load_fails_no_request() {
     for size_bytes in [17 * MIB, 17 * MIB, 18 * MIB + 512, NEW_BYTES] {
         resize_volume(&cluster, size_bytes);
         load.wait_for_progress();
+        cluster.run(&["volume", "resize", "vm", "--size", &size_bytes.to_string(), "--reconnect"]);
+        load.wait_for_progress();
     }
     load.finish();
     assert_grown(&cluster, NEW_BYTES);
+}
+
+#[test]
+fn growth_with_reconnect_closes_only_connections_that_have_an_old_size() {
+    let cluster = TestCluster::start(Topology::default());
+    cluster.create_volume("vm", OLD_BYTES);
+    let old_disk = cluster.attach("vm");
+    old_disk.write(0..MIB);
+    resize_volume(&cluster, NEW_BYTES);
+    let new_disk = cluster.attach("vm");
+    cluster.run(&["volume", "resize", "vm", "--size", &NEW_BYTES.to_string(), "--reconnect"]);
+    wait_until("the old connection is closed", || {
+        Disk::block_on(old_disk.volume.client.read(0, 512)).err().ok_or(())
+    });
+    new_disk.verify_range(0..NEW_BYTES);
 }
 
 /// A limit sets a least duration, which holds on any machine.
