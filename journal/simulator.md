@@ -42,22 +42,56 @@ All are fixed, and each has a regression test.
 | 7 | A late member extended the window beyond 1,024 writes, which nodes refuse | Read-only for ever | 1 seed in 1,000,000 |
 | 8 | A read failed although the block's repair had its content | Needless EIO | Seeds |
 | 9 | The first tick after an idle period counted as lag | Ejection up to 20 ms early | Seeds |
+| 10 | A file's new stamp could become durable before its blocks | An image and its table from a running node passed for current | 1 seed in 1,000,000 |
+| 11 | A half-applied table looked like an unchanged one | With an old log and watermark, later blocks had valid checksums | Review of the fix for 10 |
+| 12 | A resync could finish before the damaged stamp was replaced | A crash marked a member as damaged again | Seeds |
+| 13 | Replicas damaged before generation 1 waited for a resync source | A new volume was unavailable for ever | Seeds |
+| 14 | A change whose only member was silent blocked the classification of a returning one | Unavailable until the link failed | 2 seeds in 60,000 |
+| 15 | A blank replica that reported a position was followed | The owner panicked | Mutated messages |
+| 16 | An abandoned entry stayed prepared through later writes or a resync | A rebuild would take it for the head, and quarantine a member or find none current | Review, then seeds |
+| 17 | A rebuild with only blank replicas in reach succeeded | An empty volume replaced the lost one | Seeds |
+| 18 | A rebuild accepted no blank member as evidence against a prepared entry | The head was a generation that was never committed | Seeds |
 
 The fix for 4 looked only at open sessions, which left 6. The fix for 5 made 8 reachable.
 
+### Old files (10 and 11)
+
+The fix for 10 syncs the blocks before the stamp. To see whether that closes the whole kind, a test
+takes a crash copy after every disk operation of a checkpoint, and combines every subset of its six
+files with those from before or after. Without that fix it fails on image plus table. With it, it
+still failed on log plus watermark, which is 11.
+
+| Option for 11 | Durable operations per changed replica | Why not |
+| --- | --- | --- |
+| A pending stamp in both files | 6 | An image's blocks are checked against the table anyway |
+| The image's stamp first, as the pending one | 4 | An old image from during a checkpoint is no longer detected |
+| All image writes and their sync before the table's writes | 3 | The same, and the two files no longer overlap |
+| A pending stamp in the table only (chosen) | 5 | |
+
+The counts are calculated. Their effect on throughput was not measured.
+
+## What the models hid
+
+A model-labelled review compared the daemons with what the simulator assumes, and the system calls
+with the kernel's behaviour.
+
+- **A killed process stops writing.** With io_uring it does not: the process exits, and its lock on
+  the directory ends, while its direct writes are still in the device's queue (liburing issue 1627
+  reports the same for locks on files). A late one could overwrite a batch of the next process. Such
+  a write keeps its file open, so each open file now holds a shared lock for which a start waits.
+  The overwrite itself was not reproduced.
+- **A handshake follows the fence.** The gateway broke this for the client after one whose takeover
+  had timed out. It now waits again. There is no test: it needs an etcd that reads but does not write.
+- **Recovery reads the device.** On a file system without direct I/O it could read cached pages whose
+  write-back had failed. They are now dropped when a file is opened.
+
 ## Open
 
-- **Old image and table together** (seed 467756 at `ce3d1b1`). Both came from one crash-consistent
-  copy, and recovery accepted them with an old block. Unconfirmed guess: the copy fell between a
-  checkpoint's stamp writes and its sync, so it has the new stamps without the blocks.
-- **Timeout behind another volume's backlog** (seed 855117 at `ce3d1b1`), with a 500 ms timeout.
-  Probably overload and not a stall; not analysed.
-- A replica that was resynced after file damage is marked damaged again if it crashes before the
-  second checkpoint. The oracle counts that as a loss of the member.
-- If all replicas are damaged before generation 1, the empty volume stays unavailable.
-- `no-floor-check` survives. The argument that the rule is redundant has not been tested.
-- `confirm-by-any-incarnation` is caught only by `Unavailable`, at one seed after 10,000. Its
-  scripted scenario passes with the bug, so that scenario does not test the rule.
+- A rebuild can miss the head if its intact members are down or one was rolled back, and no replica
+  that answers has heard of them: 6 seeds in 200,000. Nothing records those nodes, so this is a limit.
+- A replica that is promoted within two checkpoints of the recovery that found it damaged, and then
+  crashes, is damaged again and needs another promotion.
+- The seeds never reach the limit of 4,096 retained generations. Only unit tests cover it.
 
 ## Wrong guesses
 
@@ -70,6 +104,14 @@ The fix for 4 looked only at open sessions, which left 6. The fix for 5 made 8 r
   must be durable; a reported quarantine counts). `bitmap-read-before-stream-start` needed a second
   patch, since streams start at a sequence that every source has. Scripts and the `Unavailable`
   check catch three more.
+- `no-floor-check` survived, and the rule looked redundant: the window starts at the floor anyway.
+  But without it the owner adopts that floor with no replica behind it, and ends when a member with
+  later acknowledged writes returns. A script with two rolled-back members shows that.
+- The script for `confirm-by-any-incarnation` passed with the bug. It held back one reply, and the
+  confirmation that it meant to test was queued behind that reply.
+- A write that timed out behind another volume's backlog (seed 855117 at `ce3d1b1`) looked like a
+  fault of the node. The scheduler gave each waiting message an equal chance, so a connection with
+  one message lost against one with 700. A real node reads its connections in turn.
 
 ## 1,000,000 seeds
 

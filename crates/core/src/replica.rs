@@ -239,7 +239,8 @@ impl Replica {
             }
             ReplicaRecord::Resize { size_bytes } => self.volume.size_bytes = *size_bytes,
             ReplicaRecord::BeginResync { stream_start } => {
-                summary.resync_epoch = Some(self.fence.epoch);
+                // As for a write, the owner has activated the prepared entry if it was committed.
+                (summary.resync_epoch, summary.prepared) = (Some(self.fence.epoch), None);
                 self.stream_sequence = *stream_start;
                 self.retained_writes.clear();
             }

@@ -49,6 +49,7 @@ impl Run {
             }
             self.wait_until_healthy(volume, true)?;
             if self.simulation.cluster.get_oracle(volume).has_corruption() {
+                self.wait_until_applied()?;
                 self.simulation.request_scrub(volume)?;
                 self.wait_until_healthy(volume, true)?;
             }
@@ -119,6 +120,26 @@ impl Run {
             );
         }
         self.simulation.coverage.count_state("controller: deleted volume collected");
+        Ok(())
+    }
+
+    /// A scrub does not read the file under a block that is still in an overlay.
+    fn wait_until_applied(&mut self) -> CheckResult {
+        let deadline = self.simulation.get_time() + CONVERGENCE_TIMEOUT;
+        while let cluster = &self.simulation.cluster
+            && let Some(node) = (0..cluster.get_node_count()).find(|&node| {
+                cluster.get_node(node).is_some_and(|node| {
+                    node.get_store().inner.get_statistics().overlay_used_bytes > 0
+                })
+            })
+        {
+            ensure!(
+                self.simulation.get_time() < deadline,
+                NoConvergence,
+                "node {node} keeps its overlay"
+            );
+            self.run_poll_interval()?;
+        }
         Ok(())
     }
 

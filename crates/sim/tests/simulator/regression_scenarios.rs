@@ -225,3 +225,16 @@ fn takeover_does_not_report_slow_nodes_as_unavailable() {
     script.release_messages();
     assert_eq!(script.read_block(BLOCKS[0]), Some(stamp));
 }
+
+#[test]
+fn resync_by_a_later_owner_drops_an_abandoned_entry() {
+    let mut script = Script::start(1);
+    script.cut_power(&[C]);
+    script.write_block(BLOCKS[0]);
+    script.start_nodes(&[C]);
+    script.wait_until("the entry", |script| script.get_summary(C).prepared.is_some());
+    script.crash_writer();
+    script.attach_writer();
+    script.wait_until("the resync", |script| script.get_summary(C).resync_epoch.is_some());
+    assert_eq!(script.get_summary(C).prepared, None);
+}
