@@ -31,6 +31,7 @@ const TRANSITION_DURATION: Duration = Duration::from_secs(2);
 /// Nodes need this long to notice that the load has stopped.
 const IDLE_DELAY: Duration = Duration::from_secs(1);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
+const MAX_POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize)]
 #[serde(rename_all = "snake_case")]
@@ -289,7 +290,8 @@ impl Runner<'_> {
             if is_finished {
                 return Ok(samples);
             }
-            self.sleep_for(POLL_INTERVAL)?;
+            // Each sample starts a process, which would compete with the cluster.
+            self.sleep_for((started_at.elapsed() / 10).clamp(POLL_INTERVAL, MAX_POLL_INTERVAL))?;
         }
     }
 

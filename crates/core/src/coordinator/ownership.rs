@@ -19,6 +19,7 @@ const RETRY_DELAY: Duration = Duration::from_millis(20);
 const OUTDATED_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// An answer this recent shows that the metadata store is working.
 const PROBE_VALIDITY: Duration = Duration::from_millis(100);
+const PROGRESS_INTERVAL: Duration = Duration::from_millis(500);
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Clone, PartialEq, Hash)]
@@ -48,6 +49,7 @@ pub struct RecordAccess {
     retry_time: Option<Duration>,
     last_answer: Option<Duration>,
     next_floor_time: Duration,
+    progress_time: Option<Duration>,
     is_read_needed: bool,
     is_write_needed: bool,
     is_release_requested: bool,
@@ -295,9 +297,11 @@ impl Coordinator {
         if !self.record_access.is_write_needed
             || self.record_access.swap.is_some()
             || self.record_access.retry_time.is_some_and(|time| !self.poll_deadline(time))
+            || self.defer_progress(&record)
         {
             return;
         }
+        self.record_access.progress_time = None;
         if self.is_serving() {
             record.floor = self.compute_floor(false);
             self.schedule_floor();
@@ -309,6 +313,22 @@ impl Coordinator {
         self.record_access.swap = Some(record.clone());
         let (expected_revision, record) = (self.stored.revision, Box::new(record));
         self.outbox.actions.push_back(Action::SwapRecord { expected_revision, record });
+    }
+
+    /// Returns whether `record` adds only the progress of a resync, and is not due yet. Volumes
+    /// share the due times, so that their writes are batched, and a short resync writes none.
+    fn defer_progress(&mut self, record: &VolumeRecord) -> bool {
+        let stored = &self.stored.record;
+        if self.record_access.is_failing()
+            || !self.is_progress_report(&record.report)
+            || *record != (VolumeRecord { report: record.report.clone(), ..stored.clone() })
+        {
+            return false;
+        }
+        let next_time =
+            PROGRESS_INTERVAL * (self.now.div_duration_f64(PROGRESS_INTERVAL) as u32 + 1);
+        let time = *self.record_access.progress_time.get_or_insert(next_time);
+        !self.poll_deadline(time)
     }
 
     fn build_record(&self) -> VolumeRecord {

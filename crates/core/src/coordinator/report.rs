@@ -90,6 +90,22 @@ impl Coordinator {
         OwnerReport { availability, replicas: replicas.collect() }
     }
 
+    /// Returns whether `report` differs from the stored one only in resyncs that are under way.
+    pub(super) fn is_progress_report(&self, report: &OwnerReport) -> bool {
+        let stored = &self.stored.record.report;
+        let is_progress = |((old, new), session): ((&ReplicaReport, &ReplicaReport), &Session)| {
+            let is_under_way = matches!(
+                session.get_role(),
+                Some(Role::Queued | Role::Admitted | Role::Resyncing(_))
+            );
+            old == new || (is_under_way && old.state != ReplicaState::InSync)
+        };
+        self.is_serving()
+            && report.availability == stored.availability
+            && report.replicas.len() == stored.replicas.len()
+            && stored.replicas.iter().zip(&report.replicas).zip(&self.sessions).all(is_progress)
+    }
+
     fn describe_replica(&self, open: &OpenSession) -> (ReplicaState, Option<String>) {
         let head = self.get_committable_entry().or(self.stored.record.head.as_ref());
         let is_member = head.is_some_and(|head| head.members.contains(&open.member));

@@ -16,6 +16,8 @@ use crate::{
 
 /// The cost of one more disk operation, in bytes.
 const OPERATION_COST: u64 = 8 << 10;
+/// A table is read sequentially, often from a hole. Its entries count in full only if they are sent.
+const TABLE_COST_DIVISOR: u64 = 32;
 /// The node is idle if it has seen no foreground request for this long.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(1);
 /// Unused rate accumulates for this long, which covers the resolution of timers.
@@ -43,11 +45,9 @@ pub struct Permit {
     cost: u64,
 }
 
-/// A table entry counts as one byte: it is read sequentially, often from a hole, and is charged in
-/// full only if it is sent.
 pub fn compute_cost(extents: &[Extent], entry_bytes: u64) -> u64 {
-    let entry_bytes = if entry_bytes == CHECKSUM_BYTES as u64 { 1 } else { entry_bytes };
-    extents.iter().map(|extent| OPERATION_COST + extent.block_count * entry_bytes).sum()
+    let divisor = if entry_bytes == CHECKSUM_BYTES as u64 { TABLE_COST_DIVISOR } else { 1 };
+    extents.iter().map(|extent| OPERATION_COST + extent.block_count * entry_bytes / divisor).sum()
 }
 
 #[derive(Clone)]

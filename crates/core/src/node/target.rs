@@ -48,13 +48,15 @@ pub struct Resync {
     block_count: u64,
     scope: Option<Scope>,
     next_region: u64,
+    /// The last comparison's reply was small, so the next one may cover more regions.
+    is_mostly_equal: bool,
     /// By request id.
     operations: BTreeMap<u64, Operation>,
     /// The source's replies, with their request id and position.
     replies: VecDeque<(u64, u64, PeerReply)>,
-    /// Differing blocks that the stream has not written.
     /// Blocks that are corrupt on the source. The owner repairs them before the next attempt.
     unavailable_blocks: Vec<u64>,
+    /// Differing blocks that the stream has not written.
     unrequested_blocks: BTreeSet<u64>,
     requested_blocks: BTreeSet<u64>,
     progress: ResyncProgress,
@@ -184,6 +186,9 @@ impl Resync {
             }
         }
         self.progress.finished_region_count += regions.len() as u64;
+        let sent_count: usize =
+            source_regions.iter().map(|region| region.checksums.get_count()).sum();
+        self.is_mostly_equal = sent_count * 4 < checksums.get_count();
         Some(audit_mismatch_count)
     }
 }
@@ -233,6 +238,7 @@ impl<S: Store> Node<S> {
             block_count,
             scope: None,
             next_region: 0,
+            is_mostly_equal: false,
             operations: BTreeMap::new(),
             replies: VecDeque::new(),
             unavailable_blocks: Vec::new(),
@@ -474,9 +480,12 @@ impl<S: Store> Node<S> {
     fn start_comparison(&mut self, volume: VolumeId, batch_blocks: u64) {
         let replica = self.store.get_replica(volume).expect("a session implies a replica");
         let (is_damaged, sequence) = (replica.summary.is_damaged, replica.stream_sequence);
+        let resync = self.get_resync(volume);
+        // A region's checksums are as large as one block.
+        let max_count = MAX_CHECKSUM_BLOCKS / REGION_BLOCKS;
         let region_count =
-            if is_damaged { 1 } else { batch_blocks.min(MAX_CHECKSUM_BLOCKS / REGION_BLOCKS) };
-        let extents = self.get_resync(volume).take_regions(region_count);
+            if resync.is_mostly_equal { max_count } else { batch_blocks.min(max_count) };
+        let extents = resync.take_regions(if is_damaged { 1 } else { region_count });
         let entry_bytes = if is_damaged { BLOCK_BYTES } else { CHECKSUM_BYTES };
         let permit =
             self.pacer.take_permit(Direction::Incoming, compute_cost(&extents, entry_bytes as u64));

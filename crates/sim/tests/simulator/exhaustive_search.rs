@@ -22,7 +22,13 @@ fn takeover_races_with_a_rollback() {
 #[test]
 fn rejoin_races_with_a_write_and_an_unknown_commit() {
     let start = Start::OneBehind;
-    check_bounds(Bounds { start, writes: 1, metadata_timeouts: 1, ..Bounds::default() });
+    check_bounds(Bounds {
+        start,
+        writes: 1,
+        metadata_timeouts: 1,
+        delayed_replies: 1,
+        ..Bounds::default()
+    });
 }
 
 #[test]
