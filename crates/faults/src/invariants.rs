@@ -11,7 +11,7 @@ use crate::{run::Run, wait_until};
 pub const RECOVERY_TIMEOUT: Duration = Duration::from_secs(120);
 
 impl Run {
-    /// No fault forces a promotion, so a quarantine is an error. It is reported by `check_quarantines`.
+    /// No volume under load is ever force-promoted, so a quarantine is an error. It is reported by `check_quarantines`.
     pub(crate) fn list_volumes(&self) -> Result<Vec<VolumeStatus>> {
         let volumes: Vec<VolumeStatus> = self.cluster.query_json(&["volume", "list"])?;
         let is_quarantined = |volume: &&VolumeStatus| {

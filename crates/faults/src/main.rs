@@ -42,7 +42,7 @@ struct LoadOptions {
     duration: Duration,
     #[arg(long, default_value_t = 0)]
     seed: u64,
-    /// The mean wait between a reply and the next request, in each of a client's six queue slots
+    /// The mean wait between a reply and the next request, in each of a client's six writing slots
     #[arg(long, default_value = "10ms", value_parser = humantime::parse_duration)]
     request_interval: Duration,
 }

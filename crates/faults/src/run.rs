@@ -62,7 +62,7 @@ pub struct Options {
     /// The initial size of each volume
     #[arg(long, default_value_t = 32, value_parser = clap::value_parser!(u64).range(1..=1024))]
     pub volume_mib: u64,
-    /// The mean wait between a reply and the next request, in each of a client's six queue slots
+    /// The mean wait between a reply and the next request, in each of a client's six writing slots
     #[arg(long, default_value = "10ms", value_parser = humantime::parse_duration)]
     pub request_interval: Duration,
 }

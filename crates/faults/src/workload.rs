@@ -34,7 +34,11 @@ use crate::{
     wait_until,
 };
 
-const QUEUE_DEPTH: usize = 6;
+/// Each slot of a client's queue has one request in flight at most.
+const MIXED_SLOT_COUNT: usize = 6;
+/// These slots only read, and rarely, so that reads continue while all writes are waiting.
+const READER_SLOT_COUNT: usize = 20;
+const READER_INTERVAL_FACTOR: u32 = 40;
 /// Longer than a gateway's default `io_timeout`.
 const REPLY_TIMEOUT: Duration = Duration::from_secs(40);
 const DISCONNECT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -50,7 +54,7 @@ pub struct Volume {
     /// One for each gateway.
     pub uris: Vec<NbdUri>,
     pub recorder: Arc<Recorder>,
-    /// The mean wait between a reply and the next request of each queue slot.
+    /// The mean wait between a reply and the next request of each mixed slot.
     pub request_interval: Duration,
     pub progress: Progress,
 }
@@ -106,8 +110,17 @@ impl Clients {
 }
 
 /// A connection has a runtime of its own, because dropping that closes the socket synchronously.
-fn build_runtime() -> Runtime {
+pub(crate) fn build_runtime() -> Runtime {
     Builder::new_current_thread().enable_all().build().expect("cannot create a runtime")
+}
+
+fn choose_operation(random: &mut Rng) -> Operation {
+    match random.u8(..100) {
+        0..40 => Operation::Read,
+        40..97 => Operation::Write,
+        97..99 => Operation::WriteZeroes,
+        _ => Operation::Trim,
+    }
 }
 
 impl Volume {
@@ -121,13 +134,12 @@ impl Volume {
         })
     }
 
-    fn choose_request(&self, sector_count: u64, random: &mut Rng) -> (Operation, Range<u64>) {
-        let operation = match random.u8(..100) {
-            0..45 => Operation::Read,
-            45..97 => Operation::Write,
-            97..99 => Operation::WriteZeroes,
-            _ => Operation::Trim,
-        };
+    fn choose_sectors(
+        &self,
+        operation: Operation,
+        sector_count: u64,
+        random: &mut Rng,
+    ) -> Range<u64> {
         let request_index = self.progress.request_count.fetch_add(1, Ordering::Relaxed);
         let mut window = request_index / REQUESTS_PER_WINDOW;
         if operation == Operation::Read && random.bool() {
@@ -143,7 +155,7 @@ impl Volume {
         };
         let offset = random.u64(..WINDOW_SECTOR_COUNT / alignment) * alignment;
         let start = (window_start + offset) % sector_count;
-        (operation, start..sector_count.min(start + length))
+        start..sector_count.min(start + length)
     }
 }
 
@@ -177,19 +189,33 @@ impl<'a> Session<'a> {
         let sector_count = client.get_size_bytes() / SECTOR_BYTES as u64;
         let (lifetime, is_clean) = (Duration::from_millis(random.u64(..40_000)), random.bool());
         let is_ending = CancellationToken::new();
-        let run_slot = async |mut random: Rng, mut resent: Option<Request>| -> Result<()> {
+        let run_slot = async |is_reader: bool,
+                              mut random: Rng,
+                              mut resent: Option<Request>|
+               -> Result<()> {
+            let interval =
+                self.volume.request_interval * if is_reader { READER_INTERVAL_FACTOR } else { 1 };
             while !is_ending.is_cancelled() {
                 let (operation, sectors) = match resent.take() {
                     Some(request) => (request.operation, request.sectors),
-                    None => self.volume.choose_request(sector_count, &mut random),
+                    None => {
+                        let operation =
+                            if is_reader { Operation::Read } else { choose_operation(&mut random) };
+                        (
+                            operation,
+                            self.volume.choose_sectors(operation, sector_count, &mut random),
+                        )
+                    }
                 };
                 self.send_request(&client, operation, sectors).await?;
-                sleep(self.volume.request_interval.mul_f64(2.0 * random.f64())).await;
+                sleep(interval.mul_f64(2.0 * random.f64())).await;
             }
             Ok(())
         };
-        let slots =
-            try_join_all((0..QUEUE_DEPTH).map(|_| run_slot(random.fork(), unanswered.pop())));
+        let slots = try_join_all(
+            (0..MIXED_SLOT_COUNT + READER_SLOT_COUNT)
+                .map(|index| run_slot(index >= MIXED_SLOT_COUNT, random.fork(), unanswered.pop())),
+        );
         let run_timer = async {
             stop.run_until_cancelled(sleep(lifetime)).await;
             if is_clean {

@@ -4,6 +4,7 @@
 //! ends by itself, and then the cluster must recover without an operator. To stay within the
 //! fault model, a round starts from three replicas in sync if it destroys data.
 
+mod divergence;
 mod operator;
 mod processes;
 mod scenarios;
@@ -63,8 +64,15 @@ pub enum FaultKind {
     Detach,
     /// A volume is deleted and created again
     Recreate,
+    // This kind and all later ones are scenarios.
     /// Only a rack that missed writes is running
     StaleRackAlone,
+    /// Only a rack that was restored from a copy inside the head generation is running
+    OldRackAlone,
+    /// A gateway and a rack are cut off together, and the other gateway takes over
+    SplitBrain,
+    /// A stale replica is promoted; the others must be quarantined intact until a choice
+    Divergence,
     /// Two racks lose their disks
     TwoRacksWiped,
     /// A rack loses power while it prepares generations, and returns to resync all its replicas
@@ -82,7 +90,7 @@ impl FaultKind {
     }
 
     fn is_scenario(self) -> bool {
-        matches!(self, StaleRackAlone | TwoRacksWiped | GenerationPowerLoss | BitmapPowerLoss)
+        self >= StaleRackAlone
     }
 
     fn destroys_data(self) -> bool {
@@ -259,6 +267,9 @@ impl Fault<'_> {
             Detach => self.detach_volume(),
             Recreate => self.recreate_volume(),
             StaleRackAlone => self.run_stale_rack_alone(),
+            OldRackAlone => self.run_old_rack_alone(),
+            SplitBrain => self.isolate_owner_with_rack(),
+            Divergence => self.force_divergence(),
             TwoRacksWiped => self.wipe_two_racks(),
             GenerationPowerLoss => self.cut_power_during_generation_changes(),
             BitmapPowerLoss => self.cut_power_during_checkpoints(),

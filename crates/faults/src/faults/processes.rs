@@ -56,6 +56,18 @@ impl Fault<'_> {
         let others: Vec<_> =
             others.map(|it| it.name.as_str()).filter(|it| !side.contains(it)).collect();
         let (senders, receivers) = if self.random.bool() { (side, others) } else { (others, side) };
+        self.run_during_partition(&senders, &receivers, is_one_way, |_| Ok(()))
+    }
+
+    /// The partition lasts for `action` and a random time after it.
+    pub(super) fn run_during_partition(
+        &mut self,
+        senders: &[&str],
+        receivers: &[&str],
+        is_one_way: bool,
+        action: impl FnOnce(&Self) -> Result<()>,
+    ) -> Result<()> {
+        let network = &self.run.cluster.network;
         let mut directions = Vec::new();
         for (sender, receiver) in senders.iter().flat_map(|a| receivers.iter().map(move |b| (a, b)))
         {
@@ -65,9 +77,10 @@ impl Fault<'_> {
             }
         }
         self.record_note(format_args!("from {senders:?} to {receivers:?}"));
-        cluster.network.block_directions(&directions);
+        network.block_directions(&directions);
+        let result = action(self);
         self.hold_fault();
-        cluster.network.unblock_directions(&directions);
-        Ok(())
+        network.unblock_directions(&directions);
+        result
     }
 }

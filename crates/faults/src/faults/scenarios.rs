@@ -6,8 +6,11 @@ use anyhow::{Result, ensure};
 use mirrorvol_api::{ReplicaState, VolumeLineage, VolumeState};
 use mirrorvol_bench::local_cluster::Process;
 
-use super::Fault;
+use rustix::process::Signal;
+
+use super::{Fault, storage::copy_directory};
 use crate::{
+    cluster::get_names,
     disk::{OperationFilter, PowerCut},
     history::Event,
     invariants::RECOVERY_TIMEOUT,
@@ -21,7 +24,7 @@ fn is_generation_update(file_name: &str, data: &[u8]) -> bool {
 
 impl<'a> Fault<'a> {
     /// Returns the nodes of a random rack, and all other nodes.
-    fn choose_rack(&mut self) -> (Vec<&'a Process>, Vec<&'a Process>) {
+    pub(super) fn choose_rack(&mut self) -> (Vec<&'a Process>, Vec<&'a Process>) {
         let rack = Some(format!("rack-{}", self.random.u8(..3)));
         self.record_note(rack.as_deref().unwrap_or_default());
         self.run.cluster.select_processes("node").into_iter().partition(|node| node.rack == rack)
@@ -32,14 +35,60 @@ impl<'a> Fault<'a> {
         let (stale_nodes, current_nodes) = self.choose_rack();
         cluster.kill_processes(&stale_nodes)?;
         run.wait_for_writes()?;
-        cluster.kill_processes(&current_nodes)?;
-        let start = run.recorder.read_clock();
-        if self.random.bool() {
-            let gateways = cluster.select_processes("gateway");
-            cluster.kill_processes(&gateways)?;
-            cluster.start_processes(&gateways)?;
+        let gateways =
+            if self.random.bool() { cluster.select_processes("gateway") } else { Vec::new() };
+        cluster.kill_processes(&[&current_nodes[..], &gateways].concat())?;
+        self.require_refusal(&[stale_nodes, gateways].concat(), current_nodes)
+    }
+
+    /// The gateways are paused during the copy, so that they do not eject the rack.
+    pub(super) fn run_old_rack_alone(&mut self) -> Result<()> {
+        let (run, cluster) = (self.run, &self.run.cluster);
+        let (old_nodes, current_nodes) = self.choose_rack();
+        let gateways = cluster.select_processes("gateway");
+        let restarted = [&gateways[..], &old_nodes].concat();
+        cluster.send_signal(&restarted, Signal::STOP)?;
+        let copies: Result<Vec<_>> = old_nodes.iter().map(|node| copy_directory(node)).collect();
+        cluster.send_signal(&[&old_nodes[..], &gateways].concat(), Signal::CONT)?;
+        run.wait_for_writes()?;
+        cluster.kill_processes(&[&restarted[..], &current_nodes].concat())?;
+        for (node, copy) in old_nodes.iter().zip(copies?) {
+            self.write_directory(node, &copy)?;
         }
-        cluster.start_processes(&stale_nodes)?;
+        self.require_refusal(&restarted, current_nodes)
+    }
+
+    /// The cut-off gateway's clients keep reading, and its rack could answer them with old data.
+    pub(super) fn isolate_owner_with_rack(&mut self) -> Result<()> {
+        let (run, cluster) = (self.run, &self.run.cluster);
+        let mut gateways = cluster.select_processes("gateway");
+        self.random.shuffle(&mut gateways);
+        let isolated = get_names(&[&self.choose_rack().0, &gateways[..1]].concat());
+        let others = cluster.get_processes().iter().map(|process| process.name.as_str());
+        let others: Vec<_> = others.filter(|name| !isolated.contains(name)).collect();
+        self.run_during_partition(&isolated, &others, false, |fault| {
+            for slot in &run.volumes {
+                fault.retry_command(&[
+                    "volume",
+                    "takeover",
+                    &slot.name,
+                    "--gateway",
+                    &gateways[1].name,
+                ])?;
+            }
+            run.wait_for_writes()
+        })
+    }
+
+    /// Starts `stale_processes`, checks that they serve nothing, and then starts `current_nodes`.
+    fn require_refusal(
+        &mut self,
+        stale_processes: &[&Process],
+        current_nodes: Vec<&'a Process>,
+    ) -> Result<()> {
+        let run = self.run;
+        let start = run.recorder.read_clock();
+        run.cluster.start_processes(stale_processes)?;
         let result = wait_until("every volume is unavailable", RECOVERY_TIMEOUT, || {
             run.list_volumes()?.iter().try_for_each(|volume| {
                 let has_replica = volume.replicas.iter().any(|it| it.state == ReplicaState::InSync);
@@ -57,7 +106,19 @@ impl<'a> Fault<'a> {
     pub(super) fn wipe_two_racks(&mut self) -> Result<()> {
         let (run, cluster) = (self.run, &self.run.cluster);
         let (remaining_nodes, wiped_nodes) = self.choose_rack();
-        cluster.kill_processes(&wiped_nodes)?;
+        if self.random.u8(..3) == 0 {
+            cluster.kill_processes(&wiped_nodes)?;
+        } else {
+            // The remaining rack lags, for less than the ejection timeout, when everything fails.
+            let restarted = [&remaining_nodes[..], &cluster.select_processes("gateway")].concat();
+            let all_processes = [&restarted[..], &wiped_nodes].concat();
+            cluster.check_audit_counters(&all_processes)?;
+            cluster.send_signal(&remaining_nodes, Signal::STOP)?;
+            thread::sleep(Duration::from_millis(self.random.u64(..80)));
+            cluster.send_signal(&all_processes, Signal::KILL)?;
+            cluster.apply_action("kill", &all_processes)?;
+            cluster.start_processes(&restarted)?;
+        }
         // A generation that was prepared before the kill may still be committed.
         thread::sleep(Duration::from_secs(1));
         let mut is_within_model = true;
@@ -75,11 +136,7 @@ impl<'a> Fault<'a> {
             self.write_directory(node, &Default::default())?;
         }
         run.count_effect("double_wipes", is_within_model.into());
-        if self.random.bool() {
-            let others = [remaining_nodes, cluster.select_processes("gateway")].concat();
-            cluster.kill_processes(&others)?;
-            cluster.start_processes(&others)?;
-        }
+
         self.targets = wiped_nodes;
         self.restart_targets()
     }

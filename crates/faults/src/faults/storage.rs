@@ -18,6 +18,7 @@ use rustix::process::Signal;
 use super::Fault;
 use crate::{
     disk::{DiskFault, FaultyDisk, PowerCut},
+    invariants::RECOVERY_TIMEOUT,
     wait_until,
 };
 
@@ -31,6 +32,15 @@ fn read_directory(node: &Process) -> io::Result<DirectoryCopy> {
         entry.and_then(|entry| Ok((entry.file_name(), fs::read(entry.path())?)))
     };
     fs::read_dir(node.get_data_dir())?.map(read_entry).collect()
+}
+
+/// The node must be stopped or paused. A paused one completes the I/O that the kernel has accepted.
+pub(super) fn copy_directory(node: &Process) -> Result<DirectoryCopy> {
+    wait_until("the files stop changing", RECOVERY_TIMEOUT, || {
+        let copy = read_directory(node)?;
+        ensure!(copy == read_directory(node)?, "two copies differ");
+        Ok(copy)
+    })
 }
 
 /// Keeps images sparse and the log allocated.
@@ -136,12 +146,7 @@ impl<'a> Fault<'a> {
         } else {
             end_process(variant == 1)?;
         }
-        // A paused process completes the operations that the kernel has accepted.
-        let copy = wait_until("the files stop changing", Duration::from_secs(60), || {
-            let copy = read_directory(node)?;
-            ensure!(variant != 0 || copy == read_directory(node)?, "two copies differ");
-            Ok(copy)
-        })?;
+        let copy = copy_directory(node)?;
         cluster.start_processes(&[node])?;
         self.hold_fault();
         end_process(self.random.bool())?;
@@ -158,17 +163,20 @@ impl<'a> Fault<'a> {
         let mut old_copy = self.copy_directory_and_stop_later()?;
         self.run.cluster.has_damaged_files.store(true, Ordering::SeqCst);
         let mut copy = read_directory(self.targets[0])?;
-        let name = self.random.choice(copy.keys()).context("the data directory is empty")?.clone();
-        let action = match (self.random.u8(..4), old_copy.remove(&name), copy.remove(&name)) {
+        let names: Vec<_> = copy.keys().collect();
+        let images = names.iter().filter(|name| name.as_encoded_bytes().ends_with(b".img"));
+        let names: Vec<_> = names.iter().chain(images.clone()).chain(images).collect();
+        let name = (**self.random.choice(names).context("the data directory is empty")?).clone();
+        let action = match (self.random.u8(..5), old_copy.remove(&name), copy.remove(&name)) {
             (0 | 1, Some(old_data), _) => {
                 copy.insert(name.clone(), old_data);
                 "restored"
             }
-            (2, _, Some(mut data)) => {
+            (2 | 3, _, Some(mut data)) => {
                 let pages =
                     data.chunks_mut(PAGE_BYTES).filter(|page| page.iter().any(|byte| *byte != 0));
                 pages
-                    .step_by(self.random.usize(1..100))
+                    .step_by(1 << self.random.u8(..7))
                     .for_each(|page| page[self.random.usize(..page.len())] ^= 1);
                 copy.insert(name.clone(), data);
                 "corrupted"
@@ -178,6 +186,8 @@ impl<'a> Fault<'a> {
         self.record_note(format_args!("{name:?} is {action}"));
         self.write_directory(self.targets[0], &copy)?;
         self.restart_targets()?;
+        // Clients get time to read the damage before a scrub repairs it.
+        self.hold_fault();
         self.run.has_latent_corruption.store(true, Ordering::SeqCst);
         Ok(())
     }
