@@ -44,6 +44,7 @@ pub struct Request {
     /// A volume that is deleted and created again gets another index.
     pub volume_index: u64,
     pub gateway_index: usize,
+    pub connection_id: u64,
     pub operation: Operation,
     pub sectors: Range<u64>,
     pub start: Time,

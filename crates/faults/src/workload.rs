@@ -163,12 +163,14 @@ impl Volume {
 struct Session<'a> {
     volume: &'a Volume,
     gateway_index: usize,
+    connection_id: u64,
     outstanding: Mutex<BTreeMap<Time, Request>>,
 }
 
 impl<'a> Session<'a> {
     fn new(volume: &'a Volume, gateway_index: usize) -> Self {
-        Self { volume, gateway_index, outstanding: Mutex::default() }
+        let connection_id = volume.recorder.read_clock();
+        Self { volume, gateway_index, connection_id, outstanding: Mutex::default() }
     }
 
     async fn connect_client(&self) -> Result<Client> {
@@ -255,6 +257,7 @@ impl<'a> Session<'a> {
         let mut request = Request {
             volume_index: self.volume.index,
             gateway_index: self.gateway_index,
+            connection_id: self.connection_id,
             operation,
             sectors,
             start: recorder.read_clock(),

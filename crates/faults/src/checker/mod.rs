@@ -7,8 +7,13 @@
 //!
 //! A failed write may take effect at any later time or never, with one limit that clients which
 //! resend depend on: it never replaces an acknowledged write that started after it had failed.
+//! Once read, it must stay, unless the reading connection never had a write acknowledged: a
+//! read-only volume may return an unacknowledged write that its next owner drops.
 
-use std::{collections::BTreeMap, ops::Range};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+};
 
 use serde::Serialize;
 
@@ -79,6 +84,7 @@ pub fn check_history(events: &[Event]) -> Result<HistorySummary, Violation> {
     let mut summary =
         HistorySummary { required_refusal_count: refusals.len(), ..HistorySummary::default() };
     let mut buckets: BTreeMap<(u64, u64), Vec<&Request>> = BTreeMap::new();
+    let mut writable_connections = BTreeSet::new();
     for request in requests {
         let Range { start, end } = request.sectors;
         let is_read = request.operation == Operation::Read;
@@ -94,6 +100,7 @@ pub fn check_history(events: &[Event]) -> Result<HistorySummary, Violation> {
             summary.checked_sector_count += end - start;
         } else {
             summary.acknowledged_write_count += 1;
+            writable_connections.insert(request.connection_id);
         }
         for bucket in start / BUCKET_SECTOR_COUNT..end.div_ceil(BUCKET_SECTOR_COUNT) {
             buckets.entry((request.volume_index, bucket)).or_default().push(request);
@@ -104,7 +111,7 @@ pub fn check_history(events: &[Event]) -> Result<HistorySummary, Violation> {
             let requests = requests.iter().filter(|request| request.sectors.contains(&index));
             let (reads, writes): (Vec<_>, Vec<_>) =
                 requests.partition(|request| request.operation == Operation::Read);
-            check_sector(index, &writes, &reads)?;
+            check_sector(index, &writes, &reads, &writable_connections)?;
         }
     }
     Ok(summary)
@@ -134,9 +141,9 @@ impl<'a> Group<'a> {
         Self { write, first_ended: write, last_started: write, successor }
     }
 
-    /// Reads are added in the order of their start.
-    fn add_read(mut self, read: &'a Request) -> Self {
-        if read.end < self.get_first_end() {
+    /// `is_durable` means that the write must not disappear after `read`.
+    fn add_read(mut self, read: &'a Request, is_durable: bool) -> Self {
+        if is_durable && read.end < self.get_first_end() {
             self.first_ended = read;
         }
         if read.start > self.last_started.start {
@@ -182,7 +189,12 @@ impl<'a> GroupIndex<'a> {
 }
 
 /// `writes` and `reads` are ordered by start.
-fn check_sector(index: u64, writes: &[&Request], reads: &[&Request]) -> Result<(), Violation> {
+fn check_sector(
+    index: u64,
+    writes: &[&Request],
+    reads: &[&Request],
+    writable_connections: &BTreeSet<u64>,
+) -> Result<(), Violation> {
     let fail = |kind, requests: &[&Request]| Err(build_violation(kind, index, requests));
     let mut groups: Vec<_> = writes.iter().map(|write| Group::new(write, writes)).collect();
     let mut zero_reads = Vec::new();
@@ -200,7 +212,9 @@ fn check_sector(index: u64, writes: &[&Request], reads: &[&Request]) -> Result<(
         let Some(write_index) = write_index else {
             return fail(ViolationKind::UnwrittenData, &[read]);
         };
-        groups[write_index] = groups[write_index].add_read(read);
+        let is_durable = writes[write_index].error.is_none()
+            || writable_connections.contains(&read.connection_id);
+        groups[write_index] = groups[write_index].add_read(read, is_durable);
     }
     let is_data = |group: &Group| group.write.operation == Operation::Write;
     let zero_groups: Vec<_> = groups.iter().copied().filter(|group| !is_data(group)).collect();
@@ -226,7 +240,8 @@ fn check_sector(index: u64, writes: &[&Request], reads: &[&Request]) -> Result<(
         // Without a predecessor, the read fits the initial content.
         let Some(predecessor) = data_groups.find_predecessor(read.start) else { continue };
         let started_count = zero_groups.partition_point(|group| group.write.start < read.end);
-        let mut candidates = zero_groups[..started_count].iter().rev().map(|it| it.add_read(read));
+        let mut candidates =
+            zero_groups[..started_count].iter().rev().map(|it| it.add_read(read, true));
         if !candidates.any(|group| {
             group.find_late_successor().is_none() && data_groups.find_conflict(&group).is_none()
         }) {

@@ -7,6 +7,7 @@ fn build_request(operation: Operation, interval: Range<Time>, content: Option<Co
     Request {
         volume_index: 0,
         gateway_index: 0,
+        connection_id: 0,
         operation,
         sectors: 7..9,
         start: interval.start,
@@ -45,18 +46,8 @@ fn wrong_histories_are_rejected() {
         (vec![build_trim(1..2), second.clone(), build_read(5..6, Zeros)], LostWrite),
         (vec![first.clone(), second.clone(), build_read(5..6, Write(1))], StaleRead),
         (vec![first.clone(), build_trim(3..4), build_read(5..6, Write(1))], StaleRead),
-        (vec![first.clone(), build_read(5..6, Invalid)], UnwrittenData),
+        (vec![first, build_read(5..6, Invalid)], UnwrittenData),
         (vec![build_read(1..2, Write(3)), second], UnwrittenData),
-        // A failed write is read, and then disappears.
-        (
-            vec![
-                first,
-                build_failed_write(3..4),
-                build_read(5..6, Write(3)),
-                build_read(7..8, Write(1)),
-            ],
-            StaleRead,
-        ),
         (
             vec![build_failed_write(1..2), build_write(3..4), build_read(5..6, Write(1))],
             LateFailedWrite,
@@ -72,6 +63,16 @@ fn failed_write_may_appear_late_or_never() {
     let requests = [build_failed_write(1..2), build_read(3..4, Zeros), build_read(5..6, Write(1))];
     assert_eq!(find_violation(&requests), None);
     assert_eq!(find_violation(&requests[..2]), None);
+}
+
+#[test]
+fn failed_write_may_disappear_only_after_a_read_on_a_read_only_connection() {
+    for (connection_id, expected) in [(0, Some(StaleRead)), (1, None)] {
+        let read = Request { connection_id, ..build_read(5..6, Write(3)) };
+        let requests =
+            [build_write(1..2), build_failed_write(3..4), read, build_read(7..8, Write(1))];
+        assert_eq!(find_violation(&requests), expected, "connection_id={connection_id}");
+    }
 }
 
 #[test]
