@@ -1,0 +1,58 @@
+# The fault runner
+
+The simulator runs the protocol and the storage engine, but models the gateway, the controller, etcd and the kernel. The promises also
+need a check of the real processes, from outside. A model that had not written the product built it.
+
+## Power loss
+
+SIGKILL leaves the page cache intact, so it cannot show a missing sync.
+
+| option | verdict |
+| --- | --- |
+| `LD_PRELOAD` | Misses io_uring and rustix's direct system calls |
+| A device-mapper target | Needs root and a device for each of 90 nodes, and cannot tell which file a write belongs to |
+| FUSE, in memory | Chosen. It sees file names and data, so the power can fail during the Nth write to an image, or during a log batch that holds a prepared generation |
+| Virtual machines that lose power | Used as well. They test a real kernel and file system, but tear no sector and cannot aim at an operation |
+
+An `O_DSYNC` write syncs only its own pages, which is the weakest legal behaviour. The interrupted operation is applied unsynced and never completes.
+
+Wrong guess: that a node with a hung disk still answers `/metrics`. On FUSE, io_uring runs the operation in the submitting thread, which is the node's event loop.
+Four runs in a row failed on a scrape after a power cut. The counter is now read before the cut, and half of the nodes use the thread-pool backend, so
+that a hung disk behind a live connection occurs too.
+
+## Partitions
+
+Network namespaces worked for an ordinary user on the development machine, but some distributions forbid that, and the run belongs in the test suite.
+Proxies need no privilege. A node advertises one address to all peers, so the proxy finds a connection's source through `/proc/net/tcp` and the
+processes' descriptors, and only during a partition. Dropped packets are left to the run on separate machines.
+
+## The checker
+
+The load generator's verifier works online, and keeps a failed write as a candidate forever. That accepts a failed write which overwrites its own
+resent copy's successors, the classic bug of a reconnecting client. So the runner has its own checker, offline. Each transmission has unique data, which makes
+linearizability a comparison of intervals in O(n log n), and a failed write is bounded by the first acknowledged write after it.
+
+The first version required every write that was read to stay. The design lets a read-only volume return an unacknowledged write that the next owner drops.
+No run had met that case, but it would have been a false alarm, so reads on a connection without any acknowledged write no longer bind.
+
+## Random faults were not enough
+
+Five of the first planted bugs survived a run of 12 to 30 faults.
+
+| bug | why it survived | change |
+| --- | --- | --- |
+| no read confirmation | All six queue slots of the cut-off client were soon waiting for writes, so it sent no read | 20 slots that only read, and the `split-brain` scenario |
+| no witness | Copying a node got it ejected, so the copy was never inside the head generation | `old-rack-alone` pauses the gateways during the copy |
+| acknowledgement by one member | The surviving rack always had the write a moment later | It is paused for up to 80 ms before everything is killed |
+| corrupt block is served | Few damaged files were images, and the scrub followed at once | Images are chosen three times as often, and clients read first |
+| bit cleared early | Probably because it needs a write in flight while the base advances, to a region that is not written again | None. The simulator catches it |
+
+With syncs removed, the volumes became unavailable instead of returning old data: the product refused to guess, and the convergence check failed.
+
+## Findings
+
+| finding | result |
+| --- | --- |
+| After `node remove`, a node that started on an empty disk stayed removed, although the manual said that it joins. Two removals left volumes with two replicas for good | Fixed: a new disk id clears the mark |
+| A read error failed the whole disk, although the manual said that it only marks blocks as corrupt | It was a checkpoint's read of a checksum table. The behaviour is safe, and the manual was corrected. The runner restarts a node after any I/O error |
+| A volume showed as `healthy` with two replicas in one rack, after an urgent replacement | Safe, and repaired once a third rack has a node. The runner's convergence check now requires three racks |
