@@ -8,6 +8,7 @@ the commands that an operator uses. They found no lost write and no wrong read. 
 | --- | --- | --- |
 | An empty etcd closed every attached volume | the load test stopped 1 s after etcd was emptied, with "the volume was deleted" | below |
 | The controller answered from its old view after etcd was emptied | `volume list` succeeded right after the loss | a view ahead of etcd's revision waits for its reload |
+| A finished rebuild was undone | once, on a loaded machine: a call that began before the loss was repeated after the rebuild, and saw a lower revision | a rollback is reported once |
 | A resync restarted for each corrupt block of its source | 20 such blocks per source in 16 MiB took about a minute, mostly in 2 s backoffs | an attempt collects up to 512 before it ends |
 | `volume scrub --wait` never returned on a read-only volume | a test hung | it fails after 3 s, and the scrub stays pending |
 | A volume on full disks was reported `unavailable` | it served reads meanwhile, and the status said to start running nodes | it is `read_only`, and the options depend on the disk's state |

@@ -10,7 +10,10 @@ use std::{
     io,
     sync::{
         Arc,
-        atomic::{AtomicI64, AtomicU64, AtomicUsize, Ordering::Relaxed},
+        atomic::{
+            AtomicI64, AtomicU64, AtomicUsize,
+            Ordering::{Acquire, Relaxed, Release},
+        },
     },
     time::Duration,
 };
@@ -117,6 +120,7 @@ pub struct Transport {
     highest_revision: AtomicI64,
     /// Describes the latest decrease of etcd's revision.
     regression: watch::Sender<Option<String>>,
+    regression_count: AtomicU64,
     pub metrics: Metrics,
 }
 
@@ -137,6 +141,7 @@ impl Transport {
             mean_latency_micros: 0.into(),
             highest_revision: 0.into(),
             regression: watch::Sender::new(None),
+            regression_count: 0.into(),
             metrics: Metrics::default(),
         })
     }
@@ -147,13 +152,16 @@ impl Transport {
         request: C,
         priority: Priority,
     ) -> Result<Answer<C::Response>, Error> {
+        let earlier_count = self.regression_count.load(Acquire);
         let earlier_revision = self.highest_revision.load(Relaxed);
         let answer = self.call(request, priority).await?;
         let revision = C::get_revision(&answer.response);
-        if revision < earlier_revision {
+        // A second report of one rollback could arrive after the rebuild, and would undo it.
+        if revision < earlier_revision && self.regression_count.load(Acquire) == earlier_count {
             let evidence = format!("its revision fell from {earlier_revision} to {revision}");
             self.regression.send_replace(Some(evidence));
             self.highest_revision.store(revision, Relaxed);
+            self.regression_count.fetch_add(1, Release);
         }
         Ok(answer)
     }
