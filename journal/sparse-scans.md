@@ -3,7 +3,7 @@
 ## Problem
 
 Timing each volume command at 1 GiB, 200 GB and 8 TiB showed four that took time in proportion to the
-size, even of an empty volume: scrub, block status, and the two exports. With 6,000 volumes, and with a
+size, even of an empty volume: scrub, block status, and the two exports. With 6,000 volumes (created in 6 s), and with a
 lineage of 4,096 generations, each of the `volume` queries and changes that were timed took under 0.4 s.
 
 All times here are single runs on tmpfs, on a 32-core machine with a load average of 50 to 150. The
