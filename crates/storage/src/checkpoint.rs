@@ -32,7 +32,7 @@ const MIN_OPERATION_COST_BYTES: u64 = 32 << 10;
 /// A sync writes the file's metadata and flushes the device, which delays every commit on it.
 const SYNC_COST_BYTES: u64 = 128 << 10;
 /// A write takes no more segments once it costs half of the window, within these limits.
-const WRITE_COST_BYTES: RangeInclusive<u64> = 128 << 10..=1 << 20;
+const WRITE_COST_BYTES: RangeInclusive<u64> = 256 << 10..=1 << 20;
 /// Longer zero ranges are split, because punching a hole locks the file against reads.
 const MAX_ZERO_BLOCKS: u64 = 1 << 18;
 

@@ -4,6 +4,7 @@
 //! through the [`Disk`] trait, so the daemon ([`FileDisk`]) and the simulator run the same code.
 //! `docs/disk-format.md` describes the files and the order in which they change.
 
+mod arena;
 mod backend;
 mod buffer;
 mod checkpoint;

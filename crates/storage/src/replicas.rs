@@ -12,7 +12,7 @@ use mirrorvol_core::{
 };
 
 use crate::{
-    buffer::BlockArena,
+    arena::BlockArena,
     format::{
         batch::LogEntry,
         checkpoint::{FileState, StoredReplica},

@@ -19,7 +19,9 @@ use crate::{
 };
 
 /// How far the fill level may run ahead of a checkpoint's schedule before writers wait.
-const MAX_LAG: u64 = FULL * 15 / 100;
+const MAX_LAG: u64 = FULL * 20 / 100;
+/// The lag at which a checkpoint runs at full speed, and resync waits. The rest is for writers.
+const MAX_BACKGROUND_LAG: u64 = FULL * 14 / 100;
 /// The most that a frozen and an active overlay should hold together. The log fits 2.66 `FULL`.
 const MAX_TOTAL_FILL: u64 = FULL * 5 / 2;
 
@@ -55,9 +57,8 @@ impl Engine {
     }
 
     pub(super) fn can_admit_install(&self) -> bool {
-        // This leaves foreground writes at least half of the permitted lag.
         let is_on_schedule =
-            self.running.as_ref().is_none_or(|running| self.get_lag(running) < MAX_LAG / 2);
+            self.running.as_ref().is_none_or(|running| self.get_lag(running) < MAX_BACKGROUND_LAG);
         // A resync must not clear a damage mark that the next recovery would set again.
         let are_stamps_valid = self.restamp_checkpoint_count == 0;
         self.health == StoreHealth::Ready
@@ -196,9 +197,10 @@ impl Engine {
         {
             return max_bytes.max(1);
         }
-        match self.get_lag(running) {
+        // The square lets a short burst of writes pass without a burst of checkpoint I/O.
+        match self.get_lag(running).min(MAX_BACKGROUND_LAG) {
             0 => u64::from(running.next_step_time <= now),
-            lag => (max_bytes * lag / (MAX_LAG / 2)).min(max_bytes).max(1),
+            lag => (max_bytes * lag / MAX_BACKGROUND_LAG * lag / MAX_BACKGROUND_LAG).max(1),
         }
     }
 

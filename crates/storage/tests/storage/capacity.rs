@@ -152,14 +152,14 @@ fn checkpoint_keeps_step_with_writers_and_finishes_without_them() {
         store.complete_operations();
         let written_bytes = ((index + 1) * WRITE_BYTES).saturating_sub(FROZEN_BYTES);
         let applied_bytes = store.engine.get_statistics().applied_bytes;
-        assert!(applied_bytes.abs_diff(written_bytes * 100 / 85) < 2 << 20, "write {index}");
+        assert!(applied_bytes.abs_diff(written_bytes * 100 / 80) < 2 << 20, "write {index}");
     }
     while store.engine.get_statistics().checkpoint_count == 0 {
         store.now = store.engine.get_deadline().expect("a waiting checkpoint has a deadline");
         store.complete_operations();
     }
     let seconds = store.now.as_secs_f64();
-    assert!((1.0..3.0).contains(&seconds), "the last 13 MiB took {seconds} s at 8 MiB/s");
+    assert!((1.0..3.0).contains(&seconds), "the last 12 MiB took {seconds} s at 8 MiB/s");
 }
 
 #[test]
