@@ -16,8 +16,8 @@ use crate::{
 
 /// The most unacknowledged writes of one volume, and so the most that a replica retains.
 pub const MAX_WINDOW_WRITES: usize = 1024;
-/// The most data in those writes.
-pub const MAX_WINDOW_BYTES: usize = 4 << 20;
+/// The most data in those writes. It bounds what a bulk writer queues ahead of other volumes.
+pub const MAX_WINDOW_BYTES: usize = 2 << 20;
 
 /// What a node needs to create a replica.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

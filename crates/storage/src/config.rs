@@ -44,7 +44,7 @@ impl Default for StorageConfig {
     fn default() -> Self {
         Self {
             log_bytes: 512 << 20,
-            overlay_bytes: 256 << 20,
+            overlay_bytes: 192 << 20,
             max_append_bytes: 3584 << 10,
             batch_bytes: 512 << 10,
             commit_depth: 2,

@@ -5,7 +5,7 @@
 use serde::{Serialize, de::DeserializeOwned};
 
 pub const HEADER_BYTES: usize = 4;
-/// The largest body. The largest real messages are a window of retained writes (4 MiB), the
+/// The largest body. The largest real messages are a window of retained writes (2 MiB), the
 /// bitmap of the largest volume (2 MiB) and a lineage.
 pub const MAX_BODY_BYTES: usize = 16 << 20;
 /// The most memory that a header reserves before its body has arrived.

@@ -48,7 +48,7 @@ impl Stream {
     /// A full stream holds new writes back. Abandoning it instead would let a bulk writer that is
     /// faster than the target prevent the resync for ever.
     pub fn is_full(&self) -> bool {
-        self.backlog.len() >= 2 * MAX_WINDOW_WRITES || self.backlog_bytes >= 2 * MAX_WINDOW_BYTES
+        self.backlog.len() >= 2 * MAX_WINDOW_WRITES || self.backlog_bytes >= 4 * MAX_WINDOW_BYTES
     }
 }
 

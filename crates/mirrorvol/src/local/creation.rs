@@ -243,7 +243,7 @@ fn build_config(manifest: &Manifest, process: &Process, node_count: u64) -> Resu
     match process.role {
         Role::Node => {
             config.insert("log_bytes".into(), divide_mib(TOTAL_LOG_BYTES, 4, 512));
-            config.insert("memory_bytes".into(), divide_mib(TOTAL_MEMORY_BYTES, 4, 256));
+            config.insert("memory_bytes".into(), divide_mib(TOTAL_MEMORY_BYTES, 4, 192));
         }
         // The nodes share one file system and each reports all of it, so the limit means little.
         Role::Controller => config.extend(toml! { policy.overcommit_ratio = 1000.0 }),
