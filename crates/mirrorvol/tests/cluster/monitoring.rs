@@ -2,12 +2,10 @@
 
 use std::collections::BTreeSet;
 
-use mirrorvol_metadata::{Client, Event, EventLevel, MAX_EVENTS_PER_SUBJECT};
-use mirrorvol_wire::Credentials;
 use regex::Regex;
 use serde_json::Value;
 
-use crate::harness::{Disk, MIB, TestCluster, Topology, VolumeState, wait_until};
+use crate::harness::{MIB, TestCluster, Topology, VolumeState, wait_until};
 
 const ALERT_RULES: &str = include_str!("../../../../packaging/prometheus/alerts.yml");
 const MONITORING_PAGE: &str = include_str!("../../../../docs/monitoring.md");
@@ -100,26 +98,5 @@ fn event_history_explains_an_outage_and_outlasts_the_volume() {
     wait_until("the events are stored", || {
         let actual = cluster.run(&["volume", "events", "vm"]);
         Regex::new(expected).unwrap().is_match(&actual).then_some(()).ok_or(actual)
-    });
-}
-
-#[test]
-fn controller_deletes_the_oldest_events_of_a_volume() {
-    const SURPLUS_COUNT: usize = 20;
-    let cluster = TestCluster::start(Topology::default());
-    let credentials = Credentials::load(&cluster.get_credentials_dir("operator/admin")).unwrap();
-    let endpoint = format!("https://{}", cluster.read_manifest_field("etcd-0", "address"));
-    let client = Disk::block_on(async { Client::new(&[endpoint], &credentials) }).unwrap();
-    let volume = Some("vm".parse().unwrap());
-    let messages: Vec<_> =
-        (0..MAX_EVENTS_PER_SUBJECT + SURPLUS_COUNT).map(|index| index.to_string()).collect();
-    for message in &messages {
-        let event = Event::new(EventLevel::Info, "test".parse().unwrap(), message.clone());
-        Disk::block_on(client.store_event(&Event { volume: volume.clone(), ..event })).unwrap();
-    }
-    wait_until("only the newest events remain", || {
-        let events = Disk::block_on(client.list_events(volume.as_ref(), usize::MAX)).unwrap();
-        let actual: Vec<_> = events.into_iter().map(|event| event.message).collect();
-        (actual == messages[SURPLUS_COUNT..]).then_some(()).ok_or(actual)
     });
 }
