@@ -15,9 +15,11 @@ use toml::{Table, Value};
 
 use crate::{disk::FaultyDisk, network::Network};
 
-/// Small logs wrap within seconds. Replicas move only when a fault asks for it, so that none moves
+/// Resyncs do not yield to the latency of a busy test machine. Small logs wrap within seconds.
+/// Replicas move only when a fault asks for it, so that none moves
 /// between the last status and the comparison of the images.
-const SETTINGS: [&str; 3] = [
+const SETTINGS: [&str; 4] = [
+    "--set=node.latency_target=100ms",
     "--set=node.log_bytes=8MiB",
     "--set=node.memory_bytes=4MiB",
     "--set=controller.policy.rebalance_delay=1000h",

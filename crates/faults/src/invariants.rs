@@ -1,14 +1,18 @@
 //! What status, logs and images must show.
 
-use std::{collections::BTreeSet, fs, io::Read, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fs,
+    time::Duration,
+};
 
 use anyhow::{Context, Result, bail, ensure};
-use mirrorvol_api::{ReplicaState, VolumeState, VolumeStatus};
+use mirrorvol_api::{ReplicaState, ReplicaStatus, VolumeState, VolumeStatus};
 
 use crate::{run::Run, wait_until};
 
-/// Detects a stuck volume. It is not a performance requirement.
-pub const RECOVERY_TIMEOUT: Duration = Duration::from_secs(120);
+/// Detects a stuck volume. On an overloaded machine, a resync runs at its minimum rate.
+pub const RECOVERY_TIMEOUT: Duration = Duration::from_secs(300);
 
 impl Run {
     /// No volume under load is ever force-promoted, so a quarantine is an error. It is reported by `check_quarantines`.
@@ -69,31 +73,43 @@ impl Run {
         self.check_quarantines().and(result)
     }
 
-    /// Stops the cluster, and compares each image with what a client read. No client may be running.
-    pub(crate) fn compare_final_images(&self) -> Result<usize> {
-        let mut contents = Vec::new();
+    /// Returns the number of replicas that were compared with what a client reads. With
+    /// `is_final`, stops the cluster and compares the image files; otherwise compares exports.
+    pub(crate) fn compare_replicas(&self, is_final: bool) -> Result<u64> {
+        self.stop_all_clients();
+        let mut contents = BTreeMap::new();
         for slot in &self.volumes {
-            contents.push(slot.get_volume().read_all_sectors()?);
+            contents.insert(&*slot.name, slot.get_volume().read_all_sectors()?);
         }
         let volumes = self.wait_until_healthy()?;
-        for role in ["gateway", "controller", "node"] {
+        for role in ["gateway", "controller", "node"].into_iter().filter(|_| is_final) {
             self.cluster.stop_processes(&self.cluster.select_processes(role))?;
         }
-        for (slot, expected) in self.volumes.iter().zip(contents) {
-            let volume = volumes.iter().find(|volume| volume.name.as_str() == slot.name);
-            for replica in &volume.context("a volume is not listed")?.replicas {
-                let path = replica.image_path.as_deref().context("a replica has no image_path")?;
-                let mut actual = vec![0; expected.len()];
-                fs::File::open(path)
-                    .and_then(|mut file| file.read_exact(&mut actual))
-                    .with_context(|| format!("cannot read {path}"))?;
-                if actual != expected {
-                    let offset = actual.iter().zip(&expected).take_while(|(a, b)| a == b).count();
-                    bail!("{path} is in sync, but differs from {} at offset {offset}", slot.name);
+        for volume in &volumes {
+            let (name, expected) = (volume.name.as_str(), &contents[volume.name.as_str()]);
+            for ReplicaStatus { node, image_path, .. } in &volume.replicas {
+                let actual = if is_final {
+                    let path = image_path.as_deref().context("a replica has no image_path")?;
+                    fs::read(path).with_context(|| format!("cannot read {path}"))?
+                } else {
+                    self.export_replica(name, node.as_str())?
+                };
+                if !actual.starts_with(expected) {
+                    let offset = actual.iter().zip(expected).take_while(|(a, b)| a == b).count();
+                    bail!("{node} is in sync, but differs from {name} at offset {offset}");
                 }
             }
         }
-        Ok(volumes.len() * 3)
+        Ok(volumes.len() as u64 * 3)
+    }
+
+    pub(crate) fn export_replica(&self, volume: &str, node: &str) -> Result<Vec<u8>> {
+        let path = self.options.directory.join("export.img");
+        let output = format!("--output={}", path.display());
+        self.retry_command(&["replica", "export", volume, "--node", node, &output])?;
+        let content = fs::read(&path)?;
+        fs::remove_file(path)?;
+        Ok(content)
     }
 
     pub(crate) fn check_logs(&self) -> Result<()> {

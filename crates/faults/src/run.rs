@@ -77,7 +77,7 @@ pub struct Report {
     /// The sum of the volumes' last generation numbers.
     pub generation_count: u64,
     pub zero_audit_counter_count: u64,
-    pub compared_image_count: usize,
+    pub compared_image_count: u64,
     #[serde(flatten)]
     pub history: HistorySummary,
 }
@@ -132,7 +132,7 @@ pub fn run_faults(options: Options) -> Result<Report> {
     let load_seconds = start.elapsed().as_secs();
     let result = result.and_then(|()| {
         let generation_count = run.wait_until_healthy()?.iter().map(|it| it.generation).sum();
-        Ok((generation_count, run.compare_final_images()?))
+        Ok((generation_count, run.compare_replicas(true)?))
     });
     recorder.flush_file()?;
     // A wrong answer or a panic is reported first, because it may explain the other failures.
@@ -201,7 +201,7 @@ impl Run {
         *self.effect_counts.lock().entry(name).or_default() += count;
     }
 
-    fn stop_all_clients(&self) {
+    pub fn stop_all_clients(&self) {
         for slot in &self.volumes {
             slot.clients.lock().iter().for_each(Clients::request_stop);
         }

@@ -1,7 +1,5 @@
 //! A forced promotion gives an extra volume two histories, while the other volumes are under load.
 
-use std::fs;
-
 use anyhow::{Context, Result, ensure};
 use mirrorvol_api::ReplicaState;
 use mirrorvol_bench::{client::Client, local_cluster::Process};
@@ -92,10 +90,7 @@ impl Fault<'_> {
     }
 
     fn check_replica(&self, node: &str, expected: &[u8]) -> Result<()> {
-        let path = self.run.options.directory.join("export.img");
-        let output = format!("--output={}", path.display());
-        self.retry_command(&["replica", "export", VOLUME, "--node", node, &output])?;
-        ensure!(fs::read(&path)? == expected, "{path:?}, from {node}, has the wrong history");
-        Ok(fs::remove_file(path)?)
+        ensure!(self.run.export_replica(VOLUME, node)? == expected, "{node} has the wrong history");
+        Ok(())
     }
 }

@@ -28,6 +28,9 @@ use crate::{
     run::{Run, VolumeSlot},
 };
 
+/// Later resyncs and scrubs repair a difference between replicas, and would hide it.
+const FAULTS_PER_COMPARISON: usize = 25;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, ValueEnum)]
 #[serde(rename_all = "kebab-case")]
 pub enum FaultKind {
@@ -158,7 +161,7 @@ impl Run {
             .position(|it| *it == DamagedFile)
             .filter(|_| kinds.len() > 1)
             .map(|index| kinds.remove(index));
-        let (mut queue, mut fault_count) = (Vec::new(), 0);
+        let (mut queue, mut fault_count, mut last_comparison) = (Vec::new(), 0, 0);
         self.wait_for_writes()?;
         loop {
             let progress = (fault_count as f64 / options.fault_count as f64)
@@ -169,6 +172,11 @@ impl Run {
             if let Some(kind) = late_kind.take_if(|_| progress > 0.66) {
                 kinds.push(kind);
                 queue.push(kind);
+                self.compare_replicas_and_resume(random)?;
+            }
+            if fault_count >= last_comparison + FAULTS_PER_COMPARISON {
+                self.compare_replicas_and_resume(random)?;
+                last_comparison = fault_count;
             }
             if queue.is_empty() {
                 queue = kinds.clone();
@@ -213,6 +221,13 @@ impl Run {
                 round.into_iter().map(|fault| scope.spawn(|| fault.inject_and_log())).collect();
             threads.into_iter().try_for_each(|thread| thread.join().expect("a fault panicked"))
         })
+    }
+
+    fn compare_replicas_and_resume(&self, random: &mut Rng) -> Result<()> {
+        self.wait_for_recovery()?;
+        self.count_effect("compared_exports", self.compare_replicas(false)?);
+        self.volumes.iter().for_each(|slot| slot.start_clients(random));
+        Ok(())
     }
 
     fn wait_for_recovery(&self) -> Result<()> {

@@ -114,10 +114,16 @@ impl<'a> Fault<'a> {
 
     /// After an I/O error a node may consider its disk failed, until it is restarted.
     pub(super) fn impair_disks(&mut self, fault: DiskFault) -> Result<()> {
-        self.targets.iter().for_each(|node| self.get_disk(node).set_fault(Some(fault)));
+        let (targets, ends_with_power_loss) = (self.targets.clone(), self.random.u8(..3) == 0);
+        self.run.cluster.check_audit_counters(&targets)?;
+        targets.iter().for_each(|node| self.get_disk(node).set_fault(Some(fault)));
         self.hold_fault();
-        self.targets.iter().for_each(|node| self.get_disk(node).set_fault(None));
+        if ends_with_power_loss {
+            self.complete_power_cut(&targets, &PowerCut::new(0, |_, _| true), Duration::ZERO)?;
+        }
+        targets.iter().for_each(|node| self.get_disk(node).set_fault(None));
         match fault {
+            _ if ends_with_power_loss => self.restart_targets(),
             DiskFault::Hang | DiskFault::Full => Ok(()),
             _ if self.random.bool() => self.stop_targets(),
             _ => self.kill_targets(),
