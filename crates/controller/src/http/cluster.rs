@@ -30,6 +30,8 @@ use crate::{
     replicas::{MAX_CONCURRENT_NODES, list_replicas, query_replica},
 };
 
+const MAX_REBUILD_ATTEMPTS: usize = 5;
+
 pub fn build_routes() -> ApiRouter {
     ApiRouter::new().routes(routes!(get_cluster)).routes(routes!(rebuild_cluster))
 }
@@ -53,28 +55,49 @@ async fn rebuild_cluster(
     if request.is_restored && !request.is_dry_run {
         context.metadata.mark_outdated("an operator reported a restore".into()).await?;
     }
-    let (mut survey, absent_nodes) = survey_fleet(&context, request.lost_nodes).await?;
+    let mut rebuilt = Vec::new();
+    for _ in 0..MAX_REBUILD_ATTEMPTS {
+        if let Some(report) = attempt_rebuild(&context, &request, &mut rebuilt).await? {
+            return Ok(Json(report));
+        }
+    }
+    let message = "volume records keep changing during the rebuild; run it again";
+    Err(Failure::new(ErrorCode::Conflict, message))
+}
+
+/// Returns `None` if an owner changed a record meanwhile. `rebuilt` accumulates over the attempts.
+async fn attempt_rebuild(
+    context: &Context,
+    request: &RebuildCluster,
+    rebuilt: &mut Vec<RebuildOutcome>,
+) -> Result<Option<RebuildReport>, Failure> {
+    let (mut survey, absent_nodes) = survey_fleet(context, request.lost_nodes.clone()).await?;
     survey.is_outdated |= request.is_restored;
     if survey.answered_nodes.is_empty() {
         let message = "no node answered; start the nodes, and rebuild again";
         return Err(Failure::new(ErrorCode::Conflict, message));
     }
-    let (steps, unchanged_volume_count) = plan_rebuild(&survey);
-    let node_count = survey.answered_nodes.len();
-    let mut report = RebuildReport {
-        node_count,
-        absent_nodes,
-        unchanged_volume_count,
-        ..RebuildReport::default()
+    let (steps, unchanged_count) = plan_rebuild(&survey);
+    let unchanged_volume_count = unchanged_count.saturating_sub(rebuilt.len());
+    let apply = |step: RebuildStep| async move {
+        let is_applied = request.is_dry_run || apply_step(context, &step).await?;
+        Ok::<_, Failure>(is_applied.then_some(step))
     };
-    for RebuildStep { volume, result, .. } in &steps {
-        let (Ok(message) | Err(message)) = result;
-        let outcomes = if result.is_ok() { &mut report.rebuilt } else { &mut report.refused };
-        outcomes.push(RebuildOutcome { volume: volume.clone(), message: message.clone() });
+    let results = stream::iter(steps).map(apply).buffered(MAX_CONCURRENT_WRITES);
+    let results: Vec<_> = results.try_collect().await?;
+    let has_conflict = results.iter().any(Option::is_none);
+    let mut refused = Vec::new();
+    for RebuildStep { volume, result, .. } in results.into_iter().flatten() {
+        match result {
+            Ok(message) => rebuilt.push(RebuildOutcome { volume, message }),
+            Err(message) => refused.push(RebuildOutcome { volume, message }),
+        }
     }
+    if has_conflict {
+        return Ok(None);
+    }
+    let node_count = survey.answered_nodes.len();
     if !request.is_dry_run {
-        let apply = |step| apply_step(&context, step);
-        stream::iter(steps).map(Ok).try_for_each_concurrent(MAX_CONCURRENT_WRITES, apply).await?;
         // The refused volumes are now marked one by one, so the others can be used.
         if survey.is_outdated {
             context.metadata.finish_rebuild().await?;
@@ -84,7 +107,8 @@ async fn rebuild_cluster(
             state.changed_nodes.extend(survey.answered_nodes);
         });
     }
-    Ok(Json(report))
+    let rebuilt = std::mem::take(rebuilt);
+    Ok(Some(RebuildReport { node_count, absent_nodes, unchanged_volume_count, rebuilt, refused }))
 }
 
 /// Reads the records first: if one changes during the queries, the write that replaces it fails.
@@ -144,22 +168,17 @@ async fn query_all_replicas(context: &Context, node: &Name) -> Option<Vec<Replic
     Some(replicas)
 }
 
-async fn apply_step(context: &Context, step: RebuildStep) -> Result<(), Failure> {
-    let RebuildStep { volume, write: Some((expected_revision, record)), result } = step else {
-        return Ok(());
+/// Returns false if the record has changed since the survey.
+async fn apply_step(context: &Context, step: &RebuildStep) -> Result<bool, Failure> {
+    let Some((expected_revision, record)) = &step.write else { return Ok(true) };
+    let outcome = match *expected_revision {
+        Some(revision) => context.metadata.swap_entry(revision, record).await?,
+        None => context.metadata.create_entry(record).await?,
     };
-    let outcome = match expected_revision {
-        Some(revision) => context.metadata.swap_entry(revision, &record).await?,
-        None => context.metadata.create_entry(&record).await?,
-    };
-    let WriteOutcome::Written { .. } = outcome else {
-        let message =
-            format!("the record of volume {volume} changed during the rebuild; run it again");
-        return Err(Failure::new(ErrorCode::Conflict, message));
-    };
-    context.publish_volume_event(
-        &volume,
-        result.unwrap_or_else(|cause| format!("not rebuilt: {cause}")),
-    );
-    Ok(())
+    let is_written = matches!(outcome, WriteOutcome::Written { .. });
+    if is_written {
+        let message = step.result.clone().unwrap_or_else(|cause| format!("not rebuilt: {cause}"));
+        context.publish_volume_event(&step.volume, message);
+    }
+    Ok(is_written)
 }
