@@ -107,6 +107,8 @@ with the kernel's behaviour.
 - `no-floor-check` survived, and the rule looked redundant: the window starts at the floor anyway.
   But without it the owner adopts that floor with no replica behind it, and ends when a member with
   later acknowledged writes returns. A script with two rolled-back members shows that.
+- With the 4,000 seeds of the test suite in place of 15,000, `no-bitmap-union` survived. A bug that only
+  a late seed catches can survive any change of the code, so those now have scripts too.
 - The script for `confirm-by-any-incarnation` passed with the bug. It held back one reply, and the
   confirmation that it meant to test was queued behind that reply.
 - A write that timed out behind another volume's backlog (seed 855117 at `ce3d1b1`) looked like a

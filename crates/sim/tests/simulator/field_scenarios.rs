@@ -155,10 +155,8 @@ fn f5_partly_delivered_overwrites_read_the_same_from_every_replica() {
     script.submit_write(BLOCKS[0]);
     script.submit_write(BLOCKS[1]);
     script.run_for(SECOND / 100);
-    script.crash_writer();
+    script.abandon_writer();
     assert_eq!([A, B, C].map(|node| script.get_summary(node).sequence - sequence), [2, 1, 0]);
-    script.cut_off_host(script.host, &[A, B, C].map(Process::Node));
-    script.release_messages();
 
     script.attach_writer();
     let first_values = BLOCKS.map(|block| script.read_block(block));

@@ -213,3 +213,14 @@ fn published_floor_exposes_two_rolled_back_members() {
     script.start_nodes(&[C]);
     script.assert_converged(&[(BLOCKS[0], stamp)]);
 }
+
+#[test]
+fn floor_excludes_a_write_that_no_member_received() {
+    let mut script = Script::start(1);
+    script.hold_writes([(A, 0), (B, 0), (C, 0)]);
+    script.submit_write(BLOCKS[0]);
+    script.release_writer();
+    script.abandon_writer();
+    script.attach_writer();
+    script.assert_converged(&[(BLOCKS[0], Stamp::ZERO)]);
+}

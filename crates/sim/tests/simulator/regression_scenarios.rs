@@ -153,9 +153,7 @@ fn late_member_may_extend_a_full_window() {
     let last = Stamp::from_request(script.submit_write(BLOCKS[0]));
     script.wait_until("a full window on B", |script| script.get_summary(B).sequence == window_end);
     script.wait_until("the last write on A", |script| script.get_summary(A).sequence > window_end);
-    script.crash_writer();
-    script.cut_off_host(script.host, &[B, C].map(Process::Node));
-    script.release_messages();
+    script.abandon_writer();
 
     script.cut_off_host(script.host + 1, &[A, C].map(Process::Node));
     script.attach_writer();

@@ -126,6 +126,13 @@ impl Script {
         self.inject_fault(Fault::CrashHost(self.host));
     }
 
+    /// Crashes the writer and ends the hold on messages. Those that it sent still do not arrive.
+    pub fn abandon_writer(&mut self) {
+        self.crash_writer();
+        self.cut_off_host(self.host, &[A, B, C].map(Process::Node));
+        self.release_messages();
+    }
+
     /// Stops the node, and starts it on the copy that `Fault::BackUpDisk` took.
     pub fn restart_from_backup(&mut self, node: NodeIndex) {
         self.inject_fault(Fault::RestoreDisk(node));

@@ -1,0 +1,59 @@
+//! Resyncs that depend on one rule of the bitmaps. The oracle fails any audit mismatch.
+
+use mirrorvol_sim::{cluster::Process, content::Stamp, simulation::Fault};
+
+use crate::script::{A, B, BLOCKS, C, SECOND, Script};
+
+/// The write is past the fork and in no other bitmap. The first attempt streams acknowledged
+/// writes and fails, which must not make that write look acknowledged.
+#[test]
+fn write_that_only_the_target_holds_is_undone() {
+    let mut script = Script::start(1);
+    script.hold_writes([(A, 0), (B, 0)]);
+    script.submit_write(BLOCKS[1]);
+    script.run_for(SECOND / 100);
+    script.abandon_writer();
+    script.cut_power(&[C]);
+    script.attach_writer();
+    script.wait_until_in_sync(&[A, B]);
+    script.hold_messages(|channel, _| {
+        matches!(channel.get_ends(), (Process::Node(_), Process::Node(_)))
+    });
+    script.start_nodes(&[C]);
+    script.wait_until("the resync", |script| script.get_summary(C).resync_epoch.is_some());
+    script.write_block(BLOCKS[0]);
+    let stamp = script.write_block(BLOCKS[0]);
+    script.run_for(SECOND / 100);
+    script.break_connection(script.host, C);
+    script.release_messages();
+    script.assert_converged(&[(BLOCKS[0], stamp), (BLOCKS[1], Stamp::ZERO)]);
+}
+
+/// After one advance of the base the write's bit is still set. After two the base is past it.
+#[test]
+fn replica_that_is_rolled_back_while_bits_are_cleared_gets_the_write() {
+    for is_bit_cleared in [false, true] {
+        let mut script = Script::start(1);
+        script.write_block(BLOCKS[0]);
+        script.run_for(3 * SECOND);
+        script.inject_fault(Fault::BackUpDisk(C));
+        let stamp = script.write_block(BLOCKS[1]);
+        script.wait_until("the advance", |script| script.get_summary(A).acked_sequence == 2);
+        script.run_for(if is_bit_cleared { 2 * SECOND } else { SECOND / 100 });
+        script.restart_from_backup(C);
+        script.assert_converged(&[(BLOCKS[1], stamp)]);
+    }
+}
+
+#[test]
+fn resynced_replica_has_the_bitmap_that_a_third_one_needs() {
+    let mut script = Script::start_with(1, 1, 3);
+    script.cut_power(&[B, C]);
+    let stamp = script.write_block(BLOCKS[1]);
+    script.start_nodes(&[C]);
+    script.wait_until_in_sync(&[A, C]);
+    script.cut_power(&[A]);
+    script.start_nodes(&[B]);
+    script.wait_until_in_sync(&[B, C]);
+    assert_eq!(script.get_stored_stamp(B, BLOCKS[1]), stamp);
+}
