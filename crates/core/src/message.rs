@@ -178,6 +178,10 @@ pub enum PeerRequest {
     Pull {
         extents: Vec<Extent>,
     },
+    /// Asks for the end of the hole that starts at `first_block`.
+    FindData {
+        first_block: u64,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Hash, Serialize, Deserialize)]
@@ -194,6 +198,8 @@ pub enum PeerReply {
         blocks: Blocks,
         corrupt_blocks: Vec<u64>,
     },
+    /// The first block that may not be zero.
+    NextData(u64),
     Refused(NodeError),
 }
 

@@ -10,6 +10,8 @@ const ADJUSTMENT_INTERVAL: Duration = Duration::from_millis(50);
 /// The share of requests above the threshold at which the rate is stable.
 const SLOW_SHARE: f64 = 0.005;
 const MAX_INCREASE: f64 = 1.1;
+/// Applies until the first slow request, so that a short resync is not spent in ramping up.
+const INITIAL_INCREASE: f64 = 1.5;
 const MAX_DECREASE: f64 = 0.5;
 /// Background work always finishes.
 const MIN_RATE: f64 = 3.0 * MIB;
@@ -61,6 +63,7 @@ pub struct Feedback {
     foreground_rate: f64,
     background_rate: f64,
     last_demand: Option<Duration>,
+    is_ramping_up: bool,
     interval: Interval,
 }
 
@@ -75,6 +78,7 @@ impl Feedback {
             foreground_rate: 0.0,
             background_rate: 0.0,
             last_demand: None,
+            is_ramping_up: true,
             interval: Interval::default(),
         }
     }
@@ -135,6 +139,7 @@ impl Feedback {
     pub fn record_demand(&mut self, is_delayed: bool, now: Duration) {
         if self.is_settled(now) {
             (self.rate, self.background_rate) = (INITIAL_RATE, INITIAL_RATE);
+            self.is_ramping_up = true;
         }
         self.last_demand = Some(now);
         self.interval.was_limiting |= is_delayed;
@@ -158,7 +163,11 @@ impl Feedback {
         }
 
         let slow_share = interval.slow_count as f64 / interval.sample_count as f64;
-        let factor = MAX_INCREASE.powf(1.0 - slow_share / SLOW_SHARE).max(MAX_DECREASE);
+        self.is_ramping_up &= slow_share <= SLOW_SHARE;
+        let factor = match self.is_ramping_up {
+            true => INITIAL_INCREASE,
+            false => MAX_INCREASE.powf(1.0 - slow_share / SLOW_SHARE).max(MAX_DECREASE),
+        };
         if factor < 1.0 || interval.was_limiting {
             let max_rate = (self.background_rate * MAX_HEADROOM).max(INITIAL_RATE);
             let is_overloaded = self.baseline_seconds > self.target_seconds;

@@ -44,6 +44,9 @@ pub enum Requester {
     Pull {
         id: u64,
     },
+    HoleSearch {
+        id: u64,
+    },
     Admin {
         id: u64,
         is_table_read: bool,
@@ -107,7 +110,7 @@ enum RunningRead {
         start_time: Duration,
         permit: Option<Permit>,
     },
-    /// One part of a resync target's own checksums.
+    /// One part of a resync target's own checksums, or its own search for data.
     Comparison {
         volume: VolumeId,
         id: u64,
@@ -187,7 +190,9 @@ impl<S: Store> Node<S> {
             return self.send_reply(job.connection, Reply::Peer { volume, id, sequence, body });
         }
         let token = ReadToken(self.reads.next_token + 1);
-        if job.is_table_read() {
+        if let Requester::HoleSearch { .. } = job.requester {
+            self.store.find_data(token, volume, job.extents[0].first_block);
+        } else if job.is_table_read() {
             self.store.read_checksums(token, volume, &job.extents);
         } else {
             self.store.read_blocks(token, volume, &job.extents);
@@ -231,7 +236,8 @@ impl<S: Store> Node<S> {
             Requester::OwnerRead { .. } | Requester::Inspection { .. } => return,
             Requester::Bitmap { id }
             | Requester::Comparison { id, .. }
-            | Requester::Pull { id } => {
+            | Requester::Pull { id }
+            | Requester::HoleSearch { id } => {
                 Reply::Peer { volume, id, sequence: 0, body: PeerReply::Refused(error) }
             }
             Requester::Admin { id, .. } => Reply::Admin { id, result: Err(error) },
@@ -308,6 +314,9 @@ impl<S: Store> Node<S> {
                     sequence,
                     body: PeerReply::Pulled { blocks, corrupt_blocks },
                 }
+            }
+            (Requester::HoleSearch { id }, ReadResult::NextData(block)) => {
+                Reply::Peer { volume, id, sequence, body: PeerReply::NextData(block) }
             }
             (Requester::Admin { id, .. }, ReadResult::Blocks { blocks, corrupt_blocks }) => {
                 Reply::Admin { id, result: Ok(AdminReply::Blocks { blocks, corrupt_blocks }) }

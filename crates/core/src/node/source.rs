@@ -28,6 +28,9 @@ impl<S: Store> Node<S> {
                 (extents, Requester::Comparison { id, digests })
             }
             PeerRequest::Pull { extents } => (extents, Requester::Pull { id }),
+            PeerRequest::FindData { first_block } => {
+                (vec![Extent::from_block(first_block)], Requester::HoleSearch { id })
+            }
         };
         let job = ReadJob { volume, session: Some(session), connection, extents, requester };
         if let Err(error) = self.reads.queue_background(BackgroundRead { job, min_sequence }) {

@@ -6,11 +6,15 @@
 //! - A source's reply is used only when the stream has passed the position at which it was read.
 //! - A block that the stream has written since the target's read is not copied.
 
+mod holes;
+
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
+    ops::Range,
     time::Duration,
 };
 
+use self::holes::HoleSearch;
 use super::{
     DurableAction, Node, NodeAction,
     admission::Admission,
@@ -85,6 +89,7 @@ enum Operation {
     Bitmap,
     Comparison(Comparison, Permit),
     Pull(Vec<Extent>, Permit),
+    HoleSearch(HoleSearch),
 }
 
 #[derive(Clone, Hash)]
@@ -158,6 +163,18 @@ impl Resync {
             Extent::from_range(regions.first_block * REGION_BLOCKS..end)
         };
         merged.into_iter().map(to_blocks).collect()
+    }
+
+    fn count_compared_regions(&self, regions: Range<u64>) -> u64 {
+        match self
+            .scope
+            .as_ref()
+            .and_then(|scope| scope.dirty_regions.as_ref())
+            .filter(|_| !self.plan.audit)
+        {
+            Some(dirty) => regions.filter(|&region| dirty.contains(region)).count() as u64,
+            None => regions.end.saturating_sub(regions.start),
+        }
     }
 
     fn count_comparisons(&self) -> usize {
@@ -329,6 +346,14 @@ impl<S: Store> Node<S> {
                     self.pacer.return_permit(permit);
                     self.statistics.bitmap_audit_mismatch_count +=
                         mismatch_count.ok_or_else(report_malformed_reply)?;
+                    if regions.is_empty()
+                        && comparison.parts.iter().flatten().all(Checksums::is_all_zero)
+                    {
+                        self.start_hole_search(volume);
+                    }
+                }
+                (Some(Operation::HoleSearch(search)), PeerReply::NextData(block)) => {
+                    resync.skip_hole(&search, block)?;
                 }
                 (
                     Some(Operation::Pull(extents, permit)),
@@ -366,10 +391,9 @@ impl<S: Store> Node<S> {
             source_regions,
             dirty_regions: are_bitmaps_valid.then_some(regions),
         };
-        let all_regions = 0..resync.block_count.div_ceil(REGION_BLOCKS);
-        let compared = all_regions.filter(|&region| resync.plan.audit || scope.is_dirty(region));
-        resync.progress.region_count = compared.count() as u64;
         resync.scope = Some(scope);
+        resync.progress.region_count =
+            resync.count_compared_regions(0..resync.block_count.div_ceil(REGION_BLOCKS));
         Ok(())
     }
 
@@ -516,6 +540,9 @@ impl<S: Store> Node<S> {
         part_index: usize,
         result: ReadResult,
     ) {
+        if let ReadResult::NextData(block) = result {
+            return self.handle_own_hole(volume, id, block);
+        }
         let operation =
             self.resyncs.get_mut(&volume).and_then(|resync| resync.operations.get_mut(&id));
         let Some(Operation::Comparison(comparison, _)) = operation else { return };

@@ -85,3 +85,25 @@ fn resync_of_one_percent_of_a_full_volume_moves_little_more_than_the_changed_blo
     cluster.detach(VOLUME, disk);
     cluster.assert_recovery();
 }
+
+#[test]
+fn resync_skips_only_the_holes_that_source_and_target_share() {
+    const TIB: u64 = MIB << 20;
+    let locate_block = |tib: u64| tib * TIB + MIB - BLOCK_BYTES..tib * TIB + MIB;
+    let cluster = TestCluster::start(Topology::default());
+    cluster.create_volume(VOLUME, 8 * TIB);
+    let disk = cluster.attach(VOLUME);
+    disk.fill_range(locate_block(2), 1);
+    cluster.stop(&[NODE_C]);
+    Disk::block_on(disk.volume.client.trim(locate_block(2).start, BLOCK_BYTES as u32)).unwrap();
+    disk.fill_range(locate_block(5), 2);
+    cluster.detach(VOLUME, disk);
+    // A clean stop applies the log, which turns the zeroed block into a hole.
+    cluster.stop(&["node"]);
+    cluster.start_processes(&["node"]);
+    cluster.wait_for_state(VOLUME, VolumeState::Healthy);
+
+    let moved_bytes = cluster.read_metric(NODE_C, RESYNC_BYTES_METRIC);
+    assert!((BLOCK_BYTES..MIB).contains(&moved_bytes), "moved_bytes={moved_bytes}");
+    cluster.assert_images_converge(&[VOLUME]);
+}
