@@ -27,15 +27,13 @@ const MEAN_WEIGHT: f64 = 0.25;
 
 /// The threshold as a multiple of the baseline, and its limits as shares of the target. The rest
 /// of the target covers the time that a request spends outside the gateway's window.
-const BASELINE_MULTIPLE: f64 = 1.5;
+const BASELINE_MULTIPLE: f64 = 1.4;
 const MIN_THRESHOLD_SHARE: f64 = 0.2;
 const MAX_THRESHOLD_SHARE: f64 = 0.5;
 /// Overrides the upper limit, since no rate keeps the latency below the baseline.
-const MIN_BASELINE_MULTIPLE: f64 = 1.25;
-/// The baseline's relative decrease after an interval without a latency above it.
-const BASELINE_STEP: f64 = 0.015;
-/// Limits the baseline's increase per interval, so that one stall hardly moves it.
-const MAX_BASELINE_STEP_COUNT: f64 = 4.0;
+const MIN_BASELINE_MULTIPLE: f64 = 1.2;
+/// The baseline moves this much more slowly than the rate, so that one stall hardly changes it.
+const BASELINE_GAIN: f64 = 0.1;
 /// A baseline from fewer intervals than this yields to a peer's.
 const MIN_BASELINE_INTERVAL_COUNT: u32 = 100;
 /// Background work affects latency for this long after its end, through checkpoints.
@@ -53,10 +51,18 @@ struct Interval {
     was_limiting: bool,
 }
 
+impl Interval {
+    /// Returns the change of the rate if `slow_count` samples exceeded the threshold.
+    fn compute_factor(&self, slow_count: u64) -> f64 {
+        let slow_share = slow_count as f64 / self.sample_count as f64;
+        MAX_INCREASE.powf(1.0 - slow_share / SLOW_SHARE).max(MAX_DECREASE)
+    }
+}
+
 #[derive(Clone)]
 pub struct Feedback {
     target_seconds: f64,
-    /// Estimates the p99 without background I/O.
+    /// Estimates the tail latency without background I/O.
     baseline_seconds: f64,
     baseline_interval_count: u32,
     rate: f64,
@@ -118,10 +124,10 @@ impl Feedback {
         self.interval.above_baseline_count += u64::from(seconds > self.baseline_seconds);
     }
 
-    /// Moves the baseline toward the latency that 1% of the samples exceed.
+    /// Moves the baseline toward the threshold at which the rate would be stable. So the rate grows
+    /// at any higher threshold, however bursty the latency is without background I/O.
     fn update_baseline(&mut self, interval: &Interval) {
-        let percent = 100.0 * interval.above_baseline_count as f64 / interval.sample_count as f64;
-        let factor = 1.0 + BASELINE_STEP * (percent - 1.0).min(MAX_BASELINE_STEP_COUNT);
+        let factor = interval.compute_factor(interval.above_baseline_count).powf(-BASELINE_GAIN);
         self.baseline_seconds = (self.baseline_seconds * factor)
             .max(self.target_seconds * MIN_THRESHOLD_SHARE / BASELINE_MULTIPLE);
         self.baseline_interval_count = self.baseline_interval_count.saturating_add(1);
@@ -162,12 +168,9 @@ impl Feedback {
             self.update_baseline(&interval);
         }
 
-        let slow_share = interval.slow_count as f64 / interval.sample_count as f64;
-        self.is_ramping_up &= slow_share <= SLOW_SHARE;
-        let factor = match self.is_ramping_up {
-            true => INITIAL_INCREASE,
-            false => MAX_INCREASE.powf(1.0 - slow_share / SLOW_SHARE).max(MAX_DECREASE),
-        };
+        let factor = interval.compute_factor(interval.slow_count);
+        self.is_ramping_up &= factor >= 1.0;
+        let factor = if self.is_ramping_up { INITIAL_INCREASE } else { factor };
         if factor < 1.0 || interval.was_limiting {
             let max_rate = (self.background_rate * MAX_HEADROOM).max(INITIAL_RATE);
             let is_overloaded = self.baseline_seconds > self.target_seconds;
