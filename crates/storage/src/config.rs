@@ -46,7 +46,7 @@ impl Default for StorageConfig {
             log_bytes: 512 << 20,
             overlay_bytes: 192 << 20,
             max_append_bytes: 3584 << 10,
-            batch_bytes: 512 << 10,
+            batch_bytes: 1 << 20,
             commit_depth: 2,
             apply_window_bytes: 2 << 20,
             min_apply_bytes_per_second: 8 << 20,

@@ -22,6 +22,10 @@ use crate::{
 const MAX_DEFERRAL: Duration = Duration::from_millis(10);
 const MAX_DEFERRED_BYTES: u64 = 128 << 10;
 
+/// A commit starts beside running ones only if they are smaller than this. Large ones keep the
+/// device busy, and a further commit would only add a flush.
+const MAX_OVERLAPPED_BYTES: u64 = 256 << 10;
+
 /// A batch that is closed but not yet durable along with all earlier ones.
 struct ClosedBatch {
     end_position: u64,
@@ -137,7 +141,11 @@ impl LogWriter {
 
     /// Returns the next write to submit, and the end position that identifies it.
     pub fn poll_commit(&mut self, now: Duration) -> Option<(u64, Operation)> {
-        if self.submitted_count >= self.config.commit_depth {
+        let last_submitted = self.closed_batches.range(..self.submitted_count).next_back();
+        let running_bytes =
+            last_submitted.map_or(0, |batch| batch.end_position - self.durable_position);
+        if self.submitted_count >= self.config.commit_depth || running_bytes >= MAX_OVERLAPPED_BYTES
+        {
             return None;
         }
         if self.submitted_count == self.closed_batches.len()
