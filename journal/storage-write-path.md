@@ -10,7 +10,7 @@ A write must be durable, with its checksums, position and bitmap bit, after one 
 `storage_bench` (crates/storage/examples): three engines on one virtio disk with ext4 (no journal, `discard`), 8 prefilled volumes of 160 MiB each,
 128 writes in flight per node. Figures are per node, one for each run, and variants were alternated. **They are noisy and short**: runs lasted 1 to 4 s, a few
 checkpoints at most, and the machine ran other builds and tests (load average 8 to 45). The small volumes let more writes merge than 1 GB volumes would.
-Differences under about 25% mean nothing here. No 120 s run was made.
+Differences under about 25% mean nothing here. Figures "through NBD" are later, from whole clusters, in runs of 2 to 4 s.
 
 ## Log first, or in place behind a bitmap
 
@@ -23,8 +23,23 @@ The in-place variant (`--in-place`) stores no checksums or position and never cl
 | 256 KiB sequential at depth 8, MiB/s | 425, 412, 463 | 460, 586, 512 |
 
 Log first is about twice as fast for small writes. For large ones it writes every byte twice and reaches the disk's 2.6 GB/s, so **the goal of 560 MiB/s is missed**.
-The in-place column bounds what a bypass of the log could gain: 8 to 42%. The bypass itself was not built, for large writes or for resync installs. It needs an intent record
-and a rule for a torn block under an old position, and there was no time to prove those by crash tests.
+## Large writes through the log, or past it
+
+The in-place column bounds what a durable bypass could gain: 8 to 42%. End to end I measured a looser bound, by leaving the blocks of entries of 128 KiB and more out of the log,
+which is not durable and was never on main. Sequential MiB/s through NBD: 453 against 202 to 294 on one machine, and 502 against 305 to 384 on another, after the changes below.
+So even that misses 560 MiB/s.
+
+A safe bypass was not built. If all members lose power during the same in-place write, each can hold a torn block that matches neither its old nor its new checksum, and an acknowledged
+older write is then unreadable everywhere. An intent record only detects that. Avoiding it takes a second copy of the block, which is the log.
+
+| change | sequential MiB/s, 1 MiB at depth 8 through NBD | kept |
+| --- | --- | --- |
+| overlay in huge pages | 160, 162 to 230, 243 on a loaded machine; 289 to 305 on an idle one | yes |
+| one commit at a time, of up to 2 MiB, instead of two of 512 KiB | 230, 243 to 264, 256; 229 to 294 on an idle machine | from 256 KiB in flight on |
+| apply window of 4 MiB | 230, 243 to 260, 235 | no |
+| write window per volume of 1 MiB instead of 4 MiB | 226 against 229; a small neighbor's p99 12.8 against 40 ms | 2 MiB |
+
+The virtio queue has 256 descriptors and no indirect ones, and each 4 KiB page of a request takes one. That probably explains why huge pages matter.
 
 ## Direct or buffered apply
 
@@ -39,12 +54,13 @@ The buffered writes finish at once, so writers use up their whole allowance, and
 
 ## Overlay size
 
-Zipf writes/s: 27,000, 26,800, 31,900 with 16 MiB, and 45,000, 53,500, 59,200 with 256 MiB. The default is 256 MiB. One engine with 20 volumes of 200 GiB, saturated on tmpfs, peaked at 277 MiB RSS.
-An overwritten block keeps its memory until the checkpoint, because the log write, the overlay and the image write share one aligned copy.
+Zipf writes/s: 27,000, 26,800, 31,900 with 16 MiB, and 45,000, 53,500, 59,200 with 256 MiB. The default was 256 MiB, until an overloaded node with 20 replicas peaked at 566 MiB of RSS; it is now 192 MiB. One engine with 20 volumes of 200 GiB, saturated on tmpfs, peaked at 277 MiB RSS.
+An overwritten block keeps its memory until the checkpoint, because the log write, the overlay and the image write share one aligned copy. By my estimate, reusing that
+memory would lower the share of Zipf 0.99 writes that reach the images only from 55% to 49%, so I did not build it.
 
 ## Pacing
 
-The first version counted a checksum and a block as equal progress. Table writes are cheap and finished early, so writers got half of their allowance in a burst and then starved.
+[checkpoint-pacing.md](checkpoint-pacing.md) has the present design. The first version counted a checksum and a block as equal progress. Table writes are cheap and finished early, so writers got half of their allowance in a burst and then starved.
 Counting estimated cost instead, together with page-wise table writes, took p99 at saturation from 11.9 to 8.9 ms and the slowest second from 18,300 to 24,400 (one pair of runs; not measured separately).
 
 Open loop at 20,000 writes/s, p99 in ms:
@@ -64,7 +80,7 @@ Depth 1, one node, p50 in microseconds: io_uring 161, 155, 131, 231; thread pool
 On tmpfs at depth 512 the first version did 147,000, 129,000 and 104,000 writes/s. A profile showed mostly wake-ups: io_uring hands each tmpfs write to a kernel thread. With plain writes
 from the workers, in batches of 128 blocks, it does 345,000, 330,000 and 205,000 (the last at load average 38).
 
-Huge pages for the overlay did not help beyond the noise (uniform 33,800, 27,700, 29,800; sequential 478, 405, 489 MiB/s), and can stall the node's thread in compaction. They were not kept.
+Huge pages for the overlay did not help beyond the noise (uniform 33,800, 27,700, 29,800; sequential 478, 405, 489 MiB/s), and can stall the node's thread in compaction. They came back later, prefaulted by a worker.
 
 ## Sparse volumes
 

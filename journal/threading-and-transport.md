@@ -68,3 +68,21 @@ Reno has a cost. With BBR the small writer beside the bulk writer had a p50 of 0
 with Reno 0.5 to 1.4 ms, probably because the backlog moves into the receiver's socket buffer, where
 nothing can overtake it. Either is far from the 0.15 ms of the small writer alone. A cap on that
 buffer, or a separate connection for bulk volumes, has not been tried.
+
+## Threads, end to end
+
+Whole clusters through NBD, on idle 32-core virtual machines, one short run for each cell.
+
+| node threads, gateway threads | tmpfs, 16 volumes at depth 64: writes/s | its CPU per write | disk, depth 1: p50 | its CPU per write | disk, reads/s | their CPU |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1, 1 | 54,000 | 66 us | 0.67 ms | 831 us | 68,000 | 46 us |
+| 2, 2 (default) | 85,000 | 71 us | 0.73 ms | 954 us | 78,000 | 64 us |
+| 2, 4 | 122,000 | 82 us | 0.72 ms | 938 us | 81,000 | 74 us |
+| 4, 8 | 110,000 | 95 us | | | | |
+
+A single-threaded event loop is the cheapest and the fastest at low load, and work stealing has twice its throughput. Both remain, behind `worker_threads`. At depth 1 a gateway with four
+threads made 7.6 futex calls per write, since each write wakes three link tasks, and used 540 us of CPU per millisecond against 317 us with one thread. The default fell from four to two.
+
+Throughput stops near 125,000 writes/s, and 1 MiB writes on tmpfs at 609 MiB/s. Both are 500 to 600 MB/s for each link, which one task encrypts and one decrypts. The profiles are flat:
+copies 8 to 22%, wake-ups 17%, AES-GCM 5%. Huge pages for the whole heap changed nothing (85 to 90 us per write either way) and added 75 MiB of RSS. What is left to try is one runtime for each
+core with its own links, and several engines in a node.
