@@ -6,7 +6,8 @@ use mirrorvol_core::{
     store::{ReadResult, ReadToken, Store},
 };
 use mirrorvol_storage::{
-    Disk, Engine, FileId, NodeIdentity, OpenError, Operation, SimulatedDisk, StorageConfig,
+    Disk, Engine, FileId, NodeIdentity, OpenError, Operation, RecoveryReport, SimulatedDisk,
+    StorageConfig,
 };
 
 use super::{Simulation, Step};
@@ -48,10 +49,9 @@ impl Machine {
         node: NodeIndex,
         config: &StorageConfig,
         seed: u128,
-    ) -> Result<Engine, OpenError> {
+    ) -> Result<(Engine, RecoveryReport), OpenError> {
         let identity = NodeIdentity { cluster: ClusterId(1), node: get_node_name(node) };
-        let result = Engine::open(&mut self.disk, config.clone(), &identity, seed);
-        result.map(|(engine, _)| engine)
+        Engine::open(&mut self.disk, config.clone(), &identity, seed)
     }
 
     pub fn complete_operation(&mut self) {
@@ -96,7 +96,10 @@ impl Simulation {
         let is_full = std::mem::take(&mut machine.disk.faults).is_full;
         machine.disk.faults.is_full = is_full;
         let mut engine = match machine.open_engine(node, &self.storage_config, self.rng.u128(..)) {
-            Ok(engine) => engine,
+            Ok((engine, report)) => {
+                self.trace.record_line(self.cluster.now, format_args!("node {node}: {report:?}"));
+                engine
+            }
             Err(error) => {
                 let is_explained = is_full || machine.has_file_damage;
                 ensure!(is_explained, LostDurableState, "node {node} does not start: {error}");
