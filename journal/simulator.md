@@ -51,6 +51,7 @@ All are fixed, and each has a regression test.
 | 16 | An abandoned entry stayed prepared through later writes or a resync | A rebuild would take it for the head, and quarantine a member or find none current | Review, then seeds |
 | 17 | A rebuild with only blank replicas in reach succeeded | An empty volume replaced the lost one | Seeds |
 | 18 | A rebuild accepted no blank member as evidence against a prepared entry | The head was a generation that was never committed | Seeds |
+| 19 | Rewriting an equal frame made a corrupt checkpoint valid again | After a crash, an intact replica was marked as damaged | 1 seed in 150,000 |
 
 The fix for 4 looked only at open sessions, which left 6. The fix for 5 made 8 reachable.
 

@@ -19,6 +19,8 @@ pub struct LoadedCheckpoint {
     pub slot: u8,
     pub header: CheckpointHeader,
     pub replicas: Vec<StoredReplica>,
+    /// The other slot has a newer header, and invalid frames.
+    pub is_fallback: bool,
 }
 
 pub struct Headers {
@@ -53,12 +55,13 @@ impl<D: Disk> Recovery<'_, D> {
         candidates.retain(|(_, header)| Some(&header.label) == label.as_ref());
         candidates.sort_by_key(|(_, header)| Reverse(header.stamp.number));
 
-        for (slot, header) in candidates {
+        for (index, (slot, header)) in candidates.into_iter().enumerate() {
             let file = FileId::Checkpoint(slot);
             let page_count = header.length.min(self.lengths[&file]) / PAGE_BYTES as u64;
             let pages = self.read_pages(file, 0, page_count, &mut unreadable_file)?;
             if let Some(replicas) = check_frame(file, header.decode_replicas(&pages))? {
-                let checkpoint = Some(LoadedCheckpoint { slot, header, replicas });
+                let checkpoint =
+                    Some(LoadedCheckpoint { slot, header, replicas, is_fallback: index > 0 });
                 return Ok(Headers { watermark, checkpoint });
             }
         }

@@ -249,7 +249,7 @@ impl<D: Disk> Recovery<'_, D> {
     fn recover_state(
         &mut self,
         config: &StorageConfig,
-        LoadedCheckpoint { slot, header, replicas }: LoadedCheckpoint,
+        LoadedCheckpoint { slot, header, replicas, is_fallback }: LoadedCheckpoint,
         watermark: Option<Stamp>,
     ) -> Result<RecoveredState, OpenError> {
         let CheckpointHeader { label, stamp: start, .. } = header;
@@ -294,6 +294,11 @@ impl<D: Disk> Recovery<'_, D> {
             damaged_volumes: survey.damaged_volumes,
         };
         self.sync_node_files(state.next_checkpoint_slot)?;
+        if is_fallback {
+            // The next checkpoint could make the rejected one valid again, by writing an equal frame.
+            let (file, zeros) = (FileId::Checkpoint(slot ^ 1), copy_to_pages(&[&[0; PAGE_BYTES]]));
+            self.run_operation(Operation::from_buffer(file, 0, zeros, true))?;
+        }
         if let Some(fault) = &node_fault {
             self.report.faults.push(fault.clone());
             self.abandon_log(&mut state, durable_position.unwrap_or(0).max(end_position))?;

@@ -217,6 +217,25 @@ fn old_image_stays_detectable_until_its_damage_mark_is_durable() {
     }
 }
 
+/// The next checkpoint writes the same frame for the unwritten replica, and recreates the files
+/// of the other one.
+#[test]
+fn rejected_checkpoint_does_not_become_valid_again() {
+    let mut store = TestStore::format(1);
+    VOLUMES.into_iter().for_each(|volume| store.create_replica(volume, 16));
+    store.write_blocks(VOLUMES[1], 0..2);
+    store.run_checkpoint();
+    let mut disk = store.crash_copy();
+    disk.flip_bit(FileId::Checkpoint(1), BLOCK_BYTES as u64 + 40);
+    let mut recovered = TestStore::recover(disk, build_small_config(), 2, store.get_candidates());
+    while recovered.engine.get_statistics().checkpoint_count == 0 {
+        recovered.now += recovered.config.idle_timeout;
+        recovered.drive();
+        (0..20).for_each(|_| drop(recovered.recover_copy()));
+        recovered.disk.complete_random_operation();
+    }
+}
+
 #[test]
 fn old_node_files_with_newer_images_are_detected() {
     let mut store = build_store();
