@@ -13,7 +13,7 @@ use mirrorvol_api::{routes::*, *};
 use mirrorvol_core::{
     coordinator::CloseReason,
     id::Name,
-    record::{Availability, Branch, StoredRecord, VolumeRecord},
+    record::{self, Availability, Branch, StoredRecord, VolumeRecord},
 };
 use utoipa_axum::routes;
 
@@ -27,7 +27,7 @@ use crate::{
     failure::Failure,
     ownership::Ownership,
     policy::{
-        assessment::Assessment,
+        assessment::{Assessment, find_report},
         choice::{Choice, ChoiceError, evaluate_choice, has_same_content},
         lineage::Survey,
         status::join_names,
@@ -79,13 +79,19 @@ async fn resolve_volume(
     Path((name, node)): Path<(Name, Name)>,
     Json(request): Json<ConfirmChoice>,
 ) -> Reply<VolumeStatus> {
-    let (ownership, Choice { preview, discards, .. }) =
+    let (ownership, Choice { preview, discards, lossless_discards, .. }) =
         apply_choice(&context, &name, &node, &request.token).await?;
-    let is_chosen =
-        |branch: &&Branch| discards.iter().any(|chosen| has_same_content(chosen, branch));
-    let count_chosen = |record: &VolumeRecord| record.quarantined.iter().filter(is_chosen).count();
-    let quarantine = ownership
-        .wait_for_step("the quarantine", |status| count_chosen(&status.record) == discards.len());
+    let is_chosen = |branch: &&Branch| {
+        discards.iter().chain(&lossless_discards).any(|chosen| has_same_content(chosen, branch))
+    };
+    let is_recorded = |record: &VolumeRecord| {
+        let is_quarantined =
+            |chosen| record.quarantined.iter().any(|branch| has_same_content(chosen, branch));
+        discards.iter().all(is_quarantined)
+            && lossless_discards.iter().all(|branch| is_reported(record, &branch.node))
+    };
+    let quarantine =
+        ownership.wait_for_step("the quarantine", |status| is_recorded(&status.record));
     let epoch = quarantine.await??.record.epoch;
 
     let add_discards = |record: &mut VolumeRecord| {
@@ -104,7 +110,8 @@ async fn resolve_volume(
 
     // A replica that did not answer is erased when it returns.
     let answered = preview.discarded.iter().filter(|history| history.position.is_some());
-    let answered: Vec<_> = answered.map(|history| &history.node).collect();
+    let lossless = lossless_discards.iter().map(|branch| &branch.node);
+    let answered: Vec<_> = answered.map(|history| &history.node).chain(lossless).collect();
     let is_erased = |status: &mirrorvol_owner::VolumeStatus| {
         status.record.version >= stored.record.version
             && !status.record.discards.iter().any(|branch| answered.contains(&&branch.node))
@@ -113,6 +120,14 @@ async fn resolve_volume(
     let _ = ownership.wait_for_step("the resolution", is_erased).await?;
     ownership.release().await;
     read_status(&context, &name).await
+}
+
+/// Returns whether the owner has written its finding on `node`, and so any quarantine of it.
+fn is_reported(record: &VolumeRecord, node: &Name) -> bool {
+    record.find_assignment(node).is_none()
+        || find_report(record, node).is_some_and(|report| {
+            report.incarnation.is_some() || report.state == record::ReplicaState::Offline
+        })
 }
 
 async fn read_choice(

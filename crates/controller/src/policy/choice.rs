@@ -32,6 +32,9 @@ pub struct Choice {
     pub preview: ChoicePreview,
     /// The histories to erase, as far as their positions are known.
     pub discards: Vec<Branch>,
+    /// Replicas whose writes the kept one holds. Any that is quarantined is erased too. Neither the
+    /// preview nor its token covers them, because an owner may quarantine one at any moment.
+    pub lossless_discards: Vec<Branch>,
     /// The kept replica is in sync already.
     pub is_current: bool,
 }
@@ -63,6 +66,7 @@ pub fn evaluate_choice(
     };
 
     let (mut discarded, mut discards, mut warnings) = (Vec::new(), Vec::new(), Vec::new());
+    let mut lossless_discards = Vec::new();
     for (other, answer) in survey.answers.iter().filter(|(other, _)| *other != node) {
         let unknown = DiscardedHistory {
             node: other.clone(),
@@ -72,9 +76,13 @@ pub fn evaluate_choice(
         };
         if let Answer::Replica(details) = answer {
             let summary = &details.summary;
-            let verdict =
-                classify_replica(&future_record, ancestry.as_ref(), &details.member, summary);
-            if let Verdict::Diverged(_) = verdict {
+            let classify = |summary| {
+                classify_replica(&future_record, ancestry.as_ref(), &details.member, summary)
+            };
+            let unmarked = ReplicaSummary { is_quarantined: false, ..summary.clone() };
+            if let Verdict::Behind { .. } = classify(&unmarked) {
+                lossless_discards.push(Branch::from_summary(other.clone(), summary));
+            } else if let Verdict::Diverged(_) = classify(summary) {
                 let fork_sequence = find_fork_sequence(&kept.summary, summary);
                 let write_count = fork_sequence.map(|fork| summary.sequence.saturating_sub(fork));
                 let position = describe_position(summary);
@@ -116,7 +124,7 @@ pub fn evaluate_choice(
     let (volume, node) = (record.name.clone(), node.clone());
     let preview =
         ChoicePreview { volume, node, position, needs_promotion, discarded, warnings, token };
-    Ok(Choice { preview, discards, is_current })
+    Ok(Choice { preview, discards, lossless_discards, is_current })
 }
 
 /// Returns the record and the head's ancestry as they would be after the promotion of `kept`.
@@ -196,8 +204,16 @@ mod tests {
     fn keeping_a_quarantined_replica_discards_the_head() {
         let choice = evaluate(&Divergence::new(), "node-0-0").unwrap();
         assert!(choice.preview.needs_promotion);
-        let expected = [("node-1-0", Some(30), Some(0)), ("node-2-0", Some(10), Some(5))];
-        assert_eq!(list_losses(&choice), expected);
+        assert_eq!(list_losses(&choice), [("node-2-0", Some(10), Some(5))]);
+        assert_eq!(choice.lossless_discards[0].node.as_str(), "node-1-0");
+    }
+
+    #[test]
+    fn token_ignores_the_quarantine_of_a_replica_equal_to_the_kept_one() {
+        let mut divergence = Divergence::new();
+        let token = evaluate(&divergence, "node-0-0").unwrap().preview.token;
+        divergence.edit_details("node-1-0").summary.is_quarantined ^= true;
+        assert_eq!(evaluate(&divergence, "node-0-0").unwrap().preview.token, token);
     }
 
     #[test]

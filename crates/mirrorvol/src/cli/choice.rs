@@ -119,10 +119,7 @@ fn render_preview(preview: &ChoicePreview, consequence: &str) -> String {
                 &history.node,
                 format_known(history.position.as_ref().map(format_position)),
                 format_known(history.fork_sequence.map(|sequence| sequence.to_string())),
-                format_known(history.write_count.map(|count| match count {
-                    0 => format!("none: {node} holds them all"),
-                    _ => count.to_string(),
-                })),
+                format_known(history.write_count.map(|count| count.to_string())),
             ]
         });
         lines.push(format!("These histories {consequence}:\n"));

@@ -1,5 +1,7 @@
 //! A block that fails its checksum is never returned, and is repaired by a read, scrub or resync.
 
+use std::time::{Duration, Instant};
+
 use mirrorvol_api::ScrubStatus;
 use mirrorvol_bench::client::ClientError;
 
@@ -160,4 +162,13 @@ fn scrub_reads_two_replicas_and_does_not_wait_for_a_read_only_volume() {
     assert_eq!(scrub_volume(&cluster).replica_count, 2);
     cluster.stop(&[NODE_B]);
     cluster.assert_refused(&scrub, "read_only");
+}
+
+#[test]
+fn scrub_is_paced() {
+    let cluster = start_with_full_images(&["--set", "node.resync_bytes_per_second=4194304"]);
+    let start = Instant::now();
+    scrub_volume(&cluster);
+    // 16 MiB at 4 MiB/s. A lower bound does not depend on the machine's speed.
+    assert!(start.elapsed() >= Duration::from_secs(2), "elapsed={:?}", start.elapsed());
 }

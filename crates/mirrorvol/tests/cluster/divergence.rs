@@ -150,3 +150,22 @@ fn promoted_replica_gets_a_new_partner_and_the_old_side_survives_until_resolve()
     cluster.wait_for_status(VOLUME, "has three replicas", |status| status.replicas.len() == 3);
     cluster.assert_images_converge(&[VOLUME]);
 }
+
+#[test]
+fn resolve_succeeds_while_the_returning_side_is_being_quarantined() {
+    let cluster = TestCluster::start_with_single_writer_volume();
+    cluster.fill_regions(&[(0, 1)]);
+    for round in 0..4 {
+        cluster.wait_for_state(VOLUME, VolumeState::Healthy);
+        cluster.stop(&[NODE_C]);
+        cluster.fill_regions(&[(1, 10 + round)]);
+        cluster.stop(&[NODE_A, NODE_B]);
+        cluster.start_processes(&[NODE_C]);
+        cluster.run(&["volume", "force-promote", VOLUME, "--node", NODE_C, "--accept-data-loss"]);
+        cluster.fill_regions(&[(2, 3)]);
+        cluster.start_processes(&[NODE_A, NODE_B]);
+        cluster.run(&["volume", "resolve", VOLUME, "--keep", NODE_A, "--yes"]);
+        cluster.assert_volume_content(&build_content(&[(0, 1), (1, 10 + round)]));
+    }
+    cluster.assert_images_converge(&[VOLUME]);
+}

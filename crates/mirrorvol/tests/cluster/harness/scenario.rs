@@ -115,14 +115,15 @@ impl TestCluster {
         assert!(!self.read_logs().contains("replica_quarantined"), "a replica was quarantined");
     }
 
-    /// Leaves C current, and A and B quarantined. Both sides have equal generation and write counts.
+    /// Leaves C current, and A and B quarantined. Each side had two takeovers and as many writes.
     /// Returns the content of A and B, and the content of C.
     ///
     /// `VOLUME` must have `min_write_replicas` 1.
     pub fn create_divergence(&self) -> (Vec<u8>, Vec<u8>) {
         self.fill_regions(&[(0, 1), (1, 1)]);
         self.stop(&[NODE_C]);
-        self.fill_regions(&[(1, 2), (4, 2)]);
+        self.fill_regions(&[(1, 2)]);
+        self.fill_regions(&[(4, 2)]);
         self.stop(&[NODE_A, NODE_B]);
         self.start_processes(&[NODE_C]);
         self.assert_unavailable();
