@@ -62,11 +62,9 @@ export function renderOverview(cluster) {
       ...createChart("resyncing", (sample) => sample.outOfSyncCount, formatNumber),
     ),
     createPanel(
-      [
-        "Foreground write p99",
-        p99Micros === null ? "No load" : formatLatency(p99Micros),
-        "highest gateway",
-      ],
+      p99Micros === null
+        ? ["Foreground write p99", "No load", ""]
+        : ["Foreground write p99", formatLatency(p99Micros), "slowest gateway"],
       createMutedText(
         `${formatNumber(sumField(cluster.gateways, "writes_per_second"))} writes/s in total`,
       ),
