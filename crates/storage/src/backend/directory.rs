@@ -202,21 +202,38 @@ fn read_range(handle: &File, file: FileId, range: Range<u64>) -> io::Result<Byte
     let length = (range.end - range.start) as usize;
     let mut buffer = allocate_aligned(length);
     buffer.resize(length, 0);
-    // Reading a hole would fill the page cache with zeros.
-    if file.is_buffered() && length > PAGE_BYTES && is_hole(handle, &range) {
+    if !file.is_buffered() || length <= PAGE_BYTES {
+        fill_buffer(handle, file, range.start, &mut buffer)?;
         return Ok(buffer);
     }
+    // Reading a hole would fill the page cache with zeros. The reads double while data continues,
+    // because `SEEK_HOLE` would walk every extent of a full file.
+    let (mut offset, mut step_bytes) = (range.start, PAGE_BYTES as u64);
+    while offset < range.end {
+        let start = find_data(handle, offset).min(range.end);
+        if start > offset {
+            step_bytes = PAGE_BYTES as u64;
+        }
+        offset = range.end.min(start + step_bytes);
+        let indexes = (start - range.start) as usize..(offset - range.start) as usize;
+        fill_buffer(handle, file, start, &mut buffer[indexes])?;
+        step_bytes *= 2;
+    }
+    Ok(buffer)
+}
+
+/// Leaves the part of `buffer` that is past the end of the file unchanged.
+fn fill_buffer(handle: &File, file: FileId, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
     let mut filled_bytes = 0;
-    while filled_bytes < length {
-        let count =
-            handle.read_at(&mut buffer[filled_bytes..], range.start + filled_bytes as u64)?;
+    while filled_bytes < buffer.len() {
+        let count = handle.read_at(&mut buffer[filled_bytes..], offset + filled_bytes as u64)?;
         filled_bytes += count;
         // A direct read that ends within a page has reached the end of the file.
         if count == 0 || !file.is_buffered() && count % PAGE_BYTES != 0 {
             break;
         }
     }
-    Ok(buffer)
+    Ok(())
 }
 
 pub fn is_hole(handle: &File, range: &Range<u64>) -> bool {
