@@ -95,6 +95,9 @@ impl Coverage {
             (_, Message::Reply(Reply::Peer { body: PeerReply::Pulled { .. }, .. })) => {
                 Some("resync: pull")
             }
+            (_, Message::Reply(Reply::Peer { body: PeerReply::NextData(_), .. })) => {
+                Some("resync: hole searched")
+            }
             (_, Message::Reply(Reply::Peer { .. })) => None,
             _ => return false,
         };

@@ -3,9 +3,13 @@
 use std::time::Duration;
 
 use mirrorvol_core::block::BLOCK_BYTES;
-use mirrorvol_sim::cluster::Process;
+use mirrorvol_sim::{
+    cluster::Process,
+    content::Stamp,
+    oracle::{Operation, OperationKind},
+};
 
-use crate::script::{A, B, BLOCKS, C, LONG_RUN_BLOCKS, SECOND, Script};
+use crate::script::{A, B, BLOCKS, C, FAR_BLOCKS, LONG_RUN_BLOCKS, SECOND, Script};
 
 /// Either A or B is the source. `None` stands for the owner.
 #[test]
@@ -41,6 +45,33 @@ fn second_failure_during_a_resync_copies_nothing_twice() {
         assert_eq!(copied_bytes, missing_count * BLOCK_BYTES as u64, "{failed_node:?} failed");
         script.assert_converged(&[(0, stamp), (LONG_RUN_BLOCKS - 1, stamp)]);
     }
+}
+
+/// Only the target has data in the first block, and only the source in the second. The third is
+/// written during the resync. Random runs have no volume that is large enough for a hole search.
+#[test]
+fn resync_skips_only_the_holes_that_both_replicas_have() {
+    let [trimmed_block, written_block, streamed_block] = FAR_BLOCKS;
+    let mut script = Script::start(1);
+    script.update_record(|record| record.volume.size_bytes = 12 << 30);
+    script.run_for(SECOND);
+    script.write_block(trimmed_block);
+    script.run_for(SECOND);
+    script.cut_power(&[C]);
+    let trim =
+        Operation::from_block(OperationKind::WriteZeros { keep_allocated: false }, trimmed_block);
+    script.submit_operation(script.host, trim);
+    let written = script.write_block(written_block);
+    script.run_for(SECOND);
+    script.start_nodes(&[C]);
+    script.wait_until("the first search", |script| script.get_count("resync: hole searched") == 1);
+    let streamed = script.write_block(streamed_block);
+    script.assert_converged(&[
+        (trimmed_block, Stamp::ZERO),
+        (written_block, written),
+        (streamed_block, streamed),
+    ]);
+    assert!(script.get_count("resync: hole searched") >= 3);
 }
 
 /// Fails the link to C 200 times, 300 ms apart. Every write must succeed meanwhile.

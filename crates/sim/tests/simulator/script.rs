@@ -33,6 +33,8 @@ pub const D: NodeIndex = 3;
 pub const BLOCKS: [u64; 4] = [0, REGION_BLOCKS, 2 * REGION_BLOCKS, 3 * REGION_BLOCKS];
 /// Blocks `0..LONG_RUN_BLOCKS` are tracked too. A resync needs several messages for them.
 pub const LONG_RUN_BLOCKS: u64 = 130;
+/// Tracked blocks that exist only after a resize, with long holes between them.
+pub const FAR_BLOCKS: [u64; 3] = [3000 * REGION_BLOCKS, 6000 * REGION_BLOCKS, 9000 * REGION_BLOCKS];
 pub const SECOND: Duration = Duration::from_secs(1);
 const WAIT_TIMEOUT: Duration = Duration::from_secs(20);
 const HOST_COUNT: usize = 8;
@@ -98,7 +100,10 @@ impl Script {
         );
         let config = ClusterConfig {
             node_count,
-            volumes: vec![(record, Layout::new((0..LONG_RUN_BLOCKS).chain(BLOCKS)))],
+            volumes: vec![(
+                record,
+                Layout::new((0..LONG_RUN_BLOCKS).chain(BLOCKS).chain(FAR_BLOCKS)),
+            )],
             hosts: vec![(OwnerKind::Gateway, 0); HOST_COUNT],
             coordinator: CoordinatorConfig::default(),
             node: NodeConfig::default(),
