@@ -65,7 +65,7 @@ impl Cluster {
             has_damaged_files: false.into(),
             audit_check_count: 0.into(),
         };
-        cluster.insert_proxies()?;
+        cluster.rewrite_configs()?;
         for node in cluster.local.select_processes("node").into_iter().filter(|_| has_faulty_disks)
         {
             let disk = FaultyDisk::mount(node.get_data_dir());
@@ -76,8 +76,8 @@ impl Cluster {
         Ok(cluster)
     }
 
-    /// Links between etcd members, and from the CLI, stay direct.
-    fn insert_proxies(&self) -> Result<()> {
+    /// Inserts the proxies. Links between etcd members, and from the CLI, stay direct.
+    fn rewrite_configs(&self) -> Result<()> {
         let mut etcd_endpoints = Vec::new();
         let add_proxy = |process: &Process| {
             let address = process.address.context("cluster.json lacks an address")?;
@@ -97,6 +97,10 @@ impl Cluster {
                 if process.name.ends_with('1') {
                     config.insert("disk_backend".into(), "thread-pool".into());
                 }
+            }
+            // Few faults outlast the default, so no request would fail with EIO.
+            if process.name == "gateway-1" {
+                config.insert("io_timeout".into(), "1s".into());
             }
             fs::write(path, config.to_string())?;
         }
