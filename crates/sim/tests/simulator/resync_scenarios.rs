@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use mirrorvol_core::block::BLOCK_BYTES;
+use mirrorvol_core::{bitmap::REGION_BLOCKS, block::BLOCK_BYTES};
 use mirrorvol_sim::{
     cluster::Process,
-    content::Stamp,
+    content::{BLOCK_SECTORS, Stamp},
     oracle::{Operation, OperationKind},
 };
 
@@ -58,8 +58,9 @@ fn resync_skips_only_the_holes_that_both_replicas_have() {
     script.write_block(trimmed_block);
     script.run_for(SECOND);
     script.cut_power(&[C]);
-    let trim =
-        Operation::from_block(OperationKind::WriteZeros { keep_allocated: false }, trimmed_block);
+    // A whole region, so that the source's table gets a hole too.
+    let sectors = trimmed_block * BLOCK_SECTORS..(trimmed_block + REGION_BLOCKS) * BLOCK_SECTORS;
+    let trim = Operation { kind: OperationKind::WriteZeros { keep_allocated: false }, sectors };
     script.submit_operation(script.host, trim);
     let written = script.write_block(written_block);
     script.run_for(SECOND);
