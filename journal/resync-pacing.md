@@ -1,0 +1,53 @@
+# Pacing a resync
+
+## Problem
+
+The main number is write p99 while a rack is resynced. At the baseline, 30 nodes on one disk with 600 volumes had a healthy p99 of 19 ms and 121 ms
+during the resync (a loaded machine). With only the pacer rewritten, a quiet machine gave 141 ms in one run and 7 s in another.
+
+## Method
+
+`mirrorvol bench rack-outage --nodes-per-rack 10 --volumes 600 --gateways 3 --rate 2000`, cloud mix, on an otherwise idle 32-core virtual machine with one disk,
+beside a 200 ms trace of disk requests, flushes and CPU. **Each figure here is one run**, most with 128 MiB logs so that checkpoints start early, and without the final
+image comparison. The disk's flush time varies with its host, so differences under a factor of two mean little. `docs/resync.md` has the repeated figures.
+
+## Feedback, a fixed rate, or none
+
+At `c1b32ab`, killed after 32 s and away for 10 s:
+
+| Pacing | Healthy p99 | Resync p99 | Worst second | Read p99 | Full redundancy |
+| --- | --- | --- | --- | --- | --- |
+| Feedback | 5.4 ms | 11.6 ms | 33 ms | 9.0 ms | 11.2 s |
+| Fixed at 16 MiB/s per node | 4.6 ms | 46.6 ms | 73 ms | 5.2 ms | 11.2 s |
+| None (fixed at 10 GiB/s) | 4.2 ms | 96.3 ms | 102 ms | 68.6 ms | 3.8 s |
+
+The fixed rate happened to equal feedback's mean and had four times its p99, all from one second in which the disk was slow. Feedback is the default. The fixed
+rate stays as `resync_bytes_per_second`, which also gives no pacing.
+
+## What each change gained
+
+| Change | Evidence |
+| --- | --- |
+| Checkpoints paced by the fill level (see `storage-write-path.md`) | Before it, p99 was 100 ms to 8 s from the first checkpoint on, with the resync at its minimum rate. No pacer could have helped |
+| Threshold 5 ms instead of 7 ms, with a lower minimum and start | Steady seconds fell from 9-12 ms to 6 ms; redundancy took 22 s instead of 9 s. Clients see about 1.3 times the threshold |
+| Table reads charged by what they send, in larger requests; progress and events batched toward etcd | 22 s to 16 s at the same threshold (the outage was also 2 s shorter). The audit of 600 mostly empty tables had cost as much rate as the data |
+| `Advance` and `Install` records share a later commit | Not resolved: healthy p99 5.0 ms against 5.8 ms |
+| Recovery reads the log in 128 KiB instead of 1 MiB | Not resolved, see below. During those reads p98 is 6 to 13 ms |
+| Table reads skip holes | The trace showed 20 to 25 busy cores at the start of a resync, against 4 before it. Reading a hole allocates a page of zeros, 5 GB in all |
+| Urgent resyncs are not paced | With two racks cut on separate machines, writes had reached the 30 s I/O timeout. Afterwards the stall was 8 s |
+| The baseline is learned by the rule that adjusts the rate | On machines with bursty latency, a plain p99 left the rate at its minimum while the resync did not change the p99 |
+| A slow read is repeated after 30 ms instead of 150 ms | By reasoning: the ejection timer starts only then. The longest read during a silent failure is 208 ms |
+
+## Wrong guesses
+
+- **The copy rate causes the latency.** At 10 MiB/s in total the median still doubled. The fixed costs did it: 38,400 table comparisons, etcd writes and zero pages.
+- **The recovery scan causes the spike after a restart.** With the scan removed the spike stayed (p98 20 ms for a second). It appears when the nodes were killed during their
+  first checkpoint, and then the next one truncates the half-written files, which this `discard` mount makes slow. That cause fits the trace and was not isolated. The scan stays.
+- **The threshold can be relearned while the rate is at its minimum.** Rejected on paper: nodes that share a bottleneck would learn each other's load and raise the threshold without bound.
+
+## Left alone
+
+A resync writes each block twice, to the log and to the image. An idle rebuild copies 580 MiB/s, which is 1.7 GB/s of the disk's 2.6 GB/s. Bypassing the log would lift that and
+halve the disk time per block under load, but it needs an intent record and its own crash tests.
+
+Volumes that missed the fewest writes go first. The busiest wait longest and miss more meanwhile, so a rack copies 1.3 to 1.7 times what changed during its outage.
