@@ -28,7 +28,7 @@ const MEAN_WEIGHT: f64 = 0.25;
 /// The threshold as a multiple of the baseline, and its limits as shares of the target. The rest
 /// of the target covers the time that a request spends outside the gateway's window.
 const BASELINE_MULTIPLE: f64 = 1.4;
-const MIN_THRESHOLD_SHARE: f64 = 0.2;
+const MIN_THRESHOLD_SHARE: f64 = 0.3;
 const MAX_THRESHOLD_SHARE: f64 = 0.5;
 /// Overrides the upper limit, since no rate keeps the latency below the baseline.
 const MIN_BASELINE_MULTIPLE: f64 = 1.2;
