@@ -1,7 +1,8 @@
 //! Chooses the rate of background I/O from the latency of foreground requests.
 //!
 //! The rate settles where a small share of requests exceeds a threshold. The threshold follows the
-//! p99 without background I/O, and stays below the operator's target. Rates are costs per second.
+//! p99 without background I/O, and stays below the operator's target if that p99 does.
+//! Rates are costs per second.
 
 use std::time::Duration;
 
@@ -34,6 +35,10 @@ const MAX_THRESHOLD_SHARE: f64 = 0.5;
 const MIN_BASELINE_MULTIPLE: f64 = 1.2;
 /// The baseline moves this much more slowly than the rate, so that one stall hardly changes it.
 const BASELINE_GAIN: f64 = 0.1;
+/// The baseline is at most this multiple of the peak latency in such a window, so that it does not
+/// outlast an overload.
+const MAX_PEAK_MULTIPLE: f64 = 1.5;
+const PEAK_INTERVAL_COUNT: u32 = 40;
 /// A baseline from fewer intervals than this yields to a peer's.
 const MIN_BASELINE_INTERVAL_COUNT: u32 = 100;
 /// Background work affects latency for this long after its end, through checkpoints.
@@ -65,6 +70,9 @@ pub struct Feedback {
     /// Estimates the tail latency without background I/O.
     baseline_seconds: f64,
     baseline_interval_count: u32,
+    /// The longest latency in the present window of `PEAK_INTERVAL_COUNT` intervals.
+    peak_seconds: f64,
+    peak_interval_count: u32,
     rate: f64,
     foreground_rate: f64,
     background_rate: f64,
@@ -80,6 +88,8 @@ impl Feedback {
             target_seconds,
             baseline_seconds: target_seconds * MAX_THRESHOLD_SHARE / BASELINE_MULTIPLE,
             baseline_interval_count: 0,
+            peak_seconds: 0.0,
+            peak_interval_count: 0,
             rate: INITIAL_RATE,
             foreground_rate: 0.0,
             background_rate: 0.0,
@@ -111,7 +121,6 @@ impl Feedback {
 
     fn get_threshold_seconds(&self) -> f64 {
         let Self { baseline_seconds, target_seconds, .. } = *self;
-
         (baseline_seconds * BASELINE_MULTIPLE)
             .clamp(target_seconds * MIN_THRESHOLD_SHARE, target_seconds * MAX_THRESHOLD_SHARE)
             .max(baseline_seconds * MIN_BASELINE_MULTIPLE)
@@ -119,6 +128,7 @@ impl Feedback {
 
     pub fn record_latency(&mut self, latency: Duration) {
         let seconds = latency.as_secs_f64();
+        self.peak_seconds = self.peak_seconds.max(seconds);
         self.interval.sample_count += 1;
         self.interval.slow_count += u64::from(seconds > self.get_threshold_seconds());
         self.interval.above_baseline_count += u64::from(seconds > self.baseline_seconds);
@@ -128,9 +138,21 @@ impl Feedback {
     /// at any higher threshold, however bursty the latency is without background I/O.
     fn update_baseline(&mut self, interval: &Interval) {
         let factor = interval.compute_factor(interval.above_baseline_count).powf(-BASELINE_GAIN);
-        self.baseline_seconds = (self.baseline_seconds * factor)
-            .max(self.target_seconds * MIN_THRESHOLD_SHARE / BASELINE_MULTIPLE);
+        self.set_baseline(self.baseline_seconds * factor);
         self.baseline_interval_count = self.baseline_interval_count.saturating_add(1);
+    }
+
+    fn limit_baseline(&mut self) {
+        self.peak_interval_count += 1;
+        if self.peak_interval_count == PEAK_INTERVAL_COUNT {
+            self.set_baseline(self.baseline_seconds.min(self.peak_seconds * MAX_PEAK_MULTIPLE));
+            (self.peak_seconds, self.peak_interval_count) = (0.0, 0);
+        }
+    }
+
+    fn set_baseline(&mut self, seconds: f64) {
+        self.baseline_seconds =
+            seconds.max(self.target_seconds * MIN_THRESHOLD_SHARE / BASELINE_MULTIPLE);
     }
 
     pub fn record_foreground_cost(&mut self, cost: u64) {
@@ -166,6 +188,7 @@ impl Feedback {
 
         if self.is_settled(now) {
             self.update_baseline(&interval);
+            self.limit_baseline();
         }
 
         let factor = interval.compute_factor(interval.slow_count);
@@ -256,6 +279,14 @@ mod tests {
         assert!(model.run_load(10, 2.0, Some(1000.0 * MIB)).1 > 100.0 * MIB);
         model.run_load(1, 8.0, Some(1000.0 * MIB));
         assert_eq!(model.feedback.get_rate(), MIN_RATE);
+    }
+
+    #[test]
+    fn overload_before_a_resync_does_not_raise_its_p99() {
+        let mut model = Model::new(200.0);
+        model.run_load(6, 2.0, None);
+        let (p99_ms, _) = model.run_load(30, 2.0, Some(400.0 * MIB));
+        assert!(p99_ms < 10.0, "p99 {p99_ms}");
     }
 
     #[test]
