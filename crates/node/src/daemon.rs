@@ -11,7 +11,7 @@ use mirrorvol_core::{
     store::Store,
 };
 use mirrorvol_metadata::{Client, NodeRegistration, Registration, Witness};
-use mirrorvol_storage::{DirectoryError, Engine, FileDisk, NodeIdentity, OpenError};
+use mirrorvol_storage::{DirectoryError, Engine, Fault, FileDisk, NodeIdentity, OpenError};
 use mirrorvol_telemetry::{Endpoint, EndpointError};
 use mirrorvol_wire::{
     Credentials, CredentialsError, LinkConfig, LinkEvent, LinkPool, Listener, ListenerError, Role,
@@ -95,7 +95,13 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
         disk_error: None,
         is_disk_full: false,
     };
-    tracing::info!(name = %value.name, address = value.address, %incarnation, "node started");
+    tracing::info!(
+        name = %value.name,
+        address = value.address,
+        %incarnation,
+        disk_backend = ?disk.get_backend(),
+        "node started"
+    );
 
     let witness = Arc::new(Witness::start(&client, config.name.clone(), &data_dir));
     let (event_sender, events) = mpsc::channel(EVENT_CHANNEL_CAPACITY);
@@ -127,12 +133,24 @@ async fn recover_engine(
     let seed = u128::from_le_bytes(generate_random_bytes());
     let recovery = spawn_blocking(move || {
         let (engine, report) = Engine::open(&mut disk, storage_config, &identity, seed)?;
-        for fault in &report.faults {
-            tracing::warn!(%fault, "recovery found damage");
-        }
+        log_faults(&report.faults);
         Ok((engine, disk))
     });
     recovery.await?
+}
+
+fn log_faults(faults: &[Fault]) {
+    // Any crash during a checkpoint has this result, and the log replaces that checkpoint.
+    if let [Fault::OlderCheckpointUsed { number, expected_number }] = faults {
+        tracing::info!(
+            "checkpoint {expected_number} is not complete, which is normal after a crash; the log \
+             was replayed from checkpoint {number}"
+        );
+        return;
+    }
+    for fault in faults {
+        tracing::warn!(%fault, "recovery found damage");
+    }
 }
 
 #[expect(unsafe_code, reason = "tokio has no safe way to register a file descriptor")]
@@ -183,4 +201,29 @@ async fn serve_until_shutdown(
     result.map_err(|error| Error::Checkpoint(error.to_string()))?;
     tracing::info!("node stopped");
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+
+    use mirrorvol_storage::FileId;
+
+    use super::*;
+
+    fn capture_log(faults: &[Fault]) -> String {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let subscriber = tracing_subscriber::fmt().with_writer(file.reopen().unwrap()).finish();
+        tracing::subscriber::with_default(subscriber, || log_faults(faults));
+        fs::read_to_string(file.path()).unwrap()
+    }
+
+    #[test]
+    fn interrupted_checkpoint_is_a_warning_only_with_another_fault() {
+        let interrupted = Fault::OlderCheckpointUsed { number: 1, expected_number: 2 };
+        let faults = [interrupted, Fault::DamagedFile(FileId::Log)];
+        let log = capture_log(&faults[..1]);
+        assert!(log.contains("INFO") && !log.contains("WARN") && !log.contains("damage"), "{log}");
+        assert_eq!(capture_log(&faults).matches("WARN").count(), 2);
+    }
 }
