@@ -16,7 +16,7 @@ use std::{
 
 use anyhow::Result;
 use manifest::Manifest;
-use mirrorvol_wire::Role;
+use mirrorvol_wire::{Role, credentials::TOKEN_FILE};
 use process::{StopMethod, stop_processes};
 use startup::{Readiness, start_processes};
 
@@ -114,5 +114,7 @@ fn print_summary(manifest: &Manifest) -> Result<()> {
         writeln!(output, "  Its NBD URI:      nbd+unix:///vm-1?socket={}", socket.display())?;
     }
     writeln!(output, "  Web page:         {}", manifest.controller_urls.join(" "))?;
+    let token_path = manifest.credentials_dir.join(TOKEN_FILE);
+    writeln!(output, "  Sign-in token:    cat {}", token_path.display())?;
     Ok(writeln!(output, "  Stop it:          mirrorvol local down --dir {directory}")?)
 }

@@ -1,6 +1,6 @@
 //! The names on which operators' scripts depend, checked as text and not through the API's types.
 
-use std::path::Path;
+use std::{fs, path::Path};
 
 use rustix::process::Signal;
 use serde_json::{Value, json};
@@ -55,6 +55,24 @@ fn manifest_status_and_metrics_keep_their_names() {
     cluster.wait_for_replica_state("vm-17", "node-1-0", ReplicaState::Offline);
     let text = cluster.run(&["volume", "status", "vm-17", "--json"]);
     assert!(text.contains("\"read_only\"") && text.contains("\"offline\""), "{text}");
+}
+
+#[test]
+fn summary_of_local_up_suffices_to_sign_in() {
+    let cluster = TestCluster::start(Topology::default());
+    let summary = cluster.run(&["local", "up", "--dir", cluster.get_directory().to_str().unwrap()]);
+    let find_value = |label: &str| {
+        let value = summary.lines().find_map(|line| line.trim().strip_prefix(label));
+        value.unwrap_or_else(|| panic!("{label:?} is not in {summary}")).trim()
+    };
+    let token_path = find_value("Sign-in token:").strip_prefix("cat ").unwrap();
+    let token = fs::read_to_string(token_path).unwrap();
+    let request = ureq::get(format!("{}/v1/cluster", find_value("Web page:")))
+        .header("Authorization", format!("Bearer {}", token.trim()))
+        .config()
+        .proxy(None)
+        .build();
+    assert_eq!(request.call().unwrap().status(), 200);
 }
 
 #[test]
