@@ -12,9 +12,6 @@ use crate::*;
 pub const MAX_BODY_BYTES: usize = 2 << 20;
 /// The most names in one `CreateVolumes`.
 pub const MAX_CREATE_COUNT: usize = 20_000;
-/// The controller answers within this time, except to `CREATE_VOLUMES`, `REBUILD_CLUSTER` and
-/// `EXPORT_REPLICA`, whose duration grows with the work.
-pub const MAX_RESPONSE_SECONDS: u64 = 60;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Method {

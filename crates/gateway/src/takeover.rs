@@ -88,13 +88,13 @@ impl Takeover {
 
     pub async fn start_attempt(&mut self) -> Result<(Arc<VolumeRecord>, TakeoverOutcome), Refusal> {
         loop {
-            let (obstacle, give_up_time) = match self.read_admission().await {
+            let (reason, retry_deadline) = match self.read_admission().await {
                 Ok(None) => return Err(describe_missing_volume(&self.name)),
                 Ok(Some((stored, admission))) => {
                     let record = Arc::new(stored.record.clone());
                     match self.apply_admission(stored, admission).await {
                         Ok(outcome) => return Ok((record, outcome)),
-                        Err(obstacle) => obstacle,
+                        Err(refusal) => refusal,
                     }
                 }
                 Err(error @ mirrorvol_metadata::Error::Unavailable(_)) => {
@@ -102,8 +102,8 @@ impl Takeover {
                 }
                 Err(error) => (error.to_string(), self.start_time),
             };
-            if Instant::now() >= give_up_time || self.gateway.shutdown.is_cancelled() {
-                return Err(describe_refusal(&self.name, obstacle));
+            if Instant::now() >= retry_deadline || self.gateway.shutdown.is_cancelled() {
+                return Err(describe_refusal(&self.name, reason));
             }
             let metadata = &self.gateway.metadata;
             let watch = self.watch.get_or_insert_with(|| metadata.watch_entry(&self.name));
@@ -148,7 +148,7 @@ impl Takeover {
         admission: Admission,
     ) -> Result<TakeoverOutcome, (String, Instant)> {
         let Self { gateway, name, .. } = self;
-        let advice =
+        let format_takeover_hint =
             || format!("run `mirrorvol volume takeover {name} --gateway {}`", gateway.name);
         match admission {
             Admission::Share | Admission::Yield
@@ -174,12 +174,15 @@ impl Takeover {
             Admission::OwnedBy(owner) => Err((
                 format!(
                     "it is in use through gateway {owner}; disconnect its clients, or {}",
-                    advice()
+                    format_takeover_hint()
                 ),
                 self.start_time + RELEASE_GRACE_PERIOD,
             )),
             Admission::ReservedFor(other) => Err((
-                format!("it is reserved for gateway {other}; connect there, or {}", advice()),
+                format!(
+                    "it is reserved for gateway {other}; connect there, or {}",
+                    format_takeover_hint()
+                ),
                 self.start_time,
             )),
         }

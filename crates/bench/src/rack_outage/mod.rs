@@ -110,7 +110,7 @@ pub struct Runner<'a> {
     pub cluster: &'a LocalCluster,
     pub is_interrupted: &'a AtomicBool,
     /// Receives one sentence for each step.
-    pub narrate: &'a dyn Fn(String),
+    pub log_progress: &'a dyn Fn(String),
 }
 
 fn is_affected(volume: &VolumeStatus) -> bool {
@@ -123,14 +123,14 @@ fn is_affected(volume: &VolumeStatus) -> bool {
 impl Runner<'_> {
     /// Needs a cluster without volumes, and leaves its nodes stopped.
     pub fn run_scenario(&self) -> Result<Outcome, ScenarioError> {
-        let Self { scenario, cluster, narrate, .. } = self;
+        let Self { scenario, cluster, log_progress, .. } = self;
         let targets = self.create_targets()?;
         let affected_volume_count =
             targets.iter().filter(|target| target.group == AFFECTED_GROUP).count();
         if affected_volume_count == 0 {
             return Err(ScenarioError::NoAffectedVolume);
         }
-        narrate(format!("Created {} volumes. Connecting over NBD.", targets.len()));
+        log_progress(format!("Created {} volumes. Connecting over NBD.", targets.len()));
         let load = LoadRun::start(&targets, &scenario.load)?;
         let verifiers = load.get_verifiers().to_vec();
         let take_changed_bytes = || -> u64 {
@@ -139,14 +139,14 @@ impl Runner<'_> {
             affected.map(|(verifier, _)| verifier.lock().take_changed_bytes()).sum()
         };
         let healthy_ms = get_unix_ms();
-        narrate("The load is running, and every read is verified.".into());
+        log_progress("The load is running, and every read is verified.".into());
         self.sleep_for(scenario.healthy_duration)?;
 
         let initial_bytes = self.sum_metric(FAILED_RACK, RESYNC_BYTES_METRIC)?;
         let failure_ms = self.begin_phase()?;
         take_changed_bytes();
         self.fail_rack()?;
-        narrate(format!(
+        log_progress(format!(
             "{FAILED_RACK} is down. {affected_volume_count} volumes continue on two replicas."
         ));
         let transition = TRANSITION_DURATION.min(scenario.outage_duration / 2);
@@ -160,7 +160,7 @@ impl Runner<'_> {
         if early_report.is_some() {
             self.sleep_for(IDLE_DELAY)?;
         }
-        narrate(format!(
+        log_progress(format!(
             "{FAILED_RACK} returns. Its replicas are classified by lineage and resynced."
         ));
         let resync_ms = self.begin_phase()?;
@@ -184,7 +184,9 @@ impl Runner<'_> {
             Err(ClusterError::MissingMetric { .. }) => 0,
             count => count?,
         };
-        narrate("Stopping the load, reading back every write and comparing the images.".into());
+        log_progress(
+            "Stopping the load, reading back every write and comparing the images.".into(),
+        );
         let report = load.map(LoadRun::stop).transpose()?.or(early_report).expect("the load ran");
         let audit_mismatch_count = self.sum_metric("node", AUDIT_MISMATCH_METRIC)?;
         let volumes = self.wait_for_final_volumes()?;
@@ -267,7 +269,7 @@ impl Runner<'_> {
     /// Samples until every replica is in sync or the timeout expires. Returns at least one sample.
     fn observe_resync(&self, initial_bytes: u64) -> Result<Vec<ResyncSample>, ScenarioError> {
         let started_at = Instant::now();
-        let mut next_narration = started_at;
+        let mut next_log_time = started_at;
         let mut samples = Vec::new();
         loop {
             let out_of_sync_replica_count = self.count_out_of_sync_replicas()?;
@@ -280,9 +282,9 @@ impl Runner<'_> {
             });
             let is_finished = out_of_sync_replica_count == 0
                 || started_at.elapsed() > self.scenario.resync_timeout;
-            if is_finished || Instant::now() >= next_narration {
-                next_narration += Duration::from_secs(1);
-                (self.narrate)(format!(
+            if is_finished || Instant::now() >= next_log_time {
+                next_log_time += Duration::from_secs(1);
+                (self.log_progress)(format!(
                     "  {out_of_sync_replica_count} replicas out of sync, {} MiB copied",
                     received_bytes >> 20
                 ));

@@ -72,6 +72,17 @@ fn create_chart_builder<'a, 'b>(area: &'a Area<'b>) -> ChartBuilder<'a, 'a, SVGB
     builder
 }
 
+fn draw_legend<'a, 'b: 'a>(
+    chart: &mut ChartContext<'a, SVGBackend<'b>, impl CoordTranslate>,
+) -> Result<(), PlotError> {
+    chart
+        .configure_series_labels()
+        .position(SeriesLabelPosition::LowerLeft)
+        .label_font(FONT)
+        .background_style(WHITE.mix(0.8))
+        .draw()
+}
+
 fn draw_legend_line(color: RGBColor) -> impl Fn((i32, i32)) -> PathElement<(i32, i32)> {
     move |(x, y)| PathElement::new([(x, y), (x + 20, y)], color.stroke_width(2))
 }
@@ -129,12 +140,7 @@ fn draw_latency(area: &Area, outcome: &Outcome, timeline: &Timeline) -> Result<(
             .label(label)
             .legend(draw_legend_line(color));
     }
-    chart
-        .configure_series_labels()
-        .position(SeriesLabelPosition::LowerLeft)
-        .label_font(FONT)
-        .background_style(WHITE.mix(0.8))
-        .draw()
+    draw_legend(&mut chart)
 }
 
 fn draw_remaining_work(
@@ -187,10 +193,5 @@ fn draw_remaining_work(
             .label(label)
             .legend(draw_legend_line(color));
     }
-    chart
-        .configure_series_labels()
-        .position(SeriesLabelPosition::LowerLeft)
-        .label_font(FONT)
-        .background_style(WHITE.mix(0.8))
-        .draw()
+    draw_legend(&mut chart)
 }

@@ -39,14 +39,14 @@ fn lost_stale_misdirected_and_corrupted_data_is_rejected() {
 }
 
 #[test]
-fn overlapping_writes_may_land_in_either_order_but_must_keep_it() {
-    for winner in 0..2 {
+fn overlapping_writes_may_apply_in_either_order_but_must_keep_it() {
+    for last_index in 0..2 {
         let mut verifier = create_verifier();
         let (writes, data): (Vec<_>, Vec<_>) =
             (0..2).map(|_| verifier.begin_write(0, 4096)).unzip();
         writes.into_iter().for_each(|write| verifier.acknowledge_write(write));
-        assert_eq!(find_wrong_content(&mut verifier, &data[winner]), None);
-        assert!(find_wrong_content(&mut verifier, &data[1 - winner]).is_some());
+        assert_eq!(find_wrong_content(&mut verifier, &data[last_index]), None);
+        assert!(find_wrong_content(&mut verifier, &data[1 - last_index]).is_some());
     }
 }
 

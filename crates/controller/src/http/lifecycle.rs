@@ -203,7 +203,7 @@ async fn resize_volume(
         let placer = Placer::new(&context.watcher.read_state().view, ratio, 0);
         let mut nodes =
             record.assignments.iter().filter_map(|entry| placer.find_candidate(&entry.node));
-        match nodes.find(|node| added_bytes > 0 && !placer.has_room(node, added_bytes)) {
+        match nodes.find(|node| added_bytes > 0 && !placer.has_capacity(node, added_bytes)) {
             Some(node) => {
                 let message = format!(
                     "{added_bytes} more bytes would put {} past the overcommit limit of {ratio} \

@@ -247,12 +247,7 @@ mod tests {
 
     #[test]
     fn ejected_replica_alone_is_unavailable() {
-        let mut fleet = Fleet::with_one_volume(3, 1);
-        fleet.stop_node("node-0-0");
-        fleet.settle_volumes();
-        fleet.stop_node("node-1-0");
-        fleet.stop_node("node-2-0");
-        fleet.start_node("node-0-0");
+        let fleet = Fleet::with_only_ejected_replica();
         assert_eq!(assess_first(&fleet), (Unavailable, vec![Behind, Offline, Offline]));
     }
 

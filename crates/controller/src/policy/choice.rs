@@ -178,7 +178,7 @@ mod tests {
     use super::*;
     use crate::policy::fixture::Divergence;
 
-    fn evaluate(divergence: &Divergence, node: &str) -> Result<Choice, ChoiceError> {
+    fn evaluate_node(divergence: &Divergence, node: &str) -> Result<Choice, ChoiceError> {
         let record = divergence.fleet.get_record();
         let assessment = Assessment::new(&divergence.fleet.view, record);
         let survey = Survey::new(record, divergence.answers.clone());
@@ -194,7 +194,7 @@ mod tests {
 
     #[test]
     fn keeping_the_head_discards_the_quarantined_side() {
-        let choice = evaluate(&Divergence::new(), "node-2-0").unwrap();
+        let choice = evaluate_node(&Divergence::new(), "node-2-0").unwrap();
         assert!(!choice.preview.needs_promotion);
         let expected = [("node-0-0", Some(10), Some(20)), ("node-1-0", Some(10), Some(20))];
         assert_eq!(list_losses(&choice), expected);
@@ -202,7 +202,7 @@ mod tests {
 
     #[test]
     fn keeping_a_quarantined_replica_discards_the_head() {
-        let choice = evaluate(&Divergence::new(), "node-0-0").unwrap();
+        let choice = evaluate_node(&Divergence::new(), "node-0-0").unwrap();
         assert!(choice.preview.needs_promotion);
         assert_eq!(list_losses(&choice), [("node-2-0", Some(10), Some(5))]);
         assert_eq!(choice.lossless_discards[0].node.as_str(), "node-1-0");
@@ -211,23 +211,23 @@ mod tests {
     #[test]
     fn token_ignores_the_quarantine_of_a_replica_equal_to_the_kept_one() {
         let mut divergence = Divergence::new();
-        let token = evaluate(&divergence, "node-0-0").unwrap().preview.token;
+        let token = evaluate_node(&divergence, "node-0-0").unwrap().preview.token;
         divergence.edit_details("node-1-0").summary.is_quarantined ^= true;
-        assert_eq!(evaluate(&divergence, "node-0-0").unwrap().preview.token, token);
+        assert_eq!(evaluate_node(&divergence, "node-0-0").unwrap().preview.token, token);
     }
 
     #[test]
     fn token_changes_when_the_discarded_side_gains_a_write() {
         let mut divergence = Divergence::new();
-        let token = evaluate(&divergence, "node-0-0").unwrap().preview.token;
+        let token = evaluate_node(&divergence, "node-0-0").unwrap().preview.token;
         divergence.edit_details("node-2-0").summary.sequence += 1;
-        assert_ne!(evaluate(&divergence, "node-0-0").unwrap().preview.token, token);
+        assert_ne!(evaluate_node(&divergence, "node-0-0").unwrap().preview.token, token);
     }
 
     #[test]
     fn blank_replica_cannot_be_kept() {
         let mut divergence = Divergence::new();
         divergence.edit_details("node-0-0").summary = ReplicaSummary::default();
-        assert_eq!(evaluate(&divergence, "node-0-0").err(), Some(ChoiceError::Blank));
+        assert_eq!(evaluate_node(&divergence, "node-0-0").err(), Some(ChoiceError::Blank));
     }
 }

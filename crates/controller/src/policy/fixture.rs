@@ -39,6 +39,17 @@ impl Fleet {
         fleet
     }
 
+    /// Returns one volume whose only live replica, on `node-0-0`, was ejected.
+    pub fn with_only_ejected_replica() -> Self {
+        let mut fleet = Self::with_one_volume(3, 1);
+        fleet.stop_node("node-0-0");
+        fleet.settle_volumes();
+        fleet.stop_node("node-1-0");
+        fleet.stop_node("node-2-0");
+        fleet.start_node("node-0-0");
+        fleet
+    }
+
     pub fn add_node(&mut self, rack: usize, index: usize) {
         let name = format!("node-{rack}-{index}");
         let node = NodeView {

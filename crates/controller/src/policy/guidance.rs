@@ -67,15 +67,15 @@ fn list_nodes(
 
 /// Returns one option for each reason why `nodes` take no writes.
 fn list_remedies(view: &View, nodes: &[Name]) -> Vec<String> {
-    let get_remedy = |node| match view.get_disk_state(node) {
+    let get_instruction = |node| match view.get_disk_state(node) {
         Some(DiskState::Full) => "Free some space on",
         Some(DiskState::Failed) => "Fix the disk errors and restart",
         Some(DiskState::Working) | None => "Start or reconnect",
     };
     let mut groups: BTreeMap<_, Vec<_>> = BTreeMap::new();
-    nodes.iter().for_each(|node| groups.entry(get_remedy(node)).or_default().push(node));
+    nodes.iter().for_each(|node| groups.entry(get_instruction(node)).or_default().push(node));
     let describe_group =
-        |(remedy, nodes)| format!("{remedy} {}. This loses no data.", join_names(nodes));
+        |(instruction, nodes)| format!("{instruction} {}. This loses no data.", join_names(nodes));
     groups.into_iter().map(describe_group).collect()
 }
 
@@ -88,8 +88,8 @@ fn list_read_only_options(view: &View, assessment: &Assessment, awaited: &[Name]
     }
     let mut options = list_remedies(view, awaited);
     if assessment.record.head.as_ref().is_some_and(Generation::is_forced) {
-        let caveat = " A replica with writes that the promoted one lacks is quarantined.";
-        options.iter_mut().for_each(|option| option.push_str(caveat));
+        let warning = " A replica with writes that the promoted one lacks is quarantined.";
+        options.iter_mut().for_each(|option| option.push_str(warning));
     }
     options.push("Wait for a new replica, which needs a live node in another rack.".into());
     options
@@ -143,12 +143,7 @@ mod tests {
 
     #[test]
     fn unavailable_volume_names_the_awaited_nodes_and_only_replicas_with_a_history() {
-        let mut fleet = Fleet::with_one_volume(3, 1);
-        fleet.stop_node("node-0-0");
-        fleet.settle_volumes();
-        fleet.stop_node("node-1-0");
-        fleet.stop_node("node-2-0");
-        fleet.start_node("node-0-0");
+        let mut fleet = Fleet::with_only_ejected_replica();
         for (last_generation_number, option_count) in [(Some(1), 2), (None, 1)] {
             let node: Name = "node-0-0".parse().unwrap();
             let incarnation = fleet.view.find_live_process(&node).map(|it| it.incarnation);

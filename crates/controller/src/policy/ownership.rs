@@ -93,10 +93,11 @@ impl OwnershipScheduler {
                 previous.filter(|last| last.inputs == inputs && last.epoch >= record.epoch)
             {
                 let is_waiting = attempt.end_time.is_some_and(|time| now < time + attempt.backoff);
-                let is_futile = attempt.epoch == record.epoch && is_retry_futile(view, &assessment);
+                let is_ineffective =
+                    attempt.epoch == record.epoch && is_retry_ineffective(view, &assessment);
                 backoff = MAX_BACKOFF.min(attempt.backoff * 2);
                 self.attempts.insert(id, attempt);
-                if is_waiting || is_futile {
+                if is_waiting || is_ineffective {
                     continue;
                 }
             }
@@ -148,7 +149,7 @@ fn needs_owner(view: &View, assessment: &Assessment) -> bool {
 
 /// Returns whether the last owner heard from every live node, and they do not suffice for a new
 /// generation.
-fn is_retry_futile(view: &View, assessment: &Assessment) -> bool {
+fn is_retry_ineffective(view: &View, assessment: &Assessment) -> bool {
     let record = assessment.record;
     let usable_count = assessment.replica_states.len()
         - assessment.count_replicas(ReplicaState::Offline)

@@ -109,7 +109,7 @@ impl Placer {
         self.mean_replica_bytes
     }
 
-    pub fn has_room(&self, candidate: &Candidate, size_bytes: u64) -> bool {
+    pub fn has_capacity(&self, candidate: &Candidate, size_bytes: u64) -> bool {
         candidate.get_load_with(size_bytes) <= self.overcommit_ratio
     }
 
@@ -131,7 +131,7 @@ impl Placer {
             }
             let mut nodes = self.racks[rack].iter().map(|rank| &self.candidates[rank.1]);
             let found =
-                nodes.find(|node| self.has_room(node, size_bytes) && is_allowed(&node.name));
+                nodes.find(|node| self.has_capacity(node, size_bytes) && is_allowed(&node.name));
             best = best.into_iter().chain(found).min_by_key(|node| node.rank);
         }
         best

@@ -18,7 +18,7 @@ fn parse_names(names: &[&str]) -> BTreeSet<Name> {
 }
 
 /// Exactly the nodes of `replicas` answered.
-fn rebuild(
+fn rebuild_from_replicas(
     replicas: &[ReplicaDetails],
     lost_nodes: &[&str],
 ) -> Result<VolumeRecord, RebuildRefusal> {
@@ -46,7 +46,7 @@ fn forced_branch_becomes_the_unsealed_head_above_every_fence() {
     divergence.edit_details("node-1-0").fence.epoch = 40;
     let replicas: Vec<_> =
         divergence.answers.values().filter_map(|answer| answer.get_details().cloned()).collect();
-    let rebuilt = rebuild(&replicas, &[]).unwrap();
+    let rebuilt = rebuild_from_replicas(&replicas, &[]).unwrap();
     let original = divergence.fleet.get_record();
     assert_eq!(
         (&rebuilt.head, rebuilt.last_forced_epoch),
@@ -60,18 +60,18 @@ fn forced_branch_becomes_the_unsealed_head_above_every_fence() {
 fn absent_member_blocks_the_rebuild_until_it_is_declared_lost() {
     let (_, replicas) = build_replicas();
     let expected = RebuildRefusal::AbsentNodes(parse_names(&["node-2-0"]));
-    assert_eq!(rebuild(&replicas[..2], &[]), Err(expected));
-    assert_eq!(rebuild(&replicas[..2], &["node-2-0"]).unwrap().assignments.len(), 2);
+    assert_eq!(rebuild_from_replicas(&replicas[..2], &[]), Err(expected));
+    assert_eq!(rebuild_from_replicas(&replicas[..2], &["node-2-0"]).unwrap().assignments.len(), 2);
 }
 
 #[test]
 fn two_blank_members_may_have_held_later_writes() {
     let (_, mut replicas) = build_replicas();
     replicas[0].summary = ReplicaSummary::default();
-    assert!(rebuild(&replicas, &[]).is_ok());
+    assert!(rebuild_from_replicas(&replicas, &[]).is_ok());
     replicas[1].summary = ReplicaSummary::default();
     let expected = RebuildRefusal::BlankMembers(parse_names(&["node-0-0", "node-1-0"]));
-    assert_eq!(rebuild(&replicas, &[]), Err(expected));
+    assert_eq!(rebuild_from_replicas(&replicas, &[]), Err(expected));
 }
 
 #[test]
@@ -81,9 +81,9 @@ fn prepared_entry_is_the_head_only_if_all_its_members_have_it() {
     let second =
         Generation::new(Some(&first), 7, first.epoch, members, ChangeReason::MemberRemoved, 0);
     replicas[0].summary.prepared = Some(second.clone());
-    assert_eq!(rebuild(&replicas, &[]).unwrap().head, Some(first));
+    assert_eq!(rebuild_from_replicas(&replicas, &[]).unwrap().head, Some(first));
     replicas[1].summary.prepared = Some(second.clone());
-    assert_eq!(rebuild(&replicas, &[]).unwrap().head, Some(second));
+    assert_eq!(rebuild_from_replicas(&replicas, &[]).unwrap().head, Some(second));
 }
 
 #[test]
@@ -94,7 +94,7 @@ fn prepared_entry_is_not_the_head_if_its_parent_has_later_writes() {
     replicas[0].summary.prepared =
         Some(Generation::new(Some(&first), 7, first.epoch, members, reason, 0));
     (replicas[1].summary.sequence, replicas[1].summary.acked_sequence) = (9, 8);
-    let rebuilt = rebuild(&replicas, &[]).unwrap();
+    let rebuilt = rebuild_from_replicas(&replicas, &[]).unwrap();
     assert_eq!(rebuilt.get_head_floor().map(|floor| floor.position.sequence), Some(8));
     assert_eq!(rebuilt.head, Some(first));
 }
@@ -103,5 +103,5 @@ fn prepared_entry_is_not_the_head_if_its_parent_has_later_writes() {
 fn blank_replicas_do_not_become_an_empty_volume() {
     let (_, mut replicas) = build_replicas();
     replicas.iter_mut().for_each(|details| details.summary = ReplicaSummary::default());
-    assert_eq!(rebuild(&replicas, &[]), Err(RebuildRefusal::NoHistory));
+    assert_eq!(rebuild_from_replicas(&replicas, &[]), Err(RebuildRefusal::NoHistory));
 }

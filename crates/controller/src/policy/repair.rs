@@ -79,9 +79,9 @@ pub fn plan_repair(
         let in_sync = assessment.iter_replicas().filter(|(assignment, state)| {
             *state == ReplicaState::InSync && is_staying(view, assignment)
         });
-        let keepers = select_distinct_racks(view, in_sync.map(|(assignment, _)| assignment));
-        if keepers.len() >= REPLICA_COUNT {
-            remove_surplus(record, &keepers[..REPLICA_COUNT], &mut plan);
+        let retained = select_distinct_racks(view, in_sync.map(|(assignment, _)| assignment));
+        if retained.len() >= REPLICA_COUNT {
+            remove_surplus(record, &retained[..REPLICA_COUNT], &mut plan);
         } else {
             add_replicas(view, record, get_outage, placer, &mut plan);
         }
@@ -90,7 +90,7 @@ pub fn plan_repair(
 }
 
 /// Returns why the replica on the draining `node` cannot move until the cluster changes.
-pub fn find_drain_obstacle(
+pub fn find_drain_blocker(
     view: &View,
     assessment: &Assessment,
     node: &Name,
@@ -101,7 +101,7 @@ pub fn find_drain_obstacle(
     let staying =
         staying.filter(|entry| is_staying(view, entry) && !is_quarantined(record, &entry.node));
     let staying = select_distinct_racks(view, staying);
-    let obstacle = if is_quarantined(record, node) {
+    let reason = if is_quarantined(record, node) {
         "is quarantined on this node; choose a history with `mirrorvol volume resolve`"
     } else if assessment.state == VolumeState::Unavailable {
         "is unavailable; see `mirrorvol volume status`"
@@ -112,7 +112,7 @@ pub fn find_drain_obstacle(
     } else {
         return None;
     };
-    Some(format!("volume {} {obstacle}", record.name))
+    Some(format!("volume {} {reason}", record.name))
 }
 
 /// A node and its rack.
@@ -152,10 +152,10 @@ fn find_target(
     placer.find_node(record.volume.size_bytes, &racks, is_allowed).map(|node| node.name.clone())
 }
 
-fn remove_surplus(record: &VolumeRecord, keepers: &[Location], plan: &mut Reassignment) {
+fn remove_surplus(record: &VolumeRecord, retained: &[Location], plan: &mut Reassignment) {
     const REASON: &str = "three other replicas are in sync";
     for Assignment { node, .. } in &record.assignments {
-        if keepers.iter().any(|keeper| keeper.0 == node) {
+        if retained.iter().any(|location| location.0 == node) {
             continue;
         }
         if is_head_member(record, node) || is_quarantined(record, node) {

@@ -17,7 +17,7 @@ use mirrorvol_core::{
 use super::{
     assessment::{Assessment, find_report, is_marked_outdated},
     placement::Placer,
-    repair::find_drain_obstacle,
+    repair::find_drain_blocker,
     status::join_names,
 };
 use crate::view::{DiskState, NodeView, View};
@@ -44,7 +44,7 @@ pub fn list_nodes(view: &View, overcommit_ratio: f64, now: Duration) -> Vec<Node
                 && node.drain_blocked_reason.is_none()
             {
                 node.drain_blocked_reason =
-                    find_drain_obstacle(view, &assessment, &node.name, placer);
+                    find_drain_blocker(view, &assessment, &node.name, placer);
             }
         }
     }

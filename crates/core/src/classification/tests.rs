@@ -47,7 +47,7 @@ fn build_summary(lineage: &Lineage, sequence: u64, acked_sequence: u64) -> Repli
     ReplicaSummary { lineage: lineage.clone(), sequence, acked_sequence, ..Default::default() }
 }
 
-fn classify(ancestry: &Lineage, summary: &ReplicaSummary) -> Verdict {
+fn classify_summary(ancestry: &Lineage, summary: &ReplicaSummary) -> Verdict {
     classify_replica(&build_record(ancestry), Some(ancestry), &build_member(), summary)
 }
 
@@ -59,18 +59,21 @@ fn writes_past_the_fork_diverge_only_if_acknowledged_or_forced() {
     let diverged = Verdict::Diverged(Divergence::WritesPastFork { fork_sequence: 8 });
 
     let unacknowledged = build_summary(&first, 10, 8);
-    assert_eq!(classify(&ordinary, &unacknowledged), Verdict::Behind { common_sequence: Some(8) });
-    assert_eq!(classify(&ordinary, &build_summary(&first, 10, 9)), diverged);
-    assert_eq!(classify(&forced, &unacknowledged), diverged);
+    assert_eq!(
+        classify_summary(&ordinary, &unacknowledged),
+        Verdict::Behind { common_sequence: Some(8) }
+    );
+    assert_eq!(classify_summary(&ordinary, &build_summary(&first, 10, 9)), diverged);
+    assert_eq!(classify_summary(&forced, &unacknowledged), diverged);
     let before_fork = build_summary(&first, 8, 8);
-    assert_eq!(classify(&forced, &before_fork), Verdict::Behind { common_sequence: None });
+    assert_eq!(classify_summary(&forced, &before_fork), Verdict::Behind { common_sequence: None });
 }
 
 #[test]
 fn sibling_with_an_equal_number_diverges() {
     let first = create_lineage();
     let [ours, theirs] = [1, 2].map(|nonce| extend(&first, 0, ChangeReason::OwnerChanged, nonce));
-    let verdict = classify(&ours, &build_summary(&theirs, 0, 0));
+    let verdict = classify_summary(&ours, &build_summary(&theirs, 0, 0));
     assert_eq!(verdict, Verdict::Diverged(Divergence::NotAnAncestor));
 }
 
@@ -84,7 +87,7 @@ fn prepared_entry_is_activated_only_if_committed() {
         let mut summary = build_summary(&first, 5, 5);
         summary.prepared = prepared.get_last().cloned();
         settle_prepared(&build_record(&committed), Some(&committed), &mut summary);
-        assert_eq!(classify(&committed, &summary), expected);
+        assert_eq!(classify_summary(&committed, &summary), expected);
     }
 }
 
@@ -100,17 +103,20 @@ fn nothing_diverges_without_the_ancestry() {
 fn descendant_of_the_head_shows_outdated_metadata() {
     let first = create_lineage();
     let summary = build_summary(&extend(&first, 0, ChangeReason::OwnerChanged, 0), 0, 0);
-    assert_eq!(classify(&first, &summary), Verdict::MetadataOutdated);
-    assert_eq!(classify(&Lineage::default(), &summary), Verdict::MetadataOutdated);
+    assert_eq!(classify_summary(&first, &summary), Verdict::MetadataOutdated);
+    assert_eq!(classify_summary(&Lineage::default(), &summary), Verdict::MetadataOutdated);
 }
 
 #[test]
 fn resyncing_member_does_not_hold_the_head() {
     let first = create_lineage();
     let summary = ReplicaSummary { resync_epoch: Some(1), ..build_summary(&first, 3, 3) };
-    assert_eq!(classify(&first, &summary), Verdict::Behind { common_sequence: Some(3) });
+    assert_eq!(classify_summary(&first, &summary), Verdict::Behind { common_sequence: Some(3) });
     let forced = extend(&first, 3, ChangeReason::Forced, 0);
-    assert_eq!(classify(&forced, &summary), Verdict::Diverged(Divergence::ResyncBeforeForce));
+    assert_eq!(
+        classify_summary(&forced, &summary),
+        Verdict::Diverged(Divergence::ResyncBeforeForce)
+    );
 }
 
 #[test]
@@ -122,7 +128,10 @@ fn replica_older_than_the_history_is_behind_unless_a_promotion_was_forced() {
         ancestry.append_generation(Generation::new(parent, 0, 2, Vec::new(), reason, 0));
     }
     let summary = build_summary(&first, 0, 0);
-    assert_eq!(classify(&ancestry, &summary), Verdict::Behind { common_sequence: None });
+    assert_eq!(classify_summary(&ancestry, &summary), Verdict::Behind { common_sequence: None });
     let forced = extend(&ancestry, 0, ChangeReason::Forced, 0);
-    assert_eq!(classify(&forced, &summary), Verdict::Diverged(Divergence::ForcedBeyondHistory));
+    assert_eq!(
+        classify_summary(&forced, &summary),
+        Verdict::Diverged(Divergence::ForcedBeyondHistory)
+    );
 }

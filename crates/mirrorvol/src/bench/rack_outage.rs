@@ -153,8 +153,9 @@ fn run_scenario(options: &Options, is_interrupted: &AtomicBool) -> Result<Outcom
         is_resync_idle: options.idle_resync,
     };
     let started_at = Instant::now();
-    let narrate = |sentence| eprintln!("[{:5.1} s] {sentence}", started_at.elapsed().as_secs_f64());
-    narrate(format!(
+    let log_progress =
+        |message| eprintln!("[{:5.1} s] {message}", started_at.elapsed().as_secs_f64());
+    log_progress(format!(
         "Starting {} racks of {} nodes, with etcd, a controller and the gateways.",
         options.racks, options.nodes_per_rack
     ));
@@ -169,13 +170,17 @@ fn run_scenario(options: &Options, is_interrupted: &AtomicBool) -> Result<Outcom
         scenario.topology,
         &up_options,
     )?;
-    let outcome =
-        Runner { scenario: &scenario, cluster: &cluster, is_interrupted, narrate: &narrate }
-            .run_scenario();
+    let outcome = Runner {
+        scenario: &scenario,
+        cluster: &cluster,
+        is_interrupted,
+        log_progress: &log_progress,
+    }
+    .run_scenario();
     for process in cluster.get_processes() {
         fs::copy(&process.log_file, options.output_dir.join(format!("{}.log", process.name)))?;
     }
-    narrate("Removing the cluster.".into());
+    log_progress("Removing the cluster.".into());
     cluster.control_processes("kill", &["node"])?;
     cluster.wipe_nodes("node")?;
     Ok(outcome?)

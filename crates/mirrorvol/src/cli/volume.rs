@@ -147,9 +147,9 @@ pub async fn run_command(context: &Context, command: VolumeCommand) -> Result<()
             let status = api.call_route(routes::RESIZE_VOLUME, &[&name], &request).await?;
             context.print_result(&status, |status| {
                 let size = format_bytes(status.size_bytes);
-                let occasion =
+                let condition =
                     if reconnect { "at their next request" } else { "when they reconnect" };
-                format!("Resized {name} to {size}. Clients see the size {occasion}.")
+                format!("Resized {name} to {size}. Clients see the size {condition}.")
             })
         }
         VolumeCommand::List { needs_attention, node, search } => {

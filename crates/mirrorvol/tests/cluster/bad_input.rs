@@ -13,7 +13,7 @@ use crate::{
 const SIZE_BYTES: u64 = 64 * MIB;
 
 /// Runs `test` while the volume `vm` is attached, and checks that it was not disturbed.
-fn run_beside_attached_volume(test: impl FnOnce(&TestCluster)) {
+fn run_with_attached_volume(test: impl FnOnce(&TestCluster)) {
     let cluster = TestCluster::start(Topology::default());
     cluster.create_volume("vm", SIZE_BYTES);
     let disk = cluster.attach("vm");
@@ -30,7 +30,7 @@ fn run_beside_attached_volume(test: impl FnOnce(&TestCluster)) {
 
 #[test]
 fn malformed_nbd_messages_get_errors_and_change_nothing() {
-    run_beside_attached_volume(|cluster| {
+    run_with_attached_volume(|cluster| {
         let mut client = RawClient::start_negotiation(cluster);
         assert_eq!(client.call_option(OPT_GO, &[0, 0, 1, 0, b'v']).0, REP_ERR_INVALID);
         for (name, expected) in
@@ -76,7 +76,7 @@ fn malformed_nbd_messages_get_errors_and_change_nothing() {
 
 #[test]
 fn malformed_peer_messages_close_only_their_connection() {
-    run_beside_attached_volume(|cluster| {
+    run_with_attached_volume(|cluster| {
         exchange_bytes(cluster, NODES[0], None, b"GET / HTTP/1.0\r\n\r\n");
         cluster.wait_for_log(NODES[0], "connection refused");
         let config = load_tls_config(&cluster.get_credentials_dir("gateway/gateway-0"));
@@ -93,7 +93,7 @@ fn malformed_peer_messages_close_only_their_connection() {
 
 #[test]
 fn invalid_commands_name_the_cause_and_change_nothing() {
-    run_beside_attached_volume(|cluster| {
+    run_with_attached_volume(|cluster| {
         let long_name = format!("volume create {} --size 1M", "a".repeat(64));
         let cases = [
             ("volume create ../a --size 1M", "invalid name"),
@@ -132,7 +132,7 @@ fn invalid_commands_name_the_cause_and_change_nothing() {
 
 #[test]
 fn second_daemon_on_one_directory_or_socket_is_refused() {
-    run_beside_attached_volume(|cluster| {
+    run_with_attached_volume(|cluster| {
         let cases = [
             ("node", NODES[0], "--listen-address=127.0.0.1:0", "locked by another process"),
             ("gateway", "gateway-0", "--max-connections=1", "another process listens"),
@@ -173,7 +173,7 @@ fn missing_etcd_executable_is_explained() {
 
 #[test]
 fn requests_that_need_a_stopped_etcd_say_so() {
-    run_beside_attached_volume(|cluster| {
+    run_with_attached_volume(|cluster| {
         cluster.stop(&["etcd"]);
         std::thread::scope(|scope| {
             scope.spawn(|| cluster.assert_refused(&["volume", "create", "a", "--size=1M"], "etcd"));

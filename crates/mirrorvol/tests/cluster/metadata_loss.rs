@@ -42,6 +42,17 @@ fn back_up_etcd(cluster: &TestCluster, member: &str) -> String {
     backup
 }
 
+/// Returns a cluster, and a backup of etcd. `NODE_C` is stopped, and both lack the last writes.
+fn start_with_stale_replica_and_backup() -> (TestCluster, String) {
+    let cluster = TestCluster::start_with_volume(&[]);
+    cluster.write_detached(0..2 * MIB);
+    cluster.wait_for_state(VOLUME, VolumeState::Healthy);
+    cluster.stop(&[NODE_C]);
+    let backup = back_up_etcd(&cluster, "etcd-0");
+    cluster.write_detached(get_region(1));
+    (cluster, backup)
+}
+
 /// Waits until the operator is told to rebuild, and asserts that the volume is not served.
 fn wait_for_detection(cluster: &TestCluster, node_count: usize) {
     wait_for_nodes(cluster, node_count);
@@ -103,12 +114,7 @@ fn old_backup_is_detected_after_a_restart_of_every_process() {
 
 #[test]
 fn reported_restore_blocks_a_stale_replica_that_no_process_would_notice() {
-    let cluster = TestCluster::start_with_volume(&[]);
-    cluster.write_detached(0..2 * MIB);
-    cluster.wait_for_state(VOLUME, VolumeState::Healthy);
-    cluster.stop(&[NODE_C]);
-    let backup = back_up_etcd(&cluster, "etcd-0");
-    cluster.write_detached(get_region(1));
+    let (cluster, backup) = start_with_stale_replica_and_backup();
     cluster.kill(&["gateway", "controller", NODE_A, NODE_B]);
     replace_etcd(&cluster, Some(&backup));
     cluster.start_processes(&["controller", NODE_C]);
@@ -126,12 +132,7 @@ fn reported_restore_blocks_a_stale_replica_that_no_process_would_notice() {
 
 #[test]
 fn stale_replica_that_matches_an_old_backup_is_not_served() {
-    let cluster = TestCluster::start_with_volume(&[]);
-    cluster.write_detached(0..2 * MIB);
-    cluster.wait_for_state(VOLUME, VolumeState::Healthy);
-    cluster.stop(&[NODE_C]);
-    let backup = back_up_etcd(&cluster, "etcd-0");
-    cluster.write_detached(get_region(1));
+    let (cluster, backup) = start_with_stale_replica_and_backup();
     cluster.kill(&[NODE_A, NODE_B]);
     replace_etcd(&cluster, Some(&backup));
     cluster.start_processes(&[NODE_C]);

@@ -21,6 +21,26 @@ fn assert_no_stale_read(cluster: &TestCluster, node: &str) {
     }
 }
 
+/// Copies the data directories of `nodes` between two writes of one generation. The volume is
+/// detached if `is_sealed`, and otherwise stays attached through the returned disk.
+fn start_with_backups_inside_head<const COUNT: usize>(
+    nodes: [&str; COUNT],
+    is_sealed: bool,
+) -> (TestCluster, Option<Disk>, [String; COUNT]) {
+    let mut cluster = TestCluster::start_with_volume(&[]);
+    cluster.has_damaged_files = true;
+    let disk = cluster.attach(VOLUME);
+    disk.write(0..4 * MIB);
+    cluster.wait_for_state(VOLUME, VolumeState::Healthy);
+    let backups = nodes.map(|node| cluster.back_up_data_dir(node));
+    disk.write(2 * MIB..6 * MIB);
+    if !is_sealed {
+        return (cluster, Some(disk), backups);
+    }
+    cluster.detach(VOLUME, disk);
+    (cluster, None, backups)
+}
+
 #[test]
 fn old_copy_of_a_stopped_node_is_resynced() {
     let cluster = TestCluster::start_with_volume(&[]);
@@ -42,16 +62,7 @@ fn old_copy_of_a_stopped_node_is_resynced() {
 #[test]
 fn old_copy_from_inside_the_head_generation_is_not_trusted() {
     for is_sealed in [false, true] {
-        let mut cluster = TestCluster::start_with_volume(&[]);
-        cluster.has_damaged_files = true;
-        let disk = cluster.attach(VOLUME);
-        disk.write(0..4 * MIB);
-        cluster.wait_for_state(VOLUME, VolumeState::Healthy);
-        let backup = cluster.back_up_data_dir(NODE_C);
-        disk.write(2 * MIB..6 * MIB);
-        if is_sealed {
-            cluster.detach(VOLUME, disk);
-        }
+        let (cluster, _disk, [backup]) = start_with_backups_inside_head([NODE_C], is_sealed);
         cluster.crash_cluster();
         cluster.restore_data_dir(NODE_C, &backup);
         cluster.start_processes(&[NODE_C]);
@@ -221,20 +232,12 @@ fn node_at_the_address_of_another_is_not_taken_for_it() {
 #[test]
 fn two_old_copies_do_not_outvote_the_seal_or_a_live_owner() {
     for is_sealed in [false, true] {
-        let mut cluster = TestCluster::start_with_volume(&[]);
-        cluster.has_damaged_files = true;
-        let disk = cluster.attach(VOLUME);
-        disk.write(0..4 * MIB);
-        cluster.wait_for_state(VOLUME, VolumeState::Healthy);
-        let backups = [NODE_A, NODE_B].map(|node| (node, cluster.back_up_data_dir(node)));
-        disk.write(2 * MIB..6 * MIB);
-        if is_sealed {
-            cluster.detach(VOLUME, disk);
-        }
+        let nodes = [NODE_A, NODE_B];
+        let (cluster, _disk, backups) = start_with_backups_inside_head(nodes, is_sealed);
         cluster.pause(&["gateway"]);
         cluster.kill(&["node"]);
         cluster.resume(&["gateway"]);
-        for (node, backup) in &backups {
+        for (node, backup) in nodes.into_iter().zip(&backups) {
             cluster.restore_data_dir(node, backup);
         }
         cluster.start_processes(&[NODE_A, NODE_B]);
