@@ -40,8 +40,6 @@ pub struct NodeRecord {
     pub is_in_maintenance: bool,
     /// An operator declared the node lost.
     pub is_removed: bool,
-    /// The Unix time at which a controller first found the node offline or its disk failed.
-    pub offline_since_ms: Option<u64>,
 }
 
 impl NodeRecord {
@@ -51,7 +49,6 @@ impl NodeRecord {
             is_draining: false,
             is_in_maintenance: false,
             is_removed: false,
-            offline_since_ms: None,
         }
     }
 }
