@@ -50,3 +50,9 @@ unpaced. At 90 nodes that took the stall from 11.0 s to 8.1 s (one run each).
 
 The first comparison of images used `cksum`, and reported no two equal: an image ends with its own stamp page. It also
 spent 25 s per node on holes. `bench checksum-images` skips both.
+
+At 270 nodes, nine in ten resyncs ended within about 30 s and the hottest volumes' took over 65 s, at the pacer's minimum rate and with an
+unchanged p99: the machines' own noise looked like harm. After the pacer's fix for noisy baselines, 900 nodes took 27 s. The sizes differ, so
+that is not a controlled comparison.
+
+At 900 nodes etcd kept one leader, and 60 leases expired, the number of nodes in the two racks that were cut off.
