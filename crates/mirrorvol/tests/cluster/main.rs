@@ -10,6 +10,7 @@ mod divergence;
 mod etcd_usage;
 mod field_scenarios;
 mod fleet;
+mod formats;
 pub mod harness;
 mod inspection;
 mod interface;
