@@ -44,12 +44,7 @@ pub struct NodeRecord {
 
 impl NodeRecord {
     pub fn new(last_registration: NodeRegistration) -> Self {
-        Self {
-            last_registration,
-            is_draining: false,
-            is_in_maintenance: false,
-            is_removed: false,
-        }
+        Self { last_registration, is_draining: false, is_in_maintenance: false, is_removed: false }
     }
 }
 
