@@ -47,16 +47,18 @@ pub fn encode_region(index: usize, region: Checksums) -> RegionChecksums {
     RegionChecksums { index, presence: presence.into(), checksums }
 }
 
-/// Returns the offsets at which the regions may differ, or `None` if `source` is malformed.
-pub fn find_differences(source: &RegionChecksums, target: &Checksums) -> Option<Vec<u64>> {
+/// Returns the offsets at which the regions may differ, each with whether both sides could read
+/// the checksum, or `None` if `source` is malformed.
+pub fn find_differences(source: &RegionChecksums, target: &Checksums) -> Option<Vec<(u64, bool)>> {
     let mut stored = source.checksums.iter();
     let mut offsets = Vec::new();
     for (offset, checksum) in target.iter().enumerate() {
         let is_stored =
             source.presence.is_empty() || source.presence.get(offset / 8)? >> (offset % 8) & 1 == 1;
         let source_checksum = if is_stored { stored.next()? } else { Checksum::ZERO };
-        if checksum != source_checksum || checksum == Checksum::LOST {
-            offsets.push(offset as u64);
+        let is_readable = checksum != Checksum::LOST && source_checksum != Checksum::LOST;
+        if checksum != source_checksum || !is_readable {
+            offsets.push((offset as u64, is_readable));
         }
     }
     stored.next().is_none().then_some(offsets)
@@ -76,7 +78,7 @@ mod tests {
         let source = encode_region(0, build_region(&[0, 7, 0, 0, 0, 0, 0, 0, 9]));
         assert_eq!(source.checksums, build_region(&[7, 9]));
         let target = build_region(&[5, 7, 0, 0, 0, 0, 0, 0, 0]);
-        assert_eq!(find_differences(&source, &target), Some(vec![0, 8]));
+        assert_eq!(find_differences(&source, &target), Some(vec![(0, true), (8, true)]));
     }
 
     #[test]
@@ -84,7 +86,10 @@ mod tests {
         let region = build_region(&[7, Checksum::LOST.0]);
         let hasher = BlockHasher::new(ChecksumKey(1));
         assert_ne!(compute_target_digest(&hasher, &region), compute_digest(&hasher, &region));
-        assert_eq!(find_differences(&encode_region(0, region.clone()), &region), Some(vec![1]));
+        assert_eq!(
+            find_differences(&encode_region(0, region.clone()), &region),
+            Some(vec![(1, false)])
+        );
     }
 
     #[test]

@@ -181,7 +181,7 @@ impl Resync {
         self.operations.values().filter(|entry| matches!(entry, Operation::Comparison(..))).count()
     }
 
-    /// Queues the blocks that differ. Returns how many are in regions that the bitmaps call clean.
+    /// Queues the blocks that may differ. Returns how many do in regions that the bitmaps call clean.
     fn queue_differences(
         &mut self,
         comparison: &Comparison,
@@ -194,11 +194,11 @@ impl Resync {
         for source in source_regions {
             let (first_block, target) = regions.get(source.index)?;
             let is_clean = !self.scope.as_ref()?.is_dirty(first_block / REGION_BLOCKS);
-            for offset in find_differences(source, target)? {
+            for (offset, is_readable) in find_differences(source, target)? {
                 let block = first_block + offset;
                 if !comparison.written.iter().any(|extent| extent.to_range().contains(&block)) {
                     self.unrequested_blocks.insert(block);
-                    audit_mismatch_count += u64::from(is_clean);
+                    audit_mismatch_count += u64::from(is_clean && is_readable);
                 }
             }
         }

@@ -236,3 +236,23 @@ fn resync_by_a_later_owner_drops_an_abandoned_entry() {
     script.wait_until("the resync", |script| script.get_summary(C).resync_epoch.is_some());
     assert_eq!(script.get_summary(C).prepared, None);
 }
+
+#[test]
+fn unreadable_checksums_are_not_counted_as_audit_mismatches() {
+    for faulty_nodes in [&[A, B][..], &[C]] {
+        let mut script = Script::start(1);
+        script.cut_power(&[C]);
+        script.write_block(BLOCKS[0]);
+        script.run_for(SECOND);
+        script.start_nodes(&[C]);
+        for percent in [100, 0] {
+            for node in faulty_nodes {
+                script.inject_fault(Fault::SetReadErrorPercent(*node, percent));
+            }
+            script.run_for(SECOND / 2);
+        }
+        script.wait_until_in_sync(&[A, B, C]);
+        let mismatch_count = script.get_statistics(C).bitmap_audit_mismatch_count;
+        assert_eq!(mismatch_count, 0, "faulty_nodes={faulty_nodes:?}");
+    }
+}
