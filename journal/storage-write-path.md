@@ -96,3 +96,12 @@ Random first writes to sparse 200 GiB volumes failed with ENOSPC while 64 GB wer
 would remove much of that. Full tables larger than the page cache, which add a read per block, were not measured.
 
 Deleting images that random writes have fragmented took about 30 s on this `discard` mount, and commits took 10 ms meanwhile. Removal is one `unlink` and is not paced.
+
+## Sustained runs
+
+I tuned with runs of a few seconds, which reached 24,500 uniform writes/s. Runs of 25 s and 120 s gave 11,000, with the Baseline about the same: the device then completes
+24,000 to 50,000 requests/s at 1.6 to 3.6 ms each. It probably absorbs bursts in its host's cache. So the figures above compare variants, and overstate what this disk sustains.
+
+**Open question.** In the final comparison, sequential writes to prefilled volumes gave 146, 138 and 245 MiB/s, against the Baseline's 256, 313 and 302. Nearly the same code gave 305 and 384
+on another machine, and 357 to 411 on new volumes on the same one. It always ran right after the Baseline's random writes, so the order is the likely cause. A run in the reverse order would
+decide that, and was not made.
