@@ -56,3 +56,5 @@ With syncs removed, the volumes became unavailable instead of returning old data
 | After `node remove`, a node that started on an empty disk stayed removed, although the manual said that it joins. Two removals left volumes with two replicas for good | Fixed: a new disk id clears the mark |
 | A read error failed the whole disk, although the manual said that it only marks blocks as corrupt | It was a checkpoint's read of a checksum table. The behaviour is safe, and the manual was corrected. The runner restarts a node after any I/O error |
 | A volume showed as `healthy` with two replicas in one rack, after an urgent replacement | Safe, and repaired once a third rack has a node. The runner's convergence check now requires three racks |
+| Seed 1002 of the final check raised the audit counter by 2,560, ten whole regions, without file damage | The source of a resync had read errors, and unreadable checksums counted as differences. Fixed. The simulator had excused it, because it treats read errors as file damage. About 3,000 earlier faults had not put a read error inside an audit |
+| No request had ever failed with EIO, because few faults outlast 30 s | One gateway's `io_timeout` is now 1 s |
