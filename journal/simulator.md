@@ -52,6 +52,7 @@ All are fixed, and each has a regression test.
 | 17 | A rebuild with only blank replicas in reach succeeded | An empty volume replaced the lost one | Seeds |
 | 18 | A rebuild accepted no blank member as evidence against a prepared entry | The head was a generation that was never committed | Seeds |
 | 19 | Rewriting an equal frame made a corrupt checkpoint valid again | After a crash, an intact replica was marked as damaged | 1 seed in 150,000 |
+| 20 | A full member that lacked an inherited write served reads of other blocks | P3 was broken, with right data | 1 seed in 1,000,000 |
 
 The fix for 4 looked only at open sessions, which left 6. The fix for 5 made 8 reachable.
 
@@ -116,71 +117,20 @@ with the kernel's behaviour.
   fault of the node. The scheduler gave each waiting message an equal chance, so a connection with
   one message lost against one with 700. A real node reads its connections in turn.
 
-## 1,000,000 seeds
+## Large runs
 
-Seeds 200,000 to 1,199,999 at `ce3d1b1`: 9 min 57 s on 11 cores, 6.6 ms of CPU per seed. The run
-was not repeated after the fix of bug 7.
+`docs/testing.md` has the counts of rare states for the last one.
 
-| State | Count |
-| --- | --- |
-| commit: after its timeout or its owner's end | 43,678 |
-| commit: created | 1,183,236 |
-| commit: forced | 231,291 |
-| commit: member added | 2,879,373 |
-| commit: member removed | 1,623,179 |
-| commit: member restarted | 608,648 |
-| commit: owner changed | 1,958,866 |
-| controller: surplus replica unassigned | 248,860 |
-| corruption: found | 5,257,668 |
-| corruption: repaired | 3,012,150 |
-| ejection: disk failed | 186,455 |
-| ejection: disk full | 113,828 |
-| ejection: lag | 986,800 |
-| ejection: link failed | 1,846,846 |
-| ejection: other | 105,436 |
-| metadata: linearizable read | 3,502,888 |
-| metadata: swap conflict | 2,383,303 |
-| node: backpressure ended | 7,066,439 |
-| node: raw images checked | 278,370 |
-| node: recovery interrupted | 474,766 |
-| node: refused to start | 2,571 |
-| open: damaged replica | 231,006 |
-| open: interrupted resync | 505,409 |
-| open: prepared generation | 2,902,867 |
-| operator: promotion needed to converge | 2,498 |
-| outcome: all replicas lost | 1,640 |
-| outcome: converged | 998,322 |
-| outcome: documented limit | 34 |
-| outcome: failed | 4 |
-| owner: contended | 1,072,716 |
-| owner: crashed | 1,335,006 |
-| owner: fenced | 1,370,912 |
-| owner: promotion refused | 70,698 |
-| owner: released | 1,647,081 |
-| request: block status served | 2,811,036 |
-| request: no valid copy | 16,917 |
-| request: read served | 30,497,323 |
-| request: resent | 11,251,505 |
-| request: timeout | 3,363,916 |
-| request: write acknowledged | 40,687,306 |
-| resolve: history discarded | 59,501 |
-| resync: all regions | 1,367,044 |
-| resync: by bitmap, audited | 1,697,279 |
-| resync: by bitmap, not audited | 833,236 |
-| resync: failed | 213,637 |
-| resync: finished | 3,419,540 |
-| resync: pull | 2,385,070 |
-| resync: started | 3,936,444 |
-| resync: with lost blocks | 31,670 |
-| scrub: finished | 680,140 |
-| session: fenced by a replica | 5,360,126 |
-| takeover: unacknowledged writes loaded | 1,023,591 |
-| verdict: already quarantined | 252,338 |
-| verdict: behind | 3,967,330 |
-| verdict: blank | 5,018,477 |
-| verdict: diverged, not an ancestor | 50,970 |
-| verdict: diverged, resync before a promotion | 18,700 |
-| verdict: diverged, writes past the fork | 7,116 |
-| verdict: holds the head | 9,416,258 |
-| verdict: pending | 1,056 |
-| write: window full | 2,932 |
+| Commit | Seeds | Failed | Cause |
+| --- | --- | --- | --- |
+| `ce3d1b1` | 1,000,000 | 4 | Bugs 7 and 10, one wrong check, and the unfair scheduler |
+| `d60f638` | 60,000 | 2 | Bug 14 |
+| `bdbc669` | 100,000 | 2 | The limit of a rebuild, which the checks did not know yet |
+| `00805de` | 100,000 | 7 | That limit four times, bug 16, and twice a scrub that read a block from the overlay |
+| `1f2057c` | 150,000 | 0 | |
+| `8de5873` | 150,000 | 1 | Bug 19 |
+| `228f4c3` | 600,000 | 0 | |
+| `43559ee` | 1,000,000 | 1 | Bug 20 |
+
+Each widening of the faults found more than further seeds did: the rebuild gave 17 and 18 within
+12,000 seeds, and 19 appeared only with slower checkpoints and a stricter check of damage marks.

@@ -196,7 +196,9 @@ impl Coordinator {
         let eligible = rotation.filter_map(|index| {
             let session = &self.sessions[index];
             let open = self.get_reader(session)?;
-            let is_eligible = open.sent_sequence >= barrier
+            // A full replica is sent no writes, so it may lack inherited ones.
+            let is_eligible = open.sent_sequence
+                >= barrier.max(self.window.get_inherited_sequence())
                 && !read.attempts.contains(&session.id)
                 && !read.excluded_nodes.contains(&session.node);
             is_eligible.then_some((index, open.slow_until > self.now))

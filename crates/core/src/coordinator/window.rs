@@ -32,6 +32,8 @@ struct Entry {
 #[derive(Clone, Default, Hash)]
 pub struct Window {
     acked_sequence: u64,
+    /// The last write that was loaded from a member. An earlier owner may have acknowledged it.
+    inherited_sequence: u64,
     entries: VecDeque<Entry>,
     data_bytes: usize,
     mean_latency: Duration,
@@ -55,6 +57,10 @@ impl Window {
 
     pub fn get_issued_sequence(&self) -> u64 {
         self.acked_sequence + self.entries.len() as u64
+    }
+
+    pub fn get_inherited_sequence(&self) -> u64 {
+        self.inherited_sequence
     }
 
     pub fn get_mean_latency(&self) -> Duration {
@@ -120,6 +126,9 @@ impl Coordinator {
         let (latency, time) = std::mem::take(&mut window.unreported_latency);
         let is_recent = self.now <= time + LATENCY_SAMPLE_VALIDITY;
         window.reported_latency = if is_recent { latency } else { Duration::ZERO };
+        if origin.is_none() {
+            window.inherited_sequence = write.sequence;
+        }
         window.data_bytes += write.get_data_bytes();
         window.entries.push_back(Entry { write, origin, issue_time: self.now });
         for session in &mut self.sessions {

@@ -256,3 +256,21 @@ fn unreadable_checksums_are_not_counted_as_audit_mismatches() {
         assert_eq!(mismatch_count, 0, "faulty_nodes={faulty_nodes:?}");
     }
 }
+
+/// B is inside the new owner's window, but takes no replayed writes.
+#[test]
+fn full_member_that_lacks_an_acknowledged_write_serves_no_read() {
+    let mut script = Script::start(1);
+    let stamp = script.write_block(BLOCKS[0]);
+    script.inject_fault(Fault::BackUpDisk(B));
+    script.write_block(BLOCKS[1]);
+    script.crash_writer();
+    script.cut_power(&[C]);
+    script.restart_from_backup(B);
+    script.inject_fault(Fault::SetDiskFull(B, true));
+    script.run_for(SECOND);
+    script.attach_writer();
+    for _ in 0..3 {
+        assert_eq!(script.read_block(BLOCKS[0]), Some(stamp));
+    }
+}
