@@ -131,6 +131,7 @@ with the kernel's behaviour.
 | `8de5873` | 150,000 | 1 | Bug 19 |
 | `228f4c3` | 600,000 | 0 | |
 | `43559ee` | 1,000,000 | 1 | Bug 20 |
+| `e9662bd` | 60,000 | 0 | |
 
 Each widening of the faults found more than further seeds did: the rebuild gave 17 and 18 within
 12,000 seeds, and 19 appeared only with slower checkpoints and a stricter check of damage marks.
