@@ -51,3 +51,10 @@ A resync writes each block twice, to the log and to the image. An idle rebuild c
 halve the disk time per block under load, but it needs an intent record and its own crash tests.
 
 Volumes that missed the fewest writes go first. The busiest wait longest and miss more meanwhile, so a rack copies 1.3 to 1.7 times what changed during its outage.
+
+## Open
+
+The final runs, on a noisier host, had healthy p99s of 10 to 20 ms and resync p99s of 11, 17 and 57 ms. An earlier run without checkpoints had 3.8 and 7.0 ms.
+In the worst run the seconds after the resync had a p99 of 6.4 ms, so the resync itself caused most of the latency. The likely cause is the rule that raises the threshold and the minimum rate when
+the baseline misses the target: a few slow seconds of the disk are enough to trigger it. That rule is what made the 900-machine run finish in 27 s, so it needs a longer memory, not removal.
+The 2 s in which ten nodes read their whole logs also have a p98 of 8 to 30 ms, and are a sixth of the phase.
