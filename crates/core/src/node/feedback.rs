@@ -39,6 +39,9 @@ const BASELINE_GAIN: f64 = 0.1;
 /// outlast an overload.
 const MAX_PEAK_MULTIPLE: f64 = 1.5;
 const PEAK_INTERVAL_COUNT: u32 = 40;
+/// A rise of the baseline counts once it has lasted for this many of those windows. Nodes that recover
+/// on a shared device delay commits just before their resyncs begin.
+const HISTORY_LENGTH: usize = 6;
 /// A baseline from fewer intervals than this yields to a peer's.
 const MIN_BASELINE_INTERVAL_COUNT: u32 = 100;
 /// Background work affects latency for this long after its end, through checkpoints.
@@ -69,6 +72,8 @@ pub struct Feedback {
     target_seconds: f64,
     /// Estimates the tail latency without background I/O.
     baseline_seconds: f64,
+    /// `baseline_seconds` at the end of each recent window, oldest first.
+    baseline_history: [f64; HISTORY_LENGTH],
     baseline_interval_count: u32,
     /// The longest latency in the present window of `PEAK_INTERVAL_COUNT` intervals.
     peak_seconds: f64,
@@ -84,9 +89,11 @@ pub struct Feedback {
 impl Feedback {
     pub fn new(latency_target: Duration) -> Self {
         let target_seconds = latency_target.as_secs_f64();
+        let baseline_seconds = target_seconds * MAX_THRESHOLD_SHARE / BASELINE_MULTIPLE;
         Self {
             target_seconds,
-            baseline_seconds: target_seconds * MAX_THRESHOLD_SHARE / BASELINE_MULTIPLE,
+            baseline_seconds,
+            baseline_history: [baseline_seconds; HISTORY_LENGTH],
             baseline_interval_count: 0,
             peak_seconds: 0.0,
             peak_interval_count: 0,
@@ -110,17 +117,23 @@ impl Feedback {
     /// Returns zero if too few requests were measured.
     pub fn get_baseline(&self) -> Duration {
         let is_known = self.baseline_interval_count >= MIN_BASELINE_INTERVAL_COUNT;
-        Duration::from_secs_f64(if is_known { self.baseline_seconds } else { 0.0 })
+        Duration::from_secs_f64(if is_known { self.get_sustained_seconds() } else { 0.0 })
     }
 
     pub fn adopt_baseline(&mut self, baseline: Duration) {
         if self.get_baseline().is_zero() && !baseline.is_zero() {
             self.baseline_seconds = baseline.as_secs_f64();
+            self.baseline_history.fill(self.baseline_seconds);
         }
     }
 
+    fn get_sustained_seconds(&self) -> f64 {
+        self.baseline_history.into_iter().fold(self.baseline_seconds, f64::min)
+    }
+
     fn get_threshold_seconds(&self) -> f64 {
-        let Self { baseline_seconds, target_seconds, .. } = *self;
+        let (baseline_seconds, target_seconds) =
+            (self.get_sustained_seconds(), self.target_seconds);
         (baseline_seconds * BASELINE_MULTIPLE)
             .clamp(target_seconds * MIN_THRESHOLD_SHARE, target_seconds * MAX_THRESHOLD_SHARE)
             .max(baseline_seconds * MIN_BASELINE_MULTIPLE)
@@ -147,6 +160,8 @@ impl Feedback {
         if self.peak_interval_count == PEAK_INTERVAL_COUNT {
             self.set_baseline(self.baseline_seconds.min(self.peak_seconds * MAX_PEAK_MULTIPLE));
             (self.peak_seconds, self.peak_interval_count) = (0.0, 0);
+            self.baseline_history.rotate_left(1);
+            self.baseline_history[HISTORY_LENGTH - 1] = self.baseline_seconds;
         }
     }
 
@@ -196,7 +211,7 @@ impl Feedback {
         let factor = if self.is_ramping_up { INITIAL_INCREASE } else { factor };
         if factor < 1.0 || interval.was_limiting {
             let max_rate = (self.background_rate * MAX_HEADROOM).max(INITIAL_RATE);
-            let is_overloaded = self.baseline_seconds > self.target_seconds;
+            let is_overloaded = self.get_sustained_seconds() > self.target_seconds;
             let min_rate = (self.foreground_rate * MIN_SHARE).max(if is_overloaded {
                 OVERLOAD_MIN_RATE
             } else {
@@ -286,6 +301,14 @@ mod tests {
         let mut model = Model::new(200.0);
         model.run_load(6, 2.0, None);
         let (p99_ms, _) = model.run_load(30, 2.0, Some(400.0 * MIB));
+        assert!(p99_ms < 10.0, "p99 {p99_ms}");
+    }
+
+    #[test]
+    fn slow_seconds_just_before_a_resync_do_not_raise_its_p99() {
+        let mut model = Model::new(3.0);
+        model.run_load(3, 30.0, None);
+        let (p99_ms, _) = model.run_load(30, 3.0, Some(400.0 * MIB));
         assert!(p99_ms < 10.0, "p99 {p99_ms}");
     }
 
