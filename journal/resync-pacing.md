@@ -58,3 +58,7 @@ The final runs, on a noisier host, had healthy p99s of 10 to 20 ms and resync p9
 In the worst run the seconds after the resync had a p99 of 6.4 ms, so the resync itself caused most of the latency. The likely cause is the rule that raises the threshold and the minimum rate when
 the baseline misses the target: a few slow seconds of the disk are enough to trigger it. That rule is what made the 900-machine run finish in 27 s, so it needs a longer memory, not removal.
 The 2 s in which ten nodes read their whole logs also have a p98 of 8 to 30 ms, and are a sixth of the phase.
+
+A fourth run had a healthy p99 of 6.3 ms and 126 ms during the resync. Those 2 s of log reads come before any background work, so the sources learn from them, at 7% per 50 ms.
+`ac1b86d` uses the lowest baseline of the last 12 s. One run then gave 19.7 ms (healthy 9.3 ms), but copied only about 20 MiB/s, near the minimum rate, and was unfinished after 50 s.
+The separate machines were not rerun with it.
