@@ -67,6 +67,15 @@ fn wait_for_detection(cluster: &TestCluster, node_count: usize) {
     assert_eq!(cluster.read_metric("controller-0", "mirrorvol_metadata_outdated"), 1);
 }
 
+#[track_caller]
+fn assert_refusal_until_current_replicas_return(cluster: &TestCluster) {
+    assert!(cluster.try_attach("gateway-0", VOLUME).is_err());
+    cluster.start_processes(&[NODE_A, NODE_B]);
+    wait_for_nodes(cluster, 3);
+    cluster.run(&REBUILD);
+    cluster.assert_recovery();
+}
+
 #[test]
 fn lost_etcd_is_rebuilt_from_the_replicas() {
     let cluster = TestCluster::start_with_volume(&[]);
@@ -123,11 +132,7 @@ fn reported_restore_blocks_a_stale_replica_that_no_process_would_notice() {
     });
     cluster.assert_refused(&[&REBUILD[..], &["--restored"]].concat(), "refused 1 volume");
     cluster.start_processes(&["gateway"]);
-    assert!(cluster.try_attach("gateway-0", VOLUME).is_err());
-    cluster.start_processes(&[NODE_A, NODE_B]);
-    wait_for_nodes(&cluster, 3);
-    cluster.run(&REBUILD);
-    cluster.assert_recovery();
+    assert_refusal_until_current_replicas_return(&cluster);
 }
 
 #[test]
@@ -138,11 +143,7 @@ fn stale_replica_that_matches_an_old_backup_is_not_served() {
     cluster.start_processes(&[NODE_C]);
     wait_for_detection(&cluster, 1);
     cluster.assert_refused(&REBUILD, "refused 1 volume");
-    assert!(cluster.try_attach("gateway-0", VOLUME).is_err());
-    cluster.start_processes(&[NODE_A, NODE_B]);
-    wait_for_nodes(&cluster, 3);
-    cluster.run(&REBUILD);
-    cluster.assert_recovery();
+    assert_refusal_until_current_replicas_return(&cluster);
 }
 
 #[test]
