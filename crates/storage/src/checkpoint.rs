@@ -262,7 +262,7 @@ impl Checkpoint {
                 );
             }
         }
-        if iterate_costs(file, overlay, 0, self.seek_cost_bytes).next().is_some() {
+        if !overlay.blocks.is_empty() {
             let task = Task::WriteBlocks { file, overlay: overlay.clone(), next_block: 0 };
             self.add_task(Stage::WriteBlocks, task);
         }
@@ -307,22 +307,16 @@ fn iterate_costs(
 ) -> impl Iterator<Item = (u64, &OverlayBlock, u64)> {
     let get_page = move |block| locate_blocks(file, block..block).start / PAGE_BYTES as u64;
     let previous_block = overlay.blocks.range(..first_block).next_back();
-    let previous_block =
-        previous_block.filter(|(_, content)| file.is_buffered() || !content.is_in_place);
     let mut previous_page = previous_block.map(|(&block, _)| get_page(block));
-    let is_table = matches!(file, FileId::Table(_));
-    let blocks = overlay.blocks.range(first_block..);
-    blocks.filter(move |(_, content)| is_table || !content.is_in_place).map(
-        move |(&block, content)| {
-            let page = get_page(block);
-            let cost_bytes = match previous_page.replace(page).map(|previous| page - previous) {
-                Some(0) => 0,
-                Some(1) => PAGE_BYTES as u64,
-                _ => seek_cost_bytes,
-            };
-            (block, content, cost_bytes)
-        },
-    )
+    overlay.blocks.range(first_block..).map(move |(&block, content)| {
+        let page = get_page(block);
+        let cost_bytes = match previous_page.replace(page).map(|previous| page - previous) {
+            Some(0) => 0,
+            Some(1) => PAGE_BYTES as u64,
+            _ => seek_cost_bytes,
+        };
+        (block, content, cost_bytes)
+    })
 }
 
 /// Returns a write of the data or checksums from `first_block` on, and the first block that did

@@ -1,6 +1,6 @@
 //! Sizes and intervals of the storage engine.
 
-use std::{sync::LazyLock, time::Duration};
+use std::time::Duration;
 
 use crate::buffer::PAGE_BYTES;
 
@@ -8,14 +8,6 @@ use crate::buffer::PAGE_BYTES;
 pub const MIN_LOG_BYTES: u64 = 4 << 20;
 /// The smallest overlay that holds several writes of the largest size.
 pub const MIN_OVERLAY_BYTES: u64 = 1 << 20;
-
-/// Returns whether the comma-separated variable `BYPASS_CONTROLS` has `name`. Only simulations
-/// use it, to separate the causes of the experiment's failures.
-pub fn has_control(name: &str) -> bool {
-    static CONTROLS: LazyLock<String> =
-        LazyLock::new(|| std::env::var("BYPASS_CONTROLS").unwrap_or_default());
-    CONTROLS.split(',').any(|control| control == name)
-}
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct StorageConfig {
@@ -28,10 +20,6 @@ pub struct StorageConfig {
     pub max_append_bytes: u64,
     /// A log batch is closed once it has this size.
     pub batch_bytes: u64,
-    /// A write of at least this size bypasses the log where it can. See `engine/bypass.rs`.
-    pub min_bypass_bytes: u64,
-    /// Only one intent at a time writes its blocks, so they complete in log order.
-    pub is_bypass_serial: bool,
     /// The most log batches that are written concurrently.
     pub commit_depth: usize,
     /// The most checkpoint I/O in flight. It bounds the delay that a checkpoint adds to a commit.
@@ -59,8 +47,6 @@ impl Default for StorageConfig {
             overlay_bytes: 192 << 20,
             max_append_bytes: 3584 << 10,
             batch_bytes: 1 << 20,
-            min_bypass_bytes: 128 << 10,
-            is_bypass_serial: false,
             commit_depth: 2,
             apply_window_bytes: 2 << 20,
             min_apply_bytes_per_second: 8 << 20,
@@ -78,8 +64,6 @@ impl StorageConfig {
             overlay_bytes: 64 << 10,
             max_append_bytes: 384 << 10,
             batch_bytes: 16 << 10,
-            min_bypass_bytes: if has_control("off") { u64::MAX } else { 4 << 10 },
-            is_bypass_serial: has_control("serial"),
             apply_window_bytes: 256 << 10,
             min_apply_bytes_per_second: 64 << 20,
             idle_timeout: Duration::from_millis(500),

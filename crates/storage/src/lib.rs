@@ -21,7 +21,7 @@ mod replicas;
 pub mod simulated;
 
 pub use backend::{Backend, DirectoryError, FileDisk, get_image_path};
-pub use config::{ConfigError, MIN_LOG_BYTES, MIN_OVERLAY_BYTES, StorageConfig, has_control};
+pub use config::{ConfigError, MIN_LOG_BYTES, MIN_OVERLAY_BYTES, StorageConfig};
 pub use disk::{Completion, Disk, DiskError, FileId, Operation, OperationId, Segment};
 pub use engine::{Engine, ShutdownError, StorageStatistics};
 pub use format::NodeIdentity;

@@ -3,10 +3,7 @@
 //! Invariants: `tail_position <= durable_position <= head.position`, and no write overlaps the
 //! log after `tail_position`. A batch that does not fit waits in memory for a checkpoint.
 
-use std::{
-    collections::{BTreeSet, VecDeque},
-    time::Duration,
-};
+use std::{collections::VecDeque, time::Duration};
 
 use bytes::Bytes;
 use mirrorvol_core::{block::BlockHasher, replica::ReplicaRecord, store::LogIndex};
@@ -50,12 +47,6 @@ pub struct LogWriter {
     submitted_count: usize,
     /// The end of the last closed batch.
     head: LogCursor,
-    /// The end position and last index of written batches that wait for `pending_intents`.
-    written_batches: VecDeque<(u64, LogIndex)>,
-    /// The intents whose blocks are not yet durable in their images.
-    pending_intents: BTreeSet<LogIndex>,
-    written_position: u64,
-    written_index: LogIndex,
     durable_position: u64,
     /// The position of the newest durable checkpoint.
     tail_position: u64,
@@ -80,10 +71,6 @@ impl LogWriter {
             closed_batches: VecDeque::new(),
             submitted_count: 0,
             head,
-            written_batches: VecDeque::new(),
-            pending_intents: BTreeSet::new(),
-            written_position: head.position,
-            written_index: LogIndex(0),
             durable_position: head.position,
             tail_position,
             appended_index: LogIndex(0),
@@ -97,15 +84,6 @@ impl LogWriter {
 
     pub fn get_durable_index(&self) -> LogIndex {
         self.durable_index
-    }
-
-    /// Returns the last entry that is in the log, although the blocks of intents may not be durable.
-    pub fn get_written_index(&self) -> LogIndex {
-        self.written_index
-    }
-
-    pub fn get_written_position(&self) -> u64 {
-        self.written_position
     }
 
     pub fn get_durable_position(&self) -> u64 {
@@ -125,13 +103,7 @@ impl LogWriter {
     /// `data` is an aligned copy of the entry's data.
     pub fn append_entry(&mut self, entry: &LogEntry, data: Bytes) {
         self.open_batch.add_entry(&self.hasher, entry, data);
-        // The store's caller counts only the entries that it appended.
-        if !matches!(entry, LogEntry::RetainedCopy(..) | LogEntry::Resolution(_)) {
-            self.appended_index.0 += 1;
-        }
-        if matches!(entry, LogEntry::Intent(..)) {
-            self.pending_intents.insert(self.appended_index);
-        }
+        self.appended_index.0 += 1;
         let is_deferrable = matches!(
             entry,
             LogEntry::Record(_, ReplicaRecord::Advance { .. } | ReplicaRecord::Install { .. })
@@ -171,7 +143,7 @@ impl LogWriter {
     pub fn poll_commit(&mut self, now: Duration) -> Option<(u64, Operation)> {
         let last_submitted = self.closed_batches.range(..self.submitted_count).next_back();
         let running_bytes =
-            last_submitted.map_or(0, |batch| batch.end_position - self.written_position);
+            last_submitted.map_or(0, |batch| batch.end_position - self.durable_position);
         if self.submitted_count >= self.config.commit_depth || running_bytes >= MAX_OVERLAPPED_BYTES
         {
             return None;
@@ -195,20 +167,7 @@ impl LogWriter {
         batch.expect("a batch is kept until it is written").is_written = true;
         while let Some(batch) = self.closed_batches.pop_front_if(|batch| batch.is_written) {
             self.submitted_count -= 1;
-            (self.written_position, self.written_index) = (batch.end_position, batch.last_index);
-            self.written_batches.push_back((batch.end_position, batch.last_index));
-        }
-        self.complete_intents(&[]);
-    }
-
-    /// Records that the blocks of the intents at `indexes` are durable.
-    pub fn complete_intents(&mut self, indexes: &[LogIndex]) {
-        indexes.iter().for_each(|index| _ = self.pending_intents.remove(index));
-        let first_pending = self.pending_intents.first().copied().unwrap_or(LogIndex(u64::MAX));
-        while let Some(batch) =
-            self.written_batches.pop_front_if(|(_, index)| *index < first_pending)
-        {
-            (self.durable_position, self.durable_index) = batch;
+            (self.durable_position, self.durable_index) = (batch.end_position, batch.last_index);
         }
     }
 

@@ -11,8 +11,6 @@ pub struct OverlayBlock {
     /// Never `Checksum::ZERO`.
     pub checksum: Checksum,
     pub data: Bytes,
-    /// The block bypassed the log, so a checkpoint writes only its checksum.
-    pub is_in_place: bool,
 }
 
 /// `blocks` are newer than the `zero_ranges` that they overlap.
@@ -34,23 +32,15 @@ impl Overlay {
         blocks: impl Iterator<Item = u64>,
         checksums: &Checksums,
         mut data: Bytes,
-        is_in_place: bool,
     ) {
         for (block, checksum) in blocks.zip(checksums.iter()) {
             if checksum == Checksum::ZERO {
                 self.insert_zeros(block..block + 1, false);
             } else {
-                let data = data.split_to(BLOCK_BYTES);
-                self.blocks.insert(block, OverlayBlock { checksum, data, is_in_place });
-                if is_in_place {
-                    self.zero_ranges.remove(block..block + 1);
-                }
+                self.blocks
+                    .insert(block, OverlayBlock { checksum, data: data.split_to(BLOCK_BYTES) });
             }
         }
-    }
-
-    pub fn overlaps(&self, blocks: Range<u64>) -> bool {
-        self.zero_ranges.overlaps(&blocks) || self.blocks.range(blocks).next().is_some()
     }
 
     pub fn insert_zeros(&mut self, blocks: Range<u64>, keep_allocated: bool) {

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use mirrorvol_core::{
     block::{BLOCK_BYTES, Checksums, iterate_blocks},
     id::VolumeId,
-    replica::{Content, ReplicaRecord, Write},
+    replica::{Content, ReplicaRecord},
 };
 
 use crate::{
@@ -46,8 +46,6 @@ pub struct ReplicaState {
     /// The changes that the running checkpoint applies.
     pub frozen: Option<FrozenOverlay>,
     pub stamp_policy: StampPolicy,
-    /// The retained writes whose data is not in the log.
-    pub bypassed_writes: Vec<Arc<Write>>,
 }
 
 pub struct ReplicaMap {
@@ -74,58 +72,29 @@ impl ReplicaMap {
                 self.insert_replica(StoredReplica { replica: (**replica).clone(), files: None });
             }
             LogEntry::Delete(volume) => drop(self.states.remove(volume)),
-            LogEntry::Record(volume, record) => {
-                self.apply_record(*volume, record, data.clone(), false)
-            }
-            LogEntry::Intent(volume, record) => {
-                self.apply_record(*volume, record, data.clone(), true)
-            }
-            LogEntry::RetainedCopy(volume, copy) => {
-                let state = self.states.get_mut(volume).expect("a retained write has a replica");
-                state.bypassed_writes.retain(|write| write.sequence != copy.sequence);
-                let mut writes = state.stored.replica.retained_writes.iter_mut();
-                if let Some(write) = writes.find(|write| write.sequence == copy.sequence) {
-                    *write = copy.clone();
-                }
-            }
-            LogEntry::Resolution(_) => {}
+            LogEntry::Record(volume, record) => self.apply_record(*volume, record, data.clone()),
         }
         data
     }
 
     fn insert_replica(&mut self, stored: StoredReplica) {
         let volume = stored.replica.volume.id;
-        let (active, stamp_policy, bypassed_writes) = Default::default();
-        let state = ReplicaState { stored, active, frozen: None, stamp_policy, bypassed_writes };
+        let (active, stamp_policy) = Default::default();
+        let state = ReplicaState { stored, active, frozen: None, stamp_policy };
         assert!(self.states.insert(volume, state).is_none(), "replica {volume} already exists");
     }
 
-    fn apply_record(
-        &mut self,
-        volume: VolumeId,
-        record: &ReplicaRecord,
-        data: Bytes,
-        is_intent: bool,
-    ) {
+    fn apply_record(&mut self, volume: VolumeId, record: &ReplicaRecord, data: Bytes) {
         let Some(state) = self.states.get_mut(&volume) else {
             panic!("record for replica {volume}, which does not exist");
         };
         let (replica, overlay) = (&mut state.stored.replica, &mut state.active);
         let old_block_count = replica.volume.get_block_count();
         replica.apply_record(record);
-        if let (ReplicaRecord::Write { write, .. }, true) = (record, is_intent) {
-            state.bypassed_writes.push(write.clone());
-        }
-        let first_retained = replica.retained_writes.front().map(|write| write.sequence);
-        state
-            .bypassed_writes
-            .retain(|write| first_retained.is_some_and(|first| first <= write.sequence));
-        // After a fallback to a checkpoint without the files, the next one truncates the image.
-        let is_in_place = is_intent && state.stored.files.is_some();
 
         let (old_zero_count, data_bytes) = (overlay.zero_ranges.len(), data.len());
         let mut insert_blocks = |extents, checksums: &Checksums| {
-            overlay.insert_blocks(iterate_blocks(extents), checksums, data.clone(), is_in_place);
+            overlay.insert_blocks(iterate_blocks(extents), checksums, data.clone());
         };
         match record {
             ReplicaRecord::Write { write, .. } => match &write.content {

@@ -103,10 +103,7 @@ impl Oracle {
     ) -> CheckResult {
         // A promotion clears the damage mark without waiting until the damaged file is replaced.
         let is_damaged = recovered.as_ref().is_some_and(|found| found.replica.summary.is_damaged);
-        // With the control `lenient`, a replica that a crash damaged counts as a lost disk.
-        let is_excused = self.nodes[node].has_file_damage && self.record.last_forced_epoch > 0
-            || mirrorvol_storage::has_control("lenient");
-        if is_damaged && is_excused {
+        if is_damaged && self.nodes[node].has_file_damage && self.record.last_forced_epoch > 0 {
             self.record_data_loss(node, DataLoss::Detectable);
         }
         let model = &mut self.nodes[node];

@@ -1,12 +1,7 @@
 //! A crash after every step of an operation. A step is one disk operation, message or timer.
 
-use mirrorvol_sim::{
-    content::{BLOCK_SECTORS, Stamp},
-    naming::NodeIndex,
-    oracle::{Operation, OperationKind},
-};
+use mirrorvol_sim::{content::Stamp, naming::NodeIndex};
 use mirrorvol_storage::Engine;
-use rayon::prelude::*;
 
 use crate::script::{A, B, BLOCKS, C, SECOND, Script};
 
@@ -120,53 +115,4 @@ fn crash_at_every_step_of_a_resync() {
         },
         |script| script.are_in_sync(&[A, B, C]),
     );
-}
-
-/// Overwrites 128 KiB of acknowledged data, and cuts the power while all three members write it in
-/// place. Returns the number of damaged replicas and whether an unrelated block is then served, or
-/// `None` if the three writes do not overlap in time.
-fn interrupt_large_write(seed: u64) -> Option<(usize, bool)> {
-    let write = Operation { kind: OperationKind::Write, sectors: 0..32 * BLOCK_SECTORS };
-    let mut script = Script::start(seed);
-    let stamp = script.write_block(BLOCKS[3]);
-    let id = script.submit_operation(script.host, write.clone());
-    assert!(script.wait_for_acknowledgement(id));
-    script.run_for(3 * SECOND);
-    let get_commit_count = |engine: &Engine| engine.get_statistics().commit_count;
-    let commit_counts: Vec<_> = iterate_engines(&script).map(get_commit_count).collect();
-    script.submit_operation(script.host, write);
-    while !iterate_engines(&script).zip(&commit_counts).all(|(engine, &commit_count)| {
-        get_commit_count(engine) > commit_count && engine.get_oldest_operation_time().is_some()
-    }) {
-        if script.get_count("request: write acknowledged") == 3 {
-            return None;
-        }
-        script.run_steps(1);
-    }
-    script.cut_power(&[A, B, C]);
-    script.crash_writer();
-    script.start_nodes(&[A, B, C]);
-    let is_damaged = |&node: &NodeIndex| script.get_summary(node).is_damaged;
-    let damaged_count = [A, B, C].into_iter().filter(is_damaged).count();
-    script.run_for(SECOND / 100);
-    script.attach_writer();
-    let is_served = script.read_block(BLOCKS[3]) == Some(stamp);
-    if is_served {
-        script.assert_converged(&[(BLOCKS[3], stamp)]);
-    }
-    Some((damaged_count, is_served))
-}
-
-/// With `BYPASS_CONTROLS=lenient` this prints the seeds by outcome.
-#[test]
-fn power_loss_on_all_members_during_a_large_write_keeps_the_volume_available() {
-    let run_seed = |seed| Some((interrupt_large_write(seed)?, seed));
-    let results: Vec<_> = (0..6000).into_par_iter().filter_map(run_seed).collect();
-    let mut outcomes = std::collections::BTreeMap::<_, Vec<_>>::new();
-    results.into_iter().for_each(|(outcome, seed)| outcomes.entry(outcome).or_default().push(seed));
-    for ((damaged_count, is_served), seeds) in &outcomes {
-        let (count, first) = (seeds.len(), &seeds[..seeds.len().min(5)]);
-        println!("{damaged_count} damaged, served {is_served}: {count} seeds, first {first:?}");
-    }
-    assert!(outcomes.keys().all(|&(_, is_served)| is_served));
 }

@@ -3,7 +3,6 @@
 //! Invariants: no file changes for an entry that is not durable in the log; and no file changes
 //! or is removed under a read that expects its earlier content.
 
-mod bypass;
 mod scheduling;
 
 use std::{
@@ -20,7 +19,7 @@ use mirrorvol_core::{
 };
 use slab::Slab;
 
-use self::{bypass::InPlaceWrite, scheduling::RunningCheckpoint};
+use self::scheduling::RunningCheckpoint;
 use crate::{
     checkpoint::Step,
     config::StorageConfig,
@@ -63,7 +62,6 @@ enum Purpose {
     Read { number: u64, part: ReadPart },
     Checkpoint(Step),
     Removal(FileId),
-    InPlaceWrite { file: FileId, indexes: Vec<LogIndex>, length_bytes: u64 },
 }
 
 struct Deletion {
@@ -93,8 +91,6 @@ pub struct Engine {
     completed_reads: VecDeque<(ReadToken, ReadResult)>,
     deletions: VecDeque<Deletion>,
     removal_count: usize,
-    /// These wait for the commit of their intent, or for earlier reads.
-    in_place_writes: VecDeque<InPlaceWrite>,
     /// The unfinished operations, and when they were submitted.
     operations: Slab<(Purpose, Duration)>,
     submissions: Vec<(OperationId, Operation)>,
@@ -131,7 +127,6 @@ impl Engine {
             completed_reads: VecDeque::new(),
             deletions: VecDeque::new(),
             removal_count: 0,
-            in_place_writes: VecDeque::new(),
             operations: Slab::new(),
             submissions: Vec::new(),
             completions: Vec::new(),
@@ -142,10 +137,6 @@ impl Engine {
             is_shutting_down: false,
             statistics: StorageStatistics::default(),
         };
-        // This comes first, because any later batch declares the replayed intents complete.
-        if let Some(resolution) = state.resolution {
-            engine.append_entry(&LogEntry::Resolution(resolution));
-        }
         if state.needs_checkpoint {
             engine.begin_checkpoint();
         }
@@ -179,7 +170,6 @@ impl Engine {
         while let Some((end_position, write)) = self.log.poll_commit(now) {
             self.submit_operation(write, Purpose::Commit { end_position });
         }
-        self.submit_in_place_writes();
         self.remove_deleted_files();
         self.continue_checkpoint(now);
         self.submissions.iter().for_each(|(id, _)| self.operations[id.0].1 = now);
@@ -307,22 +297,15 @@ impl Engine {
         match (purpose, result) {
             (Purpose::Read { number, part }, result) => self.handle_read(number, part, result),
             (Purpose::Commit { end_position }, Ok(_)) => {
-                let old_position = self.log.get_written_position();
+                let old_position = self.log.get_durable_position();
                 self.log.handle_commit(end_position);
                 self.statistics.commit_count += 1;
-                self.statistics.committed_bytes += self.log.get_written_position() - old_position;
+                self.statistics.committed_bytes += self.log.get_durable_position() - old_position;
             }
             (Purpose::Commit { .. }, Err(error)) => {
                 self.health = StoreHealth::Failed(format!("write to {}: {error}", FileId::Log));
             }
             (Purpose::Checkpoint(step), result) => self.handle_step(step, result.err(), now),
-            (Purpose::InPlaceWrite { indexes, length_bytes, .. }, Ok(_)) => {
-                self.log.complete_intents(&indexes);
-                self.statistics.applied_bytes += length_bytes;
-            }
-            (Purpose::InPlaceWrite { file, .. }, Err(error)) => {
-                self.health = StoreHealth::Failed(format!("write to {file}: {error}"));
-            }
             (Purpose::Removal(_), Ok(_)) => self.removal_count -= 1,
             (Purpose::Removal(file), Err(error)) => {
                 self.health = StoreHealth::Failed(format!("removal of {file}: {error}"));
@@ -405,11 +388,7 @@ impl Store for Engine {
     }
 
     fn append_record(&mut self, volume: VolumeId, record: ReplicaRecord) {
-        self.log_retained_copies(volume, &record);
-        match self.find_bypass_extent(volume, &record) {
-            Some(extent) => self.append_intent(volume, record, extent),
-            None => self.append_entry(&LogEntry::Record(volume, record)),
-        }
+        self.append_entry(&LogEntry::Record(volume, record));
     }
 
     fn get_appended_index(&self) -> LogIndex {

@@ -27,28 +27,13 @@ pub enum LogEntry {
     Create(Box<Replica>),
     Delete(VolumeId),
     Record(VolumeId, ReplicaRecord),
-    /// A write whose blocks go to the image. The log holds it without their data.
-    Intent(VolumeId, ReplicaRecord),
-    /// The data of an intent that is still a retained write, before its blocks are overwritten.
-    RetainedCopy(VolumeId, Arc<Write>),
-    Resolution(Resolution),
-}
-
-/// What a recovery decided about incomplete intents. Later recoveries repeat it.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Resolution {
-    /// This many preceding entries are dropped.
-    pub discarded_count: usize,
-    /// The torn intents, counted backwards from 0 for the last entry that is kept.
-    pub torn_distances: Vec<usize>,
 }
 
 impl LogEntry {
     pub fn get_data(&self) -> &[u8] {
         match self {
             Self::Record(_, ReplicaRecord::Install { blocks, .. }) => &blocks.data,
-            Self::Record(_, ReplicaRecord::Write { write, .. })
-            | Self::Intent(_, ReplicaRecord::Write { write, .. }) => match &write.content {
+            Self::Record(_, ReplicaRecord::Write { write, .. }) => match &write.content {
                 Content::Data(blocks) => &blocks.data,
                 Content::Zeros { .. } => &[],
             },
@@ -57,10 +42,8 @@ impl LogEntry {
     }
 
     /// Returns a copy with `data` as its blocks' data, or `None` if this entry has no blocks.
-    pub fn replace_data(&self, data: Bytes) -> Option<Self> {
-        let (Self::Record(volume, record) | Self::Intent(volume, record)) = self else {
-            return None;
-        };
+    fn replace_data(&self, data: Bytes) -> Option<Self> {
+        let Self::Record(volume, record) = self else { return None };
         let replace = |blocks: &Blocks| Blocks { checksums: blocks.checksums.clone(), data };
         let record = match record {
             ReplicaRecord::Install { extents, blocks } => {
@@ -73,10 +56,7 @@ impl LogEntry {
             }
             _ => return None,
         };
-        Some(match self {
-            Self::Intent(..) => Self::Intent(*volume, record),
-            _ => Self::Record(*volume, record),
-        })
+        Some(Self::Record(*volume, record))
     }
 }
 

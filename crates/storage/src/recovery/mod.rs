@@ -17,7 +17,6 @@
 //! Invariant: the evidence of a fault stays on disk until the damage mark is durable.
 
 mod headers;
-mod intents;
 mod replay;
 mod stamps;
 
@@ -38,7 +37,7 @@ use crate::{
     engine::Engine,
     format::{
         DiskLabel, LogCursor, NodeIdentity, Stamp,
-        batch::{LogEntry, Resolution},
+        batch::LogEntry,
         checkpoint::CheckpointHeader,
         frame::{FrameError, ignore_invalid},
         stamp::{WATERMARK_SLOT_COUNT, Watermark},
@@ -90,9 +89,6 @@ pub enum Fault {
         "{0} belongs to no known replica and was renamed to {0}.orphaned; delete it to free its space"
     )]
     OrphanedFile(FileId),
-    /// A crash causes this.
-    #[error("a write that bypassed the log is incomplete in {0}, and cannot be undone")]
-    TornWrite(FileId),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -114,8 +110,6 @@ pub(crate) struct RecoveredState {
     pub next_checkpoint_number: u64,
     pub next_checkpoint_slot: u8,
     pub needs_checkpoint: bool,
-    /// Already applied, but not yet in the log.
-    pub resolution: Option<Resolution>,
     /// These still need a `MarkDamaged` record in the log.
     pub damaged_volumes: Vec<VolumeId>,
 }
@@ -248,7 +242,6 @@ impl<D: Disk> Recovery<'_, D> {
             next_checkpoint_number: 1,
             next_checkpoint_slot: 1,
             needs_checkpoint: false,
-            resolution: None,
             damaged_volumes: Vec::new(),
         })
     }
@@ -263,8 +256,7 @@ impl<D: Disk> Recovery<'_, D> {
         let config = config.validate_for_log(label.log_bytes)?;
         let hasher = BlockHasher::new(label.digest_key);
         let mut replicas = ReplicaMap::new(replicas, config.overlay_bytes);
-        let replay =
-            self.replay_log(&hasher, label.log_bytes, start.cursor, watermark, &mut replicas)?;
+        let replay = self.replay_log(&hasher, label.log_bytes, start.cursor, &mut replicas)?;
         let survey = self.check_stamps(&hasher, &replay, &mut replicas)?;
         let end_position = replay.end.position;
         self.report.replayed_bytes = end_position - start.cursor.position;
@@ -299,7 +291,6 @@ impl<D: Disk> Recovery<'_, D> {
             next_checkpoint_number: last_number + 1,
             next_checkpoint_slot: slot ^ 1,
             needs_checkpoint: node_fault.is_some() || last_number > start.number,
-            resolution: replay.resolution.filter(|_| node_fault.is_none()),
             damaged_volumes: survey.damaged_volumes,
         };
         self.sync_node_files(state.next_checkpoint_slot)?;
@@ -313,9 +304,7 @@ impl<D: Disk> Recovery<'_, D> {
             self.abandon_log(&mut state, durable_position.unwrap_or(0).max(end_position))?;
         } else {
             state.needs_checkpoint |= !state.damaged_volumes.is_empty();
-            self.report.damaged_volumes.extend(&state.damaged_volumes);
-            self.report.damaged_volumes.sort_unstable();
-            self.report.damaged_volumes.dedup();
+            self.report.damaged_volumes.clone_from(&state.damaged_volumes);
         }
         self.remove_unknown_files(&state.replicas, node_fault.is_some())?;
         Ok(state)

@@ -5,13 +5,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use mirrorvol_core::{block::BlockHasher, id::VolumeId, replica::ReplicaRecord};
 
-use super::{LOG_CHUNK_BYTES, OpenError, Recovery, check_frame, intents::EntryList};
+use super::{LOG_CHUNK_BYTES, OpenError, Recovery, check_frame};
 use crate::{
     buffer::PAGE_BYTES,
     disk::{Disk, FileId},
     format::{
-        LogCursor, Stamp,
-        batch::{BatchHeader, LogEntry, Resolution},
+        LogCursor,
+        batch::{BatchHeader, LogEntry},
     },
     replicas::ReplicaMap,
 };
@@ -26,7 +26,6 @@ pub struct Replay {
     pub is_readable: bool,
     /// The sizes that replayed records gave each volume. Its image's stamp may be at any of them.
     pub block_counts: BTreeMap<VolumeId, Vec<u64>>,
-    pub resolution: Option<Resolution>,
 }
 
 /// Reads the circular file by log position, through a cache of one chunk.
@@ -74,7 +73,7 @@ impl<D: Disk> LogReader<'_, '_, D> {
         &mut self,
         hasher: &BlockHasher,
         start: LogCursor,
-    ) -> Result<Option<(Vec<LogEntry>, BatchHeader, LogCursor)>, OpenError> {
+    ) -> Result<Option<(Vec<LogEntry>, LogCursor)>, OpenError> {
         let header = self.read_header(hasher, start.position)?;
         let Some((header, end)) = header.filter(|(header, _)| header.start == start) else {
             return Ok(None);
@@ -82,7 +81,7 @@ impl<D: Disk> LogReader<'_, '_, D> {
         let length = self.log_bytes.min(end.position - start.position);
         let batch = self.read_bytes(start.position, length)?;
         let entries = check_frame(FileId::Log, header.decode_entries(hasher, &batch))?;
-        Ok(entries.map(|entries| (entries, header, end)))
+        Ok(entries.map(|entries| (entries, end)))
     }
 
     /// Returns the highest durable position in any batch header between the two positions.
@@ -107,7 +106,6 @@ impl<D: Disk> Recovery<'_, D> {
         hasher: &BlockHasher,
         log_bytes: u64,
         start: LogCursor,
-        watermark: Option<Stamp>,
         replicas: &mut ReplicaMap,
     ) -> Result<Replay, OpenError> {
         let is_readable = self.lengths.get(&FileId::Log) == Some(&log_bytes);
@@ -120,26 +118,20 @@ impl<D: Disk> Recovery<'_, D> {
         };
         let (mut end, mut cursors) = (start, BTreeSet::from([start]));
         let mut block_counts: BTreeMap<_, Vec<_>> = BTreeMap::new();
-        let mut list = EntryList::default();
-        // The intents before this position are complete, or have a resolution.
-        let mut complete_position = watermark.map_or(0, |stamp| stamp.cursor.position);
-        while let Some((entries, header, batch_end)) = reader.read_batch(hasher, end)? {
-            entries.into_iter().for_each(|entry| list.push_entry(end.position, entry));
-            complete_position = complete_position.max(header.durable_position);
+        while let Some((entries, batch_end)) = reader.read_batch(hasher, end)? {
+            for entry in entries {
+                replicas.apply_entry(&entry);
+                if let LogEntry::Record(volume, ReplicaRecord::Resize { .. }) = entry {
+                    let descriptor = replicas.states[&volume].stored.replica.volume;
+                    block_counts.entry(volume).or_default().push(descriptor.get_block_count());
+                }
+            }
             end = batch_end;
             cursors.insert(end);
         }
         let durable_position =
             reader.find_durable_position(hasher, end.position..start.position + log_bytes)?;
         let lost_position = Some(durable_position).filter(|&position| position > end.position);
-        let is_readable = reader.is_readable;
-        let resolution = self.resolve_intents(&mut list, complete_position, replicas)?;
-        self.apply_entries(list, resolution.is_some(), replicas, |entry, replicas| {
-            if let LogEntry::Record(volume, ReplicaRecord::Resize { .. }) = *entry {
-                let descriptor = replicas.states[&volume].stored.replica.volume;
-                block_counts.entry(volume).or_default().push(descriptor.get_block_count());
-            }
-        })?;
-        Ok(Replay { end, cursors, lost_position, is_readable, block_counts, resolution })
+        Ok(Replay { end, cursors, lost_position, is_readable: reader.is_readable, block_counts })
     }
 }

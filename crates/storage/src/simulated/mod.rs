@@ -13,7 +13,6 @@ use fastrand::Rng;
 use self::file::{Change, SimulatedFile};
 use crate::{
     buffer::PAGE_BYTES,
-    config::has_control,
     disk::{Completion, Disk, DiskError, FileId, Operation, OperationId, Segment},
 };
 
@@ -42,11 +41,6 @@ pub struct SimulatedDisk {
     unsynced_entries: Vec<(FileId, Option<u64>)>,
     pending: Vec<(OperationId, Operation)>,
     completions: Vec<Completion>,
-}
-
-/// With the control `atomic`, an in-place write takes effect completely or not at all.
-fn is_atomic_write(file: FileId, is_durable: bool) -> bool {
-    is_durable && matches!(file, FileId::Image(_)) && has_control("atomic")
 }
 
 impl SimulatedDisk {
@@ -102,9 +96,7 @@ impl SimulatedDisk {
         let mut pending = std::mem::take(&mut self.pending);
         self.random.shuffle(&mut pending);
         for (_, mut operation) in pending {
-            if let Operation::Write { file, segments, is_durable } = &mut operation
-                && !is_atomic_write(*file, *is_durable)
-            {
+            if let Operation::Write { segments, is_durable, .. } = &mut operation {
                 segments.retain(|_| self.random.u8(0..4) > 0);
                 *is_durable = false;
             }
@@ -214,9 +206,6 @@ impl SimulatedDisk {
     ) -> Result<(), DiskError> {
         let is_failing = std::mem::take(&mut self.faults.fail_next_write);
         let is_full = self.faults.is_full;
-        if is_failing && is_atomic_write(file, is_durable) {
-            return Err(DiskError::Device);
-        }
         for Segment { mut offset, buffers } in segments {
             for data in buffers {
                 let end = offset + data.len() as u64;
