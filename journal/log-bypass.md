@@ -1,0 +1,90 @@
+# Large writes past the log
+
+## Problem
+
+Every byte is written twice, to the log and to the image, which limits sequential throughput
+([storage-write-path.md](storage-write-path.md)). A bypass may stay only if a torn write keeps every invariant.
+
+**It does not, so the bypass is not in the tree.** Commit 201f773 implements it on top of 582aa3a, and 4482d38 reverts it.
+
+## Design
+
+A write of 128 KiB or more (4 KiB in the simulator) logs an intent: its extent, checksums and position. Once the intent is durable and earlier reads have
+completed, the blocks go to the image with `RWF_DSYNC`, merged with adjacent ones up to 1 MiB. The durable index passes the intent only after that, so a write
+takes two flushes in sequence. The blocks also stay in the overlay, which serves reads. The next checkpoint writes only their checksums.
+
+A write is logged as before if it has a zero block or overlaps an overlay, or if its replica has no files yet, is being resized or is damaged. So the first writes
+to a new volume, and rewrites within two checkpoints, do not bypass the log. Recovery reads a retained write's data from the image, so that data is logged
+before another write overwrites it.
+
+Recovery checks each intent that no later batch declares complete, and logs its decision:
+
+| the blocks in the image | result |
+| --- | --- |
+| all have their new checksums | the write is kept |
+| all have their old checksums, as do those of every later intent | the log is cut before the write |
+| anything else | the replica is marked damaged, and those checksums are computed from the image |
+
+On a local cluster on tmpfs, fio wrote a 512 MiB volume twice, in 1 MiB writes at depth 8. One node's log took 188.6 MB in the first pass, which began without files, and 5.9 MB in the
+second. Both passes verified, the second one also after SIGKILL of the three idle nodes, and the three images were equal after a clean stop.
+
+## What the simulator showed
+
+`sim run --seed-count 10000 --max-failures 10000` at 201f773. The variable `BYPASS_CONTROLS` removes one cause at a time. Every failure is `LostDurableState` (P1).
+A run ends at its first failure.
+
+| `BYPASS_CONTROLS` | meaning | failed seeds | examples |
+| --- | --- | --- | --- |
+| `off` | no bypass | 0 | |
+| unset | the bypass | 39 | 554, 577, 712 |
+| `serial` | one in-place write at a time | 11 | 577, 1460, 1799 |
+| `atomic` | the disk never tears an in-place write | 26 | 1225, 1259, 1342 |
+| `serial,atomic` | both | 5 | 4200, 5537, 7618, 8465, 9453 |
+| `lenient` | the checks count a damaged replica as a lost disk | 4 | 4200, 5537, 8465, 9453 |
+
+### Inherent in overwriting the only copy
+
+1. **A torn write has neither its old nor its new content** (seed 577). The node cannot recover any prefix of its log, and the acknowledged data under the write is gone.
+2. **Concurrent writes complete out of order** (seed 1225 with `atomic`). If a later one is in the image and an earlier one is not, no prefix exists either.
+   I had expected tearing to be the only cause, but this one fails more seeds. Serial writes avoid it, at one flush per write.
+3. **One power loss can damage every member**, because they all write the same blocks at the same time. See below.
+4. **Bit rot reaches recovery.** The image holds the only copy of a retained write, so a corrupt block there corrupts that write (4200, 5537, 9453). Under an
+   incomplete intent it looks like a torn write (7618).
+
+The seeds rarely crash all members within one write, so with `lenient` a peer repairs nearly every torn replica. The scenario
+`power_loss_on_all_members_during_a_large_write_keeps_the_volume_available` cuts the power while all three members overwrite 128 KiB. With `lenient`, over 6,000 seeds:
+
+| damaged replicas | seeds | result |
+| --- | --- | --- |
+| 0 | 4,867 | converges |
+| 1 | 1,057 | converges |
+| 2 | 75 | converges from the one intact replica |
+| 3 | 1 (seed 464) | the volume does not serve a read, even of an unrelated block |
+
+These shares come from the simulated disk, which tears about one in eight pending writes. They say nothing about real devices.
+No run showed a wrong read: the damage mark turns the loss into unavailability.
+
+### Storage tests
+
+9 of the 31 tests in `crates/storage/tests/storage` fail, and none with `off`. Four are crash tests, which pass with `serial,atomic`. The other five, and two further failures, follow.
+I read their causes from the failure messages and the code, and did not confirm them with fixes.
+
+| failure | cause | kind |
+| --- | --- | --- |
+| `bit_flip_in_a_node_file_never_gives_a_blended_replica` | Probably a damaged last batch, which looks like a torn tail although its blocks are already in the image. The watermark no longer bounds image changes | inherent, without a further flush per write |
+| two tests in `capacity.rs`, and the scenario `f12_full_disks_stop_writes_and_lose_nothing` | ENOSPC in an in-place write fails the disk. It should allocate first, or fall back to the log | this implementation |
+| `old_or_missing_file_never_gives_a_blended_replica` | A recovery that abandons the log does not store its decision, so a discarded entry returns after the next crash | this implementation |
+| seed 8465 | After a fallback to a checkpoint from before the files existed, the next checkpoint truncates the image, which holds the only copy | this implementation |
+| `damage_inside_the_log_is_not_taken_for_a_torn_tail` | The test flips a bit where it expects a block, and the log now has padding there | the test |
+
+## What a safe bypass would need
+
+None of these was built.
+
+- **Write elsewhere, then commit.** Put the blocks in free space, and let the log entry switch a block map to them. That keeps the old copy and the order of the log, and writes
+  each byte once. The image is then no longer a raw file, and needs an allocator and garbage collection.
+- **Bypass only into holes.** The old content is zeros, so recovery can undo a torn write by punching the hole again. That helps only the first write to each block.
+- **Weaken P5 for unacknowledged writes.** A client may see old or new data in each sector of such a write. Recovery could report those extents as undefined, and the next owner
+  could copy one member's version to the others before it serves them. That changes the takeover protocol, and corruption in those extents would go undetected.
+
+Atomic device writes alone are not enough, as the `atomic` row shows. Every option must also keep the data of retained writes, and detect a log that is older than the image.
