@@ -55,6 +55,18 @@ tests:
               summary: "2 volume(s) have a diverged replica. Run `mirrorvol volume lineage NAME`."
   - interval: 1m
     input_series:
+      - series: mirrorvol_volumes_in_shared_racks
+        values: 0x29 2x90
+    alert_rule_test:
+      - { alertname: MirrorvolReplicasShareRack, eval_time: 74m }
+      - alertname: MirrorvolReplicasShareRack
+        eval_time: 75m
+        exp_alerts:
+          - exp_labels: { severity: warning }
+            exp_annotations:
+              summary: "2 volume(s) have two of their three replicas in one rack."
+  - interval: 1m
+    input_series:
       - series: mirrorvol_volumes_with_lost_blocks
         values: 0x29 2x90
     alert_rule_test:

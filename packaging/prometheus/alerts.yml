@@ -25,6 +25,12 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $value }} volume(s) have a diverged replica. Run `mirrorvol volume lineage NAME`."
+      - alert: MirrorvolReplicasShareRack
+        expr: max(mirrorvol_volumes_in_shared_racks) > 0
+        for: 45m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $value }} volume(s) have two of their three replicas in one rack."
       - alert: MirrorvolBlocksLost
         expr: max(mirrorvol_volumes_with_lost_blocks) > 0
         labels: { severity: critical }

@@ -71,10 +71,8 @@ impl Collector for FleetGauges {
         ];
         encode_states(&mut encoder, "volumes", "Volumes by state", &volume_counts)?;
 
-        let states: Vec<_> = records
-            .clone()
-            .flat_map(|record| Assessment::new(view, record).replica_states)
-            .collect();
+        let assessments: Vec<_> =
+            records.clone().map(|record| Assessment::new(view, record)).collect();
         let replica_counts = [
             ("in_sync", ReplicaState::InSync),
             ("behind", ReplicaState::Behind),
@@ -83,7 +81,7 @@ impl Collector for FleetGauges {
             ("offline", ReplicaState::Offline),
             ("quarantined", ReplicaState::Quarantined),
         ]
-        .map(|(label, state)| (label, states.iter().filter(|&&actual| actual == state).count()));
+        .map(|(label, state)| (label, assessments.iter().map(|it| it.count_replicas(state)).sum()));
         encode_states(&mut encoder, "replicas", "Replicas by state", &replica_counts)?;
 
         let node_counts = [
@@ -111,6 +109,11 @@ impl Collector for FleetGauges {
                 "volumes_with_lost_blocks",
                 "Volumes whose last scrub found lost blocks",
                 corrupt_count as u64,
+            ),
+            (
+                "volumes_in_shared_racks",
+                "Healthy volumes with two replicas in one rack",
+                assessments.iter().filter(|it| it.lacks_rack_diversity(view)).count() as u64,
             ),
             ("orphan_volumes", "Volumes with a replica but no record", orphans.len() as u64),
             ("metadata_outdated", "1 if etcd is older than the replicas", is_outdated.into()),

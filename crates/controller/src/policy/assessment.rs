@@ -9,6 +9,7 @@ use mirrorvol_core::{
     record::{self, Availability, OwnerKind, REPLICA_COUNT, ReplicaReport, VolumeRecord},
 };
 
+use super::repair::select_distinct_racks;
 use crate::view::{DiskState, View};
 
 pub struct Assessment<'a> {
@@ -60,8 +61,17 @@ impl<'a> Assessment<'a> {
         self.record.assignments.iter().any(|entry| is_quarantined(self.record, &entry.node))
     }
 
-    pub fn needs_attention(&self) -> bool {
-        self.state != VolumeState::Healthy || self.has_quarantined_replica()
+    /// Returns whether the volume is healthy, but in fewer than `REPLICA_COUNT` racks.
+    pub fn lacks_rack_diversity(&self, view: &View) -> bool {
+        let in_sync = self.iter_replicas().filter(|(_, state)| *state == ReplicaState::InSync);
+        self.state == VolumeState::Healthy
+            && select_distinct_racks(view, in_sync.map(|(entry, _)| entry)).len() < REPLICA_COUNT
+    }
+
+    pub fn needs_attention(&self, view: &View) -> bool {
+        self.state != VolumeState::Healthy
+            || self.has_quarantined_replica()
+            || self.lacks_rack_diversity(view)
     }
 
     pub fn is_moving(&self) -> bool {

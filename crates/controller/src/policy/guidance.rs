@@ -41,6 +41,11 @@ pub fn explain_state(view: &View, assessment: &Assessment, status: &mut VolumeSt
             let in_sync_count = assessment.count_replicas(ReplicaState::InSync);
             format!("{in_sync_count} of {REPLICA_COUNT} replicas are in sync")
         }
+        VolumeState::Healthy if assessment.lacks_rack_diversity(view) => {
+            let option = "Start or add a node in a third rack. A replica then moves there.";
+            status.options.push(option.into());
+            format!("its replicas in sync are in fewer than {REPLICA_COUNT} racks")
+        }
         VolumeState::Healthy => "a diverged replica is quarantined".into(),
     });
     if assessment.has_quarantined_replica() {

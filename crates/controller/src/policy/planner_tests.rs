@@ -1,9 +1,14 @@
 use std::sync::Arc;
 
+use mirrorvol_api::VolumeQuery;
 use mirrorvol_core::record::{Branch, StoredRecord};
 
 use super::*;
-use crate::policy::{fixture::Fleet, summary::list_nodes};
+use crate::policy::{
+    fixture::Fleet,
+    status::list_volumes,
+    summary::{ResyncRates, list_nodes, summarize_cluster},
+};
 
 const SECOND: Duration = Duration::from_secs(1);
 const MINUTE: Duration = Duration::from_secs(60);
@@ -121,6 +126,31 @@ fn volume_below_min_write_replicas_gets_one_replica_at_once() {
     assert_eq!(scenario.converge_fleet(), 0);
     let state = Assessment::new(&scenario.fleet.view, scenario.fleet.get_record()).state;
     assert_eq!(state, VolumeState::Degraded);
+}
+
+#[test]
+fn replicas_that_share_a_rack_are_reported_until_a_third_rack_has_a_node() {
+    let mut scenario = Scenario::new(3, 1, 1);
+    scenario.fleet.add_node(1, 1);
+    scenario.stop_nodes(&["node-1-0", "node-2-0"]);
+    assert_eq!(scenario.advance_time(URGENT_DELAY), 1);
+    scenario.converge_fleet();
+    scenario.fleet.start_node("node-1-0");
+    scenario.fleet.edit_node("node-2-0").is_removed = true;
+    scenario.converge_fleet();
+    assert_eq!(scenario.list_assigned(), ["node-0-0", "node-1-0", "node-1-1"]);
+
+    let query = VolumeQuery { needs_attention: true, ..VolumeQuery::default() };
+    let status = list_volumes(&scenario.fleet.view, &query).remove(0);
+    assert_eq!(status.state, VolumeState::Healthy);
+    assert_eq!(status.reason.unwrap(), "its replicas in sync are in fewer than 3 racks");
+    let warnings = summarize_cluster(&scenario.fleet.view, ResyncRates::default()).warnings;
+    assert_eq!(warnings[0], "Healthy volumes with two replicas in one rack: volume-0.");
+
+    scenario.fleet.add_node(3, 0);
+    scenario.converge_fleet();
+    scenario.assert_three_racks_in_sync();
+    assert!(list_volumes(&scenario.fleet.view, &query).is_empty());
 }
 
 #[test]

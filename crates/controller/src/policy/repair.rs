@@ -127,7 +127,7 @@ fn is_staying(view: &View, assignment: &Assignment) -> bool {
 }
 
 /// Keeps the first of `assignments` in each rack. A node of unknown rack counts as its own.
-fn select_distinct_racks<'a>(
+pub fn select_distinct_racks<'a>(
     view: &'a View,
     assignments: impl Iterator<Item = &'a Assignment>,
 ) -> Vec<Location<'a>> {

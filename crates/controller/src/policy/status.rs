@@ -27,7 +27,7 @@ pub fn list_volumes(view: &View, query: &VolumeQuery) -> Vec<VolumeStatus> {
     });
     let mut assessments: Vec<_> = records.map(|record| Assessment::new(view, record)).collect();
     if query.needs_attention {
-        assessments.retain(Assessment::needs_attention);
+        assessments.retain(|assessment| assessment.needs_attention(view));
         assessments.sort_by_key(|entry| {
             (entry.state != VolumeState::Unavailable, !entry.has_quarantined_replica(), entry.state)
         });
@@ -71,7 +71,7 @@ pub fn describe_volume(view: &View, assessment: &Assessment) -> VolumeStatus {
     if is_metadata_outdated(view, record) {
         status.reason = Some("its record in etcd may be older than its replicas".into());
         status.options.push("Start all nodes, then run `mirrorvol cluster rebuild`.".into());
-    } else if assessment.needs_attention() {
+    } else if assessment.needs_attention(view) {
         explain_state(view, assessment, &mut status);
     }
     status

@@ -111,11 +111,15 @@ pub fn summarize_cluster(view: &View, rates: ResyncRates) -> ClusterStatus {
     let mut racks = summarize_racks(view);
     let (mut volumes, mut resync) = (VolumeCounts::default(), ResyncSummary::default());
     let mut attached_counts: HashMap<&Name, usize> = HashMap::new();
+    let mut shared_rack_volumes = BTreeSet::new();
     // The running resyncs' unfinished fractions.
     let mut running_work = 0.0;
     for stored in view.volumes.values() {
         let assessment = Assessment::new(view, &stored.record);
         count_volume(&mut volumes, &assessment);
+        if assessment.lacks_rack_diversity(view) {
+            shared_rack_volumes.insert(&stored.record.name);
+        }
         if let Some(gateway) = assessment.get_attached_gateway() {
             *attached_counts.entry(gateway).or_default() += 1;
         }
@@ -165,7 +169,7 @@ pub fn summarize_cluster(view: &View, rates: ResyncRates) -> ClusterStatus {
         capacity_bytes: racks.iter().fold(0, |sum, rack| sum.saturating_add(rack.capacity_bytes)),
         allocated_bytes: racks.iter().map(|rack| rack.allocated_bytes).sum(),
         write_p99_micros: view.gateways.values().filter_map(|entry| entry.write_p99_micros).max(),
-        warnings: list_warnings(view, &racks),
+        warnings: list_warnings(view, &racks, shared_rack_volumes),
         racks,
     }
 }
@@ -202,7 +206,11 @@ fn count_volume(counts: &mut VolumeCounts, assessment: &Assessment) {
     counts.moving += usize::from(assessment.is_moving());
 }
 
-fn list_warnings(view: &View, racks: &[RackStatus]) -> Vec<String> {
+fn list_warnings<'a>(
+    view: &'a View,
+    racks: &[RackStatus],
+    shared_rack_volumes: BTreeSet<&'a Name>,
+) -> Vec<String> {
     let find_nodes = |state| {
         let nodes = view.nodes.iter().filter(|(_, node)| get_node_state(node) == state);
         nodes.map(|(name, _)| name).collect()
@@ -210,7 +218,7 @@ fn list_warnings(view: &View, racks: &[RackStatus]) -> Vec<String> {
     let records = view.volumes.values().map(|stored| &stored.record);
     let outdated = records.clone().filter(|record| is_marked_outdated(record));
     let corrupt = records.filter(|record| record.last_scrub.lost_block_count > 0);
-    let findings: [(BTreeSet<&Name>, _); 4] = [
+    let findings: [(BTreeSet<&Name>, _); 5] = [
         (
             outdated.map(|record| &record.name).chain(view.orphans.values().flatten()).collect(),
             "Volumes whose record in etcd is missing or older than their replicas; run `mirrorvol \
@@ -220,6 +228,7 @@ fn list_warnings(view: &View, racks: &[RackStatus]) -> Vec<String> {
             corrupt.map(|record| &record.name).collect(),
             "Volumes whose last scrub found lost blocks",
         ),
+        (shared_rack_volumes, "Healthy volumes with two replicas in one rack"),
         (find_nodes(NodeState::DiskFailed), "Nodes with a failed disk"),
         (find_nodes(NodeState::DiskFull), "Nodes with a full file system"),
     ];
