@@ -213,8 +213,6 @@ fn choose_socket_path(directory: &Path, name: &str, reserved_port: u16) -> Resul
 }
 
 fn build_config(manifest: &Manifest, process: &Process, node_count: u64) -> Result<Table> {
-    let metrics_address =
-        process.metrics_url.trim_start_matches("http://").trim_end_matches("/metrics");
     // Serialization omits the keys whose value is `None`.
     #[derive(serde::Serialize)]
     struct Identity<'a> {
@@ -235,7 +233,7 @@ fn build_config(manifest: &Manifest, process: &Process, node_count: u64) -> Resu
         credentials_dir: &process.credentials_dir,
         etcd_endpoints: &manifest.etcd_endpoints,
         listen_address: process.address.as_deref(),
-        metrics_address,
+        metrics_address: process.get_metrics_address(),
     })?;
     let divide_mib = |total_bytes: u64, min_mib, max_mib| {
         Value::from(format!("{}MiB", ((total_bytes / node_count) >> 20).clamp(min_mib, max_mib)))

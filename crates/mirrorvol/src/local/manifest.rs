@@ -65,6 +65,12 @@ pub struct Process {
     pub metrics_url: String,
 }
 
+impl Process {
+    pub fn get_metrics_address(&self) -> &str {
+        self.metrics_url.trim_start_matches("http://").trim_end_matches("/metrics")
+    }
+}
+
 impl Manifest {
     pub fn load(directory: &Path) -> Result<Self> {
         let path = directory.join(FILE_NAME);

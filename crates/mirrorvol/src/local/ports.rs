@@ -4,8 +4,9 @@
 //! ephemeral range, and are recorded in a per-user file for as long as their cluster exists.
 
 use std::{
-    collections::{BTreeMap, HashSet},
-    fs::{self, DirBuilder},
+    collections::{BTreeMap, HashMap, HashSet},
+    fs::{self, DirBuilder, File},
+    io::{BufRead, BufReader},
     net::{Ipv4Addr, TcpListener},
     os::unix::fs::{DirBuilderExt, MetadataExt},
     path::{Path, PathBuf},
@@ -59,6 +60,26 @@ pub fn reserve_ports(holder: &Path, count: usize) -> Result<Vec<u16>> {
     reservations.insert(holder.into(), ports.clone());
     fs::write(&path, serde_json::to_vec(&reservations)?)?;
     Ok(ports)
+}
+
+/// Returns the inode of each socket that listens on an IPv4 port of the loopback address.
+pub fn list_listeners() -> Result<HashMap<u16, u64>> {
+    const PATH: &str = "/proc/net/tcp";
+    const LISTEN_STATE: &str = "0A";
+    let file = File::open(PATH).with_context(|| format!("cannot read {PATH}"))?;
+    let mut listeners = HashMap::new();
+    for line in BufReader::new(file).lines().skip(1) {
+        let line = line?;
+        let fields: Vec<_> = line.split_whitespace().collect();
+        // The kernel lists the listeners first.
+        let [_, address, _, LISTEN_STATE, _, _, _, _, _, inode, ..] = fields[..] else { break };
+        let (host, port) = address.split_once(':').with_context(|| format!("invalid {PATH}"))?;
+        let host = Ipv4Addr::from(u32::from_str_radix(host, 16)?.to_ne_bytes());
+        if host == Ipv4Addr::LOCALHOST || host.is_unspecified() {
+            listeners.insert(u16::from_str_radix(port, 16)?, inode.parse()?);
+        }
+    }
+    Ok(listeners)
 }
 
 fn read_ephemeral_range() -> Result<std::ops::RangeInclusive<u16>> {

@@ -80,6 +80,15 @@ impl Handle {
     }
 }
 
+/// Returns whether the process that was last spawned has the socket with this inode open.
+pub fn has_open_socket(process: &Process, inode: u64) -> bool {
+    let pid = fs::read_to_string(&process.pid_file).unwrap_or_default();
+    let expected = PathBuf::from(format!("socket:[{inode}]"));
+    let mut entries =
+        fs::read_dir(format!("/proc/{}/fd", pid.trim())).into_iter().flatten().flatten();
+    entries.any(|entry| fs::read_link(entry.path()).is_ok_and(|target| target == expected))
+}
+
 fn get_identity_file(process: &Process) -> PathBuf {
     process.pid_file.with_extension("identity")
 }

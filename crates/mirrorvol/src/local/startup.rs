@@ -1,8 +1,8 @@
 //! Starts a local cluster's processes and waits until they are ready.
 
-use std::{fs, process::Command, time::Duration};
+use std::{fs, net::SocketAddr, process::Command, time::Duration};
 
-use anyhow::{Result, anyhow, bail};
+use anyhow::{Result, anyhow, bail, ensure};
 use futures_util::{StreamExt, stream};
 use mirrorvol_wire::Role;
 use rustix::process::Signal;
@@ -14,7 +14,8 @@ use tokio::{
 use super::{
     etcd,
     manifest::{Manifest, Process, lock_directory},
-    process::{Handle, POLL_INTERVAL},
+    ports::list_listeners,
+    process::{Handle, POLL_INTERVAL, has_open_socket},
 };
 
 const START_TIMEOUT: Duration = Duration::from_secs(120);
@@ -49,7 +50,31 @@ pub async fn start_processes(
     let http = http.timeout(PROBE_TIMEOUT).build()?;
     let starter = Starter { manifest, http, readiness, deadline: Instant::now() + START_TIMEOUT };
     let starts = stream::iter(processes).map(|process| starter.start_process(process));
-    starts.buffer_unordered(MAX_CONCURRENT_STARTS).collect::<Vec<_>>().await.into_iter().collect()
+    let results: Vec<_> = starts.buffer_unordered(MAX_CONCURRENT_STARTS).collect().await;
+    check_probed_ports(processes)?;
+    results.into_iter().collect()
+}
+
+/// A probe also succeeds if another cluster's process listens on the port.
+fn check_probed_ports(processes: &[&Process]) -> Result<()> {
+    let listeners = list_listeners()?;
+    for process in processes {
+        let address: SocketAddr = get_probe_address(process).parse()?;
+        ensure!(
+            listeners.get(&address.port()).is_none_or(|&inode| has_open_socket(process, inode)),
+            "{} cannot start, because another process listens on {address}: stop that process, \
+             or create the cluster in a new directory",
+            process.name
+        );
+    }
+    Ok(())
+}
+
+fn get_probe_address(process: &Process) -> &str {
+    match (process.role, &process.address) {
+        (Role::Etcd, Some(address)) => address,
+        _ => process.get_metrics_address(),
+    }
 }
 
 struct Starter<'a> {
@@ -116,12 +141,13 @@ impl Starter<'_> {
     }
 
     async fn probe_process(&self, process: &Process) -> ProbeResult {
+        let address = get_probe_address(process);
         // Without a quorum, an etcd member listens but serves nothing.
-        if let (Role::Etcd, Some(address)) = (process.role, &process.address) {
+        if process.role == Role::Etcd {
             let connection = TcpStream::connect(address).await;
             return connection.map_or(ProbeResult::NoAnswer, |_| ProbeResult::Healthy);
         }
-        match self.http.get(process.metrics_url.replace("/metrics", "/health")).send().await {
+        match self.http.get(format!("http://{address}/health")).send().await {
             Ok(response) if response.status().is_success() => ProbeResult::Healthy,
             Ok(response) => {
                 ProbeResult::Unhealthy(response.text().await.unwrap_or_default().trim().into())

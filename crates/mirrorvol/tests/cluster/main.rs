@@ -14,6 +14,7 @@ mod formats;
 pub mod harness;
 mod inspection;
 mod interface;
+mod local_ports;
 mod metadata_loss;
 mod migration;
 mod monitoring;
