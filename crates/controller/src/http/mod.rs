@@ -2,6 +2,7 @@
 
 mod choices;
 mod cluster;
+mod creation;
 mod export;
 mod lifecycle;
 mod nodes;
@@ -90,6 +91,7 @@ impl Server {
 fn build_api() -> (Router<Arc<Context>>, openapi::OpenApi) {
     let (router, mut description) = ApiRouter::with_openapi(ApiDescription::openapi())
         .merge(volumes::build_routes())
+        .merge(creation::build_routes())
         .merge(lifecycle::build_routes())
         .merge(choices::build_routes())
         .merge(export::build_routes())

@@ -1,11 +1,15 @@
 //! `mirrorvol volume`: the options of its commands, and the commands that are one API call.
 
-use std::time::{Duration, UNIX_EPOCH};
+use std::{
+    collections::HashSet,
+    time::{Duration, UNIX_EPOCH},
+};
 
 use anyhow::{Result, ensure};
 use clap::{ArgGroup, Subcommand};
 use mirrorvol_api::{
-    CreateVolumes, MigrationPermit, ResizeVolume, TakeOverVolume, VolumeLimits, VolumeQuery, routes,
+    CreateVolumes, CreatedVolumes, DEFAULT_MIN_WRITE_REPLICAS, MigrationPermit, ResizeVolume,
+    TakeOverVolume, VolumeLimits, VolumeQuery, routes,
 };
 use mirrorvol_core::id::Name;
 
@@ -31,6 +35,9 @@ pub enum VolumeCommand {
         /// Writes wait while fewer replicas are in sync [default: 2]
         #[arg(long, value_name = "COUNT")]
         min_write_replicas: Option<usize>,
+        /// Accept volumes that exist with the same settings, to finish an interrupted creation
+        #[arg(long)]
+        skip_existing: bool,
     },
     /// Delete a volume and all its data
     Delete {
@@ -133,13 +140,9 @@ fn parse_limit(text: &str, parse: fn(&str) -> Result<u64, String>) -> Result<Lim
 pub async fn run_command(context: &Context, command: VolumeCommand) -> Result<()> {
     let api = &context.api;
     match command {
-        VolumeCommand::Create { names, size, min_write_replicas } => {
+        VolumeCommand::Create { names, size, min_write_replicas, skip_existing } => {
             let request = CreateVolumes { names, size_bytes: size, min_write_replicas };
-            let created = api.call_route(routes::CREATE_VOLUMES, &[], &request).await?;
-            context.print_result(&created, |created| {
-                let volumes = format_count(created.volume_count, "volume");
-                format!("Created {volumes} of {}.", format_bytes(size))
-            })
+            create_volumes(context, request, skip_existing).await
         }
         VolumeCommand::Delete { name, yes } => delete_volume(context, &name, yes).await,
         VolumeCommand::Resize { name, size, reconnect } => {
@@ -194,6 +197,32 @@ pub async fn run_command(context: &Context, command: VolumeCommand) -> Result<()
         VolumeCommand::Import(options) => transfer::import_volume(context, options).await,
         VolumeCommand::Export(options) => transfer::export_volume(context, options).await,
     }
+}
+
+async fn create_volumes(
+    context: &Context,
+    mut request: CreateVolumes,
+    skip_existing: bool,
+) -> Result<()> {
+    if skip_existing {
+        let minimum = request.min_write_replicas.unwrap_or(DEFAULT_MIN_WRITE_REPLICAS);
+        let query = VolumeQuery::default();
+        let volumes = context.api.call_route(routes::LIST_VOLUMES, &[], &query).await?;
+        let existing_names: HashSet<_> = (volumes.into_iter())
+            .filter(|it| (it.size_bytes, it.min_write_replicas) == (request.size_bytes, minimum))
+            .map(|volume| volume.name)
+            .collect();
+        request.names.retain(|name| !existing_names.contains(name));
+    }
+    let created = if request.names.is_empty() {
+        CreatedVolumes { volume_count: 0 }
+    } else {
+        context.api.call_route(routes::CREATE_VOLUMES, &[], &request).await?
+    };
+    context.print_result(&created, |created| {
+        let volumes = format_count(created.volume_count, "volume");
+        format!("Created {volumes} of {}.", format_bytes(request.size_bytes))
+    })
 }
 
 async fn delete_volume(context: &Context, name: &Name, is_confirmed: bool) -> Result<()> {

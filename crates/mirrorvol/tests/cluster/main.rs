@@ -5,6 +5,7 @@ mod bad_input;
 mod clients;
 mod corruption;
 mod crashes;
+mod creation;
 mod disk_faults;
 mod divergence;
 mod etcd_usage;

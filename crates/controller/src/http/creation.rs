@@ -1,0 +1,218 @@
+//! The creation of volumes: placement, the records, and generation 1.
+//!
+//! A slow etcd only delays it. It ends when no volume has made progress for `STALL_TIMEOUT`.
+
+use std::{collections::HashSet, sync::Arc, time::Duration};
+
+use axum::{Json, extract::State};
+use futures_util::{StreamExt, stream};
+use mirrorvol_api::{
+    CreateVolumes, CreatedVolumes, DEFAULT_MIN_WRITE_REPLICAS, ErrorCode,
+    routes::{CREATE_VOLUMES, MAX_CREATE_COUNT},
+};
+use mirrorvol_core::{
+    block::ChecksumKey,
+    id::{Name, VolumeId, join_names},
+    record::{REPLICA_COUNT, StoredRecord, VolumeRecord},
+    replica::VolumeDescriptor,
+};
+use mirrorvol_metadata::{self as metadata, WriteOutcome, get_unix_time_ms};
+use mirrorvol_wire::credentials::generate_random_bytes;
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
+use utoipa_axum::routes;
+
+use super::{
+    ApiRouter, Reply,
+    lifecycle::{check_size, delete_record},
+};
+use crate::{
+    context::Context,
+    failure::Failure,
+    ownership::{Claim, Ownership},
+    policy::placement::Placer,
+    reconciler::MAX_CONCURRENT_WRITES,
+};
+
+const STALL_TIMEOUT: Duration = Duration::from_secs(60);
+const RETRY_DELAY: Duration = Duration::from_millis(200);
+
+pub fn build_routes() -> ApiRouter {
+    ApiRouter::new().routes(routes!(create_volumes))
+}
+
+/// Creates volumes, and returns when they are usable.
+#[utoipa::path(post, path = CREATE_VOLUMES.path, request_body = CreateVolumes, responses((status = OK, body = CreatedVolumes)))]
+async fn create_volumes(
+    State(context): State<Arc<Context>>,
+    Json(request): Json<CreateVolumes>,
+) -> Reply<CreatedVolumes> {
+    let CreateVolumes { names, size_bytes, min_write_replicas } = request;
+    let min_write_replicas = min_write_replicas.unwrap_or(DEFAULT_MIN_WRITE_REPLICAS);
+    check_size(size_bytes)?;
+    if !(1..=REPLICA_COUNT).contains(&min_write_replicas) {
+        let message =
+            format!("min_write_replicas is {min_write_replicas}: choose 1 to {REPLICA_COUNT}");
+        return Err(Failure::new(ErrorCode::InvalidRequest, message));
+    }
+    if !(1..=MAX_CREATE_COUNT).contains(&names.len()) {
+        let message =
+            format!("the request has {} names: give 1 to {MAX_CREATE_COUNT}", names.len());
+        return Err(Failure::new(ErrorCode::InvalidRequest, message));
+    }
+    context.metadata.check_cluster().await?;
+
+    let allocation_guard = context.allocation_lock.lock().await;
+    let records = place_volumes(&context, &names, size_bytes, min_write_replicas)?;
+    let creation = Creation { context: &context, progress_time: Mutex::new(Instant::now()) };
+    let writes = stream::iter(records).map(|record| creation.write_record(record));
+    let written: Vec<_> = writes.buffer_unordered(MAX_CONCURRENT_WRITES).collect().await;
+    while context.synchronize_view().await.is_err() && !creation.is_stalled() {
+        sleep(RETRY_DELAY).await;
+    }
+    drop(allocation_guard);
+
+    let attempts = stream::iter(written).map(|result| async {
+        let (stored, _claim) = result?;
+        Ok(creation.initialize_volume(stored).await)
+    });
+    let attempted: Vec<Result<_, Failure>> =
+        attempts.buffer_unordered(MAX_CONCURRENT_WRITES).collect().await;
+    let unfinished = attempted.into_iter().filter_map(Result::transpose);
+    let waits =
+        stream::iter(unfinished).map(|result| async { creation.wait_for_head(result?).await });
+    let results: Vec<_> = waits.buffer_unordered(MAX_CONCURRENT_WRITES).collect().await;
+
+    let mut failures = results.into_iter().filter_map(Result::err);
+    let Some(mut failure) = failures.next() else {
+        return Ok(Json(CreatedVolumes { volume_count: names.len() }));
+    };
+    if names.len() > 1 {
+        let (failed_count, total_count) = (failures.count() + 1, names.len());
+        failure.0.message += &format!(
+            " ({failed_count} of {total_count} volumes failed; `mirrorvol volume create \
+             --skip-existing` creates the missing ones)"
+        );
+    }
+    Err(failure)
+}
+
+fn place_volumes(
+    context: &Context,
+    names: &[Name],
+    size_bytes: u64,
+    min_write_replicas: usize,
+) -> Result<Vec<VolumeRecord>, Failure> {
+    let view = &context.watcher.read_state().view;
+    let mut placer = Placer::new(view, context.policy.overcommit_ratio, fastrand::u64(..));
+    let mut seen_names = HashSet::new();
+    let records = names.iter().map(|name| {
+        if !seen_names.insert(name) {
+            let message = format!("volume {name} is named twice; name each volume once");
+            return Err(Failure::new(ErrorCode::InvalidRequest, message));
+        }
+        if view.volumes.contains_key(name) {
+            return Err(reject_taken_name(name));
+        }
+        let id = VolumeId(u64::from_le_bytes(generate_random_bytes()));
+        let checksum_key = ChecksumKey(u128::from_le_bytes(generate_random_bytes()));
+        let (volume, nodes) =
+            (VolumeDescriptor { id, size_bytes, checksum_key }, placer.place_volume(size_bytes)?);
+        let mut record = VolumeRecord::new(name.clone(), volume, min_write_replicas, nodes);
+        // The first periodic scrub is due one interval from now.
+        record.scrub_request = get_unix_time_ms();
+        record.last_scrub.request = record.scrub_request;
+        Ok(record)
+    });
+    records.collect()
+}
+
+fn reject_taken_name(name: &Name) -> Failure {
+    Failure::new(ErrorCode::Conflict, format!("volume {name} already exists; choose another name"))
+}
+
+struct Creation<'a> {
+    context: &'a Arc<Context>,
+    /// When any volume of the request last finished a step.
+    progress_time: Mutex<Instant>,
+}
+
+impl Creation<'_> {
+    fn record_progress(&self) {
+        *self.progress_time.lock() = Instant::now();
+    }
+
+    fn is_stalled(&self) -> bool {
+        self.progress_time.lock().elapsed() >= STALL_TIMEOUT
+    }
+
+    async fn write_record(&self, record: VolumeRecord) -> Result<(StoredRecord, Claim), Failure> {
+        let claim = Claim::new(self.context, record.volume.id);
+        while !self.is_stalled() {
+            let stored = match self.context.metadata.create_entry(&record).await {
+                Ok(WriteOutcome::Written { revision }) => StoredRecord { revision, record },
+                // An earlier attempt succeeded without an answer.
+                Ok(WriteOutcome::Conflict(Some(stored)))
+                    if stored.value.volume.id == record.volume.id =>
+                {
+                    stored.into()
+                }
+                Ok(WriteOutcome::Conflict(_)) => return Err(reject_taken_name(&record.name)),
+                Err(metadata::Error::Unavailable(_) | metadata::Error::Overloaded(_)) => {
+                    sleep(RETRY_DELAY).await;
+                    continue;
+                }
+                Err(error) => return Err(error.into()),
+            };
+            self.record_progress();
+            return Ok((stored, claim));
+        }
+        Err(metadata::Error::Unavailable(format!("no write within {STALL_TIMEOUT:?}")).into())
+    }
+
+    /// Tries once to commit and seal generation 1. Returns the record if that is left to the next
+    /// owner, which is a gateway or the elected controller.
+    async fn initialize_volume(&self, stored: StoredRecord) -> Option<VolumeRecord> {
+        let record = stored.record.clone();
+        if self.is_stalled() || record.owner.is_some() {
+            return Some(record);
+        }
+        let ownership = Ownership::acquire(self.context, stored);
+        let result = ownership.wait_for_step("the creation", |status| status.is_settled).await;
+        ownership.release().await;
+        if !matches!(result, Ok(Ok(status)) if status.record.head.is_some()) {
+            return Some(record);
+        }
+        self.record_progress();
+        None
+    }
+
+    /// Deletes the volume if it has no head when the creation stalls.
+    async fn wait_for_head(&self, record: VolumeRecord) -> Result<(), Failure> {
+        let name = &record.name;
+        while !self.is_stalled() {
+            let stored = self.context.watcher.read_state().view.volumes.get(name).cloned();
+            if stored.is_some_and(|stored| stored.record.head.is_some()) {
+                self.record_progress();
+                return Ok(());
+            }
+            sleep(RETRY_DELAY).await;
+        }
+        let stored = self.context.read_volume(name).await?;
+        if stored.record.volume.id != record.volume.id || stored.record.head.is_some() {
+            return Ok(());
+        }
+        // The deletion is conditional on a revision at which no write was possible yet.
+        let outcome = if delete_record(self.context, &stored).await? {
+            "was not created"
+        } else {
+            "is still being created"
+        };
+        let nodes = join_names(stored.record.assignments.iter().map(|entry| &entry.node));
+        let message = format!(
+            "volume {name} {outcome}: too few of {nodes} answered within {STALL_TIMEOUT:?}; see \
+             `mirrorvol node list`, and try again"
+        );
+        Err(Failure::new(ErrorCode::Unavailable, message))
+    }
+}
