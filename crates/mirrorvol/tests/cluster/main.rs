@@ -24,6 +24,7 @@ mod old_disks;
 mod raw_nbd;
 mod rejoin;
 mod repair;
+mod replacement;
 mod rolling_restart;
 mod status;
 mod takeover;
