@@ -12,7 +12,7 @@ use tokio::sync::watch;
 
 use crate::{Client, Error, Stored, WriteOutcome, etcd::transport::Transport, get_unix_time_ms};
 
-const CLUSTER_KEY: &str = "/mirrorvol/cluster";
+pub(crate) const CLUSTER_KEY: &str = "/mirrorvol/cluster";
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct ClusterRecord {
@@ -64,6 +64,16 @@ impl RollbackMonitor {
     }
 }
 
+pub(crate) fn require_trusted(
+    record: Option<Stored<ClusterRecord>>,
+) -> Result<Stored<ClusterRecord>, Error> {
+    let record = record.ok_or(Error::Uninitialized)?;
+    match record.value.rollback {
+        Some(rollback) => Err(Error::Outdated(rollback.evidence)),
+        None => Ok(record),
+    }
+}
+
 impl Client {
     /// Creates the record of a new cluster. Returns false if there is one already.
     pub async fn initialize_cluster(&self) -> Result<bool, Error> {
@@ -74,13 +84,7 @@ impl Client {
     /// Fails with `Uninitialized` or `Outdated` unless the metadata can be trusted. Call it after
     /// reading the entries on which a takeover, a repair or a deletion of a replica is based.
     pub async fn check_cluster(&self) -> Result<(), Error> {
-        match self.report_rollback().await? {
-            None => Err(Error::Uninitialized),
-            Some(Stored { value: ClusterRecord { rollback: Some(rollback), .. }, .. }) => {
-                Err(Error::Outdated(rollback.evidence))
-            }
-            Some(_) => Ok(()),
-        }
+        require_trusted(self.report_rollback().await?).map(drop)
     }
 
     /// Marks the metadata as outdated, for evidence such as a replica that is ahead of its record.
@@ -106,18 +110,19 @@ impl Client {
 
     /// Returns the record, after marking it if this process has seen etcd's revision decrease.
     pub(crate) async fn report_rollback(&self) -> Result<Option<Stored<ClusterRecord>>, Error> {
-        self.mark_cluster_record(|record| {
-            let evidence = self.rollback_monitor.find_unreported_evidence(record)?;
-            Some(Rollback { node: None, evidence })
-        })
-        .await
+        self.mark_cluster_record(|_| None).await
     }
 
-    /// Returns the record, after marking it with the result of `find_rollback`, if there is one.
+    /// Like `report_rollback`, and also marks the record if `find_other_rollback` has evidence.
     pub(crate) async fn mark_cluster_record(
         &self,
-        find_rollback: impl Fn(&ClusterRecord) -> Option<Rollback>,
+        find_other_rollback: impl Fn(&ClusterRecord) -> Option<Rollback>,
     ) -> Result<Option<Stored<ClusterRecord>>, Error> {
+        let find_rollback = |record: &ClusterRecord| {
+            let evidence = self.rollback_monitor.find_unreported_evidence(record);
+            find_other_rollback(record)
+                .or(evidence.map(|evidence| Rollback { node: None, evidence }))
+        };
         let mut current = self.read_value::<ClusterRecord>(CLUSTER_KEY).await?;
         while let Some(Stored { revision, value }) = &current
             && let Some(rollback) = find_rollback(value)

@@ -22,7 +22,10 @@ use tokio::{
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
-    Client, ClusterRecord, Error, Rollback, WriteOutcome, entry::format_key, etcd::add_jitter,
+    Client, ClusterRecord, Error, Rollback, WriteOutcome,
+    cluster::{CLUSTER_KEY, require_trusted},
+    entry::format_key,
+    etcd::{add_jitter, messages::Compare},
 };
 
 const FILE_NAME: &str = "etcd-witness.json";
@@ -51,8 +54,14 @@ struct SharedState {
     client: Client,
     node: Name,
     path: PathBuf,
-    file: Mutex<WitnessFile>,
+    state: Mutex<CounterState>,
     advance_request: Notify,
+}
+
+struct CounterState {
+    file: WitnessFile,
+    /// `None` unless the last advance succeeded.
+    last_advance: Option<VerifiedCounter>,
 }
 
 impl Witness {
@@ -64,8 +73,9 @@ impl Witness {
             WitnessFile::default()
         });
         let client = client.create_background_client();
-        let (file, advance_request) = (Mutex::new(file), Notify::new());
-        let shared = Arc::new(SharedState { client, node, path, file, advance_request });
+        let state = Mutex::new(CounterState { file, last_advance: None });
+        let shared =
+            Arc::new(SharedState { client, node, path, state, advance_request: Notify::new() });
         let task = tokio::spawn(shared.clone().run_advances());
         Self { shared, _task: AbortOnDropHandle::new(task) }
     }
@@ -78,8 +88,8 @@ impl Witness {
     /// Succeeds if etcd is as recent as this node has ever seen it, and no other process has marked
     /// it as outdated. Call this before deleting a replica.
     pub async fn confirm_metadata(&self) -> Result<(), Error> {
-        let file = self.shared.file.lock().await;
-        self.shared.verify_counter(&file).await.map(drop)
+        let state = self.shared.state.lock().await;
+        self.shared.verify_counter(&state.file).await.map(drop)
     }
 
     /// Confirms the metadata, and records its present state. Call this before a clean stop.
@@ -88,8 +98,11 @@ impl Witness {
     }
 }
 
+/// The counter and the cluster record, as they were when both agreed with the file.
+#[derive(Clone, Copy)]
 struct VerifiedCounter {
     rebuilt_at_ms: u64,
+    cluster_revision: i64,
     counter: u64,
     revision: i64,
 }
@@ -125,23 +138,51 @@ impl SharedState {
             let evidence = format!("node {} has seen a later state of it", self.node);
             is_behind.then(|| Rollback { node: Some(self.node.clone()), evidence })
         };
-        let record = self.client.mark_cluster_record(find_rollback).await?;
-        let rebuilt_at_ms = record.ok_or(Error::Uninitialized)?.value.rebuilt_at_ms;
-        self.client.check_cluster().await?;
-        Ok(VerifiedCounter { rebuilt_at_ms, counter, revision })
+        let cluster = require_trusted(self.client.mark_cluster_record(find_rollback).await?)?;
+        Ok(VerifiedCounter {
+            rebuilt_at_ms: cluster.value.rebuilt_at_ms,
+            cluster_revision: cluster.revision,
+            counter: counter.max(file.counter),
+            revision,
+        })
     }
 
+    /// Returns `None` if the counter or the cluster record has changed since `verified`.
+    async fn increment_counter(
+        &self,
+        verified: VerifiedCounter,
+    ) -> Result<Option<VerifiedCounter>, Error> {
+        let (key, counter) = (self.format_counter_key(), verified.counter + 1);
+        let conditions = vec![
+            Compare::new(&key, verified.revision),
+            Compare::new(CLUSTER_KEY, verified.cluster_revision),
+        ];
+        Ok(match self.client.put_value(&key, &counter, 0, conditions).await? {
+            WriteOutcome::Written { revision } => {
+                Some(VerifiedCounter { counter, revision, ..verified })
+            }
+            WriteOutcome::Conflict(_) => None,
+        })
+    }
+
+    /// Costs one request unless etcd has changed, because every node of the fleet repeats it.
     async fn advance_counter(&self) -> Result<(), Error> {
-        let mut file = self.file.lock().await;
-        let VerifiedCounter { rebuilt_at_ms, counter, revision } =
-            self.verify_counter(&file).await?;
-        let (key, counter) = (self.format_counter_key(), counter.max(file.counter) + 1);
-        if let WriteOutcome::Conflict(_) = self.client.swap_value(&key, revision, &counter).await? {
-            return Err(Error::Rejected(format!("{key} changed concurrently")));
+        let mut state = self.state.lock().await;
+        let mut advanced = match state.last_advance.take() {
+            Some(last_advance) => self.increment_counter(last_advance).await?,
+            None => None,
+        };
+        if advanced.is_none() {
+            advanced = self.increment_counter(self.verify_counter(&state.file).await?).await?;
         }
-        *file = WitnessFile { format_version: FORMAT_VERSION, rebuilt_at_ms, counter };
-        let (path, contents) = (self.path.clone(), *file);
-        let result = tokio::task::spawn_blocking(move || write_file(&path, &contents)).await;
+        let Some(VerifiedCounter { rebuilt_at_ms, counter, .. }) = advanced else {
+            let key = self.format_counter_key();
+            return Err(Error::Rejected(format!("{key} or {CLUSTER_KEY} changed concurrently")));
+        };
+        let file = WitnessFile { format_version: FORMAT_VERSION, rebuilt_at_ms, counter };
+        *state = CounterState { file, last_advance: advanced };
+        let path = self.path.clone();
+        let result = tokio::task::spawn_blocking(move || write_file(&path, &file)).await;
         let result = result.unwrap_or_else(|error| Err(error.into()));
         result.map_err(|error| Error::from_witness_file(&self.path, error))
     }
