@@ -107,6 +107,7 @@ impl Context {
         self.metadata.publish_event(Event { volume: Some(volume.clone()), ..event });
     }
 
+    /// Logs `message`, and adds it to the node's history.
     pub fn publish_node_event(&self, node: &Name, message: String) {
         tracing::info!(%node, "{message}");
         let event = Event::new(EventLevel::Info, self.name.clone(), message);

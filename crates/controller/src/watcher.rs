@@ -158,6 +158,7 @@ impl WatchedState {
     pub fn get_position(&self) -> ViewPosition {
         ViewPosition { revision: self.revision, load_count: self.load_count }
     }
+
     pub fn is_loaded(&self) -> bool {
         self.revision > 0
     }

@@ -17,12 +17,11 @@ mod watch;
 mod witness;
 
 pub use client::{Client, WriteOutcome};
-pub use cluster::{ClusterRecord, Rollback};
 pub use election::Leadership;
 pub use entry::{Entry, Stored};
 pub use error::Error;
 pub use events::{Event, EventLevel, MAX_EVENT_COUNT, MAX_EVENTS_PER_SUBJECT};
-pub use registration::{LEASE_TTL, Registered, Registration};
+pub use registration::{Registered, Registration};
 pub use schema::{
     ControllerRegistration, GatewayLoad, GatewayRegistration, NodeRecord, NodeRegistration,
     get_unix_time_ms,

@@ -30,7 +30,7 @@ use crate::{
 };
 
 /// A dead process is deregistered this long after its last keep-alive, or after an etcd election.
-pub const LEASE_TTL: Duration = Duration::from_secs(7);
+const LEASE_TTL: Duration = Duration::from_secs(7);
 const KEEP_ALIVE_INTERVAL: Duration = Duration::from_millis(2500);
 const RETRY_DELAY: Duration = Duration::from_millis(300);
 const REVOKE_TIMEOUT: Duration = Duration::from_secs(1);

@@ -22,8 +22,8 @@ use tokio::{
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
-    Client, ClusterRecord, Error, Rollback, WriteOutcome,
-    cluster::{CLUSTER_KEY, require_trusted},
+    Client, Error, WriteOutcome,
+    cluster::{CLUSTER_KEY, ClusterRecord, Rollback, require_trusted},
     entry::format_key,
     etcd::{add_jitter, messages::Compare},
 };

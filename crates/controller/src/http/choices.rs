@@ -9,10 +9,13 @@ use axum::{
     Json,
     extract::{Path, State},
 };
-use mirrorvol_api::{routes::*, *};
+use mirrorvol_api::{
+    ChoicePreview, ConfirmChoice, ErrorCode, VolumeStatus,
+    routes::{FORCE_PROMOTE, PREVIEW_CHOICE, RESOLVE_VOLUME},
+};
 use mirrorvol_core::{
     coordinator::CloseReason,
-    id::Name,
+    id::{Name, join_names},
     record::{self, Availability, Branch, StoredRecord, VolumeRecord},
 };
 use utoipa_axum::routes;
@@ -30,7 +33,6 @@ use crate::{
         assessment::{Assessment, find_report},
         choice::{Choice, ChoiceError, evaluate_choice, has_same_content},
         lineage::Survey,
-        status::join_names,
     },
     replicas::survey_volume,
 };

@@ -7,7 +7,10 @@ use std::{
 
 use axum::{Json, extract::State};
 use futures_util::{StreamExt, TryStreamExt, stream};
-use mirrorvol_api::{routes::*, *};
+use mirrorvol_api::{
+    ClusterStatus, ErrorCode, RebuildCluster, RebuildOutcome, RebuildReport,
+    routes::{GET_CLUSTER, REBUILD_CLUSTER},
+};
 use mirrorvol_core::{
     id::Name,
     message::ReplicaDetails,

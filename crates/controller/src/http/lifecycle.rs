@@ -6,7 +6,10 @@ use axum::{
     Json,
     extract::{Path, State},
 };
-use mirrorvol_api::{routes::*, *};
+use mirrorvol_api::{
+    Empty, ErrorCode, ResizeVolume, VolumeStatus,
+    routes::{DELETE_VOLUME, RESIZE_VOLUME},
+};
 use mirrorvol_core::{
     block::MAX_VOLUME_BYTES,
     id::Name,

@@ -7,7 +7,10 @@ use axum::{
     extract::{Path, State},
 };
 use futures_util::future::try_join_all;
-use mirrorvol_api::{routes::*, *};
+use mirrorvol_api::{
+    ErrorCode, NodeState, NodeStatus, RemovedNode, SetEnabled, StopSafety,
+    routes::{CHECK_STOP_SAFETY, GET_NODE, LIST_NODES, REMOVE_NODE, SET_DRAIN, SET_MAINTENANCE},
+};
 use mirrorvol_core::{id::Name, record::VolumeRecord};
 use mirrorvol_metadata::NodeRecord;
 use tokio::time::timeout;

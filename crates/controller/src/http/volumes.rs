@@ -6,10 +6,18 @@ use axum::{
     Json,
     extract::{Path, Query, State},
 };
-use mirrorvol_api::{routes::*, *};
+use mirrorvol_api::{
+    ErrorCode, LineageGraph, MigrationPermit, RECENT_GENERATION_COUNT, StartedScrub,
+    TakeOverVolume, VolumeEvent, VolumeLimits, VolumeLineage, VolumeQuery, VolumeState,
+    VolumeStatus,
+    routes::{
+        GET_LINEAGE, GET_LINEAGE_GRAPH, GET_VOLUME, LIST_EVENTS, LIST_VOLUMES, SET_LIMITS,
+        SET_MIGRATION, START_SCRUB, TAKE_OVER_VOLUME,
+    },
+};
 use mirrorvol_core::{
     coordinator::CloseReason,
-    id::Name,
+    id::{Name, join_names},
     record::{Availability, IoLimits, VolumeRecord},
 };
 use mirrorvol_metadata::{GatewayRegistration, MAX_EVENTS_PER_SUBJECT, get_unix_time_ms};
@@ -23,7 +31,7 @@ use crate::{
     policy::{
         assessment::Assessment,
         lineage::{Survey, describe_lineage},
-        status::{self, join_names},
+        status,
     },
     replicas::survey_volume,
 };

@@ -7,7 +7,10 @@ use mirrorvol_core::{
     id::{DiskId, Incarnation, InstanceId, Name, OwnerId, VolumeId},
     lineage::{ChangeReason, Generation, Member, Position},
     message::ReplicaDetails,
-    record::*,
+    record::{
+        Availability, Branch, Floor, Owner, OwnerKind, OwnerReport, REPLICA_COUNT, ReplicaReport,
+        ReplicaState, StoredRecord, VolumeRecord,
+    },
     replica::{Fence, ReplicaSummary, VolumeDescriptor, VolumeLabel},
 };
 

@@ -3,18 +3,18 @@
 use std::{cmp::Reverse, collections::BTreeMap};
 
 use mirrorvol_api::{ReplicaState, VolumeState, VolumeStatus};
-use mirrorvol_core::{id::Name, lineage::Generation, record::REPLICA_COUNT};
-
-use super::{
-    assessment::{Assessment, find_current_report, is_head_member, is_quarantined},
-    status::join_names,
+use mirrorvol_core::{
+    id::{Name, join_names},
+    lineage::Generation,
+    record::REPLICA_COUNT,
 };
+
+use super::assessment::{Assessment, find_current_report, is_head_member, is_quarantined};
 use crate::view::{DiskState, View};
 
 /// Sets the `reason`, `waiting_for` and `options` of `status`.
 pub fn explain_state(view: &View, assessment: &Assessment, status: &mut VolumeStatus) {
     let record = assessment.record;
-
     status.reason = Some(match assessment.state {
         VolumeState::Unavailable => {
             status.waiting_for = list_nodes(assessment, |node, state| {
@@ -106,7 +106,7 @@ fn list_unavailable_options(view: &View, assessment: &Assessment, awaited: &[Nam
     if !awaited.is_empty() && assessment.count_replicas(ReplicaState::Unproven) > 0 {
         options.push(
             "If those nodes are lost for good, run `mirrorvol node remove NODE --yes` for \
-                 each. The remaining member is then trusted."
+             each. The remaining member is then trusted."
                 .into(),
         );
     }

@@ -4,7 +4,6 @@ use mirrorvol_api::{
     ReplicaState, ReplicaStatus, ResyncProgress, ScrubStatus, VolumeLimits, VolumeQuery,
     VolumeState, VolumeStatus,
 };
-pub use mirrorvol_core::id::join_names;
 use mirrorvol_core::{
     id::Name,
     record::{self, Assignment},
@@ -112,7 +111,6 @@ fn explain_replica(
     state: ReplicaState,
 ) -> Option<String> {
     let record = assessment.record;
-
     let report = find_current_report(view, record, node);
     let reported = report.and_then(|entry| entry.reason.as_deref());
     let is_interrupted = report.is_some_and(|entry| entry.state == record::ReplicaState::Resyncing);

@@ -10,7 +10,7 @@ use mirrorvol_api::{
     StopSafety, VolumeCounts, VolumeState,
 };
 use mirrorvol_core::{
-    id::Name,
+    id::{Name, join_names},
     record::{self, REPLICA_COUNT, VolumeRecord},
 };
 
@@ -18,7 +18,6 @@ use super::{
     assessment::{Assessment, find_report, is_marked_outdated},
     placement::Placer,
     repair::find_drain_blocker,
-    status::join_names,
 };
 use crate::view::{DiskState, NodeView, View};
 
