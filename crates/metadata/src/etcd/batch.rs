@@ -1,17 +1,21 @@
 //! Merges concurrent operations into transactions.
 //!
-//! An operation is sent at once while fewer than `MAX_BATCHES_IN_FLIGHT` transactions are
-//! outstanding, so batches form only under load. A transaction starts after all of its operations
-//! were submitted, which keeps batched reads linearizable.
+//! An operation is sent at once if no transaction is outstanding, so batches form only under load.
+//! A transaction starts after all of its operations were submitted, which keeps batched reads
+//! linearizable.
 
 use std::{
     collections::{HashSet, VecDeque},
     sync::Arc,
+    time::Duration,
 };
 
 use futures_util::{StreamExt, stream::FuturesUnordered};
 use prost::Message;
-use tokio::sync::{mpsc, oneshot};
+use tokio::{
+    sync::{mpsc, oneshot},
+    time::{Instant, sleep_until},
+};
 
 use super::{
     messages::{RequestOp, ResponseOp, TxnRequest},
@@ -21,6 +25,9 @@ use crate::Error;
 
 const MAX_QUEUED_OPERATIONS: usize = 65_536;
 const MAX_BATCHES_IN_FLIGHT: usize = 3;
+/// A batch that is not full waits for the outstanding ones, at most this long after the last was
+/// sent. Otherwise a mass operation makes many small transactions (journal/etcd-load.md).
+const MAX_BATCH_DELAY: Duration = Duration::from_millis(50);
 /// etcd allows 128 operations by default, and counts those of one nested transaction too.
 const MAX_BATCH_OPERATIONS: usize = 120;
 /// etcd allows 1.5 MiB per request by default.
@@ -64,13 +71,17 @@ async fn run_batches(
 ) {
     let mut backlog = VecDeque::new();
     let mut in_flight = FuturesUnordered::new();
+    let mut send_deadline = Instant::now();
     loop {
         while backlog.len() < 4 * MAX_BATCH_OPERATIONS
             && let Ok(pending) = receiver.try_recv()
         {
             backlog.push_back(pending);
         }
-        if !backlog.is_empty() && in_flight.len() < MAX_BATCHES_IN_FLIGHT {
+        let can_send = !backlog.is_empty() && in_flight.len() < MAX_BATCHES_IN_FLIGHT;
+        let is_full = backlog.len() >= MAX_BATCH_OPERATIONS;
+        if can_send && (is_full || in_flight.is_empty() || Instant::now() >= send_deadline) {
+            send_deadline = Instant::now() + MAX_BATCH_DELAY;
             in_flight.push(send_batch(&transport, priority, take_batch(&mut backlog)));
             continue;
         }
@@ -82,7 +93,8 @@ async fn run_batches(
                     fail_operations(backlog.drain(..).chain(queued), &error);
                 }
             }
-            pending = receiver.recv(), if backlog.is_empty() => match pending {
+            () = sleep_until(send_deadline), if can_send => {}
+            pending = receiver.recv(), if !is_full => match pending {
                 Some(pending) => backlog.push_back(pending),
                 None => return,
             },
