@@ -2,13 +2,13 @@
 
 use std::thread;
 
-use crate::harness::{MIB, TestCluster, Topology, scenario::assert_contains, wait_until};
+use crate::harness::{MIB, TestCluster, Topology, scenario::assert_contains};
 
 const VOLUME_COUNT: usize = 300;
-const FAILED_CALLS_METRIC: &str = "mirrorvol_etcd_failed_calls_total";
+const PUT_METRIC: &str = "etcd_mvcc_put_total";
 
-fn list_names() -> Vec<String> {
-    (0..VOLUME_COUNT).map(|index| format!("vm-{index}")).collect()
+fn list_names(count: usize) -> Vec<String> {
+    (0..count).map(|index| format!("vm-{index}")).collect()
 }
 
 fn build_arguments<'a>(names: &'a [String], options: &[&'a str]) -> Vec<&'a str> {
@@ -16,23 +16,35 @@ fn build_arguments<'a>(names: &'a [String], options: &[&'a str]) -> Vec<&'a str>
     ["volume", "create"].into_iter().chain(names).chain(options.iter().copied()).collect()
 }
 
-/// The paused nodes keep the creation from finishing before etcd is paused.
 #[test]
-fn creation_finishes_after_etcd_and_the_nodes_time_out() {
+fn creation_finishes_after_the_writes_of_its_records_time_out() {
+    // Enough that most records are unwritten when etcd is paused.
+    const LARGE_COUNT: usize = 2000;
     let cluster = TestCluster::start(Topology::default());
-    let names = list_names();
-    let get_put_count = || cluster.read_metric("etcd-0", "etcd_mvcc_put_total");
-    let initial_put_count = get_put_count();
-    cluster.pause(&["rack-0", "rack-1"]);
+    let names = list_names(LARGE_COUNT);
+    let put_count = cluster.read_metric("etcd-0", PUT_METRIC);
     thread::scope(|scope| {
         let creation = scope.spawn(|| cluster.run(&build_arguments(&names, &["--size", "1MiB"])));
-        wait_until("records are written", || {
-            (get_put_count() > initial_put_count + 20).then_some(()).ok_or(())
-        });
+        cluster.wait_for_metric("etcd-0", PUT_METRIC, put_count + 20);
         cluster.pause(&["etcd"]);
-        cluster.wait_for_metric("controller-0", FAILED_CALLS_METRIC, 4);
-        cluster.resume(&["etcd", "node"]);
-        assert_contains(&creation.join().unwrap(), "Created 300 volumes");
+        cluster.wait_for_metric("controller-0", "mirrorvol_etcd_failed_calls_total", 4);
+        cluster.resume(&["etcd"]);
+        creation.join().unwrap();
+    });
+    cluster.wait_for_cluster("is healthy", |status| status.volumes.healthy == LARGE_COUNT);
+}
+
+/// The killed nodes stay registered for some seconds, so the volumes are placed on them.
+#[test]
+fn creation_finishes_after_its_first_takeovers_reach_too_few_nodes() {
+    let cluster = TestCluster::start(Topology::default());
+    let names = list_names(VOLUME_COUNT);
+    cluster.kill(&["rack-0", "rack-1"]);
+    thread::scope(|scope| {
+        let creation = scope.spawn(|| cluster.run(&build_arguments(&names, &["--size", "1MiB"])));
+        cluster.wait_for_log("controller-0", "ownership_released");
+        cluster.start_processes(&["rack-0", "rack-1"]);
+        creation.join().unwrap();
     });
     cluster.wait_for_cluster("is healthy", |status| status.volumes.healthy == VOLUME_COUNT);
 }
@@ -40,7 +52,7 @@ fn creation_finishes_after_etcd_and_the_nodes_time_out() {
 #[test]
 fn skip_existing_finishes_a_creation_whose_controller_was_killed() {
     let cluster = TestCluster::start(Topology::default());
-    let names = list_names();
+    let names = list_names(VOLUME_COUNT);
     cluster.pause(&["rack-0", "rack-1"]);
     thread::scope(|scope| {
         scope.spawn(|| cluster.run_failing(&build_arguments(&names[..100], &["--size", "1MiB"])));
