@@ -31,7 +31,7 @@ use crate::{
     replicas::{call_node, query_replica, reject_reply},
 };
 
-/// The most reads in flight, and the most frames that wait for the client.
+/// The most reads in flight, scanned chunks that wait for them, and frames that wait for the client.
 const WINDOW_COUNT: usize = 8;
 
 pub fn build_routes() -> ApiRouter {
@@ -89,6 +89,11 @@ async fn read_details(
     }
 }
 
+struct ScannedChunk {
+    data_extents: Vec<Extent>,
+    end_bytes: u64,
+}
+
 struct Export {
     context: Arc<Context>,
     details: Box<ReplicaDetails>,
@@ -110,23 +115,8 @@ impl Export {
         });
         let size_bytes = size_bytes.max(volume.size_bytes);
         self.send_frame(ExportFrame::Start { size_bytes, warning }).await;
-        let (mut next_block, block_count) = (0, volume.get_block_count());
-        while next_block < block_count {
-            let chunk =
-                Extent::from_range(next_block..block_count.min(next_block + MAX_CHECKSUM_BLOCKS));
-            let (extents, hole_block_count) = self.find_data_extents(chunk).await?;
-            next_block = block_count.min(chunk.get_end().saturating_add(hole_block_count));
-            let mut reads = pin!(
-                stream::iter(extents).map(|extent| self.read_frames(extent)).buffered(WINDOW_COUNT)
-            );
-            while let Some(frames) = reads.next().await {
-                for frame in frames? {
-                    self.send_frame(frame).await;
-                }
-            }
-            let offset_bytes = size_bytes.min(next_block * BLOCK_BYTES as u64);
-            self.send_frame(ExportFrame::Progress { offset_bytes }).await;
-        }
+        let (sender, receiver) = mpsc::channel(WINDOW_COUNT);
+        tokio::try_join!(self.scan_checksums(sender), self.send_chunks(receiver))?;
         let after = read_details(&self.context, &member.node, volume.id).await?;
         let [before, after] =
             [summary, &after.summary].map(|it| Branch::from_summary(member.node.clone(), it));
@@ -134,6 +124,35 @@ impl Export {
             let message =
                 "the replica changed during the export; stop the volume's client and try again";
             return Err(Failure::new(ErrorCode::Conflict, message));
+        }
+        Ok(())
+    }
+
+    /// Runs ahead of `send_chunks`: with scattered data, the scan takes as long as the reads.
+    async fn scan_checksums(&self, chunks: mpsc::Sender<ScannedChunk>) -> Result<(), Failure> {
+        let (mut next_block, block_count) = (0, self.details.volume.get_block_count());
+        while next_block < block_count {
+            let chunk =
+                Extent::from_range(next_block..block_count.min(next_block + MAX_CHECKSUM_BLOCKS));
+            let (data_extents, hole_block_count) = self.find_data_extents(chunk).await?;
+            next_block = block_count.min(chunk.get_end().saturating_add(hole_block_count));
+            let end_bytes = self.details.volume.size_bytes.min(next_block * BLOCK_BYTES as u64);
+            // The receiver is dropped only together with this future.
+            let _ = chunks.send(ScannedChunk { data_extents, end_bytes }).await;
+        }
+        Ok(())
+    }
+
+    async fn send_chunks(&self, mut chunks: mpsc::Receiver<ScannedChunk>) -> Result<(), Failure> {
+        while let Some(ScannedChunk { data_extents, end_bytes }) = chunks.recv().await {
+            let reads = stream::iter(data_extents).map(|extent| self.read_frames(extent));
+            let mut reads = pin!(reads.buffered(WINDOW_COUNT));
+            while let Some(frames) = reads.next().await {
+                for frame in frames? {
+                    self.send_frame(frame).await;
+                }
+            }
+            self.send_frame(ExportFrame::Progress { offset_bytes: end_bytes }).await;
         }
         Ok(())
     }
