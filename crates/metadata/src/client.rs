@@ -7,9 +7,10 @@ use mirrorvol_core::id::Name;
 use mirrorvol_wire::Credentials;
 use prometheus_client::registry::Registry;
 use serde::{Serialize, de::DeserializeOwned};
+use tokio::sync::mpsc;
 
 use crate::{
-    Entry, Error, NodeRecord, Stored,
+    Entry, Error, Event, NodeRecord, Stored,
     cluster::RollbackMonitor,
     entry::{
         KEY_ROOT, decode_value, encode_value, format_entry_key, format_entry_prefix, format_key,
@@ -23,6 +24,7 @@ use crate::{
         transport::{Priority, Transport},
         watch_stream::WatchStream,
     },
+    events::start_event_writer,
 };
 
 const PAGE_KEY_COUNT: i64 = 2000;
@@ -44,6 +46,7 @@ pub struct Client {
     pub(crate) transport: Arc<Transport>,
     pub(crate) watch_stream: Arc<WatchStream>,
     pub(crate) rollback_monitor: Arc<RollbackMonitor>,
+    pub(crate) events: mpsc::Sender<Event>,
     reads: Arc<Batcher>,
     writes: Arc<Batcher>,
     priority: Priority,
@@ -54,11 +57,13 @@ impl Client {
     pub fn new(endpoints: &[String], credentials: &Credentials) -> Result<Self, Error> {
         let transport = Arc::new(Transport::new(endpoints, credentials.build_client_config())?);
         let priority = Priority::Urgent;
+        let writes = Arc::new(Batcher::start(transport.clone(), priority));
         Ok(Self {
             watch_stream: Arc::new(WatchStream::start(transport.clone())),
             rollback_monitor: Arc::new(RollbackMonitor::new(&transport)),
+            events: start_event_writer(writes.clone()),
             reads: Arc::new(Batcher::start(transport.clone(), priority)),
-            writes: Arc::new(Batcher::start(transport.clone(), priority)),
+            writes,
             transport,
             priority,
         })

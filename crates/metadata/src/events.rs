@@ -3,16 +3,17 @@
 //! The key is `events/SUBJECT/TIME-NONCE`, so that one subject's events are a range, and keys alone
 //! suffice to order and trim them.
 
-use std::{cmp::Reverse, collections::HashMap};
+use std::{cmp::Reverse, collections::HashMap, sync::Arc, time::Duration};
 
-use futures_util::{StreamExt, TryStreamExt, stream};
+use futures_util::{StreamExt, TryStreamExt, future::join_all, stream};
 use mirrorvol_core::id::Name;
 use serde::{Deserialize, Serialize};
+use tokio::{sync::mpsc, time::sleep};
 
 use crate::{
     Client, Error,
     entry::{encode_value, format_key, format_prefix},
-    etcd::messages::RequestOp,
+    etcd::{batch::Batcher, messages::RequestOp},
     get_unix_time_ms,
 };
 
@@ -20,6 +21,9 @@ const TABLE: &str = "events";
 pub const MAX_EVENTS_PER_SUBJECT: usize = 100;
 pub const MAX_EVENT_COUNT: usize = 50_000;
 const MAX_CONCURRENT_OPERATIONS: usize = 240;
+const MAX_QUEUED_EVENTS: usize = 2048;
+/// Events wait this long, so that they are batched and follow the commits that writes wait for.
+const STORE_DELAY: Duration = Duration::from_millis(200);
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -53,19 +57,39 @@ impl Event {
             (None, None) => "cluster".into(),
         }
     }
+
+    fn build_put(&self) -> RequestOp {
+        let (subject, time_ms, nonce) = (self.format_subject(), self.time_ms, fastrand::u32(..));
+        let key = format_key(TABLE, format_args!("{subject}/{time_ms:015}-{nonce:08x}"));
+        RequestOp::new_put(&key, encode_value(self), 0)
+    }
+}
+
+/// Returns the queue of a task that stores events through `writes`.
+pub fn start_event_writer(writes: Arc<Batcher>) -> mpsc::Sender<Event> {
+    let (sender, mut receiver) = mpsc::channel::<Event>(MAX_QUEUED_EVENTS);
+    tokio::spawn(async move {
+        while let Some(first) = receiver.recv().await {
+            sleep(STORE_DELAY).await;
+            let rest = std::iter::from_fn(|| receiver.try_recv().ok()).take(MAX_QUEUED_EVENTS);
+            let puts = std::iter::once(first).chain(rest).map(|event| event.build_put());
+            let results = join_all(puts.map(|put| writes.execute_operation(put))).await;
+            if let Some(error) = results.into_iter().find_map(Result::err) {
+                tracing::debug!(%error, "cannot store an event");
+            }
+        }
+    });
+    sender
 }
 
 impl Client {
-    /// Stores `event` in the background. It is lost if etcd is unavailable.
+    /// Stores `event` in the background. It is lost if etcd is unavailable or the queue is full.
     pub fn publish_event(&self, event: Event) {
-        let client = self.clone();
-        tokio::spawn(async move { client.store_event(&event).await });
+        let _ = self.events.try_send(event);
     }
 
     pub async fn store_event(&self, event: &Event) -> Result<(), Error> {
-        let (subject, time_ms, nonce) = (event.format_subject(), event.time_ms, fastrand::u32(..));
-        let key = format_key(TABLE, format_args!("{subject}/{time_ms:015}-{nonce:08x}"));
-        self.write_unconditionally(RequestOp::new_put(&key, encode_value(event), 0)).await
+        self.write_unconditionally(event.build_put()).await
     }
 
     /// Returns the newest `limit` events of one volume or of the whole cluster, oldest first.

@@ -1,9 +1,5 @@
 //! Logs and counts what happens to owned volumes, and stores the notable part in etcd's history.
 
-use std::time::Duration;
-
-use futures_util::future::join_all;
-
 use mirrorvol_core::{
     classification::Verdict,
     coordinator::{CloseReason, Event},
@@ -16,18 +12,12 @@ use prometheus_client::{
     metrics::{counter::Counter, family::Family},
     registry::Registry,
 };
-use tokio::{sync::mpsc, time::sleep};
 
 use crate::VolumeStatus;
 
-/// Past this many unfinished writes to the history, an event is only logged and counted.
-const MAX_PENDING_EVENTS: usize = 2048;
-/// Events wait this long, so that they are batched and follow the commits that writes wait for.
-const STORE_DELAY: Duration = Duration::from_millis(200);
-
 pub struct EventReporter {
     source: Name,
-    pending_events: mpsc::Sender<mirrorvol_metadata::Event>,
+    metadata: Client,
     events: Family<[(&'static str, &'static str); 1], Counter>,
     generation_changes: Family<[(&'static str, String); 1], Counter>,
 }
@@ -46,9 +36,7 @@ impl EventReporter {
         registry.register("volume_events", "Events of owned volumes", events.clone());
         let help = "Generations that this process committed";
         registry.register("generation_changes", help, generation_changes.clone());
-        let (pending_events, receiver) = mpsc::channel(MAX_PENDING_EVENTS);
-        tokio::spawn(store_events(metadata, receiver));
-        Self { source, pending_events, events, generation_changes }
+        Self { source, metadata, events, generation_changes }
     }
 
     pub fn report_event(&self, volume: &Name, event: Event) {
@@ -77,19 +65,7 @@ impl EventReporter {
 
         let mut event = mirrorvol_metadata::Event::new(level, self.source.clone(), message);
         (event.volume, event.node) = (Some(volume.clone()), node);
-        let _ = self.pending_events.try_send(event);
-    }
-}
-
-async fn store_events(metadata: Client, mut receiver: mpsc::Receiver<mirrorvol_metadata::Event>) {
-    while let Some(first) = receiver.recv().await {
-        sleep(STORE_DELAY).await;
-        let rest = std::iter::from_fn(|| receiver.try_recv().ok()).take(MAX_PENDING_EVENTS);
-        let events: Vec<_> = std::iter::once(first).chain(rest).collect();
-        let results = join_all(events.iter().map(|event| metadata.store_event(event))).await;
-        if let Some(error) = results.into_iter().find_map(Result::err) {
-            tracing::debug!(%error, "cannot store an event");
-        }
+        self.metadata.publish_event(event);
     }
 }
 
