@@ -280,8 +280,8 @@ impl Client {
             Some(current) if is_repeated && current.value == value && current.lease == lease => {
                 Ok(WriteOutcome::Written { revision: current.mod_revision })
             }
-            // An earlier attempt may have succeeded, and then been overwritten.
-            Some(_) if is_repeated => {
+            // An earlier attempt may have succeeded, and then been overwritten or deleted.
+            _ if is_repeated => {
                 Err(Error::Unavailable(format!("the outcome of a write to {key} is unknown")))
             }
             current => Ok(WriteOutcome::Conflict(current.as_ref().map(decode_value).transpose()?)),

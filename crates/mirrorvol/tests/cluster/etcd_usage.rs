@@ -2,15 +2,15 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    sync::OnceLock,
     time::Instant,
 };
 
 use futures_util::future::join_all;
 use mirrorvol_core::id::Name;
 use mirrorvol_metadata::{
-    Client, Entry, Event, EventLevel, MAX_EVENTS_PER_SUBJECT, Stored, WriteOutcome,
+    Client, Entry, Error, Event, EventLevel, MAX_EVENTS_PER_SUBJECT, Stored, WriteOutcome,
 };
-use mirrorvol_wire::Credentials;
 use serde::{Deserialize, Serialize};
 
 use crate::harness::{Disk, MIB, TestCluster, Topology, VolumeState, wait_until};
@@ -26,15 +26,6 @@ impl Entry for TestEntry {
     fn get_name(&self) -> &Name {
         &self.name
     }
-}
-
-/// Must be called in a runtime.
-fn connect_client(cluster: &TestCluster) -> Client {
-    let members = cluster.select_processes("etcd").into_iter();
-    let addresses = members.map(|member| cluster.read_manifest_field(&member.name, "address"));
-    let endpoints: Vec<_> = addresses.map(|address| format!("https://{address}")).collect();
-    let credentials = Credentials::load(&cluster.get_credentials_dir("operator/admin")).unwrap();
-    Client::new(&endpoints, &credentials).unwrap()
 }
 
 /// Creates the entries concurrently, and returns the revisions of their transactions.
@@ -53,8 +44,8 @@ async fn create_entries(client: &Client, indexes: std::ops::Range<usize>) -> BTr
 fn concurrent_writes_share_transactions_and_a_listing_spans_pages() {
     const ENTRY_COUNT: usize = 2500;
     let cluster = TestCluster::start(Topology::default());
+    let client = cluster.connect_etcd();
     Disk::block_on(async {
-        let client = connect_client(&cluster);
         let transaction_count = create_entries(&client, 0..ENTRY_COUNT).await.len();
         assert!(transaction_count < ENTRY_COUNT / 10, "{transaction_count} transactions");
         assert_eq!(client.list_entries::<TestEntry>().await.unwrap().len(), ENTRY_COUNT);
@@ -62,12 +53,30 @@ fn concurrent_writes_share_transactions_and_a_listing_spans_pages() {
 }
 
 #[test]
+fn creation_whose_reply_is_lost_does_not_undo_a_deletion() {
+    let cluster = TestCluster::start(Topology::default());
+    let entry = TestEntry { name: "entry".parse().unwrap() };
+    let (client, name, deletion) = (cluster.connect_etcd(), entry.name.clone(), OnceLock::new());
+    let endpoint = cluster.start_etcd_proxy(move || {
+        if deletion.get().is_none()
+            && let Some(stored) = Disk::block_on(client.get_entry::<TestEntry>(&name)).unwrap()
+        {
+            let delete = client.delete_entry::<TestEntry>(&name, stored.revision);
+            return deletion.set(Disk::block_on(delete).unwrap()).is_err();
+        }
+        true
+    });
+    let result = Disk::block_on(cluster.connect_endpoints(&[endpoint]).create_entry(&entry));
+    assert!(matches!(result, Err(Error::Unavailable(_))), "{result:?}");
+    let client = cluster.connect_etcd();
+    assert_eq!(Disk::block_on(client.get_entry::<TestEntry>(&entry.name)).unwrap(), None);
+}
+
+#[test]
 fn watch_misses_nothing_while_each_member_fails_and_the_history_is_compacted() {
     let cluster = TestCluster::start(Topology { etcd_members: 3, ..Topology::default() });
-    let (client, mut watch) = Disk::block_on(async {
-        let client = connect_client(&cluster);
-        (client.clone(), client.watch_entries::<TestEntry>())
-    });
+    let client = cluster.connect_etcd();
+    let mut watch = Disk::block_on(async { client.watch_entries::<TestEntry>() });
     let mut table: BTreeMap<Name, Stored<TestEntry>> = BTreeMap::new();
     for index in 0..3 {
         let member = format!("etcd-{index}");
@@ -93,7 +102,7 @@ fn watch_misses_nothing_while_each_member_fails_and_the_history_is_compacted() {
 fn elected_controller_compacts_the_history_and_trims_the_events() {
     let cluster = TestCluster::start(Topology::default());
     let volume: Name = "vm".parse().unwrap();
-    let client = Disk::block_on(async { connect_client(&cluster) });
+    let client = cluster.connect_etcd();
     for index in 0..MAX_EVENTS_PER_SUBJECT + 20 {
         let event = Event::new(EventLevel::Info, volume.clone(), index.to_string());
         let event = Event { volume: Some(volume.clone()), ..event };

@@ -6,6 +6,7 @@
 
 pub mod data_directory;
 mod disk;
+mod etcd;
 mod load;
 pub mod scenario;
 
