@@ -43,7 +43,7 @@ struct MonitorState {
 
 impl RollbackMonitor {
     pub fn new(transport: &Transport) -> Self {
-        let regressions = transport.subscribe_to_regressions();
+        let regressions = transport.regressions.subscribe_to_regressions();
         let state = MonitorState { regressions, known_rebuild_ms: 0, unreported_evidence: None };
         Self { state: Mutex::new(state) }
     }

@@ -2,6 +2,7 @@
 
 pub mod batch;
 pub mod messages;
+pub mod regression;
 pub mod transport;
 pub mod watch_stream;
 

@@ -10,10 +10,7 @@ use std::{
     io,
     sync::{
         Arc,
-        atomic::{
-            AtomicI64, AtomicU64, AtomicUsize,
-            Ordering::{Acquire, Relaxed, Release},
-        },
+        atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
     },
     time::Duration,
 };
@@ -28,7 +25,6 @@ use prometheus_client::{
 use rustls::ClientConfig;
 use tokio::{
     net::TcpStream,
-    sync::watch,
     time::{Instant, sleep_until},
 };
 use tokio_rustls::TlsConnector;
@@ -41,7 +37,7 @@ use tonic::{
 };
 use tonic_prost::ProstCodec;
 
-use super::messages::Call;
+use super::{messages::Call, regression::RegressionDetector};
 use crate::Error;
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(5);
@@ -116,11 +112,7 @@ pub struct Transport {
     preferred_index: AtomicUsize,
     /// A moving average over the attempts that were answered.
     mean_latency_micros: AtomicU64,
-    /// The highest revision in any response. etcd reports only committed revisions.
-    highest_revision: AtomicI64,
-    /// Describes the latest decrease of etcd's revision.
-    regression: watch::Sender<Option<String>>,
-    regression_count: AtomicU64,
+    pub regressions: RegressionDetector,
     pub metrics: Metrics,
 }
 
@@ -139,9 +131,7 @@ impl Transport {
             members: members.collect::<Result<_, _>>()?,
             preferred_index: fastrand::usize(..endpoints.len()).into(),
             mean_latency_micros: 0.into(),
-            highest_revision: 0.into(),
-            regression: watch::Sender::new(None),
-            regression_count: 0.into(),
+            regressions: RegressionDetector::default(),
             metrics: Metrics::default(),
         })
     }
@@ -152,18 +142,7 @@ impl Transport {
         request: C,
         priority: Priority,
     ) -> Result<Answer<C::Response>, Error> {
-        let earlier_count = self.regression_count.load(Acquire);
-        let earlier_revision = self.highest_revision.load(Relaxed);
-        let answer = self.call(request, priority).await?;
-        let revision = C::get_revision(&answer.response);
-        // A second report of one rollback could arrive after the rebuild, and would undo it.
-        if revision < earlier_revision && self.regression_count.load(Acquire) == earlier_count {
-            let evidence = format!("its revision fell from {earlier_revision} to {revision}");
-            self.regression.send_replace(Some(evidence));
-            self.highest_revision.store(revision, Relaxed);
-            self.regression_count.fetch_add(1, Release);
-        }
-        Ok(answer)
+        self.execute_call(request, priority, true).await
     }
 
     pub async fn call<C: Call>(
@@ -171,7 +150,16 @@ impl Transport {
         request: C,
         priority: Priority,
     ) -> Result<Answer<C::Response>, Error> {
-        let start = Instant::now();
+        self.execute_call(request, priority, false).await
+    }
+
+    async fn execute_call<C: Call>(
+        &self,
+        request: C,
+        priority: Priority,
+        is_linearizable: bool,
+    ) -> Result<Answer<C::Response>, Error> {
+        let (start, baseline) = (Instant::now(), self.regressions.get_baseline());
         let first_index = self.preferred_index.load(Relaxed);
         let mut attempts = FuturesUnordered::new();
         let mut attempt_count = 0;
@@ -200,7 +188,8 @@ impl Transport {
                 Ok(response) => {
                     self.record_latency(attempt_start.elapsed());
                     self.preferred_index.store(index, Relaxed);
-                    self.highest_revision.fetch_max(C::get_revision(&response), Relaxed);
+                    let revision = C::get_revision(&response);
+                    self.regressions.record_revision(baseline, revision, is_linearizable);
                     return Ok(Answer { response, is_repeated: attempt_count > 1 });
                 }
                 Err(status) => {
@@ -243,10 +232,6 @@ impl Transport {
 
     pub fn get_preferred_index(&self) -> usize {
         self.preferred_index.load(Relaxed)
-    }
-
-    pub fn subscribe_to_regressions(&self) -> watch::Receiver<Option<String>> {
-        self.regression.subscribe()
     }
 }
 

@@ -117,7 +117,7 @@ async fn run_stream(
     let mut subscribers =
         Subscribers { requests, senders: HashMap::new(), last_watch_id: 0, is_probed: false };
     subscribers.add_subscription(first);
-    let mut regressions = transport.subscribe_to_regressions();
+    let mut regressions = transport.regressions.subscribe_to_regressions();
     let open = async {
         // The subscriber has just read from the preferred member.
         let mut grpc = transport.prepare_call(transport.get_preferred_index(), WATCH_PATH).await?;
