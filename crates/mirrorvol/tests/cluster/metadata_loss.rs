@@ -4,6 +4,10 @@ use std::{
     fs,
     panic::{AssertUnwindSafe, catch_unwind},
     process::{Command, Stdio},
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
 };
 
 use mirrorvol_api::{NodeState, NodeStatus, RebuildReport};
@@ -16,13 +20,17 @@ use crate::harness::{
 
 const REBUILD: [&str; 3] = ["cluster", "rebuild", "--yes"];
 
-/// Replaces the data of `etcd-0`. `None` leaves it empty.
-fn replace_etcd(cluster: &TestCluster, backup: Option<&str>) {
+/// Kills `etcd-0` and replaces its data. `None` leaves it empty.
+fn replace_etcd_data(cluster: &TestCluster, backup: Option<&str>) {
     cluster.kill(&["etcd-0"]);
     match backup {
         Some(backup) => cluster.restore_data_dir("etcd-0", backup),
         None => cluster.wipe_data_dir("etcd-0"),
     }
+}
+
+fn replace_etcd(cluster: &TestCluster, backup: Option<&str>) {
+    replace_etcd_data(cluster, backup);
     cluster.start_processes(&["etcd-0"]);
 }
 
@@ -184,6 +192,43 @@ fn rebuild_waits_for_an_absent_node_until_it_is_declared_lost() {
 }
 
 #[test]
+fn rebuild_is_repeated_if_a_record_changes_after_its_survey() {
+    const LISTING_METRIC: &str = r#"mirrorvol_etcd_requests_total{method="Range"}"#;
+    const LISTINGS_PER_SURVEY: u64 = 3;
+    let (cluster, backup) = start_with_stale_replica_and_backup();
+    replace_etcd(&cluster, Some(&backup));
+    cluster.start_processes(&[NODE_C]);
+    wait_for_detection(&cluster, 3);
+    let (client, controller) =
+        (cluster.connect_etcd(), cluster.get_process("controller-0").clone());
+    let listing_limit = Arc::new(AtomicU64::new(0));
+    // Until the controller reaches `listing_limit`, the record changes before each of its replies.
+    let endpoint = cluster.start_etcd_proxy({
+        let listing_limit = listing_limit.clone();
+        move || {
+            let limit = listing_limit.load(Ordering::SeqCst);
+            if limit > 0 && controller.read_metric(LISTING_METRIC).is_ok_and(|it| it < limit) {
+                Disk::block_on(client.update_record(&VOLUME.parse().unwrap(), |record| {
+                    record.min_connection_bytes += 1;
+                    Ok::<(), mirrorvol_metadata::Error>(())
+                }))
+                .unwrap();
+            }
+            true
+        }
+    });
+    cluster.redirect_etcd_endpoint("controller-0", &endpoint);
+    wait_for_detection(&cluster, 3);
+    let limit = cluster.read_metric("controller-0", LISTING_METRIC) + 3 * LISTINGS_PER_SURVEY;
+    listing_limit.store(limit, Ordering::SeqCst);
+
+    let report: RebuildReport = cluster.query_json(&REBUILD).unwrap();
+    assert_eq!((report.rebuilt.len(), report.unchanged_volume_count), (1, 0), "{report:#?}");
+    assert!(cluster.read_metric("controller-0", LISTING_METRIC) >= limit, "no survey was repeated");
+    cluster.assert_recovery();
+}
+
+#[test]
 fn rebuild_keeps_a_quarantine() {
     let cluster = TestCluster::start_with_single_writer_volume();
     let (content_a, content_c) = cluster.create_divergence();
@@ -214,11 +259,7 @@ fn etcd_member_that_returns_empty_or_old_causes_no_wrong_answer_and_can_rejoin()
     let etcd_arguments = fs::read_to_string(format!("/proc/{pid}/cmdline")).unwrap();
     let load = cluster.start_load(&[VOLUME]);
     for (backup, node) in [(Some(backup.as_str()), NODE_A), (None, NODE_B)] {
-        cluster.kill(&["etcd-0"]);
-        match backup {
-            Some(backup) => cluster.restore_data_dir("etcd-0", backup),
-            None => cluster.wipe_data_dir("etcd-0"),
-        }
+        replace_etcd_data(&cluster, backup);
         // etcd may refuse to run on such a directory.
         let _ = cluster.control_processes("start", &["etcd-0"]);
         cluster.kill(&[node]);

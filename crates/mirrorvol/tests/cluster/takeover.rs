@@ -1,10 +1,18 @@
 //! A former owner neither acknowledges a write nor returns old data after a takeover.
 
+use std::sync::{
+    Arc,
+    atomic::{AtomicBool, Ordering},
+};
+
 use mirrorvol_bench::client::ClientError;
 
 use crate::harness::{
     Disk, MIB, TestCluster, Topology, VolumeState,
-    scenario::{NODE_A, NODE_B, NODE_C, VOLUME, VOLUME_BYTES, assert_same_content, get_region},
+    scenario::{
+        NODE_A, NODE_B, NODE_C, VOLUME, VOLUME_BYTES, assert_contains, assert_same_content,
+        get_region,
+    },
     wait_until,
 };
 
@@ -88,6 +96,31 @@ fn former_owner_serves_nothing_from_a_replica_that_missed_the_takeover() {
         cluster.resume(&["gateway-1", "controller", "etcd", NODE_A, NODE_B]);
     });
     assert_successor_content(&cluster, successor);
+}
+
+#[test]
+fn no_client_is_accepted_while_a_timed_out_takeover_has_not_fenced_the_replicas() {
+    let cluster = TestCluster::start_with_volume(&[]);
+    cluster.wait_for_status(VOLUME, "has no owner", |status| status.owner.is_none());
+    // It would take the volume over once the gateway's registration has expired.
+    cluster.stop(&["controller"]);
+    let (client, is_healed) = (cluster.connect_etcd(), Arc::new(AtomicBool::new(false)));
+    // The gateway becomes the owner in etcd, but does not learn that, and so fences nothing.
+    let endpoint = cluster.start_etcd_proxy({
+        let is_healed = is_healed.clone();
+        move || {
+            is_healed.load(Ordering::SeqCst)
+                || Disk::block_on(client.read_record(&VOLUME.parse().unwrap()))
+                    .is_ok_and(|stored| stored.unwrap().record.owner.is_none())
+        }
+    });
+    cluster.redirect_etcd_endpoint("gateway-0", &endpoint);
+    for _ in 0..2 {
+        let refusal = cluster.try_attach("gateway-0", VOLUME).err().expect("the volume is served");
+        assert_contains(&refusal.to_string(), "the takeover did not finish");
+    }
+    is_healed.store(true, Ordering::SeqCst);
+    cluster.attach(VOLUME).write(get_region(0));
 }
 
 #[test]
