@@ -18,7 +18,7 @@ pub enum ConnectionError {
     InvalidMagic { expected: u64, actual: u64 },
     #[error("the export name is too long")]
     NameTooLong,
-    #[error("the client selected an export without STARTTLS, which this address requires")]
+    #[error("the client did not use STARTTLS, which this address requires")]
     TlsRequired,
     #[error("the TLS handshake failed: {0}")]
     TlsHandshake(#[source] io::Error),

@@ -67,9 +67,14 @@ pub async fn negotiate_session<P: ExportProvider>(
     tls: Option<&TlsPolicy>,
     provider: &P,
 ) -> Result<Option<(Box<dyn Stream>, Session<P::Export>)>, ConnectionError> {
+    let client_flags = exchange_flags(&mut stream).await?;
+    // The specification forbids TLS without fixed newstyle negotiation.
+    if tls.is_some() && client_flags & u32::from(FLAG_FIXED_NEWSTYLE) == 0 {
+        return Err(ConnectionError::TlsRequired);
+    }
     let mut negotiation = Negotiation {
         provider,
-        needs_padding: exchange_flags(&mut stream).await? & u32::from(FLAG_NO_ZEROES) == 0,
+        needs_padding: client_flags & u32::from(FLAG_NO_ZEROES) == 0,
         tls_state: tls.map_or(TlsState::Unavailable, |_| TlsState::Required),
         has_structured_replies: false,
         allocation_export: None,

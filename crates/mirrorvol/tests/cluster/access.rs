@@ -209,12 +209,20 @@ fn nbd_beyond_loopback_requires_starttls_with_a_client_certificate() {
     let output = std::process::Command::new("nbdinfo").arg(build_uri(&authority_only)).output();
     assert!(!output.unwrap().status.success());
     cluster.wait_for_log("gateway-0", "no certificates");
+    let mut socket = TcpStream::connect(address).unwrap();
+    let flags_without_fixed_newstyle = 0u32;
+    socket.write_all(&flags_without_fixed_newstyle.to_be_bytes()).unwrap();
+    cluster.wait_for_log("gateway-0", "did not use STARTTLS");
     assert_eq!(cluster.get_status("vm").generation, 1, "a refused client attached the volume");
 
     let [image, copy] = ["image.raw", "copy.raw"].map(|name| cluster.get_scratch_path(name));
     write_random_image(&image, MIB);
     run_program("nbdcopy", &[&image, &build_uri(&directory)]);
-    let object = format!("tls-creds-x509,id=tls,endpoint=client,dir={}", directory.display());
+    // The NBD specification requires TLS 1.2. The other clients choose 1.3.
+    let object = format!(
+        "tls-creds-x509,id=tls,endpoint=client,dir={},priority=NORMAL:-VERS-ALL:+VERS-TLS1.2",
+        directory.display()
+    );
     let export =
         format!("driver=nbd,host=127.0.0.1,port={},export=vm,tls-creds=tls", address.port());
     let file = format!("driver=file,filename={image}");
