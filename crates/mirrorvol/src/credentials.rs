@@ -3,8 +3,10 @@
 //! A credentials tree holds `authority/` and one `ROLE/NAME/` directory per process or person.
 
 use std::{
-    io::{Write, stdout},
-    path::{Path, PathBuf},
+    collections::BTreeSet,
+    fs::File,
+    io::{self, Write, stdout},
+    path::{self, Path, PathBuf},
 };
 
 use anyhow::{Context, Result, ensure};
@@ -93,20 +95,25 @@ impl Subjects {
 }
 
 pub fn run_command(command: Command) -> Result<()> {
-    let (dir, count) = match command {
-        Command::Create { dir, subjects } => {
-            let subjects = subjects.into_list()?;
-            let count = create_tree(&dir, subjects)?;
-            (dir, count)
-        }
+    let (Command::Create { dir, .. } | Command::Issue { dir, .. }) = &command;
+    let tree = path::absolute(dir)?;
+    let existing_ancestor = tree.ancestors().find(|path| path.exists()).unwrap_or(&tree);
+    let (dir, directories) = match command {
+        Command::Create { dir, subjects } => (dir, create_tree(&tree, subjects.into_list()?)?),
         Command::Issue { dir, subjects } => {
             let subjects = subjects.into_list()?;
             ensure!(!subjects.is_empty(), "nothing to issue: add an option such as --node NAME");
-            let authority = Authority::load(&dir.join(AUTHORITY_DIRECTORY))?;
-            issue_credentials(&authority, &dir, &subjects)?;
-            (dir, subjects.len())
+            let authority = Authority::load(&tree.join(AUTHORITY_DIRECTORY))?;
+            (dir, issue_credentials(&authority, &tree, &subjects)?)
         }
     };
+    let count = directories.len();
+    // Nothing can replace the authority's key once its certificates are in use.
+    let directories = [directories, vec![tree.join(AUTHORITY_DIRECTORY)]].concat();
+    for path in list_paths_to_sync(&directories, existing_ancestor)? {
+        let result = File::open(&path).and_then(|file| file.sync_all());
+        result.with_context(|| format!("cannot sync {path:?}"))?;
+    }
     Ok(writeln!(
         stdout(),
         "Issued {count} credentials directories as {0}/ROLE/NAME. Copy each one to its machine, \
@@ -115,31 +122,65 @@ pub fn run_command(command: Command) -> Result<()> {
     )?)
 }
 
+/// Returns `directories`, their files, and their ancestors up to `existing_ancestor`.
+fn list_paths_to_sync(
+    directories: &[PathBuf],
+    existing_ancestor: &Path,
+) -> io::Result<BTreeSet<PathBuf>> {
+    let mut paths = BTreeSet::new();
+    for directory in directories {
+        for entry in directory.read_dir()? {
+            let file = entry?.path();
+            let ancestors = file.ancestors().take_while(|it| it.starts_with(existing_ancestor));
+            paths.extend(ancestors.map(Path::to_owned));
+        }
+    }
+    Ok(paths)
+}
+
 pub fn get_credentials_dir(tree: &Path, role: Role, name: &str) -> PathBuf {
     tree.join(role.as_str()).join(name)
 }
 
-/// Returns the number of credentials directories.
-pub fn create_tree(tree: &Path, mut subjects: Vec<(Role, Subject)>) -> Result<usize> {
+/// Returns the credentials directories.
+pub fn create_tree(tree: &Path, mut subjects: Vec<(Role, Subject)>) -> Result<Vec<PathBuf>> {
     let name: Name = DEFAULT_OPERATOR.parse()?;
     if !subjects.iter().any(|(role, subject)| *role == Role::Operator && subject.name == name) {
         subjects.push((Role::Operator, Subject { name, hosts: Vec::new() }));
     }
     let authority = Authority::generate()?;
     authority.save(&tree.join(AUTHORITY_DIRECTORY))?;
-    issue_credentials(&authority, tree, &subjects)?;
-    Ok(subjects.len())
+    issue_credentials(&authority, tree, &subjects)
 }
 
 fn issue_credentials(
     authority: &Authority,
     tree: &Path,
     subjects: &[(Role, Subject)],
-) -> Result<()> {
-    subjects.iter().try_for_each(|(role, Subject { name, hosts })| {
+) -> Result<Vec<PathBuf>> {
+    let issue = |(role, Subject { name, hosts }): &(Role, Subject)| {
         let directory = get_credentials_dir(tree, *role, name.as_str());
         authority.issue_credentials(*role, name, hosts, &directory).with_context(|| {
             format!("stopped at {role} {name} (`mirrorvol credentials issue` can add the rest)")
-        })
-    })
+        })?;
+        Ok(directory)
+    };
+    subjects.iter().map(issue).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_new_file_and_each_directory_with_a_new_entry_is_synced() {
+        let parent = tempfile::tempdir().unwrap();
+        let directories = create_tree(&parent.path().join("tree"), Vec::new()).unwrap();
+        let paths = list_paths_to_sync(&directories, parent.path()).unwrap();
+        let actual: Vec<_> = paths.iter().map(|it| it.strip_prefix(&parent).unwrap()).collect();
+        let files = ["", "api-token", "ca-cert.pem", "cert.pem", "key.pem"];
+        let expected = ["", "tree", "tree/operator"].map(PathBuf::from).into_iter();
+        let expected = expected.chain(files.map(|it| Path::new("tree/operator/admin").join(it)));
+        assert_eq!(actual, expected.collect::<Vec<_>>());
+    }
 }
