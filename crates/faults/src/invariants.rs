@@ -11,8 +11,8 @@ use mirrorvol_api::{ReplicaState, ReplicaStatus, VolumeState, VolumeStatus};
 
 use crate::{run::Run, wait_until};
 
-/// Detects a stuck volume. On an overloaded machine, a resync runs at its minimum rate.
-pub const RECOVERY_TIMEOUT: Duration = Duration::from_secs(300);
+/// Detects a stuck volume.
+pub const RECOVERY_TIMEOUT: Duration = Duration::from_secs(120);
 
 impl Run {
     /// No volume under load is ever force-promoted, so a quarantine is an error. It is reported by `check_quarantines`.

@@ -7,8 +7,10 @@
 //!
 //! A failed write may take effect at any later time or never, with one limit that clients which
 //! resend depend on: it never replaces an acknowledged write that started after it had failed.
-//! Once read, it must stay, unless the reading connection never had a write acknowledged: a
-//! read-only volume may return an unacknowledged write that its next owner drops.
+//! Once read, it must stay, with one exception: an owner of a read-only volume may return a write
+//! that it inherited, and a later owner may drop that. `Connection` has the evidence of ownership.
+
+mod connections;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -17,6 +19,7 @@ use std::{
 
 use serde::Serialize;
 
+use self::connections::{Connection, Connections, describe_connections};
 use crate::history::{Content, Event, Operation, Request, Time};
 
 /// Requests are indexed by aligned ranges of this many sectors.
@@ -84,7 +87,7 @@ pub fn check_history(events: &[Event]) -> Result<HistorySummary, Violation> {
     let mut summary =
         HistorySummary { required_refusal_count: refusals.len(), ..HistorySummary::default() };
     let mut buckets: BTreeMap<(u64, u64), Vec<&Request>> = BTreeMap::new();
-    let mut writable_connections = BTreeSet::new();
+    let connections = describe_connections(&requests);
     for request in requests {
         let Range { start, end } = request.sectors;
         let is_read = request.operation == Operation::Read;
@@ -100,7 +103,6 @@ pub fn check_history(events: &[Event]) -> Result<HistorySummary, Violation> {
             summary.checked_sector_count += end - start;
         } else {
             summary.acknowledged_write_count += 1;
-            writable_connections.insert(request.connection_id);
         }
         for bucket in start / BUCKET_SECTOR_COUNT..end.div_ceil(BUCKET_SECTOR_COUNT) {
             buckets.entry((request.volume_index, bucket)).or_default().push(request);
@@ -111,7 +113,7 @@ pub fn check_history(events: &[Event]) -> Result<HistorySummary, Violation> {
             let requests = requests.iter().filter(|request| request.sectors.contains(&index));
             let (reads, writes): (Vec<_>, Vec<_>) =
                 requests.partition(|request| request.operation == Operation::Read);
-            check_sector(index, &writes, &reads, &writable_connections)?;
+            check_sector(index, &writes, &reads, &connections)?;
         }
     }
     Ok(summary)
@@ -193,7 +195,32 @@ fn check_sector(
     index: u64,
     writes: &[&Request],
     reads: &[&Request],
-    writable_connections: &BTreeSet<u64>,
+    connections: &Connections,
+) -> Result<(), Violation> {
+    let mut exposing_connections = BTreeSet::new();
+    check_register(index, writes, reads, |write, read| {
+        let Connection { has_acknowledged_write, has_one_owner, .. } =
+            connections[&read.connection_id];
+        let is_own_write = has_one_owner && write.connection_id == read.connection_id;
+        let is_durable = write.error.is_none() || has_acknowledged_write || is_own_write;
+        if !is_durable && has_one_owner {
+            exposing_connections.insert(read.connection_id);
+        }
+        is_durable
+    })?;
+    // An owner never drops a write that it has returned itself.
+    exposing_connections.into_iter().try_for_each(|id| {
+        let reads: Vec<_> = reads.iter().copied().filter(|it| it.connection_id == id).collect();
+        check_register(index, writes, &reads, |_, _| true)
+    })
+}
+
+/// `is_durable` tells whether a write must not disappear after a read that returned it.
+fn check_register(
+    index: u64,
+    writes: &[&Request],
+    reads: &[&Request],
+    mut is_durable: impl FnMut(&Request, &Request) -> bool,
 ) -> Result<(), Violation> {
     let fail = |kind, requests: &[&Request]| Err(build_violation(kind, index, requests));
     let mut groups: Vec<_> = writes.iter().map(|write| Group::new(write, writes)).collect();
@@ -212,8 +239,7 @@ fn check_sector(
         let Some(write_index) = write_index else {
             return fail(ViolationKind::UnwrittenData, &[read]);
         };
-        let is_durable = writes[write_index].error.is_none()
-            || writable_connections.contains(&read.connection_id);
+        let is_durable = is_durable(writes[write_index], read);
         groups[write_index] = groups[write_index].add_read(read, is_durable);
     }
     let is_data = |group: &Group| group.write.operation == Operation::Write;

@@ -66,12 +66,26 @@ fn failed_write_may_appear_late_or_never() {
 }
 
 #[test]
-fn failed_write_may_disappear_only_after_a_read_on_a_read_only_connection() {
-    for (connection_id, expected) in [(0, Some(StaleRead)), (1, None)] {
-        let read = Request { connection_id, ..build_read(5..6, Write(3)) };
-        let requests =
-            [build_write(1..2), build_failed_write(3..4), read, build_read(7..8, Write(1))];
-        assert_eq!(find_violation(&requests), expected, "connection_id={connection_id}");
+fn failed_write_that_was_read_may_disappear_only_between_owners_of_a_read_only_volume() {
+    // The connections of the failed write, of its read, and of the read of the older data.
+    let cases = [
+        ([0, 0, 1], Some(StaleRead), "the owner could write"),
+        ([1, 1, 2], Some(StaleRead), "the owner did not inherit the write"),
+        ([0, 1, 1], Some(StaleRead), "the owner did not change"),
+        ([0, 1, 2], None, "a later owner dropped it"),
+        ([1, 2, 1], None, "a migration moved the volume"),
+    ];
+    for (connection_ids, expected, case) in cases {
+        let mut requests = vec![
+            build_write(1..2),
+            build_failed_write(3..4),
+            build_read(5..6, Write(3)),
+            build_read(7..8, Write(1)),
+        ];
+        for (request, connection_id) in requests[1..].iter_mut().zip(connection_ids) {
+            request.connection_id = connection_id;
+        }
+        assert_eq!(find_violation(&requests), expected, "{case}");
     }
 }
 
