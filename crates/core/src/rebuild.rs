@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 
 use crate::{
     id::{Name, join_names},
-    lineage::{Generation, Position},
+    lineage::{Generation, Lineage, Position},
     message::ReplicaDetails,
     record::{Assignment, Branch, Floor, OwnerReport, REPLICA_COUNT, VolumeRecord},
 };
@@ -57,22 +57,7 @@ pub fn rebuild_record(input: &RebuildInput) -> Result<VolumeRecord, RebuildRefus
         .map(|details| &details.summary.lineage)
         .find(|lineage| lineage.contains(head) || lineage.can_append(head));
 
-    // A replica that was ejected recently may have been promoted since, so it counts too.
-    let mut involved = BTreeSet::new();
-    for entry in
-        [head].into_iter().chain(history.into_iter().flat_map(|lineage| lineage.iter().rev()))
-    {
-        if involved.len() < REPLICA_COUNT {
-            involved.extend(entry.members.iter().map(|member| member.node.clone()));
-        }
-    }
-    involved.extend(
-        record.iter().flat_map(|record| &record.assignments).map(|entry| entry.node.clone()),
-    );
-    let absent = &(&involved - answered_nodes) - lost_nodes;
-    if !absent.is_empty() {
-        return Err(RebuildRefusal::AbsentNodes(absent));
-    }
+    check_absent_nodes(input, head, history)?;
     let members: BTreeSet<_> = head.members.iter().map(|member| member.node.clone()).collect();
     let holders = replicas.iter().filter(|details| holds_generation(details, head));
     let acked_sequence =
@@ -125,6 +110,32 @@ pub fn rebuild_record(input: &RebuildInput) -> Result<VolumeRecord, RebuildRefus
     let sizes = replicas.iter().map(|details| details.volume.size_bytes);
     rebuilt.volume.size_bytes = sizes.fold(rebuilt.volume.size_bytes, u64::max);
     Ok(rebuilt)
+}
+
+/// Fails if a node that did not answer may hold a generation after `head`.
+fn check_absent_nodes(
+    input: &RebuildInput,
+    head: &Generation,
+    history: Option<&Lineage>,
+) -> Result<(), RebuildRefusal> {
+    let RebuildInput { record, answered_nodes, lost_nodes, .. } = *input;
+    // A replica that was ejected recently may have been promoted since, so it counts too.
+    let mut involved = BTreeSet::new();
+    for entry in
+        [head].into_iter().chain(history.into_iter().flat_map(|lineage| lineage.iter().rev()))
+    {
+        if involved.len() < REPLICA_COUNT {
+            involved.extend(entry.members.iter().map(|member| member.node.clone()));
+        }
+    }
+    involved.extend(
+        record.iter().flat_map(|record| &record.assignments).map(|entry| entry.node.clone()),
+    );
+    let absent = &(&involved - answered_nodes) - lost_nodes;
+    if !absent.is_empty() {
+        return Err(RebuildRefusal::AbsentNodes(absent));
+    }
+    Ok(())
 }
 
 /// Returns whether the replica shows that `entry` was never committed: it is a member without the

@@ -17,6 +17,9 @@ use std::{
 use clap::{Parser, Subcommand};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
+/// The exit status of a process that SIGPIPE ended.
+const BROKEN_PIPE_STATUS: u8 = 141;
+
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
@@ -63,9 +66,10 @@ fn main() -> ExitCode {
         Err(error) => {
             // A bare broken pipe means that the reader of standard output has seen enough.
             let cause = error.chain().next().and_then(|cause| cause.downcast_ref::<io::Error>());
-            if cause.is_none_or(|cause| cause.kind() != io::ErrorKind::BrokenPipe) {
-                let _ = writeln!(io::stderr(), "error: {error:#}");
+            if cause.is_some_and(|cause| cause.kind() == io::ErrorKind::BrokenPipe) {
+                return BROKEN_PIPE_STATUS.into();
             }
+            let _ = writeln!(io::stderr(), "error: {error:#}");
             ExitCode::FAILURE
         }
     }

@@ -67,15 +67,10 @@ impl Output {
         let summary = summarize_series(report, &series, &window_unix_ms);
         let seconds = (window_unix_ms.start / 1000..window_unix_ms.end.div_ceil(1000))
             .map(|second| {
-                (
-                    second * 1000,
-                    summarize_series(
-                        report,
-                        &series,
-                        &((second * 1000).max(window_unix_ms.start)
-                            ..(second * 1000 + 1000).min(window_unix_ms.end)),
-                    ),
-                )
+                let start_ms = second * 1000;
+                let window =
+                    start_ms.max(window_unix_ms.start)..window_unix_ms.end.min(start_ms + 1000);
+                (start_ms, summarize_series(report, &series, &window))
             })
             .collect();
         let scheduling_lag_p99_ms =

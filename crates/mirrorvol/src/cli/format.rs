@@ -10,15 +10,10 @@ use comfy_table::{Cell, Color, Row, Table, presets};
 use indicatif::{HumanBytes, ProgressBar, ProgressStyle};
 use serde::Serialize;
 
-/// The exit status of a process that SIGPIPE ended.
-const BROKEN_PIPE_STATUS: i32 = 141;
-
-/// Unlike `println!`, it exits quietly when the reader of a pipe has closed it.
+/// Unlike `println!`, it does not panic. `main` recognizes a broken pipe without a context.
 pub fn print_line(text: &str) -> Result<()> {
     match writeln!(io::stdout(), "{text}") {
-        Err(error) if error.kind() == io::ErrorKind::BrokenPipe => {
-            std::process::exit(BROKEN_PIPE_STATUS)
-        }
+        Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Err(error.into()),
         result => result.context("cannot write to standard output"),
     }
 }

@@ -12,16 +12,14 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use anyhow::{Context as _, Result, bail, ensure};
+use anyhow::{Context as _, Result, ensure};
 use clap::Args;
+use mirrorvol_core::block::BLOCK_BYTES;
 use rustix::io::Errno;
 use serde::Serialize;
 use tempfile::NamedTempFile;
-use tokio::signal::unix::{SignalKind, signal};
 
 use super::format::format_bytes;
-
-const BLOCK_BYTES: usize = 4096;
 
 #[derive(Args)]
 pub struct OutputOptions {
@@ -183,18 +181,6 @@ pub fn find_nonzero_ranges(data: &[u8]) -> Vec<Range<usize>> {
         }
     }
     ranges
-}
-
-/// Turns SIGINT and SIGTERM into an error, so that the caller removes its incomplete output.
-pub async fn run_until_signal<T>(transfer: impl Future<Output = Result<T>>) -> Result<T> {
-    let mut interrupt = signal(SignalKind::interrupt())?;
-    let mut terminate = signal(SignalKind::terminate())?;
-    tokio::select! {
-        result = transfer => return result,
-        _ = interrupt.recv() => {}
-        _ = terminate.recv() => {}
-    }
-    bail!("a signal interrupted the transfer: repeat the command to start again")
 }
 
 #[cfg(test)]

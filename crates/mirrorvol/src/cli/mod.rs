@@ -8,6 +8,7 @@ mod cluster;
 mod cluster_file;
 mod format;
 mod image_file;
+mod interruption;
 mod lineage;
 mod node;
 mod replica;

@@ -2,7 +2,7 @@
 
 use anyhow::{Result, bail, ensure};
 use clap::Subcommand;
-use mirrorvol_api::{NodeStatus, SetEnabled, StopSafety, routes};
+use mirrorvol_api::{Empty, NodeStatus, SetEnabled, StopSafety, routes};
 use mirrorvol_core::id::Name;
 
 use super::{
@@ -149,7 +149,7 @@ async fn remove_node(context: &Context, node: &Name, is_confirmed: bool) -> Resu
             format_count(status.replica_count, "replica")
         );
     }
-    let removed = context.api.fetch_value(routes::REMOVE_NODE, &[node]).await?;
+    let removed = context.api.call_route(routes::REMOVE_NODE, &[node], &Empty {}).await?;
     context.print_result(&removed, |removed| {
         format!("Removed {node} from {}.", format_count(removed.volume_count, "volume"))
     })

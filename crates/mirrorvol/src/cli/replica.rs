@@ -9,7 +9,8 @@ use mirrorvol_core::id::Name;
 use super::{
     Context,
     format::{format_count, start_transfer_bar},
-    image_file::{OutputImage, OutputOptions, run_until_signal},
+    image_file::{OutputImage, OutputOptions},
+    interruption::run_until_signal,
 };
 
 #[derive(Subcommand)]

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use mirrorvol_api::{ReplicaState, ScrubStatus, VolumeState, VolumeStatus, routes};
+use mirrorvol_api::{Empty, ReplicaState, ScrubStatus, VolumeState, VolumeStatus, routes};
 use mirrorvol_core::{id::Name, record::REPLICA_COUNT};
 use tokio::time::sleep;
 
@@ -19,7 +19,7 @@ const MAX_ATTEMPT_COUNT: usize = 3;
 
 pub async fn scrub_volume(context: &Context, name: &Name, should_wait: bool) -> Result<()> {
     if !should_wait {
-        let started = context.api.fetch_value(routes::START_SCRUB, &[name]).await?;
+        let started = context.api.call_route(routes::START_SCRUB, &[name], &Empty {}).await?;
         return context.print_result(&started, |_| {
             format!("Requested a scrub. `mirrorvol volume status {name}` will show its result.")
         });
@@ -62,7 +62,7 @@ async fn has_missed_replica(context: &Context, name: &Name, result: &ScrubStatus
 }
 
 async fn run_scrub(context: &Context, name: &Name) -> Result<ScrubStatus> {
-    let started = context.api.fetch_value(routes::START_SCRUB, &[name]).await?;
+    let started = context.api.call_route(routes::START_SCRUB, &[name], &Empty {}).await?;
     let mut blocked_duration = Duration::ZERO;
     loop {
         let status = context.api.poll_value(routes::GET_VOLUME, &[name]).await?;

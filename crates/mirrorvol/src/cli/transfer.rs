@@ -9,21 +9,21 @@ use anyhow::{Context as _, Result, anyhow, bail, ensure};
 use bytes::Bytes;
 use clap::Args;
 use futures_util::{StreamExt, TryStreamExt, stream};
-use mirrorvol_api::{CreateVolumes, routes};
-use mirrorvol_bench::client::{Address, Client, ClientError, NbdUri};
+use mirrorvol_api::{CreateVolumes, Empty, routes};
+use mirrorvol_bench::{
+    client::{Address, Client, ClientError, NbdUri},
+    sector::SECTOR_BYTES,
+};
 use mirrorvol_core::id::Name;
 
 use super::{
     Context, POLL_INTERVAL,
     format::{format_bytes, start_transfer_bar},
-    image_file::{
-        InputImage, OutputImage, OutputOptions, TransferSummary, find_nonzero_ranges,
-        run_until_signal,
-    },
+    image_file::{InputImage, OutputImage, OutputOptions, TransferSummary, find_nonzero_ranges},
+    interruption::run_until_signal,
     parse_size,
 };
 
-const SECTOR_BYTES: usize = 512;
 const CHUNK_BYTES: u32 = 1 << 20;
 const CHUNKS_IN_FLIGHT: usize = 32;
 const QUERIES_IN_FLIGHT: usize = 4;
@@ -139,12 +139,14 @@ pub async fn import_volume(context: &Context, options: ImportOptions) -> Result<
     });
     let data_bytes = match result.await {
         Ok(data_bytes) => data_bytes,
-        Err(error) => match context.api.fetch_value(routes::DELETE_VOLUME, &[&name]).await {
-            Ok(_) => bail!("{error:#}\nThe incomplete volume {name} was deleted."),
-            Err(_) => bail!(
-                "{error:#}\nThe volume is incomplete: run `mirrorvol volume delete {name} --yes`."
-            ),
-        },
+        Err(error) => {
+            match context.api.call_route(routes::DELETE_VOLUME, &[&name], &Empty {}).await {
+                Ok(_) => bail!("{error:#}\nThe incomplete volume {name} was deleted."),
+                Err(_) => bail!(
+                    "{error:#}\nThe volume is incomplete: run `mirrorvol volume delete {name} --yes`."
+                ),
+            }
+        }
     };
     context.print_result(&TransferSummary { path, size_bytes, data_bytes }, |summary| {
         format!("Imported {:?} as {name}: {}.", summary.path, summary.format_sizes())

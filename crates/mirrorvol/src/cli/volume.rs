@@ -8,8 +8,8 @@ use std::{
 use anyhow::{Result, ensure};
 use clap::{ArgGroup, Subcommand};
 use mirrorvol_api::{
-    CreateVolumes, CreatedVolumes, DEFAULT_MIN_WRITE_REPLICAS, MigrationPermit, ResizeVolume,
-    TakeOverVolume, VolumeLimits, VolumeQuery, routes,
+    CreateVolumes, CreatedVolumes, DEFAULT_MIN_WRITE_REPLICAS, Empty, MigrationPermit,
+    ResizeVolume, TakeOverVolume, VolumeLimits, VolumeQuery, routes,
 };
 use mirrorvol_core::id::Name;
 
@@ -234,7 +234,7 @@ async fn delete_volume(context: &Context, name: &Name, is_confirmed: bool) -> Re
          confirm",
         format_list(status.replicas.iter().map(|replica| &replica.node))
     );
-    let response = context.api.fetch_value(routes::DELETE_VOLUME, &[name]).await?;
+    let response = context.api.call_route(routes::DELETE_VOLUME, &[name], &Empty {}).await?;
     context.print_result(&response, |_| format!("Deleted {name} ({size})."))
 }
 
