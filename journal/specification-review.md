@@ -21,8 +21,8 @@ XFS, Btrfs and etcd's lease and watch implementations were not read.
 | `credentials create` and `issue` synced nothing, so a power loss could empty the authority's key after its certificates were handed out | `fsync(2)` | Fixed. The test covers the list of paths; the calls were checked once with `strace` |
 | STARTTLS was accepted from a client without `FLAG_C_FIXED_NEWSTYLE` | NBD: such a session must not use TLS | Fixed: where TLS is required, it is closed. `access` |
 | TLS 1.2 worked only because an HTTP dependency enabled it | NBD: a server with TLS must support 1.2 | The `nbd` crate enables it, and `access` connects with it |
-| A second orphaned image of one volume replaces the first, which may be the last copy | `rename(2)` replaces its target | Open in `storage` at this commit |
-| After a lost log, the rename to `.orphaned` is not synced if no replica remains. A power loss undoes it, and the next recovery deletes the image | `fsync(2)`: entries need a sync of the directory | Open in `storage` at this commit |
+| A second orphaned image of one volume replaces the first, which may be the last copy | `rename(2)` replaces its target | Fixed: the name gets another `.orphaned` |
+| After a lost log, the rename to `.orphaned` is not synced if no replica remains. A power loss undoes it, and the next recovery deletes the image | `fsync(2)`: entries need a sync of the directory | Fixed: each rename is synced |
 | `local up` syncs neither `cluster.json` nor configuration files nor credentials | `fsync(2)` | Left: a local cluster is for tests, and 2,700 nodes would need over 10,000 syncs |
 
 ## Deliberate deviations from NBD

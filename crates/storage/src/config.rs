@@ -88,6 +88,11 @@ impl StorageConfig {
         }
     }
 
+    /// Returns the most log space that concurrent commits cover.
+    pub(crate) fn get_in_flight_bytes(&self) -> u64 {
+        self.commit_depth as u64 * (self.batch_bytes + self.max_append_bytes)
+    }
+
     /// The log space that one checkpoint covers. Two of these leave a quarter of the log for
     /// records without blocks while the file system is full.
     pub(crate) fn get_checkpoint_log_bytes(&self) -> u64 {

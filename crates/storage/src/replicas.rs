@@ -54,12 +54,15 @@ pub struct ReplicaMap {
     /// The memory of all `active` overlays, overwritten blocks included. A zero range counts as
     /// one block, because it costs a checkpoint at least as much.
     pub active_bytes: u64,
+    /// The data in `active_bytes` of the replicas for which no checkpoint has planned files.
+    pub new_replica_bytes: u64,
 }
 
 impl ReplicaMap {
     pub fn new(replicas: Vec<StoredReplica>, overlay_bytes: u64) -> Self {
         let arena = BlockArena::new(overlay_bytes);
-        let mut map = Self { states: BTreeMap::new(), arena, active_bytes: 0 };
+        let mut map =
+            Self { states: BTreeMap::new(), arena, active_bytes: 0, new_replica_bytes: 0 };
         replicas.into_iter().for_each(|stored| map.insert_replica(stored));
         map
     }
@@ -114,5 +117,8 @@ impl ReplicaMap {
         }
         let new_zero_count = overlay.zero_ranges.len().saturating_sub(old_zero_count);
         self.active_bytes += (data_bytes + new_zero_count * BLOCK_BYTES) as u64;
+        if state.stored.files.is_none() && state.frozen.is_none() {
+            self.new_replica_bytes += data_bytes as u64;
+        }
     }
 }

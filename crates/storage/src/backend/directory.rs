@@ -160,7 +160,12 @@ impl Directory {
             },
             Operation::Orphan(file) => {
                 let path = self.close_file(file);
-                fs::rename(&path, path.with_added_extension("orphaned"))?;
+                // A rename replaces its target, which may be the only complete copy.
+                let mut target = path.with_added_extension("orphaned");
+                while target.try_exists()? {
+                    target.add_extension("orphaned");
+                }
+                fs::rename(&path, target)?;
             }
         }
         Ok(Bytes::new())

@@ -9,11 +9,13 @@ mod directory;
 mod ring;
 
 use std::{
+    cell::RefCell,
     collections::{BTreeMap, VecDeque},
     os::fd::OwnedFd,
     path::{Path, PathBuf},
     str::FromStr,
     sync::Arc,
+    time::{Duration, Instant},
 };
 
 use bytes::Bytes;
@@ -33,6 +35,17 @@ use crate::disk::{
 const MAX_INLINE_TABLE_READ_BYTES: u64 = 4096;
 /// Bounds the worker threads of one disk. Further operations wait in a queue.
 const MAX_WORKER_COUNT: usize = 64;
+
+/// Recovery pauses after each read of the log for this multiple of its duration, so that it does not
+/// delay the commits of other nodes on the same device. See `journal/resync-pacing.md`.
+const REPLAY_PAUSE_MULTIPLE: u32 = 7;
+/// Bounds what those pauses add to a restart.
+const MAX_TOTAL_PAUSE: Duration = Duration::from_secs(2);
+
+thread_local! {
+    /// Rings count against the user's locked memory limit. Reaching it is no disk failure.
+    static WORKER_RING: RefCell<Option<Ring>> = RefCell::new(Ring::for_current_thread().ok());
+}
 
 /// After a clean shutdown, this file starts with the replica's content as a raw image.
 pub fn get_image_path(data_directory: &Path, volume: VolumeId) -> PathBuf {
@@ -62,9 +75,9 @@ struct Shared {
     directory: Directory,
     notifier: Arc<OwnedFd>,
     completions: Mutex<Vec<Completion>>,
-    /// `None` for the thread-pool backend, and on tmpfs, where io_uring would wake a kernel thread
+    /// False for the thread-pool backend, and on tmpfs, where io_uring would wake a kernel thread
     /// for each segment.
-    idle_rings: Option<Mutex<Vec<Ring>>>,
+    has_worker_rings: bool,
 }
 
 pub struct FileDisk {
@@ -72,6 +85,7 @@ pub struct FileDisk {
     ring: Option<Ring>,
     worker_count: usize,
     queued_operations: VecDeque<(OperationId, Operation)>,
+    remaining_pause: Duration,
 }
 
 impl FileDisk {
@@ -81,19 +95,27 @@ impl FileDisk {
         let notifier = eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)
             .map_err(|error| DirectoryError::Open { path: path.into(), error: error.into() })?;
         let ring = match backend {
-            Backend::Auto => Ring::new(Some(&notifier)).ok(),
-            Backend::IoUring => Some(Ring::new(Some(&notifier)).map_err(DirectoryError::IoUring)?),
+            Backend::Auto => Ring::with_notifier(&notifier).ok(),
+            Backend::IoUring => {
+                Some(Ring::with_notifier(&notifier).map_err(DirectoryError::IoUring)?)
+            }
             Backend::ThreadPool => None,
         };
-        let idle_rings = (ring.is_some() && !directory.is_in_memory()).then(Mutex::default);
+        let has_worker_rings = ring.is_some() && !directory.is_in_memory();
         let shared = Shared {
             directory,
             notifier: Arc::new(notifier),
             completions: Mutex::default(),
-            idle_rings,
+            has_worker_rings,
         };
         let (worker_count, queued_operations) = Default::default();
-        Ok(Self { shared: Arc::new(shared), ring, worker_count, queued_operations })
+        Ok(Self {
+            shared: Arc::new(shared),
+            ring,
+            worker_count,
+            queued_operations,
+            remaining_pause: MAX_TOTAL_PAUSE,
+        })
     }
 
     /// Returns the backend in use, which is never `Backend::Auto`.
@@ -136,24 +158,17 @@ impl Shared {
             return Ok(self.directory.run_operation(&operation)?);
         };
         let allocation = Allocation::allocate_holes(&handle, segments)?;
-        let is_scattered = segments.len() > 1 && !file.is_buffered();
-        match self.idle_rings.as_ref().filter(|_| is_scattered).and_then(take_ring) {
-            Some((mut ring, idle_rings)) => {
-                let result = ring.run_operation(handle.clone(), operation);
-                idle_rings.lock().push(ring);
-                result?
-            }
-            None => self.directory.run_operation(&operation)?,
-        };
+        if self.has_worker_rings && segments.len() > 1 && !file.is_buffered() {
+            WORKER_RING.with_borrow_mut(|ring| match ring {
+                Some(ring) => ring.run_operation(handle.clone(), operation),
+                None => Ok(self.directory.run_operation(&operation)?),
+            })?;
+        } else {
+            self.directory.run_operation(&operation)?;
+        }
         allocation.map(Allocation::release_reservations).transpose()?;
         Ok(Bytes::new())
     }
-}
-
-/// Rings count against the user's locked memory limit. Reaching it is no disk failure.
-fn take_ring(idle_rings: &Mutex<Vec<Ring>>) -> Option<(Ring, &Mutex<Vec<Ring>>)> {
-    let idle_ring = idle_rings.lock().pop();
-    Some((idle_ring.or_else(|| Ring::new(None).ok())?, idle_rings))
 }
 
 impl Disk for FileDisk {
@@ -170,7 +185,15 @@ impl Disk for FileDisk {
     }
 
     fn execute_operation(&mut self, operation: Operation) -> Result<Bytes, DiskError> {
-        self.shared.run_operation(operation)
+        let is_replay = matches!(operation, Operation::Read { file: FileId::Log, .. });
+        let start_time = Instant::now();
+        let result = self.shared.run_operation(operation);
+        if is_replay && !self.shared.directory.is_in_memory() {
+            let pause = (start_time.elapsed() * REPLAY_PAUSE_MULTIPLE).min(self.remaining_pause);
+            self.remaining_pause -= pause;
+            std::thread::sleep(pause);
+        }
+        result
     }
 
     fn submit_operations(&mut self, operations: impl Iterator<Item = (OperationId, Operation)>) {

@@ -13,7 +13,7 @@ use std::{
 };
 
 use bytes::{Buf, Bytes, BytesMut};
-use io_uring::{IoUring, opcode, squeue, types::Fd};
+use io_uring::{Builder, IoUring, opcode, squeue, types::Fd};
 use slab::Slab;
 
 use super::directory::MAX_BUFFER_COUNT;
@@ -59,18 +59,25 @@ pub struct Ring {
 }
 
 impl Ring {
-    /// `notifier` is an eventfd that each completion makes readable.
-    pub fn new(notifier: Option<&OwnedFd>) -> io::Result<Self> {
-        let ring = IoUring::new(RING_ENTRIES)?;
-        if let Some(notifier) = notifier {
-            ring.submitter().register_eventfd(notifier.as_raw_fd())?;
-        }
-        Ok(Self {
-            ring,
-            operations: Slab::new(),
-            transfers: Slab::new(),
-            queued_keys: VecDeque::new(),
-        })
+    /// Returns a ring whose completions make the eventfd `notifier` readable. They do not interrupt
+    /// a running thread.
+    pub fn with_notifier(notifier: &OwnedFd) -> io::Result<Self> {
+        let ring = Self::build_ring(IoUring::builder().setup_coop_taskrun())?;
+        ring.ring.submitter().register_eventfd(notifier.as_raw_fd())?;
+        Ok(ring)
+    }
+
+    /// Returns a ring for `run_operation` in this thread only. It wakes the thread once for an
+    /// operation, instead of once for each segment.
+    pub fn for_current_thread() -> io::Result<Self> {
+        Self::build_ring(IoUring::builder().setup_single_issuer().setup_defer_taskrun())
+    }
+
+    /// Kernels before 6.1 refuse some of `builder`'s flags, which only save CPU time.
+    fn build_ring(builder: &Builder) -> io::Result<Self> {
+        let ring = builder.build(RING_ENTRIES).or_else(|_| IoUring::new(RING_ENTRIES))?;
+        let (operations, transfers, queued_keys) = Default::default();
+        Ok(Self { ring, operations, transfers, queued_keys })
     }
 
     pub fn is_idle(&self) -> bool {

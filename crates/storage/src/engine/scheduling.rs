@@ -25,6 +25,10 @@ const MAX_BACKGROUND_LAG: u64 = FULL * 14 / 100;
 /// The most that a frozen and an active overlay should hold together. The log fits 2.66 `FULL`.
 const MAX_TOTAL_FILL: u64 = FULL * 5 / 2;
 
+/// A replica's first checkpoint starts early. If a crash interrupts it, the next one truncates the
+/// files, and on a `discard` mount each freed extent delays commits.
+const MAX_NEW_REPLICA_BYTES: u64 = 4 << 20;
+
 pub(super) struct RunningCheckpoint {
     pub checkpoint: Checkpoint,
     /// It starts once the log is durable up to here, the reads before `first_read_number` have
@@ -122,6 +126,7 @@ impl Engine {
             ));
         } else if self.running.is_none()
             && (self.get_fill_level() >= FULL
+                || self.replicas.new_replica_bytes >= MAX_NEW_REPLICA_BYTES
                 || self.idle_deadline.is_some_and(|deadline| deadline <= now)
                 || self.restamp_checkpoint_count > 0
                 || self.is_shutting_down && self.has_unapplied_changes())
@@ -154,6 +159,7 @@ impl Engine {
             deadline: None,
         });
         self.active_position = stamp.cursor.position;
+        self.replicas.new_replica_bytes = 0;
         self.next_checkpoint_number += 1;
         self.next_checkpoint_slot ^= 1;
         (self.observed_active_bytes, self.idle_deadline) = (0, None);

@@ -132,6 +132,13 @@ impl BatchBuilder {
 }
 
 impl BatchHeader {
+    /// Returns a page that shows that the log has not been written there: a batch whose position
+    /// is that of no page.
+    pub fn encode_unused_marker(hasher: &BlockHasher) -> Bytes {
+        let start = LogCursor { position: 1, digest: 0 };
+        BatchBuilder::default().finish_batch(hasher, start, 0, 0).0.remove(0)
+    }
+
     /// Returns the header at the start of `page`, and the cursor after its batch.
     pub fn decode_header(
         hasher: &BlockHasher,

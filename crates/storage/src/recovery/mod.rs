@@ -37,7 +37,7 @@ use crate::{
     engine::Engine,
     format::{
         DiskLabel, LogCursor, NodeIdentity, Stamp,
-        batch::LogEntry,
+        batch::{BatchHeader, LogEntry},
         checkpoint::CheckpointHeader,
         frame::{FrameError, ignore_invalid},
         stamp::{WATERMARK_SLOT_COUNT, Watermark},
@@ -174,20 +174,36 @@ impl<D: Disk> Recovery<'_, D> {
         }
     }
 
-    /// Creates `file` with `length` zero bytes that are really written, so that later writes need
-    /// no allocation and no metadata sync.
-    fn preallocate_file(&mut self, file: FileId, length: u64) -> Result<(), OpenError> {
+    /// Creates `file` from `length` bytes of repeated `content`. They are really written, so that
+    /// later writes need no allocation and no metadata sync.
+    fn preallocate_file(
+        &mut self,
+        file: FileId,
+        length: u64,
+        content: &[u8],
+    ) -> Result<(), OpenError> {
         self.run_operation(Operation::SetLength { file, length: 0, discard: true })?;
-        let zeros = copy_to_pages(&[&vec![0; length.min(LOG_CHUNK_BYTES) as usize]]);
-        for offset in (0..length).step_by(zeros.len()) {
-            let chunk = zeros.slice(..zeros.len().min((length - offset) as usize));
+        let content = copy_to_pages(&[content]);
+        for offset in (0..length).step_by(content.len()) {
+            let chunk = content.slice(..content.len().min((length - offset) as usize));
             self.run_operation(Operation::from_buffer(file, offset, chunk, false))?;
         }
         self.run_operation(Operation::Sync(file)).map(drop)
     }
 
+    fn create_log(&mut self, label: &DiskLabel) -> Result<(), OpenError> {
+        let mut chunk =
+            BatchHeader::encode_unused_marker(&BlockHasher::new(label.digest_key)).to_vec();
+        chunk.resize(LOG_CHUNK_BYTES as usize, 0);
+        self.preallocate_file(FileId::Log, label.log_bytes, &chunk)
+    }
+
     fn create_watermark(&mut self, label: &DiskLabel, stamp: Stamp) -> Result<(), OpenError> {
-        self.preallocate_file(FileId::Watermark, WATERMARK_SLOT_COUNT * PAGE_BYTES as u64)?;
+        self.preallocate_file(
+            FileId::Watermark,
+            WATERMARK_SLOT_COUNT * PAGE_BYTES as u64,
+            &[0; PAGE_BYTES],
+        )?;
         self.run_operation(Watermark { label: label.clone(), stamp }.build_write())?;
         self.run_operation(Operation::SyncDirectory).map(drop)
     }
@@ -200,6 +216,8 @@ impl<D: Disk> Recovery<'_, D> {
         for file in files.copied().collect::<Vec<_>>() {
             if keep && matches!(file, FileId::Image(_)) {
                 self.run_operation(Operation::Orphan(file))?;
+                // If a crash undid the rename, a recovery without a fault would remove the file.
+                self.run_operation(Operation::SyncDirectory)?;
                 self.report.faults.push(Fault::OrphanedFile(file));
             } else {
                 self.run_operation(Operation::Remove(file))?;
@@ -225,9 +243,9 @@ impl<D: Disk> Recovery<'_, D> {
         self.remove_unknown_files(&replicas, true)?;
         let slots = [0, 1].map(FileId::Checkpoint);
         for file in slots {
-            self.preallocate_file(file, PAGE_BYTES as u64)?;
+            self.preallocate_file(file, PAGE_BYTES as u64, &[0; PAGE_BYTES])?;
         }
-        self.preallocate_file(FileId::Log, label.log_bytes)?;
+        self.create_log(&label)?;
         self.create_watermark(&label, Stamp::default())?;
         let header = CheckpointHeader::new(label.clone(), Stamp::default()).encode_header();
         for file in slots {
@@ -256,7 +274,7 @@ impl<D: Disk> Recovery<'_, D> {
         let config = config.validate_for_log(label.log_bytes)?;
         let hasher = BlockHasher::new(label.digest_key);
         let mut replicas = ReplicaMap::new(replicas, config.overlay_bytes);
-        let replay = self.replay_log(&hasher, label.log_bytes, start.cursor, &mut replicas)?;
+        let replay = self.replay_log(&hasher, &config, start.cursor, &mut replicas)?;
         let survey = self.check_stamps(&hasher, &replay, &mut replicas)?;
         let end_position = replay.end.position;
         self.report.replayed_bytes = end_position - start.cursor.position;
@@ -336,7 +354,7 @@ impl<D: Disk> Recovery<'_, D> {
         state.next_checkpoint_number += 1;
         self.create_watermark(&state.label, stamp)?;
         if self.lengths.get(&FileId::Log) != Some(&log_bytes) {
-            self.preallocate_file(FileId::Log, log_bytes)?;
+            self.create_log(&state.label)?;
             self.run_operation(Operation::SyncDirectory)?;
         }
         state.damaged_volumes.clear();

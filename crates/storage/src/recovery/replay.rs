@@ -8,6 +8,7 @@ use mirrorvol_core::{block::BlockHasher, id::VolumeId, replica::ReplicaRecord};
 use super::{LOG_CHUNK_BYTES, OpenError, Recovery, check_frame};
 use crate::{
     buffer::PAGE_BYTES,
+    config::StorageConfig,
     disk::{Disk, FileId},
     format::{
         LogCursor,
@@ -84,16 +85,28 @@ impl<D: Disk> LogReader<'_, '_, D> {
         Ok(entries.map(|entries| (entries, end)))
     }
 
-    /// Returns the highest durable position in any batch header between the two positions.
+    /// Returns the highest durable position in any batch header within `positions`.
+    ///
+    /// A valid header with another position is from an earlier pass over the file, or from the
+    /// format. No commit completed there, so the log ends at most `in_flight_bytes` later. Damage
+    /// leaves no valid header, so the search continues through any amount of it.
     fn find_durable_position(
         &mut self,
         hasher: &BlockHasher,
         positions: std::ops::Range<u64>,
+        in_flight_bytes: u64,
     ) -> Result<u64, OpenError> {
-        let mut durable_position = 0;
+        let (mut durable_position, mut end_position) = (0, u64::MAX);
         for position in positions.step_by(PAGE_BYTES) {
+            if position > end_position {
+                break;
+            }
             if let Some((header, _)) = self.read_header(hasher, position)? {
                 durable_position = durable_position.max(header.durable_position);
+                end_position = match header.start.position == position {
+                    true => u64::MAX,
+                    false => end_position.min(position + in_flight_bytes),
+                };
             }
         }
         Ok(durable_position)
@@ -104,10 +117,11 @@ impl<D: Disk> Recovery<'_, D> {
     pub(super) fn replay_log(
         &mut self,
         hasher: &BlockHasher,
-        log_bytes: u64,
+        config: &StorageConfig,
         start: LogCursor,
         replicas: &mut ReplicaMap,
     ) -> Result<Replay, OpenError> {
+        let log_bytes = config.log_bytes;
         let is_readable = self.lengths.get(&FileId::Log) == Some(&log_bytes);
         let mut reader = LogReader {
             recovery: self,
@@ -129,8 +143,9 @@ impl<D: Disk> Recovery<'_, D> {
             end = batch_end;
             cursors.insert(end);
         }
+        let positions = end.position..start.position + log_bytes;
         let durable_position =
-            reader.find_durable_position(hasher, end.position..start.position + log_bytes)?;
+            reader.find_durable_position(hasher, positions, config.get_in_flight_bytes())?;
         let lost_position = Some(durable_position).filter(|&position| position > end.position);
         Ok(Replay { end, cursors, lost_position, is_readable: reader.is_readable, block_counts })
     }

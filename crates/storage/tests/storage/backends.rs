@@ -92,14 +92,16 @@ fn missing_checkpoints_leave_the_image_as_an_orphan() {
         drop(store);
         let image_path = get_image_path(path, VOLUME);
         let image = fs::read(&image_path).unwrap();
-        for slot in [0, 1] {
-            fs::write(path.join(format!("mirrorvol.checkpoint-{slot}")), "truncated").unwrap();
+        // The second fault orphans a blank image, which must not replace the first.
+        for seed in [2, 3] {
+            for slot in [0, 1] {
+                fs::write(path.join(format!("mirrorvol.checkpoint-{slot}")), "truncated").unwrap();
+            }
+            let mut store = TestStore::open(open_disk(), build_small_config(), seed);
+            store.create_replica(VOLUME, 8);
+            store.verify_shutdown();
+            assert!(fs::read(image_path.with_added_extension("orphaned")).unwrap() == image);
         }
-
-        let mut store = TestStore::open(open_disk(), build_small_config(), 2);
-        store.create_replica(VOLUME, 8);
-        store.verify_shutdown();
-        assert!(fs::read(image_path.with_added_extension("orphaned")).unwrap() == image);
     });
 }
 

@@ -138,6 +138,25 @@ fn idle_store_has_no_deadline_and_unwritten_replicas_have_no_files() {
     assert_eq!((store.engine.get_deadline(), statistics.overlay_used_bytes), (None, 0));
 }
 
+/// Advances the time until `count` checkpoints have finished.
+fn finish_checkpoints(store: &mut TestStore, count: u64) {
+    while store.engine.get_statistics().checkpoint_count < count {
+        store.now = store.engine.get_deadline().expect("a waiting checkpoint has a deadline");
+        store.complete_operations();
+    }
+}
+
+#[test]
+fn first_checkpoint_of_a_replica_starts_early() {
+    let mut store = TestStore::open(SimulatedDisk::new(1), build_default_config(64 << 20), 1);
+    store.create_replica(VOLUME, 64);
+    for _ in 0..48 {
+        store.write_blocks(VOLUME, 0..64);
+        store.complete_operations();
+    }
+    assert_eq!(store.engine.get_statistics().checkpoint_count, 1);
+}
+
 #[test]
 fn checkpoint_keeps_step_with_writers_and_finishes_without_them() {
     const OVERLAY_BYTES: u64 = 64 << 20;
@@ -147,6 +166,10 @@ fn checkpoint_keeps_step_with_writers_and_finishes_without_them() {
         StorageConfig { overlay_bytes: OVERLAY_BYTES, log_bytes: 96 << 20, ..Default::default() };
     let mut store = TestStore::open(SimulatedDisk::new(1), config, 1);
     store.create_replica(VOLUME, OVERLAY_BYTES / BLOCK_BYTES as u64);
+    store.write_blocks(VOLUME, 0..1);
+    store.complete_operations();
+    finish_checkpoints(&mut store, 1);
+    let start_time = store.now;
     for index in 0..FROZEN_BYTES * 3 / 2 / WRITE_BYTES {
         store.write_blocks(VOLUME, index * MAX_MESSAGE_BLOCKS..(index + 1) * MAX_MESSAGE_BLOCKS);
         store.complete_operations();
@@ -154,11 +177,8 @@ fn checkpoint_keeps_step_with_writers_and_finishes_without_them() {
         let applied_bytes = store.engine.get_statistics().applied_bytes;
         assert!(applied_bytes.abs_diff(written_bytes * 100 / 80) < 2 << 20, "write {index}");
     }
-    while store.engine.get_statistics().checkpoint_count == 0 {
-        store.now = store.engine.get_deadline().expect("a waiting checkpoint has a deadline");
-        store.complete_operations();
-    }
-    let seconds = store.now.as_secs_f64();
+    finish_checkpoints(&mut store, 2);
+    let seconds = (store.now - start_time).as_secs_f64();
     assert!((1.0..3.0).contains(&seconds), "the last 12 MiB took {seconds} s at 8 MiB/s");
 }
 

@@ -6,9 +6,13 @@ use mirrorvol_core::{
     replica::Content,
     store::{ReadResult, Store, StoreHealth},
 };
-use mirrorvol_storage::{Engine, Fault, FileId, NodeIdentity, OpenError, Operation, SimulatedDisk};
+use mirrorvol_storage::{
+    Disk, Engine, Fault, FileId, NodeIdentity, OpenError, Operation, SimulatedDisk,
+};
 
-use crate::model::{ModelReplica, ModelState, TestStore, build_identity, build_small_config};
+use crate::model::{
+    ModelReplica, ModelState, TestStore, build_default_config, build_identity, build_small_config,
+};
 
 const VOLUMES: [VolumeId; 2] = [VolumeId(0), VolumeId(1)];
 
@@ -261,6 +265,59 @@ fn file_from_before_the_latest_format_gives_no_blended_replica() {
         let mut recovered = open_disk(disk);
         assert_eq!(recovered.engine.get_disk_id(), store.engine.get_disk_id());
         assert_not_blended(&mut recovered, store.get_candidates());
+    }
+}
+
+#[test]
+fn zeroed_range_of_any_length_is_not_taken_for_a_torn_tail() {
+    let (disk, config) = (SimulatedDisk::new(1), build_default_config(64 << 20));
+    let mut store = TestStore::open(disk, config.clone(), 1);
+    store.create_replica(VOLUMES[0], 64);
+    store.write_blocks(VOLUMES[0], 0..1);
+    store.run_checkpoint();
+    let offset = store.engine.get_statistics().committed_bytes;
+    while store.engine.get_statistics().committed_bytes < 20 << 20 {
+        store.write_blocks(VOLUMES[0], 0..64);
+        store.complete_operations();
+    }
+    let mut disk = store.crash_copy();
+    let zeroing =
+        Operation::Zero { file: FileId::Log, range: offset..16 << 20, keep_allocated: true };
+    disk.execute_operation(zeroing).unwrap();
+    let report = TestStore::open(disk, config, 3).report;
+    assert!(matches!(report.faults[..], [Fault::TruncatedLog { .. }]), "{report:?}");
+}
+
+#[test]
+fn recovery_reads_little_more_than_the_used_log() {
+    let config = build_default_config(64 << 20);
+    let mut store = TestStore::open(SimulatedDisk::new(1), config.clone(), 1);
+    store.create_replica(VOLUMES[0], 64);
+    store.complete_operations();
+    let mut disk = store.crash_copy();
+    // Recovery would fail at this limit if it read all 512 chunks of the log.
+    disk.faults.remaining_operation_count = Some(128);
+    assert_eq!(TestStore::open(disk, config, 2).report.faults, []);
+}
+
+#[test]
+fn orphan_stays_renamed_after_a_power_loss() {
+    for seed in 0..20 {
+        let mut store = TestStore::format(seed);
+        store.create_replica(VOLUMES[0], 16);
+        let blank_disk = store.disk.clone();
+        store.write_blocks(VOLUMES[0], 0..2);
+        store.run_checkpoint();
+        let mut disk = store.crash_copy();
+        for file in [FileId::Checkpoint(0), FileId::Checkpoint(1), FileId::Log] {
+            disk.restore_file(&blank_disk, file);
+        }
+        let mut recovered = open_disk(disk);
+        let image = FileId::Image(VOLUMES[0]);
+        assert!(recovered.report.faults.contains(&Fault::OrphanedFile(image)));
+        recovered.disk.set_seed(seed);
+        recovered.disk.cut_power();
+        assert!(!recovered.disk.get_file_ids().contains(&image), "seed {seed}");
     }
 }
 
