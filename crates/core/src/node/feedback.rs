@@ -15,7 +15,7 @@ const MAX_INCREASE: f64 = 1.1;
 const INITIAL_INCREASE: f64 = 1.5;
 const MAX_DECREASE: f64 = 0.5;
 /// Background work always finishes.
-const MIN_RATE: f64 = 3.0 * MIB;
+const MIN_RATE: f64 = 8.0 * MIB;
 /// Applies if the foreground load alone misses the target, so that yielding cannot meet it.
 const OVERLOAD_MIN_RATE: f64 = 16.0 * MIB;
 /// The minimum under heavy load, relative to the cost of the foreground requests.

@@ -7,6 +7,8 @@ use crate::{
     message::{Reply, Request},
 };
 
+pub const DEFAULT_LATENCY_TARGET: Duration = Duration::from_millis(10);
+
 /// Identifies an accepted connection. It is never reused within a process.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ConnectionId(pub u64);
@@ -29,7 +31,7 @@ pub struct NodeConfig {
 
 impl Default for NodeConfig {
     fn default() -> Self {
-        let pacing = Pacing::Feedback { latency_target: Duration::from_millis(10) };
+        let pacing = Pacing::Feedback { latency_target: DEFAULT_LATENCY_TARGET };
         Self { pacing, resync_slot_count: 4 }
     }
 }

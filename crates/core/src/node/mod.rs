@@ -122,6 +122,12 @@ impl<S: Store> Node<S> {
         self.check_disk().is_err() || (self.store.has_capacity() && self.reads.has_capacity())
     }
 
+    /// Returns whether an owner's write or read waits for the disk.
+    pub fn is_busy(&self) -> bool {
+        let is_write = |entry: &_| matches!(entry, &(_, DurableAction::ConfirmWrite { .. }));
+        self.awaiting_durability.iter().any(is_write) || self.reads.is_running()
+    }
+
     pub fn handle_request(&mut self, connection: ConnectionId, request: Request, now: Duration) {
         self.now = self.now.max(now);
         match request {

@@ -8,7 +8,7 @@ use std::{
     time::Duration,
 };
 
-use super::{Pacing, feedback::Feedback};
+use super::{DEFAULT_LATENCY_TARGET, Pacing, feedback::Feedback};
 use crate::{
     block::{BLOCK_BYTES, CHECKSUM_BYTES, Extent, MAX_MESSAGE_BLOCKS},
     message::RegionChecksums,
@@ -45,20 +45,20 @@ pub struct Permit {
     cost: u64,
 }
 
-pub fn compute_cost(extents: &[Extent], entry_bytes: u64) -> u64 {
-    let divisor = if entry_bytes == CHECKSUM_BYTES as u64 { TABLE_COST_DIVISOR } else { 1 };
-    extents.iter().map(|extent| OPERATION_COST + extent.block_count * entry_bytes / divisor).sum()
-}
-
-#[derive(Clone)]
-enum RateSource {
-    Feedback(Feedback),
-    Fixed(f64),
+/// Returns the cost of reading the blocks of `extents`, or only their checksums.
+pub fn compute_cost(extents: &[Extent], is_table_read: bool) -> u64 {
+    let get_cost = |extent: &Extent| match is_table_read {
+        true => extent.block_count * CHECKSUM_BYTES as u64 / TABLE_COST_DIVISOR,
+        false => extent.block_count * BLOCK_BYTES as u64,
+    };
+    extents.iter().map(|extent| OPERATION_COST + get_cost(extent)).sum()
 }
 
 #[derive(Clone)]
 pub struct Pacer {
-    source: RateSource,
+    pub feedback: Feedback,
+    /// Replaces the rate that `feedback` chooses.
+    fixed_rate: Option<f64>,
     /// The cost that may start now. It is negative after a start that exceeded it.
     credit: f64,
     last_refill: Duration,
@@ -76,16 +76,15 @@ impl Hash for Pacer {
 
 impl Pacer {
     pub fn new(pacing: Pacing) -> Self {
-        let source = match pacing {
-            Pacing::Feedback { latency_target } => {
-                RateSource::Feedback(Feedback::new(latency_target))
-            }
+        let (latency_target, fixed_rate) = match pacing {
+            Pacing::Feedback { latency_target } => (latency_target, None),
             Pacing::FixedRate { bytes_per_second } => {
-                RateSource::Fixed(bytes_per_second.max(1) as f64)
+                (DEFAULT_LATENCY_TARGET, Some(bytes_per_second.max(1) as f64))
             }
         };
         Self {
-            source,
+            feedback: Feedback::new(latency_target),
+            fixed_rate,
             credit: 0.0,
             last_refill: Duration::ZERO,
             in_flight: [0; 2],
@@ -96,43 +95,22 @@ impl Pacer {
 
     /// Returns the cost per second that applies under foreground load.
     pub fn get_rate(&self) -> f64 {
-        match &self.source {
-            RateSource::Feedback(feedback) => feedback.get_rate(),
-            RateSource::Fixed(rate) => *rate,
-        }
+        self.fixed_rate.unwrap_or(self.feedback.get_rate())
     }
 
     /// Returns `None` if only the bound on bytes in flight applies.
     fn get_rate_limit(&self, now: Duration) -> Option<f64> {
         let is_idle = self.last_sample.is_none_or(|time| now >= time + IDLE_TIMEOUT);
-        (!is_idle || matches!(self.source, RateSource::Fixed(_))).then(|| self.get_rate())
+        self.fixed_rate.or((!is_idle).then(|| self.feedback.get_rate()))
     }
 
     pub fn record_latency(&mut self, latency: Duration, now: Duration) {
         self.last_sample = Some(now);
-        if let RateSource::Feedback(feedback) = &mut self.source {
-            feedback.record_latency(latency);
-        }
-    }
-
-    /// Returns the foreground p99 without background I/O, or zero if it is unknown.
-    pub fn get_baseline(&self) -> Duration {
-        match &self.source {
-            RateSource::Feedback(feedback) => feedback.get_baseline(),
-            RateSource::Fixed(_) => Duration::ZERO,
-        }
-    }
-
-    pub fn adopt_baseline(&mut self, baseline: Duration) {
-        if let RateSource::Feedback(feedback) = &mut self.source {
-            feedback.adopt_baseline(baseline);
-        }
+        self.feedback.record_latency(latency);
     }
 
     pub fn record_foreground_request(&mut self, data_bytes: u64) {
-        if let RateSource::Feedback(feedback) = &mut self.source {
-            feedback.record_foreground_cost(OPERATION_COST + data_bytes);
-        }
+        self.feedback.record_foreground_cost(OPERATION_COST + data_bytes);
     }
 
     pub fn update_rate(&mut self, now: Duration) {
@@ -140,9 +118,7 @@ impl Pacer {
         let refill = (now - self.last_refill).as_secs_f64() * rate;
         self.credit = (self.credit + refill).min(rate * BURST_SECONDS);
         self.last_refill = now;
-        if let RateSource::Feedback(feedback) = &mut self.source {
-            feedback.adjust_rate(now);
-        }
+        self.feedback.adjust_rate(now);
     }
 
     pub fn get_batch_blocks(&self, now: Duration) -> u64 {
@@ -154,21 +130,20 @@ impl Pacer {
 
     pub fn can_start(&mut self, direction: Direction, is_urgent: bool, now: Duration) -> bool {
         let in_flight = self.in_flight[direction as usize];
+        let has_room = in_flight < MAX_IN_FLIGHT_COST;
         let Some(rate) = self.get_rate_limit(now) else {
             self.credit = 0.0;
-            return in_flight < MAX_IN_FLIGHT_COST;
+            return has_room;
         };
-        if is_urgent || in_flight >= MAX_IN_FLIGHT_COST {
-            return in_flight < MAX_IN_FLIGHT_COST;
+        if is_urgent || !has_room {
+            return has_room;
         }
         if self.credit < 0.0 {
             let delay = Duration::from_secs_f64(-self.credit / rate);
             self.deadline = Some(now + delay + Duration::from_micros(1));
         }
         let can_start = self.credit >= 0.0 && in_flight as f64 <= rate * IN_FLIGHT_SECONDS;
-        if let RateSource::Feedback(feedback) = &mut self.source {
-            feedback.record_demand(!can_start, now);
-        }
+        self.feedback.record_demand(!can_start, now);
         can_start
     }
 
@@ -185,9 +160,7 @@ impl Pacer {
 
     fn charge_cost(&mut self, cost: u64) {
         self.credit = (self.credit - cost as f64).max(-(MAX_IN_FLIGHT_COST as f64));
-        if let RateSource::Feedback(feedback) = &mut self.source {
-            feedback.record_background_cost(cost);
-        }
+        self.feedback.record_background_cost(cost);
     }
 
     pub fn return_permit(&mut self, permit: Permit) {

@@ -131,6 +131,10 @@ impl Reads {
         self.running_bytes < MAX_RUNNING_BYTES
     }
 
+    pub fn is_running(&self) -> bool {
+        self.running.values().any(|read| matches!(read, RunningRead::Job { permit: None, .. }))
+    }
+
     pub fn queue_background(&mut self, read: BackgroundRead) -> Result<(), NodeError> {
         require(self.queued.len() < MAX_QUEUED_COUNT, "the background queue must have room")?;
         self.queued.push_back(read);
@@ -185,7 +189,7 @@ impl<S: Store> Node<S> {
         if let Requester::Bitmap { id } = job.requester {
             let (base, regions) = (replica.bitmap.get_base(), replica.bitmap.get_regions());
             let baseline_micros =
-                self.pacer.get_baseline().as_micros().try_into().unwrap_or(u32::MAX);
+                self.pacer.feedback.get_baseline().as_micros().try_into().unwrap_or(u32::MAX);
             let body = PeerReply::Bitmap { base, regions, baseline_micros };
             return self.send_reply(job.connection, Reply::Peer { volume, id, sequence, body });
         }
@@ -214,7 +218,7 @@ impl<S: Store> Node<S> {
             }
             let mut permit = None;
             if result.is_ok() && !job.extents.is_empty() {
-                let cost = compute_cost(&job.extents, job.get_entry_bytes());
+                let cost = compute_cost(&job.extents, job.is_table_read());
                 if !self.can_start_background(job.volume, Direction::Outgoing) {
                     index += 1;
                     continue;

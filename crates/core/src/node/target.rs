@@ -25,8 +25,8 @@ use super::{
 use crate::{
     bitmap::{REGION_BLOCKS, RegionSet},
     block::{
-        BLOCK_BYTES, Blocks, CHECKSUM_BYTES, Checksum, Checksums, Extent, MAX_CHECKSUM_BLOCKS,
-        MAX_MESSAGE_BLOCKS, ZERO_BLOCK, iterate_blocks,
+        Blocks, Checksum, Checksums, Extent, MAX_CHECKSUM_BLOCKS, MAX_MESSAGE_BLOCKS, ZERO_BLOCK,
+        iterate_blocks,
     },
     id::{Name, VolumeId},
     lineage::Lineage,
@@ -337,7 +337,9 @@ impl<S: Store> Node<S> {
             };
             match (resync.operations.remove(&id), reply) {
                 (Some(Operation::Bitmap), PeerReply::Bitmap { base, regions, baseline_micros }) => {
-                    self.pacer.adopt_baseline(Duration::from_micros(baseline_micros.into()));
+                    self.pacer
+                        .feedback
+                        .adopt_baseline(Duration::from_micros(baseline_micros.into()));
                     self.set_scope(volume, base, regions)?;
                 }
                 (Some(Operation::Comparison(comparison, permit)), PeerReply::Compared(regions)) => {
@@ -493,7 +495,7 @@ impl<S: Store> Node<S> {
         let blocks = std::iter::from_fn(|| resync.unrequested_blocks.pop_first());
         let extents = Extent::merge_blocks(blocks.take(batch_blocks as usize));
         resync.requested_blocks.extend(iterate_blocks(&extents));
-        let cost = compute_cost(&extents, BLOCK_BYTES as u64);
+        let cost = compute_cost(&extents, false);
         let permit = self.pacer.take_permit(Direction::Incoming, cost);
         let id = self.add_operation(volume, Operation::Pull(extents.clone(), permit));
         self.send_to_source(volume, id, 0, PeerRequest::Pull { extents });
@@ -510,9 +512,9 @@ impl<S: Store> Node<S> {
         let region_count =
             if resync.is_mostly_equal { max_count } else { batch_blocks.min(max_count) };
         let extents = resync.take_regions(if is_damaged { 1 } else { region_count });
-        let entry_bytes = if is_damaged { BLOCK_BYTES } else { CHECKSUM_BYTES };
+
         let permit =
-            self.pacer.take_permit(Direction::Incoming, compute_cost(&extents, entry_bytes as u64));
+            self.pacer.take_permit(Direction::Incoming, compute_cost(&extents, !is_damaged));
         let part_count =
             if is_damaged { extents[0].block_count.div_ceil(MAX_MESSAGE_BLOCKS) } else { 1 };
         let parts = vec![None; part_count as usize];
