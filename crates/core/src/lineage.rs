@@ -1,6 +1,10 @@
 //! Generations, and the hash chain that they form.
 
-use std::{collections::VecDeque, fmt, sync::Arc};
+use std::{
+    collections::VecDeque,
+    fmt,
+    sync::{Arc, LazyLock},
+};
 
 use serde::{Deserialize, Serialize};
 
@@ -108,7 +112,9 @@ impl Generation {
     }
 
     pub fn compute_id(&self) -> GenerationId {
-        let mut hasher = blake3::Hasher::new_derive_key("mirrorvol generation 1");
+        static HASHER: LazyLock<blake3::Hasher> =
+            LazyLock::new(|| blake3::Hasher::new_derive_key("mirrorvol generation 1"));
+        let mut hasher = HASHER.clone();
         hasher.update(&self.parent_id.0.to_le_bytes());
         for field in [self.number, self.start_sequence, self.epoch, self.reason as u64, self.nonce]
         {

@@ -206,12 +206,16 @@ impl Coordinator {
     }
 
     fn handle_opened(&mut self, index: usize, reply: OwnerReply) -> Result<(), SessionFailure> {
-        let session = &mut self.sessions[index];
         let OwnerReply::Opened { member, summary, is_full } = reply else {
             return Err(SessionFailure::InvalidReply);
         };
+        // Comparing a long lineage with a verified one is much faster than hashing it.
+        let mut open_sessions = self.sessions.iter().filter_map(Session::get_open);
+        let is_authentic = open_sessions.any(|open| open.summary.lineage == summary.lineage)
+            || summary.lineage.is_authentic();
+        let session = &mut self.sessions[index];
         if member.node != session.node
-            || !summary.lineage.is_authentic()
+            || !is_authentic
             || (summary.lineage.get_last().is_none() && summary.sequence > 0)
             || summary.prepared.as_ref().is_some_and(|entry| !summary.lineage.can_append(entry))
         {
