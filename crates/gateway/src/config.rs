@@ -40,8 +40,12 @@ pub struct Config {
     pub credentials_dir: PathBuf,
     /// Where to serve /metrics and /health.
     pub metrics_address: Option<SocketAddr>,
-    /// The number of threads that serve I/O.
+    /// The threads of the control plane, and of TLS links while the I/O thread is saturated.
     pub worker_threads: Option<usize>,
+    /// Poll instead of sleeping while a client sends one request at a time, without pauses. It
+    /// takes one core for that long, and applies only on machines with at least 8.
+    #[serde(default = "get_default_busy_polling")]
+    pub busy_polling: bool,
     /// The path of a Unix socket for NBD clients. Its owner and group can use every volume.
     pub nbd_socket: Option<PathBuf>,
     /// A TCP address for NBD clients.
@@ -66,6 +70,10 @@ pub struct Config {
     /// Further NBD connections are closed at once.
     #[serde(default = "get_default_max_connections")]
     pub max_connections: usize,
+}
+
+fn get_default_busy_polling() -> bool {
+    true
 }
 
 fn get_default_io_timeout() -> Duration {

@@ -10,7 +10,9 @@ use mirrorvol_core::{
 use mirrorvol_metadata::{Client, GatewayLoad, GatewayRegistration, Registration};
 use mirrorvol_owner::{OwnerIdentity, OwnerPool};
 use mirrorvol_telemetry::{Endpoint, EndpointError, Health};
-use mirrorvol_wire::{Credentials, CredentialsError, Role, credentials::generate_random_bytes};
+use mirrorvol_wire::{
+    Credentials, CredentialsError, IoThread, Role, credentials::generate_random_bytes,
+};
 use prometheus_client::registry::Registry;
 use tokio::{net::TcpListener, task::JoinSet, time::timeout};
 use tokio_util::{sync::CancellationToken, task::TaskTracker};
@@ -33,6 +35,8 @@ pub enum Error {
     InvalidConfig(&'static str),
     #[error("cannot listen on nbd_address {address} ({cause}): choose a free local address")]
     Listen { address: SocketAddr, cause: io::Error },
+    #[error("cannot start the I/O thread: {0}")]
+    Thread(io::Error),
     #[error(transparent)]
     Socket(#[from] SocketError),
     #[error(transparent)]
@@ -61,6 +65,7 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
     config.find_problem().map_or(Ok(()), |problem| Err(Error::InvalidConfig(problem)))?;
     let credentials = Credentials::load_for(&config.credentials_dir, Role::Gateway, &config.name)?;
     // Binding comes first: a second process must fail before it replaces the first's registration.
+    let io_thread = IoThread::start(config.busy_polling).map_err(Error::Thread)?;
     let (mut socket, mut tcp_listener, mut endpoint) = (None, None, None);
     if let Some(path) = &config.nbd_socket {
         socket = Some(SocketFile::bind(path).await?);
@@ -74,16 +79,22 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
     }
 
     let mut registry = Registry::default();
-    let gateway = Arc::new(Gateway::start(&config, &credentials, &mut registry, shutdown.clone())?);
+    let gateway = Arc::new(Gateway::start(
+        &io_thread,
+        &config,
+        &credentials,
+        &mut registry,
+        shutdown.clone(),
+    )?);
     let acceptor = Arc::new(Acceptor::new(gateway.clone(), config.max_connections, &mut registry));
     let mut services = JoinSet::new();
     if let Some(socket) = socket {
-        services.spawn(acceptor.clone().accept_unix(socket));
+        services.spawn_on(acceptor.clone().accept_unix(socket), &io_thread.runtime);
     }
     if let Some((listener, address)) = tcp_listener {
         let tls = config.nbd_tls.is_required(address).then(|| build_tls_policy(&credentials));
         let transport = Transport::Tcp { can_multi_conn: config.tcp_multi_conn };
-        services.spawn(acceptor.accept_tcp(listener, transport, tls));
+        services.spawn_on(acceptor.accept_tcp(listener, transport, tls), &io_thread.runtime);
     }
     if let Some(endpoint) = endpoint {
         let gateway = gateway.clone();
@@ -115,6 +126,7 @@ async fn bind_tcp(address: SocketAddr) -> Result<(TcpListener, SocketAddr), Erro
 
 impl Gateway {
     fn start(
+        io_thread: &IoThread,
         config: &Config,
         credentials: &Credentials,
         registry: &mut Registry,
@@ -130,13 +142,15 @@ impl Gateway {
             incarnation,
             load,
         });
-        let owners = OwnerPool::new(
-            OwnerIdentity { kind: OwnerKind::Gateway, name: name.clone(), incarnation },
-            CoordinatorConfig { io_timeout, eject_timeout, ..CoordinatorConfig::default() },
-            metadata.clone(),
-            credentials,
-            registry,
-        );
+        let owners = io_thread.register(|| {
+            OwnerPool::new(
+                OwnerIdentity { kind: OwnerKind::Gateway, name: name.clone(), incarnation },
+                CoordinatorConfig { io_timeout, eject_timeout, ..CoordinatorConfig::default() },
+                metadata.clone(),
+                credentials,
+                registry,
+            )
+        });
         let (attachments, tasks) = Default::default();
         Ok(Self { name, io_timeout, metadata, registration, owners, attachments, tasks, shutdown })
     }

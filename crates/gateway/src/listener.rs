@@ -3,7 +3,7 @@
 use std::{io, os::fd::AsFd, sync::Arc, time::Duration};
 
 use mirrorvol_nbd::{ConnectionError, Refusal, Server, TlsPolicy};
-use mirrorvol_wire::{Credentials, Identity, Role};
+use mirrorvol_wire::{Credentials, Identity, Role, run_pinned};
 use prometheus_client::{
     metrics::{counter::Counter, gauge::Gauge},
     registry::Registry,
@@ -93,7 +93,7 @@ impl Acceptor {
         let socket = Arc::new(stream.as_fd().try_clone_to_owned()?);
         let provider = VolumeProvider { gateway: self.gateway.clone(), socket, transport };
         let acceptor = self.clone();
-        self.gateway.tasks.spawn(async move {
+        self.gateway.tasks.spawn(run_pinned(async move {
             acceptor.open_connections.inc();
             let service = acceptor.server.serve_connection(stream, tls.as_ref(), &provider);
             let result = acceptor.gateway.shutdown.run_until_cancelled(service).await;
@@ -102,7 +102,7 @@ impl Acceptor {
             }
             acceptor.open_connections.dec();
             drop(slot);
-        });
+        }));
         Ok(())
     }
 

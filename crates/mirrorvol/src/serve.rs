@@ -69,7 +69,7 @@ macro_rules! define_daemons {
 
 define_daemons! {
     mirrorvol_node => 2,
-    mirrorvol_gateway => 2,
+    mirrorvol_gateway => 4,
     mirrorvol_controller => 4,
 }
 

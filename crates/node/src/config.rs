@@ -38,8 +38,12 @@ pub struct Config {
     pub advertised_address: Option<String>,
     /// The address of `/metrics` and `/health`.
     pub metrics_address: Option<SocketAddr>,
-    /// The number of runtime threads.
+    /// The threads of the control plane, and of TLS links while the I/O thread is saturated.
     pub worker_threads: Option<usize>,
+    /// Poll instead of sleeping while a client sends one request at a time, without pauses. It
+    /// takes one core for that long, and applies only on machines with at least 8.
+    #[serde(default = "get_default_busy_polling")]
+    pub busy_polling: bool,
     /// The size of the write-ahead log. An existing log keeps its size.
     pub log_bytes: Option<u64>,
     /// The most logged data that is held in memory until it is applied to the images.
@@ -74,6 +78,10 @@ pub enum ConfigError {
     InvalidResyncRate(u64),
     #[error("capacity_bytes is 0: use a positive size, or drain the node")]
     ZeroCapacity,
+}
+
+fn get_default_busy_polling() -> bool {
+    true
 }
 
 fn get_default_listen_address() -> SocketAddr {

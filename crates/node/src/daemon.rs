@@ -14,8 +14,8 @@ use mirrorvol_metadata::{Client, NodeRegistration, Registration, Witness};
 use mirrorvol_storage::{DirectoryError, Engine, Fault, FileDisk, NodeIdentity, OpenError};
 use mirrorvol_telemetry::{Endpoint, EndpointError};
 use mirrorvol_wire::{
-    Credentials, CredentialsError, LinkConfig, LinkEvent, LinkPool, Listener, ListenerError, Role,
-    credentials::generate_random_bytes,
+    Credentials, CredentialsError, IoThread, LinkConfig, LinkEvent, LinkPool, Listener,
+    ListenerError, PollingPolicy, Role, credentials::generate_random_bytes, run_pinned,
 };
 use prometheus_client::metrics::counter::Counter;
 use tokio::{
@@ -57,6 +57,8 @@ pub enum Error {
     DataDirectory { path: PathBuf, cause: io::Error },
     #[error("the final checkpoint failed ({0}): the next start recovers from the log")]
     Checkpoint(String),
+    #[error("cannot start the I/O thread: {0}")]
+    Thread(io::Error),
     #[error("a task failed: {0}")]
     Task(#[from] JoinError),
 }
@@ -81,7 +83,8 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
     }
 
     let (engine, disk) = recover_engine(&config, &credentials, disk).await?;
-    let listener = Listener::bind(config.listen_address, &credentials)?;
+    let io_thread = IoThread::start(config.busy_polling).map_err(Error::Thread)?;
+    let listener = io_thread.register(|| Listener::bind(config.listen_address, &credentials))?;
     let bound_address = listener.get_address().to_string();
     let incarnation = Incarnation(u64::from_le_bytes(generate_random_bytes()));
     let value = NodeRegistration {
@@ -105,21 +108,24 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
 
     let witness = Arc::new(Witness::start(&client, config.name.clone(), &data_dir));
     let (event_sender, events) = mpsc::channel(EVENT_CHANNEL_CAPACITY);
-    let (links, link_events) = create_links(&credentials, &client, resync_received_bytes.clone());
+    let (links, link_events) =
+        io_thread.register(|| create_links(&credentials, &client, resync_received_bytes.clone()));
     let driver = Driver {
         node: Node::new(config.build_node_config()?, config.name.clone(), incarnation, engine),
-        disk_notifier: register_notifier(&disk).map_err(wrap_error)?,
+        disk_notifier: io_thread.register(|| register_notifier(&disk)).map_err(wrap_error)?,
         disk,
         requests: RequestSource::new(events, witness.clone(), resync_received_bytes),
         links,
         link_events,
         witness,
         status,
-        schedule: Schedule::new(),
+        schedule: io_thread.register(Schedule::new),
+        polling_policy: PollingPolicy::default(),
     };
     driver.publish_status();
-    let _listener_task = AbortOnDropHandle::new(tokio::spawn(listener.serve(event_sender)));
-    serve_until_shutdown(driver, client.register_node(value), shutdown).await
+    let _listener_task =
+        AbortOnDropHandle::new(io_thread.runtime.spawn(listener.serve(event_sender)));
+    serve_until_shutdown(&io_thread, driver, client.register_node(value), shutdown).await
 }
 
 async fn recover_engine(
@@ -177,14 +183,14 @@ fn create_links(
 }
 
 async fn serve_until_shutdown(
+    io_thread: &IoThread,
     mut driver: Driver,
     registration: Registration<NodeRegistration>,
     shutdown: CancellationToken,
 ) -> Result<(), Error> {
     let (status, witness) = (driver.status.clone(), driver.witness.clone());
-    // On a worker thread, since the caller's may be outside the runtime and slower to wake.
-    let driver_task = tokio::spawn(async move {
-        shutdown.run_until_cancelled(driver.run_steps()).await;
+    let driver_task = io_thread.runtime.spawn(async move {
+        shutdown.run_until_cancelled(run_pinned(driver.run_steps())).await;
         // Dropping the rest closes all connections, so owners do not wait for the checkpoint.
         let Driver { node, disk, .. } = { driver };
         (node.into_store(), disk)

@@ -2,7 +2,7 @@
 //!
 //! Each poll is one step: take the waiting inputs, submit their records as one group commit, and
 //! send the replies. The task then yields, so the connection that it woke runs next on the same
-//! worker thread. The disk's completions arrive through an eventfd in the runtime's epoll set.
+//! thread. The disk's completions arrive through an eventfd in the runtime's epoll set.
 
 use std::{
     os::fd::OwnedFd,
@@ -19,7 +19,7 @@ use mirrorvol_core::{
 };
 use mirrorvol_metadata::Witness;
 use mirrorvol_storage::{Engine, FileDisk};
-use mirrorvol_wire::{LinkEvent, LinkPool};
+use mirrorvol_wire::{LinkEvent, LinkPool, PollingPolicy};
 use tokio::{io::unix::AsyncFd, sync::mpsc, time::Sleep};
 
 use crate::{
@@ -43,6 +43,7 @@ pub(crate) struct Driver {
     pub witness: Arc<Witness>,
     pub status: Arc<Status>,
     pub schedule: Schedule,
+    pub polling_policy: PollingPolicy,
 }
 
 impl Driver {
@@ -74,6 +75,7 @@ impl Driver {
         if remaining_input_count == 0 || (is_backpressured && self.node.can_accept()) {
             context.waker().wake_by_ref();
         }
+        self.polling_policy.record_state(self.node.is_busy(), now);
         let deadlines = [self.node.get_deadline(), self.node.get_store().get_deadline()];
         let publish_deadline = self.publish_status_if_due(now);
         let deadline = deadlines.into_iter().chain([publish_deadline]).flatten().min();

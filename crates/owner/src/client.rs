@@ -130,6 +130,10 @@ impl Clients {
         self.next_id
     }
 
+    pub fn is_busy(&self) -> bool {
+        self.by_id.values().any(|client| !client.requests.is_empty())
+    }
+
     pub fn complete_request(
         &mut self,
         id: RequestId,

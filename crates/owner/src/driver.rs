@@ -16,13 +16,17 @@ use mirrorvol_core::{
     id::Name,
     record::{StoredRecord, SwapOutcome, VolumeRecord},
 };
+use mirrorvol_wire::PollingPolicy;
 use parking_lot::Mutex;
 use tokio::{
     sync::watch,
     time::{Sleep, sleep},
 };
 
-use crate::{VolumeStatus, client::Clients, metrics::RequestSample, pool::PoolState};
+use crate::{
+    VolumeStatus, client::Clients, contention::ContentionDetector, metrics::RequestSample,
+    pool::PoolState,
+};
 
 /// Keeps the deadline of a closed coordinator, `Duration::MAX`, from overflowing an `Instant`.
 const MAX_TIMER_DURATION: Duration = Duration::from_secs(3600);
@@ -46,6 +50,8 @@ pub struct DriverState {
     /// When `timer` fires. It is never later than the coordinator's deadline.
     timer_deadline: Duration,
     samples: Vec<RequestSample>,
+    polling_policy: PollingPolicy,
+    contention: ContentionDetector,
 }
 
 impl Driver {
@@ -58,6 +64,8 @@ impl Driver {
             timer: Box::pin(sleep(Duration::ZERO)),
             timer_deadline: Duration::ZERO,
             samples: Vec::new(),
+            polling_policy: PollingPolicy::default(),
+            contention: ContentionDetector::default(),
         };
         let record = Arc::new(state.coordinator.get_record().clone());
         Self {
@@ -103,6 +111,7 @@ impl Driver {
         let mut guard = self.state.lock();
         let state = &mut *guard;
         let now = self.pool.start_time.elapsed();
+        state.coordinator.set_contended(state.contention.check_contention(now));
         let output = input(state, now);
         if state.close_reason.is_some() {
             return output;
@@ -110,6 +119,7 @@ impl Driver {
         if state.coordinator.get_deadline() <= now {
             state.coordinator.handle_tick(now);
         }
+
         let mut events = Vec::new();
         while let Some(action) = state.coordinator.poll_action() {
             match action {
@@ -133,8 +143,14 @@ impl Driver {
             }
         }
         state.advance_timer(self.pool.start_time, now);
+        state.polling_policy.record_state(state.clients.is_busy(), now);
+        state.contention.record_requests(&state.samples);
         self.pool.metrics.record_requests(&mut state.samples);
         let status_change = self.publish_status(state);
+        if let Some((_, current)) = &status_change {
+            let nodes = current.record.assignments.iter().map(|entry| entry.node.clone());
+            state.contention.set_nodes(&self.pool.small_writes, nodes);
+        }
         drop(guard);
         for event in events {
             self.pool.events.report_event(&self.name, event);

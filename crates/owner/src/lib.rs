@@ -4,6 +4,7 @@
 //! takeover, and a [`VolumeClient`] submits one connection's I/O to that.
 
 mod client;
+mod contention;
 mod driver;
 mod events;
 mod metrics;

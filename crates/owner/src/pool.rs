@@ -15,7 +15,10 @@ use mirrorvol_wire::{
 use parking_lot::RwLock;
 use prometheus_client::registry::Registry;
 
-use crate::{OwnedVolume, driver::Driver, events::EventReporter, metrics::Metrics};
+use crate::{
+    OwnedVolume, contention::SmallWriteCounters, driver::Driver, events::EventReporter,
+    metrics::Metrics,
+};
 
 /// The process, as it is registered in etcd.
 #[derive(Clone, Debug)]
@@ -33,6 +36,8 @@ pub struct PoolState {
     config: CoordinatorConfig,
     drivers: Arc<Drivers>,
     pub links: LinkPool,
+
+    pub small_writes: SmallWriteCounters,
     pub metadata: Client,
     pub metrics: Metrics,
     pub events: EventReporter,
@@ -67,8 +72,17 @@ impl OwnerPool {
         let metrics = Metrics::register(registry);
         let events = EventReporter::new(identity.name.clone(), metadata.clone(), registry);
         let start_time = Instant::now();
-        let state =
-            PoolState { identity, config, drivers, links, metadata, metrics, events, start_time };
+        let state = PoolState {
+            identity,
+            config,
+            drivers,
+            links,
+            small_writes: SmallWriteCounters::default(),
+            metadata,
+            metrics,
+            events,
+            start_time,
+        };
         Self(Arc::new(state))
     }
 

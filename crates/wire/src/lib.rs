@@ -3,12 +3,16 @@
 mod connection;
 pub mod credentials;
 pub mod frame;
+mod io_thread;
 mod link;
 mod listener;
+mod polling;
 mod pool;
 mod queue;
 
 pub use connection::{LinkError, PROTOCOL_NAME};
 pub use credentials::{Authority, Credentials, CredentialsError, Identity, Role};
+pub use io_thread::{IoThread, run_offloadable, run_pinned};
 pub use listener::{Listener, ListenerError, ListenerEvent, ReplySender};
+pub use polling::PollingPolicy;
 pub use pool::{AdminError, LinkConfig, LinkEvent, LinkPool};

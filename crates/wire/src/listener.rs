@@ -30,6 +30,7 @@ use crate::{
     frame::Batch,
     link::limit_duration,
     queue::{QueueReceiver, QueueSender, create_queue},
+    run_offloadable,
 };
 
 const MAX_CONNECTION_COUNT: usize = 8192;
@@ -116,7 +117,8 @@ impl Listener {
                 }
                 Ok((socket, address)) => {
                     let (acceptor, events) = (self.acceptor.clone(), events.clone());
-                    tasks.spawn(serve_connection(id, socket, address, acceptor, events));
+                    let service = serve_connection(id, socket, address, acceptor, events);
+                    tasks.spawn(run_offloadable(service));
                 }
                 Err(error) => {
                     tracing::warn!(%error, "accept failed");

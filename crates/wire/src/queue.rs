@@ -160,7 +160,7 @@ impl<T: QueuedMessage> QueueReceiver<T> {
             return Poll::Ready(Err(LinkError::QueueFull { limit_bytes: shared.limit_bytes }));
         }
         shared.queued_bytes -= std::mem::take(&mut self.popped_bytes);
-        shared.waker.get_or_insert_with(|| context.waker().clone());
+        shared.waker = Some(context.waker().clone());
         std::mem::swap(&mut shared.arrivals, &mut self.spare_arrivals);
         drop(shared);
         for (message, cost_bytes) in self.spare_arrivals.drain(..) {
@@ -236,6 +236,11 @@ impl<T> Eq for Entry<T> {}
 
 #[cfg(test)]
 mod tests {
+    use std::{
+        sync::atomic::{AtomicBool, Ordering::Relaxed},
+        task::Wake,
+    };
+
     use proptest::prelude::*;
 
     use super::*;
@@ -274,6 +279,22 @@ mod tests {
             sender.push_message(small_message.clone());
             assert_eq!(pop_next(&mut receiver).unwrap(), Some(small_message));
         }
+    }
+
+    #[test]
+    fn arrival_wakes_the_task_that_polled_last() {
+        struct Flag(AtomicBool);
+        impl Wake for Flag {
+            fn wake(self: Arc<Self>) {
+                self.0.store(true, Relaxed);
+            }
+        }
+        let (sender, mut receiver) = create_queue(usize::MAX);
+        assert_eq!(pop_next(&mut receiver).unwrap(), None);
+        let flag = Arc::new(Flag(AtomicBool::new(false)));
+        assert!(receiver.poll_backlog(&mut Context::from_waker(&flag.clone().into())).is_pending());
+        sender.push_message(TestMessage { volume: 1, index: 0, bulk_bytes: 0 });
+        assert!(flag.0.load(Relaxed));
     }
 
     #[test]

@@ -5,12 +5,16 @@ use std::{sync::Arc, time::Duration};
 use bytes::Bytes;
 
 use crate::{
+    block::{BLOCK_BYTES, MAX_MESSAGE_BLOCKS},
     classification::Verdict,
     id::Name,
     lineage::Generation,
     message::{NodeError, Request},
     record::{ScrubResult, VolumeRecord},
 };
+
+/// A write request of this size is split, and yields to other volumes under contention.
+pub const BULK_WRITE_BYTES: usize = MAX_MESSAGE_BLOCKS as usize * BLOCK_BYTES;
 
 #[derive(Clone, Debug, Hash)]
 pub struct CoordinatorConfig {

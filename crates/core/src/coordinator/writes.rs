@@ -13,7 +13,7 @@ use std::{
 use bytes::Bytes;
 
 use super::{
-    Coordinator, Event, IoError,
+    BULK_WRITE_BYTES, Coordinator, Event, IoError,
     reads::Reads,
     requests::{BLOCK_LENGTH, Requests, Serial, cover_bytes, split_bytes},
     session::Role,
@@ -26,6 +26,8 @@ use crate::{
 
 /// Bounds the work of one log record.
 const MAX_ZERO_BLOCKS: u64 = (1 << 30) / BLOCK_LENGTH;
+/// One such part ahead of a small write adds less than that write's own latency.
+const YIELDING_PART_BLOCKS: u64 = 16;
 /// Further corrupt blocks are repaired when they are found again.
 pub const MAX_REPAIR_COUNT: usize = 1024;
 
@@ -40,6 +42,8 @@ struct WaitingWrite {
     origin: Origin,
     extent: Extent,
     payload: Payload,
+    /// It is a part of a bulk write under contention, and waits for the earlier writes.
+    is_yielding: bool,
 }
 
 #[derive(Clone, Hash)]
@@ -89,6 +93,7 @@ pub struct Writes {
     repairs: BTreeSet<u64>,
     /// Blocks that are corrupt on every member.
     lost_blocks: BTreeSet<u64>,
+    is_contended: bool,
 }
 
 fn extract_block(write: &Write, block: u64) -> Bytes {
@@ -191,9 +196,16 @@ impl Writes {
 }
 
 impl Coordinator {
+    /// While other volumes take small writes, new bulk writes are sent in short parts, one at a time.
+    pub fn set_contended(&mut self, is_contended: bool) {
+        self.writes.is_contended = is_contended;
+    }
+
     /// Returns the number of parts.
     pub(super) fn queue_write(&mut self, serial: Serial, offset_bytes: u64, data: Bytes) -> usize {
-        let parts = split_bytes(offset_bytes..offset_bytes + data.len() as u64, MAX_MESSAGE_BLOCKS);
+        let is_yielding = self.writes.is_contended && data.len() >= BULK_WRITE_BYTES;
+        let part_blocks = if is_yielding { YIELDING_PART_BLOCKS } else { MAX_MESSAGE_BLOCKS };
+        let parts = split_bytes(offset_bytes..offset_bytes + data.len() as u64, part_blocks);
         parts
             .map(|part| {
                 let indexes =
@@ -201,7 +213,7 @@ impl Coordinator {
                 let offset_bytes = (part.start % BLOCK_LENGTH) as usize;
                 let payload = Payload::Data { offset_bytes, data: data.slice(indexes) };
                 let (origin, extent) = (Origin::Client(serial), cover_bytes(&part));
-                self.push_waiting(WaitingWrite { origin, extent, payload }, &[]);
+                self.push_waiting(WaitingWrite { origin, extent, payload, is_yielding }, &[]);
             })
             .count()
     }
@@ -223,7 +235,7 @@ impl Coordinator {
         for part in split_bytes(start..end, MAX_ZERO_BLOCKS) {
             let (origin, extent) = (Origin::Client(serial), cover_bytes(&part));
             let payload = Payload::Zeros { keep_allocated };
-            self.push_waiting(WaitingWrite { origin, extent, payload }, &[]);
+            self.push_waiting(WaitingWrite { origin, extent, payload, is_yielding: false }, &[]);
             part_count += 1;
         }
         part_count
@@ -237,7 +249,8 @@ impl Coordinator {
             && self.writes.repairs.insert(block)
         {
             let payload = Payload::Data { offset_bytes: 0, data: Bytes::new() };
-            let write = WaitingWrite { origin: Origin::Repair, extent, payload };
+            let write =
+                WaitingWrite { origin: Origin::Repair, extent, payload, is_yielding: false };
             self.push_waiting(write, &excluded_nodes);
         }
     }
@@ -294,7 +307,7 @@ impl Coordinator {
         }
         while let Some(next) = self.writes.waiting.front()
             && next.list_partial_blocks().all(|block| self.writes.get_pinned_block(block).is_some())
-            && !self.window.is_full()
+            && !self.window.is_full() && (!next.is_yielding || self.window.is_empty())
             && !self.sessions.iter().any(
                 |session| matches!(session.get_role(), Some(Role::Resyncing(stream)) if stream.is_full()),
             )

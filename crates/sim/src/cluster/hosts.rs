@@ -147,6 +147,7 @@ impl<S: Store> Cluster<S> {
         let (tag, request) = self.volumes[*volume].oracle.start_request(operation, owner.epoch);
         let id = RequestId { client, tag };
         owner.requests.insert(id);
+        owner.coordinator.set_contended(tag % 2 == 1);
         owner.coordinator.submit_request(id, request, self.now);
         id
     }

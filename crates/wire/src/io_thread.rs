@@ -1,0 +1,193 @@
+//! The thread of a daemon's data path.
+//!
+//! A hand-over between threads costs a wake-up and cold caches, which is more than a small request
+//! itself. So all connections share one thread until it is saturated. Only then do they move to the
+//! daemon's worker threads, which otherwise run just the control plane.
+//! See `journal/threading-and-transport.md`.
+
+use std::{
+    cell::RefCell,
+    future::poll_fn,
+    io,
+    pin::Pin,
+    sync::Arc,
+    task::Poll,
+    time::{Duration, Instant},
+};
+
+use parking_lot::Mutex;
+use tokio::{
+    runtime::{Builder, Handle},
+    sync::oneshot,
+};
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::polling::BusyPoller;
+
+const LOAD_INTERVAL: Duration = Duration::from_millis(100);
+/// Connections leave the thread above the first load, in cores, and return below the second. The
+/// same work takes about twice the CPU time on several threads.
+const OFFLOAD_LOAD: f64 = 0.82;
+const RETURN_LOAD: f64 = 1.4;
+/// The most task polls between two checks of the sockets.
+const EVENT_INTERVAL: u32 = 8;
+
+thread_local! {
+    static CURRENT: RefCell<Option<Arc<ThreadState>>> = const { RefCell::new(None) };
+}
+
+pub(crate) struct ThreadState {
+    pub poller: BusyPoller,
+    workers: Handle,
+    load: Mutex<LoadMeter>,
+}
+
+/// Returns `None` on any other thread than an `IoThread`.
+pub(crate) fn access_current<T>(operation: impl FnOnce(&Arc<ThreadState>) -> T) -> Option<T> {
+    CURRENT.with_borrow(|current| current.as_ref().map(operation))
+}
+
+/// Dropping it ends the thread and its tasks.
+pub struct IoThread {
+    pub runtime: Handle,
+    _stop: oneshot::Sender<()>,
+}
+
+impl IoThread {
+    /// Must be called within the tokio runtime of the worker threads.
+    pub fn start(has_busy_polling: bool) -> io::Result<Self> {
+        let runtime =
+            Builder::new_current_thread().enable_all().event_interval(EVENT_INTERVAL).build()?;
+        let load = LoadMeter::new(Instant::now()).into();
+        let state =
+            Arc::new(ThreadState { poller: BusyPoller::new(), workers: Handle::current(), load });
+        if has_busy_polling {
+            let state = state.clone();
+            runtime.spawn(async move { state.poller.run_polls().await });
+        }
+        let (handle, (stop, stopped)) = (runtime.handle().clone(), oneshot::channel());
+        std::thread::Builder::new().name("io".into()).spawn(move || {
+            CURRENT.set(Some(state));
+            let _ = runtime.block_on(stopped);
+            runtime.shutdown_background();
+        })?;
+        Ok(Self { runtime: handle, _stop: stop })
+    }
+
+    /// Calls `create`, whose sockets, timers and tasks then belong to this thread.
+    pub fn register<T>(&self, create: impl FnOnce() -> T) -> T {
+        let _guard = self.runtime.enter();
+        create()
+    }
+}
+
+/// Sums the time that the data path's tasks run, on any thread.
+struct LoadMeter {
+    interval_start: Instant,
+    busy_time: Duration,
+    is_saturated: bool,
+}
+
+impl LoadMeter {
+    fn new(now: Instant) -> Self {
+        Self { interval_start: now, busy_time: Duration::ZERO, is_saturated: false }
+    }
+
+    /// Returns whether the work needs more than one thread.
+    fn record_poll(&mut self, start: Instant, end: Instant) -> bool {
+        self.busy_time += end - start;
+        let elapsed = end - self.interval_start;
+        if elapsed >= LOAD_INTERVAL {
+            let threshold = if self.is_saturated { RETURN_LOAD } else { OFFLOAD_LOAD };
+            let is_saturated = self.busy_time.div_duration_f64(elapsed) > threshold;
+            *self = Self { is_saturated, ..Self::new(end) };
+        }
+        self.is_saturated
+    }
+}
+
+impl ThreadState {
+    /// Returns `None` if the saturation becomes `stop_state` before `future` completes.
+    async fn run_measured<F: Future>(
+        &self,
+        mut future: Pin<&mut F>,
+        stop_state: Option<bool>,
+    ) -> Option<F::Output> {
+        poll_fn(|context| {
+            let start = Instant::now();
+            let output = future.as_mut().poll(context);
+            let is_saturated = self.load.lock().record_poll(start, Instant::now());
+            match output {
+                Poll::Pending if Some(is_saturated) == stop_state => Poll::Ready(None),
+                output => output.map(Some),
+            }
+        })
+        .await
+    }
+}
+
+/// Runs `future` on the calling I/O thread, and counts it toward that thread's load.
+pub async fn run_pinned<F: Future>(future: F) -> F::Output {
+    let Some(thread) = access_current(Arc::clone) else { return future.await };
+    thread.run_measured(std::pin::pin!(future), None).await.expect("it has no stop state")
+}
+
+/// Runs `future` on the calling I/O thread, and on a worker while that thread is saturated.
+pub async fn run_offloadable<F>(future: F) -> F::Output
+where
+    F: Future<Output: Send> + Send + 'static,
+{
+    let mut future = Box::pin(future);
+    let Some(thread) = access_current(Arc::clone) else { return future.await };
+    loop {
+        if let Some(output) = thread.run_measured(future.as_mut(), Some(true)).await {
+            return output;
+        }
+        let state = thread.clone();
+        let task = thread.workers.spawn(async move {
+            state.run_measured(future.as_mut(), Some(false)).await.ok_or(future)
+        });
+        future = match AbortOnDropHandle::new(task).await {
+            Ok(Ok(output)) => return output,
+            Ok(Err(unfinished)) => unfinished,
+            // The workers' runtime is shutting down, and the process with it.
+            Err(_) => std::future::pending().await,
+        };
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn saturation_follows_the_load() {
+        let mut now = Instant::now();
+        let mut meter = LoadMeter::new(now);
+        for (load, expected) in [(0.75, false), (0.9, true), (1.8, true), (1.2, false)] {
+            now += LOAD_INTERVAL;
+            assert_eq!(
+                meter.record_poll(now - LOAD_INTERVAL.mul_f64(load), now),
+                expected,
+                "{load}"
+            );
+        }
+    }
+
+    #[tokio::test(flavor = "multi_thread")]
+    async fn task_moves_to_a_worker_under_load_and_returns_afterwards() {
+        let is_on_io_thread = || access_current(|_| ()).is_some();
+        let thread = IoThread::start(false).unwrap();
+        let task = thread.runtime.spawn(run_offloadable(async move {
+            assert!(is_on_io_thread());
+            while is_on_io_thread() {
+                std::thread::sleep(LOAD_INTERVAL);
+                tokio::task::yield_now().await;
+            }
+            while !is_on_io_thread() {
+                tokio::time::sleep(LOAD_INTERVAL).await;
+            }
+        }));
+        tokio::time::timeout(Duration::from_secs(60), task).await.unwrap().unwrap();
+    }
+}
