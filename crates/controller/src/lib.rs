@@ -105,6 +105,7 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
     tasks.spawn(watcher::follow_metadata(context.clone()));
     tasks.spawn(reconciler::reconcile_volumes(context.clone()));
     tasks.spawn(inventory::collect_garbage(context.clone()));
+    tasks.spawn(context.metadata.clone().maintain_etcd(context.leadership.clone()));
     let result = tokio::select! {
         () = serve_metrics => Ok(()),
         result = server.serve(context.clone(), token) => result.map_err(wrap_error),

@@ -12,7 +12,7 @@ use std::{
 
 use mirrorvol_core::{
     id::{DiskId, Incarnation, Name},
-    record::{Owner, OwnerKind, StoredRecord},
+    record::{Assignment, Owner, OwnerKind, StoredRecord},
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -67,6 +67,9 @@ pub struct GatewayView {
     pub write_p99_micros: Option<u64>,
 }
 
+/// A node and its rack.
+pub type Location<'a> = (&'a Name, &'a Name);
+
 #[derive(Clone, Debug, Default)]
 pub struct View {
     pub volumes: BTreeMap<Name, Arc<StoredRecord>>,
@@ -95,6 +98,21 @@ impl View {
             OwnerKind::Controller => self.controllers.get(&owner.name).copied(),
         };
         registered == Some(owner.incarnation)
+    }
+
+    /// Keeps the first of `assignments` in each rack. A node of unknown rack counts as its own.
+    pub fn select_distinct_racks<'a>(
+        &'a self,
+        assignments: impl Iterator<Item = &'a Assignment>,
+    ) -> Vec<Location<'a>> {
+        let mut selected: Vec<Location> = Vec::new();
+        for Assignment { node, .. } in assignments {
+            let rack = self.nodes.get(node).map_or(node, |node| &node.rack);
+            if selected.iter().all(|location| location.1 != rack) {
+                selected.push((node, rack));
+            }
+        }
+        selected
     }
 
     /// Returns the node named `target` or, if there is none, the nodes of the rack of that name.

@@ -10,6 +10,7 @@ mod entry;
 mod error;
 mod etcd;
 mod events;
+mod maintenance;
 mod registration;
 mod schema;
 mod volumes;

@@ -9,7 +9,6 @@ use mirrorvol_core::{
     record::{self, Availability, OwnerKind, REPLICA_COUNT, ReplicaReport, VolumeRecord},
 };
 
-use super::repair::select_distinct_racks;
 use crate::view::{DiskState, View};
 
 pub struct Assessment<'a> {
@@ -65,7 +64,7 @@ impl<'a> Assessment<'a> {
     pub fn lacks_rack_diversity(&self, view: &View) -> bool {
         let in_sync = self.iter_replicas().filter(|(_, state)| *state == ReplicaState::InSync);
         self.state == VolumeState::Healthy
-            && select_distinct_racks(view, in_sync.map(|(entry, _)| entry)).len() < REPLICA_COUNT
+            && view.select_distinct_racks(in_sync.map(|(entry, _)| entry)).len() < REPLICA_COUNT
     }
 
     pub fn needs_attention(&self, view: &View) -> bool {

@@ -14,7 +14,7 @@ use super::{
     assessment::{Assessment, is_head_member, is_quarantined},
     placement::Placer,
 };
-use crate::view::View;
+use crate::view::{Location, View};
 
 /// Bounds the record's size when replacements fail one after the other.
 const MAX_ASSIGNMENTS: usize = 8;
@@ -79,7 +79,7 @@ pub fn plan_repair(
         let in_sync = assessment.iter_replicas().filter(|(assignment, state)| {
             *state == ReplicaState::InSync && is_staying(view, assignment)
         });
-        let retained = select_distinct_racks(view, in_sync.map(|(assignment, _)| assignment));
+        let retained = view.select_distinct_racks(in_sync.map(|(assignment, _)| assignment));
         if retained.len() >= REPLICA_COUNT {
             remove_surplus(record, &retained[..REPLICA_COUNT], &mut plan);
         } else {
@@ -100,7 +100,7 @@ pub fn find_drain_blocker(
     let staying = record.assignments.iter();
     let staying =
         staying.filter(|entry| is_staying(view, entry) && !is_quarantined(record, &entry.node));
-    let staying = select_distinct_racks(view, staying);
+    let staying = view.select_distinct_racks(staying);
     let reason = if is_quarantined(record, node) {
         "is quarantined on this node; choose a history with `mirrorvol volume resolve`"
     } else if assessment.state == VolumeState::Unavailable {
@@ -115,30 +115,12 @@ pub fn find_drain_blocker(
     Some(format!("volume {} {reason}", record.name))
 }
 
-/// A node and its rack.
-type Location<'a> = (&'a Name, &'a Name);
-
 fn is_draining(view: &View, node: &Name) -> bool {
     view.nodes.get(node).is_some_and(|node| node.is_draining)
 }
 
 fn is_staying(view: &View, assignment: &Assignment) -> bool {
     !assignment.is_retiring && !is_draining(view, &assignment.node)
-}
-
-/// Keeps the first of `assignments` in each rack. A node of unknown rack counts as its own.
-pub fn select_distinct_racks<'a>(
-    view: &'a View,
-    assignments: impl Iterator<Item = &'a Assignment>,
-) -> Vec<Location<'a>> {
-    let mut selected: Vec<Location> = Vec::new();
-    for Assignment { node, .. } in assignments {
-        let rack = view.nodes.get(node).map_or(node, |node| &node.rack);
-        if selected.iter().all(|location| location.1 != rack) {
-            selected.push((node, rack));
-        }
-    }
-    selected
 }
 
 fn find_target(
@@ -176,7 +158,7 @@ fn add_replicas(
     // Adds replicas until those that `is_counted` span `count` racks. Returns whether they do.
     let mut fill_racks = |count, reason, is_counted: &dyn Fn(&Assignment) -> bool| loop {
         let counted = plan.assignments.iter().filter(|assignment| is_counted(assignment));
-        let occupied = select_distinct_racks(view, counted);
+        let occupied = view.select_distinct_racks(counted);
         if occupied.len() >= count {
             return true;
         }
