@@ -9,7 +9,7 @@ use std::{
 use futures_util::future::join_all;
 use mirrorvol_core::id::Name;
 use mirrorvol_metadata::{
-    Client, Entry, Error, Event, EventLevel, MAX_EVENTS_PER_SUBJECT, Stored, WriteOutcome,
+    Client, Entry, Error, Event, EventLevel, MAX_EVENTS_PER_SUBJECT, Stored, Witness, WriteOutcome,
 };
 use serde::{Deserialize, Serialize};
 
@@ -118,6 +118,22 @@ fn elected_controller_compacts_the_history_and_trims_the_events() {
             Ok(1..) => Ok(()),
             other => Err(other),
         }
+    });
+}
+
+#[test]
+fn witness_notices_a_changed_cluster_record_between_two_advances() {
+    let cluster = TestCluster::start(Topology::default());
+    let data_dir = tempfile::tempdir().unwrap();
+    let client = cluster.connect_etcd();
+    Disk::block_on(async {
+        let witness = Witness::start(&client, "node-9-9".parse().unwrap(), data_dir.path());
+        witness.advance_counter().await.unwrap();
+        witness.advance_counter().await.unwrap();
+        client.mark_outdated("a test reported a restore".into()).await.unwrap();
+        assert!(matches!(witness.advance_counter().await, Err(Error::Outdated(_))));
+        client.finish_rebuild().await.unwrap();
+        witness.advance_counter().await.unwrap();
     });
 }
 
