@@ -25,9 +25,11 @@ use crate::Error;
 
 const MAX_QUEUED_OPERATIONS: usize = 65_536;
 const MAX_BATCHES_IN_FLIGHT: usize = 3;
-/// A batch that is not full waits for the outstanding ones, at most this long after the last was
-/// sent. Otherwise a mass operation makes many small transactions (journal/etcd-load.md).
-const MAX_BATCH_DELAY: Duration = Duration::from_millis(50);
+/// A batch that is not full waits for the outstanding ones, or a mass operation would make many
+/// small transactions (journal/etcd-load.md). They may get no answer, so the wait ends after twice
+/// the mean latency, within these bounds.
+const MIN_BATCH_TIMEOUT: Duration = Duration::from_millis(50);
+const MAX_BATCH_TIMEOUT: Duration = Duration::from_millis(700);
 /// etcd allows 128 operations by default, and counts those of one nested transaction too.
 const MAX_BATCH_OPERATIONS: usize = 120;
 /// etcd allows 1.5 MiB per request by default.
@@ -81,7 +83,8 @@ async fn run_batches(
         let can_send = !backlog.is_empty() && in_flight.len() < MAX_BATCHES_IN_FLIGHT;
         let is_full = backlog.len() >= MAX_BATCH_OPERATIONS;
         if can_send && (is_full || in_flight.is_empty() || Instant::now() >= send_deadline) {
-            send_deadline = Instant::now() + MAX_BATCH_DELAY;
+            send_deadline = Instant::now()
+                + (2 * transport.get_mean_latency()).clamp(MIN_BATCH_TIMEOUT, MAX_BATCH_TIMEOUT);
             in_flight.push(send_batch(&transport, priority, take_batch(&mut backlog)));
             continue;
         }

@@ -176,8 +176,8 @@ impl Transport {
                 let request = request.clone();
                 attempts.push(async move { (index, now, self.send_request(index, request).await) });
                 attempt_count += 1;
-                let mean_latency = Duration::from_micros(self.mean_latency_micros.load(Relaxed));
-                next_attempt = now + priority.get_repeat_interval(now - start, mean_latency);
+                next_attempt =
+                    now + priority.get_repeat_interval(now - start, self.get_mean_latency());
             }
             let (index, attempt_start, result) = tokio::select! {
                 biased;
@@ -204,6 +204,10 @@ impl Transport {
                 }
             }
         }
+    }
+
+    pub fn get_mean_latency(&self) -> Duration {
+        Duration::from_micros(self.mean_latency_micros.load(Relaxed))
     }
 
     fn record_latency(&self, latency: Duration) {
