@@ -114,7 +114,7 @@ fn place_volumes(
         if view.volumes.contains_key(name) {
             return Err(reject_taken_name(name));
         }
-        let id = VolumeId(u64::from_le_bytes(generate_random_bytes()));
+        let id = generate_volume_id();
         let checksum_key = ChecksumKey(u128::from_le_bytes(generate_random_bytes()));
         let (volume, nodes) =
             (VolumeDescriptor { id, size_bytes, checksum_key }, placer.place_volume(size_bytes)?);
@@ -125,6 +125,10 @@ fn place_volumes(
         Ok(record)
     });
     records.collect()
+}
+
+fn generate_volume_id() -> VolumeId {
+    VolumeId(u64::from_le_bytes(generate_random_bytes()))
 }
 
 fn reject_taken_name(name: &Name) -> Failure {
@@ -146,19 +150,24 @@ impl Creation<'_> {
         self.progress_time.lock().elapsed() >= STALL_TIMEOUT
     }
 
-    async fn write_record(&self, record: VolumeRecord) -> Result<(StoredRecord, Claim), Failure> {
-        let claim = Claim::new(self.context, record.volume.id);
+    async fn write_record(
+        &self,
+        mut record: VolumeRecord,
+    ) -> Result<(StoredRecord, Claim), Failure> {
         while !self.is_stalled() {
+            let claim = Claim::new(self.context, record.volume.id);
             let stored = match self.context.metadata.create_entry(&record).await {
                 Ok(WriteOutcome::Written { revision }) => StoredRecord { revision, record },
-                // An earlier attempt succeeded without an answer.
+                // An earlier attempt succeeded without an answer. The key is random.
                 Ok(WriteOutcome::Conflict(Some(stored)))
-                    if stored.value.volume.id == record.volume.id =>
+                    if stored.value.volume.checksum_key == record.volume.checksum_key =>
                 {
                     stored.into()
                 }
                 Ok(WriteOutcome::Conflict(_)) => return Err(reject_taken_name(&record.name)),
                 Err(metadata::Error::Unavailable(_) | metadata::Error::Overloaded(_)) => {
+                    // The volume may have been created and deleted, and its id must not return.
+                    record.volume.id = generate_volume_id();
                     sleep(RETRY_DELAY).await;
                     continue;
                 }
