@@ -54,3 +54,20 @@ excluded replica lacks. If it was not committed, committing it now is harmless.
 
 Loopback traffic does not leave the host, and plain HTTP lets a browser open the page without importing the cluster's CA. So HTTPS
 is automatic only on other addresses. `loopback_https` turns it on behind a proxy that forwards connections unchanged.
+
+## A creation with a slow etcd
+
+One timeout used to fail a volume for good, and the other names then made a repetition fail. Making `volume create` idempotent was rejected: two
+callers that choose one name would share a disk without an error. So the controller retries, and `--skip-existing` is explicit.
+The timeout is on the progress of the whole request, since one per volume would multiply by the number of batches when etcd is down.
+A failed first takeover is not retried in the handler. The elected controller already takes over any volume without a head.
+
+With 90 nodes, and all three etcd members on one core beside 25 busy loops, creating 600 volumes failed in three of three runs before. It
+finished in three of three after, in 9 to 28 s. Beside 80 busy loops no write was answered within 60 s, and it failed with that reason.
+
+The first test passed on the old code too: it paused etcd after the last record was written, and coordinators retry by themselves.
+
+## Two replicas in one rack
+
+The planner already restored three racks, because it counts distinct racks and not replicas. Only the report was missing. The state stays `healthy`,
+since `degraded` means missing copies to scripts that wait for it, and the volume appears under `--needs-attention`.

@@ -56,3 +56,40 @@ unchanged p99: the machines' own noise looked like harm. After the pacer's fix f
 that is not a controlled comparison.
 
 At 900 nodes etcd kept one leader, and 60 leases expired, the number of nodes in the two racks that were cut off.
+
+## Requests that grew faster than the fleet
+
+From 900 to 2,700 nodes, requests grew 3.8 times when idle and 4.7 to 5.8 times in mass operations. Summing each role's
+`mirrorvol_etcd_requests_total` by method around the steps of `scripts/fleet-local` showed three causes. These runs had 270 and 810
+nodes with 1,800 and 5,400 volumes, on tmpfs, each size on its own 8-core VM. Each range has at least three runs.
+
+| requests | 270 before | after | 810 before | after |
+| --- | --- | --- | --- | --- |
+| creation, all | 2,400–3,100 | 1,000–1,300 | 17,200–20,200 | 6,100–8,000 |
+| creation, the nodes' transactions | 2,000 (two runs) | 640–760 | 12,900–15,000 | 3,200–3,800 |
+| attachment, the gateways' transactions | 2,700–3,400 | 1,400–1,700 | 23,200–27,100 | 12,300–14,300 |
+| idle after the creation, per second | 132–148 | 117–120 | 417–464 | 360–365 |
+| idle and attached, per second | 138–144 | 126–127 | 406–421 | 360–364 |
+
+1. **The witness.** An advance was three reads and a write, and a node repeats it for as long as a creation gives it replicas. That was
+   72% of a creation's requests at 810 nodes. It is now one write, conditional on both keys. Alone, that took the creation from 20,200 to 10,249
+   requests (one run each). It also made the idle figure vary: the 20 s sample held 1,650 to 2,600 witness requests at 810 nodes, and now 430 to 540.
+2. **Small batches.** With three transactions in flight, a gateway's operations left in many small ones.
+
+   | a partial batch waits for the outstanding one | gateways' transactions at 810 nodes |
+   | --- | --- |
+   | never | 23,200–27,100 |
+   | always (one run) | 12,500 |
+   | at most 50 ms | 17,000–19,600 |
+   | at most twice the mean latency, 50 to 700 ms: chosen | 12,300–14,300 |
+
+   "Always" would fail a new operation together with one that is about to time out. The price of waiting is up to one more round trip to etcd for an
+   ejection. In six alternating pairs at 270 nodes, ejecting a rack took 111 to 406 ms, against 118 to 377 ms; the script polls every 200 ms.
+3. **Duration.** On fixed hardware three times the fleet takes 3 to 15 times as long, and keep-alives are a rate: 0.4 per process and second.
+   They are now about half of a creation's requests at 810 nodes. This is not fixed. A longer lease would delay every failover of a dead owner.
+
+The idle rate now grows 2.8 to 3.1 times for three times the fleet. It grew about 3 times before too, so these sizes did not reproduce the 3.8.
+The total of a mass operation is a third to two thirds of what it was, but on one machine it still
+grows faster than the fleet: about 6 times for a creation, and 9 times for the gateways' transactions of an attachment. The likely reason for the
+latter is that a saturated machine spreads the operations out, so that fewer share a batch. A longer pause of the witness during a creation
+was rejected, because it would widen the window in which a rollback goes unnoticed.

@@ -41,3 +41,17 @@ A fixed small query would have cost a dense 200 GB volume 190,000 queries in pla
 remaining time is several sequential round trips per fragment; a cache of answers in the gateway would
 remove most of them, and was not built. Also left: `qemu-img convert` zeroes holes with sequential 32 MiB
 requests (6 s for 200 GB), and `nbdinfo --list` makes one etcd read per volume (16 s for 6,000).
+
+## 1 GiB in 16,384 extents
+
+`scripts/fleet-commands` timed every command with 200 replicas per node, 200 GB volumes and 10,000 generations; `docs/cli.md` has the table.
+No query took over 0.1 s. The slow commands were again the scans, on 1 GiB spread evenly over 200 GB, where every 64 MiB of the table has an entry.
+
+| command | finding | change |
+| --- | --- | --- |
+| `replica export` | the scan of 781 MB of checksums alternated with the reads; node, controller and CLI each used 4 to 5 s of CPU | the scan runs ahead: 7.6–8.4 s to 5.7–6.3 s on tmpfs, 9.1–9.9 s to 7.4–7.9 s on the disk, three alternating runs |
+| `volume export` | 6.4 s to tmpfs, with 5.3 s of CPU in the gateway | none |
+| `volume scrub` | 22 s, with 11 s of CPU in the owner and 22 s in a node. It inspects 64 blocks at a time, seven at once | none |
+
+A reply that lists only the non-zero checksums would remove most of the exports' scan, but changes the wire format. The first `replica export` after a
+`volume export` took 1.0 s in place of 0.12 s on the small cluster, in both runs. The cause was not found; the pacing of background reads is the guess.
