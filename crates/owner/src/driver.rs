@@ -30,6 +30,8 @@ use crate::{
 
 /// Keeps the deadline of a closed coordinator, `Duration::MAX`, from overflowing an `Instant`.
 const MAX_TIMER_DURATION: Duration = Duration::from_secs(3600);
+/// Distant deadlines are rounded up to a multiple of this, so that idle volumes share a wake-up.
+const TIMER_ALIGNMENT: Duration = Duration::from_millis(100);
 const LOST_RECORD_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 pub struct Driver {
@@ -47,7 +49,7 @@ pub struct DriverState {
     close_reason: Option<CloseReason>,
     /// Any task can make it earlier without waking the task that waits for it.
     timer: Pin<Box<Sleep>>,
-    /// When `timer` fires. It is never later than the coordinator's deadline.
+    /// When `timer` fires.
     timer_deadline: Duration,
     samples: Vec<RequestSample>,
     polling_policy: PollingPolicy,
@@ -228,7 +230,11 @@ impl DriverState {
     /// A later deadline does not move the timer: one needless wakeup costs less than a timer update
     /// for each request.
     fn advance_timer(&mut self, start_time: Instant, now: Duration) {
-        let deadline = self.coordinator.get_deadline().min(now + MAX_TIMER_DURATION);
+        let mut deadline = self.coordinator.get_deadline().min(now + MAX_TIMER_DURATION);
+        if deadline > now + 8 * TIMER_ALIGNMENT {
+            let millis = deadline.as_millis().next_multiple_of(TIMER_ALIGNMENT.as_millis());
+            deadline = Duration::from_millis(millis as u64);
+        }
         if deadline < self.timer_deadline {
             self.timer_deadline = deadline;
             self.timer.as_mut().reset((start_time + deadline).into());

@@ -132,6 +132,19 @@ pub async fn run_pinned<F: Future>(future: F) -> F::Output {
     thread.run_measured(std::pin::pin!(future), None).await.expect("it has no stop state")
 }
 
+/// Runs `future` on a worker, so that its computation does not delay the calling I/O thread.
+pub(crate) async fn run_offloaded<F>(future: F) -> F::Output
+where
+    F: Future<Output: Send> + Send + 'static,
+{
+    let workers = access_current(|thread| thread.workers.clone()).unwrap_or_else(Handle::current);
+    match AbortOnDropHandle::new(workers.spawn(future)).await {
+        Ok(output) => output,
+        // The workers' runtime is shutting down, and the process with it.
+        Err(_) => std::future::pending().await,
+    }
+}
+
 /// Runs `future` on the calling I/O thread, and on a worker while that thread is saturated.
 pub async fn run_offloadable<F>(future: F) -> F::Output
 where
@@ -144,15 +157,13 @@ where
             return output;
         }
         let state = thread.clone();
-        let task = thread.workers.spawn(async move {
+        let offloaded = run_offloaded(async move {
             state.run_measured(future.as_mut(), Some(false)).await.ok_or(future)
         });
-        future = match AbortOnDropHandle::new(task).await {
-            Ok(Ok(output)) => return output,
-            Ok(Err(unfinished)) => unfinished,
-            // The workers' runtime is shutting down, and the process with it.
-            Err(_) => std::future::pending().await,
-        };
+        match offloaded.await {
+            Ok(output) => return output,
+            Err(unfinished) => future = unfinished,
+        }
     }
 }
 

@@ -28,6 +28,7 @@ use crate::{
     Credentials, Identity, LinkError, PROTOCOL_NAME, Role,
     connection::{Connection, configure_socket},
     frame::Batch,
+    io_thread::run_offloaded,
     link::limit_duration,
     queue::{QueueReceiver, QueueSender, create_queue},
     run_offloadable,
@@ -151,10 +152,11 @@ async fn serve_connection(
     events: mpsc::Sender<ListenerEvent>,
 ) {
     // Boxed, so that the handshake's state is not a permanent part of this task.
-    let (connection, peer) = match Box::pin(accept_connection(socket, acceptor)).await {
-        Ok(accepted) => accepted,
-        Err(error) => return tracing::warn!(%address, %error, "connection refused"),
-    };
+    let (connection, peer) =
+        match run_offloaded(Box::pin(accept_connection(socket, acceptor))).await {
+            Ok(accepted) => accepted,
+            Err(error) => return tracing::warn!(%address, %error, "connection refused"),
+        };
     let (sender, queue) = create_queue(REPLY_LIMIT_BYTES);
     let replies = ReplySender(sender);
     let opened = ListenerEvent::Opened { connection: id, peer: peer.clone(), replies };

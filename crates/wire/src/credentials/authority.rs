@@ -25,7 +25,7 @@ impl Authority {
     /// Creates a new cluster: a random id, a CA and an operator token.
     pub fn generate() -> Result<Self, CredentialsError> {
         let cluster_id = ClusterId(u64::from_le_bytes(generate_random_bytes()));
-        let (parameters, key) = (build_ca_parameters(cluster_id), KeyPair::generate()?);
+        let (parameters, key) = (build_ca_parameters(cluster_id), generate_key()?);
         Ok(Self {
             cluster_id,
             certificate_pem: parameters.self_signed(&key)?.pem(),
@@ -72,7 +72,7 @@ impl Authority {
         directory: &Path,
     ) -> Result<(), CredentialsError> {
         let identity = Identity { cluster_id: self.cluster_id, role, name: name.clone() };
-        let key = KeyPair::generate()?;
+        let key = generate_key()?;
         let certificate = build_leaf_parameters(&identity, hosts)?.signed_by(&key, &self.issuer)?;
         let (certificate_pem, key_pem) = (certificate.pem(), key.serialize_pem());
         let mut contents = vec![
@@ -103,6 +103,11 @@ fn build_subject(cluster_id: ClusterId, unit: &str, common_name: &str) -> Distin
 }
 
 /// Depends only on `cluster_id`, so that a loaded authority issues under the same subject.
+/// The library's default is P-384, whose handshakes take milliseconds.
+fn generate_key() -> Result<KeyPair, rcgen::Error> {
+    KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)
+}
+
 fn build_ca_parameters(cluster_id: ClusterId) -> CertificateParams {
     let mut parameters = CertificateParams::default();
     parameters.distinguished_name = build_subject(cluster_id, "authority", "mirrorvol CA");

@@ -27,6 +27,14 @@ fn every_role_keeps_its_identity_in_private_files() {
 }
 
 #[test]
+fn keys_are_p256() {
+    let cluster = TestCluster::new();
+    let pem = fs::read_to_string(cluster.issue_directory(Role::Node, "name").join(KEY_FILE));
+    let key = rcgen::KeyPair::from_pem(&pem.unwrap()).unwrap();
+    assert_eq!(key.algorithm(), &rcgen::PKCS_ECDSA_P256_SHA256);
+}
+
+#[test]
 fn token_matches_only_its_cluster() {
     let load_token = |cluster: &TestCluster, role| {
         OperatorToken::load(&cluster.issue_directory(role, "name")).unwrap()
