@@ -10,3 +10,4 @@ mod status;
 pub use config::{Config, ConfigError};
 pub use daemon::{Error, run};
 pub use mirrorvol_storage::Backend;
+pub use status::RECOVERY_REASON;

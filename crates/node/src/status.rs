@@ -16,6 +16,8 @@ use tokio::sync::Notify;
 
 /// A disk with an operation that has been running for this long is reported as hung.
 const HUNG_DISK_TIMEOUT: Duration = Duration::from_secs(5);
+/// What `/health` answers until the node listens.
+pub const RECOVERY_REASON: &str = "recovery is running";
 const HUNG_DISK_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Debug, Default)]
@@ -63,7 +65,7 @@ impl Status {
         let oldest_operation_time = *self.oldest_operation_time.lock();
         let is_hung = oldest_operation_time.is_some_and(|time| time.elapsed() >= HUNG_DISK_TIMEOUT);
         match &self.snapshot.lock().health {
-            None => Some("recovery is running".into()),
+            None => Some(RECOVERY_REASON.into()),
             Some(StoreHealth::Failed(cause)) => Some(format!("the disk has failed: {cause}")),
             _ if is_hung => Some(format!("a disk operation has exceeded {HUNG_DISK_TIMEOUT:?}")),
             Some(StoreHealth::Full | StoreHealth::Ready) => None,
@@ -116,7 +118,7 @@ mod tests {
     #[test]
     fn old_operation_reports_hung_disk_until_it_completes() {
         let status = Status::default();
-        assert_eq!(status.find_disk_error().unwrap(), "recovery is running");
+        assert_eq!(status.find_disk_error().unwrap(), RECOVERY_REASON);
         status
             .replace_snapshot(Snapshot { health: Some(StoreHealth::Ready), ..Default::default() });
         status.set_oldest_operation_time(Some(Instant::now() - HUNG_DISK_TIMEOUT));

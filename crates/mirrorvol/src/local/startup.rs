@@ -4,6 +4,7 @@ use std::{fs, net::SocketAddr, process::Command, time::Duration};
 
 use anyhow::{Result, anyhow, bail, ensure};
 use futures_util::{StreamExt, stream};
+use mirrorvol_node::RECOVERY_REASON;
 use mirrorvol_wire::Role;
 use rustix::process::Signal;
 use tokio::{
@@ -28,7 +29,7 @@ const LOG_TAIL_LINE_COUNT: usize = 5;
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Readiness {
-    /// The process answers. That needs no other process.
+    /// The process answers, and a node has recovered its log. That needs no other process.
     Running,
     /// The process is registered in etcd and serves requests.
     Healthy,
@@ -122,6 +123,7 @@ impl Starter<'_> {
         while !handle.has_exited() {
             let state = match self.probe_process(process).await {
                 ProbeResult::Healthy => return Ok(true),
+                ProbeResult::Unhealthy(reason) if reason == RECOVERY_REASON => reason,
                 ProbeResult::Unhealthy(reason) => {
                     let elapsed = first_answer_time.get_or_insert_with(Instant::now).elapsed();
                     if self.readiness == Readiness::Running && elapsed >= HEALTH_GRACE_PERIOD {
