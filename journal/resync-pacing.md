@@ -52,7 +52,7 @@ halve the disk time per block under load, but it needs an intent record and its 
 
 Volumes that missed the fewest writes go first. The busiest wait longest and miss more meanwhile, so a rack copies 1.3 to 1.7 times what changed during its outage.
 
-## Open
+## A baseline that rose too fast
 
 The final runs, on a noisier host, had healthy p99s of 10 to 20 ms and resync p99s of 11, 17 and 57 ms. An earlier run without checkpoints had 3.8 and 7.0 ms.
 In the worst run the seconds after the resync had a p99 of 6.4 ms, so the resync itself caused most of the latency. The likely cause is the rule that raises the threshold and the minimum rate when
@@ -61,4 +61,27 @@ The 2 s in which ten nodes read their whole logs also have a p98 of 8 to 30 ms, 
 
 A fourth run had a healthy p99 of 6.3 ms and 126 ms during the resync. Those 2 s of log reads come before any background work, so the sources learn from them, at 7% per 50 ms.
 `ac1b86d` uses the lowest baseline of the last 12 s. One run then gave 19.7 ms (healthy 9.3 ms), but copied only about 20 MiB/s, near the minimum rate, and was unfinished after 50 s.
-The separate machines were not rerun with it.
+
+## The first seconds of a return
+
+A per-second trace of the disk showed where the slow writes were. For 5 s the returning nodes read 550 MB/s, their whole logs. For the next 4 s the disk had 4,000 discards/s, from the
+truncation of files whose first checkpoint the kill had interrupted. That confirms the guess above. Both come before the pacer has any say.
+
+Each row is one run at 1,500 requests/s on an idle machine, with a 15 s outage and without the final image comparison. Each includes the changes above it, except the one marked.
+
+| Change | Healthy p99 | Resync p99 | Its first second | Full redundancy |
+| --- | --- | --- | --- | --- |
+| The search for later batches ends after the used log; a replica's first checkpoint starts at 4 MiB | 7.3 ms | 6.6 ms | 14.2 ms | 38.7 s |
+| One thread per process, and a minimum rate of 8 MiB/s instead of 3 | 4.9 ms | 7.0 ms | 11.6 ms | 9.3 s |
+| The log is read in 32 KiB instead of 128 KiB (not kept) | 7.7 ms | 7.1 ms | 12.0 ms | 18.2 s |
+| A pause of seven times each read's duration | 4.4 ms | 5.6 ms | 4.5 ms | 12.4 s |
+
+The first change cut the reads from 2.7 GB to 1 GB and the discards from 16,000 to 2,000. The minimum of 3 MiB/s had bought nothing: a returning node takes no foreground writes for the replicas that
+wait, so 8 MiB/s is about the load that it normally carries.
+
+The pauses help only where nodes share a device, and cost every restart up to 2 s. A pause that depends on how slow the read was would still saturate the device, by calculation. They also exposed
+that `local start` had taken a recovering node for a running one after a second.
+
+Formatting a blank node's log is not paced, since that would triple the time of `local up`. It gives the two slow seconds of a rebuild.
+
+A short resync is still slow, because it never leaves the initial rate for long: 800 scattered blocks take 2 s. An initial credit would fix that, and would put a burst into the first second of every rack's return. Not built.

@@ -29,8 +29,7 @@ The in-place column bounds what a durable bypass could gain: 8 to 42%. End to en
 which is not durable and was never on main. Sequential MiB/s through NBD: 453 against 202 to 294 on one machine, and 502 against 305 to 384 on another, after the changes below.
 So even that misses 560 MiB/s.
 
-A safe bypass was not built. If all members lose power during the same in-place write, each can hold a torn block that matches neither its old nor its new checksum, and an acknowledged
-older write is then unreadable everywhere. An intent record only detects that. Avoiding it takes a second copy of the block, which is the log.
+[log-bypass.md](log-bypass.md) has the durable bypass, and why it was removed.
 
 | change | sequential MiB/s, 1 MiB at depth 8 through NBD | kept |
 | --- | --- | --- |
@@ -102,6 +101,20 @@ Deleting images that random writes have fragmented took about 30 s on this `disc
 I tuned with runs of a few seconds, which reached 24,500 uniform writes/s. Runs of 25 s and 120 s gave 11,000, with the Baseline about the same: the device then completes
 24,000 to 50,000 requests/s at 1.6 to 3.6 ms each. It probably absorbs bursts in its host's cache. So the figures above compare variants, and overstate what this disk sustains.
 
-**Open question.** In the final comparison, sequential writes to prefilled volumes gave 146, 138 and 245 MiB/s, against the Baseline's 256, 313 and 302. Nearly the same code gave 305 and 384
-on another machine, and 357 to 411 on new volumes on the same one. It always ran right after the Baseline's random writes, so the order is the likely cause. A run in the reverse order would
-decide that, and was not made.
+Sequential writes once gave 146 MiB/s against the Baseline's 302, always right after the Baseline's random writes. That was the order, or the host: the same commit later gave 348 and 359 MiB/s,
+before and after 30 s of random writes.
+
+## More checkpoint I/O in flight
+
+The device did 102,000 random writes/s for 30 s with 96 in flight, beside 80 MB/s of commits. The nodes kept only about 64 in flight, so I expected a larger window to help. Uniform writes/s, one run of 4 s each:
+
+| random writes in flight per node | 2 commits in flight | 1 commit |
+| --- | --- | --- |
+| 64 (default) | 24,800 | |
+| 128 | 24,000 | 24,800 |
+| 256 | 21,600 | 21,800 |
+
+It does not. At about 8 us per request and 2 GB/s, 74,000 image writes/s and 600 MB/s already use about 90% of the device. Only fewer requests would help, and a window large enough to merge
+uniform writes on 200 GB volumes would be tens of gigabytes.
+
+Workers now use a ring of their own thread with `IORING_SETUP_DEFER_TASKRUN`, so that 32 segments wake them once. That was not timed alone.

@@ -16,10 +16,11 @@ leave 13,000 idle links almost free.
   starves the task that it has just woken. Connections and the node's driver wake themselves and
   return instead. A woken task runs next on the same thread, and an idle worker can take the rest.
 - **Start-time fair queueing per volume**, with `TCP_NOTSENT_LOWAT` at 128 KiB.
+- **One I/O thread until it is saturated**, see the last sections.
 - **The node is one task** around the protocol and the storage engine. It waits on the disk's
   eventfd in the runtime's epoll set, and has no timer of its own while idle.
 
-A thread per connection and thread-per-core runtimes were not built or measured.
+A thread per connection was not built or measured.
 
 ## Measurements
 
@@ -86,3 +87,46 @@ threads made 7.6 futex calls per write, since each write wakes three link tasks,
 Throughput stops near 125,000 writes/s, and 1 MiB writes on tmpfs at 609 MiB/s. Both are 500 to 600 MB/s for each link, which one task encrypts and one decrypts. The profiles are flat:
 copies 8 to 22%, wake-ups 17%, AES-GCM 5%. Huge pages for the whole heap changed nothing (85 to 90 us per write either way) and added 75 MiB of RSS. What is left to try is one runtime for each
 core with its own links, and several engines in a node.
+
+## One I/O thread
+
+With 30 nodes at 2,000 requests/s, the runtime's threads were switched 13 times per request, and the profile was flat: cold caches and wake-ups. On tmpfs, a node's driver
+spent 8 us per write, much of it on cache misses for data that another core had decrypted. Each row below is one run of 1 to 4 s on an idle 32-core virtual machine, except the last column.
+
+| model | depth 1, p50 | uniform writes/s, CPU each | reads/s | sequential MiB/s | 30 nodes: healthy p99 |
+| --- | --- | --- | --- | --- | --- |
+| work stealing, 2 threads each | 0.77 ms | 24,600, 139 us | | | 7.3 ms |
+| the same, polling | 0.62 ms | | | | |
+| one thread each | 0.73 ms | 24,800, 129 us | 55,000 | 275 | 4.9 ms |
+| the same, polling | 0.49 ms | | | | |
+| 2 threads in the gateway, 1 in a node | | 24,800, 129 us | 72,000 | 348 | |
+
+One thread wins below saturation and loses above it. So links start on one thread, and move to the workers while the data path's tasks run for more than 0.82 cores.
+They return below 1.4 cores: 59,000 reads/s took 0.87 cores on one thread, and 72,000 took 2.15 on several. Thresholds of 0.8 and 0.7 kept the links on the workers for good, at 194 us per write.
+
+- **Thread per core** was emulated with four single-threaded gateways, on a busy machine: 86,000 reads/s against 66,000, the same write rate, and 203 us per write against 156. It limits
+  one volume to one core, and a connection would have to change threads once it names its volume. Not built. It is the next step for reads.
+- **Moving the NBD connections too** gained nothing: 70,000 reads/s against 72,000, and 93,000 writes/s on tmpfs against 98,000.
+- **A lost wake-up.** The first version stalled a link for 17 s. The send queue kept the waker of the task that had polled it first, which no longer ran the link.
+- **Handshakes** then held the I/O thread. A profile of a rack's return at 900 nodes showed P-384 arithmetic, although the docs said P-256: the library's default had been assumed.
+  Keys are now P-256, and handshakes run on the workers. Neither was timed alone.
+
+## Polling
+
+Polling removes four wake-ups from a write at depth 1, which is a third of its latency, and takes a core in each of four processes. Polling after every event would take those cores under any
+load, so it applies only after 16 consecutive idle and busy periods under 0.5 and 1.5 ms. Concurrent load never has an idle period, and sparse load has long ones.
+
+## A small writer beside a bulk writer
+
+The bulk writer's 2 MiB window was queued ahead of the small write in the link, the log and the device. Now its parts go one at a time while another volume of the gateway
+sends small writes to one of its nodes. One run each; the small writer alone had a p99 of 0.85 ms.
+
+| part | small writer's p50, p99 |
+| --- | --- |
+| no limit, on another machine | 7.2, 13.2 ms |
+| 256 KiB | 1.9, 3.1 ms |
+| 128 KiB | 1.4, 2.8 ms |
+| **64 KiB** | 0.83, 1.5 ms |
+
+The price is the bulk writer's throughput: by calculation 64 KiB per round trip, about 80 MiB/s here. Counting every volume of the gateway would have imposed that on each
+production gateway all the time, so only shared nodes count. Small writers behind another gateway are not protected.
