@@ -58,3 +58,24 @@ With syncs removed, the volumes became unavailable instead of returning old data
 | A volume showed as `healthy` with two replicas in one rack, after an urgent replacement | Safe, and repaired once a third rack has a node. The runner's convergence check now requires three racks |
 | Seed 1002 of the final check raised the audit counter by 2,560, ten whole regions, without file damage | The source of a resync had read errors, and unreadable checksums counted as differences. Fixed. The simulator had excused it, because it treats read errors as file damage. About 3,000 earlier faults had not put a read error inside an audit |
 | No request had ever failed with EIO, because few faults outlast 30 s | One gateway's `io_timeout` is now 1 s |
+
+## The check of `20bdd38`
+
+The review is model-labelled. The threading, log recovery, bulk-write scheduling and etcd batching had changed, so the check aimed at those. What it found is as old as the coordinator.
+
+Two of 1,000,000 new simulator seeds failed, and neither lost data. Seed 7107552 is a delay: a resync's source is `(volume + failure_count) % source_count`, and when
+the count grew from one to two between attempts, the same hung source was chosen again.
+
+Seed 7190501 failed one write with EIO after a single corrupt block. A resync does not wait for a block whose repair is ready, although that repair is only in the owner's memory.
+The target joined with a placeholder, the replica with the valid copy left the generation, and the owner crashed. That replica keeps its copy when it returns, because the checksums
+are equal. That raised the question of what happens if the flipped bit is in the checksum instead. Scripts answered it:
+
+| scenario | corrupt data | corrupt checksum |
+| --- | --- | --- |
+| the seed's steps, then the intact replica returns | the block is read correctly | **its valid copy is overwritten** |
+| `returning_replica_keeps_the_last_valid_copy_of_a_block` | passes | **its valid copy is overwritten** |
+
+The existing test flipped only data. The seeds flip checksums too, but the oracle excuses a lost block once two nodes are faulty, even if a third was intact.
+
+The fault runner's own load rarely moves links to the worker threads: with no wait between requests, a gateway's I/O thread used 0.3 to 0.45 cores. Large writes from `bench` do.
+Wrong guess in that run: that whole image files can be compared. They differ after the volume's last byte, and are equal up to it.
