@@ -2,7 +2,7 @@
 //!
 //! A link delivers messages in order, or fails. A node handles the requests of a session in order.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -125,8 +125,9 @@ pub struct ResyncPlan {
     /// Whether to compare the clean regions too.
     pub audit: bool,
     /// Blocks that have no valid copy, or that the owner is about to rewrite. If the source's copy
-    /// is corrupt, the target stores an unreadable placeholder and continues.
-    pub lost_blocks: Vec<u64>,
+    /// is corrupt, the target stores the content given here. Without one, it keeps its own copy if
+    /// that is provably current, and otherwise stores an unreadable placeholder.
+    pub lost_blocks: BTreeMap<u64, Option<Bytes>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Hash, Serialize, Deserialize)]

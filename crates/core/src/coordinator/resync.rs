@@ -171,9 +171,12 @@ impl Coordinator {
         let session = &self.sessions[index];
         let open = session.get_open().expect("the target's session is open");
         // Spreads volumes over their sources, and tries the other source after a failure.
-        let choice = self.outbox.volume.0.wrapping_add(session.failure_count.into());
-        let source = (self.list_sources().nth((choice % self.count_sources() as u64) as usize))
-            .expect("the choice is below the count");
+        let first_index = (self.outbox.volume.0 % self.count_sources() as u64) as usize;
+        let (_, source) = (self.list_sources().enumerate())
+            .min_by_key(|&(index, source)| {
+                (session.unfinished_source.as_ref() == Some(&source.node), index != first_index)
+            })
+            .expect("there is a source");
         let has_restarted = |member: &Member| {
             open.summary.lineage.get_last().is_none_or(|last| !last.members.contains(member))
         };
@@ -187,6 +190,7 @@ impl Coordinator {
             lost_blocks: self.writes.list_lost_blocks(),
         };
         let session = &mut self.sessions[index];
+        session.unfinished_source = Some(plan.source.clone());
         let event =
             Event::ResyncStarted { node: session.node.clone(), source: plan.source.clone() };
         self.outbox.report_event(event);
@@ -230,7 +234,7 @@ impl Coordinator {
         let Some(open) = session.get_open_mut() else { return };
         if let Role::Resyncing(_) = open.role {
             open.role = Role::Following;
-            (session.failure, session.failure_count) = (None, 0);
+            (session.failure, session.failure_count, session.unfinished_source) = (None, 0, None);
             session.rejoin.note_join(self.now);
             let lineage = self.ancestry.clone().expect("a proof requires the ancestry");
             let acked_sequence = self.window.get_acked_sequence();

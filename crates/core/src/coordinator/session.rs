@@ -27,6 +27,8 @@ pub struct Session {
     pub failure: Option<SessionFailure>,
     /// Failures since the replica last followed the writes.
     pub failure_count: u32,
+    /// The source of the last resync, unless that finished.
+    pub unfinished_source: Option<Name>,
     pub rejoin: RejoinBackoff,
 }
 
@@ -325,6 +327,7 @@ impl Coordinator {
                     state: SessionState::Closed { reopen_time: self.now },
                     failure: None,
                     failure_count: 0,
+                    unfinished_source: None,
                     rejoin: RejoinBackoff::default(),
                 });
             }

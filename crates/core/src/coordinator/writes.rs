@@ -113,9 +113,11 @@ impl Writes {
 
     /// Returns the blocks that a resync must not wait for: those without a valid copy, and those
     /// whose repair is ready. Such a repair may itself be waiting for the target to join.
-    pub fn list_lost_blocks(&self) -> Vec<u64> {
+    /// So the target gets its content, which otherwise only this process would hold.
+    pub fn list_lost_blocks(&self) -> BTreeMap<u64, Option<Bytes>> {
         let ready_repairs = self.repairs.iter().filter(|&&block| self.is_repair_ready(block));
-        self.lost_blocks.iter().chain(ready_repairs).copied().collect()
+        let contents = ready_repairs.map(|&block| (block, self.get_pinned_block(block).cloned()));
+        self.lost_blocks.iter().map(|&block| (block, None)).chain(contents).collect()
     }
 
     /// Returns whether a repair of `block` has its content, and waits only to be sequenced.

@@ -47,19 +47,38 @@ pub fn encode_region(index: usize, region: Checksums) -> RegionChecksums {
     RegionChecksums { index, presence: presence.into(), checksums }
 }
 
-/// Returns the offsets at which the regions may differ, each with whether both sides could read
-/// the checksum, or `None` if `source` is malformed.
-pub fn find_differences(source: &RegionChecksums, target: &Checksums) -> Option<Vec<(u64, bool)>> {
+/// Checksums of different contents are this close with a probability below 2^-60.
+const MAX_CORRUPT_BIT_COUNT: u32 = 16;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Difference {
+    /// One side could not read its checksum.
+    Unreadable,
+    /// The checksums are nearly equal, so they describe the same content, and one is corrupt.
+    FlippedBits,
+    Content,
+}
+
+/// Returns the offsets at which the regions may differ, or `None` if `source` is malformed.
+pub fn find_differences(
+    source: &RegionChecksums,
+    target: &Checksums,
+) -> Option<Vec<(u64, Difference)>> {
     let mut stored = source.checksums.iter();
     let mut offsets = Vec::new();
     for (offset, checksum) in target.iter().enumerate() {
         let is_stored =
             source.presence.is_empty() || source.presence.get(offset / 8)? >> (offset % 8) & 1 == 1;
         let source_checksum = if is_stored { stored.next()? } else { Checksum::ZERO };
-        let is_readable = checksum != Checksum::LOST && source_checksum != Checksum::LOST;
-        if checksum != source_checksum || !is_readable {
-            offsets.push((offset as u64, is_readable));
-        }
+        let difference = match (checksum.0 ^ source_checksum.0).count_ones() {
+            _ if checksum == Checksum::LOST || source_checksum == Checksum::LOST => {
+                Difference::Unreadable
+            }
+            0 => continue,
+            1..=MAX_CORRUPT_BIT_COUNT => Difference::FlippedBits,
+            _ => Difference::Content,
+        };
+        offsets.push((offset as u64, difference));
     }
     stored.next().is_none().then_some(offsets)
 }
@@ -77,8 +96,9 @@ mod tests {
     fn sparse_region_omits_zero_checksums() {
         let source = encode_region(0, build_region(&[0, 7, 0, 0, 0, 0, 0, 0, 9]));
         assert_eq!(source.checksums, build_region(&[7, 9]));
-        let target = build_region(&[5, 7, 0, 0, 0, 0, 0, 0, 0]);
-        assert_eq!(find_differences(&source, &target), Some(vec![(0, true), (8, true)]));
+        let target = build_region(&[u128::MAX, 7, 0, 0, 0, 0, 0, 0, 0]);
+        let expected = vec![(0, Difference::Content), (8, Difference::FlippedBits)];
+        assert_eq!(find_differences(&source, &target), Some(expected));
     }
 
     #[test]
@@ -88,7 +108,7 @@ mod tests {
         assert_ne!(compute_target_digest(&hasher, &region), compute_digest(&hasher, &region));
         assert_eq!(
             find_differences(&encode_region(0, region.clone()), &region),
-            Some(vec![(1, false)])
+            Some(vec![(1, Difference::Unreadable)])
         );
     }
 

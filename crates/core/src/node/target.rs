@@ -18,15 +18,15 @@ use self::holes::HoleSearch;
 use super::{
     DurableAction, Node, NodeAction,
     admission::Admission,
-    comparison::{compute_target_digest, find_differences, split_regions},
+    comparison::{Difference, compute_target_digest, find_differences, split_regions},
     pacer::{Direction, Pacer, Permit, compute_cost},
     require,
 };
 use crate::{
     bitmap::{REGION_BLOCKS, RegionSet},
     block::{
-        Blocks, Checksum, Checksums, Extent, MAX_CHECKSUM_BLOCKS, MAX_MESSAGE_BLOCKS, ZERO_BLOCK,
-        iterate_blocks,
+        BLOCK_BYTES, Blocks, Checksum, Checksums, Extent, MAX_CHECKSUM_BLOCKS, MAX_MESSAGE_BLOCKS,
+        ZERO_BLOCK, iterate_blocks,
     },
     id::{Name, VolumeId},
     lineage::Lineage,
@@ -122,6 +122,7 @@ impl Resync {
         for blocks in [&mut self.unrequested_blocks, &mut self.requested_blocks] {
             blocks.extract_if(extent.to_range(), |_| true).count();
         }
+        self.plan.lost_blocks.extract_if(extent.to_range(), |_, _| true).count();
         for operation in self.operations.values_mut() {
             if let Operation::Comparison(comparison, _) = operation
                 && comparison.extents.iter().any(|compared| compared.overlaps(extent))
@@ -194,11 +195,17 @@ impl Resync {
         for source in source_regions {
             let (first_block, target) = regions.get(source.index)?;
             let is_clean = !self.scope.as_ref()?.is_dirty(first_block / REGION_BLOCKS);
-            for (offset, is_readable) in find_differences(source, target)? {
+            for (offset, difference) in find_differences(source, target)? {
                 let block = first_block + offset;
-                if !comparison.written.iter().any(|extent| extent.to_range().contains(&block)) {
+                // The target has the content that the source lost, and may have its last valid copy.
+                let is_kept = (is_clean || difference == Difference::FlippedBits)
+                    && self.plan.lost_blocks.get(&block).is_some_and(Option::is_none);
+                if !is_kept
+                    && !comparison.written.iter().any(|extent| extent.to_range().contains(&block))
+                {
                     self.unrequested_blocks.insert(block);
-                    audit_mismatch_count += u64::from(is_clean && is_readable);
+                    audit_mismatch_count +=
+                        u64::from(is_clean && difference != Difference::Unreadable);
                 }
             }
         }
@@ -246,6 +253,10 @@ impl<S: Store> Node<S> {
         require(
             !replica.summary.is_quarantined && !self.resyncs.contains_key(&volume),
             "the replica must be neither quarantined nor in a resync",
+        )?;
+        require(
+            plan.lost_blocks.values().flatten().all(|data| data.len() == BLOCK_BYTES),
+            "each repair must be one block",
         )?;
         let (block_count, stream_start) = (replica.volume.get_block_count(), plan.stream_start);
         self.store.append_record(volume, ReplicaRecord::BeginResync { stream_start });
@@ -411,7 +422,7 @@ impl<S: Store> Node<S> {
         }
         let hasher = &self.sessions[&volume].hasher;
         corrupt_blocks.extend(pulled.find_mismatches(hasher, iterate_blocks(extents)));
-        let resync = self.get_resync(volume);
+        let resync = self.resyncs.get_mut(&volume).expect("the resync is running");
         let mut installed = Vec::new();
         for (block, content) in iterate_blocks(extents).zip(pulled.iter()) {
             if !resync.requested_blocks.remove(&block) {
@@ -419,7 +430,9 @@ impl<S: Store> Node<S> {
             }
             if !corrupt_blocks.contains(&block) {
                 installed.push((block, content));
-            } else if resync.plan.lost_blocks.contains(&block) {
+            } else if let Some(Some(data)) = resync.plan.lost_blocks.get(&block) {
+                installed.push((block, (hasher.compute_checksum(block, data), data)));
+            } else if resync.plan.lost_blocks.contains_key(&block) {
                 // The source's checksum still identifies a valid copy, should a replica return
                 // with one. A zero checksum would make the placeholder itself valid.
                 let checksum = if content.0 == Checksum::ZERO { Checksum::LOST } else { content.0 };

@@ -274,3 +274,71 @@ fn full_member_that_lacks_an_acknowledged_write_serves_no_read() {
         assert_eq!(script.read_block(BLOCKS[0]), Some(stamp));
     }
 }
+
+/// Leaves the head as [A, C], with `BLOCKS[0]` corrupt on A. B is down with a valid copy.
+fn crash_owner_before_its_repair(is_checksum: bool) -> (Script, Stamp) {
+    let mut script = Script::start(1);
+    script.cut_power(&[C]);
+    let stamp = script.write_block(BLOCKS[0]);
+    script.run_for(SECOND);
+    script.cut_power(&[A]);
+    script.run_for(SECOND / 10);
+    // This partial write fetches the block from B, and waits because the volume is read-only.
+    let first_sector = BLOCKS[0] * BLOCK_SECTORS + 1;
+    let write = Operation { kind: OperationKind::Write, sectors: first_sector..first_sector + 1 };
+    script.submit_operation(script.host, write);
+    script.run_for(SECOND / 10);
+    script.cut_power(&[B]);
+    script.start_nodes(&[A]);
+    script.inject_fault(Fault::CorruptBlock { node: A, volume: 0, block: BLOCKS[0], is_checksum });
+    let sequence = script.get_summary(A).sequence;
+    script.hold_writes([(A, sequence), (C, sequence)]);
+    script.start_nodes(&[C]);
+    script.wait_until("C is a member", |script| {
+        let mut members = script.get_record().head.iter().flat_map(|head| &head.members);
+        members.any(|member| mirrorvol_sim::naming::get_node_index(&member.node) == C)
+    });
+    script.abandon_writer();
+    script.attach_writer();
+    script.run_for(SECOND);
+    (script, stamp)
+}
+
+/// A corrupt copy stays until a read or a scrub reaches it.
+fn assert_converged_after_scrub(mut script: Script, stamp: Stamp) {
+    script.wait_until_in_sync(&[A, B, C]);
+    script.update_record(|record| record.scrub_request = 1);
+    script.wait_until("the scrub", |script| script.get_record().last_scrub.request == 1);
+    script.assert_converged(&[(BLOCKS[0], stamp)]);
+}
+
+#[test]
+fn repair_survives_a_crash_of_its_owner_after_the_valid_copy_has_left() {
+    for is_checksum in [false, true] {
+        let (mut script, stamp) = crash_owner_before_its_repair(is_checksum);
+        assert_eq!(script.get_stored_stamp(C, BLOCKS[0]), stamp);
+        script.start_nodes(&[B]);
+        assert_converged_after_scrub(script, stamp);
+    }
+}
+
+#[test]
+fn returning_replica_keeps_the_last_valid_copy_after_checksum_corruption() {
+    // With the second block, the bitmaps cannot show that the first is unchanged.
+    for missed_block in [REGION_BLOCKS, BLOCKS[0] + 1] {
+        let mut script = Script::start(1);
+        let stamp = script.write_block(BLOCKS[0]);
+        script.run_for(3 * SECOND);
+        script.cut_power(&[C]);
+        script.write_block(missed_block);
+        script.run_for(SECOND);
+        let block = BLOCKS[0];
+        script.inject_fault(Fault::CorruptBlock { node: A, volume: 0, block, is_checksum: true });
+        script.inject_fault(Fault::WipeDisk(B));
+        script.start_nodes(&[B]);
+        script.wait_until_in_sync(&[A, B]);
+        assert_eq!(script.read_block(block), None);
+        script.start_nodes(&[C]);
+        assert_converged_after_scrub(script, stamp);
+    }
+}
