@@ -56,3 +56,22 @@ fence. It could have confirmed that owner's reads. The member therefore includes
 
 prost would need a second set of types with optional fields and integer enums, and conversions for each. serde derives serve the domain types directly; named fields make the stored
 formats extensible, and the wire format is versioned in its handshake.
+
+## Corrupt checksums
+
+The simulator only flipped single bits in a table. An independent review overwrote whole entries, and found three faults.
+
+- **A zeroed entry passed for a hole.** A target that had missed the block's first write compared zero with zero, and joined with valid zeros. An export would have done the same.
+  A table read now checks each run of zero entries with `SEEK_DATA` on the image, and reads what is allocated there. Comparing with the second member instead would double
+  the table reads, and does not help a lone source. Reading the source's data in all dirty regions is what the checksums exist to avoid.
+- **"Nearly equal" was applied to the zero checksum**, which is no hash. A blank target kept its zeros against an entry with few set bits.
+- **A lost block's placeholder was zeros**, so one more zeroed entry would have made it valid. It is now all ones.
+
+With overwritten entries among the seeded faults, 6 of 150,000 seeds never converged. The source had applied an unacknowledged write, whose block then became corrupt. The stream
+gave the target that write, which removed the block from the plan's lost blocks, so each attempt failed on it again. The target now remembers such blocks.
+
+## Reads of a read-only volume
+
+The design lets them wait only for a proven replica. The fault runner's seed 3002 then read a write that only one replica had stored, and that the next owner dropped. No promise about
+acknowledged writes was broken, but a client saw data go back. Publishing the exposed position would make that replica indispensable, so instead such a read waits. The cost is that it
+can fail with EIO, only for blocks with a failed or outstanding write of the same owner. Inherited writes may have been acknowledged, so they are still served.

@@ -29,7 +29,7 @@ pub enum ReadResult {
     /// `corrupt_blocks` were unreadable or did not match their checksums. In `blocks` their
     /// data is arbitrary, and their checksum is the table's or `Checksum::LOST`.
     Blocks { blocks: Blocks, corrupt_blocks: Vec<u64> },
-    /// An unreadable entry is `Checksum::LOST`.
+    /// An unreadable entry is `Checksum::LOST`, and so is a zero entry whose block is not zero.
     Checksums(Checksums),
     /// The first block that may not be zero, or the replica's block count.
     NextData(u64),

@@ -7,7 +7,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use mirrorvol_core::{
-    block::{BLOCK_BYTES, Blocks, Checksum, Extent, ZERO_BLOCK},
+    block::{BLOCK_BYTES, Blocks, Extent, PLACEHOLDER_BLOCK},
     coordinator::RequestId,
 };
 
@@ -110,9 +110,9 @@ impl Layout {
         indexes: impl IntoIterator<Item = u64>,
         blocks: &Blocks,
     ) {
-        for (block, (checksum, data)) in indexes.into_iter().zip(blocks.iter()) {
+        for (block, (_, data)) in indexes.into_iter().zip(blocks.iter()) {
             let sectors = block * BLOCK_SECTORS..(block + 1) * BLOCK_SECTORS;
-            let is_lost = checksum != Checksum::ZERO && data == ZERO_BLOCK;
+            let is_lost = data == PLACEHOLDER_BLOCK;
             let contents = sectors.clone().zip(data.chunks_exact(SECTOR_BYTES as usize));
             for (index, (sector, data)) in self.find_indexes(sectors).zip(contents) {
                 image[index] =

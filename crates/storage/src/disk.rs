@@ -94,6 +94,12 @@ pub enum Operation {
         file: FileId,
         offset: u64,
     },
+    /// Returns, as 8 little-endian bytes each, the offsets of the pages in `ranges` that are
+    /// unreadable or not zero. `ranges` are ascending and consist of whole pages.
+    FindNonZeroPages {
+        file: FileId,
+        ranges: Vec<Range<u64>>,
+    },
     /// `segments` are disjoint, and share no page with a concurrent write. In a table they are
     /// ascending. With `is_durable` they, and the length, are synced on completion.
     Write {
@@ -131,6 +137,7 @@ impl Operation {
         match *self {
             Self::Read { file, .. }
             | Self::FindData { file, .. }
+            | Self::FindNonZeroPages { file, .. }
             | Self::Write { file, .. }
             | Self::Zero { file, .. }
             | Self::SetLength { file, .. }
@@ -151,7 +158,9 @@ impl fmt::Display for Operation {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
         match self {
             Self::Read { file, range } => write!(formatter, "read of bytes {range:?} of {file}"),
-            Self::FindData { file, .. } => write!(formatter, "search for data in {file}"),
+            Self::FindData { file, .. } | Self::FindNonZeroPages { file, .. } => {
+                write!(formatter, "search for data in {file}")
+            }
             Self::Write { file, .. } => write!(formatter, "write to {file}"),
             Self::Zero { file, range, .. } => write!(formatter, "zeroing of {range:?} in {file}"),
             Self::SetLength { file, length, .. } => {

@@ -11,6 +11,7 @@ use mirrorvol_core::{
         BLOCK_BYTES, BlockHasher, Blocks, CHECKSUM_BYTES, Checksum, Checksums, Extent, ZERO_BLOCK,
         iterate_blocks,
     },
+    id::VolumeId,
     store::ReadResult,
 };
 
@@ -24,13 +25,40 @@ use crate::{
 /// The part of a read that one disk operation supplies. Indexes count the read's blocks from 0.
 #[derive(Clone, Debug)]
 pub enum ReadPart {
-    Checksums(Range<usize>),
+    Checksums(TableRun),
+    /// The blocks that have a zero entry in the table, but not zeros in the image.
+    NonZeroBlocks(TableRun),
     Data(Range<usize>),
     /// A search for data in `file`, from the volume's block `first_block` on.
     NextData {
         file: FileId,
         first_block: u64,
     },
+}
+
+/// Consecutive entries of a checksum table.
+#[derive(Clone, Debug)]
+pub struct TableRun {
+    volume: VolumeId,
+    first_block: u64,
+    indexes: Range<usize>,
+}
+
+impl TableRun {
+    /// Returns the operation that checks the zero entries against the image, if there are any.
+    /// A zeroed sector of the table would otherwise pass for a hole in a resync or an export.
+    fn plan_zero_check(self, entries: &Checksums) -> Option<(ReadPart, Operation)> {
+        let file = FileId::Image(self.volume);
+        let zero_blocks = (self.first_block..)
+            .zip(entries.iter())
+            .filter_map(|(block, entry)| (entry == Checksum::ZERO).then_some(block));
+        let runs = Extent::merge_blocks(zero_blocks).into_iter();
+        let ranges: Vec<_> = runs.map(|run| locate_blocks(file, run.to_range())).collect();
+        (!ranges.is_empty()).then_some((
+            ReadPart::NonZeroBlocks(self),
+            Operation::FindNonZeroPages { file, ranges },
+        ))
+    }
 }
 
 /// Where each block's data comes from.
@@ -72,7 +100,6 @@ impl PendingRead {
         let source = if has_files { BlockSource::Image(None) } else { get_zero_source() };
         let mut read = Self {
             checksums: vec![0; block_count * CHECKSUM_BYTES],
-
             block_read: hasher.map(|hasher| BlockRead {
                 hasher,
                 blocks: iterate_blocks(extents).collect(),
@@ -115,13 +142,31 @@ impl PendingRead {
         self.pending_count == 0
     }
 
-    pub fn handle_part(&mut self, part: ReadPart, result: Result<Bytes, DiskError>) {
+    /// Returns a further disk operation that the read needs.
+    pub fn handle_part(
+        &mut self,
+        part: ReadPart,
+        result: Result<Bytes, DiskError>,
+    ) -> Option<(ReadPart, Operation)> {
         self.pending_count -= 1;
         match (part, result) {
-            (ReadPart::Checksums(indexes), Ok(entries)) => {
-                self.get_entries(indexes).as_flattened_mut().copy_from_slice(&entries);
+            (ReadPart::Checksums(run), Ok(entries)) => {
+                self.get_entries(run.indexes.clone()).as_flattened_mut().copy_from_slice(&entries);
+                if self.block_read.is_none() {
+                    let check = run.plan_zero_check(&Checksums(entries));
+                    return check.inspect(|_| self.pending_count += 1);
+                }
             }
-            (ReadPart::Checksums(indexes), Err(_)) => self.fill_checksums(indexes, Checksum::LOST),
+            (ReadPart::NonZeroBlocks(run), Ok(mut offsets)) => {
+                while let Ok(offset) = offsets.try_get_u64_le() {
+                    let block = offset / BLOCK_BYTES as u64;
+                    let index = run.indexes.start + (block - run.first_block) as usize;
+                    self.fill_checksums(index..index + 1, Checksum::LOST);
+                }
+            }
+            (ReadPart::Checksums(run) | ReadPart::NonZeroBlocks(run), Err(_)) => {
+                self.fill_checksums(run.indexes, Checksum::LOST);
+            }
             (ReadPart::Data(indexes), Ok(mut data)) => {
                 let block_read = self.block_read.as_mut().expect("only a block read has data");
                 for source in &mut block_read.sources[indexes] {
@@ -137,6 +182,7 @@ impl PendingRead {
                     self.next_data_block.min(Some(first_block + hole_block_count));
             }
         }
+        None
     }
 
     pub fn into_result(mut self) -> ReadResult {
@@ -197,7 +243,9 @@ impl PendingRead {
             );
         }
         let table_read = build_read(FileId::Table(volume), extent);
-        operations.push((ReadPart::Checksums(get_indexes(extent)), table_read));
+        let run =
+            TableRun { volume, first_block: extent.first_block, indexes: get_indexes(extent) };
+        operations.push((ReadPart::Checksums(run), table_read));
     }
 
     fn get_entries(&mut self, indexes: Range<usize>) -> &mut [[u8; CHECKSUM_BYTES]] {

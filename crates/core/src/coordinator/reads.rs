@@ -381,10 +381,11 @@ impl Coordinator {
             round_confirmed_by_members.unwrap_or(0).max(self.reads.round_confirmed_by_record);
         let exposed_sequence =
             if self.count_writable_followers() < self.stored.record.min_write_replicas {
-                // No acknowledgement is coming, so reads wait only for a proven replica.
+                // An inherited write may have been acknowledged, and no commit is coming to settle
+                // that, so it waits only for a proven replica. This owner's own writes were not.
                 let readers = self.sessions.iter().filter_map(|session| self.get_reader(session));
                 readers
-                    .map(|open| open.durable_sequence)
+                    .map(|open| open.durable_sequence.min(self.window.get_inherited_sequence()))
                     .max()
                     .max(Some(self.window.get_acked_sequence()))
             } else {

@@ -75,7 +75,8 @@ pub fn find_differences(
                 Difference::Unreadable
             }
             0 => continue,
-            1..=MAX_CORRUPT_BIT_COUNT => Difference::FlippedBits,
+            // `Checksum::ZERO` is no hash, so an entry near it may have lost any value.
+            1..=MAX_CORRUPT_BIT_COUNT if checksum != Checksum::ZERO => Difference::FlippedBits,
             _ => Difference::Content,
         };
         offsets.push((offset as u64, difference));
@@ -96,8 +97,9 @@ mod tests {
     fn sparse_region_omits_zero_checksums() {
         let source = encode_region(0, build_region(&[0, 7, 0, 0, 0, 0, 0, 0, 9]));
         assert_eq!(source.checksums, build_region(&[7, 9]));
-        let target = build_region(&[u128::MAX, 7, 0, 0, 0, 0, 0, 0, 0]);
-        let expected = vec![(0, Difference::Content), (8, Difference::FlippedBits)];
+        let target = build_region(&[u128::MAX, 6, 0, 0, 0, 0, 0, 0, 0]);
+        let expected =
+            vec![(0, Difference::Content), (1, Difference::FlippedBits), (8, Difference::Content)];
         assert_eq!(find_differences(&source, &target), Some(expected));
     }
 

@@ -6,7 +6,9 @@
 //! - A source's reply is used only when the stream has passed the position at which it was read.
 //! - A block that the stream has written since the target's read is not copied.
 
+mod comparisons;
 mod holes;
+mod pulls;
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -14,28 +16,22 @@ use std::{
     time::Duration,
 };
 
-use self::holes::HoleSearch;
+use self::{comparisons::Comparison, holes::HoleSearch};
 use super::{
     DurableAction, Node, NodeAction,
     admission::Admission,
-    comparison::{Difference, compute_target_digest, find_differences, split_regions},
-    pacer::{Direction, Pacer, Permit, compute_cost},
+    pacer::{Direction, Pacer, Permit},
     require,
 };
 use crate::{
     bitmap::{REGION_BLOCKS, RegionSet},
-    block::{
-        BLOCK_BYTES, Blocks, Checksum, Checksums, Extent, MAX_CHECKSUM_BLOCKS, MAX_MESSAGE_BLOCKS,
-        ZERO_BLOCK, iterate_blocks,
-    },
+    block::{BLOCK_BYTES, Extent},
     id::{Name, VolumeId},
     lineage::Lineage,
-    message::{
-        NodeError, OwnerReply, PeerReply, PeerRequest, RegionChecksums, Reply, Request, ResyncPlan,
-    },
+    message::{NodeError, OwnerReply, PeerReply, PeerRequest, Reply, Request, ResyncPlan},
     record::ResyncProgress,
     replica::ReplicaRecord,
-    store::{ReadResult, Store},
+    store::Store,
 };
 
 const SOURCE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -60,6 +56,9 @@ pub struct Resync {
     replies: VecDeque<(u64, u64, PeerReply)>,
     /// Blocks that are corrupt on the source. The owner repairs them before the next attempt.
     unavailable_blocks: Vec<u64>,
+    /// Those of `plan.lost_blocks` that the stream has written. The source may have applied such a
+    /// write before its copy became corrupt.
+    rewritten_blocks: BTreeSet<u64>,
     /// Differing blocks that the stream has not written.
     unrequested_blocks: BTreeSet<u64>,
     requested_blocks: BTreeSet<u64>,
@@ -92,16 +91,6 @@ enum Operation {
     HoleSearch(HoleSearch),
 }
 
-#[derive(Clone, Hash)]
-struct Comparison {
-    extents: Vec<Extent>,
-    /// The stream's position when the target's checksums were read.
-    sequence: u64,
-    /// The target's checksums, in the parts in which they are read.
-    parts: Vec<Option<Checksums>>,
-    written: Vec<Extent>,
-}
-
 impl Resync {
     pub fn is_copied(&self) -> bool {
         self.is_copied
@@ -122,13 +111,11 @@ impl Resync {
         for blocks in [&mut self.unrequested_blocks, &mut self.requested_blocks] {
             blocks.extract_if(extent.to_range(), |_| true).count();
         }
-        self.plan.lost_blocks.extract_if(extent.to_range(), |_, _| true).count();
+        let rewritten = self.plan.lost_blocks.extract_if(extent.to_range(), |_, _| true);
+        self.rewritten_blocks.extend(rewritten.map(|(block, _)| block));
         for operation in self.operations.values_mut() {
-            if let Operation::Comparison(comparison, _) = operation
-                && comparison.extents.iter().any(|compared| compared.overlaps(extent))
-                && !comparison.written.contains(&extent)
-            {
-                comparison.written.push(extent);
+            if let Operation::Comparison(comparison, _) = operation {
+                comparison.note_write(extent);
             }
         }
     }
@@ -151,21 +138,6 @@ impl Resync {
         next.is_some()
     }
 
-    fn take_regions(&mut self, max_count: u64) -> Vec<Extent> {
-        let regions = std::iter::from_fn(|| {
-            self.seek_region().then(|| {
-                self.next_region += 1;
-                self.next_region - 1
-            })
-        });
-        let merged = Extent::merge_blocks(regions.take(max_count as usize));
-        let to_blocks = |regions: Extent| {
-            let end = (regions.get_end() * REGION_BLOCKS).min(self.block_count);
-            Extent::from_range(regions.first_block * REGION_BLOCKS..end)
-        };
-        merged.into_iter().map(to_blocks).collect()
-    }
-
     fn count_compared_regions(&self, regions: Range<u64>) -> u64 {
         match self
             .scope
@@ -180,40 +152,6 @@ impl Resync {
 
     fn count_comparisons(&self) -> usize {
         self.operations.values().filter(|entry| matches!(entry, Operation::Comparison(..))).count()
-    }
-
-    /// Queues the blocks that may differ. Returns how many do in regions that the bitmaps call clean.
-    fn queue_differences(
-        &mut self,
-        comparison: &Comparison,
-        source_regions: &[RegionChecksums],
-    ) -> Option<u64> {
-        let checksums =
-            comparison.parts.first()?.as_ref().filter(|_| comparison.parts.len() == 1)?;
-        let regions: Vec<_> = split_regions(&comparison.extents, checksums).collect();
-        let mut audit_mismatch_count = 0;
-        for source in source_regions {
-            let (first_block, target) = regions.get(source.index)?;
-            let is_clean = !self.scope.as_ref()?.is_dirty(first_block / REGION_BLOCKS);
-            for (offset, difference) in find_differences(source, target)? {
-                let block = first_block + offset;
-                // The target has the content that the source lost, and may have its last valid copy.
-                let is_kept = (is_clean || difference == Difference::FlippedBits)
-                    && self.plan.lost_blocks.get(&block).is_some_and(Option::is_none);
-                if !is_kept
-                    && !comparison.written.iter().any(|extent| extent.to_range().contains(&block))
-                {
-                    self.unrequested_blocks.insert(block);
-                    audit_mismatch_count +=
-                        u64::from(is_clean && difference != Difference::Unreadable);
-                }
-            }
-        }
-        self.progress.finished_region_count += regions.len() as u64;
-        let sent_count: usize =
-            source_regions.iter().map(|region| region.checksums.get_count()).sum();
-        self.is_mostly_equal = sent_count * 4 < checksums.get_count();
-        Some(audit_mismatch_count)
     }
 }
 
@@ -270,6 +208,7 @@ impl<S: Store> Node<S> {
             operations: BTreeMap::new(),
             replies: VecDeque::new(),
             unavailable_blocks: Vec::new(),
+            rewritten_blocks: BTreeSet::new(),
             unrequested_blocks: BTreeSet::new(),
             requested_blocks: BTreeSet::new(),
             progress: ResyncProgress::default(),
@@ -359,9 +298,7 @@ impl<S: Store> Node<S> {
                     self.pacer.return_permit(permit);
                     self.statistics.bitmap_audit_mismatch_count +=
                         mismatch_count.ok_or_else(report_malformed_reply)?;
-                    if regions.is_empty()
-                        && comparison.parts.iter().flatten().all(Checksums::is_all_zero)
-                    {
+                    if regions.is_empty() && comparison.is_all_zero() {
                         self.start_hole_search(volume);
                     }
                 }
@@ -410,53 +347,6 @@ impl<S: Store> Node<S> {
         Ok(())
     }
 
-    fn install_blocks(
-        &mut self,
-        volume: VolumeId,
-        extents: &[Extent],
-        pulled: &Blocks,
-        mut corrupt_blocks: Vec<u64>,
-    ) -> Result<(), NodeError> {
-        if !pulled.has_block_count(iterate_blocks(extents).count() as u64) {
-            return Err(report_malformed_reply());
-        }
-        let hasher = &self.sessions[&volume].hasher;
-        corrupt_blocks.extend(pulled.find_mismatches(hasher, iterate_blocks(extents)));
-        let resync = self.resyncs.get_mut(&volume).expect("the resync is running");
-        let mut installed = Vec::new();
-        for (block, content) in iterate_blocks(extents).zip(pulled.iter()) {
-            if !resync.requested_blocks.remove(&block) {
-                continue;
-            }
-            if !corrupt_blocks.contains(&block) {
-                installed.push((block, content));
-            } else if let Some(Some(data)) = resync.plan.lost_blocks.get(&block) {
-                installed.push((block, (hasher.compute_checksum(block, data), data)));
-            } else if resync.plan.lost_blocks.contains_key(&block) {
-                // The source's checksum still identifies a valid copy, should a replica return
-                // with one. A zero checksum would make the placeholder itself valid.
-                let checksum = if content.0 == Checksum::ZERO { Checksum::LOST } else { content.0 };
-                installed.push((block, (checksum, &ZERO_BLOCK[..])));
-            } else {
-                resync.unavailable_blocks.push(block);
-            }
-        }
-        if !installed.is_empty() {
-            let is_unchanged =
-                installed.len() == pulled.checksums.get_count() && corrupt_blocks.is_empty();
-            let blocks: Blocks = if is_unchanged {
-                pulled.clone()
-            } else {
-                installed.iter().map(|&(_, content)| content).collect()
-            };
-            resync.progress.copied_bytes += blocks.data.len() as u64;
-            self.statistics.resync_copied_bytes += blocks.data.len() as u64;
-            let extents = Extent::merge_blocks(installed.iter().map(|&(block, _)| block));
-            self.store.append_record(volume, ReplicaRecord::Install { extents, blocks });
-        }
-        Ok(())
-    }
-
     fn report_progress(&mut self, volume: VolumeId) -> Result<(), NodeError> {
         let now = self.now;
         let resync = self.get_resync(volume);
@@ -502,93 +392,9 @@ impl<S: Store> Node<S> {
         }
         if can_compare {
             self.start_comparison(volume, batch_blocks);
-            return true;
+        } else {
+            self.start_pull(volume, batch_blocks);
         }
-        let resync = self.get_resync(volume);
-        let blocks = std::iter::from_fn(|| resync.unrequested_blocks.pop_first());
-        let extents = Extent::merge_blocks(blocks.take(batch_blocks as usize));
-        resync.requested_blocks.extend(iterate_blocks(&extents));
-        let cost = compute_cost(&extents, false);
-        let permit = self.pacer.take_permit(Direction::Incoming, cost);
-        let id = self.add_operation(volume, Operation::Pull(extents.clone(), permit));
-        self.send_to_source(volume, id, 0, PeerRequest::Pull { extents });
         true
-    }
-
-    /// Reads the target's checksums. A damaged replica verifies its blocks against them too.
-    fn start_comparison(&mut self, volume: VolumeId, batch_blocks: u64) {
-        let replica = self.store.get_replica(volume).expect("a session implies a replica");
-        let (is_damaged, sequence) = (replica.summary.is_damaged, replica.stream_sequence);
-        let resync = self.get_resync(volume);
-        // A region's checksums are as large as one block.
-        let max_count = MAX_CHECKSUM_BLOCKS / REGION_BLOCKS;
-        let region_count =
-            if resync.is_mostly_equal { max_count } else { batch_blocks.min(max_count) };
-        let extents = resync.take_regions(if is_damaged { 1 } else { region_count });
-
-        let permit =
-            self.pacer.take_permit(Direction::Incoming, compute_cost(&extents, !is_damaged));
-        let part_count =
-            if is_damaged { extents[0].block_count.div_ceil(MAX_MESSAGE_BLOCKS) } else { 1 };
-        let parts = vec![None; part_count as usize];
-        let comparison =
-            Comparison { extents: extents.clone(), sequence, parts, written: Vec::new() };
-        let id = self.add_operation(volume, Operation::Comparison(comparison, permit));
-        for part_index in 0..part_count {
-            let token = self.reads.register_comparison(volume, id, part_index as usize);
-            if is_damaged {
-                let start = extents[0].first_block + part_index * MAX_MESSAGE_BLOCKS;
-                let part = Extent::from_range(
-                    start..(start + MAX_MESSAGE_BLOCKS).min(extents[0].get_end()),
-                );
-                self.store.read_blocks(token, volume, &[part]);
-            } else {
-                self.store.read_checksums(token, volume, &extents);
-            }
-        }
-    }
-
-    pub(super) fn handle_own_checksums(
-        &mut self,
-        volume: VolumeId,
-        id: u64,
-        part_index: usize,
-        result: ReadResult,
-    ) {
-        if let ReadResult::NextData(block) = result {
-            return self.handle_own_hole(volume, id, block);
-        }
-        let operation =
-            self.resyncs.get_mut(&volume).and_then(|resync| resync.operations.get_mut(&id));
-        let Some(Operation::Comparison(comparison, _)) = operation else { return };
-        comparison.parts[part_index] = Some(match result {
-            ReadResult::Checksums(checksums) => checksums,
-            ReadResult::NextData(_) => unreachable!("a comparison reads blocks or checksums"),
-            ReadResult::Blocks { blocks, corrupt_blocks } => {
-                let first_block =
-                    comparison.extents[0].first_block + part_index as u64 * MAX_MESSAGE_BLOCKS;
-                let entries = (first_block..).zip(blocks.checksums.iter());
-                entries
-                    .map(
-                        |(block, entry)| {
-                            if corrupt_blocks.contains(&block) { Checksum::LOST } else { entry }
-                        },
-                    )
-                    .collect()
-            }
-        });
-        if comparison.parts.contains(&None) {
-            return;
-        }
-        if comparison.parts.len() > 1 {
-            let joined = comparison.parts.iter().flatten().flat_map(Checksums::iter).collect();
-            comparison.parts = vec![Some(joined)];
-        }
-        let (hasher, extents) = (&self.sessions[&volume].hasher, comparison.extents.clone());
-        let checksums = comparison.parts[0].as_ref().expect("all parts were read");
-        let regions = split_regions(&extents, checksums);
-        let digests = regions.map(|(_, region)| compute_target_digest(hasher, &region)).collect();
-        let min_sequence = comparison.sequence;
-        self.send_to_source(volume, id, min_sequence, PeerRequest::Compare { extents, digests });
     }
 }

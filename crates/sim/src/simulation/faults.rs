@@ -15,6 +15,14 @@ use crate::{
     violation::CheckResult,
 };
 
+#[derive(Clone, Copy, Debug)]
+pub enum Corruption {
+    DataBit,
+    ChecksumBit,
+    /// Replaces the table entry.
+    ChecksumValue(u128),
+}
+
 #[derive(Clone, Debug)]
 pub enum Fault {
     /// Unsynced sectors are lost, torn or reordered.
@@ -42,7 +50,7 @@ pub enum Fault {
         node: NodeIndex,
         volume: VolumeIndex,
         block: u64,
-        is_checksum: bool,
+        corruption: Corruption,
     },
     /// Takes a crash-consistent copy of the disk.
     BackUpDisk(NodeIndex),
@@ -94,25 +102,8 @@ impl Simulation {
                     .iterate_oracles_mut()
                     .for_each(|oracle| oracle.record_file_damage(node));
             }
-            Fault::CorruptBlock { node, volume, block, is_checksum } => {
-                let id = VolumeId(volume as u64);
-                // A table starts with one page of header.
-                let (file, start, entry_bytes) = match is_checksum {
-                    true => (FileId::Table(id), BLOCK_BYTES as u64, CHECKSUM_BYTES as u64),
-                    false => (FileId::Image(id), 0, BLOCK_BYTES as u64),
-                };
-                // An offset beyond the volume would extend the file.
-                if block
-                    < self
-                        .cluster
-                        .get_replica(node, volume)
-                        .map_or(0, |replica| replica.volume.get_block_count())
-                {
-                    self.machines[node]
-                        .disk
-                        .flip_bit(file, start + block * entry_bytes + self.rng.u64(..entry_bytes));
-                }
-                self.cluster.get_oracle_mut(volume).record_corruption(node, block);
+            Fault::CorruptBlock { node, volume, block, corruption } => {
+                self.corrupt_block(node, volume, block, corruption);
             }
             Fault::BackUpDisk(node) => {
                 let machine = &mut self.machines[node];
@@ -213,5 +204,35 @@ impl Simulation {
         self.machines[node].has_file_damage = true;
         damage(&mut self.machines[node].disk);
         Ok(())
+    }
+
+    fn corrupt_block(
+        &mut self,
+        node: NodeIndex,
+        volume: VolumeIndex,
+        block: u64,
+        corruption: Corruption,
+    ) {
+        self.cluster.get_oracle_mut(volume).record_corruption(node, block);
+        let replica = self.cluster.get_replica(node, volume);
+        // An offset beyond the volume would extend the file.
+        if replica.is_none_or(|replica| block >= replica.volume.get_block_count()) {
+            return;
+        }
+        let (id, disk) = (VolumeId(volume as u64), &mut self.machines[node].disk);
+        let (block_bytes, entry_bytes) = (BLOCK_BYTES as u64, CHECKSUM_BYTES as u64);
+        // A table starts with one page of header.
+        let entry_offset = block_bytes + block * entry_bytes;
+        match corruption {
+            Corruption::DataBit => {
+                disk.flip_bit(FileId::Image(id), block * block_bytes + self.rng.u64(..block_bytes));
+            }
+            Corruption::ChecksumBit => {
+                disk.flip_bit(FileId::Table(id), entry_offset + self.rng.u64(..entry_bytes));
+            }
+            Corruption::ChecksumValue(value) => {
+                disk.overwrite_bytes(FileId::Table(id), entry_offset, &value.to_le_bytes());
+            }
+        }
     }
 }

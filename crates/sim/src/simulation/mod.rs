@@ -18,7 +18,11 @@ use fastrand::Rng;
 use mirrorvol_storage::{Engine, StorageConfig};
 
 use self::machine::Machine;
-pub use self::{commands::SCRIPT_CLIENT, coverage::Coverage, faults::Fault};
+pub use self::{
+    commands::SCRIPT_CLIENT,
+    coverage::Coverage,
+    faults::{Corruption, Fault},
+};
 use crate::{
     cluster::{Call, Channel, Cluster, ClusterConfig, Message, Notification, Process},
     naming::{HostIndex, NodeIndex},

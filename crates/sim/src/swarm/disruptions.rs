@@ -7,7 +7,7 @@ use super::{Run, Timer};
 use crate::{
     cluster::Process,
     naming::{HostIndex, NodeIndex, VolumeIndex, get_node_index},
-    simulation::Fault,
+    simulation::{Corruption, Fault},
     violation::CheckResult,
 };
 
@@ -159,12 +159,17 @@ impl Run {
                     self.simulation.cluster.get_oracle(volume).get_layout().list_extents(u64::MAX);
                 let blocks: Vec<_> = iterate_blocks(&extents).collect();
                 let block = blocks[self.simulation.rng.usize(..blocks.len())];
-                let is_checksum = self.simulation.rng.u8(..4) == 0;
+                let corruption = match self.simulation.rng.u8(..8) {
+                    0 | 1 => Corruption::ChecksumBit,
+                    2 => Corruption::ChecksumValue(0),
+                    3 => Corruption::ChecksumValue(self.simulation.rng.u128(..)),
+                    _ => Corruption::DataBit,
+                };
                 self.simulation.inject_fault(Fault::CorruptBlock {
                     node,
                     volume,
                     block,
-                    is_checksum,
+                    corruption,
                 })
             }
             Disruption::RestoreDisk => self.restore_backup(node, Fault::RestoreDisk(node)),

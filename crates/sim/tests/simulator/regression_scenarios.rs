@@ -12,7 +12,7 @@ use mirrorvol_sim::{
     content::{BLOCK_SECTORS, Stamp},
     naming::NodeIndex,
     oracle::{Operation, OperationKind},
-    simulation::Fault,
+    simulation::{Corruption, Fault},
 };
 use mirrorvol_storage::FileId;
 
@@ -21,7 +21,12 @@ use crate::script::{A, B, BLOCKS, C, SECOND, Script, get_owner_request};
 /// Waits until the overlay is applied, so that reads see the damage.
 fn corrupt_image(script: &mut Script, node: NodeIndex, block: u64) {
     script.run_for(SECOND);
-    script.inject_fault(Fault::CorruptBlock { node, volume: 0, block, is_checksum: false });
+    script.inject_fault(Fault::CorruptBlock {
+        node,
+        volume: 0,
+        block,
+        corruption: Corruption::DataBit,
+    });
 }
 
 #[test]
@@ -276,7 +281,7 @@ fn full_member_that_lacks_an_acknowledged_write_serves_no_read() {
 }
 
 /// Leaves the head as [A, C], with `BLOCKS[0]` corrupt on A. B is down with a valid copy.
-fn crash_owner_before_its_repair(is_checksum: bool) -> (Script, Stamp) {
+fn crash_owner_before_its_repair(corruption: Corruption) -> (Script, Stamp) {
     let mut script = Script::start(1);
     script.cut_power(&[C]);
     let stamp = script.write_block(BLOCKS[0]);
@@ -290,7 +295,7 @@ fn crash_owner_before_its_repair(is_checksum: bool) -> (Script, Stamp) {
     script.run_for(SECOND / 10);
     script.cut_power(&[B]);
     script.start_nodes(&[A]);
-    script.inject_fault(Fault::CorruptBlock { node: A, volume: 0, block: BLOCKS[0], is_checksum });
+    script.inject_fault(Fault::CorruptBlock { node: A, volume: 0, block: BLOCKS[0], corruption });
     let sequence = script.get_summary(A).sequence;
     script.hold_writes([(A, sequence), (C, sequence)]);
     script.start_nodes(&[C]);
@@ -314,8 +319,8 @@ fn assert_converged_after_scrub(mut script: Script, stamp: Stamp) {
 
 #[test]
 fn repair_survives_a_crash_of_its_owner_after_the_valid_copy_has_left() {
-    for is_checksum in [false, true] {
-        let (mut script, stamp) = crash_owner_before_its_repair(is_checksum);
+    for corruption in [Corruption::DataBit, Corruption::ChecksumBit] {
+        let (mut script, stamp) = crash_owner_before_its_repair(corruption);
         assert_eq!(script.get_stored_stamp(C, BLOCKS[0]), stamp);
         script.start_nodes(&[B]);
         assert_converged_after_scrub(script, stamp);
@@ -333,7 +338,12 @@ fn returning_replica_keeps_the_last_valid_copy_after_checksum_corruption() {
         script.write_block(missed_block);
         script.run_for(SECOND);
         let block = BLOCKS[0];
-        script.inject_fault(Fault::CorruptBlock { node: A, volume: 0, block, is_checksum: true });
+        script.inject_fault(Fault::CorruptBlock {
+            node: A,
+            volume: 0,
+            block,
+            corruption: Corruption::ChecksumBit,
+        });
         script.inject_fault(Fault::WipeDisk(B));
         script.start_nodes(&[B]);
         script.wait_until_in_sync(&[A, B]);
@@ -341,4 +351,77 @@ fn returning_replica_keeps_the_last_valid_copy_after_checksum_corruption() {
         script.start_nodes(&[C]);
         assert_converged_after_scrub(script, stamp);
     }
+}
+
+#[test]
+fn overwritten_checksum_of_the_last_copy_never_yields_old_data() {
+    for value in [0, 0x1000, u128::MAX] {
+        let mut script = Script::start(1);
+        script.cut_power(&[C]);
+        let block = BLOCKS[0];
+        script.write_block(block);
+        script.run_for(3 * SECOND);
+        let corruption = Corruption::ChecksumValue(value);
+        script.inject_fault(Fault::CorruptBlock { node: A, volume: 0, block, corruption });
+        script.inject_fault(Fault::WipeDisk(B));
+        script.start_nodes(&[B, C]);
+        script.wait_until_in_sync(&[A, B, C]);
+        assert_eq!(script.read_block(block), None, "the checksum became {value:#x}");
+    }
+}
+
+#[test]
+fn resync_copies_a_block_whose_checksum_was_zeroed_on_the_source() {
+    for node in [A, B] {
+        let mut script = Script::start(1);
+        script.cut_power(&[C]);
+        let block = BLOCKS[0];
+        let stamp = script.write_block(block);
+        script.run_for(3 * SECOND);
+        let corruption = Corruption::ChecksumValue(0);
+        script.inject_fault(Fault::CorruptBlock { node, volume: 0, block, corruption });
+        script.start_nodes(&[C]);
+        script.wait_until_in_sync(&[A, B, C]);
+        assert_eq!(script.get_stored_stamp(C, block), stamp);
+    }
+}
+
+#[test]
+fn read_only_owner_does_not_expose_its_own_unacknowledged_write() {
+    let mut script = Script::start(1);
+    let stamps = [script.write_block(BLOCKS[0]), script.write_block(BLOCKS[1])];
+    let sequence = script.get_summary(A).sequence;
+    script.hold_writes([(A, sequence), (B, sequence)]);
+    script.submit_write(BLOCKS[0]);
+    script.run_for(SECOND / 100);
+    script.cut_power(&[A, B]);
+    script.run_for(SECOND);
+    assert_eq!(script.read_block(BLOCKS[0]), None);
+    assert_eq!(script.read_block(BLOCKS[1]), Some(stamps[1]));
+    script.abandon_writer();
+    script.cut_power(&[C]);
+    script.release_messages();
+    script.start_nodes(&[A, B]);
+    script.attach_writer();
+    script.wait_until_in_sync(&[A, B]);
+    assert_eq!(script.read_block(BLOCKS[0]), Some(stamps[0]));
+}
+
+#[test]
+fn resync_finishes_although_an_unacknowledged_write_is_corrupt_on_the_source() {
+    let mut script = Script::start(1);
+    script.cut_power(&[C]);
+    script.write_block(BLOCKS[1]);
+    let sequence = script.get_summary(B).sequence;
+    script.hold_writes([(B, sequence)]);
+    let block = BLOCKS[0];
+    let stamp = Stamp::from_request(script.submit_write(block));
+    script.run_for(SECOND / 100);
+    script.inject_fault(Fault::WipeDisk(B));
+    script.release_messages();
+    script.run_for(SECOND);
+    let corruption = Corruption::ChecksumBit;
+    script.inject_fault(Fault::CorruptBlock { node: A, volume: 0, block, corruption });
+    script.start_nodes(&[B, C]);
+    assert_converged_after_scrub(script, stamp);
 }

@@ -15,6 +15,7 @@ use std::{
 };
 
 use bytes::{BufMut, Bytes, BytesMut};
+use mirrorvol_core::block::ZERO_BLOCK;
 use parking_lot::RwLock;
 use rustix::{
     fs::{Advice, FallocateFlags, OFlags, SeekFrom},
@@ -28,7 +29,7 @@ use crate::{
 
 /// The most buffers in one vectored system call.
 pub const MAX_BUFFER_COUNT: usize = libc::UIO_MAXIOV as usize;
-/// The unit in which zeros are written where holes are not supported.
+/// The unit in which zeros are written or verified where holes are not supported.
 const ZERO_CHUNK_BYTES: u64 = 1 << 20;
 
 #[derive(Debug, thiserror::Error)]
@@ -129,6 +130,9 @@ impl Directory {
             Operation::FindData { file, offset } => {
                 let data_offset = find_data(&*self.open_file(file, false)?, offset);
                 return Ok(Bytes::copy_from_slice(&data_offset.to_le_bytes()));
+            }
+            Operation::FindNonZeroPages { file, ref ranges } => {
+                return Ok(find_non_zero_pages(&*self.open_file(file, false)?, file, ranges));
             }
             Operation::Write { file, ref segments, is_durable } => {
                 let handle = self.open_file(file, false)?;
@@ -252,6 +256,29 @@ fn find_data(handle: &File, offset: u64) -> u64 {
         Err(Errno::NXIO) => u64::MAX,
         Err(_) => offset,
     }
+}
+
+/// Reads only allocated pages. The reads double while the pages are allocated, since some file
+/// systems have no holes.
+fn find_non_zero_pages(handle: &File, file: FileId, ranges: &[Range<u64>]) -> Bytes {
+    let find_data_page = |offset| find_data(handle, offset) / PAGE_BYTES as u64 * PAGE_BYTES as u64;
+    let mut offsets = BytesMut::new();
+    for range in ranges {
+        let (mut start, mut step_bytes) = (find_data_page(range.start), PAGE_BYTES as u64);
+        while start < range.end {
+            let end = range.end.min(start + step_bytes);
+            let data = read_range(handle, file, start..end);
+            for (index, offset) in (start..end).step_by(PAGE_BYTES).enumerate() {
+                let page = data.as_ref().map(|data| &data[index * PAGE_BYTES..][..PAGE_BYTES]);
+                if !page.is_ok_and(|page| page == ZERO_BLOCK) {
+                    offsets.put_u64_le(offset);
+                }
+            }
+            start = find_data_page(end);
+            step_bytes = ZERO_CHUNK_BYTES.min(2 * step_bytes);
+        }
+    }
+    offsets.freeze()
 }
 
 fn write_segment(handle: &File, segment: &Segment, flags: ReadWriteFlags) -> io::Result<()> {

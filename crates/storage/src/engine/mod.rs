@@ -316,8 +316,9 @@ impl Engine {
     fn handle_read(&mut self, number: u64, part: ReadPart, result: Result<Bytes, DiskError>) {
         self.statistics.read_error_count += u64::from(result.is_err());
         let (_, read) = self.reads.get_mut(&number).expect("a read outlives its operations");
-        read.handle_part(part, result);
-        if read.is_complete() {
+        if let Some((part, operation)) = read.handle_part(part, result) {
+            self.submit_operation(operation, Purpose::Read { number, part });
+        } else if read.is_complete() {
             let completed =
                 self.reads.remove(&number).map(|(token, read)| (token, read.into_result()));
             self.completed_reads.extend(completed);

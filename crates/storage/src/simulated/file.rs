@@ -49,6 +49,11 @@ impl FileContent {
         first_page.map_or(u64::MAX, |(index, _)| offset.max(index * PAGE))
     }
 
+    pub fn find_non_zero_pages(&self, range: Range<u64>) -> impl Iterator<Item = u64> {
+        let pages = self.pages.range(range.start / PAGE..range.end / PAGE);
+        pages.filter(|(_, page)| page[..] != ZERO_BLOCK).map(|(index, _)| index * PAGE)
+    }
+
     pub fn is_allocated(&self, range: Range<u64>) -> bool {
         (range.start / PAGE..range.end.div_ceil(PAGE)).all(|index| self.pages.contains_key(&index))
     }

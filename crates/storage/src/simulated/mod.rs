@@ -161,6 +161,13 @@ impl SimulatedDisk {
         }
     }
 
+    /// Durably replaces the bytes at `offset`, if the file exists.
+    pub fn overwrite_bytes(&mut self, file: FileId, offset: u64, data: &[u8]) {
+        if let Ok(file) = self.get_file_mut(file) {
+            file.apply_change(Change::Write { offset, data: Bytes::copy_from_slice(data) }, true);
+        }
+    }
+
     /// Inverts one random bit in an allocated page of `file`, and returns its byte offset.
     pub fn corrupt_file(&mut self, file: FileId) -> Option<u64> {
         let content = self.get_file(file).ok()?.visible.clone();
@@ -285,6 +292,12 @@ impl Disk for SimulatedDisk {
             Operation::FindData { file, offset } => {
                 let data_offset = self.get_file(file)?.visible.find_data(offset);
                 return Ok(Bytes::copy_from_slice(&data_offset.to_le_bytes()));
+            }
+            Operation::FindNonZeroPages { file, ranges } => {
+                let content = &self.get_file(file)?.visible;
+                let offsets =
+                    ranges.into_iter().flat_map(|range| content.find_non_zero_pages(range));
+                return Ok(offsets.flat_map(u64::to_le_bytes).collect());
             }
             Operation::Write { file, segments, is_durable } => {
                 self.write_segments(file, segments, is_durable)?;

@@ -2,7 +2,7 @@
 
 use std::{
     fs,
-    os::unix::fs::MetadataExt,
+    os::unix::fs::{FileExt, MetadataExt},
     path::Path,
     sync::atomic::{AtomicBool, Ordering},
     thread,
@@ -10,11 +10,12 @@ use std::{
 };
 
 use mirrorvol_core::{
-    block::{Extent, MAX_CHECKSUM_BLOCKS},
+    block::{Checksum, Extent, MAX_CHECKSUM_BLOCKS},
     id::VolumeId,
     replica::Content,
+    store::ReadResult,
 };
-use mirrorvol_storage::{Backend, DirectoryError, FileDisk, get_image_path};
+use mirrorvol_storage::{Backend, DirectoryError, FileDisk, FileId, get_image_path};
 use tempfile::TempDir;
 
 use crate::model::{TestStore, build_default_config, build_small_config};
@@ -79,6 +80,34 @@ fn large_sparse_volume_stays_sparse_and_private() {
             (image.mode() & 0o777, fs::metadata(path).unwrap().mode() & 0o777),
             (0o600, 0o700)
         );
+    });
+}
+
+#[test]
+fn zeroed_sector_of_a_checksum_table_is_no_hole() {
+    run_with_each_backend(|path, open_disk| {
+        let mut store = TestStore::open(open_disk(), build_default_config(8 << 20), 1);
+        store.create_replica(VOLUME, 4096);
+        for blocks in [20..40, 50..51, 60..70] {
+            store.write_blocks(VOLUME, blocks);
+        }
+        store.run_checkpoint();
+        let extent = Extent::from_range(10..4096);
+        let read_checksums = |store: &mut TestStore<_>| match store.read_checksums(VOLUME, extent) {
+            ReadResult::Checksums(checksums) => checksums.iter().collect::<Vec<_>>(),
+            other => panic!("{other:?}"),
+        };
+        let mut expected = read_checksums(&mut store);
+        for checksum in expected[22..54].iter_mut().filter(|entry| **entry != Checksum::ZERO) {
+            *checksum = Checksum::LOST;
+        }
+        assert!(expected.contains(&Checksum::LOST));
+
+        // The sector holds the entries of blocks 32 to 63.
+        let table_path = path.join(FileId::Table(VOLUME).to_string());
+        let table = fs::File::options().write(true).open(table_path).unwrap();
+        table.write_all_at(&[0; 512], 4096 + 512).unwrap();
+        assert_eq!(read_checksums(&mut store), expected);
     });
 }
 

@@ -252,6 +252,16 @@ impl<D: Disk> TestStore<D> {
     /// Requires that no read from `start_read` is running.
     pub fn read_blocks(&mut self, volume: VolumeId, extent: Extent) -> ReadResult {
         self.engine.read_blocks(ReadToken(u64::MAX), volume, &[extent]);
+        self.wait_for_read()
+    }
+
+    /// Requires that no read from `start_read` is running.
+    pub fn read_checksums(&mut self, volume: VolumeId, extent: Extent) -> ReadResult {
+        self.engine.read_checksums(ReadToken(u64::MAX), volume, &[extent]);
+        self.wait_for_read()
+    }
+
+    fn wait_for_read(&mut self) -> ReadResult {
         loop {
             self.engine.drive(&mut self.disk, self.now);
             match self.engine.poll_read() {
