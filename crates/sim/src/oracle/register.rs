@@ -3,8 +3,8 @@
 //! Each write and the reads of its value form a group. The history is linearizable unless two
 //! groups each have an operation that finished before one of the other group started.
 //!
-//! A read-only volume may expose an unacknowledged write and drop it at the next takeover. So a read
-//! of such a write constrains only later reads through the same owner.
+//! A read-only volume may expose an unacknowledged write of an earlier owner, and drop it at the next
+//! takeover. So a read of such a write constrains only later reads through the same owner.
 
 use crate::content::Stamp;
 
@@ -16,6 +16,8 @@ const NEVER: Instant = Instant::MAX;
 struct Version {
     write: Stamp,
     value: Stamp,
+    /// The epoch of the owner that received the write.
+    epoch: u64,
     latest_start: Instant,
     /// The write has taken effect by then, or never will.
     earliest_finish: Instant,
@@ -57,15 +59,16 @@ pub struct Register {
 impl Register {
     pub fn new(value: Stamp) -> Self {
         let mut register = Self { versions: Vec::new() };
-        register.start_write(Stamp::ZERO, value, 0);
+        register.start_write(Stamp::ZERO, value, 0, 0);
         register.versions[0].earliest_finish = 0;
         register
     }
 
-    pub fn start_write(&mut self, write: Stamp, value: Stamp, now: Instant) {
+    pub fn start_write(&mut self, write: Stamp, value: Stamp, epoch: u64, now: Instant) {
         self.versions.push(Version {
             write,
             value,
+            epoch,
             latest_start: now,
             earliest_finish: NEVER,
             abandoned_at: NEVER,
@@ -124,7 +127,7 @@ impl Register {
         if let [index] = candidates[..] {
             let version = &mut self.versions[index];
             version.latest_start = version.latest_start.max(start);
-            if is_permanent {
+            if is_permanent || epoch == Some(version.epoch) {
                 version.earliest_finish = version.earliest_finish.min(now);
             } else if version.get_finish(epoch) == NEVER {
                 version.exposure = epoch.map(|epoch| (epoch, now));
@@ -140,11 +143,12 @@ mod tests {
 
     const FIRST: Stamp = Stamp(1);
     const SECOND: Stamp = Stamp(2);
-    const OWNER: Observer = Observer { epoch: Some(1), is_permanent: false };
+    const WRITER_EPOCH: u64 = 1;
+    const OWNER: Observer = Observer { epoch: Some(2), is_permanent: false };
 
     fn create_register_with_pending_write() -> Register {
         let mut register = Register::new(Stamp::ZERO);
-        register.start_write(FIRST, FIRST, 1);
+        register.start_write(FIRST, FIRST, WRITER_EPOCH, 1);
         register
     }
 
@@ -159,11 +163,19 @@ mod tests {
     }
 
     #[test]
-    fn exposed_write_may_vanish_only_under_another_owner() {
+    fn inherited_write_may_vanish_only_under_another_owner() {
         let mut register = create_register_with_pending_write();
         assert!(register.observe_value(FIRST, OWNER, 2, 3));
         assert!(!register.observe_value(Stamp::ZERO, OWNER, 4, 5));
-        assert!(register.observe_value(Stamp::ZERO, Observer { epoch: Some(2), ..OWNER }, 4, 5));
+        assert!(register.observe_value(Stamp::ZERO, Observer { epoch: Some(3), ..OWNER }, 4, 5));
+    }
+
+    #[test]
+    fn write_that_its_own_owner_exposed_is_permanent() {
+        let mut register = create_register_with_pending_write();
+        let writer = Observer { epoch: Some(WRITER_EPOCH), ..OWNER };
+        assert!(register.observe_value(FIRST, writer, 2, 3));
+        assert!(register.is_stale(Stamp::ZERO));
     }
 
     #[test]
@@ -177,7 +189,7 @@ mod tests {
     fn abandoned_write_must_not_replace_a_later_write() {
         let mut register = create_register_with_pending_write();
         register.abandon_write(FIRST, 2);
-        register.start_write(SECOND, SECOND, 3);
+        register.start_write(SECOND, SECOND, WRITER_EPOCH, 3);
         register.acknowledge_write(SECOND, 3, 4);
         assert!(register.observe_value(SECOND, OWNER, 5, 6));
         assert!(!register.observe_value(FIRST, OWNER, 7, 8));

@@ -51,7 +51,7 @@ impl PendingRequest {
             OperationKind::WriteZeros { .. } => Stamp::ZERO,
         };
         for register in &mut registers[layout.find_indexes(self.operation.sectors.clone())] {
-            register.start_write(stamp, value, self.start);
+            register.start_write(stamp, value, self.epoch, self.start);
         }
     }
 }
@@ -164,7 +164,7 @@ impl Oracle {
             ensure!(is_valid, StaleRead, "sector {sector} was never written, but holds {value:?}");
             self.check_read(request, indexes, value, is_permanent)?;
         }
-        // What a writable volume returns is as durable as an acknowledged write.
+        // Except for a read-only volume's inherited writes, returned data must be on every member.
         self.check_intact_members(self.layout.find_indexes(request.operation.sectors.clone()))
     }
 

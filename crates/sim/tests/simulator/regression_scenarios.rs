@@ -309,9 +309,10 @@ fn crash_owner_before_its_repair(corruption: Corruption) -> (Script, Stamp) {
     (script, stamp)
 }
 
-/// A corrupt copy stays until a read or a scrub reaches it.
+/// A corrupt copy stays until a read or a scrub reaches it, but reads must succeed before the scrub.
 fn assert_converged_after_scrub(mut script: Script, stamp: Stamp) {
     script.wait_until_in_sync(&[A, B, C]);
+    assert_eq!(script.read_block(BLOCKS[0]), Some(stamp), "the read before the scrub");
     script.update_record(|record| record.scrub_request = 1);
     script.wait_until("the scrub", |script| script.get_record().last_scrub.request == 1);
     script.assert_converged(&[(BLOCKS[0], stamp)]);
@@ -424,4 +425,37 @@ fn resync_finishes_although_an_unacknowledged_write_is_corrupt_on_the_source() {
     script.inject_fault(Fault::CorruptBlock { node: A, volume: 0, block, corruption });
     script.start_nodes(&[B, C]);
     assert_converged_after_scrub(script, stamp);
+}
+
+/// C returns with the last valid copy of `BLOCKS[0]`. Returns whether a read of that block succeeds.
+fn is_last_copy_kept(is_written: bool, is_region_dirty: bool, corruption: Corruption) -> bool {
+    let mut script = Script::start(1);
+    let block = BLOCKS[0];
+    let stamp = if is_written { script.write_block(block) } else { Stamp::ZERO };
+    script.write_block(block + 2);
+    script.run_for(3 * SECOND);
+    script.cut_power(&[C]);
+    script.write_block(if is_region_dirty { block + 1 } else { BLOCKS[1] });
+    script.run_for(SECOND);
+    script.inject_fault(Fault::CorruptBlock { node: A, volume: 0, block, corruption });
+    script.inject_fault(Fault::WipeDisk(B));
+    script.start_nodes(&[B]);
+    script.wait_until_in_sync(&[A, B]);
+    script.start_nodes(&[C]);
+    script.wait_until_in_sync(&[A, B, C]);
+    script.read_block(block).inspect(|&actual| assert_eq!(actual, stamp)).is_some()
+}
+
+/// The other cases are a limit in docs/promises.md: the read may fail, but returns no wrong data.
+#[test]
+fn last_valid_copy_is_kept_if_the_bitmaps_or_the_checksums_prove_it_current() {
+    use Corruption::{ChecksumBit, ChecksumValue, DataBit};
+    for corruption in [DataBit, ChecksumBit, ChecksumValue(0), ChecksumValue(u128::MAX)] {
+        for is_written in [false, true] {
+            assert!(is_last_copy_kept(is_written, false, corruption), "{corruption:?}");
+            let is_kept = is_last_copy_kept(is_written, true, corruption);
+            let is_provable = is_written && matches!(corruption, DataBit | ChecksumBit);
+            assert!(is_kept || !is_provable, "{corruption:?} in a dirty region");
+        }
+    }
 }
