@@ -29,6 +29,9 @@ const LOAD_INTERVAL: Duration = Duration::from_millis(100);
 /// same work takes about twice the CPU time on several threads.
 const OFFLOAD_LOAD: f64 = 0.82;
 const RETURN_LOAD: f64 = 1.4;
+/// Between those loads a return may saturate the thread at once. Each time it does, the next return
+/// is delayed twice as long, up to this.
+const MAX_RETURN_DELAY: Duration = Duration::from_secs(3);
 /// The most task polls between two checks of the sockets.
 const EVENT_INTERVAL: u32 = 8;
 
@@ -86,11 +89,20 @@ struct LoadMeter {
     interval_start: Instant,
     busy_time: Duration,
     is_saturated: bool,
+    /// When `is_saturated` last changed.
+    change_time: Instant,
+    return_delay: Duration,
 }
 
 impl LoadMeter {
     fn new(now: Instant) -> Self {
-        Self { interval_start: now, busy_time: Duration::ZERO, is_saturated: false }
+        Self {
+            interval_start: now,
+            busy_time: Duration::ZERO,
+            is_saturated: false,
+            change_time: now,
+            return_delay: Duration::ZERO,
+        }
     }
 
     /// Returns whether the work needs more than one thread.
@@ -98,11 +110,25 @@ impl LoadMeter {
         self.busy_time += end - start;
         let elapsed = end - self.interval_start;
         if elapsed >= LOAD_INTERVAL {
-            let threshold = if self.is_saturated { RETURN_LOAD } else { OFFLOAD_LOAD };
-            let is_saturated = self.busy_time.div_duration_f64(elapsed) > threshold;
-            *self = Self { is_saturated, ..Self::new(end) };
+            self.update_saturation(self.busy_time.div_duration_f64(elapsed), end);
+            (self.interval_start, self.busy_time) = (end, Duration::ZERO);
         }
         self.is_saturated
+    }
+
+    fn update_saturation(&mut self, load: f64, now: Instant) {
+        let may_return = self.is_saturated && now - self.change_time >= self.return_delay;
+        let is_saturated = load > if may_return { RETURN_LOAD } else { OFFLOAD_LOAD };
+        if is_saturated && !self.is_saturated {
+            self.return_delay = if self.change_time == self.interval_start {
+                (2 * self.return_delay).clamp(LOAD_INTERVAL, MAX_RETURN_DELAY)
+            } else {
+                Duration::ZERO
+            };
+        }
+        if is_saturated != self.is_saturated {
+            (self.is_saturated, self.change_time) = (is_saturated, now);
+        }
     }
 }
 
@@ -183,6 +209,20 @@ mod tests {
                 "{load}"
             );
         }
+    }
+
+    #[test]
+    fn return_that_saturates_the_thread_is_rarely_repeated() {
+        let mut now = Instant::now();
+        let mut meter = LoadMeter::new(now);
+        let mut run_interval = |load| {
+            now += LOAD_INTERVAL;
+            meter.record_poll(now - LOAD_INTERVAL.mul_f64(load), now)
+        };
+        let return_count = (0..300).filter(|_| !run_interval(1.0)).count();
+        assert!((5..20).contains(&return_count), "{return_count}");
+        run_interval(1.0);
+        assert!(!run_interval(0.5));
     }
 
     #[tokio::test(flavor = "multi_thread")]
