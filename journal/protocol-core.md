@@ -70,6 +70,11 @@ The simulator only flipped single bits in a table. An independent review overwro
 With overwritten entries among the seeded faults, 6 of 150,000 seeds never converged. The source had applied an unacknowledged write, whose block then became corrupt. The stream
 gave the target that write, which removed the block from the plan's lost blocks, so each attempt failed on it again. The target now remembers such blocks.
 
+The next review put an entry back to its previous value, as a disk does that loses one sector write. It then equals the entry of a target that missed the same write, and the
+target joined with a valid old block. No check on the source alone finds that without reading all data of the dirty regions, so the second member is asked after all, but only about dirty
+regions with equal, non-zero entries. The target sends it the digests of the source's checksums, not its own, so the reply is empty and the checksums cross the network once.
+A table with a digest tree would also cover a lone source, at the cost of a format change and a second random write for each block. Not built.
+
 ## Reads of a read-only volume
 
 The design lets them wait only for a proven replica. The fault runner's seed 3002 then read a write that only one replica had stored, and that the next owner dropped. No promise about

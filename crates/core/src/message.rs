@@ -116,9 +116,16 @@ pub enum OwnerRequest {
 }
 
 #[derive(Clone, Debug, PartialEq, Hash, Serialize, Deserialize)]
+pub struct ResyncSource {
+    pub node: Name,
+    pub session: SessionId,
+}
+
+#[derive(Clone, Debug, PartialEq, Hash, Serialize, Deserialize)]
 pub struct ResyncPlan {
-    pub source: Name,
-    pub source_session: SessionId,
+    pub source: ResyncSource,
+    /// Another current replica, whose checksums must agree with the source's.
+    pub second_source: Option<ResyncSource>,
     pub stream_start: u64,
     /// The last write that both hold. `None` makes all regions dirty.
     pub common_sequence: Option<u64>,

@@ -11,7 +11,7 @@ use crate::{
     classification::Verdict,
     id::Name,
     lineage::Member,
-    message::{NodeError, OwnerReply, OwnerRequest, ResyncPlan, SessionId},
+    message::{NodeError, OwnerReply, OwnerRequest, ResyncPlan, ResyncSource, SessionId},
     record::ResyncProgress,
     replica::{MAX_WINDOW_BYTES, MAX_WINDOW_WRITES, Write},
 };
@@ -180,9 +180,13 @@ impl Coordinator {
         let has_restarted = |member: &Member| {
             open.summary.lineage.get_last().is_none_or(|last| !last.members.contains(member))
         };
+        let second_source = (self.list_sources())
+            .find(|other| other.id != source.id && other.get_writable_follower().is_some());
+        let describe_source =
+            |source: &Session| ResyncSource { node: source.node.clone(), session: source.id };
         let plan = ResyncPlan {
-            source: source.node.clone(),
-            source_session: source.id,
+            source: describe_source(source),
+            second_source: second_source.map(describe_source),
             stream_start: self.window.get_acked_sequence(),
             common_sequence: self.get_common_sequence(open),
             audit: has_restarted(&open.member)
@@ -190,15 +194,15 @@ impl Coordinator {
             lost_blocks: self.writes.list_lost_blocks(),
         };
         let session = &mut self.sessions[index];
-        session.unfinished_source = Some(plan.source.clone());
+        session.unfinished_source = Some(plan.source.node.clone());
         let event =
-            Event::ResyncStarted { node: session.node.clone(), source: plan.source.clone() };
+            Event::ResyncStarted { node: session.node.clone(), source: plan.source.node.clone() };
         self.outbox.report_event(event);
         let open = session.get_open_mut().expect("the target's session is open");
         (open.sent_sequence, open.durable_sequence) = (plan.stream_start, plan.stream_start);
         open.role = Role::Resyncing(Stream {
-            source: plan.source.clone(),
-            source_session: plan.source_session,
+            source: plan.source.node.clone(),
+            source_session: plan.source.session,
             progress: None,
             last_report: self.now,
             is_copied: false,

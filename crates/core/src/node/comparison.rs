@@ -47,6 +47,21 @@ pub fn encode_region(index: usize, region: Checksums) -> RegionChecksums {
     RegionChecksums { index, presence: presence.into(), checksums }
 }
 
+/// Returns `None` if `region` does not describe `block_count` blocks.
+pub fn decode_region(region: &RegionChecksums, block_count: usize) -> Option<Checksums> {
+    if region.presence.is_empty() {
+        return (region.checksums.0.len() == block_count * CHECKSUM_BYTES)
+            .then(|| region.checksums.clone());
+    }
+    let mut stored = region.checksums.iter();
+    let decode_entry = |offset: usize| match region.presence.get(offset / 8)? >> (offset % 8) & 1 {
+        0 => Some(Checksum::ZERO),
+        _ => stored.next(),
+    };
+    let checksums = (0..block_count).map(decode_entry).collect::<Option<_>>();
+    checksums.filter(|_| stored.next().is_none())
+}
+
 /// Checksums of different contents are this close with a probability below 2^-60.
 const MAX_CORRUPT_BIT_COUNT: u32 = 16;
 
@@ -59,29 +74,21 @@ pub enum Difference {
     Content,
 }
 
-/// Returns the offsets at which the regions may differ, or `None` if `source` is malformed.
+/// Yields the offsets at which the regions may differ.
 pub fn find_differences(
-    source: &RegionChecksums,
+    source: &Checksums,
     target: &Checksums,
-) -> Option<Vec<(u64, Difference)>> {
-    let mut stored = source.checksums.iter();
-    let mut offsets = Vec::new();
-    for (offset, checksum) in target.iter().enumerate() {
-        let is_stored =
-            source.presence.is_empty() || source.presence.get(offset / 8)? >> (offset % 8) & 1 == 1;
-        let source_checksum = if is_stored { stored.next()? } else { Checksum::ZERO };
-        let difference = match (checksum.0 ^ source_checksum.0).count_ones() {
-            _ if checksum == Checksum::LOST || source_checksum == Checksum::LOST => {
-                Difference::Unreadable
-            }
-            0 => continue,
+) -> impl Iterator<Item = (u64, Difference)> {
+    (0..).zip(source.iter().zip(target.iter())).filter_map(|(offset, (source, target))| {
+        let difference = match (source.0 ^ target.0).count_ones() {
+            _ if source == Checksum::LOST || target == Checksum::LOST => Difference::Unreadable,
+            0 => return None,
             // `Checksum::ZERO` is no hash, so an entry near it may have lost any value.
-            1..=MAX_CORRUPT_BIT_COUNT if checksum != Checksum::ZERO => Difference::FlippedBits,
+            1..=MAX_CORRUPT_BIT_COUNT if target != Checksum::ZERO => Difference::FlippedBits,
             _ => Difference::Content,
         };
-        offsets.push((offset as u64, difference));
-    }
-    stored.next().is_none().then_some(offsets)
+        Some((offset, difference))
+    })
 }
 
 #[cfg(test)]
@@ -100,7 +107,8 @@ mod tests {
         let target = build_region(&[u128::MAX, 6, 0, 0, 0, 0, 0, 0, 0]);
         let expected =
             vec![(0, Difference::Content), (1, Difference::FlippedBits), (8, Difference::Content)];
-        assert_eq!(find_differences(&source, &target), Some(expected));
+        let source = decode_region(&source, 9).unwrap();
+        assert_eq!(find_differences(&source, &target).collect::<Vec<_>>(), expected);
     }
 
     #[test]
@@ -109,15 +117,15 @@ mod tests {
         let hasher = BlockHasher::new(ChecksumKey(1));
         assert_ne!(compute_target_digest(&hasher, &region), compute_digest(&hasher, &region));
         assert_eq!(
-            find_differences(&encode_region(0, region.clone()), &region),
-            Some(vec![(1, Difference::Unreadable)])
+            find_differences(&region, &region).collect::<Vec<_>>(),
+            [(1, Difference::Unreadable)]
         );
     }
 
     #[test]
     fn region_of_another_length_is_malformed() {
-        let source = encode_region(0, build_region(&[7, 9]));
-        assert_eq!(find_differences(&source, &build_region(&[7])), None);
-        assert_eq!(find_differences(&source, &build_region(&[7, 9, 0])), None);
+        for (values, block_count) in [(&[7, 9][..], 1), (&[7, 9], 3), (&[7, 0, 9], 2), (&[0], 9)] {
+            assert_eq!(decode_region(&encode_region(0, build_region(values)), block_count), None);
+        }
     }
 }

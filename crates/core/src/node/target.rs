@@ -7,6 +7,7 @@
 //! - A block that the stream has written since the target's read is not copied.
 
 mod comparisons;
+mod cross_checks;
 mod holes;
 mod pulls;
 
@@ -16,7 +17,7 @@ use std::{
     time::Duration,
 };
 
-use self::{comparisons::Comparison, holes::HoleSearch};
+use self::{comparisons::Comparison, cross_checks::CrossCheck, holes::HoleSearch};
 use super::{
     DurableAction, Node, NodeAction,
     admission::Admission,
@@ -28,7 +29,9 @@ use crate::{
     block::{BLOCK_BYTES, Extent},
     id::{Name, VolumeId},
     lineage::Lineage,
-    message::{NodeError, OwnerReply, PeerReply, PeerRequest, Reply, Request, ResyncPlan},
+    message::{
+        NodeError, OwnerReply, PeerReply, PeerRequest, Reply, Request, ResyncPlan, ResyncSource,
+    },
     record::ResyncProgress,
     replica::ReplicaRecord,
     store::Store,
@@ -87,6 +90,7 @@ impl Scope {
 enum Operation {
     Bitmap,
     Comparison(Comparison, Permit),
+    CrossCheck(CrossCheck),
     Pull(Vec<Extent>, Permit),
     HoleSearch(HoleSearch),
 }
@@ -114,8 +118,10 @@ impl Resync {
         let rewritten = self.plan.lost_blocks.extract_if(extent.to_range(), |_, _| true);
         self.rewritten_blocks.extend(rewritten.map(|(block, _)| block));
         for operation in self.operations.values_mut() {
-            if let Operation::Comparison(comparison, _) = operation {
-                comparison.note_write(extent);
+            if let Operation::Comparison(Comparison { extents, written, .. }, _)
+            | Operation::CrossCheck(CrossCheck { extents, written, .. }) = operation
+            {
+                written.note_write(extents, extent);
             }
         }
     }
@@ -151,7 +157,14 @@ impl Resync {
     }
 
     fn count_comparisons(&self) -> usize {
-        self.operations.values().filter(|entry| matches!(entry, Operation::Comparison(..))).count()
+        let is_comparison = |entry: &&Operation| {
+            matches!(entry, Operation::Comparison(..) | Operation::CrossCheck(_))
+        };
+        self.operations.values().filter(is_comparison).count()
+    }
+
+    fn is_second_source(&self, node: &Name) -> bool {
+        self.plan.second_source.as_ref().is_some_and(|source| source.node == *node)
     }
 }
 
@@ -164,7 +177,7 @@ impl<S: Store> Node<S> {
         self.now = self.now.max(now);
         if let Reply::Peer { volume, id, sequence, body } = reply
             && let Some(resync) = self.resyncs.get_mut(&volume)
-            && resync.plan.source == *node
+            && (resync.plan.source.node == *node || resync.is_second_source(node))
             && resync.operations.contains_key(&id)
         {
             resync.replies.push_back((id, sequence, body));
@@ -174,8 +187,12 @@ impl<S: Store> Node<S> {
 
     pub fn handle_link_failure(&mut self, node: &Name, now: Duration) {
         self.now = self.now.max(now);
-        let affected = (self.resyncs.iter())
-            .filter(|(_, resync)| resync.plan.source == *node && !resync.operations.is_empty());
+        for resync in self.resyncs.values_mut().filter(|resync| resync.is_second_source(node)) {
+            resync.abandon_cross_checks();
+        }
+        let affected = (self.resyncs.iter()).filter(|(_, resync)| {
+            resync.plan.source.node == *node && !resync.operations.is_empty()
+        });
         for volume in affected.map(|(&volume, _)| volume).collect::<Vec<_>>() {
             self.close_session(volume, Some(NodeError::SourceFailed("the link failed".into())));
         }
@@ -255,9 +272,25 @@ impl<S: Store> Node<S> {
     }
 
     fn send_to_source(&mut self, volume: VolumeId, id: u64, min_sequence: u64, body: PeerRequest) {
-        let ResyncPlan { source, source_session: session, .. } = &self.resyncs[&volume].plan;
-        let request = Request::Peer { volume, session: *session, id, min_sequence, body };
-        self.actions.push_back(NodeAction::Send { node: source.clone(), request });
+        self.send_to_peer(
+            self.resyncs[&volume].plan.source.clone(),
+            volume,
+            id,
+            min_sequence,
+            body,
+        );
+    }
+
+    fn send_to_peer(
+        &mut self,
+        ResyncSource { node, session }: ResyncSource,
+        volume: VolumeId,
+        id: u64,
+        min_sequence: u64,
+        body: PeerRequest,
+    ) {
+        let request = Request::Peer { volume, session, id, min_sequence, body };
+        self.actions.push_back(NodeAction::Send { node, request });
     }
 
     pub(super) fn run_resyncs(&mut self) {
@@ -293,14 +326,18 @@ impl<S: Store> Node<S> {
                     self.set_scope(volume, base, regions)?;
                 }
                 (Some(Operation::Comparison(comparison, permit)), PeerReply::Compared(regions)) => {
-                    let mismatch_count = resync.queue_differences(&comparison, &regions);
                     self.pacer.charge_checksums(&regions);
                     self.pacer.return_permit(permit);
-                    self.statistics.bitmap_audit_mismatch_count +=
-                        mismatch_count.ok_or_else(report_malformed_reply)?;
-                    if regions.is_empty() && comparison.is_all_zero() {
-                        self.start_hole_search(volume);
-                    }
+                    self.finish_comparison(volume, comparison, &regions)?;
+                }
+                (Some(Operation::CrossCheck(check)), PeerReply::Compared(regions)) => {
+                    resync
+                        .finish_cross_check(&check, &regions)
+                        .ok_or_else(report_malformed_reply)?;
+                    self.pacer.charge_checksums(&regions);
+                }
+                (Some(Operation::CrossCheck(_)), PeerReply::Refused(_)) => {
+                    resync.abandon_cross_checks();
                 }
                 (Some(Operation::HoleSearch(search)), PeerReply::NextData(block)) => {
                     resync.skip_hole(&search, block)?;
@@ -348,8 +385,14 @@ impl<S: Store> Node<S> {
     }
 
     fn report_progress(&mut self, volume: VolumeId) -> Result<(), NodeError> {
-        let now = self.now;
+        let (now, is_urgent) = (self.now, self.sessions[&volume].is_resync_urgent);
         let resync = self.get_resync(volume);
+        // A silent second source may be the reason why writes are waiting for this resync.
+        if (is_urgent || now >= resync.last_activity + SOURCE_TIMEOUT)
+            && resync.abandon_cross_checks()
+        {
+            resync.last_activity = now;
+        }
         if resync.operations.is_empty() {
             resync.is_copied = resync.unrequested_blocks.is_empty() && !resync.seek_region();
         } else if now >= resync.last_activity + SOURCE_TIMEOUT {

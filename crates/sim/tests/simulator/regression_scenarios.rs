@@ -3,6 +3,7 @@
 
 use mirrorvol_core::{
     bitmap::REGION_BLOCKS,
+    block::BlockHasher,
     message::{OwnerReply, OwnerRequest, Reply},
     record::Availability,
     replica::MAX_WINDOW_WRITES,
@@ -458,4 +459,40 @@ fn last_valid_copy_is_kept_if_the_bitmaps_or_the_checksums_prove_it_current() {
             assert!(is_kept || !is_provable, "{corruption:?} in a dirty region");
         }
     }
+}
+
+#[test]
+fn resync_copies_a_block_whose_checksum_reverted_on_the_source() {
+    let mut script = Script::start(1);
+    let block = BLOCKS[0];
+    let old_data = script.write_block(block).encode_sectors(0..BLOCK_SECTORS);
+    let hasher = BlockHasher::new(script.get_record().volume.checksum_key);
+    let corruption = Corruption::ChecksumValue(hasher.compute_checksum(block, &old_data).0);
+    script.run_for(3 * SECOND);
+    script.cut_power(&[C]);
+    let stamp = script.write_block(block);
+    script.run_for(3 * SECOND);
+    script.inject_fault(Fault::CorruptBlock { node: A, volume: 0, block, corruption });
+    script.start_nodes(&[C]);
+    script.wait_until_in_sync(&[A, B, C]);
+    assert_eq!(script.get_stored_stamp(C, block), stamp);
+}
+
+#[test]
+fn silent_second_source_does_not_delay_the_resync_that_writes_wait_for() {
+    let mut script = Script::start(1);
+    let stamp = script.write_block(BLOCKS[0]);
+    script.cut_power(&[C]);
+    script.write_block(BLOCKS[0] + 1);
+    script.hold_messages(|_, message| matches!(message, Message::Reply(Reply::Peer { .. })));
+    script.start_nodes(&[C]);
+    script.wait_until("the resync", |script| script.get_summary(C).resync_epoch.is_some());
+    script.inject_fault(Fault::SetPaused(Process::Node(B), true));
+    script.release_messages();
+    script.run_for(SECOND / 10);
+    assert!(!script.are_in_sync(&[A, B, C]), "C waits for the checksums of B");
+    script.submit_write(BLOCKS[1]);
+    script.run_for(2 * SECOND);
+    assert!(script.are_in_sync(&[A, C]));
+    assert_eq!(script.get_stored_stamp(C, BLOCKS[0]), stamp);
 }

@@ -1,13 +1,15 @@
 //! The target's side of a comparison: it reads its own checksums, and queues the differing blocks.
 
-use super::{Node, Operation, Resync};
+use super::{Node, Operation, Resync, report_malformed_reply};
 use crate::{
     bitmap::REGION_BLOCKS,
     block::{Checksum, Checksums, Extent, MAX_CHECKSUM_BLOCKS, MAX_MESSAGE_BLOCKS},
     id::VolumeId,
-    message::{PeerRequest, RegionChecksums},
+    message::{NodeError, PeerRequest, RegionChecksums},
     node::{
-        comparison::{Difference, compute_target_digest, find_differences, split_regions},
+        comparison::{
+            Difference, compute_target_digest, decode_region, find_differences, split_regions,
+        },
         pacer::{Direction, compute_cost},
     },
     store::{ReadResult, Store},
@@ -15,26 +17,35 @@ use crate::{
 
 #[derive(Clone, Hash)]
 pub struct Comparison {
-    extents: Vec<Extent>,
+    pub extents: Vec<Extent>,
     /// The stream's position when the target's checksums were read.
-    sequence: u64,
+    pub sequence: u64,
     /// The target's checksums, in the parts in which they are read.
     parts: Vec<Option<Checksums>>,
-    written: Vec<Extent>,
+    pub written: WrittenExtents,
 }
 
-impl Comparison {
-    pub fn note_write(&mut self, extent: Extent) {
-        if self.extents.iter().any(|compared| compared.overlaps(extent))
-            && !self.written.contains(&extent)
-        {
-            self.written.push(extent);
+/// What the stream has written to the compared extents since the target read its checksums.
+#[derive(Clone, Default, Hash)]
+pub struct WrittenExtents(Vec<Extent>);
+
+impl WrittenExtents {
+    pub fn note_write(&mut self, compared: &[Extent], extent: Extent) {
+        if compared.iter().any(|other| other.overlaps(extent)) && !self.0.contains(&extent) {
+            self.0.push(extent);
         }
     }
 
-    pub fn is_all_zero(&self) -> bool {
-        self.parts.iter().flatten().all(Checksums::is_all_zero)
+    pub fn contains(&self, block: u64) -> bool {
+        self.0.iter().any(|extent| extent.to_range().contains(&block))
     }
+}
+
+#[derive(Clone, Hash)]
+pub struct ComparedRegion {
+    pub first_block: u64,
+    pub target: Checksums,
+    pub source: Checksums,
 }
 
 impl Resync {
@@ -45,46 +56,38 @@ impl Resync {
                 self.next_region - 1
             })
         });
-        let merged = Extent::merge_blocks(regions.take(max_count as usize));
+        let regions: Vec<_> = regions.take(max_count as usize).collect();
+        self.merge_regions(regions)
+    }
+
+    /// Returns the blocks of ascending `regions`.
+    pub(super) fn merge_regions(&self, regions: impl IntoIterator<Item = u64>) -> Vec<Extent> {
         let to_blocks = |regions: Extent| {
             let end = (regions.get_end() * REGION_BLOCKS).min(self.block_count);
             Extent::from_range(regions.first_block * REGION_BLOCKS..end)
         };
-        merged.into_iter().map(to_blocks).collect()
+        Extent::merge_blocks(regions).into_iter().map(to_blocks).collect()
+    }
+
+    pub(super) fn is_region_clean(&self, first_block: u64) -> bool {
+        self.scope.as_ref().is_some_and(|scope| !scope.is_dirty(first_block / REGION_BLOCKS))
     }
 
     /// Queues the blocks that may differ. Returns how many do in regions that the bitmaps call clean.
-    pub(super) fn queue_differences(
-        &mut self,
-        comparison: &Comparison,
-        source_regions: &[RegionChecksums],
-    ) -> Option<u64> {
-        let checksums =
-            comparison.parts.first()?.as_ref().filter(|_| comparison.parts.len() == 1)?;
-        let regions: Vec<_> = split_regions(&comparison.extents, checksums).collect();
+    fn queue_differences(&mut self, region: &ComparedRegion, written: &WrittenExtents) -> u64 {
+        let is_clean = self.is_region_clean(region.first_block);
         let mut audit_mismatch_count = 0;
-        for source in source_regions {
-            let (first_block, target) = regions.get(source.index)?;
-            let is_clean = !self.scope.as_ref()?.is_dirty(first_block / REGION_BLOCKS);
-            for (offset, difference) in find_differences(source, target)? {
-                let block = first_block + offset;
-                // The target has the content that the source lost, and may have its last valid copy.
-                let is_kept = (is_clean || difference == Difference::FlippedBits)
-                    && self.plan.lost_blocks.get(&block).is_some_and(Option::is_none);
-                if !is_kept
-                    && !comparison.written.iter().any(|extent| extent.to_range().contains(&block))
-                {
-                    self.unrequested_blocks.insert(block);
-                    audit_mismatch_count +=
-                        u64::from(is_clean && difference != Difference::Unreadable);
-                }
+        for (offset, difference) in find_differences(&region.source, &region.target) {
+            let block = region.first_block + offset;
+            // The target has the content that the source lost, and may have its last valid copy.
+            let is_kept = (is_clean || difference == Difference::FlippedBits)
+                && self.plan.lost_blocks.get(&block).is_some_and(Option::is_none);
+            if !is_kept && !written.contains(block) {
+                self.unrequested_blocks.insert(block);
+                audit_mismatch_count += u64::from(is_clean && difference != Difference::Unreadable);
             }
         }
-        self.progress.finished_region_count += regions.len() as u64;
-        let sent_count: usize =
-            source_regions.iter().map(|region| region.checksums.get_count()).sum();
-        self.is_mostly_equal = sent_count * 4 < checksums.get_count();
-        Some(audit_mismatch_count)
+        audit_mismatch_count
     }
 }
 
@@ -105,8 +108,12 @@ impl<S: Store> Node<S> {
         let part_count =
             if is_damaged { extents[0].block_count.div_ceil(MAX_MESSAGE_BLOCKS) } else { 1 };
         let parts = vec![None; part_count as usize];
-        let comparison =
-            Comparison { extents: extents.clone(), sequence, parts, written: Vec::new() };
+        let comparison = Comparison {
+            extents: extents.clone(),
+            sequence,
+            parts,
+            written: WrittenExtents::default(),
+        };
         let id = self.add_operation(volume, Operation::Comparison(comparison, permit));
         for part_index in 0..part_count {
             let token = self.reads.register_comparison(volume, id, part_index as usize);
@@ -164,5 +171,39 @@ impl<S: Store> Node<S> {
         let digests = regions.map(|(_, region)| compute_target_digest(hasher, &region)).collect();
         let min_sequence = comparison.sequence;
         self.send_to_source(volume, id, min_sequence, PeerRequest::Compare { extents, digests });
+    }
+
+    /// `differing` are the source's checksums of the regions whose digests differ.
+    pub(super) fn finish_comparison(
+        &mut self,
+        volume: VolumeId,
+        comparison: Comparison,
+        differing: &[RegionChecksums],
+    ) -> Result<(), NodeError> {
+        let [Some(checksums)] = &comparison.parts[..] else { return Err(report_malformed_reply()) };
+        let mut regions: Vec<_> = split_regions(&comparison.extents, checksums)
+            .map(|(first_block, target)| ComparedRegion {
+                first_block,
+                source: target.clone(),
+                target,
+            })
+            .collect();
+        let resync = self.resyncs.get_mut(&volume).expect("the resync is running");
+        for encoded in differing {
+            let region = regions.get_mut(encoded.index).ok_or_else(report_malformed_reply)?;
+            region.source = decode_region(encoded, region.target.get_count())
+                .ok_or_else(report_malformed_reply)?;
+            self.statistics.bitmap_audit_mismatch_count +=
+                resync.queue_differences(region, &comparison.written);
+        }
+        resync.progress.finished_region_count += regions.len() as u64;
+        let sent_count: usize = differing.iter().map(|region| region.checksums.get_count()).sum();
+        resync.is_mostly_equal = sent_count * 4 < checksums.get_count();
+        if differing.is_empty() && checksums.is_all_zero() {
+            self.start_hole_search(volume);
+        } else {
+            self.start_cross_check(volume, comparison, regions);
+        }
+        Ok(())
     }
 }
