@@ -234,10 +234,11 @@ impl Oracle {
         }
         let previous_id = previous.get_head_id();
         ensure!(head.parent_id == previous_id, LostWrite, "{head:?} replaces {previous_id:?}");
-        let now = self.advance_clock();
+        let (now, observer) =
+            (self.advance_clock(), Observer { epoch: head.epoch, is_permanent: true });
         for (index, (register, stamp)) in self.registers.iter_mut().zip(image).enumerate() {
             ensure!(
-                register.observe_value(stamp, Observer::COMMIT, now, now),
+                register.observe_value(stamp, observer, now, now),
                 LostWrite,
                 "generation {:?} starts with {stamp:?} in {}",
                 head.id,

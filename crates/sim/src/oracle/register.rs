@@ -12,13 +12,24 @@ use crate::content::Stamp;
 pub type Instant = u32;
 const NEVER: Instant = Instant::MAX;
 
+/// Summarizes the observations of one version through one owner.
+#[derive(Clone, Debug, Hash)]
+struct Observations {
+    epoch: u64,
+    latest_start: Instant,
+    earliest_finish: Instant,
+}
+
 #[derive(Clone, Debug, Hash)]
 struct Version {
     write: Stamp,
     value: Stamp,
     /// The epoch of the owner that received the write.
     epoch: u64,
+    write_start: Instant,
+    /// The maximum over the write and `observations`.
     latest_start: Instant,
+    observations: Vec<Observations>,
     /// The write has taken effect by then, or never will.
     earliest_finish: Instant,
     /// When the client stopped waiting. The write must precede every write that starts later.
@@ -36,19 +47,40 @@ impl Version {
             _ => self.earliest_finish,
         }
     }
+
+    /// Returns whether this version precedes `other` for a read that starts at `start` on the owner
+    /// of `epoch`. A later owner may drop an exposed write while that read is outstanding.
+    fn precedes(&self, other: &Self, start: Instant, epoch: Option<u64>) -> bool {
+        let finish = self.get_finish(epoch);
+        let is_binding = |observations: &Observations| {
+            finish < observations.latest_start
+                && (Some(observations.epoch) <= epoch || observations.earliest_finish < start)
+        };
+        self.earliest_finish < other.latest_start
+            || finish < other.write_start
+            || other.observations.iter().any(is_binding)
+    }
+
+    fn record_observation(&mut self, epoch: u64, start: Instant, now: Instant) {
+        self.latest_start = self.latest_start.max(start);
+        match self.observations.iter_mut().rfind(|observations| observations.epoch == epoch) {
+            Some(observations) => observations.latest_start = observations.latest_start.max(start),
+            None => self.observations.push(Observations {
+                epoch,
+                latest_start: start,
+                earliest_finish: now,
+            }),
+        }
+    }
 }
 
 /// Who observes a value.
 #[derive(Clone, Copy)]
 pub struct Observer {
-    /// The epoch of the owner that serves the read, or `None` for the start of a generation.
-    pub epoch: Option<u64>,
+    /// The epoch of the owner that serves the read or commits the generation.
+    pub epoch: u64,
     /// No takeover may drop the value.
     pub is_permanent: bool,
-}
-
-impl Observer {
-    pub const COMMIT: Self = Self { epoch: None, is_permanent: true };
 }
 
 #[derive(Clone, Debug, Hash)]
@@ -69,7 +101,9 @@ impl Register {
             write,
             value,
             epoch,
+            write_start: now,
             latest_start: now,
+            observations: Vec::new(),
             earliest_finish: NEVER,
             abandoned_at: NEVER,
             exposure: None,
@@ -102,8 +136,9 @@ impl Register {
             version.value.matches(value)
                 && !self.versions.iter().rev().any(|other| {
                     other.write != version.write
-                        && version.get_finish(epoch) < other.latest_start
-                        && other.get_finish(epoch) < version.latest_start.max(start)
+                        && (other.get_finish(epoch) < start
+                            || other.precedes(version, start, epoch))
+                        && version.precedes(other, start, epoch)
                 })
         })
     }
@@ -122,15 +157,15 @@ impl Register {
         now: Instant,
     ) -> bool {
         let Observer { epoch, is_permanent } = observer;
-        let candidates: Vec<_> = self.find_candidates(value, start, epoch).take(2).collect();
+        let candidates: Vec<_> = self.find_candidates(value, start, Some(epoch)).take(2).collect();
         // Zeros do not identify their write. An ambiguous observation constrains nothing.
         if let [index] = candidates[..] {
             let version = &mut self.versions[index];
-            version.latest_start = version.latest_start.max(start);
-            if is_permanent || epoch == Some(version.epoch) {
+            version.record_observation(epoch, start, now);
+            if is_permanent || epoch == version.epoch {
                 version.earliest_finish = version.earliest_finish.min(now);
-            } else if version.get_finish(epoch) == NEVER {
-                version.exposure = epoch.map(|epoch| (epoch, now));
+            } else if version.get_finish(Some(epoch)) == NEVER {
+                version.exposure = Some((epoch, now));
             }
         }
         !candidates.is_empty()
@@ -144,7 +179,7 @@ mod tests {
     const FIRST: Stamp = Stamp(1);
     const SECOND: Stamp = Stamp(2);
     const WRITER_EPOCH: u64 = 1;
-    const OWNER: Observer = Observer { epoch: Some(2), is_permanent: false };
+    const OWNER: Observer = Observer { epoch: 2, is_permanent: false };
 
     fn create_register_with_pending_write() -> Register {
         let mut register = Register::new(Stamp::ZERO);
@@ -167,13 +202,22 @@ mod tests {
         let mut register = create_register_with_pending_write();
         assert!(register.observe_value(FIRST, OWNER, 2, 3));
         assert!(!register.observe_value(Stamp::ZERO, OWNER, 4, 5));
-        assert!(register.observe_value(Stamp::ZERO, Observer { epoch: Some(3), ..OWNER }, 4, 5));
+        assert!(register.observe_value(Stamp::ZERO, Observer { epoch: 3, ..OWNER }, 4, 5));
+    }
+
+    #[test]
+    fn dropped_write_is_returned_only_by_a_read_that_was_already_outstanding() {
+        let mut register = create_register_with_pending_write();
+        assert!(register.observe_value(FIRST, OWNER, 2, 3));
+        assert!(register.observe_value(Stamp::ZERO, Observer { epoch: 3, ..OWNER }, 5, 6));
+        assert!(register.observe_value(FIRST, OWNER, 4, 7));
+        assert!(!register.observe_value(FIRST, OWNER, 8, 9));
     }
 
     #[test]
     fn write_that_its_own_owner_exposed_is_permanent() {
         let mut register = create_register_with_pending_write();
-        let writer = Observer { epoch: Some(WRITER_EPOCH), ..OWNER };
+        let writer = Observer { epoch: WRITER_EPOCH, ..OWNER };
         assert!(register.observe_value(FIRST, writer, 2, 3));
         assert!(register.is_stale(Stamp::ZERO));
     }
@@ -181,7 +225,7 @@ mod tests {
     #[test]
     fn committed_write_is_permanent() {
         let mut register = create_register_with_pending_write();
-        assert!(register.observe_value(FIRST, Observer::COMMIT, 2, 2));
+        assert!(register.observe_value(FIRST, Observer { is_permanent: true, ..OWNER }, 2, 2));
         assert!(register.is_stale(Stamp::ZERO));
     }
 

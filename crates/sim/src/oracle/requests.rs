@@ -194,7 +194,7 @@ impl Oracle {
         value: Stamp,
         is_permanent: bool,
     ) -> CheckResult {
-        let observer = Observer { epoch: Some(request.epoch), is_permanent };
+        let observer = Observer { epoch: request.epoch, is_permanent };
         for index in indexes {
             let register = &mut self.registers[index];
             ensure!(
