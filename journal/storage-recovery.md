@@ -43,3 +43,9 @@ The last one needs one commit to lag a whole checkpoint, which random schedules 
 
 The backend tests run on the build's file system (ext4 here) and on tmpfs, and passed once on xfs. On FUSE (bindfs, without `fallocate`) three of four passed. The fourth trims 100 GiB,
 which the fallback has to read, and was stopped after 40 s.
+
+## A torn batch that became valid
+
+One simulator seed in a million (13340598) recovered at a later position than the recovery before it. A batch was torn in its data pages and rejected. The owner resent the same
+writes, a second power loss kept the new data pages but not the new header, and the old header verified. The nonce protects only the batches after a rewritten header.
+No write was lost, but recovery reversed its own decision. It now zeroes the header of a torn batch, as it does that of a rejected checkpoint.

@@ -314,18 +314,26 @@ impl<D: Disk> Recovery<'_, D> {
         self.sync_node_files(state.next_checkpoint_slot)?;
         if is_fallback {
             // The next checkpoint could make the rejected one valid again, by writing an equal frame.
-            let (file, zeros) = (FileId::Checkpoint(slot ^ 1), copy_to_pages(&[&[0; PAGE_BYTES]]));
-            self.run_operation(Operation::from_buffer(file, 0, zeros, true))?;
+            self.erase_header(FileId::Checkpoint(slot ^ 1), 0)?;
         }
         if let Some(fault) = &node_fault {
             self.report.faults.push(fault.clone());
             self.abandon_log(&mut state, durable_position.unwrap_or(0).max(end_position))?;
         } else {
+            if replay.has_torn_batch {
+                // An owner resends the same writes, whose blocks could complete the rejected batch.
+                self.erase_header(FileId::Log, end_position % state.label.log_bytes)?;
+            }
             state.needs_checkpoint |= !state.damaged_volumes.is_empty();
             self.report.damaged_volumes.clone_from(&state.damaged_volumes);
         }
         self.remove_unknown_files(&state.replicas, node_fault.is_some())?;
         Ok(state)
+    }
+
+    fn erase_header(&mut self, file: FileId, offset: u64) -> Result<(), OpenError> {
+        let zeros = copy_to_pages(&[&[0; PAGE_BYTES]]);
+        self.run_operation(Operation::from_buffer(file, offset, zeros, true)).map(drop)
     }
 
     /// A killed process may have left what recovery read only in a volatile cache.

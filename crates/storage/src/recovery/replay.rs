@@ -25,6 +25,8 @@ pub struct Replay {
     /// Set if a batch after `end` shows that the log was durable up to this later position.
     pub lost_position: Option<u64>,
     pub is_readable: bool,
+    /// The batch at `end` has a valid header, and invalid content.
+    pub has_torn_batch: bool,
     /// The sizes that replayed records gave each volume. Its image's stamp may be at any of them.
     pub block_counts: BTreeMap<VolumeId, Vec<u64>>,
 }
@@ -143,10 +145,20 @@ impl<D: Disk> Recovery<'_, D> {
             end = batch_end;
             cursors.insert(end);
         }
+        let has_torn_batch = reader
+            .read_header(hasher, end.position)?
+            .is_some_and(|(header, _)| header.start == end);
         let positions = end.position..start.position + log_bytes;
         let durable_position =
             reader.find_durable_position(hasher, positions, config.get_in_flight_bytes())?;
         let lost_position = Some(durable_position).filter(|&position| position > end.position);
-        Ok(Replay { end, cursors, lost_position, is_readable: reader.is_readable, block_counts })
+        Ok(Replay {
+            end,
+            cursors,
+            lost_position,
+            is_readable: reader.is_readable,
+            has_torn_batch,
+            block_counts,
+        })
     }
 }

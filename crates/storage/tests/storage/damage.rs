@@ -350,6 +350,23 @@ fn damage_inside_the_log_is_not_taken_for_a_torn_tail() {
 }
 
 #[test]
+fn rejected_batch_does_not_become_valid_again() {
+    let mut store = build_store();
+    let before_write = [store.get_state().clone()];
+    store.write_blocks(VOLUMES[0], 0..1);
+    store.complete_operations();
+    let offset = store.engine.get_statistics().committed_bytes - BLOCK_BYTES as u64;
+    let mut disk = store.crash_copy();
+    let range = offset..offset + BLOCK_BYTES as u64;
+    let block = disk.execute_operation(Operation::Read { file: FileId::Log, range }).unwrap();
+    disk.flip_bit(FileId::Log, offset);
+    let mut disk = TestStore::recover(disk, build_small_config(), 2, &before_write).crash_copy();
+    // The write is sent again, and a second crash keeps only the new batch's block.
+    disk.overwrite_bytes(FileId::Log, offset, &block);
+    TestStore::recover(disk, build_small_config(), 3, &before_write);
+}
+
+#[test]
 fn bit_flip_in_a_node_file_never_gives_a_blended_replica() {
     for seed in 0..200 {
         let mut store = TestStore::format(seed);
