@@ -178,7 +178,8 @@ impl Simulation {
             disk.complete_all_operations();
         }
         let Some((_, ReadResult::Blocks { blocks, corrupt_blocks })) = engine.poll_read() else {
-            fail!(LostDurableState, "node {node} cannot read after its recovery");
+            let health = engine.get_health();
+            fail!(LostDurableState, "node {node} cannot read after its recovery: {health:?}");
         };
         let mut image = layout.create_image();
         layout.store_blocks(&mut image, iterate_blocks(&extents), &blocks);
