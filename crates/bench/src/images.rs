@@ -15,7 +15,7 @@ const CHUNK_BYTES: u64 = 64 << 10;
 
 /// Returns the offset of the first of `size_bytes` bytes that differs, if any.
 pub fn find_first_difference(paths: [&Path; 2], size_bytes: u64) -> io::Result<Option<u64>> {
-    let files = [File::open(paths[0])?, File::open(paths[1])?];
+    let files = [open_image(paths[0])?, open_image(paths[1])?];
     let mut buffers = [Vec::new(), Vec::new()];
     let mut offset_bytes = 0;
     loop {
@@ -38,9 +38,7 @@ pub fn find_first_difference(paths: [&Path; 2], size_bytes: u64) -> io::Result<O
 
 /// Returns a checksum of the first `size_bytes` bytes, in which a hole equals written zeros.
 pub fn compute_checksum(path: &Path, size_bytes: u64) -> io::Result<u64> {
-    let file = File::open(path)?;
-    // Readahead would fill the page cache with the holes' zeros.
-    fadvise(&file, 0, None, Advice::Random)?;
+    let file = open_image(path)?;
     let (mut buffer, mut checksum) = (Vec::new(), 0);
     let mut offset_bytes = find_data(&file, 0)?;
     while offset_bytes < size_bytes {
@@ -56,6 +54,13 @@ pub fn compute_checksum(path: &Path, size_bytes: u64) -> io::Result<u64> {
         offset_bytes = find_data(&file, offset_bytes)?;
     }
     Ok(checksum)
+}
+
+fn open_image(path: &Path) -> io::Result<File> {
+    let file = File::open(path)?;
+    // Readahead would fill the page cache with the holes' zeros.
+    fadvise(&file, 0, None, Advice::Random)?;
+    Ok(file)
 }
 
 fn find_data(file: &File, offset_bytes: u64) -> io::Result<u64> {

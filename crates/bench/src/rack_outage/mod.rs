@@ -9,6 +9,7 @@ use std::{
 };
 
 use mirrorvol_api::{ClusterStatus, VolumeStatus};
+use rayon::prelude::*;
 use rustix::process::Signal;
 use serde::Serialize;
 
@@ -192,7 +193,7 @@ impl Runner<'_> {
         let volumes = self.wait_for_final_volumes()?;
         cluster.control_processes("stop", &["node"])?;
         let differences = volumes
-            .iter()
+            .par_iter()
             .filter(|volume| is_affected(volume))
             .filter_map(|volume| compare_images(volume).err());
 
