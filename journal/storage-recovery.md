@@ -49,3 +49,8 @@ which the fallback has to read, and was stopped after 40 s.
 One simulator seed in a million (13340598) recovered at a later position than the recovery before it. A batch was torn in its data pages and rejected. The owner resent the same
 writes, a second power loss kept the new data pages but not the new header, and the old header verified. The nonce protects only the batches after a rewritten header.
 No write was lost, but recovery reversed its own decision. It now zeroes the header of a torn batch, as it does that of a rejected checkpoint.
+
+## A log with holes
+
+Seed 14668521 deleted the log, cut the power while recovery wrote a new one, and later filled the disk. The new log had its length but not all of its pages, so the next recovery kept it, and a
+commit failed with ENOSPC. A preallocated file is now one page too long until its content is durable. Syncing before the last chunk would still let that chunk be torn.

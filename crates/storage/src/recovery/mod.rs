@@ -175,19 +175,28 @@ impl<D: Disk> Recovery<'_, D> {
     }
 
     /// Creates `file` from `length` bytes of repeated `content`. They are really written, so that
-    /// later writes need no allocation and no metadata sync.
+    /// later writes need no allocation and no metadata sync. Until they are durable the file is too
+    /// long, so that no recovery takes a file with holes for a complete one.
     fn preallocate_file(
         &mut self,
         file: FileId,
         length: u64,
         content: &[u8],
     ) -> Result<(), OpenError> {
-        self.run_operation(Operation::SetLength { file, length: 0, discard: true })?;
+        let provisional_length = length + PAGE_BYTES as u64;
+        self.run_operation(Operation::SetLength {
+            file,
+            length: provisional_length,
+            discard: true,
+        })?;
+        self.run_operation(Operation::Sync(file))?;
         let content = copy_to_pages(&[content]);
         for offset in (0..length).step_by(content.len()) {
             let chunk = content.slice(..content.len().min((length - offset) as usize));
             self.run_operation(Operation::from_buffer(file, offset, chunk, false))?;
         }
+        self.run_operation(Operation::Sync(file))?;
+        self.run_operation(Operation::SetLength { file, length, discard: false })?;
         self.run_operation(Operation::Sync(file)).map(drop)
     }
 

@@ -161,6 +161,11 @@ impl SimulatedDisk {
         }
     }
 
+    /// Returns whether `file` exists and has no holes.
+    pub fn is_allocated(&self, file: FileId) -> bool {
+        self.get_file(file).is_ok_and(|file| file.visible.is_allocated(0..file.visible.length))
+    }
+
     /// Durably replaces the bytes at `offset`, if the file exists.
     pub fn overwrite_bytes(&mut self, file: FileId, offset: u64, data: &[u8]) {
         if let Ok(file) = self.get_file_mut(file) {

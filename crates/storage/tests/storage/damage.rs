@@ -301,6 +301,27 @@ fn recovery_reads_little_more_than_the_used_log() {
 }
 
 #[test]
+fn interrupted_creation_of_the_log_leaves_no_holes() {
+    let mut store = build_store();
+    for operation_count in 0.. {
+        let mut is_recovered = false;
+        for _ in 0..8 {
+            let mut disk = store.crash_copy();
+            disk.remove_file(FileId::Log);
+            disk.faults.remaining_operation_count = Some(operation_count);
+            is_recovered =
+                Engine::open(&mut disk, build_small_config(), &build_identity(), 2).is_ok();
+            disk.faults = Default::default();
+            disk.cut_power();
+            assert!(open_disk(disk).disk.is_allocated(FileId::Log), "{operation_count} operations");
+        }
+        if is_recovered {
+            break;
+        }
+    }
+}
+
+#[test]
 fn orphan_stays_renamed_after_a_power_loss() {
     for seed in 0..20 {
         let mut store = TestStore::format(seed);
