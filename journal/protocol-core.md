@@ -80,3 +80,5 @@ A table with a digest tree would also cover a lone source, at the cost of a form
 The design lets them wait only for a proven replica. The fault runner's seed 3002 then read a write that only one replica had stored, and that the next owner dropped. No promise about
 acknowledged writes was broken, but a client saw data go back. Publishing the exposed position would make that replica indispensable, so instead such a read waits. The cost is that it
 can fail with EIO, only for blocks with a failed or outstanding write of the same owner. Inherited writes may have been acknowledged, so they are still served.
+
+That rule at first included repairs. A test with read errors on two disks then failed once: the repairs failed those disks, and the reads that had caused them waited. A repair changes no content, so no read waits for one.

@@ -45,7 +45,7 @@ struct Read {
     extent: Extent,
     /// The first confirmation round that began after the read arrived. 0 until it is sent.
     round: u64,
-    /// The newest write that the data may contain and that was unacknowledged.
+    /// The newest write that the data may contain and that was unacknowledged, repairs aside.
     barrier: u64,
     /// The sessions whose answer is outstanding.
     attempts: Vec<SessionId>,
@@ -190,7 +190,7 @@ impl Coordinator {
     }
 
     /// Picks a reader for `read`. All reads of a round prefer the same one.
-    fn select_reader(&self, read: &Read, barrier: u64, round: u64) -> Option<usize> {
+    fn select_reader(&self, read: &Read, min_sequence: u64, round: u64) -> Option<usize> {
         let count = self.sessions.len();
         let rotation = (0..count).map(|offset| (round as usize % count + offset) % count);
         let eligible = rotation.filter_map(|index| {
@@ -198,7 +198,7 @@ impl Coordinator {
             let open = self.get_reader(session)?;
             // A full replica is sent no writes, so it may lack inherited ones.
             let is_eligible = open.sent_sequence
-                >= barrier.max(self.window.get_inherited_sequence())
+                >= min_sequence.max(self.window.get_inherited_sequence())
                 && !read.attempts.contains(&session.id)
                 && !read.excluded_nodes.contains(&session.node);
             is_eligible.then_some((index, open.slow_until > self.now))
@@ -219,8 +219,9 @@ impl Coordinator {
                 break;
             }
             let newest = self.window.list_overlapping(read.extent).next();
-            let barrier = newest.map_or(0, |write| write.sequence);
-            let Some(index) = self.select_reader(read, barrier, round) else {
+            let min_sequence = newest.map_or(0, |write| write.sequence);
+            let barrier = newest.map_or(0, |_| self.window.find_last_change(read.extent));
+            let Some(index) = self.select_reader(read, min_sequence, round) else {
                 unserved_ids.push(id);
                 continue;
             };

@@ -82,6 +82,15 @@ impl Window {
         writes.filter(move |write| write.extent.overlaps(extent))
     }
 
+    /// Returns the sequence of the newest write that may change the content of `extent`, or 0.
+    /// A repair rewrites the present content.
+    pub fn find_last_change(&self, extent: Extent) -> u64 {
+        let is_change = |entry: &&Entry| {
+            entry.write.extent.overlaps(extent) && !matches!(entry.origin, Some(Origin::Repair))
+        };
+        self.entries.iter().rfind(is_change).map_or(0, |entry| entry.write.sequence)
+    }
+
     pub fn restart_advancing(&mut self) {
         self.remaining_advance_count = CLEARING_ADVANCE_COUNT;
     }

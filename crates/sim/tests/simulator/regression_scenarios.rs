@@ -496,3 +496,18 @@ fn silent_second_source_does_not_delay_the_resync_that_writes_wait_for() {
     assert!(script.are_in_sync(&[A, C]));
     assert_eq!(script.get_stored_stamp(C, BLOCKS[0]), stamp);
 }
+
+#[test]
+fn read_does_not_wait_for_an_unacknowledged_repair() {
+    let mut script = Script::start(1);
+    let stamp = script.write_block(BLOCKS[0]);
+    corrupt_image(&mut script, A, BLOCKS[0]);
+    corrupt_image(&mut script, B, BLOCKS[0]);
+    let sequence = script.get_summary(A).sequence;
+    script.hold_writes([(A, sequence), (B, sequence)]);
+    script.update_record(|record| record.scrub_request = 1);
+    script.wait_until("the repair", |script| script.get_summary(C).sequence > sequence);
+    script.cut_power(&[A, B]);
+    script.run_for(SECOND);
+    assert_eq!(script.read_block(BLOCKS[0]), Some(stamp));
+}
