@@ -27,7 +27,8 @@ fn start_with_backups_inside_head<const COUNT: usize>(
     nodes: [&str; COUNT],
     is_sealed: bool,
 ) -> (TestCluster, Option<Disk>, [String; COUNT]) {
-    let mut cluster = TestCluster::start_with_volume(&[]);
+    // On a slow disk an ejection would end the generation.
+    let mut cluster = TestCluster::start_with_volume(&["--set", "gateway.eject_timeout=10s"]);
     cluster.has_damaged_files = true;
     let disk = cluster.attach(VOLUME);
     disk.write(0..4 * MIB);
