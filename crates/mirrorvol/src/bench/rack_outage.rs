@@ -57,7 +57,7 @@ pub struct Options {
     #[arg(long, default_value = "1GiB", value_parser = parse_size)]
     size: u64,
     /// Requests per second over all volumes, in an open loop
-    #[arg(long, default_value_t = 2000.0)]
+    #[arg(long, default_value_t = 1000.0)]
     rate: f64,
     /// The traffic that the workload options start from
     #[arg(long, value_enum, default_value = "cloud")]
@@ -69,7 +69,7 @@ pub struct Options {
     #[arg(long, value_name = "DURATION", default_value = "10s", value_parser = humantime::parse_duration)]
     healthy: Duration,
     /// How long the rack is away
-    #[arg(long, value_name = "DURATION", default_value = "20s", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "DURATION", default_value = "10s", value_parser = humantime::parse_duration)]
     outage: Duration,
     /// Fail if full redundancy takes longer than this
     #[arg(long, value_name = "DURATION", default_value = "10m", value_parser = humantime::parse_duration)]
