@@ -79,3 +79,31 @@ The existing test flipped only data. The seeds flip checksums too, but the oracl
 
 The fault runner's own load rarely moves links to the worker threads: with no wait between requests, a gateway's I/O thread used 0.3 to 0.45 cores. Large writes from `bench` do.
 Wrong guess in that run: that whole image files can be compared. They differ after the volume's last byte, and are equal up to it.
+
+## The checks from `4c1065f` to `f25388b`
+
+The reviews are model-labelled. The code changed four times during the check, and the runs were repeated each time. No run on real processes failed; scripts and simulator seeds found everything.
+
+| commit | finding | result |
+| --- | --- | --- |
+| `20bdd38` | The runner's seed 3002 read a failed write on a read-only volume, and the next owner dropped it. The simulator's oracle allowed that | Fixed in `4c1065f`. The oracle now forbids it, and catches the old code at seed 30 |
+| `29744d4` | A zeroed checksum passed for a hole, so a target joined with valid zeros | Fixed in `4c1065f` |
+| `4c1065f` | A checksum that reverted to its previous value equalled the target's, so the target joined with an old block | Fixed in `f02d7c7` by asking a second replica |
+| `4c1065f` | The last valid copy of a zero block is replaced by a placeholder after one flipped bit, since nothing is near the zero checksum | A limit |
+| `e553ccf` | Seed 12077642, `StaleRead`: a paused owner completed a confirmed read of an inherited write after its successor had returned the older value | A false alarm. `a93c739` excuses only reads that were already outstanding |
+| `f02d7c7` | With a reverted checksum on one member and any corruption of that block on the other, the target kept its old block in 7 of 10 scripted combinations | A limit |
+| `a93c739` | Seed 13340598, `LostDurableState`: a resent write and a second power loss completed a torn batch that recovery had rejected | Fixed in `dfdf4b1` |
+| `dfdf4b1` | Seed 14668521, `LostDurableState`: an interrupted recreation of the log left holes, so a full file system failed the disk | Fixed in `c81ba69` |
+
+Three of these came from 6,000,000 seeds, one from each of three millions, so one million without a failure is weak evidence that none is left.
+Wrong guess: that seed 12077642 was caused by the stricter oracle. It failed without that change too.
+
+| commit | simulator seeds | runner: 30-minute runs, faults | separate machines: minutes, acknowledged writes |
+| --- | --- | --- | --- |
+| `4c1065f`, with `e553ccf`'s oracle for half of the seeds | 2,000,000 | 4, 2,097 | 21, 1,208,813 |
+| `a93c739` | 1,000,000 | 4, 2,240 | 21, 1,321,858 |
+| `dfdf4b1` | 1,000,000 | 4, 2,088 | 21, 1,207,023 |
+| `c81ba69` | 1,000,000 | see `docs/promises.md` | stopped after 12 minutes for the next commit, unchecked |
+| `f25388b` | 1,000,000 | see `docs/promises.md` | see `docs/promises.md` |
+
+On separate machines the audit counter restarts with its node, and was read only at the end, so it says little there.
