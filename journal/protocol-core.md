@@ -82,3 +82,11 @@ acknowledged writes was broken, but a client saw data go back. Publishing the ex
 can fail with EIO, only for blocks with a failed or outstanding write of the same owner. Inherited writes may have been acknowledged, so they are still served.
 
 That rule at first included repairs. A test with read errors on two disks then failed once: the repairs failed those disks, and the reads that had caused them waited. A repair changes no content, so no read waits for one.
+
+## A resync that removed its own witness
+
+A test restores one member from an old copy, and starts it with one intact member. It failed in 2 of 4 full runs. I first blamed an ejection on a slow disk, and lengthened the test's
+timeout; it failed again, and that change is reverted. Forty concurrent copies of the test kept the logs. The controller had proved the intact member by the second one's position and started
+its resync, and then the gateway took over. A resyncing member was no witness, so the volume waited for the third node.
+
+Its position is unchanged by the resync, and nothing is acknowledged under a head while one of its members resyncs, so it now remains a witness. A damaged one does not, since it may have lost part of its log.

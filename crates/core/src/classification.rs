@@ -99,6 +99,16 @@ pub fn settle_prepared(
     is_committed
 }
 
+/// Returns whether the replica's lineage ends with the head, and the head names this replica.
+pub fn is_member_at_head(record: &VolumeRecord, member: &Member, summary: &ReplicaSummary) -> bool {
+    record.head.as_ref().is_some_and(|head| {
+        head.id == summary.lineage.get_last_id()
+            && head.find_member(&member.node).is_some_and(|named| {
+                (named.disk_id, named.instance) == (member.disk_id, member.instance)
+            })
+    })
+}
+
 /// Classifies the replica on `member`, after `settle_prepared`. The first matching rule applies.
 pub fn classify_replica(
     record: &VolumeRecord,
@@ -146,13 +156,7 @@ pub fn classify_replica(
     if summary.resync_epoch.is_some_and(|epoch| epoch < record.last_forced_epoch) {
         return Verdict::Diverged(Divergence::ResyncBeforeForce);
     }
-    let is_member = record.head.as_ref().is_some_and(|head| {
-        head.id == summary.lineage.get_last_id()
-            && head.find_member(&member.node).is_some_and(|named| {
-                (named.disk_id, named.instance) == (member.disk_id, member.instance)
-            })
-    });
-    if is_member && summary.resync_epoch.is_none() {
+    if is_member_at_head(record, member, summary) && summary.resync_epoch.is_none() {
         return Verdict::HoldsHead;
     }
     // A promoted replica may have been partly resynced, so its position does not give its content.

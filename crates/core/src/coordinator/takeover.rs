@@ -7,7 +7,9 @@ use super::{
     session::{OpenSession, Role, Session},
 };
 use crate::{
-    classification::{Verdict, classify_replica, extract_ancestry, settle_prepared},
+    classification::{
+        Verdict, classify_replica, extract_ancestry, is_member_at_head, settle_prepared,
+    },
     lineage::Lineage,
     message::{OwnerRequest, SessionId},
     record::Branch,
@@ -111,8 +113,19 @@ impl Coordinator {
                 .map(Session::get_open)
         };
         let holders = others().flatten().filter(|other| other.verdict == Verdict::HoldsHead);
-        let is_highest_of_several =
-            holders.map(|other| other.summary.sequence).max().is_some_and(|max| sequence >= max);
+        // A member whose resync was interrupted keeps its position, which is the evidence that it
+        // was before. No write is acknowledged under the head meanwhile.
+        let is_interrupted = |other: &&OpenSession| {
+            matches!(other.verdict, Verdict::Behind { .. })
+                && !other.summary.is_damaged
+                && is_member_at_head(record, &other.member, &other.summary)
+        };
+        let get_sequence = |other: &OpenSession| other.summary.sequence;
+        let witness_sequence = holders
+            .map(get_sequence)
+            .max()
+            .or_else(|| others().flatten().filter(is_interrupted).map(get_sequence).max());
+        let is_highest_of_several = witness_sequence.is_some_and(|max| sequence >= max);
         let are_others_lost =
             others().all(|other| other.is_some_and(|other| other.verdict != Verdict::HoldsHead));
         has_not_restarted || is_floor_exact || is_highest_of_several || are_others_lost

@@ -27,8 +27,7 @@ fn start_with_backups_inside_head<const COUNT: usize>(
     nodes: [&str; COUNT],
     is_sealed: bool,
 ) -> (TestCluster, Option<Disk>, [String; COUNT]) {
-    // On a slow disk an ejection would end the generation.
-    let mut cluster = TestCluster::start_with_volume(&["--set", "gateway.eject_timeout=10s"]);
+    let mut cluster = TestCluster::start_with_volume(&[]);
     cluster.has_damaged_files = true;
     let disk = cluster.attach(VOLUME);
     disk.write(0..4 * MIB);

@@ -511,3 +511,24 @@ fn read_does_not_wait_for_an_unacknowledged_repair() {
     script.run_for(SECOND);
     assert_eq!(script.read_block(BLOCKS[0]), Some(stamp));
 }
+
+#[test]
+fn proof_survives_an_owner_change_during_the_resync_of_its_witness() {
+    let mut script = Script::start(1);
+    script.write_block(BLOCKS[0]);
+    script.inject_fault(Fault::BackUpDisk(C));
+    script.write_block(BLOCKS[0]);
+    let stamp = script.write_block(BLOCKS[0]);
+    script.abandon_writer();
+    script.cut_power(&[A, B]);
+    script.restart_from_backup(C);
+    script.start_nodes(&[A]);
+    script.hold_messages(|_, message| matches!(message, Message::Reply(Reply::Peer { .. })));
+    script.attach_writer();
+    script.wait_until("the resync", |script| script.get_summary(C).resync_epoch.is_some());
+    script.abandon_writer();
+    script.attach_writer();
+    script.release_messages();
+    script.wait_until_in_sync(&[A, C]);
+    assert_eq!(script.read_block(BLOCKS[0]), Some(stamp));
+}
