@@ -80,9 +80,9 @@ The existing test flipped only data. The seeds flip checksums too, but the oracl
 The fault runner's own load rarely moves links to the worker threads: with no wait between requests, a gateway's I/O thread used 0.3 to 0.45 cores. Large writes from `bench` do.
 Wrong guess in that run: that whole image files can be compared. They differ after the volume's last byte, and are equal up to it.
 
-## The checks from `4c1065f` to `f25388b`
+## The checks from `4c1065f` to `9ac600c`
 
-The reviews are model-labelled. The code changed four times during the check, and the runs were repeated each time. No run on real processes failed; scripts and simulator seeds found everything.
+The reviews are model-labelled. The code changed five times during the check, and the runs were repeated each time, more briefly for the last two. No run on real processes failed; scripts and simulator seeds found everything.
 
 | commit | finding | result |
 | --- | --- | --- |
@@ -105,5 +105,6 @@ Wrong guess: that seed 12077642 was caused by the stricter oracle. It failed wit
 | `dfdf4b1` | 1,000,000 | 4, 2,088 | 21, 1,207,023 |
 | `c81ba69` | 1,000,000 | see `docs/promises.md` | stopped after 12 minutes for the next commit, unchecked |
 | `f25388b` | 1,000,000 | see `docs/promises.md` | see `docs/promises.md` |
+| `9ac600c` | see `docs/testing.md` | see `docs/promises.md` | not run |
 
 On separate machines the audit counter restarts with its node, and was read only at the end, so it says little there.
