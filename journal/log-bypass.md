@@ -88,3 +88,8 @@ None of these was built.
   could copy one member's version to the others before it serves them. That changes the takeover protocol, and corruption in those extents would go undetected.
 
 Atomic device writes alone are not enough, as the `atomic` row shows. Every option must also keep the data of retained writes, and detect a log that is older than the image.
+
+## What it would gain
+
+One volume of 2 GiB, 1 MiB writes at depth 8, three alternated runs on an idle machine: 382, 346 and 301 MiB/s with the bypass, and 293, 303 and 305 MiB/s at 582aa3a. Its two flushes in sequence
+probably take most of what the halved bytes give.

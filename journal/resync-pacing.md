@@ -85,3 +85,22 @@ that `local start` had taken a recovering node for a running one after a second.
 Formatting a blank node's log is not paced, since that would triple the time of `local up`. It gives the two slow seconds of a rebuild.
 
 A short resync is still slow, because it never leaves the initial rate for long: 800 scattered blocks take 2 s. An initial credit would fix that, and would put a burst into the first second of every rack's return. Not built.
+
+## Repeated runs
+
+All at 1,500 requests/s on idle machines, unless noted. Each cell lists the runs in order.
+
+| commit | healthy p99, ms | resync p99, ms | worst second, ms | full redundancy, s |
+| --- | --- | --- | --- | --- |
+| `20bdd38` | 6.4, 4.2, 4.4 | 6.1, 9.1, 6.0 | 9.2, 18.9, 8.7 | 13.4, 16.0, 14.1 |
+| Baseline, alternating with those; its first and last run had long waits for the host's CPUs | 76, 3.8, 34 | 199, 39, 150 | 260, 48, 209 | 24, 8.1, 34 |
+| `20bdd38`, on a second machine | 5.1, 47, 4.5 | 5.1, 5.6, 5.7 | 6.9, 10.9, 9.2 | 11.6, 15.8, 17.6 |
+| `f02d7c7`, alternating with those | 7.2, 4.1, 3.8 | 58, 9.0, 4.4 | 270, 10.6, 6.0 | 22.0, 21.4, 12.1 |
+| `f02d7c7`, with 12% and 44% of CPU time stolen by the host | 6.7, 18 | 10.9, 38 | 23, 49 | 26, 21 |
+
+`f02d7c7` adds the check against a second source and the check of zero entries. Three runs cannot tell whether they lengthen the resync. The 270 ms second came 16 s after the return.
+Three Baseline runs and one of `20bdd38` had seconds of 24 to 52 ms before any resync, which points to the disk's host, but no trace shows it.
+A later run of `f25388b` had a second of 315 ms while it was healthy. Its three resyncs gave 6.8, 4.4 and 4.2 ms in 15, 10 and 11 s, so the new checks do not lengthen a resync measurably.
+
+The demo's former load, 2,000 requests/s on 6 nodes, kept the pacer at its minimum for 139 s with a p99 of 32 ms, and 12 ms afterwards. The 10 s before the failure had no
+checkpoint, so the baseline was probably learned too low. The pacer does not test whether yielding helps; a probe that pauses the resync for a second would tell. Not built.

@@ -130,3 +130,12 @@ sends small writes to one of its nodes. One run each; the small writer alone had
 
 The price is the bulk writer's throughput: by calculation 64 KiB per round trip, about 80 MiB/s here. Counting every volume of the gateway would have imposed that on each
 production gateway all the time, so only shared nodes count. Small writers behind another gateway are not protected.
+
+## Returning to the I/O thread
+
+A node's work hardly grows when its links move to the workers, so at 1.0 to 1.4 cores it returned after every interval, and was saturated half of the time. A return that saturates the thread
+at once now doubles the delay of the next, up to 3 s. On tmpfs, with 16 volumes at depth 64 and three alternated runs: 126,400, 126,200 and 125,600 writes/s, against 123,400, 88,900 and
+122,000 before and 121,000, 124,800 and 132,600 for the Baseline. That is about 2%, and less than I expected.
+
+Thread per core was emulated again, on the disk, two runs each: 55,000 to 56,000 reads/s with one gateway, 64,000 with two and 73,000 to 77,000 with four. The write rate was the same, at 10 to 20% more CPU
+time. The nodes' I/O threads were then 80% busy, so the goal of 120,000 would need several engines in a node too. Not built.
