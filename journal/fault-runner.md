@@ -95,7 +95,7 @@ The reviews are model-labelled. The code changed five times during the check, an
 | `a93c739` | Seed 13340598, `LostDurableState`: a resent write and a second power loss completed a torn batch that recovery had rejected | Fixed in `dfdf4b1` |
 | `dfdf4b1` | Seed 14668521, `LostDurableState`: an interrupted recreation of the log left holes, so a full file system failed the disk | Fixed in `c81ba69` |
 
-Three of these came from 6,000,000 seeds, one from each of three millions, so one million without a failure is weak evidence that none is left.
+Three of these came from 7,000,000 seeds, one from each of three millions, so one million without a failure is weak evidence that none is left.
 Wrong guess: that seed 12077642 was caused by the stricter oracle. It failed without that change too.
 
 | commit | simulator seeds | runner: 30-minute runs, faults | separate machines: minutes, acknowledged writes |
@@ -105,6 +105,6 @@ Wrong guess: that seed 12077642 was caused by the stricter oracle. It failed wit
 | `dfdf4b1` | 1,000,000 | 4, 2,088 | 21, 1,207,023 |
 | `c81ba69` | 1,000,000 | see `docs/promises.md` | stopped after 12 minutes for the next commit, unchecked |
 | `f25388b` | 1,000,000 | see `docs/promises.md` | see `docs/promises.md` |
-| `9ac600c` | see `docs/testing.md` | see `docs/promises.md` | not run |
+| `9ac600c` | 1,000,000 | see `docs/promises.md` | not run |
 
 On separate machines the audit counter restarts with its node, and was read only at the end, so it says little there.
