@@ -105,6 +105,6 @@ Wrong guess: that seed 12077642 was caused by the stricter oracle. It failed wit
 | `dfdf4b1` | 1,000,000 | 4, 2,088 | 21, 1,207,023 |
 | `c81ba69` | 1,000,000 | see `docs/promises.md` | stopped after 12 minutes for the next commit, unchecked |
 | `f25388b` | 1,000,000 | see `docs/promises.md` | see `docs/promises.md` |
-| `9ac600c` | 1,000,000 | see `docs/promises.md` | not run |
+| `9ac600c` | 1,000,000 | see `docs/promises.md` | see `docs/promises.md` |
 
 On separate machines the audit counter restarts with its node, and was read only at the end, so it says little there.
