@@ -61,12 +61,12 @@ impl From<RegionSet> for Bytes {
 /// Two sets, so that bits can be cleared without a sequence number per region.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct IntentBitmap {
-    base: u64,
+    pub base: u64,
     /// Covers the changes after `base`, up to and including `split`.
-    older: RegionSet,
-    split: u64,
+    pub older: RegionSet,
+    pub split: u64,
     /// Covers the changes after `split`.
-    newer: RegionSet,
+    pub newer: RegionSet,
 }
 
 impl IntentBitmap {

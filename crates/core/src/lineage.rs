@@ -144,6 +144,13 @@ impl Generation {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Lineage(Arc<VecDeque<Generation>>);
 
+/// Does not verify the hash chain. `Lineage::is_authentic` does.
+impl FromIterator<Generation> for Lineage {
+    fn from_iter<I: IntoIterator<Item = Generation>>(entries: I) -> Self {
+        Self(Arc::new(entries.into_iter().collect()))
+    }
+}
+
 impl Lineage {
     pub fn iter(&self) -> impl DoubleEndedIterator<Item = &Generation> {
         self.0.iter()

@@ -14,7 +14,9 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     LogCursor,
+    conversion::StoredForm,
     frame::{self, FrameError, Magic},
+    stored::StoredEntry,
 };
 use crate::buffer::{PAGE_BYTES, copy_to_pages};
 
@@ -22,7 +24,7 @@ const BATCH_MAGIC: &Magic = b"MVOLBTCH";
 /// The header's frame is padded to this size, so that it can be verified without the entries.
 const ENTRIES_OFFSET: usize = 160;
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub enum LogEntry {
     Create(Box<Replica>),
     Delete(VolumeId),
@@ -86,8 +88,8 @@ impl BatchBuilder {
     /// `data` is an aligned copy of the entry's data.
     pub fn add_entry(&mut self, hasher: &BlockHasher, entry: &LogEntry, data: Bytes) {
         let without_data = entry.replace_data(Bytes::new());
-        let value =
-            (without_data.as_ref().unwrap_or(entry), data.len(), hasher.compute_digest(&data));
+        let stored = StoredEntry::from_domain(without_data.as_ref().unwrap_or(entry));
+        let value = (stored, data.len(), hasher.compute_digest(&data));
         rmp_serde::encode::write(&mut self.entries, &value).expect("log entries have an encoding");
         self.data_bytes += data.len() as u64;
         if !data.is_empty() {
@@ -168,7 +170,9 @@ impl BatchHeader {
         let mut data = batch.get(entries_end.next_multiple_of(PAGE_BYTES)..).unwrap_or_default();
         let mut entries = Vec::new();
         while !encoded.is_empty() {
-            let (entry, length, digest): (LogEntry, usize, u128) = frame::take_value(&mut encoded)?;
+            let (stored, length, digest): (StoredEntry, usize, u128) =
+                frame::take_value(&mut encoded)?;
+            let entry = stored.into_domain();
             let entry_data = data
                 .split_off(..length)
                 .filter(|entry_data| hasher.compute_digest(entry_data) == digest)

@@ -6,7 +6,9 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     DiskLabel, Stamp,
+    conversion::StoredForm,
     frame::{self, FRAME_HEADER_BYTES, FrameError, Magic, UNKEYED_HASHER},
+    stored::StoredState,
 };
 use crate::buffer::PAGE_BYTES;
 
@@ -20,11 +22,17 @@ pub struct FileState {
     pub block_count: u64,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct StoredReplica {
     pub replica: Replica,
     /// `None` until a checkpoint creates the files. Until then all applied blocks are zeros.
     pub files: Option<FileState>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct ReplicaFrame {
+    replica: StoredState,
+    files: Option<FileState>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -43,8 +51,10 @@ impl CheckpointHeader {
     }
 
     /// Returns the offset and the bytes of the next frame.
-    pub fn add_replica(&mut self, replica: &StoredReplica) -> (u64, Bytes) {
-        let (pages, digest) = frame::encode_value(&UNKEYED_HASHER, REPLICA_MAGIC, replica);
+    pub fn add_replica(&mut self, stored: &StoredReplica) -> (u64, Bytes) {
+        let value =
+            ReplicaFrame { replica: StoredForm::from_domain(&stored.replica), files: stored.files };
+        let (pages, digest) = frame::encode_value(&UNKEYED_HASHER, REPLICA_MAGIC, &value);
         (self.add_frame(pages.len(), digest), pages)
     }
 
@@ -69,7 +79,11 @@ impl CheckpointHeader {
         if decoded != *self {
             return Err(FrameError::Invalid);
         }
-        payloads.iter_mut().map(frame::take_value).collect()
+        let decode_replica = |payload| {
+            let ReplicaFrame { replica, files } = frame::take_value(payload)?;
+            Ok(StoredReplica { replica: replica.into_domain(), files })
+        };
+        payloads.iter_mut().map(decode_replica).collect()
     }
 
     fn add_frame(&mut self, frame_bytes: usize, digest: u128) -> u64 {

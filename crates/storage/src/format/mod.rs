@@ -5,10 +5,14 @@
 
 pub mod batch;
 pub mod checkpoint;
+mod conversion;
 pub mod frame;
 pub mod stamp;
+mod stored;
 #[cfg(test)]
 mod tests;
+#[cfg(test)]
+mod version1_tests;
 
 use mirrorvol_core::{
     block::ChecksumKey,

@@ -14,7 +14,9 @@ use super::{
     DiskLabel, LogCursor, NodeIdentity, Stamp,
     batch::{BatchBuilder, BatchHeader, LogEntry},
     checkpoint::{CheckpointHeader, StoredReplica},
+    conversion::StoredForm,
     frame::{self, FrameError, UNKEYED_HASHER},
+    stored::StoredEntry,
 };
 
 const CASE_COUNT: u64 = 20_000;
@@ -104,9 +106,9 @@ fn checkpoint_decoder_accepts_no_changed_checkpoint() {
 /// The digest keeps most mutations from the MessagePack decoder, so this one bypasses it.
 #[test]
 fn malformed_payload_is_an_unsupported_format() {
-    let payload = rmp_serde::to_vec(&build_entries().1).unwrap();
+    let payload = rmp_serde::to_vec(&Vec::<StoredEntry>::from_domain(&build_entries().1)).unwrap();
     let results = (0..CASE_COUNT).map(|seed| {
-        frame::take_value::<Vec<LogEntry>>(
+        frame::take_value::<Vec<StoredEntry>>(
             &mut &mutate_bytes(&payload, &mut Rng::with_seed(seed))[..],
         )
     });

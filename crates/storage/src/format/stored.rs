@@ -1,0 +1,152 @@
+//! The stored form of replicas and log entries. Only a change of this file changes their encoding.
+//!
+//! These types also decode every released format, which `version1_tests.rs` checks. The log stores
+//! fields by position, and checkpoints by name. So never remove, rename or reorder a field or a
+//! variant, and add a field only at the end, with `#[serde(default)]`. Where a domain type departs
+//! from that, write its conversion with `define_conversion`.
+
+use bytes::Bytes;
+use mirrorvol_core::{
+    bitmap::IntentBitmap,
+    block::{Blocks, Extent},
+    id::Name,
+    lineage::{ChangeReason, Generation, Lineage, Member},
+    replica::{
+        Content, Fence, Replica, ReplicaRecord, ReplicaSummary, VolumeDescriptor, VolumeLabel,
+        Write,
+    },
+};
+
+use super::{
+    batch::LogEntry,
+    conversion::{
+        Pointee, StoredForm, define_conversion, define_stored_enum, define_stored_struct,
+    },
+};
+
+define_stored_enum!(StoredEntry for LogEntry {
+    Create(replica: Box<StoredState>),
+    Delete(volume: u64),
+    Record(volume: u64, record: StoredRecord),
+});
+
+define_stored_enum!(StoredRecord for ReplicaRecord {
+    Write { write: Pointee<StoredWrite>, acked_sequence: u64 },
+    Install { extents: Vec<StoredExtent>, blocks: StoredBlocks },
+    Fence(fence: StoredFence),
+    Prepare(entry: StoredGeneration),
+    Activate,
+    Advance { acked_sequence: u64, base_limit: Option<u64> },
+    Resize { size_bytes: u64 },
+    BeginResync { stream_start: u64 },
+    FinishResync {
+        lineage: StoredLineage,
+        acked_sequence: u64,
+        source_base: u64,
+        source_regions: Bytes,
+    },
+    Quarantine,
+    DiscardHistory,
+    MarkDamaged,
+});
+
+define_stored_struct!(StoredState for Replica {
+    volume: StoredDescriptor,
+    label: StoredLabel,
+    fence: StoredFence,
+    summary: StoredSummary,
+    bitmap: StoredBitmap,
+    stream_sequence: u64,
+    retained_writes: Vec<Pointee<StoredWrite>>,
+});
+
+define_stored_struct!(StoredDescriptor for VolumeDescriptor {
+    id: u64,
+    size_bytes: u64,
+    checksum_key: u128,
+});
+
+define_stored_struct!(StoredLabel for VolumeLabel {
+    name: Name,
+    min_write_replicas: usize,
+});
+
+define_stored_struct!(StoredFence for Fence {
+    epoch: u64,
+    owner_id: u64,
+});
+
+define_stored_struct!(StoredSummary for ReplicaSummary {
+    instance: u64,
+    lineage: StoredLineage,
+    prepared: Option<StoredGeneration>,
+    sequence: u64,
+    acked_sequence: u64,
+    resync_epoch: Option<u64>,
+    is_damaged: bool,
+    is_quarantined: bool,
+});
+
+define_stored_struct!(StoredBitmap for IntentBitmap {
+    base: u64,
+    older: Bytes,
+    split: u64,
+    newer: Bytes,
+});
+
+pub type StoredLineage = Vec<StoredGeneration>;
+
+define_conversion!(
+    StoredLineage,
+    Lineage,
+    |lineage| lineage.iter().map(StoredForm::from_domain).collect(),
+    |entries| entries.into_iter().map(StoredGeneration::into_domain).collect()
+);
+
+define_stored_struct!(StoredGeneration for Generation {
+    id: u128,
+    number: u64,
+    parent_id: u128,
+    start_sequence: u64,
+    epoch: u64,
+    members: Vec<StoredMember>,
+    reason: StoredReason,
+    nonce: u64,
+});
+
+define_stored_struct!(StoredMember for Member {
+    node: Name,
+    disk_id: u64,
+    incarnation: u64,
+    instance: u64,
+});
+
+define_stored_enum!(#[serde(rename_all = "snake_case")] StoredReason for ChangeReason {
+    Created,
+    OwnerChanged,
+    MemberRemoved,
+    MemberAdded,
+    MemberRestarted,
+    Forced,
+});
+
+define_stored_struct!(StoredWrite for Write {
+    sequence: u64,
+    extent: StoredExtent,
+    content: StoredContent,
+});
+
+define_stored_enum!(StoredContent for Content {
+    Data(blocks: StoredBlocks),
+    Zeros { keep_allocated: bool },
+});
+
+define_stored_struct!(StoredExtent for Extent {
+    first_block: u64,
+    block_count: u64,
+});
+
+define_stored_struct!(StoredBlocks for Blocks {
+    checksums: Bytes,
+    data: Bytes,
+});
