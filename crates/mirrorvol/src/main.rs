@@ -8,6 +8,7 @@ mod local;
 mod manual;
 mod serve;
 mod settings;
+mod text_file;
 
 use std::{
     io::{self, Write},

@@ -5,7 +5,6 @@
 //! that file.
 
 use std::{
-    fs,
     marker::PhantomData,
     path::{Path, PathBuf},
 };
@@ -17,9 +16,14 @@ use serde::de::DeserializeOwned;
 use serde_json::Value as Schema;
 use toml::{Table, Value};
 
-use crate::cli::parse_size;
+use crate::{
+    cli::{parse_duration, parse_size},
+    text_file::{read_text_file, truncate_error},
+};
 
 const CONFIG_OPTION: &str = "config";
+/// A string whose key contains one of these words is a duration.
+const DURATION_WORDS: [&str; 5] = ["timeout", "delay", "interval", "latency", "duration"];
 
 #[derive(Clone, Copy, PartialEq)]
 enum Kind {
@@ -27,6 +31,7 @@ enum Kind {
     Path,
     List,
     Size,
+    Duration,
     Integer,
     Number,
     Boolean,
@@ -49,6 +54,7 @@ impl Setting {
             Some("number") => Kind::Number,
             Some("boolean") => Kind::Boolean,
             _ if key.ends_with("_dir") || key.ends_with("_socket") => Kind::Path,
+            _ if DURATION_WORDS.iter().any(|word| key.contains(word)) => Kind::Duration,
             _ => Kind::Text,
         };
         let mut help = schema["description"].as_str().unwrap_or_default().replace('\n', " ");
@@ -76,6 +82,7 @@ impl Setting {
             Kind::Path => argument.value_name("PATH").value_hint(clap::ValueHint::AnyPath),
             Kind::List => argument.value_name("VALUE,..."),
             Kind::Size => argument.value_name("SIZE"),
+            Kind::Duration => argument.value_name("DURATION"),
             Kind::Integer | Kind::Number => argument.value_name("NUMBER"),
             Kind::Boolean => {
                 argument.value_name("BOOL").num_args(0..=1).default_missing_value("true")
@@ -89,6 +96,10 @@ impl Setting {
                 Kind::Text | Kind::Path => text.into(),
                 Kind::List => text.split(',').map(str::trim).collect::<Vec<_>>().into(),
                 Kind::Size => i64::try_from(parse_size(text).map_err(anyhow::Error::msg)?)?.into(),
+                Kind::Duration => {
+                    let duration = parse_duration(text).map_err(anyhow::Error::msg)?;
+                    humantime::format_duration(duration).to_string().into()
+                }
                 Kind::Integer => text.parse::<i64>()?.into(),
                 Kind::Number => text.parse::<f64>()?.into(),
                 Kind::Boolean => text.parse::<bool>()?.into(),
@@ -165,7 +176,9 @@ impl<T: JsonSchema + DeserializeOwned> Settings<T> {
         for setting in &self.settings {
             let (parent, key) = setting.find_parent(&mut table)?;
             match (setting.kind, parent.get_mut(key)) {
-                (Kind::Size, Some(value)) if let Some(text) = value.as_str().map(str::to_owned) => {
+                (Kind::Size | Kind::Duration, Some(value))
+                    if let Some(text) = value.as_str().map(str::to_owned) =>
+                {
                     *value = setting.parse_text(&text)?;
                 }
                 (Kind::Path, Some(Value::String(path))) => {
@@ -199,12 +212,14 @@ impl<T: JsonSchema + DeserializeOwned> ConfigOptions<T> {
         let Some(path) = self.matches.get_one::<PathBuf>(CONFIG_OPTION) else {
             return self.merge_options(Table::new(), Path::new(""));
         };
-        let text = fs::read_to_string(path).with_context(|| format!("cannot read {path:?}"))?;
+        let text = read_text_file(path).with_context(|| format!("cannot read {path:?}"))?;
         let parse = || {
             let path = std::path::absolute(path)?;
             self.merge_options(text.parse()?, path.parent().unwrap_or(&path))
         };
-        parse().with_context(|| format!("invalid configuration ({path:?} and options)"))
+        parse()
+            .map_err(truncate_error)
+            .with_context(|| format!("invalid configuration ({path:?} and options)"))
     }
 
     fn merge_options(&self, mut table: Table, base_directory: &Path) -> Result<T> {

@@ -31,7 +31,7 @@ fn read_example(role: &str) -> String {
 fn load_config(
     directory: &Path,
     role: &str,
-    text: &str,
+    text: &impl AsRef<[u8]>,
     options: &[&str],
 ) -> Result<Table, String> {
     let path = directory.join("config.toml");
@@ -81,6 +81,66 @@ fn path_with_an_unexpanded_tilde_is_refused() {
     {
         let error = load_config(directory.path(), "node", &text, options).unwrap_err();
         assert!(error.contains("data_dir") && error.contains("not expanded"), "{error}");
+    }
+}
+
+#[test]
+fn every_duration_setting_refuses_the_ambiguous_unit() {
+    let directory = TempDir::new().unwrap();
+    let option_pattern = Regex::new(r"(--[a-z-]+) <(VALUE|DURATION)>").unwrap();
+    for role in ROLES {
+        for option in option_pattern.captures_iter(&read_help(&["serve", role])) {
+            match load_config(directory.path(), role, &read_example(role), &[&option[1], "90M"]) {
+                Ok(config) => assert!(config.to_string().contains("90M"), "{config}"),
+                Err(error) => assert_eq!(error.contains("ambiguous"), &option[2] == "DURATION"),
+            }
+        }
+    }
+    let text = read_example("controller") + "[policy]\nnode_replacement_delay = '90M'";
+    let error = load_config(directory.path(), "controller", &text, &[]).unwrap_err();
+    assert!(error.contains("policy.node_replacement_delay: the unit M is ambiguous"), "{error}");
+}
+
+#[test]
+fn files_with_a_byte_order_mark_are_decoded() {
+    let directory = TempDir::new().unwrap();
+    let encoders: [fn(String) -> Vec<u8>; 2] =
+        [String::into_bytes, |text| text.encode_utf16().flat_map(u16::to_le_bytes).collect()];
+    for encode_text in encoders {
+        let content = encode_text(format!("\u{feff}{}", read_example("node")));
+        let config = load_config(directory.path(), "node", &content, &[]).unwrap();
+        assert_eq!(config["rack"].as_str(), Some("rack-1"));
+
+        let text = format!("\u{feff}{}", read_repository_file("packaging/examples/cluster.json"));
+        let error = load_cluster_file(directory.path(), &encode_text(text));
+        assert!(error.contains("credentials/operator/admin/"), "{error}");
+    }
+}
+
+/// Returns the error of a command whose cluster file has `content`, and that has no credentials.
+fn load_cluster_file(directory: &Path, content: &[u8]) -> String {
+    fs::write(directory.join("cluster.json"), content).unwrap();
+    run_command(Command::new(BINARY).args(["node", "list", "--cluster"]).arg(directory))
+        .unwrap_err()
+}
+
+#[test]
+fn file_of_another_kind_gets_a_short_error() {
+    let directory = TempDir::new().unwrap();
+    let long_string = format!("{:?}", "a".repeat(1 << 20));
+    let cases = [
+        (vec![0; 20 << 20], "at most 16 MiB"),
+        (vec![0; 1 << 20], "a text file in UTF-8"),
+        (vec![0xe9; 1 << 20], "a text file in UTF-8"),
+        (format!("{long_string} = 1").into_bytes(), "aaa..."),
+        (long_string.into_bytes(), "aaa..."),
+    ];
+    for (content, expected) in cases {
+        let config_error = load_config(directory.path(), "node", &content, &[]).unwrap_err();
+        for error in [config_error, load_cluster_file(directory.path(), &content)] {
+            assert!(error.len() < 4096, "the error has {} bytes", error.len());
+            assert!(error.contains(expected), "{error}");
+        }
     }
 }
 

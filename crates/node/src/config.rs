@@ -10,7 +10,7 @@ use mirrorvol_core::{
     id::Name,
     node::{NodeConfig, Pacing},
 };
-use mirrorvol_storage::{Backend, StorageConfig};
+use mirrorvol_storage::{Backend, MIN_LOG_BYTES, MIN_OVERLAY_BYTES, StorageConfig};
 use serde::{Deserialize, Serialize};
 
 const DEFAULT_PORT: u16 = 7810;
@@ -78,6 +78,8 @@ pub enum ConfigError {
     InvalidResyncRate(u64),
     #[error("capacity_bytes is 0: use a positive size, or drain the node")]
     ZeroCapacity,
+    #[error("{key} is {size_bytes}: use at least {} MiB", minimum_bytes >> 20)]
+    SizeTooSmall { key: &'static str, size_bytes: u64, minimum_bytes: u64 },
 }
 
 fn get_default_busy_polling() -> bool {
@@ -89,8 +91,15 @@ fn get_default_listen_address() -> SocketAddr {
 }
 
 impl Config {
-    /// Checks the values that the storage engine does not.
     pub(crate) fn validate_values(&self) -> Result<(), ConfigError> {
+        for (key, size_bytes, minimum_bytes) in [
+            ("log_bytes", self.log_bytes, MIN_LOG_BYTES),
+            ("memory_bytes", self.memory_bytes, MIN_OVERLAY_BYTES),
+        ] {
+            if let Some(size_bytes) = size_bytes.filter(|&size_bytes| size_bytes < minimum_bytes) {
+                return Err(ConfigError::SizeTooSmall { key, size_bytes, minimum_bytes });
+            }
+        }
         let has_host_and_port = |address: &str| {
             let (host, port) = address.rsplit_once(':').unwrap_or_default();
             !host.is_empty() && port.parse::<u16>().is_ok_and(|port| port != 0)
@@ -161,6 +170,8 @@ mod tests {
             ("latency_target = '0s'", "latency_target is 0"),
             ("resync_bytes_per_second = 1", "resync_bytes_per_second is 1"),
             ("latency_target = '1ms'\nresync_bytes_per_second = 9000000", "both set"),
+            ("memory_bytes = 0", "memory_bytes is 0: use at least 1 MiB"),
+            ("log_bytes = 512", "log_bytes is 512"),
             ("capacity_bytes = 0", "capacity_bytes is 0"),
         ] {
             let error = parse_config(extra_keys).validate_values().unwrap_err().to_string();

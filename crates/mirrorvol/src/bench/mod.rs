@@ -18,6 +18,7 @@ use self::{
     output::OutputOptions,
     workload::{Preset, WorkloadOptions},
 };
+use crate::{cli::parse_duration, text_file::read_text_file};
 
 /// Generate load on NBD servers, verify every read and report latency
 #[derive(clap::Args)]
@@ -54,7 +55,7 @@ struct LoadOptions {
     #[arg(long, value_name = "FILE")]
     uri_file: Option<PathBuf>,
     /// How long the load runs; Ctrl-C ends it early
-    #[arg(long, default_value = "10s", value_parser = humantime::parse_duration)]
+    #[arg(long, default_value = "10s", value_parser = parse_duration)]
     duration: Duration,
     /// Requests per second over all volumes, in an open loop [default: a closed loop]
     #[arg(long)]
@@ -112,7 +113,7 @@ fn parse_target(text: &str) -> Result<Target> {
 async fn run_load(mut options: LoadOptions, is_json: bool) -> Result<()> {
     if let Some(path) = &options.uri_file {
         let text =
-            fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
+            read_text_file(path).with_context(|| format!("cannot read {}", path.display()))?;
         for line in text.lines().map(str::trim).filter(|line| !line.is_empty()) {
             options.targets.push(parse_target(line)?);
         }

@@ -26,7 +26,7 @@ use super::{
     output::{describe_verification, format_summaries},
     workload::{Preset, WorkloadOptions},
 };
-use crate::cli::parse_size;
+use crate::cli::{parse_duration, parse_size};
 
 #[derive(Clone, Copy, clap::ValueEnum)]
 enum Failure {
@@ -66,13 +66,13 @@ pub struct Options {
     #[arg(long, value_enum, default_value = "kill")]
     failure: Failure,
     /// How long the load runs before the failure
-    #[arg(long, value_name = "DURATION", default_value = "10s", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "DURATION", default_value = "10s", value_parser = parse_duration)]
     healthy: Duration,
     /// How long the rack is away
-    #[arg(long, value_name = "DURATION", default_value = "10s", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "DURATION", default_value = "10s", value_parser = parse_duration)]
     outage: Duration,
     /// Fail if full redundancy takes longer than this
-    #[arg(long, value_name = "DURATION", default_value = "10m", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "DURATION", default_value = "10m", value_parser = parse_duration)]
     resync_timeout: Duration,
     /// Stop the load before the rack returns
     #[arg(long)]

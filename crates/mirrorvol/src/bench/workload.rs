@@ -8,7 +8,7 @@ use mirrorvol_bench::{
     verifier::InitialContent,
 };
 
-use crate::cli::parse_size;
+use crate::cli::{parse_duration, parse_size};
 
 /// In an open loop the depth only bounds memory, so it is far above a guest's.
 const OPEN_LOOP_DEPTH: u32 = 1024;
@@ -49,7 +49,7 @@ pub struct WorkloadOptions {
     #[arg(long, value_name = "FACTOR", default_value_t = 10.0)]
     burst_factor: f64,
     /// The mean length of a burst
-    #[arg(long, value_name = "DURATION", default_value = "100ms", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "DURATION", default_value = "100ms", value_parser = parse_duration)]
     burst_duration: Duration,
     /// Use consecutive offsets
     #[arg(long, conflicts_with = "block_skew")]
@@ -67,7 +67,7 @@ pub struct WorkloadOptions {
     #[arg(long)]
     prefill: bool,
     /// How long requests wait for a reconnection, and for completion after the run
-    #[arg(long, value_name = "DURATION", default_value = "60s", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "DURATION", default_value = "60s", value_parser = parse_duration)]
     timeout: Duration,
     /// Generator threads; each volume belongs to one
     #[arg(long, value_name = "COUNT", default_value_t = 4, value_parser = clap::value_parser!(u16).range(1..=1024))]

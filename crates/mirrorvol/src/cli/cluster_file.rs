@@ -5,6 +5,8 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context as _, Result, ensure};
 use serde::Deserialize;
 
+use crate::text_file::{read_text_file, truncate_error};
+
 #[derive(Deserialize)]
 pub struct ClusterFile {
     pub controller_urls: Vec<String>,
@@ -26,15 +28,15 @@ impl ClusterFile {
             "no cluster is selected: pass --cluster DIR_OR_FILE or set MIRRORVOL_CLUSTER",
         )?;
         let path = if location.is_dir() { &location.join("cluster.json") } else { location };
-        let text = std::fs::read_to_string(path).with_context(|| {
+        let text = read_text_file(path).with_context(|| {
             format!(
                 "cannot read the cluster file {path:?}; correct --cluster, or create a cluster \
                  with `mirrorvol local up --dir DIR`"
             )
         })?;
-        let mut file: Self = serde_json::from_str(&text).with_context(|| {
-            format!("the cluster file {path:?} needs controller_urls and credentials_dir, as JSON")
-        })?;
+        let mut file: Self = serde_json::from_str(&text)
+            .map_err(truncate_error)
+            .with_context(|| format!("{path:?} is not a valid cluster file in JSON"))?;
         ensure!(!file.controller_urls.is_empty(), "add a URL to controller_urls in {path:?}");
         file.credentials_dir = path.with_file_name("").join(&file.credentials_dir);
         Ok(file)

@@ -162,9 +162,14 @@ impl InputImage {
             end_bytes = end_bytes.min(self.data_end_bytes.get());
         }
         let length = end_bytes.saturating_sub(offset_bytes).min(max_bytes.into());
-        let mut data = vec![0; length as usize];
-        self.file.read_exact_at(&mut data, offset_bytes)?;
+        let data = self.read_range(offset_bytes..offset_bytes + length)?;
         Ok((length > 0).then_some((offset_bytes, data)))
+    }
+
+    pub fn read_range(&self, range: Range<u64>) -> io::Result<Vec<u8>> {
+        let mut data = vec![0; (range.end - range.start) as usize];
+        self.file.read_exact_at(&mut data, range.start)?;
+        Ok(data)
     }
 }
 

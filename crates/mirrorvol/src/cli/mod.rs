@@ -6,8 +6,10 @@ mod choice;
 mod client;
 mod cluster;
 mod cluster_file;
+mod duration;
 mod format;
 mod image_file;
+mod image_format;
 mod interruption;
 mod lineage;
 mod node;
@@ -24,8 +26,8 @@ use anyhow::Result;
 use clap::{Args, Subcommand};
 use serde::Serialize;
 
-pub use self::size::parse_size;
 use self::{client::ApiClient, cluster_file::ClusterFile};
+pub use self::{duration::parse_duration, size::parse_size};
 
 /// How often a command that waits asks for the status.
 const POLL_INTERVAL: Duration = Duration::from_millis(200);

@@ -20,6 +20,7 @@ use super::{
     Context, POLL_INTERVAL,
     format::{format_bytes, start_transfer_bar},
     image_file::{InputImage, OutputImage, OutputOptions, TransferSummary, find_nonzero_ranges},
+    image_format::ImageFormat,
     interruption::run_until_signal,
     parse_size,
 };
@@ -31,7 +32,6 @@ const ALLOCATION_QUERY_BYTES: u64 = 2 << 30;
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(60);
 /// A gateway releases a volume shortly after its last client has exited.
 const RELEASE_TIMEOUT: Duration = Duration::from_secs(2);
-const QCOW2_MAGIC: &[u8] = b"QFI\xfb";
 
 #[derive(Args)]
 pub struct ImportOptions {
@@ -46,7 +46,7 @@ pub struct ImportOptions {
     /// Writes wait while fewer replicas are in sync [default: 2]
     #[arg(long, value_name = "COUNT")]
     min_write_replicas: Option<usize>,
-    /// Copy FILE as it is, even if it starts with a qcow2 header
+    /// Copy FILE as it is, even if it looks like another image format or a compressed file
     #[arg(long)]
     raw: bool,
     #[command(flatten)]
@@ -108,12 +108,10 @@ pub async fn import_volume(context: &Context, options: ImportOptions) -> Result<
     let ImportOptions { name, input: path, size, min_write_replicas, raw, gateway } = options;
     let describe_input_failure = || format!("cannot read {path:?}; correct --input");
     let image = InputImage::open(&path).with_context(describe_input_failure)?;
-    let header = image.read_data(0, CHUNK_BYTES).with_context(describe_input_failure)?;
-    ensure!(
-        raw || !header.is_some_and(|(offset, data)| offset == 0 && data.starts_with(QCOW2_MAGIC)),
-        "{path:?} is a qcow2 image: convert it with `qemu-img convert -O raw`, or add --raw to \
-         copy its bytes unchanged"
-    );
+    let format = ImageFormat::detect_format(&image, &path).with_context(describe_input_failure)?;
+    if let Some(format) = format.filter(|_| !raw) {
+        bail!(format.describe_conversion(&path)?);
+    }
     let size_bytes = size.unwrap_or(image.size_bytes.next_multiple_of(SECTOR_BYTES as u64));
     ensure!(
         size_bytes >= image.size_bytes,

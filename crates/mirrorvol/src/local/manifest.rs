@@ -2,7 +2,7 @@
 
 use std::{
     fmt,
-    fs::{self, File},
+    fs::File,
     path::{Path, PathBuf},
 };
 
@@ -10,6 +10,8 @@ use anyhow::{Context, Result, bail, ensure};
 use mirrorvol_core::id::Name;
 use mirrorvol_wire::Role;
 use serde::{Deserialize, Serialize};
+
+use crate::text_file::{read_text_file, truncate_error};
 
 pub const FILE_NAME: &str = "cluster.json";
 pub const FORMAT_VERSION: u32 = 1;
@@ -74,10 +76,11 @@ impl Process {
 impl Manifest {
     pub fn load(directory: &Path) -> Result<Self> {
         let path = directory.join(FILE_NAME);
-        let bytes = fs::read(&path).with_context(|| {
+        let text = read_text_file(&path).with_context(|| {
             format!("cannot read {path:?} (`mirrorvol local up --dir {directory:?}` creates it)")
         })?;
-        let manifest: Self = serde_json::from_slice(&bytes)
+        let manifest: Self = serde_json::from_str(&text)
+            .map_err(truncate_error)
             .with_context(|| format!("{path:?} does not describe a local cluster"))?;
         ensure!(
             manifest.format_version == FORMAT_VERSION,

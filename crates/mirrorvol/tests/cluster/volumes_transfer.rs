@@ -63,6 +63,62 @@ fn transfers_pad_an_unaligned_image_and_draw_progress_on_a_terminal() {
     assert!(fs::read(&output).unwrap() == [fs::read(&input).unwrap(), vec![0; 412]].concat());
 }
 
+/// Each shell command stores the raw image `disk.raw` in another format, as the file `$0`.
+const ENCODING_COMMANDS: &[&str] = &[
+    r#"qemu-img convert -O qcow disk.raw "$0""#,
+    r#"qemu-img convert -O qcow2 disk.raw "$0""#,
+    r#"qemu-img convert -O qed disk.raw "$0""#,
+    r#"qemu-img convert -O vdi disk.raw "$0""#,
+    r#"qemu-img convert -O vhdx disk.raw "$0""#,
+    r#"qemu-img convert -O parallels disk.raw "$0""#,
+    r#"qemu-img convert -O vpc -o force_size=on disk.raw "$0""#,
+    r#"qemu-img convert -O vpc -o force_size=on,subformat=fixed disk.raw "$0""#,
+    r#"qemu-img convert -O vmdk disk.raw "$0""#,
+    r#"qemu-img convert -O vmdk -o subformat=streamOptimized disk.raw "$0""#,
+    r#"qemu-img convert -O vmdk -o subformat=monolithicFlat disk.raw "$0""#,
+    r#"gzip <disk.raw >"$0""#,
+    r#"bzip2 <disk.raw >"$0""#,
+    r#"xz -0 <disk.raw >"$0""#,
+    r#"xz -0 --format=lzma <disk.raw >"$0""#,
+    r#"zstd <disk.raw >"$0""#,
+    r#"lz4 <disk.raw >"$0""#,
+    r#"lz4 -l <disk.raw >"$0""#,
+    r#"tar -c disk.raw >"$0""#,
+    r#"zip -q - disk.raw >"$0""#,
+];
+
+#[test]
+fn other_formats_are_refused_with_a_command_that_restores_the_raw_image() {
+    let cluster = TestCluster::start(Topology::default());
+    let original = cluster.get_scratch_path("original.raw");
+    write_random_image(&original, MIB);
+    let content = fs::read(&original).unwrap();
+    for encoding_command in ENCODING_COMMANDS {
+        let directory = tempfile::tempdir().unwrap();
+        let directory = directory.path().to_str().unwrap();
+        let stem = format!("{directory}/guest's disk; $HOME");
+        let [input, existing] = ["img", "raw"].map(|extension| format!("{stem}.{extension}"));
+        fs::copy(&original, format!("{directory}/disk.raw")).unwrap();
+        fs::write(&existing, "existing").unwrap();
+        run_program("sh", &["-c", &format!("cd {directory} && {encoding_command}"), &input]);
+
+        let error = cluster.run_failing(&["volume", "import", "vm", "--input", &input]);
+        let command = error.lines().find_map(|line| line.strip_prefix("  "));
+        run_program("sh", &["-c", command.unwrap_or_else(|| panic!("no command in {error}"))]);
+        let converted = fs::read(format!("{stem}.1.raw"))
+            .or_else(|_| fs::read(format!("{stem}.extracted/disk.raw")));
+        assert!(converted.unwrap() == content, "{encoding_command}: {error}");
+        assert_eq!(fs::read(&existing).unwrap(), b"existing");
+    }
+    assert_eq!(cluster.run(&["volume", "list", "--json"]).trim(), "[]");
+
+    let [input, output] = ["input.tar", "output.raw"].map(|name| cluster.get_scratch_path(name));
+    run_program("tar", &["-cf", &input, &original]);
+    cluster.run(&["volume", "import", "vm", "--raw", "--input", &input]);
+    cluster.run(&["volume", "export", "vm", "--output", &output]);
+    assert!(fs::read(&output).unwrap() == fs::read(&input).unwrap());
+}
+
 #[test]
 fn refused_and_interrupted_transfers_lose_nothing_and_leave_nothing() {
     let cluster = TestCluster::start(Topology::default());
