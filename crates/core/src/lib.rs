@@ -11,6 +11,7 @@ pub mod id;
 pub mod lineage;
 pub mod message;
 pub mod node;
+pub mod proof;
 pub mod rebuild;
 pub mod record;
 pub mod replica;

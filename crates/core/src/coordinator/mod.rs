@@ -8,98 +8,57 @@
 //!   generation change. It is acknowledged once it is durable on every member of the head.
 //! - A sequenced write is never withdrawn or renumbered.
 //! - No replica is read or changed, its fence aside, until some member is proven current.
+//!
+//! `Coordinator` only routes inputs and orders the steps. `RecordAccess`, `Takeover`, `Membership`
+//! and `Io` each own one state machine, and no module imports one that imports it.
 
-mod change;
+mod context;
 mod failure_detector;
-mod inspection;
 mod interface;
-mod ownership;
-mod reads;
+mod io;
+mod membership;
+mod record_access;
 mod report;
-mod requests;
 mod resync;
+mod roles;
 mod session;
+mod stall_timer;
+mod stream;
 mod takeover;
+mod volume;
 mod window;
-mod writes;
 
-use std::{collections::VecDeque, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 pub use interface::*;
 
 use self::{
-    change::Change,
-    inspection::Inspections,
-    ownership::{Phase, RecordAccess},
-    reads::Reads,
-    requests::Requests,
-    session::{Role, Session},
-    takeover::Proof,
-    window::Window,
-    writes::Writes,
+    context::Context,
+    io::{Io, IoState},
+    membership::Membership,
+    record_access::RecordUpdate,
+    report::Reporter,
+    session::{Role, Session, SessionState},
+    takeover::{LoadOutcome, Takeover},
+    volume::OwnedVolume,
 };
 use crate::{
-    block::BlockHasher,
-    id::{Name, VolumeId},
-    lineage::Lineage,
-    message::{OwnerRequest, Request},
-    record::{Availability, Owner, StoredRecord, VolumeRecord},
+    id::Name,
+    message::{NodeError, OwnerReply, OwnerRequest, SessionId},
+    record::{Availability, Owner, StoredRecord, SwapOutcome, VolumeRecord},
+    replica::Write,
 };
 
 /// The resolution of the failure detector and of request timeouts.
 const TICK_INTERVAL: Duration = Duration::from_millis(10);
-/// The longest time between two passes over membership and metadata.
-const CONTROL_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Hash)]
 pub struct Coordinator {
-    config: CoordinatorConfig,
-    owner: Owner,
-    hasher: BlockHasher,
-    outbox: Outbox,
-
-    now: Duration,
+    volume: OwnedVolume,
+    takeover: Takeover,
+    membership: Membership,
+    io: Io,
     last_tick: Duration,
-    /// When `run_control` must run next. Any input that affects membership makes it due.
-    control_deadline: Duration,
-    has_new_input: bool,
-
-    phase: Phase,
-    stored: StoredRecord,
-    record_access: RecordAccess,
-    /// The head's ancestry, once a replica has supplied it.
-    ancestry: Option<Lineage>,
-    proof: Proof,
-    /// The node to force-promote, until its generation is committed.
-    promotion: Option<Name>,
-    change: Option<Change>,
-    /// One per assigned replica.
-    sessions: Vec<Session>,
-    /// Numbers sessions and generation attempts.
-    attempt_count: u64,
-
-    requests: Requests,
-    window: Window,
-    writes: Writes,
-    reads: Reads,
-    inspections: Inspections,
-}
-
-#[derive(Clone, Hash)]
-struct Outbox {
-    volume: VolumeId,
-    actions: VecDeque<Action>,
-}
-
-impl Outbox {
-    fn send_request(&mut self, session: &Session, body: OwnerRequest) {
-        let request = Request::Owner { volume: self.volume, session: session.id, body };
-        self.actions.push_back(Action::Send { node: session.node.clone(), request });
-    }
-
-    fn report_event(&mut self, event: Event) {
-        self.actions.push_back(Action::Report(event));
-    }
 }
 
 impl Coordinator {
@@ -110,32 +69,15 @@ impl Coordinator {
         stored: StoredRecord,
         now: Duration,
     ) -> Self {
-        let record = &stored.record;
+        let context = Context::new(config, owner, stored.record.volume.id, now);
         let mut coordinator = Self {
-            config,
-            owner,
-            hasher: BlockHasher::new(record.volume.checksum_key),
-            outbox: Outbox { volume: record.volume.id, actions: VecDeque::new() },
-            now,
+            volume: OwnedVolume::new(context, stored),
+            takeover: Takeover::new(None),
+            membership: Membership::default(),
+            io: Io::default(),
             last_tick: now,
-            control_deadline: now,
-            has_new_input: true,
-            phase: Phase::Acquiring,
-            record_access: RecordAccess::default(),
-            ancestry: None,
-            proof: Proof::Collecting { deadline: Duration::MAX },
-            promotion: None,
-            change: None,
-            sessions: Vec::new(),
-            attempt_count: 0,
-            requests: Requests::default(),
-            window: Window::default(),
-            writes: Writes::default(),
-            reads: Reads::default(),
-            inspections: Inspections::default(),
-            stored,
         };
-        if let Availability::MetadataOutdated { .. } = coordinator.stored.record.report.availability
+        if let Availability::MetadataOutdated { .. } = coordinator.get_record().report.availability
         {
             coordinator.close(CloseReason::MetadataOutdated);
         }
@@ -150,135 +92,360 @@ impl Coordinator {
         node: Name,
         now: Duration,
     ) -> Self {
-        Self { promotion: Some(node), ..Self::new(config, owner, stored, now) }
+        Self { takeover: Takeover::new(Some(node)), ..Self::new(config, owner, stored, now) }
     }
 
     pub fn get_record(&self) -> &VolumeRecord {
-        &self.stored.record
+        self.volume.record.get_stored()
+    }
+
+    pub fn get_availability(&self) -> Availability {
+        self.get_reporter().get_availability()
     }
 
     /// Returns whether all work that the reachable replicas permit is done and recorded.
     /// Valid once `poll_action` has returned `None`.
     pub fn is_settled(&self) -> bool {
-        self.phase == Phase::Owning
-            && self.promotion.is_none()
-            && self.change.is_none()
+        let record = &self.volume.record;
+        record.is_serving()
+            && !record.is_draining()
+            && record.is_idle()
+            && !self.membership.is_changing()
             && self.get_availability() != Availability::Starting
-            && self.record_access.is_idle()
-            && !self.inspections.is_scrubbing()
-            && self.writes.get_repair_count() == 0
-            && self.sessions.iter().all(|session| self.is_session_settled(session))
+            && !self.io.has_background_work()
+            && self.volume.sessions.iter().all(|session| self.is_session_settled(session))
     }
 
     /// Returns when `handle_tick` is due. Any input can make that earlier.
     pub fn get_deadline(&self) -> Duration {
-        let is_busy = !self.requests.is_empty()
-            || self.change.is_some()
-            || !self.reads.is_empty()
-            || self.sessions.iter().any(Session::has_unconfirmed_writes);
+        let control_deadline = self.volume.context.get_control_deadline();
+        let is_busy = self.io.has_requests()
+            || self.membership.is_changing()
+            || self.io.has_reads()
+            || self.volume.sessions.iter().any(Session::has_unconfirmed_writes);
         if is_busy {
-            self.control_deadline.min(self.last_tick + TICK_INTERVAL)
+            control_deadline.min(self.last_tick + TICK_INTERVAL)
         } else {
-            self.control_deadline
+            control_deadline
         }
+    }
+
+    /// While other volumes take small writes, new bulk writes are sent in short parts, one at a time.
+    pub fn set_contended(&mut self, is_contended: bool) {
+        self.io.set_contended(is_contended);
+    }
+
+    pub fn submit_request(&mut self, id: RequestId, request: IoRequest, now: Duration) {
+        self.note_input(now);
+        self.io.submit_request(&mut self.volume, id, request);
+    }
+
+    /// Forgets the requests of a closed connection. Its sequenced writes still take effect.
+    pub fn cancel_client(&mut self, client: u64) {
+        self.note_input(self.volume.context.get_time());
+        self.volume.context.discard_completions(client);
+        self.io.cancel_client(client);
+    }
+
+    /// Answers the outstanding requests, seals the record and gives up ownership.
+    pub fn release(&mut self, now: Duration) {
+        self.note_input(now);
+        self.volume.record.request_release();
+        self.volume.context.request_control();
     }
 
     pub fn handle_tick(&mut self, now: Duration) {
         self.note_input(now);
+        let now = self.volume.context.get_time();
         // A pause of this process must not count against replicas whose replies it has not read.
-        let elapsed = (self.now - self.last_tick).min(2 * TICK_INTERVAL);
-        self.last_tick = self.now;
-        self.expire_requests();
-        self.detect_lagging_sessions(elapsed);
-        self.retry_slow_reads();
-        self.expire_inspections();
+        let elapsed = (now - self.last_tick).min(2 * TICK_INTERVAL);
+        self.last_tick = now;
+        self.io.expire_requests(&mut self.volume);
+        failure_detector::detect_lagging_sessions(&mut self.volume, &self.membership, elapsed);
+        self.io.expire_attempts(&mut self.volume);
+    }
+
+    pub fn handle_swap_outcome(&mut self, outcome: SwapOutcome, now: Duration) {
+        self.note_input(now);
+        let OwnedVolume { record, context, .. } = &mut self.volume;
+        context.request_control();
+        let update = record.handle_swap_outcome(outcome, self.membership.get_proposal(), context);
+        self.apply_record_update(update);
+    }
+
+    /// `Err` means that the metadata store did not answer.
+    pub fn handle_record_read(&mut self, result: Result<Option<StoredRecord>, ()>, now: Duration) {
+        self.note_input(now);
+        let OwnedVolume { record, context, .. } = &mut self.volume;
+        context.request_control();
+        let update = record.handle_read_result(result, self.membership.get_proposal(), context);
+        self.apply_record_update(update);
+    }
+
+    /// Handles a watch event, which may be late or repeated.
+    pub fn handle_record_change(&mut self, stored: Option<StoredRecord>, now: Duration) {
+        self.note_input(now);
+        let OwnedVolume { record, context, .. } = &mut self.volume;
+        let update = record.handle_watch_event(stored, self.membership.get_proposal(), context);
+        self.apply_record_update(update);
+    }
+
+    pub fn handle_link_failure(&mut self, node: &Name, now: Duration) {
+        self.note_input(now);
+        let is_affected = |session: &Session| {
+            session.node == *node && !matches!(session.state, SessionState::Closed { .. })
+        };
+        if let Some(index) = self.volume.sessions.iter().position(is_affected) {
+            self.volume.fail_session(index, SessionFailure::LinkFailed);
+        }
+    }
+
+    pub fn handle_reply(&mut self, node: &Name, id: SessionId, reply: OwnerReply, now: Duration) {
+        self.note_input(now);
+        let Some(index) = self.volume.find_session(id) else { return };
+        if self.volume.sessions[index].node != *node || !self.volume.record.is_serving() {
+            return;
+        }
+        if let Err(failure) = self.dispatch_reply(index, reply) {
+            self.volume.fail_session(index, failure);
+        }
     }
 
     pub fn poll_action(&mut self) -> Option<Action> {
-        while self.outbox.actions.is_empty() && std::mem::take(&mut self.has_new_input) {
-            if self.phase != Phase::Closed && self.control_deadline <= self.now {
+        while !self.volume.record.is_closed() && self.volume.context.start_pass() {
+            if self.volume.context.start_control() {
                 self.run_control();
             }
-            if self.is_serving() && self.proof == Proof::Adopted {
-                self.run_io();
+            if !self.io.is_suspended() {
+                self.io.run_queues(&mut self.volume);
+                if self.volume.record.is_draining() && self.is_drained() {
+                    self.volume.context.request_control();
+                }
             }
         }
-        let action = self.outbox.actions.pop_front()?;
-        if let Action::Close(_) = action {
-            self.outbox.actions.clear();
-        }
-        Some(action)
+        self.volume.context.pop_action()
     }
 
     fn note_input(&mut self, now: Duration) {
-        self.now = self.now.max(now);
-        self.has_new_input = self.phase != Phase::Closed;
+        self.volume.context.note_input(now);
+        self.io.forget_ended_sessions(&mut self.volume);
     }
 
-    /// Runs `run_control` no later than `deadline`.
-    fn schedule_control(&mut self, deadline: Duration) {
-        self.control_deadline = self.control_deadline.min(deadline);
-        self.has_new_input |= deadline <= self.now && self.phase != Phase::Closed;
+    fn get_reporter(&self) -> Reporter<'_> {
+        let Self { volume, takeover, membership, io, .. } = self;
+        Reporter { volume, takeover, membership, io }
     }
 
-    fn request_control(&mut self) {
-        self.schedule_control(self.now);
-    }
-
-    /// Returns whether `deadline` has passed, and otherwise runs `run_control` when it does.
-    fn poll_deadline(&mut self, deadline: Duration) -> bool {
-        if deadline > self.now {
-            self.schedule_control(deadline);
+    fn dispatch_reply(&mut self, index: usize, reply: OwnerReply) -> Result<(), SessionFailure> {
+        let open = match (&mut self.volume.sessions[index].state, &reply) {
+            (SessionState::Closed { .. }, _) => return Ok(()),
+            (_, OwnerReply::Closed(error)) => return self.handle_refusal(index, error.clone()),
+            (SessionState::Opening { .. }, _) => return self.volume.handle_opened(index, reply),
+            (SessionState::Open(open), _) => open,
+        };
+        match reply {
+            OwnerReply::Durable { sequence } if sequence <= open.sent_sequence => {
+                open.durable_sequence = open.durable_sequence.max(sequence);
+                if let Role::Resyncing(stream) = &mut open.role {
+                    stream.confirm_writes(sequence);
+                }
+            }
+            OwnerReply::Confirmed { round } if round <= open.sent_round => {
+                open.confirmed_round = open.confirmed_round.max(round);
+            }
+            OwnerReply::Read { id, blocks, corrupt_blocks } => {
+                self.io.handle_read_reply(&mut self.volume, index, id, blocks, corrupt_blocks)?;
+            }
+            OwnerReply::Inspected { id, checksums, corrupt_blocks, hole_block_count } => {
+                self.io.handle_inspected(
+                    &mut self.volume,
+                    index,
+                    id,
+                    checksums,
+                    corrupt_blocks,
+                    hole_block_count,
+                )?;
+            }
+            OwnerReply::Prepared(id) => {
+                open.prepared_id = Some(id);
+                self.volume.context.request_control();
+            }
+            OwnerReply::RetainedWrites(writes) => self.handle_retained_writes(index, writes)?,
+            reply => resync::handle_resync_reply(&mut self.volume, index, reply)?,
         }
-        deadline <= self.now
+        Ok(())
+    }
+
+    fn handle_refusal(&mut self, index: usize, error: NodeError) -> Result<(), SessionFailure> {
+        match &error {
+            NodeError::Fenced { .. } if self.volume.owns_head() => self.close(CloseReason::Fenced),
+            NodeError::Fenced { .. } => {
+                let node = self.volume.sessions[index].node.clone();
+                self.volume.record.halt_as_outdated(node, &mut self.volume.context);
+            }
+            NodeError::SourceCorrupt(blocks) => {
+                blocks.iter().for_each(|&block| self.io.start_repair(&mut self.volume, block));
+            }
+            _ => {}
+        }
+        Err(SessionFailure::Node(error))
+    }
+
+    fn handle_retained_writes(
+        &mut self,
+        index: usize,
+        writes: Vec<Arc<Write>>,
+    ) -> Result<(), SessionFailure> {
+        match self.takeover.handle_retained_writes(&self.volume, index, writes)? {
+            LoadOutcome::Writes(writes) => {
+                for write in writes {
+                    self.io.issue_write(&mut self.volume, write, None);
+                }
+                self.volume.context.request_control();
+            }
+            LoadOutcome::NewerReplicaFound => {
+                let node = self.volume.sessions[index].node.clone();
+                self.close(CloseReason::NewerReplicaFound { node });
+            }
+        }
+        Ok(())
+    }
+
+    fn apply_record_update(&mut self, update: Option<RecordUpdate>) {
+        let Some(update) = update else { return };
+        match update {
+            RecordUpdate::Acquired => self.takeover.note_acquisition(&self.volume),
+            RecordUpdate::HeadKept => self.membership.note_head_kept(),
+            RecordUpdate::HeadCommitted => {
+                let entry = self.membership.activate_change(&mut self.volume);
+                if entry.is_forced() {
+                    self.takeover.note_forced_commit();
+                } else {
+                    self.io.complete_writes(&mut self.volume, entry.start_sequence);
+                }
+                self.volume.context.report_event(Event::GenerationCommitted(entry));
+            }
+            RecordUpdate::OwnershipEnded(reason) => self.close(reason),
+        }
+        self.volume.context.request_control();
     }
 
     /// Handles membership and metadata. It is off the path of healthy I/O.
     fn run_control(&mut self) {
-        self.control_deadline = self.now + CONTROL_INTERVAL;
-        if self.is_serving() {
-            self.update_sessions();
-            self.abort_broken_change();
-            if self.change.is_none() {
-                self.classify_sessions();
+        if self.volume.record.is_serving() {
+            self.volume.update_sessions();
+            self.membership.abort_broken_change(&mut self.volume);
+            if !self.membership.is_changing() {
+                self.membership.classify_sessions(&mut self.volume);
             }
         }
-        if self.is_serving() && self.change.is_none() {
-            if self.promotion.is_some() {
-                self.propose_promotion();
-            } else {
-                self.prove_replicas();
-            }
-            if self.proof == Proof::Adopted {
-                self.assign_roles();
-                self.propose_members();
-                self.advance_replicas();
+        if self.volume.record.is_serving() && !self.membership.is_changing() {
+            self.run_takeover();
+            if self.takeover.is_adopted() {
+                self.update_members();
             }
         }
         self.finish_draining();
         self.write_record();
+        self.io.set_state(self.derive_io_state());
     }
 
-    fn run_io(&mut self) {
-        self.acknowledge_writes();
-        self.sequence_writes();
-        self.dispatch_reads();
-        self.complete_reads();
-        self.run_inspections();
-        if matches!(self.phase, Phase::Draining { .. }) && self.is_drained() {
-            self.request_control();
+    fn run_takeover(&mut self) {
+        let Some(node) = self.takeover.get_promoted_node() else {
+            return self.takeover.prove_replicas(&mut self.volume);
+        };
+        if !self.takeover.is_collecting_answers(&self.volume)
+            && let Err(error) = self.membership.propose_promotion(&mut self.volume, node)
+        {
+            let (node, reason) = (node.clone(), error.to_string());
+            self.start_release(CloseReason::PromotionFailed { node, reason });
+        }
+    }
+
+    fn update_members(&mut self) {
+        let volume = &mut self.volume;
+        roles::assign_roles(volume);
+        resync::drive_resyncs(volume, &self.io);
+        self.membership.propose_members(volume);
+        if !self.membership.is_changing() && volume.window.poll_advance(&mut volume.context) {
+            volume.send_advance();
+        }
+    }
+
+    /// Every input that can change the result requests a control pass, which precedes the next I/O.
+    fn derive_io_state(&self) -> IoState {
+        if !self.volume.record.is_serving() || !self.takeover.is_adopted() {
+            IoState::Suspended
+        } else if self.membership.is_changing() {
+            IoState::Changing { unsettled_entry: self.membership.get_unsettled_entry().cloned() }
+        } else if self.volume.can_acknowledge() {
+            IoState::Writable
+        } else {
+            IoState::ReadOnly
+        }
+    }
+
+    /// Starts a swap if the record should differ from what is stored.
+    fn write_record(&mut self) {
+        let reporter = self.get_reporter();
+        let (record, floor) = (reporter.build_record(), reporter.compute_floor(false));
+        let is_progress_report = reporter.is_progress_report(&record.report);
+        let OwnedVolume { record: access, context, .. } = &mut self.volume;
+        if access.poll_swap(&record, self.io.get_read_round(), context)
+            && !(is_progress_report && access.defer_progress(&record, context))
+        {
+            self.membership.note_swap(record.head.as_ref());
+            access.start_swap(record, floor, context);
+        }
+    }
+
+    fn is_drained(&self) -> bool {
+        !self.io.has_requests()
+            && !self.membership.is_changing()
+            && (self.volume.window.is_empty() || !self.volume.can_acknowledge())
+    }
+
+    fn finish_draining(&mut self) {
+        let OwnedVolume { record, context, .. } = &mut self.volume;
+        let Some(deadline) = record.poll_drain_deadline(context.get_time()) else { return };
+        if (context.poll_deadline(deadline) || self.is_drained())
+            && self.membership.get_unsettled_entry().is_none()
+        {
+            self.membership.abandon_change();
+            self.start_release(CloseReason::Released);
+        }
+    }
+
+    fn start_release(&mut self, reason: CloseReason) {
+        self.volume.send_advance();
+        let reporter = self.get_reporter();
+        let floor = reporter.compute_floor(self.volume.window.is_empty());
+        let report = reporter.build_report();
+        self.volume.record.start_release(floor, report, reason);
+    }
+
+    fn close(&mut self, reason: CloseReason) {
+        let OwnedVolume { record, context, sessions, .. } = &mut self.volume;
+        if !record.is_closed() {
+            record.mark_closed();
+            context.cancel_control();
+            sessions.iter().for_each(|session| context.send_request(session, OwnerRequest::Close));
+            context.push_action(Action::Close(reason));
         }
     }
 
     fn is_session_settled(&self, session: &Session) -> bool {
+        let volume = &self.volume;
         match session.get_role() {
-            None => !session.is_answer_expected(self.now),
-            Some(Role::Idle) => !self.is_resync_possible(session),
+            None => !session.is_answer_expected(volume.context.get_time()),
+            Some(Role::Idle) => {
+                !self.takeover.is_adopted() || !resync::is_resync_possible(volume, session)
+            }
             Some(Role::Following) => {
                 !session.has_unconfirmed_writes()
-                    && (self.is_head_member(session) || !self.can_acknowledge())
+                    && (volume.is_head_member(session) || !volume.can_acknowledge())
             }
-            Some(Role::Queued | Role::Admitted) => self.count_sources() == 0,
+            Some(Role::Queued | Role::Admitted) => resync::count_sources(volume) == 0,
             Some(Role::Resyncing(_)) => false,
         }
     }

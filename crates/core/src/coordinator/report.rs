@@ -1,43 +1,92 @@
 //! The owner's view of the volume, as it is published in the record.
 
 use super::{
-    Coordinator,
+    io::Io,
+    membership::Membership,
     session::{OpenSession, Role, Session, SessionState},
-    takeover::Proof,
+    takeover::Takeover,
+    volume::OwnedVolume,
 };
 use crate::{
     classification::Verdict,
+    lineage::Position,
     message::NodeError,
-    record::{Availability, OwnerReport, ReplicaReport, ReplicaState},
+    record::{Availability, Branch, Floor, OwnerReport, ReplicaReport, ReplicaState, VolumeRecord},
 };
 
 /// A takeover that cannot succeed without a silent node waits this many more `takeover_timeout`s.
 const REQUIRED_ANSWER_TIMEOUT_COUNT: u32 = 9;
 
-impl Coordinator {
+/// Derives what the record should hold from the state of the coordinator's parts.
+pub struct Reporter<'a> {
+    pub volume: &'a OwnedVolume,
+    pub takeover: &'a Takeover,
+    pub membership: &'a Membership,
+    pub io: &'a Io,
+}
+
+impl Reporter<'_> {
+    pub fn build_record(&self) -> VolumeRecord {
+        let OwnedVolume { record: access, context, .. } = self.volume;
+        let mut record = access.build_ownership_record(context);
+        if !access.is_acquired() {
+            return record;
+        }
+        if access.is_serving() {
+            let entry = self.membership.get_committable_entry(self.volume);
+            if let Some(entry) = entry {
+                if entry.is_forced() {
+                    record.last_forced_epoch = entry.epoch;
+                }
+                record.head = Some(entry.clone());
+            } else if self.membership.is_changing() {
+                // Keep the record free for the commit, which writes are waiting for.
+                return record;
+            }
+            if access.is_floor_due(context.get_time()) {
+                record.floor = self.compute_floor(false);
+            }
+            if entry.is_some() || self.get_availability() != Availability::Starting {
+                record.report = self.build_report();
+            }
+        }
+        if let Some(result) = self.io.get_scrub_result() {
+            record.last_scrub = result;
+        }
+        if self.takeover.is_adopted() {
+            self.record_quarantines(&mut record);
+        }
+        record
+    }
+
+    /// Only the owner that committed the head knows what was acknowledged in it.
+    pub fn compute_floor(&self, is_sealed: bool) -> Floor {
+        let record = self.volume.record.get_stored();
+        if !self.volume.owns_head() || !self.takeover.is_adopted() {
+            return record.floor;
+        }
+        let sequence = self.volume.window.get_acked_sequence();
+        Floor { position: Position { generation: record.get_head_id(), sequence }, is_sealed }
+    }
+
     pub fn get_availability(&self) -> Availability {
-        let record = &self.stored.record;
-        if !self.is_acquired()
-            || self.promotion.is_some()
-            || self.is_collecting_answers()
-            || matches!(self.proof, Proof::Loading { was_adopted: false, .. })
-            || self.sessions.is_empty()
-        {
+        let record = self.volume.record.get_stored();
+        if self.takeover.is_undecided(self.volume) || self.volume.sessions.is_empty() {
             return Availability::Starting;
         }
-        let is_readable = |session: &Session| self.get_reader(session).is_some();
-        if self.count_writable_followers() >= record.min_write_replicas {
-            if self.owns_head() { Availability::Writable } else { Availability::Starting }
+        let is_readable = |session: &Session| self.volume.get_reader(session).is_some();
+        if self.volume.count_writable_followers() >= record.min_write_replicas {
+            if self.volume.owns_head() { Availability::Writable } else { Availability::Starting }
         } else if self.is_awaiting_first_answers() {
             Availability::Starting
-        } else if self.sessions.iter().any(is_readable) {
+        } else if self.volume.sessions.iter().any(is_readable) {
             Availability::ReadOnly
         } else {
             let is_awaited = |session: &&Session| {
                 session.get_open().is_none()
-                    && (record.head.is_none() || self.is_head_member(session))
+                    && (record.head.is_none() || self.volume.is_head_member(session))
             };
-            let absent = self.sessions.iter().filter(is_awaited);
+            let absent = self.volume.sessions.iter().filter(is_awaited);
             Availability::Unavailable {
                 waiting_for: absent.map(|session| session.node.clone()).collect(),
             }
@@ -47,28 +96,28 @@ impl Coordinator {
     /// Returns whether a node has neither answered this takeover nor failed. When thousands of
     /// volumes are attached at once, connections to healthy nodes exceed `takeover_timeout`.
     fn is_awaiting_first_answers(&self) -> bool {
-        let extension = self.config.takeover_timeout * REQUIRED_ANSWER_TIMEOUT_COUNT;
-        !self.owns_head()
-            && self.sessions.iter().any(|session| {
+        let extension = self.volume.context.config.takeover_timeout * REQUIRED_ANSWER_TIMEOUT_COUNT;
+        !self.volume.owns_head()
+            && self.volume.sessions.iter().any(|session| {
                 session.failure.is_none()
                     && matches!(session.state, SessionState::Opening { deadline }
-                        if self.now < deadline + extension)
+                        if self.volume.context.get_time() < deadline + extension)
             })
     }
 
     /// Describes the state in which the entry being committed, if any, is the head.
-    pub(super) fn build_report(&self) -> OwnerReport {
-        let availability = match self.get_committable_entry() {
+    pub fn build_report(&self) -> OwnerReport {
+        let availability = match self.membership.get_committable_entry(self.volume) {
             Some(entry) if !entry.is_forced() => Availability::Writable,
             _ => self.get_availability(),
         };
-        let replicas = self.sessions.iter().map(|session| {
+        let replicas = self.volume.sessions.iter().map(|session| {
             let open = session.get_open();
             let (state, reason) = match open {
                 Some(open) => self.describe_replica(open),
                 None => {
                     let failure = session.failure.as_ref().map(ToString::to_string);
-                    let state = if session.is_answer_expected(self.now) {
+                    let state = if session.is_answer_expected(self.volume.context.get_time()) {
                         ReplicaState::Behind
                     } else {
                         ReplicaState::Offline
@@ -91,8 +140,8 @@ impl Coordinator {
     }
 
     /// Returns whether `report` differs from the stored one only in resyncs that are under way.
-    pub(super) fn is_progress_report(&self, report: &OwnerReport) -> bool {
-        let stored = &self.stored.record.report;
+    pub fn is_progress_report(&self, report: &OwnerReport) -> bool {
+        let stored = &self.volume.record.get_stored().report;
         let is_progress = |((old, new), session): ((&ReplicaReport, &ReplicaReport), &Session)| {
             let is_under_way = matches!(
                 session.get_role(),
@@ -100,14 +149,24 @@ impl Coordinator {
             );
             old == new || (is_under_way && old.state != ReplicaState::InSync)
         };
-        self.is_serving()
+        self.volume.record.is_serving()
             && report.availability == stored.availability
             && report.replicas.len() == stored.replicas.len()
-            && stored.replicas.iter().zip(&report.replicas).zip(&self.sessions).all(is_progress)
+            && stored
+                .replicas
+                .iter()
+                .zip(&report.replicas)
+                .zip(&self.volume.sessions)
+                .all(is_progress)
     }
 
     fn describe_replica(&self, open: &OpenSession) -> (ReplicaState, Option<String>) {
-        let head = self.get_committable_entry().or(self.stored.record.head.as_ref());
+        let head = self.membership.get_committable_entry(self.volume).or(self
+            .volume
+            .record
+            .get_stored()
+            .head
+            .as_ref());
         let is_member = head.is_some_and(|head| head.members.contains(&open.member));
         let verdict = open.verdict;
         let (state, reason) = match (&open.role, verdict) {
@@ -119,12 +178,12 @@ impl Coordinator {
                 "it is current, and waits for a generation that names it".into(),
             ),
             (Role::Resyncing(stream), _) => {
-                (ReplicaState::Resyncing, format!("copying from {}", stream.source))
+                (ReplicaState::Resyncing, format!("copying from {}", stream.source.node))
             }
             (Role::Queued | Role::Admitted, _) => {
                 (ReplicaState::Behind, format!("{verdict}; it waits for a resync slot"))
             }
-            (Role::Idle, Verdict::HoldsHead) if self.proof != Proof::Adopted => (
+            (Role::Idle, Verdict::HoldsHead) if !self.takeover.is_adopted() => (
                 ReplicaState::Unproven,
                 "it holds the head generation, but nothing shows that its disk was not rolled back"
                     .into(),
@@ -132,5 +191,30 @@ impl Coordinator {
             (Role::Idle, _) => (ReplicaState::Behind, verdict.to_string()),
         };
         (state, Some(reason))
+    }
+    fn record_quarantines(&self, record: &mut VolumeRecord) {
+        let is_assigned = |branch: &Branch| {
+            self.volume.record.get_stored().find_assignment(&branch.node).is_some()
+        };
+        record.quarantined.retain(is_assigned);
+        record.discards.retain(is_assigned);
+        for session in &self.volume.sessions {
+            let Some(open) = session.get_open() else { continue };
+            let is_other = |branch: &Branch| branch.node != session.node;
+            match open.verdict {
+                Verdict::Pending => {}
+                Verdict::Diverged(_) if matches!(open.role, Role::Idle) => {
+                    let branch = Branch::from_summary(session.node.clone(), &open.summary);
+                    if !record.quarantined.contains(&branch) {
+                        record.quarantined.retain(is_other);
+                        record.quarantined.push(branch);
+                    }
+                }
+                _ => {
+                    record.quarantined.retain(is_other);
+                    record.discards.retain(is_other);
+                }
+            }
+        }
     }
 }

@@ -1,263 +1,181 @@
 //! The owner's part of a resync: admission, the choice of a source, the stream and the rejoin.
 
-use std::{collections::VecDeque, time::Duration};
+use std::time::Duration;
 
 use super::{
-    Coordinator, Event, SessionFailure,
+    interface::{Event, SessionFailure},
+    io::Io,
     session::{OpenSession, Role, Session},
-    takeover::Proof,
+    stream::Stream,
+    volume::OwnedVolume,
 };
 use crate::{
     classification::Verdict,
-    id::Name,
-    lineage::Member,
-    message::{NodeError, OwnerReply, OwnerRequest, ResyncPlan, ResyncSource, SessionId},
-    record::ResyncProgress,
-    replica::{MAX_WINDOW_BYTES, MAX_WINDOW_WRITES, Write},
+    lineage::{Lineage, Member},
+    message::{OwnerReply, OwnerRequest, ResyncPlan, ResyncSource},
 };
 
 /// A working target reports its progress far more often than this.
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(30);
 
-/// The writes sent to a resync target. Acknowledgements do not wait for them.
-#[derive(Clone, Hash)]
-pub struct Stream {
-    pub source: Name,
-    source_session: SessionId,
-    pub progress: Option<ResyncProgress>,
-    last_report: Duration,
-    pub is_copied: bool,
-    /// The sequence and data size of each write that the target has not confirmed.
-    backlog: VecDeque<(u64, usize)>,
-    backlog_bytes: usize,
-}
-
-impl Stream {
-    pub fn add_write(&mut self, write: &Write) {
-        self.backlog.push_back((write.sequence, write.get_data_bytes()));
-        self.backlog_bytes += write.get_data_bytes();
-    }
-
-    pub fn confirm_writes(&mut self, durable_sequence: u64) {
-        while let Some((_, bytes)) = self.backlog.pop_front_if(|entry| entry.0 <= durable_sequence)
-        {
-            self.backlog_bytes -= bytes;
-        }
-    }
-
-    /// A full stream holds new writes back. Abandoning it instead would let a bulk writer that is
-    /// faster than the target prevent the resync for ever.
-    pub fn is_full(&self) -> bool {
-        self.backlog.len() >= 2 * MAX_WINDOW_WRITES || self.backlog_bytes >= 4 * MAX_WINDOW_BYTES
-    }
-}
-
-impl Coordinator {
-    fn list_sources(&self) -> impl Iterator<Item = &Session> {
-        self.sessions.iter().filter(|session| {
-            let has_head = self.stored.record.head.is_some();
-            // A full replica gets no writes, so it is a source only while it lacks none.
-            session.get_follower().is_some_and(|open| {
-                open.sent_sequence == self.window.get_issued_sequence()
-                    && (!has_head || self.is_head_member(session))
-            })
+fn list_sources(volume: &OwnedVolume) -> impl Iterator<Item = &Session> {
+    volume.sessions.iter().filter(|session| {
+        let has_head = volume.record.get_stored().head.is_some();
+        // A full replica gets no writes, so it is a source only while it lacks none.
+        session.get_follower().is_some_and(|open| {
+            open.sent_sequence == volume.window.get_issued_sequence()
+                && (!has_head || volume.is_head_member(session))
         })
-    }
+    })
+}
 
-    pub(super) fn count_sources(&self) -> usize {
-        self.list_sources().count()
-    }
+pub fn count_sources(volume: &OwnedVolume) -> usize {
+    list_sources(volume).count()
+}
 
-    /// Returns whether the replica can become current only through a resync.
-    fn is_outdated(&self, open: &OpenSession) -> bool {
-        match open.verdict {
-            _ if matches!(open.role, Role::Following) => false,
-            Verdict::Blank | Verdict::Behind { .. } => true,
-            Verdict::HoldsHead => open.summary.sequence < self.window.get_acked_sequence(),
-            _ => false,
-        }
-    }
+pub fn is_resync_possible(volume: &OwnedVolume, session: &Session) -> bool {
+    session.get_open().is_some_and(|open| !open.is_full && volume.is_outdated(open))
+        && !volume.is_surplus(session)
+        && count_sources(volume) > 0
+}
 
-    /// Such a replica cannot supply a block that is corrupt elsewhere: its resync needs that block.
-    pub(super) fn is_waiting_for_resync(&self, session: &Session) -> bool {
-        match session.get_open() {
-            Some(open) => self.is_outdated(open),
-            None => {
-                matches!(session.failure, Some(SessionFailure::Node(NodeError::SourceCorrupt(_))))
+/// Requires an adopted position: no replica is changed until some member is proven current.
+pub fn drive_resyncs(volume: &mut OwnedVolume, io: &Io) {
+    for index in 0..volume.sessions.len() {
+        let session = &volume.sessions[index];
+        match session.get_role() {
+            Some(Role::Idle) if is_resync_possible(volume, session) => {
+                request_resync(volume, index)
             }
-        }
-    }
-
-    pub(super) fn is_resync_possible(&self, session: &Session) -> bool {
-        self.proof == Proof::Adopted
-            && session.get_open().is_some_and(|open| !open.is_full && self.is_outdated(open))
-            && !self.is_surplus(session)
-            && self.count_sources() > 0
-    }
-
-    pub(super) fn drive_resyncs(&mut self) {
-        for index in 0..self.sessions.len() {
-            let session = &self.sessions[index];
-            match session.get_role() {
-                Some(Role::Idle) if self.is_resync_possible(session) => self.request_resync(index),
-                Some(Role::Admitted) if self.is_resync_possible(session) => {
-                    self.begin_resync(index)
-                }
-                Some(Role::Admitted) => self.restart_session(index),
-                Some(Role::Resyncing(_)) if self.is_surplus(session) => self.restart_session(index),
-                Some(Role::Resyncing(stream))
-                    if !stream.is_copied && self.now > stream.last_report + PROGRESS_TIMEOUT =>
-                {
-                    self.fail_session(index, SessionFailure::Lagged(PROGRESS_TIMEOUT));
-                }
-                _ => {}
+            Some(Role::Admitted) if is_resync_possible(volume, session) => {
+                begin_resync(volume, io, index)
             }
-        }
-        self.send_urgency();
-    }
-
-    fn is_resync_urgent(&self) -> bool {
-        self.count_writable_followers() < self.stored.record.min_write_replicas
-    }
-
-    fn send_urgency(&mut self) {
-        let is_resyncing =
-            |session: &Session| matches!(session.get_role(), Some(Role::Resyncing(_)));
-        let is_urgent = self.is_resync_urgent() && self.sessions.iter().any(is_resyncing);
-        for session in &mut self.sessions {
-            if let Some(open) = session.get_open_mut()
-                && std::mem::replace(&mut open.is_resync_urgent, is_urgent) != is_urgent
+            Some(Role::Admitted) => volume.restart_session(index),
+            Some(Role::Resyncing(_)) if volume.is_surplus(session) => volume.restart_session(index),
+            Some(Role::Resyncing(stream))
+                if !stream.is_copied
+                    && volume.context.get_time() > stream.last_report + PROGRESS_TIMEOUT =>
             {
-                self.outbox.send_request(session, OwnerRequest::SetResyncUrgency { is_urgent });
+                volume.fail_session(index, SessionFailure::Lagged(PROGRESS_TIMEOUT));
             }
+            _ => {}
         }
     }
+    send_urgency(volume);
+}
 
-    fn get_common_sequence(&self, open: &OpenSession) -> Option<u64> {
-        let common_sequence = match open.verdict {
-            Verdict::Behind { common_sequence } => common_sequence,
-            Verdict::HoldsHead => Some(open.summary.sequence),
-            _ => None,
-        };
-        common_sequence.map(|sequence| sequence.min(self.window.get_issued_sequence()))
-    }
+fn is_resync_urgent(volume: &OwnedVolume) -> bool {
+    volume.count_writable_followers() < volume.record.get_stored().min_write_replicas
+}
 
-    fn request_resync(&mut self, index: usize) {
-        let current_replica_count = self.count_writable_followers();
-        let is_urgent = self.is_resync_urgent();
-        if !is_urgent && !self.poll_deadline(self.sessions[index].rejoin.not_before) {
-            return;
-        }
-        let open = self.sessions[index].get_open().expect("the target's session is open");
-        let missed_write_count = (self.get_common_sequence(open))
-            .map_or(u64::MAX, |sequence| self.window.get_issued_sequence() - sequence);
-        let session = &mut self.sessions[index];
-        session.get_open_mut().expect("the target's session is open").role = Role::Queued;
-        let request =
-            OwnerRequest::RequestResync { current_replica_count, missed_write_count, is_urgent };
-        self.outbox.send_request(session, request);
-    }
-
-    /// A queued request carries the redundancy at the time of asking, so it is renewed on a loss.
-    fn requeue_resyncs(&mut self) {
-        for index in 0..self.sessions.len() {
-            if let Some(Role::Queued) = self.sessions[index].get_role() {
-                self.restart_session(index);
-            }
+fn send_urgency(volume: &mut OwnedVolume) {
+    let is_resyncing = |session: &Session| matches!(session.get_role(), Some(Role::Resyncing(_)));
+    let is_urgent = is_resync_urgent(volume) && volume.sessions.iter().any(is_resyncing);
+    for session in &mut volume.sessions {
+        if let Some(open) = session.get_open_mut()
+            && std::mem::replace(&mut open.is_resync_urgent, is_urgent) != is_urgent
+        {
+            volume.context.send_request(session, OwnerRequest::SetResyncUrgency { is_urgent });
         }
     }
+}
 
-    fn begin_resync(&mut self, index: usize) {
-        let session = &self.sessions[index];
-        let open = session.get_open().expect("the target's session is open");
-        // Spreads volumes over their sources, and tries the other source after a failure.
-        let first_index = (self.outbox.volume.0 % self.count_sources() as u64) as usize;
-        let (_, source) = (self.list_sources().enumerate())
-            .min_by_key(|&(index, source)| {
-                (session.unfinished_source.as_ref() == Some(&source.node), index != first_index)
-            })
-            .expect("there is a source");
-        let has_restarted = |member: &Member| {
-            open.summary.lineage.get_last().is_none_or(|last| !last.members.contains(member))
-        };
-        let second_source = (self.list_sources())
-            .find(|other| other.id != source.id && other.get_writable_follower().is_some());
-        let describe_source =
-            |source: &Session| ResyncSource { node: source.node.clone(), session: source.id };
-        let plan = ResyncPlan {
-            source: describe_source(source),
-            second_source: second_source.map(describe_source),
-            stream_start: self.window.get_acked_sequence(),
-            common_sequence: self.get_common_sequence(open),
-            audit: has_restarted(&open.member)
-                || source.get_open().is_some_and(|source| has_restarted(&source.member)),
-            lost_blocks: self.writes.list_lost_blocks(),
-        };
-        let session = &mut self.sessions[index];
-        session.unfinished_source = Some(plan.source.node.clone());
-        let event =
-            Event::ResyncStarted { node: session.node.clone(), source: plan.source.node.clone() };
-        self.outbox.report_event(event);
-        let open = session.get_open_mut().expect("the target's session is open");
-        (open.sent_sequence, open.durable_sequence) = (plan.stream_start, plan.stream_start);
-        open.role = Role::Resyncing(Stream {
-            source: plan.source.node.clone(),
-            source_session: plan.source.session,
-            progress: None,
-            last_report: self.now,
-            is_copied: false,
-            backlog: VecDeque::new(),
-            backlog_bytes: 0,
-        });
-        self.outbox.send_request(session, OwnerRequest::BeginResync(Box::new(plan)));
-        self.window.send_writes(session, &mut self.outbox);
+fn get_common_sequence(volume: &OwnedVolume, open: &OpenSession) -> Option<u64> {
+    let common_sequence = match open.verdict {
+        Verdict::Behind { common_sequence } => common_sequence,
+        Verdict::HoldsHead => Some(open.summary.sequence),
+        _ => None,
+    };
+    common_sequence.map(|sequence| sequence.min(volume.window.get_issued_sequence()))
+}
+
+fn request_resync(volume: &mut OwnedVolume, index: usize) {
+    let current_replica_count = volume.count_writable_followers();
+    let is_urgent = is_resync_urgent(volume);
+    if !is_urgent && !volume.context.poll_deadline(volume.sessions[index].rejoin.not_before) {
+        return;
     }
+    let open = volume.sessions[index].get_open().expect("the target's session is open");
+    let missed_write_count = (get_common_sequence(volume, open))
+        .map_or(u64::MAX, |sequence| volume.window.get_issued_sequence() - sequence);
+    let session = &mut volume.sessions[index];
+    session.get_open_mut().expect("the target's session is open").role = Role::Queued;
+    let request =
+        OwnerRequest::RequestResync { current_replica_count, missed_write_count, is_urgent };
+    volume.context.send_request(session, request);
+}
 
-    pub(super) fn handle_resync_reply(
-        &mut self,
-        index: usize,
-        reply: OwnerReply,
-    ) -> Result<(), SessionFailure> {
-        let open = self.sessions[index].get_open_mut().expect("replies belong to open sessions");
-        match (&mut open.role, reply) {
-            (Role::Queued, OwnerReply::ResyncAdmitted) => open.role = Role::Admitted,
-            (Role::Resyncing(stream), OwnerReply::ResyncProgress(progress)) => {
-                (stream.progress, stream.last_report) = (Some(progress), self.now);
-            }
-            (Role::Resyncing(stream), OwnerReply::ResyncCopied) => stream.is_copied = true,
-            _ => return Err(SessionFailure::InvalidReply),
+fn begin_resync(volume: &mut OwnedVolume, io: &Io, index: usize) {
+    let session = &volume.sessions[index];
+    let open = session.get_open().expect("the target's session is open");
+    // Spreads volumes over their sources, and tries the other source after a failure.
+    let first_index =
+        (volume.record.get_stored().volume.id.0 % count_sources(volume) as u64) as usize;
+    let (_, source) = (list_sources(volume).enumerate())
+        .min_by_key(|&(index, source)| {
+            (session.unfinished_source.as_ref() == Some(&source.node), index != first_index)
+        })
+        .expect("there is a source");
+    let has_restarted = |member: &Member| {
+        open.summary.lineage.get_last().is_none_or(|last| !last.members.contains(member))
+    };
+    let second_source = (list_sources(volume))
+        .find(|other| other.id != source.id && other.get_writable_follower().is_some());
+    let describe_source =
+        |source: &Session| ResyncSource { node: source.node.clone(), session: source.id };
+    let plan = ResyncPlan {
+        source: describe_source(source),
+        second_source: second_source.map(describe_source),
+        stream_start: volume.window.get_acked_sequence(),
+        common_sequence: get_common_sequence(volume, open),
+        audit: has_restarted(&open.member)
+            || source.get_open().is_some_and(|source| has_restarted(&source.member)),
+        lost_blocks: io.list_lost_blocks(),
+    };
+    let session = &mut volume.sessions[index];
+    session.unfinished_source = Some(plan.source.node.clone());
+    let event =
+        Event::ResyncStarted { node: session.node.clone(), source: plan.source.node.clone() };
+    volume.context.report_event(event);
+    let open = session.get_open_mut().expect("the target's session is open");
+    (open.sent_sequence, open.durable_sequence) = (plan.stream_start, plan.stream_start);
+    open.role = Role::Resyncing(Stream::new(plan.source.clone(), volume.context.get_time()));
+    volume.context.send_request(session, OwnerRequest::BeginResync(Box::new(plan)));
+    volume.window.send_writes(session, &mut volume.context);
+}
+
+pub fn handle_resync_reply(
+    volume: &mut OwnedVolume,
+    index: usize,
+    reply: OwnerReply,
+) -> Result<(), SessionFailure> {
+    let open = volume.sessions[index].get_open_mut().expect("replies belong to open sessions");
+    match (&mut open.role, reply) {
+        (Role::Queued, OwnerReply::ResyncAdmitted) => open.role = Role::Admitted,
+        (Role::Resyncing(stream), OwnerReply::ResyncProgress(progress)) => {
+            (stream.progress, stream.last_report) = (Some(progress), volume.context.get_time());
         }
-        self.request_control();
-        Ok(())
+        (Role::Resyncing(stream), OwnerReply::ResyncCopied) => stream.is_copied = true,
+        _ => return Err(SessionFailure::InvalidReply),
     }
+    volume.context.request_control();
+    Ok(())
+}
 
-    /// Gives a target whose copy is complete the position of its stream. No change is in progress,
-    /// so the ancestry is that of the stream's last write.
-    pub(super) fn finish_resync(&mut self, index: usize) {
-        let session = &mut self.sessions[index];
-        let Some(open) = session.get_open_mut() else { return };
-        if let Role::Resyncing(_) = open.role {
-            open.role = Role::Following;
-            (session.failure, session.failure_count, session.unfinished_source) = (None, 0, None);
-            session.rejoin.note_join(self.now);
-            let lineage = self.ancestry.clone().expect("a proof requires the ancestry");
-            let acked_sequence = self.window.get_acked_sequence();
-            self.outbox
-                .send_request(session, OwnerRequest::FinishResync { lineage, acked_sequence });
-            self.outbox.report_event(Event::ResyncFinished { node: session.node.clone() });
-        }
-    }
-
-    /// Ends the resyncs that still read from `source`, a follower whose session has ended.
-    pub(super) fn fail_resyncs_from(&mut self, source: SessionId) {
-        for index in 0..self.sessions.len() {
-            if let Some(Role::Resyncing(stream)) = self.sessions[index].get_role()
-                && stream.source_session == source
-                && !stream.is_copied
-            {
-                self.fail_session(index, SessionFailure::SourceLost);
-            }
-        }
-        self.requeue_resyncs();
+/// Gives a target whose copy is complete the position of its stream. No change is in progress,
+/// so the ancestry is that of the stream's last write.
+pub fn finish_resync(volume: &mut OwnedVolume, index: usize, ancestry: &Lineage) {
+    let session = &mut volume.sessions[index];
+    let Some(open) = session.get_open_mut() else { return };
+    if let Role::Resyncing(_) = open.role {
+        open.role = Role::Following;
+        (session.failure, session.failure_count, session.unfinished_source) = (None, 0, None);
+        session.rejoin.note_join(volume.context.get_time());
+        let lineage = ancestry.clone();
+        let acked_sequence = volume.window.get_acked_sequence();
+        volume
+            .context
+            .send_request(session, OwnerRequest::FinishResync { lineage, acked_sequence });
+        volume.context.report_event(Event::ResyncFinished { node: session.node.clone() });
     }
 }

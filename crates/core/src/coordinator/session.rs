@@ -1,22 +1,16 @@
-//! Sessions: the owner's state for each assigned replica, and the handling of its replies.
+//! The owner's state for each assigned replica.
 
 use std::time::Duration;
 
-use super::{
-    CloseReason, Coordinator, Event, SessionFailure, failure_detector::LagTimers, resync::Stream,
-};
+use super::{interface::SessionFailure, stall_timer::LagTimers, stream::Stream};
 use crate::{
     classification::Verdict,
     id::Name,
     lineage::{GenerationId, Member},
-    message::{NodeError, OwnerReply, OwnerRequest, SessionId},
-    replica::{ReplicaSummary, VolumeLabel},
+    message::{NodeError, SessionId},
+    proof::Answer,
+    replica::ReplicaSummary,
 };
-
-const MIN_REOPEN_DELAY: Duration = Duration::from_millis(10);
-const MAX_RECONNECT_DELAY: Duration = Duration::from_millis(200);
-/// Applies after the node itself refused, which reconnecting does not cure.
-const MAX_REFUSAL_DELAY: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Hash)]
 pub struct Session {
@@ -63,6 +57,32 @@ pub struct OpenSession {
     pub is_resync_urgent: bool,
 }
 
+impl OpenSession {
+    pub fn new(member: Member, summary: ReplicaSummary, is_full: bool) -> Self {
+        Self {
+            member,
+            verdict: Verdict::Pending,
+            role: Role::Idle,
+            is_full,
+            size_bytes: 0,
+            sent_sequence: summary.sequence,
+            durable_sequence: summary.sequence,
+            summary,
+            prepared_id: None,
+            sent_round: 0,
+            expected_round: 0,
+            confirmed_round: 0,
+            slow_until: Duration::ZERO,
+            lag: LagTimers::default(),
+            is_resync_urgent: false,
+        }
+    }
+
+    pub fn get_answer(&self) -> Answer<'_> {
+        Answer { member: &self.member, summary: &self.summary, verdict: self.verdict }
+    }
+}
+
 #[derive(Clone, Hash)]
 pub enum Role {
     /// Not classified yet, unproven, quarantined, or waiting to ask for a resync.
@@ -91,7 +111,7 @@ impl RejoinBackoff {
         self.last_join = Some(now);
     }
 
-    fn note_ejection(&mut self, now: Duration) {
+    pub fn note_ejection(&mut self, now: Duration) {
         if self.last_join.take().is_some_and(|time| now < time + Self::STABLE_TIME) {
             self.not_before = now + Self::MIN_DELAY * (1 << self.flap_count.min(5));
             self.flap_count += 1;
@@ -102,6 +122,18 @@ impl RejoinBackoff {
 }
 
 impl Session {
+    pub fn new(node: Name, now: Duration) -> Self {
+        Self {
+            node,
+            id: SessionId::default(),
+            state: SessionState::Closed { reopen_time: now },
+            failure: None,
+            failure_count: 0,
+            unfinished_source: None,
+            rejoin: RejoinBackoff::default(),
+        }
+    }
+
     pub fn get_open(&self) -> Option<&OpenSession> {
         match &self.state {
             SessionState::Open(open) => Some(open),
@@ -128,6 +160,11 @@ impl Session {
         self.get_follower().filter(|open| !open.is_full)
     }
 
+    pub fn can_be_member(&self) -> bool {
+        self.get_writable_follower().is_some()
+            || matches!(self.get_role(), Some(Role::Resyncing(stream)) if stream.is_copied)
+    }
+
     pub fn has_unconfirmed_writes(&self) -> bool {
         self.get_open().is_some_and(|open| open.sent_sequence > open.durable_sequence)
     }
@@ -149,224 +186,5 @@ impl Session {
                 SessionState::Opening { deadline } => now < deadline,
                 SessionState::Open(_) => false,
             }
-    }
-}
-
-impl Coordinator {
-    pub fn handle_link_failure(&mut self, node: &Name, now: Duration) {
-        self.note_input(now);
-        let is_affected = |session: &Session| {
-            session.node == *node && !matches!(session.state, SessionState::Closed { .. })
-        };
-        if let Some(index) = self.sessions.iter().position(is_affected) {
-            self.fail_session(index, SessionFailure::LinkFailed);
-        }
-    }
-
-    pub fn handle_reply(&mut self, node: &Name, id: SessionId, reply: OwnerReply, now: Duration) {
-        self.note_input(now);
-        let Some(index) = self.find_session(id) else { return };
-        if self.sessions[index].node != *node || !self.is_serving() {
-            return;
-        }
-        if let Err(failure) = self.dispatch_reply(index, reply) {
-            self.fail_session(index, failure);
-        }
-    }
-
-    fn dispatch_reply(&mut self, index: usize, reply: OwnerReply) -> Result<(), SessionFailure> {
-        let open = match (&mut self.sessions[index].state, &reply) {
-            (SessionState::Closed { .. }, _) => return Ok(()),
-            (_, OwnerReply::Closed(error)) => return self.handle_refusal(index, error.clone()),
-            (SessionState::Opening { .. }, _) => return self.handle_opened(index, reply),
-            (SessionState::Open(open), _) => open,
-        };
-        match reply {
-            OwnerReply::Durable { sequence } if sequence <= open.sent_sequence => {
-                open.durable_sequence = open.durable_sequence.max(sequence);
-                if let Role::Resyncing(stream) = &mut open.role {
-                    stream.confirm_writes(sequence);
-                }
-            }
-            OwnerReply::Confirmed { round } if round <= open.sent_round => {
-                open.confirmed_round = open.confirmed_round.max(round);
-            }
-            OwnerReply::Read { id, blocks, corrupt_blocks } => {
-                self.handle_read_reply(index, id, blocks, corrupt_blocks)?;
-            }
-            OwnerReply::Inspected { id, checksums, corrupt_blocks, hole_block_count } => {
-                self.handle_inspected(index, id, checksums, corrupt_blocks, hole_block_count)?;
-            }
-            OwnerReply::Prepared(id) => {
-                open.prepared_id = Some(id);
-                self.request_control();
-            }
-            OwnerReply::RetainedWrites(writes) => self.handle_retained_writes(index, writes)?,
-            reply => self.handle_resync_reply(index, reply)?,
-        }
-        Ok(())
-    }
-
-    fn handle_opened(&mut self, index: usize, reply: OwnerReply) -> Result<(), SessionFailure> {
-        let OwnerReply::Opened { member, summary, is_full } = reply else {
-            return Err(SessionFailure::InvalidReply);
-        };
-        // Comparing a long lineage with a verified one is much faster than hashing it.
-        let mut open_sessions = self.sessions.iter().filter_map(Session::get_open);
-        let is_authentic = open_sessions.any(|open| open.summary.lineage == summary.lineage)
-            || summary.lineage.is_authentic();
-        let session = &mut self.sessions[index];
-        if member.node != session.node
-            || !is_authentic
-            || (summary.lineage.get_last().is_none() && summary.sequence > 0)
-            || summary.prepared.as_ref().is_some_and(|entry| !summary.lineage.can_append(entry))
-        {
-            return Err(SessionFailure::InvalidReply);
-        }
-        session.state = SessionState::Open(Box::new(OpenSession {
-            member,
-            verdict: Verdict::Pending,
-            role: Role::Idle,
-            is_full,
-            size_bytes: 0,
-            sent_sequence: summary.sequence,
-            durable_sequence: summary.sequence,
-            summary: *summary,
-            prepared_id: None,
-            sent_round: 0,
-            expected_round: 0,
-            confirmed_round: 0,
-            slow_until: Duration::ZERO,
-            lag: LagTimers::default(),
-            is_resync_urgent: false,
-        }));
-        self.request_control();
-        Ok(())
-    }
-
-    fn handle_refusal(&mut self, index: usize, error: NodeError) -> Result<(), SessionFailure> {
-        match &error {
-            NodeError::Fenced { .. } if self.owns_head() => self.close(CloseReason::Fenced),
-            NodeError::Fenced { .. } => self.halt_as_outdated(self.sessions[index].node.clone()),
-            NodeError::SourceCorrupt(blocks) => {
-                blocks.iter().for_each(|&block| self.start_repair(block, Vec::new()));
-            }
-            _ => {}
-        }
-        Err(SessionFailure::Node(error))
-    }
-
-    pub(super) fn find_session(&self, id: SessionId) -> Option<usize> {
-        self.sessions.iter().position(|session| session.id == id)
-    }
-
-    /// Returns the open session with exactly this node process.
-    pub(super) fn find_open(&self, member: &Member) -> Option<&OpenSession> {
-        self.sessions.iter().filter_map(Session::get_open).find(|open| open.member == *member)
-    }
-
-    /// Ends a session after a fault, and reopens it after a delay.
-    pub(super) fn fail_session(&mut self, index: usize, cause: SessionFailure) {
-        let is_member = self.is_head_member(&self.sessions[index]);
-        let session = &mut self.sessions[index];
-        let node = session.node.clone();
-        match session.get_role() {
-            Some(Role::Following) if is_member => {
-                session.rejoin.note_ejection(self.now);
-                self.outbox.report_event(Event::Ejected { node, cause: cause.clone() });
-            }
-            Some(Role::Resyncing(_)) => {
-                self.outbox.report_event(Event::ResyncFailed { node, cause: cause.clone() });
-            }
-            _ => {}
-        }
-        let max_delay = match cause {
-            SessionFailure::Node(_) | SessionFailure::InvalidReply => MAX_REFUSAL_DELAY,
-            _ => MAX_RECONNECT_DELAY,
-        };
-        let delay = (MIN_REOPEN_DELAY * (1 << session.failure_count.min(8))).min(max_delay);
-        session.failure_count = session.failure_count.saturating_add(1);
-        self.end_session(index, Some(cause), delay);
-    }
-
-    /// Ends a session whose state no longer applies, and reopens it at once.
-    pub(super) fn restart_session(&mut self, index: usize) {
-        self.end_session(index, None, Duration::ZERO);
-    }
-
-    fn end_session(&mut self, index: usize, failure: Option<SessionFailure>, delay: Duration) {
-        let session = &mut self.sessions[index];
-        if failure != Some(SessionFailure::LinkFailed) {
-            self.outbox.send_request(session, OwnerRequest::Close);
-        }
-        let was_following = session.get_follower().is_some();
-        session.failure = failure;
-        session.state = SessionState::Closed { reopen_time: self.now + delay };
-        let id = session.id;
-        self.reads.forget_session(id);
-        self.inspections.forget_session(id);
-        if was_following {
-            self.fail_resyncs_from(id);
-        }
-        self.request_control();
-    }
-
-    /// Keeps one session per assigned replica, open and at the volume's size.
-    pub(super) fn update_sessions(&mut self) {
-        for index in (0..self.sessions.len()).rev() {
-            if self.stored.record.find_assignment(&self.sessions[index].node).is_none() {
-                self.restart_session(index);
-                self.sessions.remove(index);
-            }
-        }
-        for assignment in &self.stored.record.assignments {
-            if self.sessions.iter().all(|session| session.node != assignment.node) {
-                self.sessions.push(Session {
-                    node: assignment.node.clone(),
-                    id: SessionId::default(),
-                    state: SessionState::Closed { reopen_time: self.now },
-                    failure: None,
-                    failure_count: 0,
-                    unfinished_source: None,
-                    rejoin: RejoinBackoff::default(),
-                });
-            }
-        }
-        for index in 0..self.sessions.len() {
-            match self.sessions[index].state {
-                SessionState::Closed { reopen_time } if reopen_time <= self.now => {
-                    self.open_session(index);
-                }
-                SessionState::Closed { reopen_time } => self.schedule_control(reopen_time),
-                SessionState::Opening { deadline } => _ = self.poll_deadline(deadline),
-                _ => {}
-            }
-        }
-        self.resize_replicas();
-    }
-
-    fn open_session(&mut self, index: usize) {
-        let deadline = self.now + self.config.takeover_timeout;
-        self.schedule_control(deadline);
-        self.attempt_count += 1;
-        let (session, record) = (&mut self.sessions[index], &self.stored.record);
-        session.id = SessionId { owner_id: self.owner.id, number: self.attempt_count };
-        session.state = SessionState::Opening { deadline };
-        let label = VolumeLabel {
-            name: record.name.clone(),
-            min_write_replicas: record.min_write_replicas,
-        };
-        let request = OwnerRequest::Open { volume: record.volume, label, epoch: record.epoch };
-        self.outbox.send_request(session, request);
-    }
-
-    fn resize_replicas(&mut self) {
-        let size_bytes = self.stored.record.volume.size_bytes;
-        for session in &mut self.sessions {
-            if let Some(open) = session.get_open_mut().filter(|open| open.size_bytes < size_bytes) {
-                open.size_bytes = size_bytes;
-                self.outbox.send_request(session, OwnerRequest::Resize { size_bytes });
-            }
-        }
     }
 }

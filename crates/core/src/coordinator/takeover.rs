@@ -1,25 +1,27 @@
-//! Takeover: classifying the fenced replicas, proving one current, and adopting its position.
+//! Takeover: waiting for the fenced replicas, proving one current, and adopting its position.
 
 use std::{sync::Arc, time::Duration};
 
 use super::{
-    CloseReason, Coordinator, Event, SessionFailure,
+    interface::SessionFailure,
     session::{OpenSession, Role, Session},
+    volume::OwnedVolume,
 };
 use crate::{
-    classification::{
-        Verdict, classify_replica, extract_ancestry, is_member_at_head, settle_prepared,
-    },
-    lineage::Lineage,
+    id::Name,
     message::{OwnerRequest, SessionId},
-    record::Branch,
+    proof::{Answer, Evidence, find_proof, get_recorded_floor},
     replica::Write,
 };
 
 const LOAD_TIMEOUT: Duration = Duration::from_secs(2);
 
-#[derive(Clone, Copy, PartialEq, Hash)]
-pub enum Proof {
+#[derive(Clone, PartialEq, Hash)]
+enum State {
+    /// The record does not name this owner yet. `promotion` is the node to force-promote.
+    Acquiring { promotion: Option<Name> },
+    /// The forced generation of `node` is not committed. Replicas may answer until `deadline`.
+    Promoting { node: Name, deadline: Duration },
     /// No member is proven. Until `deadline`, the owner waits for the members that may answer.
     Collecting { deadline: Duration },
     /// The retained writes of the highest proven member are being loaded.
@@ -28,233 +30,161 @@ pub enum Proof {
     Adopted,
 }
 
-impl Coordinator {
-    pub(super) fn owns_head(&self) -> bool {
-        let record = &self.stored.record;
-        self.is_acquired() && record.head.as_ref().is_some_and(|head| head.epoch == record.epoch)
+pub enum LoadOutcome {
+    /// The writes that continue the window up to the member's position.
+    Writes(Vec<Arc<Write>>),
+    /// Every member consulted for the proof was rolled back. The next takeover sees this one.
+    NewerReplicaFound,
+}
+
+#[derive(Clone, Hash)]
+pub struct Takeover {
+    state: State,
+}
+
+impl Takeover {
+    pub fn new(promotion: Option<Name>) -> Self {
+        Self { state: State::Acquiring { promotion } }
     }
 
-    /// Returns whether the head names the session's node, in whichever incarnation.
-    pub(super) fn is_head_member(&self, session: &Session) -> bool {
-        let head = self.stored.record.head.as_ref();
-        head.is_some_and(|head| head.find_member(&session.node).is_some())
+    pub fn is_adopted(&self) -> bool {
+        self.state == State::Adopted
     }
 
-    /// Classifies each replica that has not been changed since it answered.
-    pub(super) fn classify_sessions(&mut self) {
-        let record = &self.stored.record;
-        if self.ancestry.is_none() {
-            let mut answers = self.sessions.iter().filter_map(Session::get_open);
-            self.ancestry = match record.head {
-                Some(_) => answers.find_map(|open| extract_ancestry(record, &open.summary)),
-                None => Some(Lineage::default()),
-            };
+    /// Returns the node to force-promote, until its generation is committed.
+    pub fn get_promoted_node(&self) -> Option<&Name> {
+        match &self.state {
+            State::Promoting { node, .. } => Some(node),
+            _ => None,
         }
-        let mut outdated_node = None;
-        for session in &mut self.sessions {
-            let node = session.node.clone();
-            let Some(open) = session.get_open_mut() else { continue };
-            if matches!(open.role, Role::Following | Role::Resyncing(_)) {
-                continue;
-            }
-            let is_activated = settle_prepared(record, self.ancestry.as_ref(), &mut open.summary);
-            let id = open.summary.lineage.get_last_id();
-            let verdict =
-                classify_replica(record, self.ancestry.as_ref(), &open.member, &open.summary);
-            if std::mem::replace(&mut open.verdict, verdict) != verdict {
-                self.outbox.report_event(Event::Classified { node: node.clone(), verdict });
-            }
-            if is_activated {
-                self.outbox.send_request(session, OwnerRequest::Activate(id));
-            }
-            if verdict == Verdict::MetadataOutdated {
-                outdated_node = Some(node);
-            }
+    }
+
+    /// Returns whether the takeover has neither adopted a position nor found the proof lacking.
+    pub fn is_undecided(&self, volume: &OwnedVolume) -> bool {
+        match self.state {
+            State::Acquiring { .. } | State::Promoting { .. } => true,
+            State::Collecting { .. } => self.is_collecting_answers(volume),
+            State::Loading { was_adopted, .. } => !was_adopted,
+            State::Adopted => false,
         }
-        if let Some(node) = outdated_node {
-            self.halt_as_outdated(node);
-        }
+    }
+
+    /// Starts to wait for the replicas, now that the record names this owner.
+    pub fn note_acquisition(&mut self, volume: &OwnedVolume) {
+        let State::Acquiring { promotion } = &mut self.state else {
+            panic!("the record was acquired twice");
+        };
+        let deadline = volume.context.get_time() + volume.context.config.takeover_timeout;
+        self.state = match promotion.take() {
+            Some(node) => State::Promoting { node, deadline },
+            None => State::Collecting { deadline },
+        };
+    }
+
+    pub fn note_forced_commit(&mut self) {
+        let State::Promoting { deadline, .. } = self.state else {
+            panic!("a forced generation was committed without a promotion");
+        };
+        self.state = State::Collecting { deadline };
     }
 
     /// Returns whether the takeover still waits for a replica that may be eligible.
-    pub(super) fn is_collecting_answers(&self) -> bool {
-        let Proof::Collecting { deadline } = self.proof else { return false };
-        let is_any_eligible = self.stored.record.head.is_none() || self.promotion.is_some();
-        self.now < deadline
-            && self.sessions.iter().any(|session| {
-                (is_any_eligible || self.is_head_member(session))
-                    && session.is_answer_expected(self.now)
+    pub fn is_collecting_answers(&self, volume: &OwnedVolume) -> bool {
+        let (deadline, is_any_eligible) = match self.state {
+            State::Promoting { deadline, .. } => (deadline, true),
+            State::Collecting { deadline } => (deadline, volume.record.get_stored().head.is_none()),
+            _ => return false,
+        };
+        let now = volume.context.get_time();
+        now < deadline
+            && volume.sessions.iter().any(|session| {
+                (is_any_eligible || volume.is_head_member(session))
+                    && session.is_answer_expected(now)
             })
-    }
-
-    /// The highest sequence that the record shows to be acknowledged.
-    fn get_recorded_floor(&self) -> u64 {
-        let record = &self.stored.record;
-        let start_sequence = record.head.as_ref().map_or(0, |head| head.start_sequence);
-        record.get_head_floor().map_or(0, |floor| floor.position.sequence).max(start_sequence)
-    }
-
-    /// A disk restored from a copy taken inside the head generation has the right lineage and old
-    /// data. So holding the head proves nothing without a witness that excludes that.
-    fn is_proven(&self, candidate: &OpenSession) -> bool {
-        let record = &self.stored.record;
-        let Some(head) = &record.head else { return false };
-        let sequence = candidate.summary.sequence;
-        if candidate.verdict != Verdict::HoldsHead || sequence < self.get_recorded_floor() {
-            return false;
-        }
-        let has_not_restarted = head.members.contains(&candidate.member);
-        let is_floor_exact = record.is_sealed() || self.owns_head() || self.proof == Proof::Adopted;
-        // A member without a session was removed by an operator.
-        let others = || {
-            self.sessions
-                .iter()
-                .filter(|other| other.node != candidate.member.node && self.is_head_member(other))
-                .map(Session::get_open)
-        };
-        let holders = others().flatten().filter(|other| other.verdict == Verdict::HoldsHead);
-        // A member whose resync was interrupted keeps its position, which is the evidence that it
-        // was before. No write is acknowledged under the head meanwhile.
-        let is_interrupted = |other: &&OpenSession| {
-            matches!(other.verdict, Verdict::Behind { .. })
-                && !other.summary.is_damaged
-                && is_member_at_head(record, &other.member, &other.summary)
-        };
-        let get_sequence = |other: &OpenSession| other.summary.sequence;
-        let witness_sequence = holders
-            .map(get_sequence)
-            .max()
-            .or_else(|| others().flatten().filter(is_interrupted).map(get_sequence).max());
-        let is_highest_of_several = witness_sequence.is_some_and(|max| sequence >= max);
-        let are_others_lost =
-            others().all(|other| other.is_some_and(|other| other.verdict != Verdict::HoldsHead));
-        has_not_restarted || is_floor_exact || is_highest_of_several || are_others_lost
     }
 
     /// Adopts the highest proven position. A member that answers late can still raise it, until
     /// this owner has committed a generation: otherwise that member would lose its eligibility.
-    pub(super) fn prove_replicas(&mut self) {
-        if let Proof::Loading { session, deadline, was_adopted } = self.proof {
-            let index =
-                self.find_session(session).filter(|&i| self.sessions[i].get_open().is_some());
-            if let Some(index) = index {
-                if !self.poll_deadline(deadline) {
+    pub fn prove_replicas(&mut self, volume: &mut OwnedVolume) {
+        let now = volume.context.get_time();
+        if let State::Loading { session, deadline, was_adopted } = self.state {
+            let index = volume.find_session(session);
+            if let Some(index) = index.filter(|&index| volume.sessions[index].get_open().is_some())
+            {
+                if !volume.context.poll_deadline(deadline) {
                     return;
                 }
-                self.fail_session(index, SessionFailure::Lagged(LOAD_TIMEOUT));
+                volume.fail_session(index, SessionFailure::Lagged(LOAD_TIMEOUT));
             }
-            self.proof =
-                if was_adopted { Proof::Adopted } else { Proof::Collecting { deadline: self.now } };
+            self.state =
+                if was_adopted { State::Adopted } else { State::Collecting { deadline: now } };
         }
-        if self.is_collecting_answers() {
+        if self.is_collecting_answers(volume) {
             return;
         }
-        if self.stored.record.head.is_none() {
-            self.proof = Proof::Adopted;
+        let record = volume.record.get_stored();
+        if record.head.is_none() {
+            self.state = State::Adopted;
             return;
         }
-        let was_adopted = self.proof == Proof::Adopted;
-        let best = (self.sessions.iter().enumerate())
-            .filter_map(|(index, session)| Some((index, session.get_open()?)))
-            .filter(|(_, open)| matches!(open.role, Role::Idle) && self.is_proven(open))
-            .map(|(index, open)| (open.summary.sequence, open.summary.acked_sequence, index))
-            .max();
-        let Some((sequence, acked_sequence, index)) = best else { return };
+        let Some((index, best)) = self.find_highest_proven(volume) else { return };
+        let (sequence, was_adopted) = (best.summary.sequence, self.is_adopted());
         if !was_adopted {
-            self.window.start_at(acked_sequence.max(self.get_recorded_floor()));
+            let acked_sequence = best.summary.acked_sequence.max(get_recorded_floor(record));
+            volume.window.start_at(acked_sequence);
         }
-        if sequence <= self.window.get_issued_sequence() {
-            self.proof = Proof::Adopted;
+        if sequence <= volume.window.get_issued_sequence() {
+            self.state = State::Adopted;
         } else {
-            let (session, deadline) = (&self.sessions[index], self.now + LOAD_TIMEOUT);
-            self.outbox.send_request(session, OwnerRequest::LoadRetainedWrites);
-            self.proof = Proof::Loading { session: session.id, deadline, was_adopted };
-            self.schedule_control(deadline);
+            let (session, deadline) = (&volume.sessions[index], now + LOAD_TIMEOUT);
+            volume.context.send_request(session, OwnerRequest::LoadRetainedWrites);
+            self.state = State::Loading { session: session.id, deadline, was_adopted };
+            volume.context.schedule_control(deadline);
         }
     }
 
-    pub(super) fn handle_retained_writes(
+    /// Returns the idle session with the highest proven position, and its index.
+    fn find_highest_proven<'a>(&self, volume: &'a OwnedVolume) -> Option<(usize, &'a OpenSession)> {
+        let open_sessions = volume.sessions.iter().filter_map(Session::get_open);
+        let answers: Vec<Answer> = open_sessions.map(OpenSession::get_answer).collect();
+        let evidence = Evidence {
+            record: volume.record.get_stored(),
+            answers: &answers,
+            is_floor_known_to_owner: volume.owns_head() || self.is_adopted(),
+        };
+        (volume.sessions.iter().enumerate())
+            .filter_map(|(index, session)| Some((index, session.get_open()?)))
+            .filter(|(_, open)| matches!(open.role, Role::Idle))
+            .filter(|(_, open)| find_proof(&evidence, open.get_answer()).is_some())
+            .max_by_key(|(_, open)| (open.summary.sequence, open.summary.acked_sequence))
+    }
+
+    /// Validates the retained writes of the session at `index`, and adopts its position.
+    pub fn handle_retained_writes(
         &mut self,
+        volume: &OwnedVolume,
         index: usize,
         mut writes: Vec<Arc<Write>>,
-    ) -> Result<(), SessionFailure> {
-        let session = &self.sessions[index];
-        let (Proof::Loading { session: id, was_adopted, .. }, Some(open)) =
-            (self.proof, session.get_open())
+    ) -> Result<LoadOutcome, SessionFailure> {
+        let session = &volume.sessions[index];
+        let (&State::Loading { session: id, was_adopted, .. }, Some(open)) =
+            (&self.state, session.get_open())
         else {
             return Err(SessionFailure::InvalidReply);
         };
-        let issued_sequence = self.window.get_issued_sequence();
+        let issued_sequence = volume.window.get_issued_sequence();
         if was_adopted && open.summary.acked_sequence > issued_sequence {
-            // Every member consulted for the proof was rolled back. The next takeover sees this one.
-            self.close(CloseReason::NewerReplicaFound { node: session.node.clone() });
-            return Ok(());
+            return Ok(LoadOutcome::NewerReplicaFound);
         }
         writes.retain(|write| write.sequence > issued_sequence);
         let is_valid = id == session.id
-            && writes.iter().all(|write| write.is_well_formed(&self.stored.record.volume))
+            && writes.iter().all(|write| write.is_well_formed(&volume.record.get_stored().volume))
             && (writes.iter().map(|write| write.sequence))
                 .eq(issued_sequence + 1..=open.summary.sequence);
         if !is_valid {
             return Err(SessionFailure::InvalidReply);
         }
-        for write in writes {
-            self.issue_write(write, None);
-        }
-        self.proof = Proof::Adopted;
-        self.request_control();
-        Ok(())
-    }
-
-    /// Decides what happens to each classified replica.
-    pub(super) fn assign_roles(&mut self) {
-        let has_head = self.stored.record.head.is_some();
-        let window = self.window.get_acked_sequence()..=self.window.get_issued_sequence();
-        for index in 0..self.sessions.len() {
-            let session = &self.sessions[index];
-            let Some(open) = session.get_open().filter(|open| matches!(open.role, Role::Idle))
-            else {
-                continue;
-            };
-            match open.verdict {
-                Verdict::HoldsHead if window.contains(&open.summary.sequence) => {
-                    self.start_following(index);
-                }
-                // Nothing is written before generation 1, so a blank replica is complete.
-                Verdict::Blank if !has_head => self.start_following(index),
-                // A damaged one is replaced instead of resynced, since there may be no source.
-                Verdict::Behind { .. } if !has_head => {
-                    self.outbox.send_request(session, OwnerRequest::DeleteEmpty);
-                    self.restart_session(index);
-                }
-                Verdict::Diverged(_) => self.isolate_replica(index),
-                _ => {}
-            }
-        }
-        self.drive_resyncs();
-    }
-
-    fn start_following(&mut self, index: usize) {
-        let session = &mut self.sessions[index];
-        (session.failure, session.failure_count) = (None, 0);
-        let open = session.get_open_mut().expect("a classified session is open");
-        open.role = Role::Following;
-        if !open.is_full {
-            self.window.send_writes(session, &mut self.outbox);
-        }
-    }
-
-    /// Quarantines a diverged replica, or erases its history if an operator chose that.
-    fn isolate_replica(&mut self, index: usize) {
-        let session = &mut self.sessions[index];
-        let node = session.node.clone();
-        let summary = &mut session.get_open_mut().expect("a classified session is open").summary;
-        if self.stored.record.discards.contains(&Branch::from_summary(node.clone(), summary)) {
-            self.outbox.send_request(session, OwnerRequest::DiscardHistory);
-            self.outbox.report_event(Event::HistoryDiscarded { node });
-            self.restart_session(index);
-        } else if !std::mem::replace(&mut summary.is_quarantined, true) {
-            self.outbox.send_request(session, OwnerRequest::Quarantine);
-        }
+        self.state = State::Adopted;
+        Ok(LoadOutcome::Writes(writes))
     }
 }

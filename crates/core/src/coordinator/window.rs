@@ -3,13 +3,11 @@
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use super::{
-    Coordinator, Outbox,
+    context::Context,
     session::{Role, Session},
-    writes::Origin,
 };
 use crate::{
     block::{BLOCK_BYTES, Extent, MAX_MESSAGE_BLOCKS},
-    classification::Verdict,
     message::OwnerRequest,
     replica::{MAX_WINDOW_BYTES, MAX_WINDOW_WRITES, Write},
 };
@@ -20,6 +18,16 @@ const ADVANCE_INTERVAL: Duration = Duration::from_secs(1);
 const CLEARING_ADVANCE_COUNT: u8 = 2;
 /// An older latency says nothing about the present load.
 const LATENCY_SAMPLE_VALIDITY: Duration = Duration::from_millis(250);
+
+/// Numbers requests in the order of their arrival, and so of their deadlines.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Serial(pub u64);
+
+#[derive(Clone, Copy, Hash)]
+pub enum Origin {
+    Client(Serial),
+    Repair,
+}
 
 #[derive(Clone, Hash)]
 struct Entry {
@@ -96,7 +104,7 @@ impl Window {
     }
 
     /// Sends the writes that `session` has not been sent, if it follows or is being resynced.
-    pub fn send_writes(&self, session: &mut Session, outbox: &mut Outbox) {
+    pub fn send_writes(&self, session: &mut Session, context: &mut Context) {
         let Some(open) = session.get_open_mut() else { return };
         if open.is_full || !matches!(open.role, Role::Following | Role::Resyncing(_)) {
             return;
@@ -112,98 +120,51 @@ impl Window {
             // earlier owner kept that limit, so it had acknowledged everything below it.
             let window_start = write.sequence.saturating_sub(MAX_WINDOW_WRITES as u64);
             let (write, acked_sequence) = (write.clone(), self.acked_sequence.max(window_start));
-            outbox.send_request(
+            context.send_request(
                 session,
                 OwnerRequest::Write { write, acked_sequence, latency_micros },
             );
         }
     }
 
-    fn record_latency(&mut self, latency: Duration, now: Duration) {
+    /// Returns whether the periodic `Advance` is due, and then schedules the next one.
+    pub fn poll_advance(&mut self, context: &mut Context) -> bool {
+        let is_due =
+            self.remaining_advance_count > 0 && context.poll_deadline(self.next_advance_time);
+        if is_due {
+            self.remaining_advance_count -= 1;
+            self.next_advance_time = context.get_time() + ADVANCE_INTERVAL;
+        }
+        is_due
+    }
+
+    /// Appends `write` to the total order.
+    pub fn push_write(&mut self, write: Arc<Write>, origin: Option<Origin>, now: Duration) {
+        assert_eq!(write.sequence, self.get_issued_sequence() + 1);
+        let (latency, time) = std::mem::take(&mut self.unreported_latency);
+        let is_recent = now <= time + LATENCY_SAMPLE_VALIDITY;
+        self.reported_latency = if is_recent { latency } else { Duration::ZERO };
+        if origin.is_none() {
+            self.inherited_sequence = write.sequence;
+        }
+        self.data_bytes += write.get_data_bytes();
+        self.entries.push_back(Entry { write, origin, issue_time: now });
+    }
+
+    /// Removes the oldest write as acknowledged, unless it is later than `durable_sequence`.
+    pub fn pop_write(&mut self, durable_sequence: u64) -> Option<(Extent, Option<Origin>)> {
+        let entry = self.entries.pop_front_if(|entry| entry.write.sequence <= durable_sequence)?;
+        self.acked_sequence = entry.write.sequence;
+        self.data_bytes -= entry.write.get_data_bytes();
+        self.restart_advancing();
+        Some((entry.write.extent, entry.origin))
+    }
+
+    /// Records the latency of the oldest write, unless it is later than `durable_sequence`.
+    pub fn record_latency(&mut self, durable_sequence: u64, now: Duration) {
+        let oldest = self.entries.front().filter(|entry| entry.write.sequence <= durable_sequence);
+        let Some(latency) = oldest.map(|entry| now - entry.issue_time) else { return };
         self.mean_latency = (self.mean_latency * 7 + latency.min(Duration::from_secs(1))) / 8;
         self.unreported_latency = (self.unreported_latency.0.max(latency), now);
-    }
-}
-
-impl Coordinator {
-    /// Appends `write` to the total order, and sends it.
-    pub(super) fn issue_write(&mut self, write: Arc<Write>, origin: Option<Origin>) {
-        self.writes.update_blocks(&write, &mut self.reads);
-        self.inspections.note_write(write.extent);
-        let window = &mut self.window;
-        assert_eq!(write.sequence, window.get_issued_sequence() + 1);
-        let (latency, time) = std::mem::take(&mut window.unreported_latency);
-        let is_recent = self.now <= time + LATENCY_SAMPLE_VALIDITY;
-        window.reported_latency = if is_recent { latency } else { Duration::ZERO };
-        if origin.is_none() {
-            window.inherited_sequence = write.sequence;
-        }
-        window.data_bytes += write.get_data_bytes();
-        window.entries.push_back(Entry { write, origin, issue_time: self.now });
-        for session in &mut self.sessions {
-            window.send_writes(session, &mut self.outbox);
-        }
-    }
-
-    /// Acknowledges the writes that are durable on every member of the head.
-    pub(super) fn acknowledge_writes(&mut self) {
-        let Some(head) = self.stored.record.head.as_ref().filter(|_| self.owns_head()) else {
-            return;
-        };
-        let durable_sequences = head.members.iter().map(|member| {
-            let follower =
-                self.find_open(member).filter(|open| matches!(open.role, Role::Following));
-            follower.map_or(0, |follower| follower.durable_sequence)
-        });
-        let sequence = durable_sequences.min().unwrap_or(0);
-        if let Some(oldest) = self.window.entries.front().filter(|e| e.write.sequence <= sequence) {
-            self.window.record_latency(self.now - oldest.issue_time, self.now);
-            self.complete_writes(sequence);
-        }
-    }
-
-    pub(super) fn complete_writes(&mut self, sequence: u64) {
-        while let Some(entry) = self.window.entries.pop_front_if(|e| e.write.sequence <= sequence) {
-            self.window.acked_sequence = entry.write.sequence;
-            self.window.data_bytes -= entry.write.get_data_bytes();
-            self.window.restart_advancing();
-            if let Some(origin) = entry.origin {
-                self.finish_write(origin, entry.write.extent, Ok(()));
-            }
-        }
-    }
-
-    /// Periodically lets the replicas drop retained writes and clear bitmap bits.
-    pub(super) fn advance_replicas(&mut self) {
-        if self.window.remaining_advance_count > 0
-            && self.change.is_none()
-            && self.poll_deadline(self.window.next_advance_time)
-        {
-            self.window.remaining_advance_count -= 1;
-            self.window.next_advance_time = self.now + ADVANCE_INTERVAL;
-            self.send_advance();
-        }
-    }
-
-    pub(super) fn send_advance(&mut self) {
-        if !self.owns_head() {
-            return;
-        }
-        // The base waits for every assigned replica, so that an absent one keeps its cheap resync.
-        let is_reached_by = |session: &Session| {
-            session.get_open().is_some_and(|open| match open.role {
-                Role::Following => self.is_head_member(session),
-                Role::Idle => matches!(open.verdict, Verdict::Diverged(_)),
-                _ => false,
-            })
-        };
-        let acked_sequence = self.window.acked_sequence;
-        let base_limit = self.sessions.iter().all(is_reached_by).then_some(acked_sequence);
-        for session in &self.sessions {
-            if session.get_writable_follower().is_some() {
-                self.outbox
-                    .send_request(session, OwnerRequest::Advance { acked_sequence, base_limit });
-            }
-        }
     }
 }

@@ -7,19 +7,22 @@
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
     ops::Range,
-    sync::Arc,
 };
 
 use bytes::Bytes;
 
 use super::{
-    BULK_WRITE_BYTES, Coordinator, Event, IoError,
     reads::Reads,
-    requests::{BLOCK_LENGTH, Requests, Serial, cover_bytes, split_bytes},
-    session::Role,
+    requests::{BLOCK_LENGTH, Requests, cover_bytes, split_bytes},
 };
 use crate::{
     block::{BLOCK_BYTES, Blocks, Extent, MAX_MESSAGE_BLOCKS, ZERO_BLOCK},
+    coordinator::{
+        interface::BULK_WRITE_BYTES,
+        session::{Role, Session},
+        volume::OwnedVolume,
+        window::{Origin, Serial},
+    },
     id::Name,
     replica::{Content, Write},
 };
@@ -30,12 +33,6 @@ const MAX_ZERO_BLOCKS: u64 = (1 << 30) / BLOCK_LENGTH;
 const YIELDING_PART_BLOCKS: u64 = 16;
 /// Further corrupt blocks are repaired when they are found again.
 pub const MAX_REPAIR_COUNT: usize = 1024;
-
-#[derive(Clone, Copy, Hash)]
-pub enum Origin {
-    Client(Serial),
-    Repair,
-}
 
 #[derive(Clone, Hash)]
 struct WaitingWrite {
@@ -109,6 +106,10 @@ fn extract_block(write: &Write, block: u64) -> Bytes {
 impl Writes {
     pub fn get_repair_count(&self) -> usize {
         self.repairs.len()
+    }
+
+    pub fn finish_repair(&mut self, block: u64) {
+        self.repairs.remove(&block);
     }
 
     /// Returns the blocks that a resync must not wait for: those without a valid copy, and those
@@ -195,17 +196,21 @@ impl Writes {
         merged[offset_bytes..offset_bytes + data.len()].copy_from_slice(data);
         merged.into()
     }
-}
 
-impl Coordinator {
-    /// While other volumes take small writes, new bulk writes are sent in short parts, one at a time.
     pub fn set_contended(&mut self, is_contended: bool) {
-        self.writes.is_contended = is_contended;
+        self.is_contended = is_contended;
     }
 
     /// Returns the number of parts.
-    pub(super) fn queue_write(&mut self, serial: Serial, offset_bytes: u64, data: Bytes) -> usize {
-        let is_yielding = self.writes.is_contended && data.len() >= BULK_WRITE_BYTES;
+    pub fn queue_write(
+        &mut self,
+        volume: &mut OwnedVolume,
+        reads: &mut Reads,
+        serial: Serial,
+        offset_bytes: u64,
+        data: Bytes,
+    ) -> usize {
+        let is_yielding = self.is_contended && data.len() >= BULK_WRITE_BYTES;
         let part_blocks = if is_yielding { YIELDING_PART_BLOCKS } else { MAX_MESSAGE_BLOCKS };
         let parts = split_bytes(offset_bytes..offset_bytes + data.len() as u64, part_blocks);
         parts
@@ -215,14 +220,17 @@ impl Coordinator {
                 let offset_bytes = (part.start % BLOCK_LENGTH) as usize;
                 let payload = Payload::Data { offset_bytes, data: data.slice(indexes) };
                 let (origin, extent) = (Origin::Client(serial), cover_bytes(&part));
-                self.push_waiting(WaitingWrite { origin, extent, payload, is_yielding }, &[]);
+                let write = WaitingWrite { origin, extent, payload, is_yielding };
+                self.push_waiting(volume, reads, write, &[]);
             })
             .count()
     }
 
     /// Returns the number of parts.
-    pub(super) fn queue_zeros(
+    pub fn queue_zeros(
         &mut self,
+        volume: &mut OwnedVolume,
+        reads: &mut Reads,
         serial: Serial,
         bytes: Range<u64>,
         keep_allocated: bool,
@@ -232,100 +240,95 @@ impl Coordinator {
         let mut part_count = 0;
         for edge in [bytes.start..start, end..bytes.end] {
             let zeros = Bytes::from_static(&ZERO_BLOCK[..(edge.end - edge.start) as usize]);
-            part_count += self.queue_write(serial, edge.start, zeros);
+            part_count += self.queue_write(volume, reads, serial, edge.start, zeros);
         }
         for part in split_bytes(start..end, MAX_ZERO_BLOCKS) {
             let (origin, extent) = (Origin::Client(serial), cover_bytes(&part));
             let payload = Payload::Zeros { keep_allocated };
-            self.push_waiting(WaitingWrite { origin, extent, payload, is_yielding: false }, &[]);
+            let write = WaitingWrite { origin, extent, payload, is_yielding: false };
+            self.push_waiting(volume, reads, write, &[]);
             part_count += 1;
         }
         part_count
     }
 
     /// Rewrites `block` on all members, from a valid copy that is not on `excluded_nodes`.
-    pub(super) fn start_repair(&mut self, block: u64, excluded_nodes: Vec<Name>) {
+    pub fn start_repair(
+        &mut self,
+        volume: &mut OwnedVolume,
+        reads: &mut Reads,
+        block: u64,
+        excluded_nodes: Vec<Name>,
+    ) {
         let extent = Extent::from_block(block);
-        if self.stored.record.volume.contains_extent(extent)
-            && self.writes.repairs.len() < MAX_REPAIR_COUNT
-            && self.writes.repairs.insert(block)
+        if volume.record.get_stored().volume.contains_extent(extent)
+            && self.repairs.len() < MAX_REPAIR_COUNT
+            && self.repairs.insert(block)
         {
             let payload = Payload::Data { offset_bytes: 0, data: Bytes::new() };
             let write =
                 WaitingWrite { origin: Origin::Repair, extent, payload, is_yielding: false };
-            self.push_waiting(write, &excluded_nodes);
+            self.push_waiting(volume, reads, write, &excluded_nodes);
         }
     }
 
-    fn push_waiting(&mut self, write: WaitingWrite, excluded_nodes: &[Name]) {
+    fn push_waiting(
+        &mut self,
+        volume: &mut OwnedVolume,
+        reads: &mut Reads,
+        write: WaitingWrite,
+        excluded_nodes: &[Name],
+    ) {
         for block in write.list_partial_blocks() {
-            let pin = self.writes.pins.entry(block).or_insert_with(|| {
-                let content = match self.window.list_overlapping(Extent::from_block(block)).next() {
+            let pin = self.pins.entry(block).or_insert_with(|| {
+                let content = match volume.window.list_overlapping(Extent::from_block(block)).next()
+                {
                     Some(newest) => PinContent::Known(extract_block(newest, block)),
-                    None => PinContent::Fetching {
-                        read_id: self.reads.queue_fetch(block, excluded_nodes),
-                    },
+                    None => {
+                        PinContent::Fetching { read_id: reads.queue_fetch(block, excluded_nodes) }
+                    }
                 };
                 Pin { reference_count: 0, content }
             });
             pin.reference_count += 1;
         }
-        self.writes.waiting.push_back(write);
-        self.has_new_input = true;
+        self.waiting.push_back(write);
+        volume.context.request_io();
     }
 
-    /// Fails the waiting writes that need `block`, which has no valid copy.
-    pub(super) fn fail_writes_to(&mut self, block: u64) {
-        self.writes.lost_blocks.insert(block);
+    /// Marks `block` as having no valid copy. Removes and returns the waiting writes that need it.
+    pub fn remove_writes_to(&mut self, block: u64, reads: &mut Reads) -> Vec<(Origin, Extent)> {
+        self.lost_blocks.insert(block);
         let needs_block = |write: &WaitingWrite| write.list_partial_blocks().any(|b| b == block);
-        for write in self.writes.remove_waiting(&mut self.reads, needs_block) {
-            self.finish_write(write.origin, write.extent, Err(IoError::Corrupt { block }));
-        }
+        let removed = self.remove_waiting(reads, needs_block);
+        removed.into_iter().map(|write| (write.origin, write.extent)).collect()
     }
 
-    pub(super) fn finish_write(
+    /// Gives the first waiting write the next sequence, if it has its blocks and the window has room.
+    pub fn sequence_next(
         &mut self,
-        origin: Origin,
-        extent: Extent,
-        result: Result<(), IoError>,
-    ) {
-        match (origin, result) {
-            (Origin::Client(serial), Ok(())) => self.complete_part(serial, |_| {}),
-            (Origin::Client(serial), Err(error)) => self.fail_request(serial, error),
-            (Origin::Repair, result) => {
-                let block = extent.first_block;
-                self.writes.repairs.remove(&block);
-                self.inspections.note_repair(result.is_ok());
-                if result.is_ok() {
-                    self.outbox.report_event(Event::BlockRepaired { block });
-                }
-            }
-        }
-    }
-
-    pub(super) fn sequence_writes(&mut self) {
-        if self.writes.waiting.is_empty() || self.change.is_some() || !self.can_acknowledge() {
-            return;
-        }
-        while let Some(next) = self.writes.waiting.front()
-            && next.list_partial_blocks().all(|block| self.writes.get_pinned_block(block).is_some())
-            && !self.window.is_full() && (!next.is_yielding || self.window.is_empty())
-            && !self.sessions.iter().any(
-                |session| matches!(session.get_role(), Some(Role::Resyncing(stream)) if stream.is_full()),
-            )
+        volume: &OwnedVolume,
+        reads: &mut Reads,
+    ) -> Option<(Write, Origin)> {
+        let next = self.waiting.front()?;
+        let is_stream_full = |session: &Session| matches!(session.get_role(), Some(Role::Resyncing(stream)) if stream.is_full());
+        if next.list_partial_blocks().any(|block| self.get_pinned_block(block).is_none())
+            || volume.window.is_full()
+            || (next.is_yielding && !volume.window.is_empty())
+            || volume.sessions.iter().any(is_stream_full)
         {
-            let next = self.writes.waiting.pop_front().expect("the queue has a first write");
-            let content = match &next.payload {
-                Payload::Data { offset_bytes, data } => {
-                    let data = self.writes.merge_blocks(&next, *offset_bytes, data);
-                    Content::Data(Blocks::from_data(&self.hasher, next.extent.first_block, data))
-                }
-                &Payload::Zeros { keep_allocated } => Content::Zeros { keep_allocated },
-            };
-            self.writes.unpin_blocks(&next, &mut self.reads);
-            let sequence = self.window.get_issued_sequence() + 1;
-            let write = Write { sequence, extent: next.extent, content };
-            self.issue_write(Arc::new(write), Some(next.origin));
+            return None;
         }
+        let next = self.waiting.pop_front().expect("the queue has a first write");
+        let content = match &next.payload {
+            Payload::Data { offset_bytes, data } => {
+                let data = self.merge_blocks(&next, *offset_bytes, data);
+                Content::Data(Blocks::from_data(&volume.hasher, next.extent.first_block, data))
+            }
+            &Payload::Zeros { keep_allocated } => Content::Zeros { keep_allocated },
+        };
+        self.unpin_blocks(&next, reads);
+        let sequence = volume.window.get_issued_sequence() + 1;
+        Some((Write { sequence, extent: next.extent, content }, next.origin))
     }
 }

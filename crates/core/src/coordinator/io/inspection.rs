@@ -9,15 +9,21 @@ use std::{
 };
 
 use super::{
-    AllocationRun, Coordinator, Event, IoReply, SessionFailure,
-    requests::{Requests, Serial, cover_bytes, split_bytes},
-    session::{Role, Session},
-    writes::MAX_REPAIR_COUNT,
+    reads::Reads,
+    requests::{Requests, cover_bytes, split_bytes},
+    state::IoState,
+    writes::{MAX_REPAIR_COUNT, Writes},
 };
 use crate::{
     block::{
         BLOCK_BYTES, CHECKSUM_BYTES, Checksum, Checksums, Extent, MAX_CHECKSUM_BLOCKS,
         MAX_MESSAGE_BLOCKS,
+    },
+    coordinator::{
+        interface::{AllocationRun, Event, IoReply, SessionFailure},
+        session::{Role, Session},
+        volume::OwnedVolume,
+        window::Serial,
     },
     id::Name,
     message::{OwnerRequest, SessionId},
@@ -100,6 +106,15 @@ struct Scrub {
     next_block: u64,
 }
 
+/// The parts of the coordinator through which inspections answer queries and start repairs.
+pub struct InspectionIo<'a> {
+    pub volume: &'a mut OwnedVolume,
+    pub state: &'a IoState,
+    pub requests: &'a mut Requests,
+    pub reads: &'a mut Reads,
+    pub writes: &'a mut Writes,
+}
+
 #[derive(Clone, Default, Hash)]
 pub struct Inspections {
     next_id: u64,
@@ -168,68 +183,169 @@ impl Inspections {
             result.lost_block_count += u64::from(!is_repaired);
         }
     }
-}
 
-impl Coordinator {
-    pub(super) fn run_inspections(&mut self) {
+    pub fn run_inspections(&mut self, io: &mut InspectionIo) {
         let is_finished = |_: &u64, inspection: &mut Inspection| inspection.waiting.is_empty();
-        let finished: Vec<_> = self.inspections.running.extract_if(.., is_finished).collect();
+        let finished: Vec<_> = self.running.extract_if(.., is_finished).collect();
         for (_, inspection) in finished {
-            self.finish_inspection(inspection);
+            self.finish_inspection(io, inspection);
         }
-        while self.inspections.running.len() < MAX_INSPECTION_COUNT
-            && self.change.is_none()
-            && let Some(query) = self.inspections.queries.pop_front()
+        while self.running.len() < MAX_INSPECTION_COUNT
+            && !io.state.is_changing()
+            && let Some(query) = self.queries.pop_front()
         {
-            let extent = self.inspections.choose_query_extent(&query.1);
-            self.start_inspection(extent, Some(query));
+            let extent = self.choose_query_extent(&query.1);
+            self.start_inspection(io, extent, Some(query));
         }
-        self.run_scrub();
+        self.run_scrub(io);
     }
 
-    fn start_inspection(&mut self, extent: Extent, query: Option<(Serial, Range<u64>)>) {
+    fn start_inspection(
+        &mut self,
+        io: &mut InspectionIo,
+        extent: Extent,
+        query: Option<(Serial, Range<u64>)>,
+    ) {
         let verify = query.is_none();
-        let block_count = self.stored.record.volume.get_block_count();
+        let block_count = io.volume.record.get_stored().volume.get_block_count();
         let mut inspection = Inspection {
             extent,
             hole_end_block: block_count,
             query,
-            deadline: self.now + if verify { SCRUB_TIMEOUT } else { ALLOCATION_TIMEOUT },
+            deadline: io.volume.context.get_time()
+                + if verify { SCRUB_TIMEOUT } else { ALLOCATION_TIMEOUT },
             waiting: Vec::new(),
             answers: Vec::new(),
             // Only answers from all members show that this owner is not fenced.
-            is_incomplete: !self.can_acknowledge(),
+            is_incomplete: !io.volume.can_acknowledge(),
             written: Vec::new(),
         };
         for write in
-            self.window.list_overlapping(Extent::from_range(extent.first_block..block_count))
+            io.volume.window.list_overlapping(Extent::from_range(extent.first_block..block_count))
         {
             inspection.note_write(write.extent);
         }
         if inspection.is_incomplete {
-            return self.finish_inspection(inspection);
+            return self.finish_inspection(io, inspection);
         }
-        self.inspections.next_id += 1;
-        let id = self.inspections.next_id;
-        for session in &self.sessions {
-            if self.get_reader(session).is_some() {
+        self.next_id += 1;
+        let id = self.next_id;
+        for session in &io.volume.sessions {
+            if io.volume.get_reader(session).is_some() {
                 inspection.waiting.push(session.id);
-                self.outbox.send_request(session, OwnerRequest::Inspect { id, extent, verify });
+                io.volume
+                    .context
+                    .send_request(session, OwnerRequest::Inspect { id, extent, verify });
             }
         }
-        self.inspections.running.insert(id, inspection);
+        self.running.insert(id, inspection);
     }
 
-    pub(super) fn handle_inspected(
+    fn finish_inspection(&mut self, io: &mut InspectionIo, inspection: Inspection) {
+        if let Some((serial, bytes)) = inspection.query.clone() {
+            let runs = inspection.build_runs(bytes.clone());
+            let length_bytes: u64 = runs.iter().map(|run| run.length_bytes).sum();
+            self.answered_bytes = bytes.start..bytes.start + length_bytes;
+            return io.requests.complete_part(serial, &mut io.volume.context, |reply| {
+                *reply = IoReply::Allocation(runs)
+            });
+        }
+        let Some(scrub) = &mut self.scrub else { return };
+        scrub.result.replica_count =
+            scrub.result.replica_count.min(inspection.answers.len() as u64);
+        // An inspection of an abandoned scrub may be ahead of this one.
+        if inspection.extent.get_end() <= scrub.next_block {
+            scrub.next_block = scrub.next_block.max(inspection.get_hole_end());
+        }
+        for (index, block) in inspection.extent.to_range().enumerate() {
+            let copies =
+                inspection.answers.iter().map(|(node, checksums)| (node, checksums[index]));
+            if !inspection.is_written(block) {
+                self.compare_copies(io, block, copies);
+            }
+        }
+    }
+
+    /// Repairs `block` from the checksum that most valid copies have.
+    fn compare_copies<'a>(
         &mut self,
+        io: &mut InspectionIo,
+        block: u64,
+        copies: impl Iterator<Item = (&'a Name, Checksum)> + Clone,
+    ) {
+        let valid = copies.clone().map(|(_, entry)| entry).filter(|&entry| entry != Checksum::LOST);
+        let majority = valid.clone().find(|&candidate| {
+            2 * valid.clone().filter(|&entry| entry == candidate).count() > valid.clone().count()
+        });
+        let wrong_nodes: Vec<Name> = copies
+            .filter(|&(_, entry)| Some(entry) != majority)
+            .map(|(node, _)| node.clone())
+            .collect();
+        for node in &wrong_nodes {
+            io.volume.context.report_event(Event::CorruptionFound { node: node.clone(), block });
+        }
+        match majority {
+            _ if wrong_nodes.is_empty() => {}
+            Some(_) => io.writes.start_repair(io.volume, io.reads, block, wrong_nodes),
+            None => self.note_repair(false),
+        }
+    }
+
+    fn run_scrub(&mut self, io: &mut InspectionIo) {
+        let record = io.volume.record.get_stored();
+        let last_scrub = self.last_scrub.unwrap_or(record.last_scrub);
+        if record.scrub_request <= last_scrub.request {
+            return;
+        }
+        let is_joining = |session: &Session| {
+            matches!(session.get_role(), Some(Role::Queued | Role::Admitted | Role::Resyncing(_)))
+        };
+        if matches!(io.state, IoState::ReadOnly) {
+            // Nothing can be repaired. The scrub starts again when the volume is writable.
+            self.scrub = None;
+            return;
+        }
+        if io.state.is_changing() || io.volume.sessions.iter().any(is_joining) {
+            return;
+        }
+        let (request, block_count) = (record.scrub_request, record.volume.get_block_count());
+        let result = ScrubResult { request, replica_count: u64::MAX, ..ScrubResult::default() };
+        let mut next_block = self.scrub.get_or_insert(Scrub { result, next_block: 0 }).next_block;
+        // Leaves room for the repairs that the running inspections may need.
+        let max_repair_count =
+            MAX_REPAIR_COUNT - MAX_INSPECTION_COUNT * MAX_MESSAGE_BLOCKS as usize;
+        while next_block < block_count
+            && self.running.len() < MAX_INSPECTION_COUNT - 1
+            && io.writes.get_repair_count() <= max_repair_count
+        {
+            let end = (next_block + MAX_MESSAGE_BLOCKS).min(block_count);
+            self.start_inspection(io, Extent::from_range(next_block..end), None);
+            next_block = end;
+        }
+        let scrub = self.scrub.as_mut().expect("the scrub is running");
+        scrub.next_block = next_block;
+        if next_block == block_count
+            && self.running.values().all(|inspection| inspection.query.is_some())
+            && io.writes.get_repair_count() == 0
+        {
+            let result = scrub.result;
+            (self.scrub, self.last_scrub) = (None, Some(result));
+            io.volume.context.report_event(Event::ScrubFinished(result));
+            io.volume.context.request_control();
+        }
+    }
+
+    pub fn handle_inspected(
+        &mut self,
+        volume: &mut OwnedVolume,
         index: usize,
         id: u64,
         checksums: Checksums,
         corrupt_blocks: Vec<u64>,
         hole_block_count: u64,
     ) -> Result<(), SessionFailure> {
-        let session = &self.sessions[index];
-        let Some(inspection) = self.inspections.running.get_mut(&id) else { return Ok(()) };
+        let session = &volume.sessions[index];
+        let Some(inspection) = self.running.get_mut(&id) else { return Ok(()) };
         let Extent { first_block, block_count } = inspection.extent;
         let mut checksums: Vec<Checksum> = checksums.iter().collect();
         if checksums.is_empty() {
@@ -248,111 +364,19 @@ impl Coordinator {
         Ok(())
     }
 
-    pub(super) fn expire_inspections(&mut self) {
+    pub fn expire_inspections(&mut self, volume: &mut OwnedVolume) {
         let mut hung_sessions = Vec::new();
-        for inspection in self.inspections.running.values_mut() {
-            if inspection.deadline <= self.now {
+        for inspection in self.running.values_mut() {
+            if inspection.deadline <= volume.context.get_time() {
                 inspection.is_incomplete = true;
                 let waiting = std::mem::take(&mut inspection.waiting);
                 hung_sessions.extend(waiting.into_iter().filter(|_| inspection.query.is_none()));
             }
         }
-        for index in 0..self.sessions.len() {
-            if hung_sessions.contains(&self.sessions[index].id) {
-                self.fail_session(index, SessionFailure::Lagged(SCRUB_TIMEOUT));
+        for index in 0..volume.sessions.len() {
+            if hung_sessions.contains(&volume.sessions[index].id) {
+                volume.fail_session(index, SessionFailure::Lagged(SCRUB_TIMEOUT));
             }
-        }
-    }
-
-    fn finish_inspection(&mut self, inspection: Inspection) {
-        if let Some((serial, bytes)) = inspection.query.clone() {
-            let runs = inspection.build_runs(bytes.clone());
-            let length_bytes: u64 = runs.iter().map(|run| run.length_bytes).sum();
-            self.inspections.answered_bytes = bytes.start..bytes.start + length_bytes;
-            return self.complete_part(serial, |reply| *reply = IoReply::Allocation(runs));
-        }
-        let Some(scrub) = &mut self.inspections.scrub else { return };
-        scrub.result.replica_count =
-            scrub.result.replica_count.min(inspection.answers.len() as u64);
-        // An inspection of an abandoned scrub may be ahead of this one.
-        if inspection.extent.get_end() <= scrub.next_block {
-            scrub.next_block = scrub.next_block.max(inspection.get_hole_end());
-        }
-        for (index, block) in inspection.extent.to_range().enumerate() {
-            let copies =
-                inspection.answers.iter().map(|(node, checksums)| (node, checksums[index]));
-            if !inspection.is_written(block) {
-                self.compare_copies(block, copies);
-            }
-        }
-    }
-
-    /// Repairs `block` from the checksum that most valid copies have.
-    fn compare_copies<'a>(
-        &mut self,
-        block: u64,
-        copies: impl Iterator<Item = (&'a Name, Checksum)> + Clone,
-    ) {
-        let valid = copies.clone().map(|(_, entry)| entry).filter(|&entry| entry != Checksum::LOST);
-        let majority = valid.clone().find(|&candidate| {
-            2 * valid.clone().filter(|&entry| entry == candidate).count() > valid.clone().count()
-        });
-        let wrong_nodes: Vec<Name> = copies
-            .filter(|&(_, entry)| Some(entry) != majority)
-            .map(|(node, _)| node.clone())
-            .collect();
-        for node in &wrong_nodes {
-            self.outbox.report_event(Event::CorruptionFound { node: node.clone(), block });
-        }
-        match majority {
-            _ if wrong_nodes.is_empty() => {}
-            Some(_) => self.start_repair(block, wrong_nodes),
-            None => self.inspections.note_repair(false),
-        }
-    }
-
-    fn run_scrub(&mut self) {
-        let record = &self.stored.record;
-        let last_scrub = self.inspections.last_scrub.unwrap_or(record.last_scrub);
-        if record.scrub_request <= last_scrub.request {
-            return;
-        }
-        let is_joining = |session: &Session| {
-            matches!(session.get_role(), Some(Role::Queued | Role::Admitted | Role::Resyncing(_)))
-        };
-        if !self.can_acknowledge() && self.change.is_none() {
-            // Nothing can be repaired. The scrub starts again when the volume is writable.
-            self.inspections.scrub = None;
-            return;
-        }
-        if self.change.is_some() || self.sessions.iter().any(is_joining) {
-            return;
-        }
-        let (request, block_count) = (record.scrub_request, record.volume.get_block_count());
-        let result = ScrubResult { request, replica_count: u64::MAX, ..ScrubResult::default() };
-        let mut next_block =
-            self.inspections.scrub.get_or_insert(Scrub { result, next_block: 0 }).next_block;
-        // Leaves room for the repairs that the running inspections may need.
-        let max_repair_count =
-            MAX_REPAIR_COUNT - MAX_INSPECTION_COUNT * MAX_MESSAGE_BLOCKS as usize;
-        while next_block < block_count
-            && self.inspections.running.len() < MAX_INSPECTION_COUNT - 1
-            && self.writes.get_repair_count() <= max_repair_count
-        {
-            let end = (next_block + MAX_MESSAGE_BLOCKS).min(block_count);
-            self.start_inspection(Extent::from_range(next_block..end), None);
-            next_block = end;
-        }
-        let scrub = self.inspections.scrub.as_mut().expect("the scrub is running");
-        scrub.next_block = next_block;
-        if next_block == block_count
-            && self.inspections.running.values().all(|inspection| inspection.query.is_some())
-            && self.writes.get_repair_count() == 0
-        {
-            let result = scrub.result;
-            (self.inspections.scrub, self.inspections.last_scrub) = (None, Some(result));
-            self.outbox.report_event(Event::ScrubFinished(result));
-            self.request_control();
         }
     }
 }

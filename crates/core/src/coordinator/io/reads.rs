@@ -12,14 +12,18 @@ use std::{
 use bytes::Bytes;
 
 use super::{
-    Coordinator, Event, IoError, IoReply, SessionFailure,
-    requests::{BLOCK_LENGTH, Requests, Serial, cover_bytes},
-    session::{OpenSession, Session},
+    requests::{BLOCK_LENGTH, Requests, cover_bytes},
+    state::IoState,
 };
 use crate::{
     block::{BLOCK_BYTES, Blocks, Extent},
+    coordinator::{
+        interface::{IoReply, SessionFailure},
+        session::Session,
+        volume::OwnedVolume,
+        window::Serial,
+    },
     id::Name,
-    lineage::Generation,
     message::{OwnerRequest, SessionId},
 };
 
@@ -59,6 +63,21 @@ struct Read {
     is_last_pass: bool,
 }
 
+/// A block of which no member has a valid copy, and what needed it.
+pub enum UnreadableBlock {
+    Client { serial: Serial, block: u64 },
+    Fetch { block: u64 },
+}
+
+/// What a member's answer means for the waiting writes.
+#[derive(Default)]
+pub struct ReadFindings {
+    /// The index and the content of a pinned block.
+    pub fetched_block: Option<(u64, Bytes)>,
+    /// The blocks that are corrupt on that member.
+    pub invalid_blocks: Vec<u64>,
+}
+
 #[derive(Clone, Default, Hash)]
 pub struct Reads {
     next_id: u64,
@@ -71,7 +90,6 @@ pub struct Reads {
     /// Client reads with their data, waiting for their round and barrier.
     answered: Vec<(Read, Bytes)>,
     round: u64,
-    round_confirmed_by_record: u64,
 }
 
 impl Reads {
@@ -81,10 +99,6 @@ impl Reads {
 
     pub fn get_round(&self) -> u64 {
         self.round
-    }
-
-    pub fn confirm_by_record(&mut self, round: u64) {
-        self.round_confirmed_by_record = round;
     }
 
     pub fn queue_client_read(&mut self, serial: Serial, part_index: usize, bytes: Range<u64>) {
@@ -149,6 +163,239 @@ impl Reads {
             }
         }
     }
+
+    /// Picks a reader for `read`. All reads of a round prefer the same one.
+    fn select_reader(
+        volume: &OwnedVolume,
+        read: &Read,
+        min_sequence: u64,
+        round: u64,
+    ) -> Option<usize> {
+        let count = volume.sessions.len();
+        let rotation = (0..count).map(|offset| (round as usize % count + offset) % count);
+        let eligible = rotation.filter_map(|index| {
+            let session = &volume.sessions[index];
+            let open = volume.get_reader(session)?;
+            // A full replica is sent no writes, so it may lack inherited ones.
+            let is_eligible = open.sent_sequence
+                >= min_sequence.max(volume.window.get_inherited_sequence())
+                && !read.attempts.contains(&session.id)
+                && !read.excluded_nodes.contains(&session.node);
+            is_eligible.then_some((index, open.slow_until > volume.context.get_time()))
+        });
+        eligible.min_by_key(|&(_, is_slow)| is_slow).map(|(index, _)| index)
+    }
+
+    /// Sends the unsent reads as one round. Returns the ids of those that no member can serve now.
+    pub fn send_reads(&mut self, volume: &mut OwnedVolume) -> Vec<u64> {
+        let round = self.round + 1;
+        // The sessions that serve this round's client reads, as a bit mask.
+        let mut readers = 0u64;
+        let mut unserved_ids = Vec::new();
+        while let Some(id) = self.unsent.pop_front() {
+            let Some(read) = self.pending.get(&id) else { continue };
+            if read.round == 0 && self.sent_block_count >= MAX_SENT_BLOCKS {
+                self.unsent.push_front(id);
+                break;
+            }
+            let newest = volume.window.list_overlapping(read.extent).next();
+            let min_sequence = newest.map_or(0, |write| write.sequence);
+            let barrier = newest.map_or(0, |_| volume.window.find_last_change(read.extent));
+            let Some(index) = Self::select_reader(volume, read, min_sequence, round) else {
+                unserved_ids.push(id);
+                continue;
+            };
+            let (read, session) = (self.pending.get_mut(&id), &volume.sessions[index]);
+            let read = read.expect("the read is pending");
+            if read.round == 0 {
+                read.round = round;
+                self.sent_block_count += read.extent.block_count;
+            }
+            (read.barrier, read.sent_time) = (read.barrier.max(barrier), volume.context.get_time());
+            read.attempts.push(session.id);
+            volume.context.send_request(session, OwnerRequest::Read { id, extent: read.extent });
+            if let Purpose::Client { .. } = read.purpose {
+                readers |= 1 << index.min(63);
+            }
+        }
+        if readers != 0 {
+            self.round = round;
+        }
+        // Each read's own reply confirms it, so a round's only reader needs no `Confirm`.
+        if readers.is_power_of_two()
+            && let Some(open) = volume.sessions[readers.ilog2() as usize].get_open_mut()
+            && open.sent_round + 1 == round
+        {
+            open.sent_round = round;
+        }
+        unserved_ids
+    }
+
+    /// Keeps a read that no member can serve now, or removes it if none ever will.
+    pub fn defer_read(
+        &mut self,
+        volume: &mut OwnedVolume,
+        id: u64,
+        is_repair_ready: impl Fn(u64) -> bool,
+    ) -> Option<UnreadableBlock> {
+        let read = self.pending.get(&id)?;
+        let may_have_copy = |session: &Session| {
+            volume.is_head_member(session)
+                && !read.excluded_nodes.contains(&session.node)
+                && !volume.is_waiting_for_resync(session)
+        };
+        if read.excluded_nodes.is_empty() || volume.sessions.iter().any(may_have_copy) {
+            self.unsent.push_front(id);
+            return None;
+        }
+        let block = read.missing_blocks.first().copied().unwrap_or(read.extent.first_block);
+        // A repair or a write may have replaced the block since the first member answered.
+        if let Purpose::Client { .. } = read.purpose {
+            let is_repair_ready = is_repair_ready(block);
+            let read = self.pending.get_mut(&id).expect("the read is pending");
+            if is_repair_ready || !read.is_last_pass {
+                read.is_last_pass = !is_repair_ready;
+                if read.is_last_pass {
+                    read.excluded_nodes.clear();
+                    volume.context.request_io();
+                }
+                self.unsent.push_front(id);
+                return None;
+            }
+        }
+        let read = self.remove_read(id).expect("the read is pending");
+        volume.context.request_io();
+        Some(match read.purpose {
+            Purpose::Client { serial, .. } => UnreadableBlock::Client { serial, block },
+            Purpose::Fetch => UnreadableBlock::Fetch { block },
+        })
+    }
+
+    pub fn request_confirmations(&mut self, volume: &mut OwnedVolume, state: &IoState) {
+        if self.is_empty() {
+            return;
+        }
+        let round = self.round;
+        for index in 0..volume.sessions.len() {
+            let is_needed = volume.sessions[index].get_open().is_some_and(|open| {
+                open.sent_round < round
+                    && state
+                        .list_possible_heads(volume.record.get_stored())
+                        .any(|entry| entry.members.contains(&open.member))
+            });
+            let session = &mut volume.sessions[index];
+            if let Some(open) = session.get_open_mut().filter(|_| is_needed) {
+                (open.sent_round, open.expected_round) = (round, round);
+                volume.context.send_request(session, OwnerRequest::Confirm { round });
+            }
+        }
+    }
+
+    pub fn handle_read_reply(
+        &mut self,
+        volume: &mut OwnedVolume,
+        index: usize,
+        id: u64,
+        blocks: Blocks,
+        mut invalid_blocks: Vec<u64>,
+    ) -> Result<ReadFindings, SessionFailure> {
+        let session = &mut volume.sessions[index];
+        let Some(read) = self.pending.get_mut(&id) else { return Ok(ReadFindings::default()) };
+        let range = read.extent.to_range();
+        if !blocks.has_block_count(read.extent.block_count)
+            || !invalid_blocks.iter().all(|block| range.contains(block))
+            || !read.end_attempt(session.id)
+        {
+            return Err(SessionFailure::InvalidReply);
+        }
+        if let (Purpose::Client { .. }, Some(open)) = (&read.purpose, session.get_open_mut()) {
+            open.confirmed_round = open.confirmed_round.max(read.round);
+        }
+        invalid_blocks.extend(blocks.find_mismatches(&volume.hasher, range));
+        let mut fetched_block = None;
+        if let Some(data) = read.merge_answer(blocks.to_data(), &invalid_blocks) {
+            let read = self.remove_read(id).expect("the read is pending");
+            match read.purpose {
+                Purpose::Client { .. } => self.answered.push((read, data)),
+                Purpose::Fetch => fetched_block = Some((read.extent.first_block, data)),
+            }
+        } else {
+            read.excluded_nodes.push(session.node.clone());
+            if read.schedule_retry() {
+                self.unsent.push_front(id);
+            }
+        }
+        Ok(ReadFindings { fetched_block, invalid_blocks })
+    }
+
+    /// Also asks another member for each read that has waited too long. The first answer counts.
+    pub fn retry_slow_reads(&mut self, volume: &mut OwnedVolume) {
+        let Some(threshold) =
+            volume.context.get_time().checked_sub(volume.get_eject_timeout() / READ_RETRY_DIVISOR)
+        else {
+            return;
+        };
+        for (&id, read) in &mut self.pending {
+            if read.sent_time <= threshold && read.schedule_retry() {
+                self.unsent.push_front(id);
+                let slow = volume.sessions.iter_mut().filter(|s| read.attempts.contains(&s.id));
+                for open in slow.filter_map(Session::get_open_mut) {
+                    open.slow_until = volume.context.get_time() + SLOW_REPLICA_DELAY;
+                }
+            }
+        }
+    }
+
+    pub fn complete_reads(
+        &mut self,
+        volume: &mut OwnedVolume,
+        state: &IoState,
+        requests: &mut Requests,
+    ) {
+        if self.answered.is_empty() {
+            return;
+        }
+        // Only the named incarnation counts: a restarted node may have lost its fence with its disk.
+        let round_confirmed_by_members = (state.list_possible_heads(volume.record.get_stored()))
+            .flat_map(|entry| &entry.members)
+            .map(|member| volume.find_open(member).map(|open| open.confirmed_round))
+            .min()
+            .flatten();
+        let confirmed_round =
+            round_confirmed_by_members.unwrap_or(0).max(volume.record.get_confirmed_round());
+        let exposed_sequence = if volume.count_writable_followers()
+            < volume.record.get_stored().min_write_replicas
+        {
+            // An inherited write may have been acknowledged, and no commit is coming to settle
+            // that, so it waits only for a proven replica. This owner's own writes were not.
+            let readers = volume.sessions.iter().filter_map(|session| volume.get_reader(session));
+            readers
+                .map(|open| open.durable_sequence.min(volume.window.get_inherited_sequence()))
+                .max()
+                .max(Some(volume.window.get_acked_sequence()))
+        } else {
+            // Until this owner's first commit, a late member can still raise the position.
+            volume.owns_head().then(|| volume.window.get_acked_sequence())
+        };
+        let mut answered = std::mem::take(&mut self.answered);
+        let is_complete = |(read, _): &mut (Read, Bytes)| {
+            read.round <= confirmed_round && Some(read.barrier) <= exposed_sequence
+        };
+        for (read, data) in answered.extract_if(.., is_complete) {
+            if let Purpose::Client { serial, part_index, bytes } = read.purpose {
+                requests.complete_part(serial, &mut volume.context, |reply| {
+                    if let IoReply::Data(parts) = reply {
+                        parts[part_index] = data.slice(bytes);
+                    }
+                });
+            }
+        }
+        let is_unconfirmed = answered.iter().any(|(read, _)| read.round > confirmed_round);
+        self.answered = answered;
+        if is_unconfirmed && round_confirmed_by_members.is_none() {
+            volume.record.start_read(self.round, &mut volume.context);
+        }
+    }
 }
 
 impl Read {
@@ -180,236 +427,5 @@ impl Read {
         }
         self.partial_data = Some(data);
         None
-    }
-}
-
-impl Coordinator {
-    /// Returns the session's state if it may serve reads: it is a proven member of the head.
-    pub(super) fn get_reader<'a>(&self, session: &'a Session) -> Option<&'a OpenSession> {
-        session.get_follower().filter(|_| self.is_head_member(session))
-    }
-
-    /// Picks a reader for `read`. All reads of a round prefer the same one.
-    fn select_reader(&self, read: &Read, min_sequence: u64, round: u64) -> Option<usize> {
-        let count = self.sessions.len();
-        let rotation = (0..count).map(|offset| (round as usize % count + offset) % count);
-        let eligible = rotation.filter_map(|index| {
-            let session = &self.sessions[index];
-            let open = self.get_reader(session)?;
-            // A full replica is sent no writes, so it may lack inherited ones.
-            let is_eligible = open.sent_sequence
-                >= min_sequence.max(self.window.get_inherited_sequence())
-                && !read.attempts.contains(&session.id)
-                && !read.excluded_nodes.contains(&session.node);
-            is_eligible.then_some((index, open.slow_until > self.now))
-        });
-        eligible.min_by_key(|&(_, is_slow)| is_slow).map(|(index, _)| index)
-    }
-
-    /// Sends the unsent reads as one round, and asks the members to confirm it.
-    pub(super) fn dispatch_reads(&mut self) {
-        let round = self.reads.round + 1;
-        // The sessions that serve this round's client reads, as a bit mask.
-        let mut readers = 0u64;
-        let mut unserved_ids = Vec::new();
-        while let Some(id) = self.reads.unsent.pop_front() {
-            let Some(read) = self.reads.pending.get(&id) else { continue };
-            if read.round == 0 && self.reads.sent_block_count >= MAX_SENT_BLOCKS {
-                self.reads.unsent.push_front(id);
-                break;
-            }
-            let newest = self.window.list_overlapping(read.extent).next();
-            let min_sequence = newest.map_or(0, |write| write.sequence);
-            let barrier = newest.map_or(0, |_| self.window.find_last_change(read.extent));
-            let Some(index) = self.select_reader(read, min_sequence, round) else {
-                unserved_ids.push(id);
-                continue;
-            };
-            let (read, session) = (self.reads.pending.get_mut(&id), &self.sessions[index]);
-            let read = read.expect("the read is pending");
-            if read.round == 0 {
-                read.round = round;
-                self.reads.sent_block_count += read.extent.block_count;
-            }
-            (read.barrier, read.sent_time) = (read.barrier.max(barrier), self.now);
-            read.attempts.push(session.id);
-            self.outbox.send_request(session, OwnerRequest::Read { id, extent: read.extent });
-            if let Purpose::Client { .. } = read.purpose {
-                readers |= 1 << index.min(63);
-            }
-        }
-        unserved_ids.into_iter().rev().for_each(|id| self.defer_read(id));
-        if readers != 0 {
-            self.reads.round = round;
-        }
-        // Each read's own reply confirms it, so a round's only reader needs no `Confirm`.
-        if readers.is_power_of_two()
-            && let Some(open) = self.sessions[readers.ilog2() as usize].get_open_mut()
-            && open.sent_round + 1 == round
-        {
-            open.sent_round = round;
-        }
-        self.request_confirmations();
-    }
-
-    /// Keeps a read that no member can serve now, or fails it if none ever will.
-    fn defer_read(&mut self, id: u64) {
-        let Some(read) = self.reads.pending.get(&id) else { return };
-        let may_have_copy = |session: &Session| {
-            self.is_head_member(session)
-                && !read.excluded_nodes.contains(&session.node)
-                && !self.is_waiting_for_resync(session)
-        };
-        if read.excluded_nodes.is_empty() || self.sessions.iter().any(may_have_copy) {
-            return self.reads.unsent.push_front(id);
-        }
-        let block = read.missing_blocks.first().copied().unwrap_or(read.extent.first_block);
-        // A repair or a write may have replaced the block since the first member answered.
-        if let Purpose::Client { .. } = read.purpose {
-            let is_repair_ready = self.writes.is_repair_ready(block);
-            let read = self.reads.pending.get_mut(&id).expect("the read is pending");
-            if is_repair_ready || !read.is_last_pass {
-                read.is_last_pass = !is_repair_ready;
-                if read.is_last_pass {
-                    read.excluded_nodes.clear();
-                    self.has_new_input = true;
-                }
-                return self.reads.unsent.push_front(id);
-            }
-        }
-        let read = self.reads.remove_read(id).expect("the read is pending");
-        match read.purpose {
-            Purpose::Client { serial, .. } => self.fail_request(serial, IoError::Corrupt { block }),
-            Purpose::Fetch => self.fail_writes_to(block),
-        }
-        self.has_new_input = true;
-    }
-
-    /// While a commit's outcome is unknown, a successor could start from either member set.
-    fn list_confirming_generations(&self) -> impl Iterator<Item = &Generation> {
-        let change = self.change.as_ref().filter(|change| change.is_commit_sent);
-        self.stored.record.head.iter().chain(change.map(|change| &change.entry))
-    }
-
-    fn request_confirmations(&mut self) {
-        if self.reads.is_empty() {
-            return;
-        }
-        let round = self.reads.round;
-        for index in 0..self.sessions.len() {
-            let is_needed = self.sessions[index].get_open().is_some_and(|open| {
-                open.sent_round < round
-                    && self
-                        .list_confirming_generations()
-                        .any(|entry| entry.members.contains(&open.member))
-            });
-            let session = &mut self.sessions[index];
-            if let Some(open) = session.get_open_mut().filter(|_| is_needed) {
-                (open.sent_round, open.expected_round) = (round, round);
-                self.outbox.send_request(session, OwnerRequest::Confirm { round });
-            }
-        }
-    }
-
-    pub(super) fn handle_read_reply(
-        &mut self,
-        index: usize,
-        id: u64,
-        blocks: Blocks,
-        mut invalid_blocks: Vec<u64>,
-    ) -> Result<(), SessionFailure> {
-        let session = &mut self.sessions[index];
-        let Some(read) = self.reads.pending.get_mut(&id) else { return Ok(()) };
-        let range = read.extent.to_range();
-        if !blocks.has_block_count(read.extent.block_count)
-            || !invalid_blocks.iter().all(|block| range.contains(block))
-            || !read.end_attempt(session.id)
-        {
-            return Err(SessionFailure::InvalidReply);
-        }
-        if let (Purpose::Client { .. }, Some(open)) = (&read.purpose, session.get_open_mut()) {
-            open.confirmed_round = open.confirmed_round.max(read.round);
-        }
-        invalid_blocks.extend(blocks.find_mismatches(&self.hasher, range));
-        if let Some(data) = read.merge_answer(blocks.to_data(), &invalid_blocks) {
-            let read = self.reads.remove_read(id).expect("the read is pending");
-            match read.purpose {
-                Purpose::Client { .. } => self.reads.answered.push((read, data)),
-                Purpose::Fetch => self.writes.set_fetched_block(read.extent.first_block, data),
-            }
-        } else {
-            read.excluded_nodes.push(session.node.clone());
-            if read.schedule_retry() {
-                self.reads.unsent.push_front(id);
-            }
-        }
-        for block in invalid_blocks {
-            let node = self.sessions[index].node.clone();
-            self.outbox.report_event(Event::CorruptionFound { node, block });
-            self.start_repair(block, Vec::new());
-        }
-        Ok(())
-    }
-
-    /// Also asks another member for each read that has waited too long. The first answer counts.
-    pub(super) fn retry_slow_reads(&mut self) {
-        let Some(threshold) = self.now.checked_sub(self.get_eject_timeout() / READ_RETRY_DIVISOR)
-        else {
-            return;
-        };
-        for (&id, read) in &mut self.reads.pending {
-            if read.sent_time <= threshold && read.schedule_retry() {
-                self.reads.unsent.push_front(id);
-                let slow = self.sessions.iter_mut().filter(|s| read.attempts.contains(&s.id));
-                for open in slow.filter_map(Session::get_open_mut) {
-                    open.slow_until = self.now + SLOW_REPLICA_DELAY;
-                }
-            }
-        }
-    }
-
-    pub(super) fn complete_reads(&mut self) {
-        if self.reads.answered.is_empty() {
-            return;
-        }
-        // Only the named incarnation counts: a restarted node may have lost its fence with its disk.
-        let round_confirmed_by_members = (self.list_confirming_generations())
-            .flat_map(|entry| &entry.members)
-            .map(|member| self.find_open(member).map(|open| open.confirmed_round))
-            .min()
-            .flatten();
-        let confirmed_round =
-            round_confirmed_by_members.unwrap_or(0).max(self.reads.round_confirmed_by_record);
-        let exposed_sequence =
-            if self.count_writable_followers() < self.stored.record.min_write_replicas {
-                // An inherited write may have been acknowledged, and no commit is coming to settle
-                // that, so it waits only for a proven replica. This owner's own writes were not.
-                let readers = self.sessions.iter().filter_map(|session| self.get_reader(session));
-                readers
-                    .map(|open| open.durable_sequence.min(self.window.get_inherited_sequence()))
-                    .max()
-                    .max(Some(self.window.get_acked_sequence()))
-            } else {
-                // Until this owner's first commit, a late member can still raise the position.
-                self.owns_head().then(|| self.window.get_acked_sequence())
-            };
-        let mut answered = std::mem::take(&mut self.reads.answered);
-        let is_complete = |(read, _): &mut (Read, Bytes)| {
-            read.round <= confirmed_round && Some(read.barrier) <= exposed_sequence
-        };
-        for (read, data) in answered.extract_if(.., is_complete) {
-            if let Purpose::Client { serial, part_index, bytes } = read.purpose {
-                self.complete_part(serial, |reply| {
-                    if let IoReply::Data(parts) = reply {
-                        parts[part_index] = data.slice(bytes);
-                    }
-                });
-            }
-        }
-        let is_unconfirmed = answered.iter().any(|(read, _)| read.round > confirmed_round);
-        self.reads.answered = answered;
-        if is_unconfirmed && round_confirmed_by_members.is_none() {
-            self.read_record();
-        }
     }
 }

@@ -1,0 +1,293 @@
+//! Client I/O: the queues of requests, reads, writes and inspections, and the calls between them.
+
+mod inspection;
+mod reads;
+mod requests;
+mod state;
+mod writes;
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use bytes::Bytes;
+pub use state::IoState;
+
+use self::{
+    inspection::{InspectionIo, Inspections},
+    reads::{Reads, UnreadableBlock},
+    requests::{Requests, split_bytes},
+    writes::Writes,
+};
+use super::{
+    interface::{Action, Event, IoError, IoReply, IoRequest, RequestId, SessionFailure},
+    session::Role,
+    volume::OwnedVolume,
+    window::{Origin, Serial},
+};
+use crate::{
+    block::{Blocks, Checksums, Extent, MAX_MESSAGE_BLOCKS},
+    record::ScrubResult,
+    replica::Write,
+};
+
+#[derive(Clone, Default, Hash)]
+pub struct Io {
+    state: IoState,
+    requests: Requests,
+    reads: Reads,
+    writes: Writes,
+    inspections: Inspections,
+}
+
+impl Io {
+    pub fn set_state(&mut self, state: IoState) {
+        self.state = state;
+    }
+
+    pub fn set_contended(&mut self, is_contended: bool) {
+        self.writes.set_contended(is_contended);
+    }
+
+    pub fn is_suspended(&self) -> bool {
+        matches!(self.state, IoState::Suspended)
+    }
+
+    pub fn has_requests(&self) -> bool {
+        !self.requests.is_empty()
+    }
+
+    pub fn has_reads(&self) -> bool {
+        !self.reads.is_empty()
+    }
+
+    pub fn has_background_work(&self) -> bool {
+        self.inspections.is_scrubbing() || self.writes.get_repair_count() > 0
+    }
+
+    pub fn get_read_round(&self) -> u64 {
+        self.reads.get_round()
+    }
+
+    pub fn get_scrub_result(&self) -> Option<ScrubResult> {
+        self.inspections.get_scrub_result()
+    }
+
+    pub fn list_lost_blocks(&self) -> BTreeMap<u64, Option<Bytes>> {
+        self.writes.list_lost_blocks()
+    }
+
+    pub fn submit_request(&mut self, volume: &mut OwnedVolume, id: RequestId, request: IoRequest) {
+        let (offset_bytes, length_bytes) = match request {
+            IoRequest::Write { offset_bytes, ref data } => (offset_bytes, data.len() as u64),
+            IoRequest::Read { offset_bytes, length_bytes }
+            | IoRequest::WriteZeros { offset_bytes, length_bytes, .. }
+            | IoRequest::ReadAllocation { offset_bytes, length_bytes } => {
+                (offset_bytes, length_bytes)
+            }
+        };
+        let bytes = offset_bytes..offset_bytes.saturating_add(length_bytes);
+        if bytes.end > volume.record.get_stored().volume.size_bytes {
+            let result = Err(IoError::OutOfRange);
+            return volume.context.push_action(Action::Complete { id, result });
+        }
+        let serial = self.requests.allocate_serial();
+        let reads = &mut self.reads;
+        let (part_count, reply) = match request {
+            IoRequest::Write { data, .. } => (
+                self.writes.queue_write(volume, reads, serial, offset_bytes, data),
+                IoReply::Written,
+            ),
+            IoRequest::WriteZeros { keep_allocated, .. } => (
+                self.writes.queue_zeros(volume, reads, serial, bytes, keep_allocated),
+                IoReply::Written,
+            ),
+            IoRequest::Read { .. } => {
+                let part_count = split_bytes(bytes, MAX_MESSAGE_BLOCKS)
+                    .enumerate()
+                    .map(|(index, part)| reads.queue_client_read(serial, index, part))
+                    .count();
+                (part_count, IoReply::Data(vec![Bytes::new(); part_count]))
+            }
+            IoRequest::ReadAllocation { .. } => {
+                (self.inspections.queue_allocation(serial, bytes), IoReply::Allocation(Vec::new()))
+            }
+        };
+        self.requests.insert_request(serial, id, part_count, reply, &mut volume.context);
+    }
+
+    pub fn cancel_client(&mut self, client: u64) {
+        self.requests.cancel_client(client);
+        self.discard_orphaned_parts();
+    }
+
+    pub fn expire_requests(&mut self, volume: &mut OwnedVolume) {
+        if self.requests.expire_requests(&mut volume.context) {
+            self.discard_orphaned_parts();
+        }
+    }
+
+    /// Stops waiting for the members that are slow to answer a read or an inspection.
+    pub fn expire_attempts(&mut self, volume: &mut OwnedVolume) {
+        self.forget_ended_sessions(volume);
+        self.reads.retry_slow_reads(volume);
+        self.inspections.expire_inspections(volume);
+    }
+
+    pub fn forget_ended_sessions(&mut self, volume: &mut OwnedVolume) {
+        while let Some(session) = volume.pop_ended_session() {
+            self.reads.forget_session(session);
+            self.inspections.forget_session(session);
+        }
+    }
+
+    fn fail_request(&mut self, volume: &mut OwnedVolume, serial: Serial, error: IoError) {
+        if self.requests.fail_request(serial, error, &mut volume.context) {
+            self.discard_orphaned_parts();
+        }
+    }
+
+    /// An unsequenced write must not take effect after its client has been told of a failure.
+    fn discard_orphaned_parts(&mut self) {
+        self.writes.discard_orphans(&self.requests, &mut self.reads);
+        self.reads.discard_orphans(&self.requests);
+        self.inspections.discard_orphans(&self.requests);
+    }
+
+    /// Rewrites `block` on all members, from any valid copy.
+    pub fn start_repair(&mut self, volume: &mut OwnedVolume, block: u64) {
+        self.writes.start_repair(volume, &mut self.reads, block, Vec::new());
+    }
+
+    pub fn handle_read_reply(
+        &mut self,
+        volume: &mut OwnedVolume,
+        index: usize,
+        id: u64,
+        blocks: Blocks,
+        corrupt_blocks: Vec<u64>,
+    ) -> Result<(), SessionFailure> {
+        let findings = self.reads.handle_read_reply(volume, index, id, blocks, corrupt_blocks)?;
+        if let Some((block, content)) = findings.fetched_block {
+            self.writes.set_fetched_block(block, content);
+        }
+        for block in findings.invalid_blocks {
+            let node = volume.sessions[index].node.clone();
+            volume.context.report_event(Event::CorruptionFound { node, block });
+            self.start_repair(volume, block);
+        }
+        Ok(())
+    }
+
+    pub fn handle_inspected(
+        &mut self,
+        volume: &mut OwnedVolume,
+        index: usize,
+        id: u64,
+        checksums: Checksums,
+        corrupt_blocks: Vec<u64>,
+        hole_block_count: u64,
+    ) -> Result<(), SessionFailure> {
+        self.inspections.handle_inspected(
+            volume,
+            index,
+            id,
+            checksums,
+            corrupt_blocks,
+            hole_block_count,
+        )
+    }
+
+    /// Advances every queue as far as the state permits.
+    pub fn run_queues(&mut self, volume: &mut OwnedVolume) {
+        assert!(volume.record.is_serving(), "I/O requires a serving owner");
+        self.forget_ended_sessions(volume);
+        self.acknowledge_writes(volume);
+        while matches!(self.state, IoState::Writable)
+            && let Some((write, origin)) = self.writes.sequence_next(volume, &mut self.reads)
+        {
+            self.issue_write(volume, Arc::new(write), Some(origin));
+        }
+        self.dispatch_reads(volume);
+        let Self { state, requests, reads, writes, inspections } = self;
+        reads.complete_reads(volume, state, requests);
+        inspections.run_inspections(&mut InspectionIo { volume, state, requests, reads, writes });
+    }
+
+    fn dispatch_reads(&mut self, volume: &mut OwnedVolume) {
+        for id in self.reads.send_reads(volume).into_iter().rev() {
+            match self.reads.defer_read(volume, id, |block| self.writes.is_repair_ready(block)) {
+                None => {}
+                Some(UnreadableBlock::Client { serial, block }) => {
+                    self.fail_request(volume, serial, IoError::Corrupt { block });
+                }
+                Some(UnreadableBlock::Fetch { block }) => {
+                    for (origin, extent) in self.writes.remove_writes_to(block, &mut self.reads) {
+                        self.finish_write(volume, origin, extent, Err(IoError::Corrupt { block }));
+                    }
+                }
+            }
+        }
+        self.reads.request_confirmations(volume, &self.state);
+    }
+
+    /// Appends `write` to the total order, and sends it. `origin` is `None` for an inherited write.
+    pub fn issue_write(
+        &mut self,
+        volume: &mut OwnedVolume,
+        write: Arc<Write>,
+        origin: Option<Origin>,
+    ) {
+        self.writes.update_blocks(&write, &mut self.reads);
+        self.inspections.note_write(write.extent);
+        volume.window.push_write(write, origin, volume.context.get_time());
+        for session in &mut volume.sessions {
+            volume.window.send_writes(session, &mut volume.context);
+        }
+    }
+
+    /// Acknowledges the writes that are durable on every member of the head.
+    fn acknowledge_writes(&mut self, volume: &mut OwnedVolume) {
+        let Some(head) = volume.record.get_stored().head.as_ref().filter(|_| volume.owns_head())
+        else {
+            return;
+        };
+        let durable_sequences = head.members.iter().map(|member| {
+            let follower =
+                volume.find_open(member).filter(|open| matches!(open.role, Role::Following));
+            follower.map_or(0, |follower| follower.durable_sequence)
+        });
+        let sequence = durable_sequences.min().unwrap_or(0);
+        volume.window.record_latency(sequence, volume.context.get_time());
+        self.complete_writes(volume, sequence);
+    }
+
+    pub fn complete_writes(&mut self, volume: &mut OwnedVolume, durable_sequence: u64) {
+        while let Some((extent, origin)) = volume.window.pop_write(durable_sequence) {
+            if let Some(origin) = origin {
+                self.finish_write(volume, origin, extent, Ok(()));
+            }
+        }
+    }
+
+    fn finish_write(
+        &mut self,
+        volume: &mut OwnedVolume,
+        origin: Origin,
+        extent: Extent,
+        result: Result<(), IoError>,
+    ) {
+        match (origin, result) {
+            (Origin::Client(serial), Ok(())) => {
+                self.requests.complete_part(serial, &mut volume.context, |_| {})
+            }
+            (Origin::Client(serial), Err(error)) => self.fail_request(volume, serial, error),
+            (Origin::Repair, result) => {
+                let block = extent.first_block;
+                self.writes.finish_repair(block);
+                self.inspections.note_repair(result.is_ok());
+                if result.is_ok() {
+                    volume.context.report_event(Event::BlockRepaired { block });
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,117 @@
+//! Client requests: splitting into parts, timeouts and completion.
+
+use std::{collections::BTreeMap, ops::Range, time::Duration};
+
+use crate::{
+    block::{BLOCK_BYTES, Extent},
+    coordinator::{
+        context::Context,
+        interface::{Action, IoError, IoReply, RequestId},
+        window::Serial,
+    },
+};
+
+pub const BLOCK_LENGTH: u64 = BLOCK_BYTES as u64;
+
+#[derive(Clone, Hash)]
+struct PendingRequest {
+    id: RequestId,
+    deadline: Duration,
+    remaining_part_count: usize,
+    reply: IoReply,
+}
+
+#[derive(Clone, Default, Hash)]
+pub struct Requests {
+    next_serial: Serial,
+    pending: BTreeMap<Serial, PendingRequest>,
+}
+
+impl Requests {
+    pub fn is_empty(&self) -> bool {
+        self.pending.is_empty()
+    }
+
+    pub fn contains(&self, serial: Serial) -> bool {
+        self.pending.contains_key(&serial)
+    }
+
+    pub fn allocate_serial(&mut self) -> Serial {
+        let serial = self.next_serial;
+        self.next_serial.0 += 1;
+        serial
+    }
+
+    /// Adds a request that is answered with `reply` once its `part_count` parts are complete.
+    pub fn insert_request(
+        &mut self,
+        serial: Serial,
+        id: RequestId,
+        part_count: usize,
+        reply: IoReply,
+        context: &mut Context,
+    ) {
+        if part_count == 0 {
+            return context.push_action(Action::Complete { id, result: Ok(reply) });
+        }
+        let deadline = context.get_time() + context.config.io_timeout;
+        let request = PendingRequest { id, deadline, remaining_part_count: part_count, reply };
+        self.pending.insert(serial, request);
+    }
+
+    pub fn cancel_client(&mut self, client: u64) {
+        self.pending.retain(|_, request| request.id.client != client);
+    }
+
+    /// Fails the requests whose deadline has passed, and returns whether there were any.
+    pub fn expire_requests(&mut self, context: &mut Context) -> bool {
+        let count_before = self.pending.len();
+        while let Some((&serial, request)) = self.pending.first_key_value()
+            && request.deadline <= context.get_time()
+        {
+            self.fail_request(serial, IoError::Timeout, context);
+        }
+        self.pending.len() < count_before
+    }
+
+    /// Completes one part of a request, after `update_reply` has added its result.
+    pub fn complete_part(
+        &mut self,
+        serial: Serial,
+        context: &mut Context,
+        update_reply: impl FnOnce(&mut IoReply),
+    ) {
+        let Some(request) = self.pending.get_mut(&serial) else { return };
+        update_reply(&mut request.reply);
+        request.remaining_part_count -= 1;
+        if request.remaining_part_count == 0 {
+            let request = self.pending.remove(&serial).expect("the request is pending");
+            context.push_action(Action::Complete { id: request.id, result: Ok(request.reply) });
+        }
+    }
+
+    /// Returns whether the request was pending. The caller must then discard its other parts.
+    pub fn fail_request(&mut self, serial: Serial, error: IoError, context: &mut Context) -> bool {
+        let Some(request) = self.pending.remove(&serial) else { return false };
+        context.push_action(Action::Complete { id: request.id, result: Err(error) });
+        true
+    }
+}
+
+/// Returns the blocks that `bytes` touches.
+pub fn cover_bytes(bytes: &Range<u64>) -> Extent {
+    Extent::from_range(bytes.start / BLOCK_LENGTH..bytes.end.div_ceil(BLOCK_LENGTH))
+}
+
+/// Splits `bytes` at block boundaries into ranges that touch at most `max_block_count` blocks.
+pub fn split_bytes(
+    bytes: Range<u64>,
+    max_block_count: u64,
+) -> impl Iterator<Item = Range<u64>> + use<> {
+    let step = max_block_count * BLOCK_LENGTH;
+    let first =
+        if bytes.is_empty() { bytes.end } else { bytes.start / BLOCK_LENGTH * BLOCK_LENGTH };
+    (first..bytes.end)
+        .step_by(step as usize)
+        .map(move |start| start.max(bytes.start)..(start + step).min(bytes.end))
+}

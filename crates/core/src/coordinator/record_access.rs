@@ -1,0 +1,411 @@
+//! Ownership of the volume record: acquiring, updating and releasing it.
+//!
+//! Every write is a compare-and-swap on a revision at which this owner held the record. So a swap
+//! with an unknown outcome is settled by any later revision: it is either included or dead.
+
+use std::time::Duration;
+
+use super::{
+    context::Context,
+    interface::{Action, CloseReason},
+};
+use crate::{
+    id::Name,
+    lineage::Generation,
+    record::{Availability, Floor, OwnerReport, StoredRecord, SwapOutcome, VolumeRecord},
+};
+
+const RETRY_DELAY: Duration = Duration::from_millis(20);
+/// Applies while the metadata store holds an older record than this owner has seen.
+const OUTDATED_RETRY_DELAY: Duration = Duration::from_secs(1);
+/// An answer this recent shows that the metadata store is working.
+const PROBE_VALIDITY: Duration = Duration::from_millis(100);
+const PROGRESS_INTERVAL: Duration = Duration::from_millis(500);
+const DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
+
+#[derive(Clone, PartialEq, Hash)]
+enum Phase {
+    Acquiring,
+    Owning,
+    /// Still serving, until the requests are answered or `deadline` passes.
+    Draining {
+        deadline: Duration,
+    },
+    /// Writing the final record.
+    Releasing {
+        floor: Floor,
+        report: OwnerReport,
+        reason: CloseReason,
+    },
+    Closed,
+}
+
+/// What a later version of the record means for the other parts of the coordinator.
+pub enum RecordUpdate {
+    Acquired,
+    /// The head is unchanged, so no earlier swap can still commit the proposed generation.
+    HeadKept,
+    /// The proposed generation is the head.
+    HeadCommitted,
+    OwnershipEnded(CloseReason),
+}
+
+/// The metadata store returned a record that derives from a rolled-back one.
+struct RolledBack;
+
+#[derive(Clone, Copy, Hash)]
+struct RecordRead {
+    /// The stored version when the read began. A linearizable answer cannot be older.
+    min_version: u64,
+    /// The last round of client reads that began before this read.
+    round: u64,
+}
+
+#[derive(Clone, Hash)]
+pub struct RecordAccess {
+    phase: Phase,
+    stored: StoredRecord,
+    /// The record that the outstanding swap writes.
+    swap: Option<VolumeRecord>,
+    read: Option<RecordRead>,
+    confirmed_round: u64,
+    /// The previous operation got no usable answer. The next one waits until this time.
+    retry_time: Option<Duration>,
+    last_answer: Option<Duration>,
+    next_floor_time: Duration,
+    progress_time: Option<Duration>,
+    is_read_needed: bool,
+    is_write_needed: bool,
+    is_release_requested: bool,
+}
+
+impl RecordAccess {
+    pub fn new(stored: StoredRecord) -> Self {
+        Self {
+            phase: Phase::Acquiring,
+            stored,
+            swap: None,
+            read: None,
+            confirmed_round: 0,
+            retry_time: None,
+            last_answer: None,
+            next_floor_time: Duration::ZERO,
+            progress_time: None,
+            is_read_needed: false,
+            is_write_needed: false,
+            is_release_requested: false,
+        }
+    }
+
+    /// Returns the newest version of the record that this owner knows to be stored.
+    pub fn get_stored(&self) -> &VolumeRecord {
+        &self.stored.record
+    }
+
+    /// Returns the last round of client reads after whose start the record still named this owner.
+    pub fn get_confirmed_round(&self) -> u64 {
+        self.confirmed_round
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.swap.is_none() && !self.is_write_needed
+    }
+
+    pub fn is_failing(&self) -> bool {
+        self.retry_time.is_some()
+    }
+
+    pub fn is_acquired(&self) -> bool {
+        self.phase != Phase::Acquiring
+    }
+
+    pub fn is_serving(&self) -> bool {
+        matches!(self.phase, Phase::Owning | Phase::Draining { .. })
+    }
+
+    pub fn is_draining(&self) -> bool {
+        matches!(self.phase, Phase::Draining { .. })
+    }
+
+    pub fn is_closed(&self) -> bool {
+        self.phase == Phase::Closed
+    }
+
+    pub fn is_floor_due(&self, now: Duration) -> bool {
+        now >= self.next_floor_time
+    }
+
+    pub fn request_release(&mut self) {
+        self.is_release_requested = true;
+    }
+
+    /// Starts to drain if a release is requested. Returns the deadline of the drain, if any.
+    pub fn poll_drain_deadline(&mut self, now: Duration) -> Option<Duration> {
+        if self.phase == Phase::Owning && self.is_release_requested {
+            self.phase = Phase::Draining { deadline: now + DRAIN_TIMEOUT };
+        }
+        match self.phase {
+            Phase::Draining { deadline } => Some(deadline),
+            _ => None,
+        }
+    }
+
+    pub fn start_release(&mut self, floor: Floor, report: OwnerReport, reason: CloseReason) {
+        assert!(self.is_serving(), "a release for reason={reason:?} requires a serving owner");
+        self.phase = Phase::Releasing { floor, report, reason };
+    }
+
+    /// Stops serving because `node` has seen more than the record shows. The final swap succeeds
+    /// only if no successor explains that, and then blocks takeovers until the record is rebuilt.
+    pub fn halt_as_outdated(&mut self, node: Name, context: &mut Context) {
+        let availability = Availability::MetadataOutdated { node };
+        let report = OwnerReport { availability, ..OwnerReport::default() };
+        self.start_release(self.stored.record.floor, report, CloseReason::MetadataOutdated);
+        context.request_control();
+    }
+
+    pub fn mark_closed(&mut self) {
+        self.phase = Phase::Closed;
+    }
+
+    /// Here and below, `proposal` is the generation that this owner is trying to commit.
+    pub fn handle_swap_outcome(
+        &mut self,
+        outcome: SwapOutcome,
+        proposal: Option<&Generation>,
+        context: &Context,
+    ) -> Option<RecordUpdate> {
+        let record = self.swap.take().expect("a swap is outstanding");
+        match outcome {
+            SwapOutcome::Written { revision } => {
+                self.handle_answer(Some(StoredRecord { revision, record }), 0, proposal, context)
+            }
+            SwapOutcome::Conflict(stored) => {
+                self.handle_answer(stored.map(|stored| *stored), record.version, proposal, context)
+            }
+            SwapOutcome::Unknown => {
+                self.retry_time = Some(context.get_time() + RETRY_DELAY);
+                None
+            }
+        }
+    }
+
+    pub fn handle_read_result(
+        &mut self,
+        result: Result<Option<StoredRecord>, ()>,
+        proposal: Option<&Generation>,
+        context: &Context,
+    ) -> Option<RecordUpdate> {
+        let RecordRead { min_version, round } = self.read.take().expect("a read is outstanding");
+        let update = match result {
+            Ok(stored) => self.handle_answer(stored, min_version, proposal, context),
+            Err(()) => {
+                self.retry_time = Some(context.get_time() + RETRY_DELAY);
+                None
+            }
+        };
+        if self.is_failing() {
+            self.is_read_needed = true;
+        } else {
+            self.confirmed_round = round;
+        }
+        update
+    }
+
+    /// Handles a watch event, which may be late or repeated.
+    pub fn handle_watch_event(
+        &mut self,
+        stored: Option<StoredRecord>,
+        proposal: Option<&Generation>,
+        context: &mut Context,
+    ) -> Option<RecordUpdate> {
+        let update = match stored.filter(|stored| self.is_same_volume(stored)) {
+            Some(stored) if stored.record.version <= self.stored.record.version => return None,
+            Some(stored) => self.adopt_record(stored, proposal, context).unwrap_or(None),
+            None => {
+                self.is_read_needed = true;
+                None
+            }
+        };
+        context.request_control();
+        update
+    }
+
+    fn is_same_volume(&self, stored: &StoredRecord) -> bool {
+        stored.record.volume.id == self.stored.record.volume.id
+    }
+
+    /// Handles a linearizable answer, which cannot be older than `min_version`.
+    fn handle_answer(
+        &mut self,
+        stored: Option<StoredRecord>,
+        min_version: u64,
+        proposal: Option<&Generation>,
+        context: &Context,
+    ) -> Option<RecordUpdate> {
+        let Some(stored) = stored.filter(|stored| self.is_same_volume(stored)) else {
+            return Some(RecordUpdate::OwnershipEnded(CloseReason::Deleted));
+        };
+        let (ours, theirs) = (&self.stored.record, &stored.record);
+        let result = if theirs.version > ours.version || theirs.epoch > ours.epoch {
+            self.adopt_record(stored, proposal, context)
+        } else if theirs.version >= min_version && (theirs.version < ours.version || theirs == ours)
+        {
+            Ok(None)
+        } else {
+            Err(RolledBack)
+        };
+        match result {
+            Ok(update) => {
+                (self.retry_time, self.last_answer) = (None, Some(context.get_time()));
+                update
+            }
+            // The members still fence this owner, so the present generation can keep serving.
+            Err(RolledBack) if self.is_serving() => {
+                self.retry_time = Some(context.get_time() + OUTDATED_RETRY_DELAY);
+                None
+            }
+            Err(RolledBack) => Some(RecordUpdate::OwnershipEnded(CloseReason::MetadataOutdated)),
+        }
+    }
+
+    /// Adopts a later version of the record.
+    fn adopt_record(
+        &mut self,
+        stored: StoredRecord,
+        proposal: Option<&Generation>,
+        context: &Context,
+    ) -> Result<Option<RecordUpdate>, RolledBack> {
+        let (ours, theirs) = (&self.stored.record, &stored.record);
+        let is_owner = theirs.owner.as_ref() == Some(&context.owner);
+        let end_ownership = |reason| Ok(Some(RecordUpdate::OwnershipEnded(reason)));
+        let update = match &self.phase {
+            Phase::Closed => return Ok(None),
+            Phase::Acquiring if is_owner => {
+                self.phase = Phase::Owning;
+                self.schedule_floor(context);
+                Some(RecordUpdate::Acquired)
+            }
+            Phase::Acquiring
+                if theirs.epoch == ours.epoch
+                    && theirs.reserved_gateway == ours.reserved_gateway
+                    && !matches!(
+                        theirs.report.availability,
+                        Availability::MetadataOutdated { .. }
+                    ) =>
+            {
+                None
+            }
+            Phase::Acquiring => return end_ownership(CloseReason::Contended),
+            _ if theirs.epoch < ours.epoch => return Err(RolledBack),
+            Phase::Releasing { reason, .. } if !is_owner => {
+                // A later epoch means that a successor, not old metadata, explains a refusal.
+                let is_fenced = theirs.epoch > ours.epoch && *reason != CloseReason::Released;
+                let reason = if is_fenced { CloseReason::Fenced } else { reason.clone() };
+                Some(RecordUpdate::OwnershipEnded(reason))
+            }
+            _ if !is_owner || theirs.epoch > ours.epoch => {
+                return end_ownership(CloseReason::Fenced);
+            }
+            _ if theirs.head == ours.head => Some(RecordUpdate::HeadKept),
+            _ if proposal.is_some() && proposal == theirs.head.as_ref() => {
+                Some(RecordUpdate::HeadCommitted)
+            }
+            _ => return Err(RolledBack),
+        };
+        self.stored = stored;
+        Ok(update)
+    }
+
+    /// A process's volumes share its clock. Rounding to a tenth of the interval makes their floors
+    /// due in groups, each of which is one etcd transaction and too small to delay an ejection.
+    fn schedule_floor(&mut self, context: &Context) {
+        let (now, interval) = (context.get_time(), context.config.floor_interval);
+        let step = (interval / 10).max(Duration::from_nanos(1));
+        let excess = Duration::from_nanos((now.as_nanos() % step.as_nanos()) as u64);
+        self.next_floor_time = now - excess + interval;
+    }
+
+    /// Returns whether the metadata store has just answered, and otherwise asks it.
+    pub fn probe_store(&mut self, now: Duration) -> bool {
+        let is_recent = self.last_answer.is_some_and(|time| now <= time + PROBE_VALIDITY);
+        self.is_read_needed |= !is_recent && self.read.is_none();
+        is_recent
+    }
+
+    /// Starts a linearizable read, which confirms the client reads up to `round`.
+    pub fn start_read(&mut self, round: u64, context: &mut Context) {
+        if self.read.is_none() && self.retry_time.is_none_or(|time| context.poll_deadline(time)) {
+            self.is_read_needed = false;
+            self.read = Some(RecordRead { min_version: self.stored.record.version, round });
+            context.push_action(Action::ReadRecord);
+        }
+    }
+
+    /// Returns the stored record with the changes that acquire or release it, if either is due.
+    pub fn build_ownership_record(&self, context: &Context) -> VolumeRecord {
+        let mut record = self.stored.record.clone();
+        match &self.phase {
+            Phase::Acquiring => {
+                record.epoch += 1;
+                record.owner = Some(context.owner.clone());
+                record.report = OwnerReport::default();
+                record.handover_request = None;
+                if record.reserved_gateway.as_ref() == Some(&context.owner.name) {
+                    record.reserved_gateway = None;
+                }
+            }
+            Phase::Releasing { floor, report, .. } => {
+                (record.owner, record.floor, record.report) = (None, *floor, report.clone());
+            }
+            Phase::Owning | Phase::Draining { .. } | Phase::Closed => {}
+        }
+        record
+    }
+
+    /// Starts a read if one is due, and returns whether a swap to `record` is needed and may start.
+    pub fn poll_swap(
+        &mut self,
+        record: &VolumeRecord,
+        read_round: u64,
+        context: &mut Context,
+    ) -> bool {
+        context.poll_deadline(self.next_floor_time);
+        self.is_write_needed = *record != self.stored.record;
+        // After a failure, some operation must succeed before a generation change can start.
+        if self.is_read_needed || (self.is_failing() && !self.is_write_needed) {
+            self.start_read(read_round, context);
+        }
+        self.is_write_needed
+            && self.swap.is_none()
+            && self.retry_time.is_none_or(|time| context.poll_deadline(time))
+    }
+
+    /// Returns whether `record`, whose report adds only the progress of a resync, is not due yet.
+    /// Volumes share the due times, so that their writes are batched, and a short resync writes none.
+    pub fn defer_progress(&mut self, record: &VolumeRecord, context: &mut Context) -> bool {
+        let stored = &self.stored.record;
+        if self.is_failing()
+            || *record != (VolumeRecord { report: record.report.clone(), ..stored.clone() })
+        {
+            return false;
+        }
+        let interval_count = context.get_time().div_duration_f64(PROGRESS_INTERVAL) as u32;
+        let time = *self.progress_time.get_or_insert(PROGRESS_INTERVAL * (interval_count + 1));
+        !context.poll_deadline(time)
+    }
+
+    /// Every swap of a serving owner also publishes `floor`, which postpones the periodic one.
+    pub fn start_swap(&mut self, mut record: VolumeRecord, floor: Floor, context: &mut Context) {
+        assert!(self.swap.is_none(), "a swap is already outstanding");
+        self.progress_time = None;
+        if self.is_serving() {
+            record.floor = floor;
+            self.schedule_floor(context);
+        }
+        record.version += 1;
+        self.swap = Some(record.clone());
+        let (expected_revision, record) = (self.stored.revision, Box::new(record));
+        context.push_action(Action::SwapRecord { expected_revision, record });
+    }
+}

@@ -1,0 +1,300 @@
+//! The state that takeover, membership and I/O share: the record, the sessions and the window.
+
+use std::{collections::VecDeque, time::Duration};
+
+use super::{
+    context::Context,
+    interface::{Event, SessionFailure},
+    record_access::RecordAccess,
+    session::{OpenSession, Role, Session, SessionState},
+    window::Window,
+};
+use crate::{
+    block::BlockHasher,
+    classification::Verdict,
+    lineage::Member,
+    message::{NodeError, OwnerReply, OwnerRequest, SessionId},
+    record::{REPLICA_COUNT, StoredRecord},
+    replica::VolumeLabel,
+};
+
+const MIN_REOPEN_DELAY: Duration = Duration::from_millis(10);
+const MAX_RECONNECT_DELAY: Duration = Duration::from_millis(200);
+/// Applies after the node itself refused, which reconnecting does not cure.
+const MAX_REFUSAL_DELAY: Duration = Duration::from_secs(2);
+pub const MAX_EJECT_TIMEOUT: Duration = Duration::from_secs(2);
+/// The timeout is at least this multiple of the mean write latency, so that overload alone does
+/// not eject the slowest member.
+const LATENCY_MULTIPLE: u32 = 4;
+
+#[derive(Clone, Hash)]
+pub struct OwnedVolume {
+    pub context: Context,
+    pub hasher: BlockHasher,
+    pub record: RecordAccess,
+    /// One per assigned replica.
+    pub sessions: Vec<Session>,
+    pub window: Window,
+    /// The ended sessions whose outstanding reads have not been rescheduled yet.
+    ended_sessions: VecDeque<SessionId>,
+}
+
+impl OwnedVolume {
+    pub fn new(context: Context, stored: StoredRecord) -> Self {
+        Self {
+            context,
+            hasher: BlockHasher::new(stored.record.volume.checksum_key),
+            record: RecordAccess::new(stored),
+            sessions: Vec::new(),
+            window: Window::default(),
+            ended_sessions: VecDeque::new(),
+        }
+    }
+
+    pub fn pop_ended_session(&mut self) -> Option<SessionId> {
+        self.ended_sessions.pop_front()
+    }
+
+    pub fn owns_head(&self) -> bool {
+        let record = self.record.get_stored();
+        self.record.is_acquired()
+            && record.head.as_ref().is_some_and(|head| head.epoch == record.epoch)
+    }
+
+    /// Returns whether the head names the session's node, in whichever incarnation.
+    pub fn is_head_member(&self, session: &Session) -> bool {
+        let head = self.record.get_stored().head.as_ref();
+        head.is_some_and(|head| head.find_member(&session.node).is_some())
+    }
+
+    /// Returns the session's state if it may serve reads: it is a proven member of the head.
+    pub fn get_reader<'a>(&self, session: &'a Session) -> Option<&'a OpenSession> {
+        session.get_follower().filter(|_| self.is_head_member(session))
+    }
+
+    /// Returns whether every member of a head that this owner committed can store writes.
+    pub fn can_acknowledge(&self) -> bool {
+        let record = self.record.get_stored();
+        let is_storing = |member: &Member| {
+            let mut followers = self.sessions.iter().filter_map(Session::get_writable_follower);
+            followers.any(|follower| follower.member == *member)
+        };
+        self.owns_head()
+            && record.head.as_ref().is_some_and(|head| {
+                head.members.len() >= record.min_write_replicas
+                    && head.members.iter().all(is_storing)
+            })
+    }
+
+    pub fn count_writable_followers(&self) -> usize {
+        self.sessions.iter().filter_map(Session::get_writable_follower).count()
+    }
+
+    /// Returns whether the replica is retiring and enough others can be members without it.
+    pub fn is_surplus(&self, session: &Session) -> bool {
+        let is_retiring = |session: &Session| {
+            self.record
+                .get_stored()
+                .find_assignment(&session.node)
+                .is_none_or(|entry| entry.is_retiring)
+        };
+        let staying = self.sessions.iter().filter(|other| !is_retiring(other));
+        is_retiring(session)
+            && staying.filter(|other| other.can_be_member()).count() >= REPLICA_COUNT
+    }
+
+    /// Returns whether the replica can become current only through a resync.
+    pub fn is_outdated(&self, open: &OpenSession) -> bool {
+        match open.verdict {
+            _ if matches!(open.role, Role::Following) => false,
+            Verdict::Blank | Verdict::Behind { .. } => true,
+            Verdict::HoldsHead => open.summary.sequence < self.window.get_acked_sequence(),
+            _ => false,
+        }
+    }
+
+    /// Such a replica cannot supply a block that is corrupt elsewhere: its resync needs that block.
+    pub fn is_waiting_for_resync(&self, session: &Session) -> bool {
+        match session.get_open() {
+            Some(open) => self.is_outdated(open),
+            None => {
+                matches!(session.failure, Some(SessionFailure::Node(NodeError::SourceCorrupt(_))))
+            }
+        }
+    }
+
+    pub fn get_eject_timeout(&self) -> Duration {
+        let adaptive = (self.window.get_mean_latency() * LATENCY_MULTIPLE).min(MAX_EJECT_TIMEOUT);
+        adaptive.max(self.context.config.eject_timeout)
+    }
+
+    pub fn find_session(&self, id: SessionId) -> Option<usize> {
+        self.sessions.iter().position(|session| session.id == id)
+    }
+
+    /// Returns the open session with exactly this node process.
+    pub fn find_open(&self, member: &Member) -> Option<&OpenSession> {
+        self.sessions.iter().filter_map(Session::get_open).find(|open| open.member == *member)
+    }
+
+    pub fn handle_opened(&mut self, index: usize, reply: OwnerReply) -> Result<(), SessionFailure> {
+        let OwnerReply::Opened { member, summary, is_full } = reply else {
+            return Err(SessionFailure::InvalidReply);
+        };
+        // Comparing a long lineage with a verified one is much faster than hashing it.
+        let mut open_sessions = self.sessions.iter().filter_map(Session::get_open);
+        let is_authentic = open_sessions.any(|open| open.summary.lineage == summary.lineage)
+            || summary.lineage.is_authentic();
+        let session = &mut self.sessions[index];
+        if member.node != session.node
+            || !is_authentic
+            || (summary.lineage.get_last().is_none() && summary.sequence > 0)
+            || summary.prepared.as_ref().is_some_and(|entry| !summary.lineage.can_append(entry))
+        {
+            return Err(SessionFailure::InvalidReply);
+        }
+        session.state = SessionState::Open(Box::new(OpenSession::new(member, *summary, is_full)));
+        self.context.request_control();
+        Ok(())
+    }
+
+    /// Ends a session after a fault, and reopens it after a delay.
+    pub fn fail_session(&mut self, index: usize, cause: SessionFailure) {
+        let is_member = self.is_head_member(&self.sessions[index]);
+        let session = &mut self.sessions[index];
+        let node = session.node.clone();
+        match session.get_role() {
+            Some(Role::Following) if is_member => {
+                session.rejoin.note_ejection(self.context.get_time());
+                self.context.report_event(Event::Ejected { node, cause: cause.clone() });
+            }
+            Some(Role::Resyncing(_)) => {
+                self.context.report_event(Event::ResyncFailed { node, cause: cause.clone() });
+            }
+            _ => {}
+        }
+        let max_delay = match cause {
+            SessionFailure::Node(_) | SessionFailure::InvalidReply => MAX_REFUSAL_DELAY,
+            _ => MAX_RECONNECT_DELAY,
+        };
+        let delay = (MIN_REOPEN_DELAY * (1 << session.failure_count.min(8))).min(max_delay);
+        session.failure_count = session.failure_count.saturating_add(1);
+        self.end_session(index, Some(cause), delay);
+    }
+
+    /// Ends a session whose state no longer applies, and reopens it at once.
+    pub fn restart_session(&mut self, index: usize) {
+        self.end_session(index, None, Duration::ZERO);
+    }
+
+    fn end_session(&mut self, index: usize, failure: Option<SessionFailure>, delay: Duration) {
+        let session = &mut self.sessions[index];
+        if failure != Some(SessionFailure::LinkFailed) {
+            self.context.send_request(session, OwnerRequest::Close);
+        }
+        let was_following = session.get_follower().is_some();
+        session.failure = failure;
+        session.state = SessionState::Closed { reopen_time: self.context.get_time() + delay };
+        let id = session.id;
+        self.ended_sessions.push_back(id);
+        if was_following {
+            self.fail_resyncs_from(id);
+        }
+        self.context.request_control();
+    }
+
+    /// Ends the resyncs that still read from `source`, a follower whose session has ended.
+    fn fail_resyncs_from(&mut self, source: SessionId) {
+        for index in 0..self.sessions.len() {
+            if let Some(Role::Resyncing(stream)) = self.sessions[index].get_role()
+                && stream.source.session == source
+                && !stream.is_copied
+            {
+                self.fail_session(index, SessionFailure::SourceLost);
+            }
+        }
+        self.requeue_resyncs();
+    }
+
+    /// A queued request carries the redundancy at the time of asking, so it is renewed on a loss.
+    fn requeue_resyncs(&mut self) {
+        for index in 0..self.sessions.len() {
+            if let Some(Role::Queued) = self.sessions[index].get_role() {
+                self.restart_session(index);
+            }
+        }
+    }
+
+    /// Keeps one session per assigned replica, open and at the volume's size.
+    pub fn update_sessions(&mut self) {
+        for index in (0..self.sessions.len()).rev() {
+            if self.record.get_stored().find_assignment(&self.sessions[index].node).is_none() {
+                self.restart_session(index);
+                self.sessions.remove(index);
+            }
+        }
+        for assignment in &self.record.get_stored().assignments {
+            if self.sessions.iter().all(|session| session.node != assignment.node) {
+                self.sessions.push(Session::new(assignment.node.clone(), self.context.get_time()));
+            }
+        }
+        for index in 0..self.sessions.len() {
+            match self.sessions[index].state {
+                SessionState::Closed { reopen_time } if reopen_time <= self.context.get_time() => {
+                    self.open_session(index);
+                }
+                SessionState::Closed { reopen_time } => self.context.schedule_control(reopen_time),
+                SessionState::Opening { deadline } => _ = self.context.poll_deadline(deadline),
+                _ => {}
+            }
+        }
+        self.resize_replicas();
+    }
+
+    fn open_session(&mut self, index: usize) {
+        let deadline = self.context.get_time() + self.context.config.takeover_timeout;
+        self.context.schedule_control(deadline);
+        let number = self.context.allocate_attempt_number();
+        let (session, record) = (&mut self.sessions[index], self.record.get_stored());
+        session.id = SessionId { owner_id: self.context.owner.id, number };
+        session.state = SessionState::Opening { deadline };
+        let label = VolumeLabel {
+            name: record.name.clone(),
+            min_write_replicas: record.min_write_replicas,
+        };
+        let request = OwnerRequest::Open { volume: record.volume, label, epoch: record.epoch };
+        self.context.send_request(session, request);
+    }
+
+    fn resize_replicas(&mut self) {
+        let size_bytes = self.record.get_stored().volume.size_bytes;
+        for session in &mut self.sessions {
+            if let Some(open) = session.get_open_mut().filter(|open| open.size_bytes < size_bytes) {
+                open.size_bytes = size_bytes;
+                self.context.send_request(session, OwnerRequest::Resize { size_bytes });
+            }
+        }
+    }
+
+    pub fn send_advance(&mut self) {
+        if !self.owns_head() {
+            return;
+        }
+        // The base waits for every assigned replica, so that an absent one keeps its cheap resync.
+        let is_reached_by = |session: &Session| {
+            session.get_open().is_some_and(|open| match open.role {
+                Role::Following => self.is_head_member(session),
+                Role::Idle => matches!(open.verdict, Verdict::Diverged(_)),
+                _ => false,
+            })
+        };
+        let acked_sequence = self.window.get_acked_sequence();
+        let base_limit = self.sessions.iter().all(is_reached_by).then_some(acked_sequence);
+        for session in &self.sessions {
+            if session.get_writable_follower().is_some() {
+                self.context
+                    .send_request(session, OwnerRequest::Advance { acked_sequence, base_limit });
+            }
+        }
+    }
+}

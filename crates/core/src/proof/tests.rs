@@ -1,0 +1,119 @@
+use super::*;
+use crate::{
+    block::ChecksumKey,
+    classification::classify_replica,
+    id::{DiskId, Incarnation, InstanceId, VolumeId},
+    lineage::{ChangeReason, Generation, Lineage, Position},
+    record::Floor,
+    replica::VolumeDescriptor,
+};
+
+const FLOOR_SEQUENCE: u64 = 10;
+
+/// The state of one member. The number is its sequence.
+#[derive(Clone, Copy, Debug)]
+enum MemberState {
+    Running(u64),
+    Restarted(u64),
+    Resyncing(u64),
+    Damaged(u64),
+    Blank,
+    Absent,
+    Removed,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum FloorState {
+    Published,
+    Sealed,
+    KnownToOwner,
+}
+
+use FloorState::{KnownToOwner, Published, Sealed};
+use MemberState::{Absent, Blank, Damaged, Removed, Restarted, Resyncing, Running};
+
+fn create_member(index: usize, incarnation: u64) -> Member {
+    Member {
+        node: format!("node-{index}").parse().unwrap(),
+        disk_id: DiskId(1),
+        incarnation: Incarnation(incarnation),
+        instance: InstanceId(0),
+    }
+}
+
+fn create_summary(state: MemberState, lineage: &Lineage) -> Option<ReplicaSummary> {
+    match state {
+        Absent | Removed => None,
+        Blank => Some(ReplicaSummary::default()),
+        Running(sequence) | Restarted(sequence) | Resyncing(sequence) | Damaged(sequence) => {
+            Some(ReplicaSummary {
+                lineage: lineage.clone(),
+                sequence,
+                resync_epoch: matches!(state, Resyncing(_) | Damaged(_)).then_some(1),
+                is_damaged: matches!(state, Damaged(_)),
+                ..ReplicaSummary::default()
+            })
+        }
+    }
+}
+
+/// Returns the proof for the first of `states`.
+fn prove_first_member(states: [MemberState; 3], floor_state: FloorState) -> Option<Proof> {
+    let members: Vec<Member> = (0..states.len()).map(|index| create_member(index, 1)).collect();
+    let head = Generation::new(None, 0, 1, members.clone(), ChangeReason::Created, 0);
+    let mut lineage = Lineage::default();
+    lineage.append_generation(head.clone());
+    let volume =
+        VolumeDescriptor { id: VolumeId(1), size_bytes: 4096, checksum_key: ChecksumKey(1) };
+    let assigned = members.iter().zip(states).filter(|(_, state)| !matches!(state, Removed));
+    let nodes = assigned.map(|(member, _)| member.node.clone());
+    let mut record = VolumeRecord::new("volume".parse().unwrap(), volume, 2, nodes);
+    let position = Position { generation: head.id, sequence: FLOOR_SEQUENCE };
+    record.floor = Floor { position, is_sealed: floor_state == Sealed };
+    (record.epoch, record.head) = (2, Some(head));
+
+    let replicas: Vec<(Member, ReplicaSummary)> = (states.into_iter().enumerate())
+        .filter_map(|(index, state)| {
+            let incarnation = if matches!(state, Running(_)) { 1 } else { 2 };
+            Some((create_member(index, incarnation), create_summary(state, &lineage)?))
+        })
+        .collect();
+    let answers: Vec<Answer> = (replicas.iter())
+        .map(|(member, summary)| {
+            let verdict = classify_replica(&record, Some(&lineage), member, summary);
+            Answer { member, summary, verdict }
+        })
+        .collect();
+    let is_floor_known_to_owner = floor_state == KnownToOwner;
+    find_proof(
+        &Evidence { record: &record, answers: &answers, is_floor_known_to_owner },
+        answers[0],
+    )
+}
+
+#[test]
+fn proof_follows_the_decision_table() {
+    let table = [
+        ([Running(10), Absent, Absent], Published, Some(Proof::NotRestarted)),
+        ([Running(9), Running(9), Running(9)], Published, None),
+        ([Restarted(12), Absent, Absent], Published, None),
+        ([Restarted(10), Absent, Absent], Sealed, Some(Proof::ExactFloor)),
+        ([Restarted(9), Absent, Absent], Sealed, None),
+        ([Restarted(10), Absent, Absent], KnownToOwner, Some(Proof::ExactFloor)),
+        ([Restarted(12), Restarted(12), Absent], Published, Some(Proof::HighestOfSeveral)),
+        ([Restarted(12), Restarted(11), Restarted(13)], Published, None),
+        ([Restarted(12), Resyncing(12), Absent], Published, Some(Proof::HighestOfSeveral)),
+        ([Restarted(12), Resyncing(13), Absent], Published, None),
+        ([Restarted(12), Damaged(12), Absent], Published, None),
+        ([Restarted(12), Blank, Absent], Published, None),
+        ([Restarted(12), Blank, Damaged(12)], Published, Some(Proof::SoleSurvivor)),
+        ([Restarted(12), Removed, Removed], Published, Some(Proof::SoleSurvivor)),
+        ([Restarted(9), Blank, Blank], Published, None),
+        ([Damaged(12), Blank, Blank], Sealed, None),
+        ([Resyncing(12), Restarted(12), Blank], KnownToOwner, None),
+    ];
+    for (states, floor_state, expected) in table {
+        let actual = prove_first_member(states, floor_state);
+        assert_eq!(actual, expected, "states={states:?}, floor_state={floor_state:?}");
+    }
+}
