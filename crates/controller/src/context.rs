@@ -9,17 +9,12 @@ use mirrorvol_core::{
 };
 use mirrorvol_metadata::{self as metadata, Client, Event, EventLevel, Leadership};
 use mirrorvol_owner::OwnerPool;
+use mirrorvol_policy::{assessment::Assessment, status::describe_volume};
 use mirrorvol_telemetry::Health;
 use parking_lot::Mutex;
 use tokio_util::task::TaskTracker;
 
-use crate::{
-    Policy,
-    failure::Failure,
-    metrics::Counters,
-    policy::{assessment::Assessment, status::describe_volume},
-    watcher::Watcher,
-};
+use crate::{Policy, failure::Failure, metrics::Counters, watcher::Watcher};
 
 pub struct Context {
     pub name: Name,

@@ -3,9 +3,8 @@
 use mirrorvol_api::{ApiError, ErrorCode};
 use mirrorvol_core::{coordinator::CloseReason, id::Name};
 use mirrorvol_metadata as metadata;
+use mirrorvol_policy::placement::PlacementError;
 use mirrorvol_wire::AdminError;
-
-use crate::policy::placement::PlacementError;
 
 #[derive(Debug, thiserror::Error)]
 #[error(transparent)]

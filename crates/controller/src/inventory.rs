@@ -12,17 +12,17 @@ use mirrorvol_core::{
     record::{Assignment, Branch, VolumeRecord},
 };
 use mirrorvol_metadata::{Entry, get_unix_time_ms};
+use mirrorvol_policy::{
+    garbage::{Disposal, decide_disposal},
+    lineage::{Answer, Survey},
+    planner::RecordUpdate,
+};
 use serde::{Deserialize, Serialize};
 use tokio::{task::JoinSet, time::sleep};
 
 use crate::{
     context::Context,
     failure::Failure,
-    policy::{
-        garbage::{Disposal, decide_disposal},
-        lineage::{Answer, Survey},
-        planner::RecordUpdate,
-    },
     reconciler::{MAX_CONCURRENT_WRITES, apply_update},
     replicas::{MAX_CONCURRENT_NODES, call_node, list_replicas, query_replica, survey_volume},
 };

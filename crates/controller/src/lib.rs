@@ -11,19 +11,18 @@ mod http;
 mod inventory;
 mod metrics;
 mod ownership;
-mod policy;
 mod reconciler;
 mod replicas;
-mod view;
 mod watcher;
 mod web;
 
 use std::{io, net::SocketAddr, sync::Arc, time::Duration};
 
-pub use config::{Config, Policy, PolicyError};
+pub use config::Config;
 use mirrorvol_core::{coordinator::CoordinatorConfig, id::Incarnation, record::OwnerKind};
 use mirrorvol_metadata::{Client, ControllerRegistration};
 use mirrorvol_owner::{OwnerIdentity, OwnerPool};
+pub use mirrorvol_policy::settings::{Policy, PolicyError};
 use mirrorvol_telemetry::{Endpoint, EndpointError};
 use mirrorvol_wire::{
     Credentials, CredentialsError, Role,

@@ -3,6 +3,10 @@
 use std::{fmt, sync::Arc};
 
 use mirrorvol_api::{NodeState, ReplicaState};
+use mirrorvol_policy::{
+    assessment::{Assessment, is_marked_outdated},
+    summary::{ResyncRates, get_node_state, summarize_cluster},
+};
 use prometheus_client::{
     collector::Collector,
     encoding::DescriptorEncoder,
@@ -10,13 +14,7 @@ use prometheus_client::{
     registry::Registry,
 };
 
-use crate::{
-    context::Context,
-    policy::{
-        assessment::{Assessment, is_marked_outdated},
-        summary::{ResyncRates, get_node_state, summarize_cluster},
-    },
-};
+use crate::context::Context;
 
 #[derive(Default)]
 pub struct Counters {

@@ -8,20 +8,16 @@ use std::{
 use futures_util::{StreamExt, stream};
 use mirrorvol_core::record::{StoredRecord, SwapOutcome};
 use mirrorvol_metadata::get_unix_time_ms;
+use mirrorvol_policy::{
+    ownership::OwnershipScheduler,
+    planner::{Planner, RecordUpdate},
+};
 use tokio::{
     task::JoinSet,
     time::{sleep, timeout},
 };
 
-use crate::{
-    context::Context,
-    failure::Failure,
-    ownership::Ownership,
-    policy::{
-        ownership::OwnershipScheduler,
-        planner::{Planner, RecordUpdate},
-    },
-};
+use crate::{context::Context, failure::Failure, ownership::Ownership};
 
 const MIN_PASS_INTERVAL: Duration = Duration::from_millis(50);
 const MAX_PASS_INTERVAL: Duration = Duration::from_secs(1);

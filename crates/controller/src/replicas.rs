@@ -9,9 +9,10 @@ use mirrorvol_core::{
     message::{AdminReply, AdminRequest, NodeError},
     record::StoredRecord,
 };
+use mirrorvol_policy::lineage::Answer;
 use mirrorvol_wire::AdminError;
 
-use crate::{context::Context, failure::Failure, policy::lineage::Answer};
+use crate::{context::Context, failure::Failure};
 
 /// The most nodes that one operation queries at a time.
 pub const MAX_CONCURRENT_NODES: usize = 64;

@@ -15,15 +15,14 @@ use mirrorvol_metadata::{
     Change, ControllerRegistration, Entry, GatewayRegistration, NodeRecord, NodeRegistration,
     StoreUpdate, Stored,
 };
+use mirrorvol_policy::{
+    summary::ResyncMeter,
+    view::{DiskState, GatewayView, NodeProcess, NodeView, View},
+};
 use parking_lot::{RwLock, RwLockReadGuard};
 use tokio::sync::watch;
 
-use crate::{
-    context::Context,
-    failure::Failure,
-    policy::summary::ResyncMeter,
-    view::{DiskState, GatewayView, NodeProcess, NodeView, View},
-};
+use crate::{context::Context, failure::Failure};
 
 /// Covers the detection of a silent watch, and a new listing.
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(10);

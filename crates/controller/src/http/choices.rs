@@ -18,6 +18,11 @@ use mirrorvol_core::{
     id::{Name, join_names},
     record::{self, Availability, Branch, StoredRecord, VolumeRecord},
 };
+use mirrorvol_policy::{
+    assessment::{Assessment, find_report},
+    choice::{Choice, ChoiceError, evaluate_choice, has_same_content},
+    lineage::Survey,
+};
 use utoipa_axum::routes;
 
 use super::{
@@ -25,17 +30,7 @@ use super::{
     lifecycle::{check_detached, read_detached_volume},
     volumes::read_status,
 };
-use crate::{
-    context::Context,
-    failure::Failure,
-    ownership::Ownership,
-    policy::{
-        assessment::{Assessment, find_report},
-        choice::{Choice, ChoiceError, evaluate_choice, has_same_content},
-        lineage::Survey,
-    },
-    replicas::survey_volume,
-};
+use crate::{context::Context, failure::Failure, ownership::Ownership, replicas::survey_volume};
 
 const MAX_TAKEOVER_ATTEMPTS: usize = 5;
 

@@ -17,6 +17,11 @@ use mirrorvol_core::{
     record::{StoredRecord, VolumeRecord},
 };
 use mirrorvol_metadata::{NodeRecord, WriteOutcome};
+use mirrorvol_policy::{
+    lineage::Answer,
+    rebuild_plan::{FleetSurvey, RebuildStep, plan_rebuild},
+    summary::summarize_cluster,
+};
 use utoipa_axum::routes;
 
 use super::{ApiRouter, Reply};
@@ -24,11 +29,6 @@ use crate::{
     context::Context,
     failure::Failure,
     inventory::Tombstone,
-    policy::{
-        lineage::Answer,
-        rebuild_plan::{FleetSurvey, RebuildStep, plan_rebuild},
-        summary::summarize_cluster,
-    },
     reconciler::MAX_CONCURRENT_WRITES,
     replicas::{MAX_CONCURRENT_NODES, list_replicas, query_replica},
 };

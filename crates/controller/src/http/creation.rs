@@ -17,6 +17,7 @@ use mirrorvol_core::{
     replica::VolumeDescriptor,
 };
 use mirrorvol_metadata::{self as metadata, WriteOutcome, get_unix_time_ms};
+use mirrorvol_policy::placement::Placer;
 use mirrorvol_wire::credentials::generate_random_bytes;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
@@ -30,7 +31,6 @@ use crate::{
     context::Context,
     failure::Failure,
     ownership::{Claim, Ownership},
-    policy::placement::Placer,
     reconciler::MAX_CONCURRENT_WRITES,
 };
 

@@ -20,6 +20,7 @@ use mirrorvol_core::{
     message::{AdminReply, AdminRequest, ReplicaDetails},
     record::Branch,
 };
+use mirrorvol_policy::{choice::has_same_content, lineage::Answer};
 use tokio::sync::mpsc;
 use utoipa_axum::routes;
 
@@ -27,7 +28,6 @@ use super::ApiRouter;
 use crate::{
     context::Context,
     failure::Failure,
-    policy::{choice::has_same_content, lineage::Answer},
     replicas::{call_node, query_replica, reject_reply},
 };
 

@@ -16,14 +16,12 @@ use mirrorvol_core::{
     record::{Availability, OwnerKind, StoredRecord, VolumeRecord},
 };
 use mirrorvol_metadata::WriteOutcome;
+use mirrorvol_policy::placement::Placer;
 use tokio::time::{Instant, sleep};
 use utoipa_axum::routes;
 
 use super::{ApiRouter, Reply, volumes::read_status};
-use crate::{
-    context::Context, failure::Failure, inventory::Tombstone, ownership::Ownership,
-    policy::placement::Placer,
-};
+use crate::{context::Context, failure::Failure, inventory::Tombstone, ownership::Ownership};
 
 const SECTOR_BYTES: u64 = 512;
 /// A gateway releases a volume shortly after its last client has exited.

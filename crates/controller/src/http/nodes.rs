@@ -13,18 +13,12 @@ use mirrorvol_api::{
 };
 use mirrorvol_core::{id::Name, record::VolumeRecord};
 use mirrorvol_metadata::NodeRecord;
+use mirrorvol_policy::{assessment::is_marked_outdated, summary, view::View};
 use tokio::time::timeout;
 use utoipa_axum::routes;
 
 use super::{ApiRouter, Reply};
-use crate::{
-    context::Context,
-    failure::Failure,
-    ownership::STEP_TIMEOUT,
-    policy::{assessment::is_marked_outdated, summary},
-    replicas::list_replicas,
-    view::View,
-};
+use crate::{context::Context, failure::Failure, ownership::STEP_TIMEOUT, replicas::list_replicas};
 
 /// A node that is registered, but silent for this long, may be removed.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(3);

@@ -21,20 +21,15 @@ use mirrorvol_core::{
     record::{Availability, IoLimits, VolumeRecord},
 };
 use mirrorvol_metadata::{GatewayRegistration, MAX_EVENTS_PER_SUBJECT, get_unix_time_ms};
+use mirrorvol_policy::{
+    assessment::Assessment,
+    lineage::{Survey, describe_lineage},
+    status,
+};
 use utoipa_axum::routes;
 
 use super::{ApiRouter, Reply};
-use crate::{
-    context::Context,
-    failure::Failure,
-    ownership::Ownership,
-    policy::{
-        assessment::Assessment,
-        lineage::{Survey, describe_lineage},
-        status,
-    },
-    replicas::survey_volume,
-};
+use crate::{context::Context, failure::Failure, ownership::Ownership, replicas::survey_volume};
 
 pub fn build_routes() -> ApiRouter {
     ApiRouter::new()

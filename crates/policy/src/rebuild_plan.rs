@@ -143,7 +143,7 @@ fn build_step(
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::policy::fixture::Fleet;
+    use crate::fixture::Fleet;
 
     /// Returns the survey of one healthy volume whose record was restored from a backup.
     fn build_survey() -> FleetSurvey {

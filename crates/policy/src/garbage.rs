@@ -52,7 +52,7 @@ mod tests {
     use mirrorvol_core::id::Name;
 
     use super::*;
-    use crate::policy::{fixture::Fleet, lineage::Answer};
+    use crate::{fixture::Fleet, lineage::Answer};
 
     /// Replaces a replica that stopped at sequence 0, and returns everybody's answers.
     fn replace_replica() -> (Fleet, Name, BTreeMap<Name, Answer>) {

@@ -178,7 +178,7 @@ mod tests {
     use mirrorvol_core::record::{self, Availability};
 
     use super::*;
-    use crate::policy::fixture::Fleet;
+    use crate::fixture::Fleet;
 
     /// Runs one pass per second. Each attempt raises the epoch and changes nothing else.
     fn count_attempts(

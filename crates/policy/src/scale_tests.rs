@@ -15,7 +15,7 @@ use super::{
     status::list_volumes,
     summary::{ResyncRates, list_nodes, summarize_cluster},
 };
-use crate::config::Policy;
+use crate::settings::Policy;
 
 const NODES_PER_RACK: usize = 30;
 const VOLUMES_PER_RACK: usize = 200;

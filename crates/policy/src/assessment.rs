@@ -210,7 +210,7 @@ mod tests {
     use mirrorvol_api::{ReplicaState::*, VolumeState::*};
 
     use super::*;
-    use crate::policy::fixture::Fleet;
+    use crate::fixture::Fleet;
 
     fn assess_first(fleet: &Fleet) -> (VolumeState, Vec<ReplicaState>) {
         let assessment = Assessment::new(&fleet.view, fleet.get_record());

@@ -185,7 +185,7 @@ impl Placer {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::policy::fixture::{CAPACITY_BYTES, Fleet};
+    use crate::fixture::{CAPACITY_BYTES, Fleet};
 
     #[test]
     fn allocation_follows_capacity() {

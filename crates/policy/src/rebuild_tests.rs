@@ -11,7 +11,7 @@ use mirrorvol_core::{
     replica::ReplicaSummary,
 };
 
-use crate::policy::fixture::{Divergence, Fleet};
+use crate::fixture::{Divergence, Fleet};
 
 fn parse_names(names: &[&str]) -> BTreeSet<Name> {
     names.iter().map(|name| name.parse().unwrap()).collect()

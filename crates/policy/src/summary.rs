@@ -310,7 +310,7 @@ impl ResyncMeter {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::policy::fixture::Fleet;
+    use crate::fixture::Fleet;
 
     #[test]
     fn stopping_a_second_rack_is_unsafe() {

@@ -20,7 +20,7 @@ use super::{
     rebalance::plan_moves,
     repair::{Outage, Reassignment, plan_repair},
 };
-use crate::{config::Policy, view::View};
+use crate::{settings::Policy, view::View};
 
 /// A replica that is unusable for less than this does not cause an urgent repair.
 const URGENT_DELAY: Duration = Duration::from_secs(3);

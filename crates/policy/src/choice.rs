@@ -176,7 +176,7 @@ fn list_promotion_risks(record: &VolumeRecord, kept: &ReplicaDetails) -> Vec<Str
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::policy::fixture::Divergence;
+    use crate::fixture::Divergence;
 
     fn evaluate_node(divergence: &Divergence, node: &str) -> Result<Choice, ChoiceError> {
         let record = divergence.fleet.get_record();

@@ -5,7 +5,7 @@
 pub mod assessment;
 pub mod choice;
 #[cfg(test)]
-pub mod fixture;
+mod fixture;
 pub mod garbage;
 mod guidance;
 pub mod lineage;
@@ -19,5 +19,7 @@ mod rebuild_tests;
 pub mod repair;
 #[cfg(test)]
 mod scale_tests;
+pub mod settings;
 pub mod status;
 pub mod summary;
+pub mod view;

@@ -169,7 +169,7 @@ fn explain_answer(
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::policy::fixture::Divergence;
+    use crate::fixture::Divergence;
 
     #[test]
     fn both_branches_appear_with_the_cause_of_the_quarantine() {

@@ -4,7 +4,7 @@ use mirrorvol_api::VolumeQuery;
 use mirrorvol_core::record::{Branch, StoredRecord};
 
 use super::*;
-use crate::policy::{
+use crate::{
     fixture::Fleet,
     status::list_volumes,
     summary::{ResyncRates, list_nodes, summarize_cluster},

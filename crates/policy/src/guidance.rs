@@ -144,7 +144,7 @@ fn list_unavailable_options(view: &View, assessment: &Assessment, awaited: &[Nam
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::policy::{fixture::Fleet, status::describe_volume};
+    use crate::{fixture::Fleet, status::describe_volume};
 
     #[test]
     fn unavailable_volume_names_the_awaited_nodes_and_only_replicas_with_a_history() {
