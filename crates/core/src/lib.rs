@@ -6,6 +6,7 @@
 pub mod bitmap;
 pub mod block;
 pub mod classification;
+pub mod continuity;
 pub mod coordinator;
 pub mod id;
 pub mod lineage;

@@ -6,6 +6,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
+    continuity::Term,
     id::{Incarnation, InstanceId, Name, OwnerId},
     lineage::{Generation, GenerationId, Position},
     replica::{ReplicaSummary, VolumeDescriptor},
@@ -167,6 +168,9 @@ pub struct VolumeRecord {
     /// The epoch of the newest forced generation, or 0.
     pub last_forced_epoch: u64,
     pub floor: Floor,
+    /// An etcd term in which this record was known not to come from a restored copy.
+    #[serde(default)]
+    pub confirmed_term: Term,
     pub quarantined: Vec<Branch>,
     pub report: OwnerReport,
     pub last_scrub: ScrubResult,
@@ -198,6 +202,7 @@ impl VolumeRecord {
             head: None,
             last_forced_epoch: 0,
             floor: Floor::default(),
+            confirmed_term: Term::default(),
             quarantined: Vec::new(),
             report: OwnerReport::default(),
             last_scrub: ScrubResult::default(),
