@@ -2,7 +2,7 @@
 
 use super::{
     ConnectionId, DurableAction, Node,
-    reads::{BackgroundRead, ReadJob, Requester},
+    reads::{ReadJob, Requester},
     require,
 };
 use crate::{
@@ -19,13 +19,19 @@ impl<S: Store> Node<S> {
         id: u64,
         request: AdminRequest,
     ) {
-        match self.check_disk().and_then(|()| self.run_admin_request(connection, id, request)) {
+        match self
+            .context
+            .check_disk()
+            .and_then(|()| self.run_admin_request(connection, id, request))
+        {
             Ok(None) => {}
             Ok(Some(body)) => {
                 let reply = Box::new(Reply::Admin { id, result: Ok(body) });
-                self.await_durability(DurableAction::SendReply(connection, reply));
+                self.context.await_durability(DurableAction::SendReply(connection, reply));
             }
-            Err(error) => self.send_reply(connection, Reply::Admin { id, result: Err(error) }),
+            Err(error) => {
+                self.context.send_reply(connection, Reply::Admin { id, result: Err(error) })
+            }
         }
     }
 
@@ -38,7 +44,7 @@ impl<S: Store> Node<S> {
     ) -> Result<Option<AdminReply>, NodeError> {
         let reply = match request {
             AdminRequest::ListReplicas => {
-                let replicas = self.store.list_replicas();
+                let replicas = self.context.store.list_replicas();
                 AdminReply::Replicas(
                     replicas.map(|replica| (replica.volume.id, replica.summary.instance)).collect(),
                 )
@@ -56,7 +62,7 @@ impl<S: Store> Node<S> {
                 let requester = Requester::Admin { id, is_table_read };
                 let job =
                     ReadJob { volume, session: None, connection, extents: vec![extent], requester };
-                self.reads.queue_background(BackgroundRead { job, min_sequence: 0 })?;
+                self.reads.queue_background(&mut self.context, job, 0);
                 return Ok(None);
             }
         };
@@ -64,9 +70,9 @@ impl<S: Store> Node<S> {
     }
 
     pub fn describe_replica(&self, volume: VolumeId) -> Result<ReplicaDetails, NodeError> {
-        let replica = self.get_replica(volume)?;
+        let replica = self.context.get_replica(volume)?;
         Ok(ReplicaDetails {
-            member: self.get_member(replica),
+            member: self.context.get_member(replica),
             volume: replica.volume,
             label: replica.label.clone(),
             fence: replica.fence,
@@ -80,16 +86,16 @@ impl<S: Store> Node<S> {
         instance: InstanceId,
         position: Position,
     ) -> Result<(), NodeError> {
-        let summary = &self.get_replica(volume)?.summary;
+        let summary = &self.context.get_replica(volume)?.summary;
         if summary.instance != instance {
             return Err(NodeError::NoSuchReplica);
         }
         require(
-            summary.get_position() == position && !self.sessions.contains_key(&volume),
+            summary.get_position() == position && !self.sessions.has_session(volume),
             "the replica must be at the given position and have no session",
         )?;
-        self.newest_sessions.remove(&volume);
-        self.store.delete_replica(volume);
+        self.sessions.forget_replica(volume);
+        self.context.store.delete_replica(volume);
         Ok(())
     }
 }

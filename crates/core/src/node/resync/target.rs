@@ -18,23 +18,19 @@ use std::{
 };
 
 use self::{comparisons::Comparison, cross_checks::CrossCheck, holes::HoleSearch};
-use super::{
-    DurableAction, Node, NodeAction,
-    admission::Admission,
-    pacer::{Direction, Pacer, Permit},
-    require,
-};
 use crate::{
     bitmap::{REGION_BLOCKS, RegionSet},
-    block::{BLOCK_BYTES, Extent},
-    id::{Name, VolumeId},
+    block::{BLOCK_BYTES, BlockHasher, Extent},
+    id::Name,
     lineage::Lineage,
-    message::{
-        NodeError, OwnerReply, PeerReply, PeerRequest, Reply, Request, ResyncPlan, ResyncSource,
+    message::{NodeError, OwnerReply, PeerReply, PeerRequest, Request, ResyncPlan, ResyncSource},
+    node::{
+        Context, DurableAction, OwnerAddress, require,
+        scheduler::{Direction, Permit, Priority, Scheduler},
     },
     record::ResyncProgress,
     replica::ReplicaRecord,
-    store::Store,
+    store::{ReadResult, ReadToken, Store},
 };
 
 const SOURCE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -46,6 +42,8 @@ const MAX_COMPARISON_COUNT: usize = 8;
 
 #[derive(Clone, Hash)]
 pub struct Resync {
+    owner: OwnerAddress,
+    hasher: BlockHasher,
     plan: ResyncPlan,
     /// The volume's size at the start. Only the stream writes beyond it.
     block_count: u64,
@@ -55,6 +53,8 @@ pub struct Resync {
     is_mostly_equal: bool,
     /// By request id.
     operations: BTreeMap<u64, Operation>,
+    /// The target's own reads, each with its operation's id and its index within that operation.
+    reads: BTreeMap<ReadToken, (u64, usize)>,
     /// The source's replies, with their request id and position.
     replies: VecDeque<(u64, u64, PeerReply)>,
     /// Blocks that are corrupt on the source. The owner repairs them before the next attempt.
@@ -126,10 +126,10 @@ impl Resync {
         }
     }
 
-    pub fn return_permits(self, pacer: &mut Pacer) {
+    pub fn return_permits(self, scheduler: &mut Scheduler) {
         for operation in self.operations.into_values() {
             if let Operation::Comparison(_, permit) | Operation::Pull(_, permit) = operation {
-                pacer.return_permit(permit);
+                scheduler.return_permit(permit);
             }
         }
     }
@@ -166,57 +166,78 @@ impl Resync {
     fn is_second_source(&self, node: &Name) -> bool {
         self.plan.second_source.as_ref().is_some_and(|source| source.node == *node)
     }
-}
 
-fn report_malformed_reply() -> NodeError {
-    NodeError::SourceFailed("its reply is malformed".into())
-}
-
-impl<S: Store> Node<S> {
-    pub fn handle_peer_reply(&mut self, node: &Name, reply: Reply, now: Duration) {
-        self.now = self.now.max(now);
-        if let Reply::Peer { volume, id, sequence, body } = reply
-            && let Some(resync) = self.resyncs.get_mut(&volume)
-            && (resync.plan.source.node == *node || resync.is_second_source(node))
-            && resync.operations.contains_key(&id)
-        {
-            resync.replies.push_back((id, sequence, body));
-            resync.last_activity = self.now;
-        }
-    }
-
-    pub fn handle_link_failure(&mut self, node: &Name, now: Duration) {
-        self.now = self.now.max(now);
-        for resync in self.resyncs.values_mut().filter(|resync| resync.is_second_source(node)) {
-            resync.abandon_cross_checks();
-        }
-        let affected = (self.resyncs.iter()).filter(|(_, resync)| {
-            resync.plan.source.node == *node && !resync.operations.is_empty()
-        });
-        for volume in affected.map(|(&volume, _)| volume).collect::<Vec<_>>() {
-            self.close_session(volume, Some(NodeError::SourceFailed("the link failed".into())));
-        }
-    }
-
-    pub(super) fn begin_resync(
+    pub fn queue_reply(
         &mut self,
-        volume: VolumeId,
+        node: &Name,
+        id: u64,
+        sequence: u64,
+        body: PeerReply,
+        now: Duration,
+    ) {
+        if (self.plan.source.node == *node || self.is_second_source(node))
+            && self.operations.contains_key(&id)
+        {
+            self.replies.push_back((id, sequence, body));
+            self.last_activity = now;
+        }
+    }
+
+    /// Returns whether the resync can continue.
+    pub fn handle_link_failure(&mut self, node: &Name) -> bool {
+        if self.is_second_source(node) {
+            self.abandon_cross_checks();
+        }
+        self.plan.source.node != *node || self.operations.is_empty()
+    }
+
+    pub fn has_token(&self, token: ReadToken) -> bool {
+        self.reads.contains_key(&token)
+    }
+
+    pub fn finish_read(
+        &mut self,
+        context: &mut Context<impl Store>,
+        token: ReadToken,
+        result: ReadResult,
+    ) {
+        let (id, part_index) = self.reads.remove(&token).expect("the read is of this resync");
+        match result {
+            ReadResult::NextData(block) => self.handle_own_hole(context, id, block),
+            result => self.handle_own_checksums(context, id, part_index, result),
+        }
+    }
+
+    fn register_read(
+        &mut self,
+        context: &mut Context<impl Store>,
+        id: u64,
+        part_index: usize,
+    ) -> ReadToken {
+        let token = context.allocate_read_token();
+        self.reads.insert(token, (id, part_index));
+        token
+    }
+
+    pub fn begin(
+        context: &mut Context<impl Store>,
+        owner: OwnerAddress,
         plan: ResyncPlan,
-    ) -> Result<(), NodeError> {
-        self.check_space()?;
-        let replica = self.get_replica(volume)?;
-        require(
-            !replica.summary.is_quarantined && !self.resyncs.contains_key(&volume),
-            "the replica must be neither quarantined nor in a resync",
-        )?;
+    ) -> Result<Self, NodeError> {
+        context.check_space()?;
+        let replica = context.get_replica(owner.volume)?;
+        require(!replica.summary.is_quarantined, "the replica must not be quarantined")?;
         require(
             plan.lost_blocks.values().flatten().all(|data| data.len() == BLOCK_BYTES),
             "each repair must be one block",
         )?;
+        let hasher = BlockHasher::new(replica.volume.checksum_key);
         let (block_count, stream_start) = (replica.volume.get_block_count(), plan.stream_start);
-        self.store.append_record(volume, ReplicaRecord::BeginResync { stream_start });
-        self.set_admission(volume, Admission::None);
-        let resync = Resync {
+        context.store.append_record(owner.volume, ReplicaRecord::BeginResync { stream_start });
+        let mut target = Self {
+            owner,
+            hasher,
+            reads: BTreeMap::new(),
             plan,
             block_count,
             scope: None,
@@ -229,129 +250,102 @@ impl<S: Store> Node<S> {
             unrequested_blocks: BTreeSet::new(),
             requested_blocks: BTreeSet::new(),
             progress: ResyncProgress::default(),
-            last_activity: self.now,
-            next_report: self.now + PROGRESS_INTERVAL,
+            last_activity: context.get_time(),
+            next_report: context.get_time() + PROGRESS_INTERVAL,
             is_copied: false,
         };
-        self.resyncs.insert(volume, resync);
+
         // The source's bitmap must cover every write that the stream does not deliver.
-        let id = self.add_operation(volume, Operation::Bitmap);
-        self.send_to_source(volume, id, stream_start, PeerRequest::ReadBitmap);
-        Ok(())
+        let id = target.add_operation(context, Operation::Bitmap);
+        target.send_to_source(context, id, stream_start, PeerRequest::ReadBitmap);
+        Ok(target)
     }
 
-    pub(super) fn finish_resync(
-        &mut self,
-        volume: VolumeId,
+    /// Gives the replica the stream's position. Requires `is_copied`.
+    pub fn adopt_position(
+        self,
+        context: &mut Context<impl Store>,
         lineage: Lineage,
         acked_sequence: u64,
-    ) -> Result<(), NodeError> {
-        let is_copied = self.resyncs.get(&volume).is_some_and(Resync::is_copied);
-        require(is_copied && lineage.is_authentic(), "the copy and the lineage must be complete")?;
-        let scope = self.resyncs.remove(&volume).and_then(|resync| resync.scope);
-        let Scope { source_base, source_regions, .. } = scope.expect("the copy needed a scope");
+    ) {
+        let Scope { source_base, source_regions, .. } =
+            self.scope.expect("the copy needed a scope");
         let record =
             ReplicaRecord::FinishResync { lineage, acked_sequence, source_base, source_regions };
-        self.store.append_record(volume, record);
-        self.statistics.finished_resync_count += 1;
-        Ok(())
+        context.store.append_record(self.owner.volume, record);
+        context.statistics.finished_resync_count += 1;
     }
 
-    fn get_resync(&mut self, volume: VolumeId) -> &mut Resync {
-        self.resyncs.get_mut(&volume).expect("the resync is running")
-    }
-
-    fn add_operation(&mut self, volume: VolumeId, operation: Operation) -> u64 {
-        let (id, now) = (self.allocate_serial(), self.now);
-        let resync = self.get_resync(volume);
-        if resync.operations.is_empty() {
-            resync.last_activity = now;
+    fn add_operation(&mut self, context: &mut Context<impl Store>, operation: Operation) -> u64 {
+        let (id, now) = (context.allocate_serial(), context.get_time());
+        if self.operations.is_empty() {
+            self.last_activity = now;
         }
-        resync.operations.insert(id, operation);
+        self.operations.insert(id, operation);
         id
     }
 
-    fn send_to_source(&mut self, volume: VolumeId, id: u64, min_sequence: u64, body: PeerRequest) {
-        self.send_to_peer(
-            self.resyncs[&volume].plan.source.clone(),
-            volume,
-            id,
-            min_sequence,
-            body,
-        );
-    }
-
-    fn send_to_peer(
+    fn send_to_source(
         &mut self,
-        ResyncSource { node, session }: ResyncSource,
-        volume: VolumeId,
+        context: &mut Context<impl Store>,
         id: u64,
         min_sequence: u64,
         body: PeerRequest,
     ) {
-        let request = Request::Peer { volume, session, id, min_sequence, body };
-        self.actions.push_back(NodeAction::Send { node, request });
+        self.send_to_peer(context, self.plan.source.clone(), id, min_sequence, body);
     }
 
-    pub(super) fn run_resyncs(&mut self) {
-        let copying = self.resyncs.iter().filter(|(_, resync)| !resync.is_copied);
-        let mut volumes: Vec<VolumeId> = copying.map(|(&volume, _)| volume).collect();
-        volumes.retain(|&volume| {
-            let result = self.use_replies(volume).and_then(|()| self.report_progress(volume));
-            result.map_err(|error| self.close_session(volume, Some(error))).is_ok()
-        });
-        // Resyncs take turns at the pacer, starting with a different one each time.
-        let rotation = self.next_serial as usize % volumes.len().max(1);
-        volumes.rotate_left(rotation);
-        while !volumes.is_empty() && self.store.has_background_capacity() {
-            volumes.retain(|&volume| self.start_operation(volume));
-        }
+    fn send_to_peer(
+        &mut self,
+        context: &mut Context<impl Store>,
+        ResyncSource { node, session }: ResyncSource,
+        id: u64,
+        min_sequence: u64,
+        body: PeerRequest,
+    ) {
+        let request = Request::Peer { volume: self.owner.volume, session, id, min_sequence, body };
+        context.send_request(node, request);
     }
 
-    fn use_replies(&mut self, volume: VolumeId) -> Result<(), NodeError> {
-        self.check_space()?;
-        while self.store.has_capacity() {
-            let stream_sequence = self.get_replica(volume)?.stream_sequence;
-            let resync = self.get_resync(volume);
+    pub fn use_replies(&mut self, context: &mut Context<impl Store>) -> Result<(), NodeError> {
+        context.check_space()?;
+        while context.store.has_capacity() {
+            let stream_sequence = context.get_replica(self.owner.volume)?.stream_sequence;
             let Some((id, _, reply)) =
-                resync.replies.pop_front_if(|reply| reply.1 <= stream_sequence)
+                self.replies.pop_front_if(|reply| reply.1 <= stream_sequence)
             else {
                 break;
             };
-            match (resync.operations.remove(&id), reply) {
+            match (self.operations.remove(&id), reply) {
                 (Some(Operation::Bitmap), PeerReply::Bitmap { base, regions, baseline_micros }) => {
-                    self.pacer
-                        .feedback
-                        .adopt_baseline(Duration::from_micros(baseline_micros.into()));
-                    self.set_scope(volume, base, regions)?;
+                    context.scheduler.adopt_baseline(Duration::from_micros(baseline_micros.into()));
+                    self.set_scope(context, base, regions)?;
                 }
                 (Some(Operation::Comparison(comparison, permit)), PeerReply::Compared(regions)) => {
-                    self.pacer.charge_checksums(&regions);
-                    self.pacer.return_permit(permit);
-                    self.finish_comparison(volume, comparison, &regions)?;
+                    context.scheduler.charge_checksums(&regions);
+                    context.scheduler.return_permit(permit);
+                    self.finish_comparison(context, comparison, &regions)?;
                 }
                 (Some(Operation::CrossCheck(check)), PeerReply::Compared(regions)) => {
-                    resync
-                        .finish_cross_check(&check, &regions)
-                        .ok_or_else(report_malformed_reply)?;
-                    self.pacer.charge_checksums(&regions);
+                    self.finish_cross_check(&check, &regions).ok_or_else(report_malformed_reply)?;
+                    context.scheduler.charge_checksums(&regions);
                 }
                 (Some(Operation::CrossCheck(_)), PeerReply::Refused(_)) => {
-                    resync.abandon_cross_checks();
+                    self.abandon_cross_checks();
                 }
                 (Some(Operation::HoleSearch(search)), PeerReply::NextData(block)) => {
-                    resync.skip_hole(&search, block)?;
+                    self.skip_hole(&search, block)?;
                 }
                 (
                     Some(Operation::Pull(extents, permit)),
                     PeerReply::Pulled { blocks, corrupt_blocks },
                 ) => {
-                    let result = self.install_blocks(volume, &extents, &blocks, corrupt_blocks);
-                    self.await_durability(DurableAction::ReturnPermit(permit));
+                    let result = self.install_blocks(context, &extents, &blocks, corrupt_blocks);
+                    context.await_durability(DurableAction::ReturnPermit(permit));
                     result?;
                 }
                 (operation, reply) => {
-                    resync.operations.extend(operation.map(|operation| (id, operation)));
+                    self.operations.extend(operation.map(|operation| (id, operation)));
                     return Err(match reply {
                         PeerReply::Refused(error) => NodeError::SourceFailed(error.to_string()),
                         _ => report_malformed_reply(),
@@ -364,80 +358,87 @@ impl<S: Store> Node<S> {
 
     fn set_scope(
         &mut self,
-        volume: VolumeId,
+        context: &mut Context<impl Store>,
         source_base: u64,
         source_regions: RegionSet,
     ) -> Result<(), NodeError> {
-        let bitmap = &self.get_replica(volume)?.bitmap;
+        let bitmap = &context.get_replica(self.owner.volume)?.bitmap;
         let (base, mut regions) = (bitmap.get_base().max(source_base), bitmap.get_regions());
         regions.insert_all(&source_regions);
-        let resync = self.get_resync(volume);
-        let are_bitmaps_valid = resync.plan.common_sequence.is_some_and(|common| base <= common);
+        let are_bitmaps_valid = self.plan.common_sequence.is_some_and(|common| base <= common);
         let scope = Scope {
             source_base,
             source_regions,
             dirty_regions: are_bitmaps_valid.then_some(regions),
         };
-        resync.scope = Some(scope);
-        resync.progress.region_count =
-            resync.count_compared_regions(0..resync.block_count.div_ceil(REGION_BLOCKS));
+        self.scope = Some(scope);
+        self.progress.region_count =
+            self.count_compared_regions(0..self.block_count.div_ceil(REGION_BLOCKS));
         Ok(())
     }
 
-    fn report_progress(&mut self, volume: VolumeId) -> Result<(), NodeError> {
-        let (now, is_urgent) = (self.now, self.sessions[&volume].is_resync_urgent);
-        let resync = self.get_resync(volume);
+    pub fn report_progress(
+        &mut self,
+        context: &mut Context<impl Store>,
+        priority: Priority,
+    ) -> Result<(), NodeError> {
+        let (now, is_urgent) = (context.get_time(), priority == Priority::UrgentResync);
         // A silent second source may be the reason why writes are waiting for this resync.
-        if (is_urgent || now >= resync.last_activity + SOURCE_TIMEOUT)
-            && resync.abandon_cross_checks()
+        if (is_urgent || now >= self.last_activity + SOURCE_TIMEOUT) && self.abandon_cross_checks()
         {
-            resync.last_activity = now;
+            self.last_activity = now;
         }
-        if resync.operations.is_empty() {
-            resync.is_copied = resync.unrequested_blocks.is_empty() && !resync.seek_region();
-        } else if now >= resync.last_activity + SOURCE_TIMEOUT {
+        if self.operations.is_empty() {
+            self.is_copied = self.unrequested_blocks.is_empty() && !self.seek_region();
+        } else if now >= self.last_activity + SOURCE_TIMEOUT {
             return Err(NodeError::SourceFailed(format!("no progress for {SOURCE_TIMEOUT:?}")));
         }
         // Each attempt compares the checksums again, so one attempt collects many such blocks.
-        let unavailable_count = resync.unavailable_blocks.len();
-        if unavailable_count >= MAX_UNAVAILABLE_BLOCKS || resync.is_copied && unavailable_count > 0
-        {
-            return Err(NodeError::SourceCorrupt(std::mem::take(&mut resync.unavailable_blocks)));
+        let unavailable_count = self.unavailable_blocks.len();
+        if unavailable_count >= MAX_UNAVAILABLE_BLOCKS || self.is_copied && unavailable_count > 0 {
+            return Err(NodeError::SourceCorrupt(std::mem::take(&mut self.unavailable_blocks)));
         }
-        if resync.is_copied {
-            self.reply_to_owner(volume, OwnerReply::ResyncCopied);
+        if self.is_copied {
+            context.reply_to_owner(self.owner, OwnerReply::ResyncCopied);
             return Ok(());
         }
-        if now >= resync.next_report {
-            resync.next_report = now + PROGRESS_INTERVAL;
-            let progress = resync.get_progress();
-            self.reply_to_owner(volume, OwnerReply::ResyncProgress(progress));
+        if now >= self.next_report {
+            self.next_report = now + PROGRESS_INTERVAL;
+            let progress = self.get_progress();
+            context.reply_to_owner(self.owner, OwnerReply::ResyncProgress(progress));
         }
-        self.schedule_advance(self.resyncs[&volume].next_report);
+        context.schedule_advance(self.next_report);
         Ok(())
     }
 
     /// Starts one comparison or pull, and returns whether it did.
-    fn start_operation(&mut self, volume: VolumeId) -> bool {
-        let batch_blocks = self.pacer.get_batch_blocks(self.now);
-        let resync = self.get_resync(volume);
+    pub fn start_operation(
+        &mut self,
+        context: &mut Context<impl Store>,
+        priority: Priority,
+    ) -> bool {
+        let batch_blocks = context.scheduler.get_batch_blocks(context.get_time());
         let (comparison_count, block_count) =
-            (resync.count_comparisons(), resync.unrequested_blocks.len());
+            (self.count_comparisons(), self.unrequested_blocks.len());
         // Comparisons run ahead of pulls, so that neither waits for a round trip of the other.
         let can_compare = comparison_count < MAX_COMPARISON_COUNT
             && block_count < MAX_UNREQUESTED_BLOCKS
             && (comparison_count == 0 || block_count < batch_blocks as usize)
-            && resync.seek_region();
+            && self.seek_region();
         if !(can_compare || block_count > 0)
-            || !self.can_start_background(volume, Direction::Incoming)
+            || !context.scheduler.can_start(Direction::Incoming, priority, context.get_time())
         {
             return false;
         }
         if can_compare {
-            self.start_comparison(volume, batch_blocks);
+            self.start_comparison(context, batch_blocks);
         } else {
-            self.start_pull(volume, batch_blocks);
+            self.start_pull(context, batch_blocks);
         }
         true
     }
+}
+
+fn report_malformed_reply() -> NodeError {
+    NodeError::SourceFailed("its reply is malformed".into())
 }

@@ -1,16 +1,15 @@
 //! The target's side of a comparison: it reads its own checksums, and queues the differing blocks.
 
-use super::{Node, Operation, Resync, report_malformed_reply};
+use super::{Context, Operation, Resync, report_malformed_reply};
 use crate::{
     bitmap::REGION_BLOCKS,
     block::{Checksum, Checksums, Extent, MAX_CHECKSUM_BLOCKS, MAX_MESSAGE_BLOCKS},
-    id::VolumeId,
     message::{NodeError, PeerRequest, RegionChecksums},
     node::{
-        comparison::{
+        resync::comparison::{
             Difference, compute_target_digest, decode_region, find_differences, split_regions,
         },
-        pacer::{Direction, compute_cost},
+        scheduler::{Direction, compute_cost},
     },
     store::{ReadResult, Store},
 };
@@ -89,22 +88,24 @@ impl Resync {
         }
         audit_mismatch_count
     }
-}
 
-impl<S: Store> Node<S> {
     /// Reads the target's checksums. A damaged replica verifies its blocks against them too.
-    pub(super) fn start_comparison(&mut self, volume: VolumeId, batch_blocks: u64) {
-        let replica = self.store.get_replica(volume).expect("a session implies a replica");
+    pub(super) fn start_comparison(
+        &mut self,
+        context: &mut Context<impl Store>,
+        batch_blocks: u64,
+    ) {
+        let replica =
+            context.store.get_replica(self.owner.volume).expect("a session implies a replica");
         let (is_damaged, sequence) = (replica.summary.is_damaged, replica.stream_sequence);
-        let resync = self.get_resync(volume);
         // A region's checksums are as large as one block.
         let max_count = MAX_CHECKSUM_BLOCKS / REGION_BLOCKS;
         let region_count =
-            if resync.is_mostly_equal { max_count } else { batch_blocks.min(max_count) };
-        let extents = resync.take_regions(if is_damaged { 1 } else { region_count });
+            if self.is_mostly_equal { max_count } else { batch_blocks.min(max_count) };
+        let extents = self.take_regions(if is_damaged { 1 } else { region_count });
 
         let permit =
-            self.pacer.take_permit(Direction::Incoming, compute_cost(&extents, !is_damaged));
+            context.scheduler.take_permit(Direction::Incoming, compute_cost(&extents, !is_damaged));
         let part_count =
             if is_damaged { extents[0].block_count.div_ceil(MAX_MESSAGE_BLOCKS) } else { 1 };
         let parts = vec![None; part_count as usize];
@@ -114,33 +115,29 @@ impl<S: Store> Node<S> {
             parts,
             written: WrittenExtents::default(),
         };
-        let id = self.add_operation(volume, Operation::Comparison(comparison, permit));
+        let id = self.add_operation(context, Operation::Comparison(comparison, permit));
         for part_index in 0..part_count {
-            let token = self.reads.register_comparison(volume, id, part_index as usize);
+            let token = self.register_read(context, id, part_index as usize);
             if is_damaged {
                 let start = extents[0].first_block + part_index * MAX_MESSAGE_BLOCKS;
                 let part = Extent::from_range(
                     start..(start + MAX_MESSAGE_BLOCKS).min(extents[0].get_end()),
                 );
-                self.store.read_blocks(token, volume, &[part]);
+                context.store.read_blocks(token, self.owner.volume, &[part]);
             } else {
-                self.store.read_checksums(token, volume, &extents);
+                context.store.read_checksums(token, self.owner.volume, &extents);
             }
         }
     }
 
-    pub(in crate::node) fn handle_own_checksums(
+    pub(super) fn handle_own_checksums(
         &mut self,
-        volume: VolumeId,
+        context: &mut Context<impl Store>,
         id: u64,
         part_index: usize,
         result: ReadResult,
     ) {
-        if let ReadResult::NextData(block) = result {
-            return self.handle_own_hole(volume, id, block);
-        }
-        let operation =
-            self.resyncs.get_mut(&volume).and_then(|resync| resync.operations.get_mut(&id));
+        let operation = self.operations.get_mut(&id);
         let Some(Operation::Comparison(comparison, _)) = operation else { return };
         comparison.parts[part_index] = Some(match result {
             ReadResult::Checksums(checksums) => checksums,
@@ -165,18 +162,18 @@ impl<S: Store> Node<S> {
             let joined = comparison.parts.iter().flatten().flat_map(Checksums::iter).collect();
             comparison.parts = vec![Some(joined)];
         }
-        let (hasher, extents) = (&self.sessions[&volume].hasher, comparison.extents.clone());
+        let (hasher, extents) = (&self.hasher, comparison.extents.clone());
         let checksums = comparison.parts[0].as_ref().expect("all parts were read");
         let regions = split_regions(&extents, checksums);
         let digests = regions.map(|(_, region)| compute_target_digest(hasher, &region)).collect();
         let min_sequence = comparison.sequence;
-        self.send_to_source(volume, id, min_sequence, PeerRequest::Compare { extents, digests });
+        self.send_to_source(context, id, min_sequence, PeerRequest::Compare { extents, digests });
     }
 
     /// `differing` are the source's checksums of the regions whose digests differ.
     pub(super) fn finish_comparison(
         &mut self,
-        volume: VolumeId,
+        context: &mut Context<impl Store>,
         comparison: Comparison,
         differing: &[RegionChecksums],
     ) -> Result<(), NodeError> {
@@ -188,21 +185,20 @@ impl<S: Store> Node<S> {
                 target,
             })
             .collect();
-        let resync = self.resyncs.get_mut(&volume).expect("the resync is running");
         for encoded in differing {
             let region = regions.get_mut(encoded.index).ok_or_else(report_malformed_reply)?;
             region.source = decode_region(encoded, region.target.get_count())
                 .ok_or_else(report_malformed_reply)?;
-            self.statistics.bitmap_audit_mismatch_count +=
-                resync.queue_differences(region, &comparison.written);
+            context.statistics.bitmap_audit_mismatch_count +=
+                self.queue_differences(region, &comparison.written);
         }
-        resync.progress.finished_region_count += regions.len() as u64;
+        self.progress.finished_region_count += regions.len() as u64;
         let sent_count: usize = differing.iter().map(|region| region.checksums.get_count()).sum();
-        resync.is_mostly_equal = sent_count * 4 < checksums.get_count();
+        self.is_mostly_equal = sent_count * 4 < checksums.get_count();
         if differing.is_empty() && checksums.is_all_zero() {
-            self.start_hole_search(volume);
+            self.start_hole_search(context);
         } else {
-            self.start_cross_check(volume, comparison, regions);
+            self.start_cross_check(context, comparison, regions);
         }
         Ok(())
     }

@@ -1,14 +1,17 @@
-//! Pacing of background I/O by feedback from foreground latency.
+//! The scheduler of all background I/O, paced by feedback from foreground latency.
 //!
 //! The rate bounds the mean load, and the bytes in flight bound the queue that a foreground request
 //! can find ahead of it. Without foreground load only a large bound on the bytes in flight applies.
+
+mod feedback;
 
 use std::{
     hash::{Hash, Hasher},
     time::Duration,
 };
 
-use super::{DEFAULT_LATENCY_TARGET, Pacing, feedback::Feedback};
+use self::feedback::Feedback;
+use super::{DEFAULT_LATENCY_TARGET, Pacing};
 use crate::{
     block::{BLOCK_BYTES, CHECKSUM_BYTES, Extent, MAX_MESSAGE_BLOCKS},
     message::RegionChecksums,
@@ -29,6 +32,14 @@ const MAX_IN_FLIGHT_COST: u64 = 8 << 20;
 const BATCH_SECONDS: f64 = 0.001;
 const MIN_BATCH_BLOCKS: u64 = 16;
 
+/// The classes of background I/O, the most important first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Priority {
+    /// The volume's writes wait for this resync, so no rate limits it.
+    UrgentResync,
+    Resync,
+}
+
 /// Each direction has its own bound on bytes in flight. With a shared one, two nodes that resync
 /// from each other could fill it with requests that neither can then serve.
 #[derive(Clone, Copy, Hash)]
@@ -37,7 +48,7 @@ pub enum Direction {
     Outgoing,
 }
 
-/// Background I/O in flight. It must be returned to the pacer.
+/// Background I/O in flight. It must be returned to the scheduler.
 #[must_use]
 #[derive(Clone, Hash)]
 pub struct Permit {
@@ -55,8 +66,8 @@ pub fn compute_cost(extents: &[Extent], is_table_read: bool) -> u64 {
 }
 
 #[derive(Clone)]
-pub struct Pacer {
-    pub feedback: Feedback,
+pub struct Scheduler {
+    feedback: Feedback,
     /// Replaces the rate that `feedback` chooses.
     fixed_rate: Option<f64>,
     /// The cost that may start now. It is negative after a start that exceeded it.
@@ -68,13 +79,13 @@ pub struct Pacer {
 }
 
 /// The rate only delays work, so an exhaustive search need not tell rates apart.
-impl Hash for Pacer {
+impl Hash for Scheduler {
     fn hash<H: Hasher>(&self, state: &mut H) {
         self.in_flight.hash(state);
     }
 }
 
-impl Pacer {
+impl Scheduler {
     pub fn new(pacing: Pacing) -> Self {
         let (latency_target, fixed_rate) = match pacing {
             Pacing::Feedback { latency_target } => (latency_target, None),
@@ -104,6 +115,15 @@ impl Pacer {
         self.fixed_rate.or((!is_idle).then(|| self.feedback.get_rate()))
     }
 
+    /// Returns the foreground p99 without background I/O, or zero if it is unknown.
+    pub fn get_baseline(&self) -> Duration {
+        self.feedback.get_baseline()
+    }
+
+    pub fn adopt_baseline(&mut self, baseline: Duration) {
+        self.feedback.adopt_baseline(baseline);
+    }
+
     pub fn record_latency(&mut self, latency: Duration, now: Duration) {
         self.last_sample = Some(now);
         self.feedback.record_latency(latency);
@@ -128,14 +148,14 @@ impl Pacer {
         })
     }
 
-    pub fn can_start(&mut self, direction: Direction, is_urgent: bool, now: Duration) -> bool {
+    pub fn can_start(&mut self, direction: Direction, priority: Priority, now: Duration) -> bool {
         let in_flight = self.in_flight[direction as usize];
         let has_room = in_flight < MAX_IN_FLIGHT_COST;
         let Some(rate) = self.get_rate_limit(now) else {
             self.credit = 0.0;
             return has_room;
         };
-        if is_urgent || !has_room {
+        if priority == Priority::UrgentResync || !has_room {
             return has_room;
         }
         if self.credit < 0.0 {

@@ -4,15 +4,14 @@
 //! the comparison misses those blocks. A pull of them fails, which makes the owner repair them.
 
 use super::{
-    Node, Operation, Resync,
+    Context, Operation, Resync,
     comparisons::{ComparedRegion, Comparison, WrittenExtents},
 };
 use crate::{
     bitmap::REGION_BLOCKS,
     block::{Checksum, Extent},
-    id::VolumeId,
     message::{PeerRequest, RegionChecksums},
-    node::comparison::{compute_digest, decode_region},
+    node::resync::comparison::{compute_digest, decode_region},
     store::Store,
 };
 
@@ -69,35 +68,32 @@ impl Resync {
         self.replies.retain(|(id, ..)| !ids.contains(id));
         !ids.is_empty()
     }
-}
 
-impl<S: Store> Node<S> {
     /// Sends the digests of the source's checksums, so the reply is usually empty. In a clean
     /// region the bitmaps are the second evidence.
     pub(super) fn start_cross_check(
         &mut self,
-        volume: VolumeId,
+        context: &mut Context<impl Store>,
         comparison: Comparison,
         mut regions: Vec<ComparedRegion>,
     ) {
-        let resync = &self.resyncs[&volume];
-        let Some(second_source) = resync.plan.second_source.clone() else { return };
+        let Some(second_source) = self.plan.second_source.clone() else { return };
         regions.retain(|region| {
-            !resync.is_region_clean(region.first_block)
+            !self.is_region_clean(region.first_block)
                 && region.iterate_unverified().any(|entry| entry.is_some())
         });
         if regions.is_empty() {
             return;
         }
         let extents =
-            resync.merge_regions(regions.iter().map(|region| region.first_block / REGION_BLOCKS));
-        let hasher = &self.sessions[&volume].hasher;
+            self.merge_regions(regions.iter().map(|region| region.first_block / REGION_BLOCKS));
+        let hasher = &self.hasher;
         let digests = regions.iter().map(|region| compute_digest(hasher, &region.source)).collect();
         let check = CrossCheck { extents: extents.clone(), regions, written: comparison.written };
-        let id = self.add_operation(volume, Operation::CrossCheck(check));
+        let id = self.add_operation(context, Operation::CrossCheck(check));
         self.send_to_peer(
+            context,
             second_source,
-            volume,
             id,
             comparison.sequence,
             PeerRequest::Compare { extents, digests },

@@ -35,7 +35,22 @@ pub fn compute_target_digest(hasher: &BlockHasher, region: &Checksums) -> Checks
     if is_readable { compute_digest(hasher, region) } else { Checksum::LOST }
 }
 
-pub fn encode_region(index: usize, region: Checksums) -> RegionChecksums {
+/// Returns the checksums of the regions whose digests differ from the target's.
+pub fn encode_differing_regions(
+    hasher: &BlockHasher,
+    extents: &[Extent],
+    target_digests: &Checksums,
+    checksums: &Checksums,
+) -> Vec<RegionChecksums> {
+    let mut target_digests = target_digests.iter();
+    split_regions(extents, checksums)
+        .enumerate()
+        .filter(|(_, (_, region))| target_digests.next() != Some(compute_digest(hasher, region)))
+        .map(|(index, (_, region))| encode_region(index, region))
+        .collect()
+}
+
+fn encode_region(index: usize, region: Checksums) -> RegionChecksums {
     if region.iter().all(|checksum| checksum != Checksum::ZERO) {
         return RegionChecksums { index, presence: Bytes::new(), checksums: region };
     }

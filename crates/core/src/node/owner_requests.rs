@@ -1,0 +1,209 @@
+//! The requests of a replica's owner.
+
+use std::{sync::Arc, time::Duration};
+
+use super::{
+    DurableAction, Node, OwnerAddress,
+    reads::{ReadJob, Requester},
+    require,
+    sessions::check_size,
+};
+use crate::{
+    block::{BLOCK_BYTES, Extent},
+    lineage::Generation,
+    message::{NodeError, OwnerReply, OwnerRequest},
+    replica::{Content, MAX_WINDOW_WRITES, ReplicaRecord, Write},
+    store::Store,
+};
+
+impl<S: Store> Node<S> {
+    pub(super) fn handle_owner_request(&mut self, owner: OwnerAddress, request: OwnerRequest) {
+        let (context, is_open) = (&mut self.context, self.sessions.is_open(owner));
+        let refusal = match request {
+            OwnerRequest::Open { volume, label, epoch } => self
+                .sessions
+                .open_session(context, owner, volume, label, epoch)
+                .map(|()| self.resyncs.cancel_resync(context, owner.volume)),
+            OwnerRequest::Close if !is_open => Ok(()),
+            _ if !is_open => Err(self.sessions.explain_closed_session(context, owner)),
+            request => {
+                let result = context.check_disk().and_then(|()| self.run_request(owner, request));
+                if let Err(error) = result {
+                    self.close_session(owner.volume, Some(error));
+                }
+                Ok(())
+            }
+        };
+        if let Err(error) = refusal {
+            self.context.reply_to_owner(owner, OwnerReply::Closed(error));
+        }
+    }
+
+    /// Runs a request of the open session. An error ends the session.
+    fn run_request(&mut self, owner: OwnerAddress, request: OwnerRequest) -> Result<(), NodeError> {
+        let volume = owner.volume;
+        let replica = self.context.get_replica(volume)?;
+        match request {
+            OwnerRequest::Open { .. } => unreachable!("opening needs no session"),
+            OwnerRequest::Close => self.close_session(volume, None),
+            OwnerRequest::Write { write, acked_sequence, latency_micros } => {
+                self.store_write(owner, write, acked_sequence)?;
+                if latency_micros > 0 {
+                    self.context.scheduler.record_latency(
+                        Duration::from_micros(latency_micros.into()),
+                        self.context.get_time(),
+                    );
+                }
+            }
+            OwnerRequest::Read { id, extent } => {
+                let job = self.create_owner_job(owner, extent, Requester::OwnerRead { id })?;
+                self.context
+                    .scheduler
+                    .record_foreground_request(extent.block_count * BLOCK_BYTES as u64);
+                self.context.statistics.read_count += 1;
+                self.reads.start_foreground(&mut self.context, job);
+            }
+            OwnerRequest::Inspect { id, extent, verify } => {
+                let job =
+                    self.create_owner_job(owner, extent, Requester::Inspection { id, verify })?;
+                if verify {
+                    self.reads.check_queue()?;
+                    self.reads.queue_background(&mut self.context, job, 0);
+                } else {
+                    self.reads.start_foreground(&mut self.context, job);
+                }
+            }
+            OwnerRequest::Confirm { round } => {
+                self.context.reply_to_owner(owner, OwnerReply::Confirmed { round });
+            }
+            OwnerRequest::Advance { acked_sequence, base_limit } => {
+                self.context
+                    .store
+                    .append_record(volume, ReplicaRecord::Advance { acked_sequence, base_limit });
+            }
+            OwnerRequest::Prepare(entry) => self.prepare_generation(owner, *entry)?,
+            OwnerRequest::Activate(id) => {
+                let prepared_id = replica.summary.prepared.as_ref().map(|entry| entry.id);
+                require(prepared_id == Some(id), "the generation must be prepared")?;
+                self.context.store.append_record(volume, ReplicaRecord::Activate);
+            }
+            OwnerRequest::LoadRetainedWrites => {
+                let writes = replica.retained_writes.iter().cloned().collect();
+                self.context.reply_to_owner(owner, OwnerReply::RetainedWrites(writes));
+            }
+            OwnerRequest::Resize { size_bytes } if size_bytes > replica.volume.size_bytes => {
+                check_size(size_bytes)?;
+                self.context.store.append_record(volume, ReplicaRecord::Resize { size_bytes });
+            }
+            OwnerRequest::Resize { .. } => {}
+            OwnerRequest::RequestResync {
+                current_replica_count,
+                missed_write_count,
+                is_urgent,
+            } => {
+                self.resyncs.request_admission(
+                    owner,
+                    (!is_urgent, current_replica_count, missed_write_count),
+                );
+            }
+            OwnerRequest::BeginResync(plan) => {
+                self.resyncs.begin_resync(&mut self.context, owner, *plan)?
+            }
+            OwnerRequest::SetResyncUrgency { is_urgent } => {
+                self.sessions.set_resync_urgency(volume, is_urgent);
+            }
+            OwnerRequest::FinishResync { lineage, acked_sequence } => {
+                self.resyncs.finish_resync(&mut self.context, volume, lineage, acked_sequence)?;
+            }
+            OwnerRequest::Quarantine => {
+                self.context.store.append_record(volume, ReplicaRecord::Quarantine)
+            }
+            OwnerRequest::DeleteEmpty => {
+                require(replica.summary.lineage.get_last().is_none(), "the lineage must be empty")?;
+                self.close_session(volume, Some(NodeError::SessionClosed));
+                self.context.store.delete_replica(volume);
+            }
+            OwnerRequest::DiscardHistory => {
+                self.context.store.append_record(volume, ReplicaRecord::DiscardHistory);
+                self.close_session(volume, Some(NodeError::SessionClosed));
+            }
+        }
+        Ok(())
+    }
+
+    fn create_owner_job(
+        &self,
+        owner: OwnerAddress,
+        extent: Extent,
+        requester: Requester,
+    ) -> Result<ReadJob, NodeError> {
+        let OwnerAddress { volume, session, connection } = owner;
+        let job = ReadJob {
+            volume,
+            session: Some(session),
+            connection,
+            extents: vec![extent],
+            requester,
+        };
+        job.check_start(&self.context, &self.sessions)?;
+        Ok(job)
+    }
+
+    fn store_write(
+        &mut self,
+        owner: OwnerAddress,
+        write: Arc<Write>,
+        acked_sequence: u64,
+    ) -> Result<(), NodeError> {
+        self.context.check_space()?;
+        let (volume, sequence) = (owner.volume, write.sequence);
+        let replica = self.context.get_replica(volume)?;
+        require(
+            sequence.checked_sub(1) == Some(replica.stream_sequence),
+            "write sequences must be consecutive",
+        )?;
+        require(write.is_well_formed(&replica.volume), "the write must fit its extent and volume")?;
+        require(
+            acked_sequence < sequence && sequence - acked_sequence <= MAX_WINDOW_WRITES as u64,
+            "the write must be inside the window",
+        )?;
+        require(
+            replica.summary.is_intact() || self.resyncs.is_running(volume),
+            "the replica must be intact or in a resync",
+        )?;
+        if let Content::Data(blocks) = &write.content {
+            let hasher = self.sessions.get_hasher(volume);
+            let mismatches = blocks.find_mismatches(hasher, write.extent.to_range());
+            require(mismatches.is_empty(), "the blocks must match their checksums")?;
+        }
+        self.resyncs.note_write(volume, write.extent);
+        self.context.scheduler.record_foreground_request(write.get_data_bytes() as u64);
+        self.context.statistics.write_count += 1;
+        self.context.statistics.written_bytes += write.get_data_bytes() as u64;
+        self.context.store.append_record(volume, ReplicaRecord::Write { write, acked_sequence });
+        let start_time = self.context.get_time();
+        self.context.await_durability(DurableAction::ConfirmWrite { owner, sequence, start_time });
+        Ok(())
+    }
+
+    fn prepare_generation(
+        &mut self,
+        owner: OwnerAddress,
+        entry: Generation,
+    ) -> Result<(), NodeError> {
+        let replica = self.context.get_replica(owner.volume)?;
+        let summary = &replica.summary;
+        require(
+            summary.lineage.can_append(&entry)
+                && entry.start_sequence == summary.sequence
+                && entry.epoch == replica.fence.epoch
+                && entry.members.contains(&self.context.get_member(replica))
+                && (summary.is_intact() || entry.is_forced()),
+            "the generation must name the replica and start at its position",
+        )?;
+        let id = entry.id;
+        self.context.store.append_record(owner.volume, ReplicaRecord::Prepare(entry));
+        self.context.reply_when_durable(owner, OwnerReply::Prepared(id));
+        Ok(())
+    }
+}

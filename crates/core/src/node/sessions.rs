@@ -1,0 +1,164 @@
+//! Replica sessions and fencing.
+//!
+//! Invariant: a replica has at most one open session, that of the owner named in its fence.
+
+use std::collections::BTreeMap;
+
+use super::{Context, OwnerAddress, require, scheduler::Priority};
+use crate::{
+    block::{BlockHasher, MAX_VOLUME_BYTES},
+    id::{InstanceId, VolumeId},
+    message::{NodeError, OwnerReply, SessionId},
+    replica::{Fence, Replica, ReplicaRecord, VolumeDescriptor, VolumeLabel},
+    store::Store,
+};
+
+#[derive(Clone, Hash)]
+pub struct Session {
+    owner: OwnerAddress,
+    hasher: BlockHasher,
+    is_full: bool,
+    is_resync_urgent: bool,
+}
+
+impl Session {
+    pub fn get_owner(&self) -> OwnerAddress {
+        self.owner
+    }
+
+    /// Returns whether the owner was told that the replica takes no writes.
+    pub fn is_full(&self) -> bool {
+        self.is_full
+    }
+}
+
+#[derive(Clone, Default, Hash)]
+pub struct Sessions {
+    open_sessions: BTreeMap<VolumeId, Session>,
+    /// The newest session of each replica, so that a delayed `Open` cannot displace it.
+    newest_sessions: BTreeMap<VolumeId, SessionId>,
+}
+
+pub fn check_size(size_bytes: u64) -> Result<(), NodeError> {
+    require((1..=MAX_VOLUME_BYTES).contains(&size_bytes), "size_bytes must be within the limit")
+}
+
+impl Sessions {
+    /// Returns the owner of `session`, if that is the open session of `volume`.
+    pub fn find_owner(&self, volume: VolumeId, session: SessionId) -> Option<OwnerAddress> {
+        let owner = self.open_sessions.get(&volume)?.owner;
+        (owner.session == session).then_some(owner)
+    }
+
+    pub fn is_open(&self, owner: OwnerAddress) -> bool {
+        self.find_owner(owner.volume, owner.session) == Some(owner)
+    }
+
+    pub fn has_session(&self, volume: VolumeId) -> bool {
+        self.open_sessions.contains_key(&volume)
+    }
+
+    /// Requires an open session.
+    pub fn get_hasher(&self, volume: VolumeId) -> &BlockHasher {
+        &self.open_sessions[&volume].hasher
+    }
+
+    /// Returns the priority of the resync I/O of `volume`, as its source or its target.
+    pub fn get_resync_priority(&self, volume: VolumeId) -> Priority {
+        match self.open_sessions.get(&volume) {
+            Some(session) if session.is_resync_urgent => Priority::UrgentResync,
+            _ => Priority::Resync,
+        }
+    }
+
+    pub fn set_resync_urgency(&mut self, volume: VolumeId, is_urgent: bool) {
+        let session = self.open_sessions.get_mut(&volume).expect("the session is open");
+        session.is_resync_urgent = is_urgent;
+    }
+
+    pub fn select_volumes(&self, is_selected: impl Fn(&Session) -> bool) -> Vec<VolumeId> {
+        let selected = self.open_sessions.iter().filter(|(_, session)| is_selected(session));
+        selected.map(|(&volume, _)| volume).collect()
+    }
+
+    pub fn explain_closed_session(
+        &self,
+        context: &Context<impl Store>,
+        owner: OwnerAddress,
+    ) -> NodeError {
+        match self.newest_sessions.get(&owner.volume).zip(context.store.get_replica(owner.volume)) {
+            Some((newest, replica)) if newest.owner_id != owner.session.owner_id => {
+                NodeError::Fenced { epoch: replica.fence.epoch }
+            }
+            _ => NodeError::SessionClosed,
+        }
+    }
+
+    /// Fences the replica, and replaces its session. A missing replica is created blank.
+    pub fn open_session(
+        &mut self,
+        context: &mut Context<impl Store>,
+        owner: OwnerAddress,
+        descriptor: VolumeDescriptor,
+        label: VolumeLabel,
+        epoch: u64,
+    ) -> Result<(), NodeError> {
+        let OwnerAddress { volume, session: id, .. } = owner;
+        require(descriptor.id == volume, "the volume ids must be equal")?;
+        context.check_disk()?;
+        check_size(descriptor.size_bytes)?;
+        require(epoch < u64::MAX / 2, "the epoch must leave room for later owners")?;
+        if context.store.get_replica(volume).is_none() {
+            context.check_space()?;
+            let instance = InstanceId(context.allocate_serial());
+            context.store.create_replica(Replica::new(descriptor, label, instance));
+        }
+        let replica = context.get_replica(volume)?;
+        if replica.volume.checksum_key != descriptor.checksum_key {
+            return Err(NodeError::Unrelated);
+        }
+        let fence = Fence { epoch, owner_id: id.owner_id };
+        let is_same_owner = fence == replica.fence;
+        if !is_same_owner && epoch <= replica.fence.epoch {
+            return Err(NodeError::Fenced { epoch: replica.fence.epoch });
+        }
+        let newest = self.newest_sessions.get(&volume);
+        if is_same_owner && newest.is_some_and(|newest| newest.number >= id.number) {
+            return Err(NodeError::SessionClosed);
+        }
+        let is_full = context.check_space().is_err();
+        let summary = Box::new(replica.summary.clone());
+        let body = OwnerReply::Opened { member: context.get_member(replica), summary, is_full };
+
+        self.close_session(
+            context,
+            volume,
+            (!is_same_owner).then_some(NodeError::Fenced { epoch }),
+        );
+        if !is_same_owner {
+            context.store.append_record(volume, ReplicaRecord::Fence(fence));
+        }
+        let hasher = BlockHasher::new(descriptor.checksum_key);
+        self.open_sessions
+            .insert(volume, Session { owner, hasher, is_full, is_resync_urgent: false });
+        self.newest_sessions.insert(volume, id);
+        context.reply_when_durable(owner, body);
+        Ok(())
+    }
+
+    /// Ends the replica's session, if any. `error` is sent to its owner.
+    pub fn close_session(
+        &mut self,
+        context: &mut Context<impl Store>,
+        volume: VolumeId,
+        error: Option<NodeError>,
+    ) {
+        if let Some((session, error)) = self.open_sessions.remove(&volume).zip(error) {
+            context.reply_to_owner(session.owner, OwnerReply::Closed(error));
+        }
+    }
+
+    pub fn forget_replica(&mut self, volume: VolumeId) {
+        self.newest_sessions.remove(&volume);
+    }
+}
