@@ -8,7 +8,7 @@ use mirrorvol_core::block::ZERO_BLOCK;
 
 use crate::buffer::PAGE_BYTES;
 
-const PAGE: u64 = PAGE_BYTES as u64;
+pub const PAGE: u64 = PAGE_BYTES as u64;
 /// The unit that a power loss keeps or drops as a whole.
 const SECTOR_BYTES: u64 = 512;
 
@@ -88,7 +88,7 @@ impl FileContent {
         }
     }
 
-    fn list_allocated_parts(&self, range: Range<u64>) -> Vec<Range<u64>> {
+    pub fn list_allocated_parts(&self, range: Range<u64>) -> Vec<Range<u64>> {
         let pages = self.pages.range(range.start / PAGE..range.end.div_ceil(PAGE));
         pages
             .map(|(index, _)| range.start.max(index * PAGE)..range.end.min((index + 1) * PAGE))

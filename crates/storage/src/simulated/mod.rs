@@ -4,13 +4,18 @@
 //! operations are never completed is hung. A clone is a cheap snapshot of the directory.
 
 mod file;
+mod silent_faults;
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, ops::Range};
 
 use bytes::Bytes;
 use fastrand::Rng;
 
-use self::file::{Change, SimulatedFile};
+pub use self::silent_faults::{SilentFaultKind, SilentFaults};
+use self::{
+    file::{Change, SimulatedFile},
+    silent_faults::SilentDamage,
+};
 use crate::{
     buffer::PAGE_BYTES,
     disk::{Completion, Disk, DiskError, FileId, Operation, OperationId, Segment},
@@ -27,6 +32,7 @@ pub struct Faults {
     pub read_error_percent: u8,
     /// Every operation after this many more fails without effect. It interrupts recovery.
     pub remaining_operation_count: Option<u64>,
+    pub silent: Option<SilentFaults>,
 }
 
 #[derive(Clone)]
@@ -41,6 +47,7 @@ pub struct SimulatedDisk {
     unsynced_entries: Vec<(FileId, Option<u64>)>,
     pending: Vec<(OperationId, Operation)>,
     completions: Vec<Completion>,
+    silent_damage: SilentDamage,
 }
 
 impl SimulatedDisk {
@@ -56,6 +63,7 @@ impl SimulatedDisk {
             unsynced_entries: Vec::new(),
             pending: Vec::new(),
             completions: Vec::new(),
+            silent_damage: SilentDamage::default(),
         }
     }
 
@@ -127,6 +135,12 @@ impl SimulatedDisk {
     /// Returns the bytes that the file occupies, or 0 if it is missing.
     pub fn get_allocated_bytes(&self, file: FileId) -> u64 {
         self.get_file(file).map_or(0, |file| (file.visible.pages.len() * PAGE_BYTES) as u64)
+    }
+
+    /// Reads without faults. A missing file reads as zeros.
+    pub fn read_bytes(&self, file: FileId, range: Range<u64>) -> Bytes {
+        let missing = SimulatedFile::default();
+        self.get_file(file).unwrap_or(&missing).visible.read_range(range)
     }
 
     /// Returns whether `file` reads the same on both disks, or is missing on both.
@@ -231,13 +245,13 @@ impl SimulatedDisk {
                 if is_failing && self.random.bool() {
                     return Err(DiskError::Device);
                 }
-                let target = self.get_file_mut(file)?;
-                if is_full && !target.visible.is_allocated(offset..end) {
+                if is_full && !self.get_file(file)?.visible.is_allocated(offset..end) {
                     return Err(DiskError::NoSpace);
                 }
                 // A copy, since `data` would keep a whole chunk of the overlay allocated.
                 let data = Bytes::copy_from_slice(&data);
-                target.apply_change(Change::Write { offset, data }, is_durable && !is_failing);
+                let change = Change::Write { offset, data };
+                self.store_change(file, offset..end, change, is_durable && !is_failing)?;
                 offset = end;
             }
         }
@@ -308,7 +322,7 @@ impl Disk for SimulatedDisk {
                 self.write_segments(file, segments, is_durable)?;
             }
             Operation::Zero { file, range, keep_allocated } => {
-                self.get_file_mut(file)?.apply_change(Change::Zero(range), false);
+                self.store_change(file, range.clone(), Change::Zero(range), false)?;
                 if keep_allocated && self.faults.is_full {
                     return Err(DiskError::NoSpace);
                 }
