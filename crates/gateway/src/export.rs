@@ -1,7 +1,7 @@
 //! Volumes as NBD exports: lookup by name, and the submission of one connection's requests.
 
 use std::{
-    os::fd::OwnedFd,
+    os::fd::{AsFd, OwnedFd},
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -18,7 +18,9 @@ use crate::{
     attachment::AttachedConnection,
     connection::{Connection, Transport},
     daemon::Gateway,
+    quota::ConnectionQuota,
     takeover::{describe_missing_volume, describe_refusal},
+    volume_list::VolumeList,
 };
 
 /// How soon a throttled connection notices new limits, or that its client is gone.
@@ -29,6 +31,8 @@ pub struct VolumeProvider {
     pub gateway: Arc<Gateway>,
     pub socket: Arc<OwnedFd>,
     pub transport: Transport,
+    pub quota: ConnectionQuota,
+    pub volume_list: Arc<VolumeList>,
 }
 
 fn parse_name(name: &str) -> Result<Name, Refusal> {
@@ -38,10 +42,8 @@ fn parse_name(name: &str) -> Result<Name, Refusal> {
 impl ExportProvider for VolumeProvider {
     type Export = VolumeExport;
 
-    async fn list_exports(&self) -> Result<Vec<String>, Refusal> {
-        let entries = self.gateway.metadata.list_entries::<VolumeRecord>().await;
-        let entries = entries.map_err(|error| Refusal::Denied(error.to_string()))?;
-        Ok(entries.iter().map(|entry| entry.value.name.to_string()).collect())
+    async fn list_exports(&self) -> Result<Arc<[String]>, Refusal> {
+        self.volume_list.list_names(&self.gateway.metadata).await
     }
 
     async fn describe_export(&self, name: &str) -> Result<ExportInfo, Refusal> {
@@ -61,7 +63,10 @@ impl ExportProvider for VolumeProvider {
         let connection = Arc::new(Connection::new(self.socket.clone(), self.transport, replies));
         let (attached, opened) =
             AttachedConnection::open_volume(&self.gateway, parse_name(name)?, connection).await?;
-        let mut export = VolumeExport { ownership: None, attached, size_bytes: opened.size_bytes };
+        self.quota.charge_volume(name, self.socket.as_fd())?;
+        let volume_name = name.to_owned();
+        let mut export =
+            VolumeExport { volume_name, ownership: None, attached, size_bytes: opened.size_bytes };
         export.ownership = opened.ownership.map(|volume| export.join_ownership(&volume));
         let can_multi_conn = self.transport.can_multi_conn();
         Ok((ExportInfo { size_bytes: opened.size_bytes, can_multi_conn }, export))
@@ -69,6 +74,7 @@ impl ExportProvider for VolumeProvider {
 }
 
 pub struct VolumeExport {
+    volume_name: String,
     /// `None` while the other gateway of a migration owns the volume. It is dropped first, so that
     /// a release does not wait for this connection's requests.
     ownership: Option<JoinedOwnership>,
@@ -142,6 +148,10 @@ impl VolumeExport {
 }
 
 impl Export for VolumeExport {
+    fn get_volume_name(&self) -> &str {
+        &self.volume_name
+    }
+
     async fn submit_batch(&mut self, batch: &mut Vec<Submission>) {
         while !batch.is_empty() && !self.attached.connection.is_closed() {
             self.submit_prefix(batch).await;

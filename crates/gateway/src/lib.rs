@@ -8,8 +8,10 @@ mod daemon;
 mod export;
 mod limiter;
 mod listener;
+mod quota;
 mod socket;
 mod takeover;
+mod volume_list;
 
 pub use config::{Config, TlsMode};
 pub use daemon::{Error, run};

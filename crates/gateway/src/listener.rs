@@ -3,7 +3,7 @@
 use std::{io, os::fd::AsFd, sync::Arc, time::Duration};
 
 use mirrorvol_nbd::{ConnectionError, Refusal, Server, TlsPolicy};
-use mirrorvol_wire::{Credentials, Identity, Role, run_pinned};
+use mirrorvol_wire::{ConnectionSource, Credentials, Identity, Role, run_pinned};
 use prometheus_client::{
     metrics::{counter::Counter, gauge::Gauge},
     registry::Registry,
@@ -11,20 +11,21 @@ use prometheus_client::{
 use tokio::{
     io::{AsyncRead, AsyncWrite},
     net::TcpListener,
-    sync::Semaphore,
 };
 
-use crate::{connection::Transport, daemon::Gateway, export::VolumeProvider, socket::SocketFile};
+use crate::{
+    connection::Transport, daemon::Gateway, export::VolumeProvider, quota::Quotas,
+    socket::SocketFile, volume_list::VolumeList,
+};
 
 /// An accept fails for as long as the process has no free file descriptor.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
-/// Lets the client take several long read replies without a context switch for each.
-const UNIX_SEND_BUFFER_BYTES: usize = 2 << 20;
 
 pub struct Acceptor {
     gateway: Arc<Gateway>,
     server: Server,
-    connection_slots: Arc<Semaphore>,
+    quotas: Arc<Quotas>,
+    volume_list: Arc<VolumeList>,
     open_connections: Gauge,
     failed_connections: Counter,
 }
@@ -48,18 +49,18 @@ impl Acceptor {
         registry.register("connections", "Open NBD connections", open_connections.clone());
         let help = "NBD connections that the gateway ended because of an error";
         registry.register("connection_errors", help, failed_connections.clone());
-        let connection_slots = Arc::new(Semaphore::new(max_connections));
-        let server = Server::default();
-        Self { gateway, server, connection_slots, open_connections, failed_connections }
+        let (quotas, (server, volume_list)) = (Quotas::new(max_connections), Default::default());
+        Self { gateway, server, quotas, volume_list, open_connections, failed_connections }
     }
 
     pub async fn accept_unix(self: Arc<Self>, socket: SocketFile) {
         loop {
-            let result = socket.listener.accept().await.and_then(|(stream, _)| {
-                rustix::net::sockopt::set_socket_send_buffer_size(&stream, UNIX_SEND_BUFFER_BYTES)?;
-                self.start_connection(stream, "unix".to_owned(), Transport::Unix, None)
-            });
-            handle_accept_result(result).await;
+            let result = async {
+                let (stream, _) = socket.listener.accept().await?;
+                let peer = ConnectionSource::Process(stream.peer_cred()?.pid());
+                self.start_connection(stream, peer, Transport::Unix, None).await
+            };
+            handle_accept_result(result.await).await;
         }
     }
 
@@ -70,46 +71,49 @@ impl Acceptor {
         tls: Option<TlsPolicy>,
     ) {
         loop {
-            let result = listener.accept().await.and_then(|(stream, peer)| {
+            let result = async {
+                let (stream, address) = listener.accept().await?;
                 configure_tcp_stream(&stream)?;
-                self.start_connection(stream, peer.to_string(), transport, tls.clone())
-            });
-            handle_accept_result(result).await;
+                let peer = ConnectionSource::Address(address.ip());
+                self.start_connection(stream, peer, transport, tls.clone()).await
+            };
+            handle_accept_result(result.await).await;
         }
     }
 
-    fn start_connection(
+    async fn start_connection(
         self: &Arc<Self>,
         stream: impl AsyncRead + AsyncWrite + AsFd + Send + Unpin + 'static,
-        peer: String,
+        peer: ConnectionSource,
         transport: Transport,
         tls: Option<TlsPolicy>,
     ) -> io::Result<()> {
-        let Ok(slot) = self.connection_slots.clone().try_acquire_owned() else {
+        let Some(quota) = self.quotas.admit_connection(peer).await else {
             self.failed_connections.inc();
-            tracing::warn!(peer, "refused an NBD connection: max_connections is reached");
+            tracing::warn!(?peer, "refused an NBD connection: max_connections is reached");
             return Ok(());
         };
         let socket = Arc::new(stream.as_fd().try_clone_to_owned()?);
-        let provider = VolumeProvider { gateway: self.gateway.clone(), socket, transport };
+        let (gateway, volume_list) = (self.gateway.clone(), self.volume_list.clone());
+        let provider = VolumeProvider { gateway, socket, transport, quota, volume_list };
         let acceptor = self.clone();
         self.gateway.tasks.spawn(run_pinned(async move {
             acceptor.open_connections.inc();
             let service = acceptor.server.serve_connection(stream, tls.as_ref(), &provider);
+            let service = provider.quota.slot.run_until_evicted(service);
             let result = acceptor.gateway.shutdown.run_until_cancelled(service).await;
-            if let Some(Err(error)) = result {
-                acceptor.report_error(&peer, &error);
+            if let Some(Err(error)) = result.flatten() {
+                acceptor.report_error(peer, &error);
             }
             acceptor.open_connections.dec();
-            drop(slot);
         }));
         Ok(())
     }
 
-    fn report_error(&self, peer: &str, error: &ConnectionError) {
+    fn report_error(&self, peer: ConnectionSource, error: &ConnectionError) {
         if !error.is_disconnect() {
             self.failed_connections.inc();
-            tracing::warn!(peer, %error, "closed an NBD connection");
+            tracing::warn!(?peer, %error, "closed an NBD connection");
         }
     }
 }

@@ -7,6 +7,7 @@ use mirrorvol_core::{
 
 use crate::{
     Client, ControllerRegistration, Error, GatewayRegistration, Registered, Stored, WriteOutcome,
+    entry::format_entry_prefix,
 };
 
 impl From<Stored<VolumeRecord>> for StoredRecord {
@@ -16,6 +17,13 @@ impl From<Stored<VolumeRecord>> for StoredRecord {
 }
 
 impl Client {
+    /// Returns the names in order, without transferring the records.
+    pub async fn list_volume_names(&self) -> Result<Vec<String>, Error> {
+        let prefix = format_entry_prefix::<VolumeRecord>();
+        let (pairs, _) = self.list_prefix(&prefix, true).await?;
+        Ok(pairs.iter().map(|pair| pair.key[prefix.len()..].to_owned()).collect())
+    }
+
     pub async fn read_record(&self, name: &Name) -> Result<Option<StoredRecord>, Error> {
         Ok(self.get_entry(name).await?.map(StoredRecord::from))
     }

@@ -10,8 +10,6 @@ pub enum ConnectionError {
     Io(#[from] io::Error),
     #[error("the negotiation did not finish within {0:?}")]
     NegotiationTimeout(Duration),
-    #[error("the client did not read its replies within {0:?}")]
-    ReplyTimeout(Duration),
     #[error("unknown client flags {0:#x}")]
     UnknownClientFlags(u32),
     #[error("invalid magic number: expected {expected:#x}, got {actual:#x}")]

@@ -35,7 +35,7 @@ pub struct Submission {
 pub trait ExportProvider: Send + Sync {
     type Export: Export;
 
-    fn list_exports(&self) -> impl Future<Output = Result<Vec<String>, Refusal>> + Send;
+    fn list_exports(&self) -> impl Future<Output = Result<Arc<[String]>, Refusal>> + Send;
 
     /// Has no side effect.
     fn describe_export(
@@ -56,6 +56,9 @@ pub trait ExportProvider: Send + Sync {
 /// A completed write must be durable and visible to every connection: the server answers a flush
 /// itself and ignores FUA.
 pub trait Export: Send {
+    /// The exports of one volume share a memory limit.
+    fn get_volume_name(&self) -> &str;
+
     /// Starts the requests in order and leaves `batch` empty. While it waits, the server reads no
     /// further commands. After `ReplyQueue::close` it may discard them.
     fn submit_batch(&mut self, batch: &mut Vec<Submission>) -> impl Future<Output = ()> + Send;

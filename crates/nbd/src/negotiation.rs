@@ -17,6 +17,8 @@ use crate::{
 
 /// The longest string that the protocol allows.
 const MAX_STRING_BYTES: usize = 4096;
+/// Bounds the encoded replies that a client can leave unread.
+const LIST_CHUNK_NAME_COUNT: usize = 256;
 /// The padding after the reply to `OPT_EXPORT_NAME`, unless the client sets `FLAG_NO_ZEROES`.
 const EXPORT_NAME_PADDING: [u8; 124] = [0; 124];
 
@@ -41,7 +43,6 @@ pub struct SessionParameters {
 }
 
 pub struct Session<E> {
-    pub name: String,
     pub export: E,
     pub replies: Arc<ReplyQueue>,
     pub parameters: SessionParameters,
@@ -49,6 +50,7 @@ pub struct Session<E> {
 
 enum NextStep<E> {
     ReadOption,
+    SendList(Arc<[String]>),
     Abort,
     StartTls,
     Transmit(Session<E>),
@@ -83,10 +85,10 @@ pub async fn negotiate_session<P: ExportProvider>(
     loop {
         let (option, data) = read_option(&mut stream).await?;
         let step = negotiation.handle_option(option, data.as_deref()).await?;
-        stream.write_all(&std::mem::take(&mut negotiation.output)).await?;
-        stream.flush().await?;
+        negotiation.send_output(&mut stream).await?;
         match step {
             NextStep::ReadOption => {}
+            NextStep::SendList(names) => negotiation.send_list(&mut stream, &names).await?,
             NextStep::Abort => return Ok(stream.shutdown().await.map(|()| None)?),
             NextStep::StartTls => {
                 let policy = tls.expect("TLS is required");
@@ -149,6 +151,24 @@ struct Negotiation<'a, P> {
 }
 
 impl<P: ExportProvider> Negotiation<'_, P> {
+    async fn send_output(&mut self, stream: &mut impl Stream) -> io::Result<()> {
+        stream.write_all(&std::mem::take(&mut self.output)).await?;
+        stream.flush().await
+    }
+
+    async fn send_list(&mut self, stream: &mut impl Stream, names: &[String]) -> io::Result<()> {
+        for chunk in names.chunks(LIST_CHUNK_NAME_COUNT) {
+            for name in chunk {
+                let length = (name.len() as u32).to_be_bytes();
+                self.push_reply(OPT_LIST, REP_SERVER, &[&length, name.as_bytes()]);
+            }
+            self.send_output(stream).await?;
+            tokio::task::yield_now().await;
+        }
+        self.push_reply(OPT_LIST, REP_ACK, &[]);
+        self.send_output(stream).await
+    }
+
     async fn handle_option(
         &mut self,
         option: u32,
@@ -158,6 +178,7 @@ impl<P: ExportProvider> Negotiation<'_, P> {
             return self.handle_export_name(data).await.map(NextStep::Transmit);
         }
         match self.execute_option(option, data).await {
+            Ok(step @ NextStep::SendList(_)) => Ok(step),
             Ok(step) => {
                 self.push_reply(option, REP_ACK, &[]);
                 Ok(step)
@@ -216,10 +237,7 @@ impl<P: ExportProvider> Negotiation<'_, P> {
                 };
             }
             ClientOption::List => {
-                for name in self.provider.list_exports().await? {
-                    let length = (name.len() as u32).to_be_bytes();
-                    self.push_reply(option, REP_SERVER, &[&length, name.as_bytes()]);
-                }
+                return Ok(NextStep::SendList(self.provider.list_exports().await?));
             }
             ClientOption::Info { name } => {
                 let info = self.provider.describe_export(name).await?;
@@ -257,7 +275,7 @@ impl<P: ExportProvider> Negotiation<'_, P> {
             has_structured_replies: self.has_structured_replies,
             has_allocation_context: self.allocation_export.as_deref() == Some(name),
         };
-        Ok((info, Session { name: name.to_owned(), export, replies, parameters }))
+        Ok((info, Session { export, replies, parameters }))
     }
 
     fn build_details(&self, info: ExportInfo) -> ExportDetails {

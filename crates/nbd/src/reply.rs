@@ -1,9 +1,9 @@
 //! The outstanding requests of a connection, and the encoding of their replies.
 //!
-//! A reply is queued only once its result is complete, so an error never follows a successful
-//! header. Memory stays charged to the connection's window until the reply is written.
+//! A reply is queued only once its result is complete, so an error follows a successful header only
+//! in a streamed reply. Memory stays charged to the connection's window until the reply is written.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use bytes::{Bytes, BytesMut};
 use mirrorvol_core::coordinator::{AllocationRun, IoError, IoReply};
@@ -12,19 +12,13 @@ use slab::Slab;
 use tokio::sync::Notify;
 use zerocopy::IntoBytes;
 
-use crate::{
-    ConnectionError,
-    command::CommandError,
-    memory::{ContiguousPermit, REQUEST_OVERHEAD_BYTES},
-    protocol::*,
-};
+use crate::{ConnectionError, command::CommandError, memory::REQUEST_OVERHEAD_BYTES, protocol::*};
 
 /// Shorter data is copied. It is a slice of a larger receive buffer, which a client that does not
 /// read its replies would otherwise keep allocated.
 const BUFFER_BYTES: usize = 64 << 10;
 /// The most descriptors in one block status reply.
 pub const MAX_EXTENT_COUNT: usize = 4096;
-const CONTIGUOUS_REPLY_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// How a command's reply is encoded.
 #[derive(Clone, Copy)]
@@ -32,6 +26,18 @@ pub enum ReplyFormat {
     Simple,
     Structured,
     BlockStatus { max_extent_count: usize },
+}
+
+/// The part of its command that a request is.
+pub enum RequestPart {
+    Whole,
+    /// The group's requests complete in any order.
+    Segment(Arc<Mutex<SegmentGroup>>),
+    /// The first segment of a contiguous reply of `total_bytes`, whose segments complete in order.
+    StreamStart {
+        total_bytes: usize,
+    },
+    StreamContinuation,
 }
 
 /// The progress of a command that consists of several requests.
@@ -45,8 +51,7 @@ pub struct PendingRequest {
     pub format: ReplyFormat,
     pub offset_bytes: u64,
     pub charged_bytes: usize,
-    pub group: Option<Arc<Mutex<SegmentGroup>>>,
-    pub permit: Option<ContiguousPermit>,
+    pub part: RequestPart,
 }
 
 /// Encoded replies, and the memory to release once they are written.
@@ -54,7 +59,6 @@ pub struct PendingRequest {
 pub struct ReplyBatch {
     pub buffers: Vec<Bytes>,
     pub charged_bytes: usize,
-    pub permits: Vec<ContiguousPermit>,
 }
 
 /// Receives the results of one connection's requests, from any thread.
@@ -71,6 +75,7 @@ struct QueueState {
     /// The bytes that follow `batch.buffers`.
     tail: BytesMut,
     close_reason: Option<String>,
+    is_stream_started: bool,
 }
 
 impl ReplyQueue {
@@ -124,22 +129,16 @@ impl ReplyQueue {
         }
     }
 
-    /// Returns an error if a connection whose client does not read its replies must end. A paused
-    /// client stays connected, unless it holds memory for which others may wait.
-    pub(crate) fn check_blocked_writer(
-        &self,
-        batch: &ReplyBatch,
-        blocked_duration: Duration,
-    ) -> Result<(), ConnectionError> {
-        let state = self.state.lock();
-        if let Some(reason) = &state.close_reason {
-            return Err(ConnectionError::ExportClosed(reason.clone()));
-        }
-        let holds_permits = !(batch.permits.is_empty() && state.batch.permits.is_empty());
-        if holds_permits && blocked_duration >= CONTIGUOUS_REPLY_TIMEOUT {
-            return Err(ConnectionError::ReplyTimeout(CONTIGUOUS_REPLY_TIMEOUT));
-        }
-        Ok(())
+    /// Returns an error after `close`.
+    pub(crate) fn check_open(&self) -> Result<(), ConnectionError> {
+        let reason = self.state.lock().close_reason.clone();
+        reason.map_or(Ok(()), |reason| Err(ConnectionError::ExportClosed(reason)))
+    }
+
+    /// Returns whether the last `RequestPart::StreamStart` succeeded, so that its reply needs the
+    /// remaining segments.
+    pub(crate) fn is_stream_started(&self) -> bool {
+        self.state.lock().is_stream_started
     }
 
     fn update_state(&self, update: impl FnOnce(&mut QueueState)) {
@@ -158,24 +157,39 @@ impl ReplyQueue {
 
 impl QueueState {
     fn push_result(&mut self, request: PendingRequest, result: Result<IoReply, IoError>) {
-        let PendingRequest { cookie, format, offset_bytes, charged_bytes, group, permit } = request;
+        let PendingRequest { cookie, format, offset_bytes, charged_bytes, part } = request;
         self.batch.charged_bytes += charged_bytes;
-        self.batch.permits.extend(permit);
         let mut error = result.as_ref().err().map(|error| CommandError {
             code: if *error == IoError::OutOfRange { EINVAL } else { EIO },
             message: error.to_string(),
         });
-        let mut is_last = true;
-        if let Some(group) = group {
-            let mut group = group.lock();
-            group.remaining_count -= 1;
-            is_last = group.remaining_count == 0;
-            error = group.error.take().or(error);
-            group.error.clone_from(&error);
+        let (mut is_last, mut data_bytes) = (true, None);
+        match part {
+            RequestPart::Whole => {}
+            RequestPart::Segment(group) => {
+                let mut group = group.lock();
+                group.remaining_count -= 1;
+                is_last = group.remaining_count == 0;
+                error = group.error.take().or(error);
+                group.error.clone_from(&error);
+            }
+            RequestPart::StreamStart { total_bytes } => {
+                (self.is_stream_started, data_bytes) = (error.is_none(), Some(total_bytes));
+            }
+            RequestPart::StreamContinuation => return self.continue_stream(offset_bytes, result),
         }
         match (result, format) {
             (Ok(IoReply::Data(parts)), _) if error.is_none() => {
-                self.push_data(cookie, format, offset_bytes, parts, is_last);
+                if let ReplyFormat::Simple = format {
+                    self.push_simple_header(cookie, 0);
+                } else {
+                    let data_bytes =
+                        data_bytes.unwrap_or_else(|| parts.iter().map(Bytes::len).sum());
+                    let length = size_of::<u64>() + data_bytes;
+                    self.push_chunk_header(cookie, REPLY_TYPE_OFFSET_DATA, length, is_last);
+                    self.push_bytes(&offset_bytes.to_be_bytes());
+                }
+                self.push_data(parts);
             }
             (Ok(IoReply::Allocation(runs)), ReplyFormat::BlockStatus { max_extent_count }) => {
                 self.push_extents(cookie, &runs[..runs.len().min(max_extent_count)]);
@@ -200,21 +214,19 @@ impl QueueState {
         }
     }
 
-    fn push_data(
-        &mut self,
-        cookie: u64,
-        format: ReplyFormat,
-        offset_bytes: u64,
-        parts: Vec<Bytes>,
-        is_last: bool,
-    ) {
-        if let ReplyFormat::Simple = format {
-            self.push_simple_header(cookie, 0);
-        } else {
-            let length = size_of::<u64>() + parts.iter().map(Bytes::len).sum::<usize>();
-            self.push_chunk_header(cookie, REPLY_TYPE_OFFSET_DATA, length, is_last);
-            self.push_bytes(&offset_bytes.to_be_bytes());
+    /// The header has promised the data, so the protocol requires a disconnect after an error.
+    fn continue_stream(&mut self, offset_bytes: u64, result: Result<IoReply, IoError>) {
+        match result {
+            Ok(IoReply::Data(parts)) => self.push_data(parts),
+            Ok(_) => unreachable!("a read returns data"),
+            Err(error) => {
+                let reason = format!("a streamed read failed at offset {offset_bytes}: {error}");
+                self.close_reason = Some(reason);
+            }
         }
+    }
+
+    fn push_data(&mut self, parts: Vec<Bytes>) {
         for part in parts {
             if part.len() < BUFFER_BYTES {
                 self.push_bytes(&part);

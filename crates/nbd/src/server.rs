@@ -8,8 +8,8 @@ use tokio::{
 };
 
 use crate::{
-    ConnectionError, ExportProvider, TlsPolicy, memory::MemoryPool, negotiation::negotiate_session,
-    transmission::serve_commands,
+    ConnectionError, Export, ExportProvider, TlsPolicy, memory::MemoryPool,
+    negotiation::negotiate_session, transmission::serve_commands,
 };
 
 const NEGOTIATION_TIMEOUT: Duration = Duration::from_secs(30);
@@ -33,7 +33,7 @@ impl Server {
             .await
             .map_err(|_| ConnectionError::NegotiationTimeout(NEGOTIATION_TIMEOUT))??;
         let Some((stream, session)) = outcome else { return Ok(()) };
-        let window = self.memory.open_window(&session.name);
+        let window = self.memory.open_window(session.export.get_volume_name());
         serve_commands(stream, session, &window).await
     }
 

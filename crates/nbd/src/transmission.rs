@@ -17,15 +17,18 @@ use zerocopy::FromBytes;
 use crate::{
     ConnectionError, Export, ReplyQueue, Submission,
     command::{Command, CommandError, split_range, validate_command},
-    memory::{ContiguousPermit, REQUEST_OVERHEAD_BYTES, SEGMENT_BYTES, Window},
+    memory::{REQUEST_OVERHEAD_BYTES, SEGMENT_BYTES, Window},
     negotiation::{Session, SessionParameters, Stream},
     protocol::*,
-    reply::{MAX_EXTENT_COUNT, PendingRequest, ReplyBatch, ReplyFormat, SegmentGroup},
+    reply::{MAX_EXTENT_COUNT, PendingRequest, ReplyBatch, ReplyFormat, RequestPart, SegmentGroup},
 };
 
 const INPUT_BUFFER_BYTES: usize = 128 << 10;
 /// The rest of a longer payload is read into its final buffer.
 const MAX_BUFFERED_PAYLOAD_BYTES: usize = 32 << 10;
+/// A batch is submitted once it has this much memory reserved. A volume's rate limit delays the
+/// submission, so this bounds what a throttled connection holds of the shared pool.
+const MAX_BATCH_BYTES: usize = 1 << 20;
 const CONNECTION_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 
 /// Serves commands until the client disconnects.
@@ -41,6 +44,7 @@ pub async fn serve_commands<E: Export>(
         buffer: BytesMut::with_capacity(INPUT_BUFFER_BYTES),
         export,
         batch: Vec::new(),
+        batch_bytes: 0,
         replies: &replies,
         window,
         parameters,
@@ -62,19 +66,14 @@ async fn write_replies(
         replies.take_batch(&mut batch).await?;
         {
             let mut write = pin!(write_buffers(output, &batch.buffers));
-            for check_count in 1.. {
+            loop {
                 match timeout(CONNECTION_CHECK_INTERVAL, &mut write).await {
-                    Ok(result) => {
-                        result?;
-                        break;
-                    }
-                    Err(_) => replies
-                        .check_blocked_writer(&batch, CONNECTION_CHECK_INTERVAL * check_count)?,
+                    Ok(result) => break result?,
+                    Err(_) => replies.check_open()?,
                 }
             }
         }
         batch.buffers.clear();
-        batch.permits.clear();
         window.release_bytes(std::mem::take(&mut batch.charged_bytes));
     }
 }
@@ -99,6 +98,8 @@ struct CommandReader<'a, E> {
     buffer: BytesMut,
     export: E,
     batch: Vec<Submission>,
+    /// The memory that is reserved for `batch`.
+    batch_bytes: usize,
     replies: &'a ReplyQueue,
     window: &'a Window<'a>,
     parameters: SessionParameters,
@@ -154,17 +155,42 @@ impl<E: Export> CommandReader<'_, E> {
                 let group = SegmentGroup { remaining_count: segments.len(), error: None };
                 let group = Arc::new(Mutex::new(group));
                 for segment in segments {
-                    self.start_request(header, command, segment, Some(group.clone()), None).await?;
+                    let part = RequestPart::Segment(group.clone());
+                    self.start_request(header, command, segment, part).await?;
                 }
                 Ok(())
             }
             Command::Read { .. } if is_long => {
-                let reservation = self.window.reserve_contiguous(header.length.get());
-                let permit = self.wait_for(reservation).await;
-                self.start_request(header, command, range, None, Some(permit)).await
+                while !self.window.try_reserve(compute_charge(command, &range)) {
+                    if self.window.is_empty() {
+                        return self.stream_read(header, command, range).await;
+                    }
+                    self.wait_for(self.window.wait_for_release()).await;
+                }
+                self.push_request(header, command, range, RequestPart::Whole).await
             }
-            _ => self.start_request(header, command, range, None, None).await,
+            _ => self.start_request(header, command, range, RequestPart::Whole).await,
         }
+    }
+
+    /// Sends a contiguous reply for which the pool has no room, one segment at a time. The window
+    /// is empty before each segment, so no other reply comes between them.
+    async fn stream_read(
+        &mut self,
+        header: &RequestHeader,
+        command: Command,
+        range: Range<u64>,
+    ) -> io::Result<()> {
+        let mut part = RequestPart::StreamStart { total_bytes: header.length.get() as usize };
+        for segment in split_range(range) {
+            self.start_request(header, command, segment, part).await?;
+            self.wait_for(self.window.wait_until_empty()).await;
+            if !self.replies.is_stream_started() {
+                break;
+            }
+            part = RequestPart::StreamContinuation;
+        }
+        Ok(())
     }
 
     async fn start_request(
@@ -172,17 +198,22 @@ impl<E: Export> CommandReader<'_, E> {
         header: &RequestHeader,
         command: Command,
         range: Range<u64>,
-        group: Option<Arc<Mutex<SegmentGroup>>>,
-        permit: Option<ContiguousPermit>,
+        part: RequestPart,
+    ) -> io::Result<()> {
+        self.reserve_memory(compute_charge(command, &range)).await;
+        self.push_request(header, command, range, part).await
+    }
+
+    /// The caller has reserved the request's memory.
+    async fn push_request(
+        &mut self,
+        header: &RequestHeader,
+        command: Command,
+        range: Range<u64>,
+        part: RequestPart,
     ) -> io::Result<()> {
         let (offset_bytes, length_bytes) = (range.start, range.end - range.start);
-        let charged_bytes = REQUEST_OVERHEAD_BYTES
-            + match command {
-                Command::Read { .. } | Command::Write if permit.is_none() => length_bytes as usize,
-                Command::BlockStatus { .. } => MAX_EXTENT_COUNT * size_of::<[u32; 2]>(),
-                _ => 0,
-            };
-        self.reserve_memory(charged_bytes).await;
+        let charged_bytes = compute_charge(command, &range);
         let mut format = self.select_format(header);
         let request = match command {
             Command::Read { .. } => IoRequest::Read { offset_bytes, length_bytes },
@@ -201,10 +232,14 @@ impl<E: Export> CommandReader<'_, E> {
             Command::NoOperation | Command::Disconnect => unreachable!("{command:?} is no request"),
         };
         let cookie = header.cookie.get();
-        let pending = PendingRequest { cookie, format, offset_bytes, charged_bytes, group, permit };
+        let pending = PendingRequest { cookie, format, offset_bytes, charged_bytes, part };
         let tag = self.replies.register_request(pending);
         let is_continuation = header.offset != offset_bytes;
         self.batch.push(Submission { tag, request, is_continuation });
+        self.batch_bytes += charged_bytes;
+        if self.batch_bytes >= MAX_BATCH_BYTES {
+            self.submit_batch().await;
+        }
         Ok(())
     }
 
@@ -238,6 +273,7 @@ impl<E: Export> CommandReader<'_, E> {
     async fn submit_batch(&mut self) {
         if !self.batch.is_empty() {
             self.export.submit_batch(&mut self.batch).await;
+            self.batch_bytes = 0;
         }
     }
 
@@ -277,6 +313,16 @@ impl<E: Export> CommandReader<'_, E> {
         }
         Ok(())
     }
+}
+
+/// Returns the memory that a request for `range` occupies until its reply is written.
+fn compute_charge(command: Command, range: &Range<u64>) -> usize {
+    REQUEST_OVERHEAD_BYTES
+        + match command {
+            Command::Read { .. } | Command::Write => (range.end - range.start) as usize,
+            Command::BlockStatus { .. } => MAX_EXTENT_COUNT * size_of::<[u32; 2]>(),
+            _ => 0,
+        }
 }
 
 fn expect_data(read_length: usize) -> io::Result<()> {

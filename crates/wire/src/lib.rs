@@ -1,6 +1,7 @@
 //! Credentials, framing and the mutual-TLS transport to nodes. See `docs/wire-format.md`.
 
 mod connection;
+mod connection_table;
 pub mod credentials;
 pub mod frame;
 mod io_thread;
@@ -11,6 +12,7 @@ mod pool;
 mod queue;
 
 pub use connection::{LinkError, PROTOCOL_NAME};
+pub use connection_table::{ConnectionSlot, ConnectionSource, ConnectionTable, EvictionGuard};
 pub use credentials::{Authority, Credentials, CredentialsError, Identity, Role};
 pub use io_thread::{IoThread, run_offloadable, run_pinned};
 pub use listener::{Listener, ListenerError, ListenerEvent, ReplySender};

@@ -25,7 +25,8 @@ use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::PollSender;
 
 use crate::{
-    Credentials, Identity, LinkError, PROTOCOL_NAME, Role,
+    ConnectionSlot, ConnectionSource, ConnectionTable, Credentials, Identity, LinkError,
+    PROTOCOL_NAME, Role,
     connection::{Connection, configure_socket},
     frame::Batch,
     io_thread::run_offloaded,
@@ -106,6 +107,7 @@ impl Listener {
     /// connections.
     pub async fn serve(self, events: mpsc::Sender<ListenerEvent>) {
         let mut tasks = JoinSet::new();
+        let table = ConnectionTable::new(MAX_CONNECTION_COUNT);
         for id in (0..).map(ConnectionId) {
             let accepted = tokio::select! {
                 accepted = self.socket.accept() => accepted,
@@ -113,12 +115,14 @@ impl Listener {
                 () = events.closed() => return,
             };
             match accepted {
-                Ok((_, address)) if tasks.len() >= MAX_CONNECTION_COUNT => {
-                    tracing::warn!(%address, MAX_CONNECTION_COUNT, "too many connections");
-                }
                 Ok((socket, address)) => {
+                    let source = ConnectionSource::Address(address.ip());
+                    let Some(slot) = table.admit_connection(source).await else {
+                        tracing::warn!(%address, MAX_CONNECTION_COUNT, "too many connections");
+                        continue;
+                    };
                     let (acceptor, events) = (self.acceptor.clone(), events.clone());
-                    let service = serve_connection(id, socket, address, acceptor, events);
+                    let service = serve_connection(id, slot, socket, address, acceptor, events);
                     tasks.spawn(run_offloadable(service));
                 }
                 Err(error) => {
@@ -146,17 +150,20 @@ async fn accept_connection(
 
 async fn serve_connection(
     id: ConnectionId,
+    slot: Arc<ConnectionSlot>,
     socket: TcpStream,
     address: SocketAddr,
     acceptor: TlsAcceptor,
     events: mpsc::Sender<ListenerEvent>,
 ) {
     // Boxed, so that the handshake's state is not a permanent part of this task.
-    let (connection, peer) =
-        match run_offloaded(Box::pin(accept_connection(socket, acceptor))).await {
-            Ok(accepted) => accepted,
-            Err(error) => return tracing::warn!(%address, %error, "connection refused"),
-        };
+    let handshake = run_offloaded(Box::pin(accept_connection(socket, acceptor)));
+    let (connection, peer) = match slot.run_until_evicted(handshake).await {
+        Some(Ok(accepted)) => accepted,
+        Some(Err(error)) => return tracing::warn!(%address, %error, "connection refused"),
+        None => return tracing::debug!(%address, "connection evicted during its handshake"),
+    };
+    let _guard = slot.prevent_eviction();
     let (sender, queue) = create_queue(REPLY_LIMIT_BYTES);
     let replies = ReplySender(sender);
     let opened = ListenerEvent::Opened { connection: id, peer: peer.clone(), replies };

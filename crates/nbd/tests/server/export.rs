@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 pub const SIZE_BYTES: u64 = 40 << 20;
 /// Holds `State::content`.
 pub const DISK: &str = "disk";
-/// Its requests wait in `State::held`.
+/// Its requests wait in `State::held`. Each name `stalled-SUFFIX` is another such volume.
 pub const STALLED: &str = "stalled";
 pub const BUSY: &str = "busy";
 
@@ -76,18 +76,18 @@ impl State {
 pub struct MemoryExport {
     state: Arc<Mutex<State>>,
     replies: Arc<ReplyQueue>,
-    is_stalled: bool,
+    name: String,
 }
 
 impl ExportProvider for Fixture {
     type Export = MemoryExport;
 
-    async fn list_exports(&self) -> Result<Vec<String>, Refusal> {
-        Ok(vec![DISK.to_owned(), STALLED.to_owned()])
+    async fn list_exports(&self) -> Result<Arc<[String]>, Refusal> {
+        Ok([DISK.to_owned(), STALLED.to_owned()].into())
     }
 
     async fn describe_export(&self, name: &str) -> Result<ExportInfo, Refusal> {
-        match name {
+        match name.split('-').next().unwrap() {
             DISK | STALLED => Ok(ExportInfo { size_bytes: SIZE_BYTES, can_multi_conn: true }),
             BUSY => Err(Refusal::Denied("another gateway owns it".to_owned())),
             _ => Err(Refusal::NotFound(format!("no export {name}"))),
@@ -101,15 +101,19 @@ impl ExportProvider for Fixture {
     ) -> Result<(ExportInfo, MemoryExport), Refusal> {
         let info = self.describe_export(name).await?;
         self.state.lock().open_count += 1;
-        Ok((info, MemoryExport { state: self.state.clone(), replies, is_stalled: name == STALLED }))
+        Ok((info, MemoryExport { state: self.state.clone(), replies, name: name.to_owned() }))
     }
 }
 
 impl Export for MemoryExport {
+    fn get_volume_name(&self) -> &str {
+        &self.name
+    }
+
     async fn submit_batch(&mut self, batch: &mut Vec<Submission>) {
         let mut state = self.state.lock();
         for submission in batch.drain(..) {
-            if self.is_stalled {
+            if self.name.starts_with(STALLED) {
                 state.held.push((self.replies.clone(), submission));
             } else {
                 self.replies.complete(submission.tag, state.execute_request(submission.request));

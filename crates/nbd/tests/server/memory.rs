@@ -13,7 +13,7 @@ async fn stalled_connections_hold_bounded_memory_and_block_no_other() {
     write.resize(write.len() + MAX_PAYLOAD_BYTES as usize, 1);
     let mut stalled_clients = Vec::new();
     for index in 0..200 {
-        let mut client = RawClient::open(&fixture, STALLED, false).await;
+        let mut client = RawClient::open(&fixture, &format!("{STALLED}-{index}"), false).await;
         if index % 2 == 0 {
             let send = timeout(Duration::from_millis(1), client.stream.write_all(&write));
             send.await.expect_err("the server stops reading");
@@ -30,7 +30,10 @@ async fn stalled_connections_hold_bounded_memory_and_block_no_other() {
     };
     let held_bytes: u64 =
         fixture.state.lock().held.iter().map(|(_, held)| get_length(&held.request)).sum();
-    assert!((96 << 20..160 << 20).contains(&held_bytes), "{held_bytes} bytes are held");
+    assert!(
+        (160 << 20..=(192 << 20) + 200 * (256 << 10)).contains(&held_bytes),
+        "{held_bytes} bytes are held"
+    );
 
     for is_structured in [false, true] {
         let mut client = RawClient::open(&fixture, DISK, is_structured).await;
@@ -65,10 +68,57 @@ async fn paused_client_holds_one_window_and_stays_connected() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn client_that_does_not_read_a_contiguous_reply_is_disconnected() {
+async fn connections_of_one_volume_share_one_limit() {
     let fixture = Arc::<Fixture>::default();
+    let _clients = start_stalled_reads(&fixture, vec![STALLED.to_owned(); 20]).await;
+    assert!(fixture.server.get_reserved_bytes() <= 48 << 20);
+}
+
+/// Returns a client for each of `names`, whose window is full.
+async fn start_stalled_reads(fixture: &Arc<Fixture>, names: Vec<String>) -> Vec<RawClient> {
+    let mut clients = Vec::new();
+    for name in names {
+        let mut client = RawClient::open(fixture, &name, true).await;
+        client.send_bytes(&encode_request(CMD_READ, 0, 1, 0, MAX_PAYLOAD_BYTES)).await;
+        clients.push(client);
+    }
+    wait_until_idle().await;
+    clients
+}
+
+#[tokio::test(start_paused = true)]
+async fn unread_contiguous_replies_delay_no_other_client() {
+    let fixture = Arc::<Fixture>::default();
+    let content: Vec<u8> = (0..SIZE_BYTES as u32 / 4).flat_map(u32::to_le_bytes).collect();
+    fixture.state.lock().content = content.clone();
+    let mut clients = Vec::new();
+    for flags in [0, 0, 0, 0, CMD_FLAG_DF] {
+        let mut client = RawClient::open(&fixture, DISK, flags != 0).await;
+        client.send_bytes(&encode_request(CMD_READ, flags, 1, 1000, MAX_PAYLOAD_BYTES)).await;
+        client.send_bytes(&encode_request(CMD_FLUSH, 0, 2, 0, 0)).await;
+        clients.push(client);
+    }
+    tokio::time::sleep(Duration::from_secs(600)).await;
+    for client in clients.iter_mut().rev() {
+        let read = client.read_reply(MAX_PAYLOAD_BYTES as usize);
+        let reply = timeout(Duration::from_millis(1), read).await.unwrap();
+        let [(_, data)] = &reply.chunks[..] else { panic!("expected one chunk") };
+        assert!(data[..] == content[1000..][..MAX_PAYLOAD_BYTES as usize]);
+        assert_eq!(client.read_reply(0).await, Reply { cookie: 2, ..Reply::default() });
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn streamed_read_reports_an_early_error_and_disconnects_after_a_late_one() {
+    let fixture = Arc::<Fixture>::default();
+    let names = (0..8).map(|index| format!("{STALLED}-{index}")).collect();
+    let _clients = start_stalled_reads(&fixture, names).await;
     let mut client = RawClient::open(&fixture, DISK, false).await;
+    fixture.state.lock().failing_offset = Some(1 << 20);
+    assert_eq!(client.call_command(CMD_READ, 0, 1 << 20, MAX_PAYLOAD_BYTES).await.error, EIO);
+    client.expect_working_io().await;
+
     client.send_bytes(&encode_request(CMD_READ, 0, 1, 0, MAX_PAYLOAD_BYTES)).await;
-    assert!(matches!(client.server_task.await.unwrap(), Err(ConnectionError::ReplyTimeout(_))));
-    assert_eq!(fixture.server.get_reserved_bytes(), 0);
+    assert_eq!(client.read_reply(1 << 20).await.error, 0);
+    assert!(matches!(client.expect_end().await, Err(ConnectionError::ExportClosed(_))));
 }

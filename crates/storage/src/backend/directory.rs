@@ -12,6 +12,7 @@ use std::{
     },
     path::{Path, PathBuf},
     sync::Arc,
+    time::Duration,
 };
 
 use bytes::{BufMut, Bytes, BytesMut};
@@ -31,6 +32,7 @@ use crate::{
 pub const MAX_BUFFER_COUNT: usize = libc::UIO_MAXIOV as usize;
 /// The unit in which zeros are written or verified where holes are not supported.
 const ZERO_CHUNK_BYTES: u64 = 1 << 20;
+const DESCRIPTOR_RETRY_DELAY: Duration = Duration::from_millis(50);
 
 #[derive(Debug, thiserror::Error)]
 pub enum DirectoryError {
@@ -186,12 +188,23 @@ impl Directory {
         if let Some(handle) = self.get_open_file(file) {
             return Ok(handle);
         }
-        let handle = OpenOptions::new()
-            .read(true)
-            .write(true)
-            .create(create)
-            .mode(0o600)
-            .open(self.path.join(file.to_string()))?;
+        let mut options = OpenOptions::new();
+        options.read(true).write(true).create(create).mode(0o600);
+        let handle = loop {
+            match options.open(self.path.join(file.to_string())) {
+                // A lack of file descriptors says nothing about the disk. While it lasts, the
+                // operation looks like one on a hung disk, from which the node recovers by itself.
+                Err(error)
+                    if matches!(
+                        Errno::from_io_error(&error),
+                        Some(Errno::MFILE | Errno::NFILE)
+                    ) =>
+                {
+                    std::thread::sleep(DESCRIPTOR_RETRY_DELAY);
+                }
+                result => break result?,
+            }
+        };
         handle.lock_shared()?;
         if file.is_buffered() {
             rustix::fs::fadvise(&handle, 0, None, Advice::Random)?;

@@ -13,7 +13,7 @@ use std::{
 };
 
 use bytes::{Buf, Bytes, BytesMut};
-use io_uring::{Builder, IoUring, opcode, squeue, types::Fd};
+use io_uring::{Builder, IoUring, Probe, opcode, squeue, types::Fd};
 use slab::Slab;
 
 use super::directory::MAX_BUFFER_COUNT;
@@ -76,6 +76,12 @@ impl Ring {
     /// Kernels before 6.1 refuse some of `builder`'s flags, which only save CPU time.
     fn build_ring(builder: &Builder) -> io::Result<Self> {
         let ring = builder.build(RING_ENTRIES).or_else(|_| IoUring::new(RING_ENTRIES))?;
+        // Kernels before 5.6 create a ring, and then fail each read with EINVAL.
+        let mut probe = Probe::new();
+        ring.submitter().register_probe(&mut probe)?;
+        if !probe.is_supported(opcode::Read::CODE) || !probe.is_supported(opcode::Writev::CODE) {
+            return Err(io::Error::other("the kernel lacks IORING_OP_READ or IORING_OP_WRITEV"));
+        }
         let (operations, transfers, queued_keys) = Default::default();
         Ok(Self { ring, operations, transfers, queued_keys })
     }
