@@ -60,7 +60,7 @@ impl Context {
     pub async fn refresh_view(&self) -> Result<(), Failure> {
         self.synchronize_view().await?;
         let outdated_reason = match self.metadata.check_cluster().await {
-            Ok(()) => None,
+            Ok(_) => None,
             Err(error @ (metadata::Error::Uninitialized | metadata::Error::Outdated(_))) => {
                 Some(error.to_string())
             }

@@ -69,12 +69,16 @@ impl TermHistory {
 pub struct Continuity {
     /// From the last gap to the present. It starts at `Term::default()` if there was no gap.
     pub terms: TermRange,
-    /// Nodes in two racks have found their witness counters intact since the last gap. That
-    /// excludes a restore unless its copy is newer than those counters.
+    /// Nodes in two racks, or else all nodes, have verified their witness counters since the last
+    /// gap. That excludes a restore unless its copy is newer than those counters.
     pub is_attested: bool,
 }
 
 impl Continuity {
+    pub fn needs_attestation(&self) -> bool {
+        self.terms.first > Term::default() && !self.is_attested
+    }
+
     /// Returns whether no gap has followed the last confirmation of `record`.
     pub fn covers_record(&self, record: &VolumeRecord) -> bool {
         self.terms.first <= record.confirmed_term
@@ -115,7 +119,7 @@ pub enum Confirmation {
     IntactHistories,
     /// An operator has removed every node without an intact history.
     RemovedNodes,
-    /// No node remains to wait for, and witnesses in two racks attest to etcd.
+    /// No node remains to wait for, and the witness counters attest to etcd.
     Attested,
 }
 

@@ -21,8 +21,9 @@ pub enum RebuildRefusal {
     )]
     AbsentNodes(BTreeSet<Name>),
     #[error(
-        "{} lost their copy of the newest known generation and may have held later writes; name \
-         each with --lost-node to continue from the remaining replicas", join_names(.0)
+        "{} lost their copy of the newest known generation and may have shared later writes with \
+         a replacement; start every node and rebuild again, or name each with --lost-node to \
+         continue from the remaining replicas", join_names(.0)
     )]
     BlankMembers(BTreeSet<Name>),
     #[error(
@@ -43,12 +44,14 @@ pub struct RebuildInput<'a> {
     pub replicas: &'a [ReplicaDetails],
     /// The nodes that listed and described all their replicas.
     pub answered_nodes: &'a BTreeSet<Name>,
+    /// The other nodes of the cluster, as far as the metadata store knows them.
+    pub absent_nodes: &'a BTreeSet<Name>,
     /// The nodes whose former data the operator has given up.
     pub lost_nodes: &'a BTreeSet<Name>,
 }
 
 pub fn rebuild_record(input: &RebuildInput) -> Result<VolumeRecord, RebuildRefusal> {
-    let RebuildInput { record, replicas, answered_nodes, lost_nodes } = *input;
+    let RebuildInput { record, replicas, answered_nodes, absent_nodes, lost_nodes } = *input;
     let head = select_head(input)?;
     let newest =
         replicas.iter().max_by_key(|details| details.fence.epoch).expect("a replica exists");
@@ -64,9 +67,12 @@ pub fn rebuild_record(input: &RebuildInput) -> Result<VolumeRecord, RebuildRefus
         holders.clone().map(|details| details.summary.acked_sequence).max().unwrap_or(0);
     let holders: BTreeSet<_> = holders.map(|details| details.member.node.clone()).collect();
     let without_head = &members - &holders;
-    if without_head.len() >= newest.label.min_write_replicas && !without_head.is_subset(lost_nodes)
-    {
+    // One member and a replacement on any other node suffice for a later generation.
+    if !without_head.is_subset(lost_nodes) {
         return Err(RebuildRefusal::BlankMembers(&without_head - lost_nodes));
+    }
+    if !without_head.is_empty() && !absent_nodes.is_subset(lost_nodes) {
+        return Err(RebuildRefusal::AbsentNodes(absent_nodes - lost_nodes));
     }
 
     let label = &newest.label;

@@ -11,7 +11,7 @@ use tokio::sync::mpsc;
 
 use crate::{
     Entry, Error, Event, NodeRecord, Stored,
-    cluster::RollbackMonitor,
+    cluster::ClusterMonitor,
     entry::{
         KEY_ROOT, decode_value, encode_value, format_entry_key, format_entry_prefix, format_key,
     },
@@ -28,7 +28,7 @@ use crate::{
 };
 
 const PAGE_KEY_COUNT: i64 = 2000;
-const MAX_UPDATE_ATTEMPTS: usize = 100;
+pub(crate) const MAX_UPDATE_ATTEMPTS: usize = 100;
 
 /// The outcome of a conditional write. If it is unknown, the write returns an error instead.
 #[derive(Clone, Debug, PartialEq)]
@@ -45,11 +45,11 @@ pub enum WriteOutcome<T> {
 pub struct Client {
     pub(crate) transport: Arc<Transport>,
     pub(crate) watch_stream: Arc<WatchStream>,
-    pub(crate) rollback_monitor: Arc<RollbackMonitor>,
+    pub(crate) cluster_monitor: Arc<ClusterMonitor>,
     pub(crate) events: mpsc::Sender<Event>,
     reads: Arc<Batcher>,
     writes: Arc<Batcher>,
-    priority: Priority,
+    pub(crate) priority: Priority,
 }
 
 impl Client {
@@ -60,7 +60,7 @@ impl Client {
         let writes = Arc::new(Batcher::start(transport.clone(), priority));
         Ok(Self {
             watch_stream: Arc::new(WatchStream::start(transport.clone())),
-            rollback_monitor: Arc::new(RollbackMonitor::new(&transport)),
+            cluster_monitor: Arc::new(ClusterMonitor::new(transport.clone())),
             events: start_event_writer(writes.clone()),
             reads: Arc::new(Batcher::start(transport.clone(), priority)),
             writes,
@@ -300,6 +300,6 @@ fn format_deletion_guard_key(key: &str) -> String {
     format_key("deletion-guards", bucket)
 }
 
-fn create_contention_error(key: &str) -> Error {
+pub(crate) fn create_contention_error(key: &str) -> Error {
     Error::Rejected(format!("{key} changed during each of {MAX_UPDATE_ATTEMPTS} attempts"))
 }

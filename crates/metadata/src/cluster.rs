@@ -1,68 +1,28 @@
 //! The cluster record, which says whether the rest of the metadata can be trusted.
 //!
 //! Only `initialize_cluster` and `finish_rebuild` create the record, so an etcd that lost its data
-//! is never mistaken for an empty cluster. An etcd that was restored from a backup is detected by
-//! any running process that has seen a later revision, and by any node's `Witness`. Either marks
-//! the record, and the mark stays until `finish_rebuild`.
+//! is never mistaken for an empty cluster. Any process with evidence of a restore marks the record,
+//! and the mark stays until `finish_rebuild`. The record also lists the gaps in etcd's history, in
+//! which a restore could have happened without evidence.
 
-use mirrorvol_core::id::Name;
-use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
-use tokio::sync::watch;
+mod monitor;
+mod record;
 
-use crate::{Client, Error, Stored, WriteOutcome, etcd::transport::Transport, get_unix_time_ms};
+use mirrorvol_core::{
+    continuity::{Continuity, Term, TermRange},
+    record::VolumeRecord,
+};
+
+use self::record::{EtcdHistory, LogPosition};
+pub(crate) use self::{monitor::ClusterMonitor, record::ClusterRecord};
+use crate::{
+    Client, Error, Stored, WriteOutcome,
+    client::{MAX_UPDATE_ATTEMPTS, create_contention_error},
+    etcd::{messages::StatusRequest, transport::Priority},
+    get_unix_time_ms,
+};
 
 pub(crate) const CLUSTER_KEY: &str = "/mirrorvol/cluster";
-
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct ClusterRecord {
-    /// The Unix time of the last rebuild, or 0. It increases with each rebuild.
-    pub rebuilt_at_ms: u64,
-    pub rollback: Option<Rollback>,
-}
-
-/// The first evidence that etcd lost committed writes.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Rollback {
-    /// The node whose witness found it, if one did.
-    pub node: Option<Name>,
-    pub evidence: String,
-}
-
-/// Tracks the revision regressions that this process has seen but not yet reported.
-pub(crate) struct RollbackMonitor {
-    state: Mutex<MonitorState>,
-}
-
-struct MonitorState {
-    regressions: watch::Receiver<Option<String>>,
-    /// `rebuilt_at_ms` as this process last read it.
-    known_rebuild_ms: u64,
-    unreported_evidence: Option<String>,
-}
-
-impl RollbackMonitor {
-    pub fn new(transport: &Transport) -> Self {
-        let regressions = transport.regressions.subscribe_to_regressions();
-        let state = MonitorState { regressions, known_rebuild_ms: 0, unreported_evidence: None };
-        Self { state: Mutex::new(state) }
-    }
-
-    /// Returns the evidence with which `record` has to be marked, if any.
-    fn find_unreported_evidence(&self, record: &ClusterRecord) -> Option<String> {
-        let mut state = self.state.lock();
-        if state.regressions.has_changed().unwrap_or(false) {
-            let evidence = state.regressions.borrow_and_update().clone();
-            state.unreported_evidence = evidence;
-        }
-        // A rebuild that this process has not seen yet has already dealt with the regression.
-        if record.rollback.is_some() || record.rebuilt_at_ms > state.known_rebuild_ms {
-            state.unreported_evidence = None;
-        }
-        state.known_rebuild_ms = state.known_rebuild_ms.max(record.rebuilt_at_ms);
-        state.unreported_evidence.clone()
-    }
-}
 
 pub(crate) fn require_trusted(
     record: Option<Stored<ClusterRecord>>,
@@ -77,20 +37,38 @@ pub(crate) fn require_trusted(
 impl Client {
     /// Creates the record of a new cluster. Returns false if there is one already.
     pub async fn initialize_cluster(&self) -> Result<bool, Error> {
-        let outcome = self.swap_value(CLUSTER_KEY, 0, &ClusterRecord::default()).await?;
+        let outcome = self.swap_value(CLUSTER_KEY, 0, &self.build_trusted_record(0).await?).await?;
         Ok(matches!(outcome, WriteOutcome::Written { .. }))
     }
 
     /// Fails with `Uninitialized` or `Outdated` unless the metadata can be trusted. Call it after
     /// reading the entries on which a takeover, a repair or a deletion of a replica is based.
-    pub async fn check_cluster(&self) -> Result<(), Error> {
-        require_trusted(self.report_rollback().await?).map(drop)
+    pub async fn check_cluster(&self) -> Result<Continuity, Error> {
+        let stored = require_trusted(self.update_cluster_record(|_| {}).await?)?;
+        Ok(stored.value.get_continuity().expect("an updated, unmarked record has a history"))
     }
 
-    /// Marks the metadata as outdated, for evidence such as a replica that is ahead of its record.
+    /// Returns the result of the last check, or `None` if etcd may have been restored since.
+    pub fn get_continuity(&self) -> Option<Continuity> {
+        self.cluster_monitor.get_continuity()
+    }
+
+    /// Checks the cluster again unless the last check covers `record`. Another process may have
+    /// shown since then that an election was no gap.
+    pub async fn refresh_continuity(&self, record: &VolumeRecord) {
+        if !self.get_continuity().is_some_and(|continuity| continuity.covers_record(record)) {
+            let _ = self.check_cluster().await;
+        }
+    }
+
+    /// Marks the metadata as outdated, and returns once the mark is stored.
     pub async fn mark_outdated(&self, evidence: String) -> Result<(), Error> {
-        let rollback = Rollback { node: None, evidence };
-        self.mark_cluster_record(|_| Some(rollback.clone())).await.map(drop)
+        self.update_cluster_record(|record| record.mark_outdated(evidence.clone())).await.map(drop)
+    }
+
+    /// Makes the next check mark the metadata as outdated, unless it finds a new rebuild.
+    pub fn report_lost_write(&self, evidence: String) {
+        self.transport.regressions.report_evidence(evidence);
     }
 
     /// Declares the metadata trustworthy, once the records have been rebuilt from the replicas.
@@ -99,8 +77,7 @@ impl Client {
         loop {
             let (revision, previous_ms) =
                 current.map_or((0, 0), |stored| (stored.revision, stored.value.rebuilt_at_ms));
-            let rebuilt_at_ms = get_unix_time_ms().max(previous_ms + 1);
-            let record = ClusterRecord { rebuilt_at_ms, rollback: None };
+            let record = self.build_trusted_record(get_unix_time_ms().max(previous_ms + 1)).await?;
             match self.swap_value(CLUSTER_KEY, revision, &record).await? {
                 WriteOutcome::Written { .. } => return Ok(()),
                 WriteOutcome::Conflict(latest) => current = latest,
@@ -108,33 +85,71 @@ impl Client {
         }
     }
 
-    /// Returns the record, after marking it if this process has seen etcd's revision decrease.
-    pub(crate) async fn report_rollback(&self) -> Result<Option<Stored<ClusterRecord>>, Error> {
-        self.mark_cluster_record(|_| None).await
+    /// Returns a record whose history has no gap, and so covers every volume record.
+    async fn build_trusted_record(&self, rebuilt_at_ms: u64) -> Result<ClusterRecord, Error> {
+        let (start, last) = self.read_log_position(rebuilt_at_ms).await?;
+        let history = EtcdHistory::new(start, TermRange { first: Term::default(), last });
+        Ok(ClusterRecord { rebuilt_at_ms, rollback: None, history: Some(history) })
     }
 
-    /// Like `report_rollback`, and also marks the record if `find_other_rollback` has evidence.
-    pub(crate) async fn mark_cluster_record(
-        &self,
-        find_other_rollback: impl Fn(&ClusterRecord) -> Option<Rollback>,
-    ) -> Result<Option<Stored<ClusterRecord>>, Error> {
-        let find_rollback = |record: &ClusterRecord| {
-            let evidence = self.rollback_monitor.find_unreported_evidence(record);
-            find_other_rollback(record)
-                .or(evidence.map(|evidence| Rollback { node: None, evidence }))
-        };
-        let mut current = self.read_value::<ClusterRecord>(CLUSTER_KEY).await?;
-        while let Some(Stored { revision, value }) = &current
-            && let Some(rollback) = find_rollback(value)
-            && value.rollback.is_none()
-        {
-            tracing::error!(error = %Error::Outdated(rollback.evidence.clone()));
-            let value = ClusterRecord { rollback: Some(rollback), ..value.clone() };
-            current = match self.swap_value(CLUSTER_KEY, *revision, &value).await? {
-                WriteOutcome::Written { revision } => Some(Stored { revision, value }),
-                WriteOutcome::Conflict(latest) => latest,
-            };
+    async fn read_log_position(&self, rebuilt_at_ms: u64) -> Result<(LogPosition, Term), Error> {
+        let status = self.transport.call(StatusRequest {}, Priority::Urgent).await?.response;
+        let position =
+            LogPosition { raft_index: status.raft_index, revision: self.get_revision().await? };
+        Ok((position, Term { rebuilt_at_ms, raft_term: status.header.raft_term }))
+    }
+
+    /// Updates the record after each new connection, election and regression. It never returns.
+    pub(crate) async fn report_observations(self) {
+        let mut terms = self.transport.terms.subscribe_to_changes();
+        let mut regressions = self.transport.regressions.subscribe_to_regressions();
+        loop {
+            while self.update_cluster_record(|_| {}).await.is_err() {
+                self.transport.wait_for_answer().await;
+            }
+            tokio::select! {
+                _ = terms.changed() => {}
+                _ = regressions.changed() => {}
+            }
         }
-        Ok(current)
+    }
+
+    /// Applies this process's observations and `change` to the record, and returns the result.
+    pub(crate) async fn update_cluster_record(
+        &self,
+        change: impl Fn(&mut ClusterRecord),
+    ) -> Result<Option<Stored<ClusterRecord>>, Error> {
+        let monitor = &self.cluster_monitor;
+        for _ in 0..MAX_UPDATE_ATTEMPTS {
+            let change_count = self.transport.terms.get_change_count();
+            let current = self.read_value::<ClusterRecord>(CLUSTER_KEY).await?;
+            // Otherwise the record and the survey may come from different sides of a restore.
+            if monitor.update_survey().await? != change_count {
+                continue;
+            }
+            let Some(mut stored) = current else {
+                monitor.store_continuity(change_count, None);
+                return Ok(None);
+            };
+            let mut value = stored.value.clone();
+            if value.history.is_none() {
+                let (start, term) = self.read_log_position(value.rebuilt_at_ms).await?;
+                value.history =
+                    Some(EtcdHistory::new(start, TermRange { first: term, last: term }));
+            }
+            monitor.apply_observations(&mut value);
+            change(&mut value);
+            if value != stored.value {
+                let outcome = self.swap_value(CLUSTER_KEY, stored.revision, &value).await?;
+                let WriteOutcome::Written { revision } = outcome else { continue };
+                if let (None, Some(rollback)) = (&stored.value.rollback, &value.rollback) {
+                    tracing::error!(error = %Error::Outdated(rollback.evidence.clone()));
+                }
+                stored = Stored { revision, value };
+            }
+            monitor.store_continuity(change_count, stored.value.get_continuity());
+            return Ok(Some(stored));
+        }
+        Err(create_contention_error(CLUSTER_KEY))
     }
 }

@@ -47,6 +47,7 @@ pub struct Registration<T> {
     lease: watch::Receiver<Option<i64>>,
     is_etcd_reachable: Arc<AtomicBool>,
     task: AbortOnDropHandle<()>,
+    _observer: AbortOnDropHandle<()>,
 }
 
 impl<T: Registered> Registration<T> {
@@ -123,6 +124,7 @@ impl Client {
             lease: None,
             has_registered: false,
         };
+        let observer = tokio::spawn(registrar.client.clone().report_observations());
         let task = tokio::spawn(async move {
             let mut last_error = String::new();
             loop {
@@ -145,6 +147,7 @@ impl Client {
             lease,
             is_etcd_reachable,
             task: AbortOnDropHandle::new(task),
+            _observer: AbortOnDropHandle::new(observer),
         }
     }
 }
@@ -168,7 +171,7 @@ impl<T: Registered> Registrar<T> {
         let mut value = self.value.borrow_and_update().clone();
         let key = format_entry_key::<T>(value.get_name());
         let (current, read_revision) = self.client.read_key(&key).await?;
-        self.client.report_rollback().await?;
+        self.client.update_cluster_record(|_| {}).await?;
         let holder = current.as_ref().and_then(|pair| decode_value::<T>(pair).ok());
         if let Some(holder) = &holder
             && self.has_registered

@@ -5,6 +5,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use mirrorvol_core::id::Name;
+use serde::de::DeserializeOwned;
 use tokio::{sync::mpsc, time::sleep};
 
 use crate::{
@@ -73,8 +74,24 @@ pub type EntryWatch<T> = mpsc::Receiver<Option<Stored<T>>>;
 
 impl Client {
     pub fn watch_entry<T: Entry>(&self, name: &Name) -> EntryWatch<T> {
-        let (client, key) = (self.clone(), format_entry_key::<T>(name));
-        spawn_watch(move |sender| client.clone().follow_entry(key.clone(), sender))
+        self.watch_value(format_entry_key::<T>(name))
+    }
+
+    pub(crate) fn watch_value<T: DeserializeOwned + Send + 'static>(
+        &self,
+        key: String,
+    ) -> EntryWatch<T> {
+        let client = self.clone();
+        spawn_watch(move |sender| {
+            let (client, key) = (client.clone(), key.clone());
+            async move {
+                let result = client.follow_entry(key, sender).await;
+                if let Priority::Background = client.priority {
+                    client.transport.wait_for_answer().await;
+                }
+                result
+            }
+        })
     }
 
     /// Watches all entries of type `T`, until the receiver is dropped.
@@ -94,14 +111,14 @@ impl Client {
         })
     }
 
-    async fn follow_entry<T: Entry>(
-        self,
+    async fn follow_entry<T: DeserializeOwned>(
+        &self,
         key: String,
         sender: mpsc::Sender<Option<Stored<T>>>,
     ) -> Result<(), Error> {
         let (current, revision) = self.read_key(&key).await?;
         let mut changes =
-            self.watch_stream.subscribe_to_range(key, String::new(), revision, Priority::Urgent);
+            self.watch_stream.subscribe_to_range(key, String::new(), revision, self.priority);
         let _ = sender.send(current.as_ref().map(decode_value).transpose()?).await;
         while let Some(events) = changes.recv().await {
             for WatchEvent { is_deletion, kv } in events {

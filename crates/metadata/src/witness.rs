@@ -5,6 +5,7 @@
 //! writes the counter, so later activity cannot hide a rollback.
 
 use std::{
+    collections::HashMap,
     fs::{self, File},
     io::{self, ErrorKind, Write},
     path::{Path, PathBuf},
@@ -12,7 +13,7 @@ use std::{
     time::Duration,
 };
 
-use mirrorvol_core::id::Name;
+use mirrorvol_core::{continuity::Term, id::Name};
 use serde::{Deserialize, Serialize};
 use tempfile::NamedTempFile;
 use tokio::{
@@ -22,13 +23,19 @@ use tokio::{
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
-    Client, Error, WriteOutcome,
-    cluster::{CLUSTER_KEY, ClusterRecord, Rollback, require_trusted},
-    entry::format_key,
-    etcd::{add_jitter, messages::Compare},
+    Client, Entry, Error, NodeRecord, WriteOutcome,
+    cluster::{CLUSTER_KEY, ClusterRecord, require_trusted},
+    entry::{encode_value, format_key, format_prefix},
+    etcd::{
+        add_jitter,
+        messages::{Compare, RequestOp},
+    },
 };
 
+const TABLE: &str = "witnesses";
 const FILE_NAME: &str = "etcd-witness.json";
+/// Every node advances its counter when this key changes.
+const REQUEST_KEY: &str = "/mirrorvol/witness-request";
 const FORMAT_VERSION: u32 = 1;
 const ADVANCE_INTERVAL: Duration = Duration::from_secs(60);
 /// The pause after an advance doubles while failures or requests continue. Every node of the fleet
@@ -42,6 +49,17 @@ struct WitnessFile {
     /// From the cluster record. A later rebuild makes `counter` irrelevant.
     rebuilt_at_ms: u64,
     counter: u64,
+    /// The term of the counter's first advance.
+    #[serde(default)]
+    first_term: Term,
+}
+
+impl Client {
+    /// Makes every node advance its counter, so that any of them detects the loss of the writes that
+    /// etcd has committed so far.
+    pub async fn request_witness_advance(&self) -> Result<(), Error> {
+        self.write_unconditionally(RequestOp::new_put(REQUEST_KEY, encode_value(&()), 0)).await
+    }
 }
 
 /// Advances the counter at start, periodically and on request, until it is dropped.
@@ -53,6 +71,7 @@ pub struct Witness {
 struct SharedState {
     client: Client,
     node: Name,
+    rack: Name,
     path: PathBuf,
     state: Mutex<CounterState>,
     advance_request: Notify,
@@ -66,7 +85,7 @@ struct CounterState {
 
 impl Witness {
     /// `data_dir` must exist, and be locked by the caller.
-    pub fn start(client: &Client, node: Name, data_dir: &Path) -> Self {
+    pub fn start(client: &Client, node: Name, rack: Name, data_dir: &Path) -> Self {
         let path = data_dir.join(FILE_NAME);
         let file = read_file(&path).unwrap_or_else(|error| {
             tracing::warn!(%error, "this node cannot attest to etcd's earlier state");
@@ -74,9 +93,18 @@ impl Witness {
         });
         let client = client.create_background_client();
         let state = Mutex::new(CounterState { file, last_advance: None });
-        let shared =
-            Arc::new(SharedState { client, node, path, state, advance_request: Notify::new() });
-        let task = tokio::spawn(shared.clone().run_advances());
+        let shared = Arc::new(SharedState {
+            client,
+            node,
+            rack,
+            path,
+            state,
+            advance_request: Notify::new(),
+        });
+        let task = tokio::spawn({
+            let shared = shared.clone();
+            async move { _ = tokio::join!(shared.run_advances(), shared.follow_requests()) }
+        });
         Self { shared, _task: AbortOnDropHandle::new(task) }
     }
 
@@ -101,14 +129,32 @@ impl Witness {
 /// The counter and the cluster record, as they were when both agreed with the file.
 #[derive(Clone, Copy)]
 struct VerifiedCounter {
-    rebuilt_at_ms: u64,
+    term: Term,
     cluster_revision: i64,
     counter: u64,
     revision: i64,
 }
 
 impl SharedState {
-    async fn run_advances(self: Arc<Self>) {
+    /// Requests an advance when another process asks for one, and when a gap lacks attestations.
+    async fn follow_requests(&self) {
+        let mut requests = self.client.watch_value::<()>(REQUEST_KEY.into());
+        let mut continuity = self.client.cluster_monitor.continuity.subscribe();
+        let mut last_request = None;
+        loop {
+            let is_requested = tokio::select! {
+                Some(request) = requests.recv() => {
+                    last_request.replace(request.clone()).is_some_and(|last| last != request)
+                }
+                _ = continuity.changed() => continuity.borrow().is_some_and(|it| it.needs_attestation()),
+            };
+            if is_requested {
+                self.advance_request.notify_one();
+            }
+        }
+    }
+
+    async fn run_advances(&self) {
         let mut pause = MIN_PAUSE;
         loop {
             let interval = match self.advance_counter().await {
@@ -127,20 +173,23 @@ impl SharedState {
     }
 
     fn format_counter_key(&self) -> String {
-        format_key("witnesses", &self.node)
+        format_key(TABLE, &self.node)
     }
 
     async fn verify_counter(&self, file: &WitnessFile) -> Result<VerifiedCounter, Error> {
         let stored = self.client.read_value::<u64>(&self.format_counter_key()).await?;
         let (counter, revision) = stored.map_or((0, 0), |stored| (stored.value, stored.revision));
-        let find_rollback = |record: &ClusterRecord| {
-            let is_behind = (record.rebuilt_at_ms, counter) < (file.rebuilt_at_ms, file.counter);
-            let evidence = format!("node {} has seen a later state of it", self.node);
-            is_behind.then(|| Rollback { node: Some(self.node.clone()), evidence })
+        let add_evidence = |record: &mut ClusterRecord| {
+            if (record.rebuilt_at_ms, counter) < (file.rebuilt_at_ms, file.counter) {
+                record.mark_outdated(format!("node {} has seen a later state of it", self.node));
+            } else if file.counter > 0 {
+                record.add_attestation(&self.rack, file.first_term);
+            }
         };
-        let cluster = require_trusted(self.client.mark_cluster_record(find_rollback).await?)?;
+        let cluster = require_trusted(self.client.update_cluster_record(add_evidence).await?)?;
+        let continuity = cluster.value.get_continuity().expect("a trusted record has a history");
         Ok(VerifiedCounter {
-            rebuilt_at_ms: cluster.value.rebuilt_at_ms,
+            term: continuity.terms.last,
             cluster_revision: cluster.revision,
             counter: counter.max(file.counter),
             revision,
@@ -175,16 +224,43 @@ impl SharedState {
         if advanced.is_none() {
             advanced = self.increment_counter(self.verify_counter(&state.file).await?).await?;
         }
-        let Some(VerifiedCounter { rebuilt_at_ms, counter, .. }) = advanced else {
+        let Some(VerifiedCounter { term, counter, .. }) = advanced else {
             let key = self.format_counter_key();
             return Err(Error::Rejected(format!("{key} or {CLUSTER_KEY} changed concurrently")));
         };
-        let file = WitnessFile { format_version: FORMAT_VERSION, rebuilt_at_ms, counter };
+        let first_term = if state.file.counter == 0 { term } else { state.file.first_term };
+        let file = WitnessFile {
+            format_version: FORMAT_VERSION,
+            rebuilt_at_ms: term.rebuilt_at_ms,
+            counter,
+            first_term,
+        };
         *state = CounterState { file, last_advance: advanced };
         let path = self.path.clone();
         let result = tokio::task::spawn_blocking(move || write_file(&path, &file)).await;
         let result = result.unwrap_or_else(|error| Err(error.into()));
-        result.map_err(|error| Error::from_witness_file(&self.path, error))
+        result.map_err(|error| Error::from_witness_file(&self.path, error))?;
+        if self.client.get_continuity().is_some_and(|it| it.needs_attestation()) {
+            self.report_oldest_advance().await?;
+        }
+        Ok(())
+    }
+
+    /// Completes the attestation of a cluster in which all racks but one have lost their counters.
+    async fn report_oldest_advance(&self) -> Result<(), Error> {
+        let (counters, _) = self.client.list_prefix(&format_prefix(TABLE), true).await?;
+        let revisions: HashMap<_, _> =
+            counters.into_iter().map(|pair| (pair.key, pair.mod_revision)).collect();
+        let get_revision = |node: NodeRecord| {
+            revisions.get(&format_key(TABLE, node.get_name())).copied().unwrap_or(0)
+        };
+        let nodes =
+            self.client.list_entries::<NodeRecord>().await?.into_iter().map(|stored| stored.value);
+        let revision = nodes.filter(|node| !node.is_removed).map(get_revision).min().unwrap_or(0);
+        self.client
+            .update_cluster_record(|record| record.note_oldest_advance(revision))
+            .await
+            .map(drop)
     }
 }
 

@@ -106,7 +106,8 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
         "node started"
     );
 
-    let witness = Arc::new(Witness::start(&client, config.name.clone(), &data_dir));
+    let witness =
+        Arc::new(Witness::start(&client, config.name.clone(), config.rack.clone(), &data_dir));
     let (event_sender, events) = mpsc::channel(EVENT_CHANNEL_CAPACITY);
     let (links, link_events) =
         io_thread.register(|| create_links(&credentials, &client, resync_received_bytes.clone()));

@@ -21,6 +21,7 @@ pub struct FleetSurvey {
     /// Without the replicas of deleted volumes. No list is empty.
     pub replicas: BTreeMap<VolumeId, Vec<ReplicaDetails>>,
     pub answered_nodes: BTreeSet<Name>,
+    pub absent_nodes: BTreeSet<Name>,
     pub lost_nodes: BTreeSet<Name>,
 }
 
@@ -79,8 +80,8 @@ fn derive_record(
     record: Option<&VolumeRecord>,
     replicas: &[ReplicaDetails],
 ) -> Result<VolumeRecord, String> {
-    let FleetSurvey { answered_nodes, lost_nodes, .. } = survey;
-    let input = RebuildInput { record, replicas, answered_nodes, lost_nodes };
+    let FleetSurvey { answered_nodes, absent_nodes, lost_nodes, .. } = survey;
+    let input = RebuildInput { record, replicas, answered_nodes, absent_nodes, lost_nodes };
     rebuild_record(&input).map_err(|refusal| refusal.to_string())
 }
 
@@ -99,7 +100,9 @@ fn plan_recorded(survey: &FleetSurvey, stored: &StoredRecord) -> Option<RebuildS
         }
         _ => derive_record(survey, Some(record), replicas),
     };
+    // A running owner may know a later version of the record, and then cannot use this one.
     if !is_marked
+        && record.owner.is_none()
         && result.as_ref().is_ok_and(|rebuilt| rebuilt.head == record.head)
         && !replicas.iter().any(|details| is_newer_than_record(record, details))
     {
@@ -160,6 +163,7 @@ mod tests {
             replicas: BTreeMap::from([(record.volume.id, replicas)]),
             records: vec![StoredRecord { revision: 1, record }],
             answered_nodes: fleet.view.nodes.keys().cloned().collect(),
+            absent_nodes: BTreeSet::new(),
             lost_nodes: BTreeSet::new(),
         }
     }

@@ -17,9 +17,17 @@ fn parse_names(names: &[&str]) -> BTreeSet<Name> {
     names.iter().map(|name| name.parse().unwrap()).collect()
 }
 
-/// Exactly the nodes of `replicas` answered.
 fn rebuild_from_replicas(
     replicas: &[ReplicaDetails],
+    lost_nodes: &[&str],
+) -> Result<VolumeRecord, RebuildRefusal> {
+    rebuild_with_absent_nodes(replicas, &[], lost_nodes)
+}
+
+/// Exactly the nodes of `replicas` answered.
+fn rebuild_with_absent_nodes(
+    replicas: &[ReplicaDetails],
+    absent_nodes: &[&str],
     lost_nodes: &[&str],
 ) -> Result<VolumeRecord, RebuildRefusal> {
     let answered_nodes = &replicas.iter().map(|details| details.member.node.clone()).collect();
@@ -27,6 +35,7 @@ fn rebuild_from_replicas(
         record: None,
         replicas,
         answered_nodes,
+        absent_nodes: &parse_names(absent_nodes),
         lost_nodes: &parse_names(lost_nodes),
     })
 }
@@ -65,10 +74,17 @@ fn absent_member_blocks_the_rebuild_until_it_is_declared_lost() {
 }
 
 #[test]
-fn two_blank_members_may_have_held_later_writes() {
+fn any_blank_member_may_have_shared_later_writes_with_any_absent_node() {
     let (_, mut replicas) = build_replicas();
+    assert!(rebuild_with_absent_nodes(&replicas, &["node-3-0"], &[]).is_ok());
     replicas[0].summary = ReplicaSummary::default();
-    assert!(rebuild_from_replicas(&replicas, &[]).is_ok());
+    let rebuild = |lost_nodes| rebuild_with_absent_nodes(&replicas, &["node-3-0"], lost_nodes);
+    assert_eq!(rebuild(&[]), Err(RebuildRefusal::BlankMembers(parse_names(&["node-0-0"]))));
+    assert_eq!(
+        rebuild(&["node-0-0"]),
+        Err(RebuildRefusal::AbsentNodes(parse_names(&["node-3-0"])))
+    );
+    assert!(rebuild(&["node-0-0", "node-3-0"]).is_ok());
     replicas[1].summary = ReplicaSummary::default();
     let expected = RebuildRefusal::BlankMembers(parse_names(&["node-0-0", "node-1-0"]));
     assert_eq!(rebuild_from_replicas(&replicas, &[]), Err(expected));

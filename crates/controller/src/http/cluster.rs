@@ -74,7 +74,7 @@ async fn attempt_rebuild(
     request: &RebuildCluster,
     rebuilt: &mut Vec<RebuildOutcome>,
 ) -> Result<Option<RebuildReport>, Failure> {
-    let (mut survey, absent_nodes) = survey_fleet(context, request.lost_nodes.clone()).await?;
+    let mut survey = survey_fleet(context, request.lost_nodes.clone()).await?;
     survey.is_outdated |= request.is_restored;
     if survey.answered_nodes.is_empty() {
         let message = "no node answered; start the nodes, and rebuild again";
@@ -110,15 +110,13 @@ async fn attempt_rebuild(
             state.changed_nodes.extend(survey.answered_nodes);
         });
     }
-    let rebuilt = std::mem::take(rebuilt);
+    let (rebuilt, absent_nodes) = (std::mem::take(rebuilt), Vec::from_iter(survey.absent_nodes));
     Ok(Some(RebuildReport { node_count, absent_nodes, unchanged_volume_count, rebuilt, refused }))
 }
 
 /// Reads the records first: if one changes during the queries, the write that replaces it fails.
-async fn survey_fleet(
-    context: &Context,
-    lost_nodes: Vec<Name>,
-) -> Result<(FleetSurvey, Vec<Name>), Failure> {
+async fn survey_fleet(context: &Context, lost_nodes: Vec<Name>) -> Result<FleetSurvey, Failure> {
+    context.refresh_view().await?;
     let is_outdated = context.watcher.read_state().view.outdated_reason.is_some();
     let records = context.metadata.list_entries::<VolumeRecord>().await?;
     let tombstones = context.metadata.list_entries::<Tombstone>().await?;
@@ -131,6 +129,7 @@ async fn survey_fleet(
         records: records.into_iter().map(StoredRecord::from).collect(),
         replicas: BTreeMap::new(),
         answered_nodes: BTreeSet::new(),
+        absent_nodes: BTreeSet::new(),
         lost_nodes: removed.chain(lost_nodes).collect(),
     };
     let deleted_keys: BTreeSet<_> = tombstones.into_iter().map(|stored| stored.value.key).collect();
@@ -141,10 +140,9 @@ async fn survey_fleet(
         let replicas = query_all_replicas(context, &name).await;
         (name, replicas)
     });
-    let mut absent_nodes = Vec::new();
     for (node, replicas) in queries.buffered(MAX_CONCURRENT_NODES).collect::<Vec<_>>().await {
         let Some(replicas) = replicas else {
-            absent_nodes.push(node);
+            survey.absent_nodes.insert(node);
             continue;
         };
         survey.answered_nodes.insert(node);
@@ -155,7 +153,7 @@ async fn survey_fleet(
             }
         }
     }
-    Ok((survey, absent_nodes))
+    Ok(survey)
 }
 
 async fn query_all_replicas(context: &Context, node: &Name) -> Option<Vec<ReplicaDetails>> {

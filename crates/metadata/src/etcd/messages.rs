@@ -12,7 +12,7 @@ pub trait Call: Message + Clone + 'static {
     const PATH: &str;
     type Response: Message + Default + 'static;
 
-    fn get_revision(response: &Self::Response) -> i64;
+    fn get_header(response: &Self::Response) -> ResponseHeader;
 }
 
 macro_rules! define_calls {
@@ -21,8 +21,8 @@ macro_rules! define_calls {
             const PATH: &str = $path;
             type Response = $response;
 
-            fn get_revision(response: &$response) -> i64 {
-                response.header.revision
+            fn get_header(response: &$response) -> ResponseHeader {
+                response.header
             }
         }
     )*};
@@ -35,6 +35,7 @@ define_calls! {
     LeaseGrantRequest => LeaseResponse, "/etcdserverpb.Lease/LeaseGrant";
     LeaseRevokeRequest => EmptyResponse, "/etcdserverpb.Lease/LeaseRevoke";
     LeaseKeepAliveRequest => LeaseResponse, "/etcdserverpb.Lease/LeaseKeepAlive";
+    StatusRequest => StatusResponse, "/etcdserverpb.Maintenance/Status";
 }
 
 pub const WATCH_PATH: &str = "/etcdserverpb.Watch/Watch";
@@ -43,6 +44,8 @@ pub const WATCH_PATH: &str = "/etcdserverpb.Watch/Watch";
 pub struct ResponseHeader {
     #[prost(int64, tag = 3)]
     pub revision: i64,
+    #[prost(uint64, tag = 4)]
+    pub raft_term: u64,
 }
 
 #[derive(Clone, Message)]
@@ -233,6 +236,18 @@ pub struct LeaseResponse {
     /// Not positive if the lease has expired.
     #[prost(int64, tag = 3)]
     pub ttl_seconds: i64,
+}
+
+#[derive(Clone, Message)]
+pub struct StatusRequest {}
+
+#[derive(Clone, Message)]
+pub struct StatusResponse {
+    #[prost(message, required, tag = 1)]
+    pub header: ResponseHeader,
+    /// The member's last committed log entry. etcd reads it after the header's revision.
+    #[prost(int64, tag = 5)]
+    pub raft_index: i64,
 }
 
 #[derive(Clone, Message)]

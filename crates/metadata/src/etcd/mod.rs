@@ -3,6 +3,8 @@
 pub mod batch;
 pub mod messages;
 pub mod regression;
+pub mod survey;
+pub mod terms;
 pub mod transport;
 pub mod watch_stream;
 

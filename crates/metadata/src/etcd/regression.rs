@@ -27,6 +27,11 @@ impl RegressionDetector {
         self.evidence.subscribe()
     }
 
+    /// Reports a lost write that the revision does not show.
+    pub fn report_evidence(&self, evidence: String) {
+        self.evidence.send_replace(Some(evidence));
+    }
+
     /// Records the `revision` in the answer to a call that began at `start`.
     pub fn record_revision(&self, start: Baseline, revision: i64, is_linearizable: bool) {
         let mut baseline = self.baseline.lock();

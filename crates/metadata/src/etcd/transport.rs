@@ -8,6 +8,7 @@
 use std::{
     error::Error as _,
     io,
+    ops::RangeInclusive,
     sync::{
         Arc,
         atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
@@ -25,7 +26,8 @@ use prometheus_client::{
 use rustls::ClientConfig;
 use tokio::{
     net::TcpStream,
-    time::{Instant, sleep_until},
+    sync::Notify,
+    time::{Instant, sleep_until, timeout},
 };
 use tokio_rustls::TlsConnector;
 use tonic::{
@@ -37,10 +39,10 @@ use tonic::{
 };
 use tonic_prost::ProstCodec;
 
-use super::{messages::Call, regression::RegressionDetector};
+use super::{messages::Call, regression::RegressionDetector, terms::TermTracker};
 use crate::Error;
 
-const CALL_TIMEOUT: Duration = Duration::from_secs(5);
+pub const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(4);
 /// etcd closes a connection that pings more often than every 5 s.
 const PING_INTERVAL: Duration = Duration::from_secs(10);
@@ -112,7 +114,9 @@ pub struct Transport {
     preferred_index: AtomicUsize,
     /// A moving average over the attempts that were answered.
     mean_latency_micros: AtomicU64,
+    answer: Notify,
     pub regressions: RegressionDetector,
+    pub terms: Arc<TermTracker>,
     pub metrics: Metrics,
 }
 
@@ -123,15 +127,21 @@ impl Transport {
         }
         tls_config.alpn_protocols = vec![b"h2".to_vec()];
         let connector = TlsConnector::from(Arc::new(tls_config));
-        let members = endpoints.iter().map(|endpoint| match create_channel(endpoint, &connector) {
-            Some(channel) => Ok(Member { endpoint: endpoint.clone(), channel }),
-            None => Err(Error::InvalidEndpoint(endpoint.clone())),
+        let terms = Arc::new(TermTracker::new(endpoints.len()));
+        let members = endpoints.iter().enumerate().map(|(index, endpoint)| {
+            let terms = terms.clone();
+            match create_channel(endpoint, &connector, move || terms.record_connection(index)) {
+                Some(channel) => Ok(Member { endpoint: endpoint.clone(), channel }),
+                None => Err(Error::InvalidEndpoint(endpoint.clone())),
+            }
         });
         Ok(Self {
             members: members.collect::<Result<_, _>>()?,
             preferred_index: fastrand::usize(..endpoints.len()).into(),
             mean_latency_micros: 0.into(),
+            answer: Notify::new(),
             regressions: RegressionDetector::default(),
+            terms,
             metrics: Metrics::default(),
         })
     }
@@ -188,8 +198,10 @@ impl Transport {
                 Ok(response) => {
                     self.record_latency(attempt_start.elapsed());
                     self.preferred_index.store(index, Relaxed);
-                    let revision = C::get_revision(&response);
-                    self.regressions.record_revision(baseline, revision, is_linearizable);
+                    let header = C::get_header(&response);
+                    self.terms.record_term(index, header.raft_term);
+                    self.regressions.record_revision(baseline, header.revision, is_linearizable);
+                    self.answer.notify_waiters();
                     return Ok(Answer { response, is_repeated: attempt_count > 1 });
                 }
                 Err(status) => {
@@ -204,6 +216,27 @@ impl Transport {
                 }
             }
         }
+    }
+
+    /// Makes one attempt. Returns the response, and the Raft terms that its connection has seen.
+    pub async fn call_member<C: Call>(
+        &self,
+        index: usize,
+        request: C,
+    ) -> Option<(C::Response, RangeInclusive<u64>)> {
+        let response = timeout(CALL_TIMEOUT, self.send_request(index, request)).await.ok()?.ok()?;
+        let terms = self.terms.record_term(index, C::get_header(&response).raft_term);
+        Some((response, terms))
+    }
+
+    /// Waits until another call succeeds, such as the next renewal of this process's lease. Those
+    /// are spread evenly, so retries that wait for them add no load to an etcd without a quorum.
+    pub async fn wait_for_answer(&self) {
+        self.answer.notified().await;
+    }
+
+    pub fn get_member_count(&self) -> usize {
+        self.members.len()
     }
 
     pub fn get_mean_latency(&self) -> Duration {
@@ -264,7 +297,11 @@ fn get_cause(status: &Status) -> String {
     sources.last().map_or_else(|| status.message().into(), ToString::to_string)
 }
 
-fn create_channel(endpoint: &str, connector: &TlsConnector) -> Option<Channel> {
+fn create_channel(
+    endpoint: &str,
+    connector: &TlsConnector,
+    record_connection: impl Fn() + Clone + Send + 'static,
+) -> Option<Channel> {
     let uri: Uri = endpoint.parse().ok()?;
     if uri.scheme_str() != Some("https") || uri.path() != "/" {
         return None;
@@ -274,12 +311,13 @@ fn create_channel(endpoint: &str, connector: &TlsConnector) -> Option<Channel> {
     let connector = connector.clone();
     let connect = tower::service_fn(move |_: Uri| {
         let (address, connector) = (address.clone(), connector.clone());
+        let record_connection = record_connection.clone();
         async move {
             let stream = TcpStream::connect(address).await?;
             stream.set_nodelay(true)?;
-            io::Result::Ok(TokioIo::new(
-                connector.connect(Role::Etcd.get_server_name(), stream).await?,
-            ))
+            let stream = connector.connect(Role::Etcd.get_server_name(), stream).await?;
+            record_connection();
+            io::Result::Ok(TokioIo::new(stream))
         }
     });
     let endpoint = Endpoint::from(uri)

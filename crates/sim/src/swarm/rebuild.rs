@@ -34,6 +34,7 @@ impl Run {
             record: self.record_backup.get(volume).filter(|_| uses_backup),
             replicas: &Vec::from_iter(replicas),
             answered_nodes: &nodes.map(|(name, _)| name).collect(),
+            absent_nodes: &BTreeSet::new(),
             lost_nodes: &BTreeSet::new(),
         };
         let rebuilt = (!input.replicas.is_empty()).then(|| rebuild_record(&input).ok()).flatten();

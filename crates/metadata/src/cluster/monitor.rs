@@ -1,0 +1,96 @@
+//! What this process has seen of etcd, between two reads of the cluster record.
+
+use std::{sync::Arc, time::Duration};
+
+use mirrorvol_core::continuity::Continuity;
+use parking_lot::Mutex;
+use tokio::{sync::watch, time::timeout};
+
+use super::record::ClusterRecord;
+use crate::{
+    Error,
+    etcd::{
+        survey::{MemberAnswer, survey_members},
+        transport::{CALL_TIMEOUT, Transport},
+    },
+};
+
+/// How long a survey waits for further members. A takeover may be waiting for it.
+const SURVEY_GRACE_PERIOD: Duration = Duration::from_millis(100);
+
+pub struct ClusterMonitor {
+    transport: Arc<Transport>,
+    state: Mutex<MonitorState>,
+    /// Makes concurrent checks share one survey.
+    survey_lock: tokio::sync::Mutex<()>,
+    /// From the last read of the record.
+    pub continuity: watch::Sender<Option<Continuity>>,
+}
+
+struct MonitorState {
+    regressions: watch::Receiver<Option<String>>,
+    /// `rebuilt_at_ms` as this process last read it.
+    known_rebuild_ms: u64,
+    unreported_evidence: Option<String>,
+    answers: Vec<MemberAnswer>,
+    /// The `TermTracker`'s change counts for which `answers` and `continuity` are valid.
+    surveyed_count: Option<u64>,
+    checked_count: Option<u64>,
+}
+
+impl ClusterMonitor {
+    pub fn new(transport: Arc<Transport>) -> Self {
+        let state = Mutex::new(MonitorState {
+            regressions: transport.regressions.subscribe_to_regressions(),
+            known_rebuild_ms: 0,
+            unreported_evidence: None,
+            answers: Vec::new(),
+            surveyed_count: None,
+            checked_count: None,
+        });
+        Self { transport, state, survey_lock: Default::default(), continuity: Default::default() }
+    }
+
+    /// Surveys the members unless no connection or term has changed. Returns the change count.
+    pub async fn update_survey(&self) -> Result<u64, Error> {
+        let _guard = timeout(CALL_TIMEOUT, self.survey_lock.lock()).await;
+        let change_count = self.transport.terms.get_change_count();
+        if self.state.lock().surveyed_count != Some(change_count) {
+            let answers = survey_members(&self.transport, SURVEY_GRACE_PERIOD).await?;
+            let mut state = self.state.lock();
+            (state.answers, state.surveyed_count) = (answers, Some(change_count));
+        }
+        Ok(change_count)
+    }
+
+    /// Adds the last survey and any unreported evidence of lost writes to `record`.
+    pub fn apply_observations(&self, record: &mut ClusterRecord) {
+        let state = &mut *self.state.lock();
+        if state.regressions.has_changed().unwrap_or(false) {
+            state.unreported_evidence = state.regressions.borrow_and_update().clone();
+        }
+        // A rebuild that this process has not seen yet has already dealt with the regression.
+        if record.rollback.is_some() || record.rebuilt_at_ms > state.known_rebuild_ms {
+            state.unreported_evidence = None;
+        }
+        state.known_rebuild_ms = state.known_rebuild_ms.max(record.rebuilt_at_ms);
+        if let Some(evidence) = &state.unreported_evidence {
+            record.mark_outdated(evidence.clone());
+        }
+        state.answers.iter().for_each(|answer| record.apply_answer(answer));
+    }
+
+    pub fn store_continuity(&self, change_count: u64, continuity: Option<Continuity>) {
+        let mut state = self.state.lock();
+        state.checked_count = Some(change_count);
+        self.continuity
+            .send_if_modified(|known| std::mem::replace(known, continuity) != continuity);
+    }
+
+    /// Returns `None` if etcd may have been restored since the last read of the record.
+    pub fn get_continuity(&self) -> Option<Continuity> {
+        let state = self.state.lock();
+        let is_valid = state.checked_count == Some(self.transport.terms.get_change_count());
+        self.continuity.borrow().filter(|_| is_valid)
+    }
+}

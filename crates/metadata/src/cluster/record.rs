@@ -1,0 +1,152 @@
+//! The value of the cluster record, and the rules by which it changes.
+
+use std::collections::BTreeSet;
+
+use mirrorvol_core::{
+    continuity::{Continuity, Term, TermHistory, TermRange},
+    id::Name,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::etcd::survey::MemberAnswer;
+
+const ATTESTING_RACK_COUNT: usize = 2;
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct ClusterRecord {
+    /// The Unix time of the last rebuild, or 0. It increases with each rebuild.
+    pub rebuilt_at_ms: u64,
+    pub rollback: Option<Rollback>,
+    /// `None` in format 1.
+    #[serde(default)]
+    pub history: Option<EtcdHistory>,
+}
+
+/// The first evidence that etcd lost committed writes.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Rollback {
+    pub evidence: String,
+}
+
+/// etcd's history since the cluster's initialization or last rebuild.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct EtcdHistory {
+    start: LogPosition,
+    terms: TermHistory,
+    attestation: Attestation,
+}
+
+/// The nodes' evidence that the last gap was no restore.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+struct Attestation {
+    /// A revision after the gap. A witness counter that changed later has been verified since.
+    gap_revision: i64,
+    /// Racks with a node that has verified a counter from before the gap.
+    racks: BTreeSet<Name>,
+    /// Every node has verified its counter, so no further rack can attest.
+    has_all_nodes: bool,
+}
+
+impl Attestation {
+    fn new(gap_revision: i64) -> Self {
+        Self { gap_revision, ..Self::default() }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct LogPosition {
+    pub raft_index: i64,
+    pub revision: i64,
+}
+
+impl LogPosition {
+    /// Each revision takes an entry of the Raft log. `snapshot restore` keeps or raises the revision
+    /// but starts a new log, which leaves too few entries.
+    fn can_precede(self, later: Self) -> bool {
+        later.revision <= self.revision
+            || later.raft_index - self.raft_index >= later.revision - self.revision
+    }
+}
+
+impl EtcdHistory {
+    /// `start.revision` must have been read linearizably, and after `start.raft_index`.
+    pub fn new(start: LogPosition, terms: TermRange) -> Self {
+        Self {
+            start,
+            terms: TermHistory::new(terms),
+            attestation: Attestation::new(start.revision),
+        }
+    }
+}
+
+impl ClusterRecord {
+    pub fn mark_outdated(&mut self, evidence: String) {
+        self.rollback.get_or_insert(Rollback { evidence });
+    }
+
+    /// Returns `None` if the metadata is outdated.
+    pub fn get_continuity(&self) -> Option<Continuity> {
+        let history = self.history.as_ref().filter(|_| self.rollback.is_none())?;
+        let Attestation { racks, has_all_nodes, .. } = &history.attestation;
+        let is_attested = racks.len() >= if *has_all_nodes { 1 } else { ATTESTING_RACK_COUNT };
+        Some(Continuity { terms: history.terms.get_latest(), is_attested })
+    }
+
+    /// Extends the history by the member's terms, or marks the record if its log was replaced.
+    pub fn apply_answer(&mut self, MemberAnswer { status, terms, .. }: &MemberAnswer) {
+        let Self { rebuilt_at_ms, rollback: None, history: Some(history), .. } = self else {
+            return;
+        };
+        let position =
+            LogPosition { raft_index: status.raft_index, revision: status.header.revision };
+        if !history.start.can_precede(position) {
+            let LogPosition { raft_index, revision } = position;
+            return self.mark_outdated(format!(
+                "its Raft log was replaced: it has {raft_index} entries at revision {revision}"
+            ));
+        }
+        let build_term = |&raft_term| Term { rebuilt_at_ms: *rebuilt_at_ms, raft_term };
+        let previous = history.terms.get_latest();
+        history.terms.add_range(TermRange {
+            first: build_term(terms.start()),
+            last: build_term(terms.end()),
+        });
+        if history.terms.get_latest().first != previous.first {
+            history.attestation = Attestation::new(position.revision);
+        }
+    }
+
+    /// Counts a verified witness counter, if it has existed since `first_term` and that precedes the
+    /// last gap. A counter that was created after the gap cannot have noticed a restore.
+    pub fn add_attestation(&mut self, rack: &Name, first_term: Term) {
+        if let Some(history) = &mut self.history
+            && first_term < history.terms.get_latest().first
+            && history.attestation.racks.len() < ATTESTING_RACK_COUNT
+        {
+            history.attestation.racks.insert(rack.clone());
+        }
+    }
+
+    /// Records that every node has advanced its witness counter at `revision` or later.
+    pub fn note_oldest_advance(&mut self, revision: i64) {
+        if let Some(EtcdHistory { attestation, .. }) = &mut self.history {
+            attestation.has_all_nodes |= revision > attestation.gap_revision;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_replaced_log_has_fewer_entries_than_revisions() {
+        let start = LogPosition { raft_index: 110, revision: 100 };
+        let can_precede =
+            |raft_index, revision| start.can_precede(LogPosition { raft_index, revision });
+        assert!(can_precede(210, 200) && can_precede(900, 200));
+        assert!(can_precede(95, 90), "a member may lag");
+        assert!(!can_precede(9, 200), "a restored snapshot");
+        assert!(!can_precede(5000, 1_000_000), "a bumped revision, and later activity");
+    }
+}

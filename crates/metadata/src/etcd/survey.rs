@@ -1,0 +1,43 @@
+//! Asks every etcd member for its status.
+
+use std::{ops::RangeInclusive, sync::Arc, time::Duration};
+
+use futures_util::{StreamExt, stream::FuturesUnordered};
+use tokio::time::{Instant, timeout_at};
+
+use super::{
+    messages::{StatusRequest, StatusResponse},
+    transport::{CALL_TIMEOUT, Transport},
+};
+use crate::Error;
+
+pub struct MemberAnswer {
+    pub status: StatusResponse,
+    /// The Raft terms throughout which this process has been connected to the member.
+    pub terms: RangeInclusive<u64>,
+}
+
+/// Returns the first answer, and those that arrive within `grace_period` of it. The other calls
+/// finish in the background, so that their connections have a term for the next survey.
+pub async fn survey_members(
+    transport: &Arc<Transport>,
+    grace_period: Duration,
+) -> Result<Vec<MemberAnswer>, Error> {
+    let start_call = |index| {
+        let transport = transport.clone();
+        tokio::spawn(async move { transport.call_member(index, StatusRequest {}).await })
+    };
+    let mut calls: FuturesUnordered<_> =
+        (0..transport.get_member_count()).map(start_call).collect();
+    let (mut answers, mut deadline) = (Vec::new(), Instant::now() + CALL_TIMEOUT);
+    while let Ok(Some(result)) = timeout_at(deadline, calls.next()).await {
+        if let Ok(Some((status, terms))) = result {
+            answers.push(MemberAnswer { status, terms });
+            deadline = deadline.min(Instant::now() + grace_period);
+        }
+    }
+    if answers.is_empty() {
+        return Err(Error::Unavailable("no member reported its status".into()));
+    }
+    Ok(answers)
+}
