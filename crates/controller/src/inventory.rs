@@ -1,21 +1,16 @@
 //! Garbage collection: finds the replicas that no record assigns, and disposes of them.
-//!
-//! The absence of a record is never a reason to delete, since etcd may have lost it. A deleted
-//! volume's replicas are deleted because of its tombstone.
 
 use std::{collections::HashMap, sync::Arc, time::Duration};
 
 use futures_util::{StreamExt, stream};
 use mirrorvol_core::{
     id::{Name, VolumeId},
-    message::{AdminRequest, ReplicaDetails},
-    record::{Assignment, Branch, VolumeRecord},
+    record::VolumeRecord,
 };
 use mirrorvol_metadata::{Entry, get_unix_time_ms};
 use mirrorvol_policy::{
-    garbage::{Disposal, decide_disposal},
-    lineage::{Answer, Survey},
-    planner::RecordUpdate,
+    collection::{Collection, Decision, start_collection},
+    lineage::Answer,
 };
 use serde::{Deserialize, Serialize};
 use tokio::{task::JoinSet, time::sleep};
@@ -24,7 +19,7 @@ use crate::{
     context::Context,
     failure::Failure,
     reconciler::{MAX_CONCURRENT_WRITES, apply_update},
-    replicas::{MAX_CONCURRENT_NODES, call_node, list_replicas, query_replica, survey_volume},
+    replicas::{MAX_CONCURRENT_NODES, call_node, list_replicas, query_replica, query_replicas},
 };
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
@@ -74,15 +69,6 @@ struct Schedule {
 struct Inventory {
     orphans: Vec<Name>,
     has_postponed: bool,
-}
-
-impl Inventory {
-    /// One replica that cannot be deleted now must not hold up the node's others.
-    fn note_disposal(&mut self, volume: &Name, is_deleted: Result<bool, Failure>) {
-        let log_failure =
-            |failure: &Failure| tracing::info!(%volume, %failure, "a deletion is postponed");
-        self.has_postponed |= !is_deleted.inspect_err(log_failure).unwrap_or(false);
-    }
 }
 
 pub async fn collect_garbage(context: Arc<Context>) {
@@ -189,72 +175,59 @@ async fn take_inventory(
                 continue;
             }
         };
-        let name = known_name.unwrap_or(&details.label.name);
+        let name = &known_name.unwrap_or(&details.label.name).clone();
         let stored = context.metadata.read_record(name).await?;
         let tombstone = context.metadata.get_entry::<Tombstone>(&Tombstone::format_key(id)).await?;
-        match stored.map(|stored| stored.record).filter(|record| record.volume.id == id) {
-            Some(record) if record.find_assignment(node).is_some() => {}
-            Some(_) => {
-                inventory.note_disposal(name, dispose_of_surplus(context, name, &details).await)
-            }
-            None if tombstone.is_some() => inventory
-                .note_disposal(name, delete_replica(context, &details).await.map(|()| true)),
-            None if details.summary.lineage.get_last().is_none() => {}
-            None => {
-                tracing::warn!(volume = %name, %node, %id, "a replica has no volume record");
-                inventory.orphans.push(name.clone());
-            }
+        let record = stored.map(|stored| stored.record);
+        let collection = start_collection(*details, record, tombstone.is_some());
+        // One replica that cannot be deleted now must not hold up the node's others.
+        if let Err(failure) =
+            collect_replica(context, node, (id, name), collection, &mut inventory).await
+        {
+            tracing::info!(volume = %name, %failure, "a deletion is postponed");
+            inventory.has_postponed = true;
         }
     }
     Ok(inventory)
 }
 
-/// Returns whether the replica was deleted.
-async fn dispose_of_surplus(
+async fn collect_replica(
     context: &Context,
-    name: &Name,
-    surplus: &ReplicaDetails,
-) -> Result<bool, Failure> {
-    let node = &surplus.member.node;
-    let (stored, mut answers) = survey_volume(context, name).await?;
-    if stored.record.volume.id != surplus.volume.id {
-        return Ok(false);
-    }
-    answers.insert(node.clone(), Answer::Replica(Box::new(surplus.clone())));
-    let survey = Survey::new(&stored.record, answers);
-    let settled = survey.answers[node].get_details().expect("the answer was just inserted");
-    let disposal = decide_disposal(&context.watcher.read_state().view, &survey, settled);
-    let mut record = VolumeRecord { version: stored.record.version + 1, ..stored.record.clone() };
-    let reason = match disposal {
-        Disposal::Postpone => return Ok(false),
-        Disposal::Delete => {
-            delete_replica(context, surplus).await?;
-            context.publish_volume_event(name, format!("deleted the surplus replica on {node}"));
-            return Ok(true);
+    node: &Name,
+    (id, name): (VolumeId, &Name),
+    collection: Collection,
+    inventory: &mut Inventory,
+) -> Result<(), Failure> {
+    let decision = match collection {
+        Collection::Decided(decision) => decision,
+        Collection::NeedsSurvey(surplus) => {
+            let answers = query_replicas(context, surplus.list_nodes(), id).await;
+            let stored = context.metadata.read_record(name).await?;
+            surplus.finish_collection(&context.watcher.read_state().view, answers, stored)
         }
-        Disposal::Quarantine => {
-            record.quarantined.push(Branch::from_summary(node.clone(), &settled.summary));
-            "it returned with a diverged history"
-        }
-        Disposal::Reassign => "it returned with data while the volume is unavailable",
     };
-    record
-        .assignments
-        .push(Assignment { node: node.clone(), is_retiring: disposal == Disposal::Quarantine });
-    let reasons = vec![format!("assigned {node}: {reason}")];
-    apply_update(context, RecordUpdate { expected_revision: stored.revision, record, reasons })
-        .await;
-    Ok(false)
-}
-
-async fn delete_replica(context: &Context, details: &ReplicaDetails) -> Result<(), Failure> {
-    context.metadata.check_cluster().await?;
-    let (node, volume) = (&details.member.node, details.volume.id);
-    let (instance, position) = (details.summary.instance, details.summary.get_position());
-    let request = AdminRequest::DeleteReplica { volume, instance, position };
-    call_node(context, node, request).await?;
-    context.counters.deleted_replicas.inc();
-    tracing::info!(volume = %details.label.name, id = %volume, %node, "deleted a replica");
+    match decision {
+        Decision::Keep => {}
+        Decision::Postpone => inventory.has_postponed = true,
+        Decision::ReportOrphan => {
+            tracing::warn!(volume = %name, %node, %id, "a replica has no volume record");
+            inventory.orphans.push(name.clone());
+        }
+        Decision::Delete { request, is_surplus } => {
+            context.metadata.check_cluster().await?;
+            call_node(context, node, request).await?;
+            context.counters.deleted_replicas.inc();
+            tracing::info!(volume = %name, %id, %node, "deleted a replica");
+            if is_surplus {
+                context
+                    .publish_volume_event(name, format!("deleted the surplus replica on {node}"));
+            }
+        }
+        Decision::Update(update) => {
+            inventory.has_postponed = true;
+            apply_update(context, *update).await;
+        }
+    }
     Ok(())
 }
 

@@ -9,7 +9,7 @@ use mirrorvol_core::{
     message::{AdminReply, AdminRequest, NodeError},
     record::StoredRecord,
 };
-use mirrorvol_policy::lineage::Answer;
+use mirrorvol_policy::lineage::{Answer, is_survey_consistent};
 use mirrorvol_wire::AdminError;
 
 use crate::{context::Context, failure::Failure};
@@ -60,6 +60,15 @@ pub async fn query_replica(context: &Context, node: &Name, volume: VolumeId) -> 
     }
 }
 
+pub async fn query_replicas(
+    context: &Context,
+    nodes: Vec<Name>,
+    volume: VolumeId,
+) -> BTreeMap<Name, Answer> {
+    let answers = join_all(nodes.iter().map(|node| query_replica(context, node, volume))).await;
+    nodes.into_iter().zip(answers).collect()
+}
+
 /// Queries the volume's assigned nodes, and returns their answers with a record that was read after
 /// them. It starts again a few times if the owner or the head changed in between.
 pub async fn survey_volume(
@@ -69,16 +78,10 @@ pub async fn survey_volume(
     const MAX_ATTEMPTS: usize = 10;
     let mut before = context.read_volume(name).await?.record;
     for _ in 0..MAX_ATTEMPTS {
-        let queries = before.assignments.iter().map(async |assignment| {
-            let node = &assignment.node;
-            (node.clone(), query_replica(context, node, before.volume.id).await)
-        });
-        let answers = join_all(queries).await.into_iter().collect();
+        let nodes = before.assignments.iter().map(|assignment| assignment.node.clone()).collect();
+        let answers = query_replicas(context, nodes, before.volume.id).await;
         let stored = context.read_volume(name).await?;
-        let after = &stored.record;
-        if (after.volume.id, after.epoch, &after.owner, &after.head, &after.assignments)
-            == (before.volume.id, before.epoch, &before.owner, &before.head, &before.assignments)
-        {
+        if is_survey_consistent(&before, &stored.record) {
             return Ok((stored, answers));
         }
         before = stored.record;

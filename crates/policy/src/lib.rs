@@ -4,6 +4,7 @@
 
 pub mod assessment;
 pub mod choice;
+pub mod collection;
 #[cfg(test)]
 mod fixture;
 pub mod garbage;

@@ -73,6 +73,13 @@ impl Answer {
     }
 }
 
+/// Returns whether answers that nodes gave between the reads of `before` and `after` all describe
+/// one volume, owner, head and set of assignments.
+pub fn is_survey_consistent(before: &VolumeRecord, after: &VolumeRecord) -> bool {
+    (after.volume.id, after.epoch, &after.owner, &after.head, &after.assignments)
+        == (before.volume.id, before.epoch, &before.owner, &before.head, &before.assignments)
+}
+
 /// Returns whether the replica has seen more than `record`, which was read after it answered.
 pub fn is_newer_than_record(record: &VolumeRecord, details: &ReplicaDetails) -> bool {
     details.fence.epoch > record.epoch

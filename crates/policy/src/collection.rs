@@ -1,0 +1,106 @@
+//! The garbage collection of one replica that the view does not show as assigned to its node.
+//!
+//! The absence of a record is never a reason to delete, since etcd may have lost it. A deleted
+//! volume's replica is deleted because of its tombstone, and a surplus one by `decide_disposal`.
+
+use std::collections::BTreeMap;
+
+use mirrorvol_core::{
+    id::Name,
+    message::{AdminRequest, ReplicaDetails},
+    record::{Assignment, Branch, StoredRecord, VolumeRecord},
+};
+
+use crate::{
+    garbage::{Disposal, decide_disposal},
+    lineage::{Answer, Survey, is_survey_consistent},
+    planner::RecordUpdate,
+    view::View,
+};
+
+#[derive(Debug)]
+pub enum Decision {
+    /// The replica is assigned after all, or is blank and has no record.
+    Keep,
+    /// A later inventory decides.
+    Postpone,
+    /// The replica has a history, but neither a record nor a tombstone.
+    ReportOrphan,
+    Delete {
+        request: AdminRequest,
+        is_surplus: bool,
+    },
+    /// Assigns the replica again.
+    Update(Box<RecordUpdate>),
+}
+
+pub enum Collection {
+    Decided(Decision),
+    /// The driver queries `SurplusReplica::list_nodes`, and then reads the record again.
+    NeedsSurvey(Box<SurplusReplica>),
+}
+
+/// A replica that its volume's record does not assign.
+pub struct SurplusReplica {
+    details: ReplicaDetails,
+    record: VolumeRecord,
+}
+
+/// `record` is stored under the volume's name. It and the tombstone were read after `details`.
+pub fn start_collection(
+    details: ReplicaDetails,
+    record: Option<VolumeRecord>,
+    has_tombstone: bool,
+) -> Collection {
+    Collection::Decided(match record.filter(|record| record.volume.id == details.volume.id) {
+        Some(record) if record.find_assignment(&details.member.node).is_some() => Decision::Keep,
+        Some(record) => return Collection::NeedsSurvey(SurplusReplica { details, record }.into()),
+        None if has_tombstone => build_deletion(&details, false),
+        None if details.summary.lineage.get_last().is_none() => Decision::Keep,
+        None => Decision::ReportOrphan,
+    })
+}
+
+impl SurplusReplica {
+    pub fn list_nodes(&self) -> Vec<Name> {
+        self.record.assignments.iter().map(|assignment| assignment.node.clone()).collect()
+    }
+
+    /// `stored` was read after `answers`.
+    pub fn finish_collection(
+        self,
+        view: &View,
+        mut answers: BTreeMap<Name, Answer>,
+        stored: Option<StoredRecord>,
+    ) -> Decision {
+        let stored = stored.filter(|stored| is_survey_consistent(&self.record, &stored.record));
+        let Some(StoredRecord { revision, mut record }) = stored else { return Decision::Postpone };
+        let node = &self.details.member.node;
+        answers.insert(node.clone(), Answer::Replica(Box::new(self.details.clone())));
+        let survey = Survey::new(&record, answers);
+        let settled = survey.answers[node].get_details().expect("the answer was just inserted");
+        let disposal = decide_disposal(view, &survey, settled);
+        let reason = match disposal {
+            Disposal::Postpone => return Decision::Postpone,
+            Disposal::Delete => return build_deletion(&self.details, true),
+            Disposal::Quarantine => {
+                let branch = Branch::from_summary(node.clone(), &settled.summary);
+                record.quarantined.push(branch);
+                "it returned with a diverged history"
+            }
+            Disposal::Reassign => "it returned with data that the volume may need",
+        };
+        let is_retiring = disposal == Disposal::Quarantine;
+        record.assignments.push(Assignment { node: node.clone(), is_retiring });
+        record.version += 1;
+        let reasons = vec![format!("assigned {node}: {reason}")];
+        Decision::Update(RecordUpdate { expected_revision: revision, record, reasons }.into())
+    }
+}
+
+/// The node refuses the request if the replica has changed since `details`.
+fn build_deletion(details: &ReplicaDetails, is_surplus: bool) -> Decision {
+    let (instance, position) = (details.summary.instance, details.summary.get_position());
+    let request = AdminRequest::DeleteReplica { volume: details.volume.id, instance, position };
+    Decision::Delete { request, is_surplus }
+}
