@@ -16,6 +16,8 @@ pub struct Answer<'a> {
     pub member: &'a Member,
     pub summary: &'a ReplicaSummary,
     pub verdict: Verdict,
+    /// The owner asked for its unacknowledged writes, and they did not reach its position.
+    pub lacks_retained_writes: bool,
 }
 
 /// Everything that a proof may rely on.
@@ -25,6 +27,8 @@ pub struct Evidence<'a> {
     pub answers: &'a [Answer<'a>],
     /// The owner committed the head, or has already proved a member.
     pub is_floor_known_to_owner: bool,
+    /// The highest sequence that is known to be acknowledged. See `compute_floor`.
+    pub floor_sequence: u64,
 }
 
 /// Why a member at or above the recorded floor cannot have lost an acknowledged write.
@@ -40,12 +44,22 @@ pub enum Proof {
     SoleSurvivor,
 }
 
+impl Proof {
+    /// Returns whether the proof holds however many disks were rolled back.
+    pub fn is_exact(self) -> bool {
+        matches!(self, Self::NotRestarted | Self::ExactFloor)
+    }
+}
+
 /// Returns the first kind of proof that applies to `candidate`.
+///
+/// A damaged member with a higher position shows that `candidate` may have been rolled back. The
+/// proof then holds only if the caller replays that member's retained writes to `candidate`.
 pub fn find_proof(evidence: &Evidence, candidate: Answer) -> Option<Proof> {
     let Evidence { record, answers, .. } = *evidence;
     let head = record.head.as_ref()?;
     let sequence = candidate.summary.sequence;
-    if candidate.verdict != Verdict::HoldsHead || sequence < get_recorded_floor(record) {
+    if candidate.verdict != Verdict::HoldsHead || sequence < evidence.floor_sequence {
         return None;
     }
     // A member without an assignment was removed by an operator.
@@ -68,11 +82,16 @@ pub fn find_proof(evidence: &Evidence, candidate: Answer) -> Option<Proof> {
         .or_else(|| find_max_sequence(&is_interrupted));
     let is_lost =
         |other: Option<&Answer>| other.is_some_and(|other| other.verdict != Verdict::HoldsHead);
+    let is_later_write_unavailable = find_max_sequence(&|other| {
+        other.lacks_retained_writes && is_member_at_head(record, other.member, other.summary)
+    }) > Some(sequence);
 
     if head.members.contains(candidate.member) {
         Some(Proof::NotRestarted)
     } else if record.is_sealed() || evidence.is_floor_known_to_owner {
         Some(Proof::ExactFloor)
+    } else if is_later_write_unavailable {
+        None
     } else if second_sequence.is_some_and(|second_sequence| sequence >= second_sequence) {
         Some(Proof::HighestOfSeveral)
     } else if others.clone().all(is_lost) {
@@ -82,10 +101,16 @@ pub fn find_proof(evidence: &Evidence, candidate: Answer) -> Option<Proof> {
     }
 }
 
-/// Returns the highest sequence that `record` shows to be acknowledged.
-pub fn get_recorded_floor(record: &VolumeRecord) -> u64 {
-    let start_sequence = record.head.as_ref().map_or(0, |head| head.start_sequence);
-    record.get_head_floor().map_or(0, |floor| floor.position.sequence).max(start_sequence)
+/// Returns the highest sequence that `record` or one of `answers` shows to be acknowledged.
+///
+/// A replica that is damaged or resyncing counts too: it can lose an `acked_sequence`, but it never
+/// stores one that an owner did not send.
+pub fn compute_floor(record: &VolumeRecord, answers: &[Answer]) -> u64 {
+    let Some(head) = &record.head else { return 0 };
+    let holders = answers.iter().filter(|answer| answer.summary.lineage.get_last_id() == head.id);
+    (holders.map(|answer| answer.summary.acked_sequence))
+        .chain(record.get_head_floor().map(|floor| floor.position.sequence))
+        .fold(head.start_sequence, u64::max)
 }
 
 #[cfg(test)]

@@ -28,7 +28,7 @@ mod takeover;
 mod volume;
 mod window;
 
-use std::{sync::Arc, time::Duration};
+use std::time::Duration;
 
 pub use interface::*;
 
@@ -39,14 +39,13 @@ use self::{
     record_access::RecordUpdate,
     report::Reporter,
     session::{Role, Session, SessionState},
-    takeover::{LoadOutcome, Takeover},
+    takeover::Takeover,
     volume::OwnedVolume,
 };
 use crate::{
     id::Name,
     message::{NodeError, OwnerReply, OwnerRequest, SessionId},
     record::{Availability, Owner, StoredRecord, SwapOutcome, VolumeRecord},
-    replica::Write,
 };
 
 /// The resolution of the failure detector and of request timeouts.
@@ -118,16 +117,13 @@ impl Coordinator {
 
     /// Returns when `handle_tick` is due. Any input can make that earlier.
     pub fn get_deadline(&self) -> Duration {
-        let control_deadline = self.volume.context.get_control_deadline();
+        let OwnedVolume { context, window, .. } = &self.volume;
+        let deadline = context.get_control_deadline().min(window.get_announcement_time());
         let is_busy = self.io.has_requests()
             || self.membership.is_changing()
             || self.io.has_reads()
             || self.volume.sessions.iter().any(Session::has_unconfirmed_writes);
-        if is_busy {
-            control_deadline.min(self.last_tick + TICK_INTERVAL)
-        } else {
-            control_deadline
-        }
+        if is_busy { deadline.min(self.last_tick + TICK_INTERVAL) } else { deadline }
     }
 
     /// While other volumes take small writes, new bulk writes are sent in short parts, one at a time.
@@ -163,6 +159,7 @@ impl Coordinator {
         self.io.expire_requests(&mut self.volume);
         failure_detector::detect_lagging_sessions(&mut self.volume, &self.membership, elapsed);
         self.io.expire_attempts(&mut self.volume);
+        self.volume.announce_acked_sequence();
     }
 
     pub fn handle_swap_outcome(&mut self, outcome: SwapOutcome, now: Duration) {
@@ -270,7 +267,14 @@ impl Coordinator {
                 open.prepared_id = Some(id);
                 self.volume.context.request_control();
             }
-            OwnerReply::RetainedWrites(writes) => self.handle_retained_writes(index, writes)?,
+            OwnerReply::RetainedWrites(writes) => {
+                for write in
+                    self.takeover.handle_retained_writes(&mut self.volume, index, writes)?
+                {
+                    self.io.issue_write(&mut self.volume, write, None);
+                }
+                self.volume.context.request_control();
+            }
             reply => resync::handle_resync_reply(&mut self.volume, index, reply)?,
         }
         Ok(())
@@ -289,26 +293,6 @@ impl Coordinator {
             _ => {}
         }
         Err(SessionFailure::Node(error))
-    }
-
-    fn handle_retained_writes(
-        &mut self,
-        index: usize,
-        writes: Vec<Arc<Write>>,
-    ) -> Result<(), SessionFailure> {
-        match self.takeover.handle_retained_writes(&self.volume, index, writes)? {
-            LoadOutcome::Writes(writes) => {
-                for write in writes {
-                    self.io.issue_write(&mut self.volume, write, None);
-                }
-                self.volume.context.request_control();
-            }
-            LoadOutcome::NewerReplicaFound => {
-                let node = self.volume.sessions[index].node.clone();
-                self.close(CloseReason::NewerReplicaFound { node });
-            }
-        }
-        Ok(())
     }
 
     fn apply_record_update(&mut self, update: Option<RecordUpdate>) {
@@ -341,7 +325,7 @@ impl Coordinator {
         }
         if self.volume.record.is_serving() && !self.membership.is_changing() {
             self.run_takeover();
-            if self.takeover.is_adopted() {
+            if self.volume.record.is_serving() && self.takeover.is_adopted() {
                 self.update_members();
             }
         }
@@ -352,7 +336,10 @@ impl Coordinator {
 
     fn run_takeover(&mut self) {
         let Some(node) = self.takeover.get_promoted_node() else {
-            return self.takeover.prove_replicas(&mut self.volume);
+            if let Err(reason) = self.takeover.prove_replicas(&mut self.volume) {
+                self.start_release(reason);
+            }
+            return;
         };
         if !self.takeover.is_collecting_answers(&self.volume)
             && let Err(error) = self.membership.propose_promotion(&mut self.volume, node)

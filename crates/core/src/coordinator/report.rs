@@ -8,10 +8,12 @@ use super::{
     volume::OwnedVolume,
 };
 use crate::{
-    classification::Verdict,
+    classification::{Verdict, is_member_at_head},
     lineage::Position,
     message::NodeError,
+    proof::compute_floor,
     record::{Availability, Branch, Floor, OwnerReport, ReplicaReport, ReplicaState, VolumeRecord},
+    replica::ReplicaSummary,
 };
 
 /// A takeover that cannot succeed without a silent node waits this many more `takeover_timeout`s.
@@ -59,13 +61,17 @@ impl Reporter<'_> {
         record
     }
 
-    /// Only the owner that committed the head knows what was acknowledged in it.
+    /// Only the owner that committed the head knows exactly what was acknowledged in it. Another
+    /// one publishes what the replicas have shown, so that their evidence outlives them.
     pub fn compute_floor(&self, is_sealed: bool) -> Floor {
         let record = self.volume.record.get_stored();
-        if !self.volume.owns_head() || !self.takeover.is_adopted() {
+        let (sequence, is_sealed) = if self.volume.owns_head() && self.takeover.is_adopted() {
+            (self.volume.window.get_acked_sequence(), is_sealed)
+        } else if self.takeover.get_floor_sequence(record) > compute_floor(record, &[]) {
+            (self.takeover.get_floor_sequence(record), false)
+        } else {
             return record.floor;
-        }
-        let sequence = self.volume.window.get_acked_sequence();
+        };
         Floor { position: Position { generation: record.get_head_id(), sequence }, is_sealed }
     }
 
@@ -168,7 +174,7 @@ impl Reporter<'_> {
             .head
             .as_ref());
         let is_member = head.is_some_and(|head| head.members.contains(&open.member));
-        let verdict = open.verdict;
+        let (record, verdict) = (self.volume.record.get_stored(), open.verdict);
         let (state, reason) = match (&open.role, verdict) {
             (Role::Idle, Verdict::Diverged(_)) => (ReplicaState::Quarantined, verdict.to_string()),
             _ if open.is_full => (ReplicaState::Offline, NodeError::DiskFull.to_string()),
@@ -183,15 +189,30 @@ impl Reporter<'_> {
             (Role::Queued | Role::Admitted, _) => {
                 (ReplicaState::Behind, format!("{verdict}; it waits for a resync slot"))
             }
-            (Role::Idle, Verdict::HoldsHead) if !self.takeover.is_adopted() => (
-                ReplicaState::Unproven,
-                "it holds the head generation, but nothing shows that its disk was not rolled back"
-                    .into(),
-            ),
+            (Role::Idle, _)
+                if !self.takeover.is_adopted()
+                    && is_member_at_head(record, &open.member, &open.summary) =>
+            {
+                (ReplicaState::Unproven, self.explain_missing_proof(&open.summary))
+            }
             (Role::Idle, _) => (ReplicaState::Behind, verdict.to_string()),
         };
         (state, Some(reason))
     }
+    fn explain_missing_proof(&self, summary: &ReplicaSummary) -> String {
+        let floor_sequence = self.takeover.get_floor_sequence(self.volume.record.get_stored());
+        let obstacle = if summary.sequence < floor_sequence {
+            format!("write {floor_sequence} was acknowledged: its disk was rolled back")
+        } else if summary.is_damaged {
+            "its files are damaged".into()
+        } else if summary.resync_epoch.is_some() {
+            "its resync was interrupted".into()
+        } else {
+            "nothing shows that its disk was not rolled back".into()
+        };
+        format!("it holds the head generation up to write {}, but {obstacle}", summary.sequence)
+    }
+
     fn record_quarantines(&self, record: &mut VolumeRecord) {
         let is_assigned = |branch: &Branch| {
             self.volume.record.get_stored().find_assignment(&branch.node).is_some()

@@ -40,6 +40,8 @@ pub struct OpenSession {
     pub summary: ReplicaSummary,
     pub verdict: Verdict,
     pub role: Role,
+    /// The owner asked for its unacknowledged writes, and they did not reach its position.
+    pub lacks_retained_writes: bool,
     pub is_full: bool,
     pub size_bytes: u64,
     pub sent_sequence: u64,
@@ -63,6 +65,7 @@ impl OpenSession {
             member,
             verdict: Verdict::Pending,
             role: Role::Idle,
+            lacks_retained_writes: false,
             is_full,
             size_bytes: 0,
             sent_sequence: summary.sequence,
@@ -79,7 +82,8 @@ impl OpenSession {
     }
 
     pub fn get_answer(&self) -> Answer<'_> {
-        Answer { member: &self.member, summary: &self.summary, verdict: self.verdict }
+        let Self { ref member, ref summary, verdict, lacks_retained_writes, .. } = *self;
+        Answer { member, summary, verdict, lacks_retained_writes }
     }
 }
 

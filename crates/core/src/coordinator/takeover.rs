@@ -3,18 +3,24 @@
 use std::{sync::Arc, time::Duration};
 
 use super::{
-    interface::SessionFailure,
+    interface::{CloseReason, SessionFailure},
     session::{OpenSession, Role, Session},
     volume::OwnedVolume,
 };
 use crate::{
+    classification::{Verdict, is_member_at_head},
     id::Name,
+    lineage::Position,
     message::{OwnerRequest, SessionId},
-    proof::{Answer, Evidence, find_proof, get_recorded_floor},
+    proof::{Answer, Evidence, Proof, compute_floor, find_proof},
+    record::VolumeRecord,
     replica::Write,
 };
 
 const LOAD_TIMEOUT: Duration = Duration::from_secs(2);
+/// A proof that is not exact waits this many `takeover_timeout`s for the head's absent members. After
+/// a power loss they start seconds apart, and one may hold writes that the others' disks lost.
+const ABSENT_MEMBER_TIMEOUT_COUNT: u32 = 12;
 
 #[derive(Clone, PartialEq, Hash)]
 enum State {
@@ -24,31 +30,43 @@ enum State {
     Promoting { node: Name, deadline: Duration },
     /// No member is proven. Until `deadline`, the owner waits for the members that may answer.
     Collecting { deadline: Duration },
-    /// The retained writes of the highest proven member are being loaded.
+    /// A member is proven unless several disks were rolled back, which only an absent member could
+    /// show. The owner waits for it until `deadline`.
+    AwaitingAbsentMembers { deadline: Duration },
+    /// The retained writes of the highest member are being loaded.
     Loading { session: SessionId, deadline: Duration, was_adopted: bool },
     /// The window ends at a position that includes every acknowledged write.
     Adopted,
 }
 
-pub enum LoadOutcome {
-    /// The writes that continue the window up to the member's position.
-    Writes(Vec<Arc<Write>>),
-    /// Every member consulted for the proof was rolled back. The next takeover sees this one.
-    NewerReplicaFound,
+/// The member whose position the owner adopts.
+#[derive(Clone, Copy)]
+struct Selection {
+    index: usize,
+    sequence: u64,
+    is_proof_exact: bool,
 }
 
 #[derive(Clone, Hash)]
 pub struct Takeover {
     state: State,
+    /// The highest acknowledged position seen so far. It outlives the session that reported it.
+    floor: Position,
 }
 
 impl Takeover {
     pub fn new(promotion: Option<Name>) -> Self {
-        Self { state: State::Acquiring { promotion } }
+        Self { state: State::Acquiring { promotion }, floor: Position::default() }
     }
 
     pub fn is_adopted(&self) -> bool {
         self.state == State::Adopted
+    }
+
+    /// Returns the highest sequence of the head that the record or a replica showed to be acknowledged.
+    pub fn get_floor_sequence(&self, record: &VolumeRecord) -> u64 {
+        let is_of_head = self.floor.generation == record.get_head_id();
+        compute_floor(record, &[]).max(if is_of_head { self.floor.sequence } else { 0 })
     }
 
     /// Returns the node to force-promote, until its generation is committed.
@@ -62,7 +80,9 @@ impl Takeover {
     /// Returns whether the takeover has neither adopted a position nor found the proof lacking.
     pub fn is_undecided(&self, volume: &OwnedVolume) -> bool {
         match self.state {
-            State::Acquiring { .. } | State::Promoting { .. } => true,
+            State::Acquiring { .. }
+            | State::Promoting { .. }
+            | State::AwaitingAbsentMembers { .. } => true,
             State::Collecting { .. } => self.is_collecting_answers(volume),
             State::Loading { was_adopted, .. } => !was_adopted,
             State::Adopted => false,
@@ -103,88 +123,155 @@ impl Takeover {
             })
     }
 
-    /// Adopts the highest proven position. A member that answers late can still raise it, until
-    /// this owner has committed a generation: otherwise that member would lose its eligibility.
-    pub fn prove_replicas(&mut self, volume: &mut OwnedVolume) {
-        let now = volume.context.get_time();
-        if let State::Loading { session, deadline, was_adopted } = self.state {
-            let index = volume.find_session(session);
-            if let Some(index) = index.filter(|&index| volume.sessions[index].get_open().is_some())
-            {
-                if !volume.context.poll_deadline(deadline) {
-                    return;
-                }
-                volume.fail_session(index, SessionFailure::Lagged(LOAD_TIMEOUT));
+    /// Adopts the highest position once a member is proven. A member that answers late can still
+    /// raise it, until this owner has committed a generation: otherwise it would lose its eligibility.
+    pub fn prove_replicas(&mut self, volume: &mut OwnedVolume) -> Result<(), CloseReason> {
+        self.raise_floor(volume)?;
+        if self.poll_loading(volume) || self.is_collecting_answers(volume) {
+            return Ok(());
+        }
+        if volume.record.get_stored().head.is_none() {
+            self.state = State::Adopted;
+            return Ok(());
+        }
+        if let Some(selection) = self.select_member(volume) {
+            if selection.is_proof_exact || !self.await_absent_members(volume) {
+                self.adopt_position(volume, selection);
             }
-            self.state =
-                if was_adopted { State::Adopted } else { State::Collecting { deadline: now } };
+        } else if let State::AwaitingAbsentMembers { .. } = self.state {
+            self.state = State::Collecting { deadline: volume.context.get_time() };
         }
-        if self.is_collecting_answers(volume) {
-            return;
-        }
-        let record = volume.record.get_stored();
-        if record.head.is_none() {
-            self.state = State::Adopted;
-            return;
-        }
-        let Some((index, best)) = self.find_highest_proven(volume) else { return };
-        let (sequence, was_adopted) = (best.summary.sequence, self.is_adopted());
-        if !was_adopted {
-            let acked_sequence = best.summary.acked_sequence.max(get_recorded_floor(record));
-            volume.window.start_at(acked_sequence);
-        }
-        if sequence <= volume.window.get_issued_sequence() {
-            self.state = State::Adopted;
-        } else {
-            let (session, deadline) = (&volume.sessions[index], now + LOAD_TIMEOUT);
-            volume.context.send_request(session, OwnerRequest::LoadRetainedWrites);
-            self.state = State::Loading { session: session.id, deadline, was_adopted };
-            volume.context.schedule_control(deadline);
-        }
+        Ok(())
     }
 
-    /// Returns the idle session with the highest proven position, and its index.
-    fn find_highest_proven<'a>(&self, volume: &'a OwnedVolume) -> Option<(usize, &'a OpenSession)> {
+    /// Fails if a replica shows that every member consulted for the adopted proof was rolled back.
+    fn raise_floor(&mut self, volume: &OwnedVolume) -> Result<(), CloseReason> {
+        let record = volume.record.get_stored();
+        let has_position =
+            matches!(self.state, State::Adopted | State::Loading { was_adopted: true, .. });
+        for open in volume.sessions.iter().filter_map(Session::get_open) {
+            let sequence = compute_floor(record, &[open.get_answer()]);
+            if sequence > self.get_floor_sequence(record) {
+                self.floor = Position { generation: record.get_head_id(), sequence };
+                if has_position && sequence > volume.window.get_issued_sequence() {
+                    return Err(CloseReason::NewerReplicaFound { node: open.member.node.clone() });
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns whether retained writes are still being loaded, and abandons a load that has failed.
+    fn poll_loading(&mut self, volume: &mut OwnedVolume) -> bool {
+        let State::Loading { session, deadline, was_adopted } = self.state else { return false };
+        let index = volume.find_session(session);
+        if let Some(index) = index.filter(|&index| volume.sessions[index].get_open().is_some()) {
+            if !volume.context.poll_deadline(deadline) {
+                return true;
+            }
+            volume.fail_session(index, SessionFailure::Lagged(LOAD_TIMEOUT));
+        }
+        self.abandon_load(was_adopted, volume.context.get_time());
+        false
+    }
+
+    fn abandon_load(&mut self, was_adopted: bool, now: Duration) {
+        self.state = if was_adopted { State::Adopted } else { State::Collecting { deadline: now } };
+    }
+
+    /// Returns whether the takeover must keep waiting for a member of the head that has not answered.
+    fn await_absent_members(&mut self, volume: &mut OwnedVolume) -> bool {
+        let is_absent =
+            |session: &Session| session.get_open().is_none() && volume.is_head_member(session);
+        if !volume.sessions.iter().any(is_absent) {
+            return false;
+        }
+        let context = &mut volume.context;
+        let deadline = match self.state {
+            State::AwaitingAbsentMembers { deadline } => deadline,
+            _ => context.get_time() + context.config.takeover_timeout * ABSENT_MEMBER_TIMEOUT_COUNT,
+        };
+        self.state = State::AwaitingAbsentMembers { deadline };
+        !context.poll_deadline(deadline)
+    }
+
+    fn adopt_position(&mut self, volume: &mut OwnedVolume, selection: Selection) {
+        let was_adopted = self.is_adopted();
+        if !was_adopted {
+            volume.window.start_at(self.get_floor_sequence(volume.record.get_stored()));
+        }
+        if selection.sequence <= volume.window.get_issued_sequence() {
+            self.state = State::Adopted;
+            return;
+        }
+        let session = &volume.sessions[selection.index];
+        let deadline = volume.context.get_time() + LOAD_TIMEOUT;
+        volume.context.send_request(session, OwnerRequest::LoadRetainedWrites);
+        self.state = State::Loading { session: session.id, deadline, was_adopted };
+        volume.context.schedule_control(deadline);
+    }
+
+    /// Returns the idle member with the highest position, provided that some member is proven.
+    ///
+    /// That member may be damaged. Its retained writes come from its log and carry their checksums,
+    /// so they are valid although its image may not be.
+    fn select_member(&self, volume: &OwnedVolume) -> Option<Selection> {
+        let record = volume.record.get_stored();
         let open_sessions = volume.sessions.iter().filter_map(Session::get_open);
         let answers: Vec<Answer> = open_sessions.map(OpenSession::get_answer).collect();
         let evidence = Evidence {
-            record: volume.record.get_stored(),
+            record,
             answers: &answers,
             is_floor_known_to_owner: volume.owns_head() || self.is_adopted(),
+            floor_sequence: self.get_floor_sequence(record),
         };
+        let proofs = answers.iter().filter_map(|&answer| find_proof(&evidence, answer));
+        let is_proof_exact = self.is_adopted() || proofs.map(Proof::is_exact).max()?;
         (volume.sessions.iter().enumerate())
             .filter_map(|(index, session)| Some((index, session.get_open()?)))
-            .filter(|(_, open)| matches!(open.role, Role::Idle))
-            .filter(|(_, open)| find_proof(&evidence, open.get_answer()).is_some())
-            .max_by_key(|(_, open)| (open.summary.sequence, open.summary.acked_sequence))
+            .filter(|(_, open)| {
+                matches!(open.role, Role::Idle)
+                    && matches!(open.verdict, Verdict::HoldsHead | Verdict::Behind { .. })
+                    && is_member_at_head(record, &open.member, &open.summary)
+                    && !open.lacks_retained_writes
+            })
+            .max_by_key(|(_, open)| (open.summary.sequence, open.summary.is_intact()))
+            .map(|(index, open)| Selection {
+                index,
+                sequence: open.summary.sequence,
+                is_proof_exact,
+            })
     }
 
-    /// Validates the retained writes of the session at `index`, and adopts its position.
+    /// Returns the writes that continue the window up to the position of the session at `index`,
+    /// which is then adopted. If that replica is not intact and lacks some, the result is empty.
     pub fn handle_retained_writes(
         &mut self,
-        volume: &OwnedVolume,
+        volume: &mut OwnedVolume,
         index: usize,
         mut writes: Vec<Arc<Write>>,
-    ) -> Result<LoadOutcome, SessionFailure> {
-        let session = &volume.sessions[index];
-        let (&State::Loading { session: id, was_adopted, .. }, Some(open)) =
-            (&self.state, session.get_open())
-        else {
-            return Err(SessionFailure::InvalidReply);
+    ) -> Result<Vec<Arc<Write>>, SessionFailure> {
+        let session = &mut volume.sessions[index];
+        let was_adopted = match self.state {
+            State::Loading { session: id, was_adopted, .. } if id == session.id => was_adopted,
+            _ => return Err(SessionFailure::InvalidReply),
         };
+        let open = session.get_open_mut().expect("replies belong to open sessions");
         let issued_sequence = volume.window.get_issued_sequence();
-        if was_adopted && open.summary.acked_sequence > issued_sequence {
-            return Ok(LoadOutcome::NewerReplicaFound);
-        }
-        writes.retain(|write| write.sequence > issued_sequence);
-        let is_valid = id == session.id
-            && writes.iter().all(|write| write.is_well_formed(&volume.record.get_stored().volume))
-            && (writes.iter().map(|write| write.sequence))
-                .eq(issued_sequence + 1..=open.summary.sequence);
-        if !is_valid {
+        let missing_sequences = issued_sequence + 1..=open.summary.sequence;
+        writes.retain(|write| missing_sequences.contains(&write.sequence));
+        if !writes.iter().all(|write| write.is_well_formed(&volume.record.get_stored().volume)) {
             return Err(SessionFailure::InvalidReply);
         }
-        self.state = State::Adopted;
-        Ok(LoadOutcome::Writes(writes))
+        if writes.iter().map(|write| write.sequence).eq(missing_sequences) {
+            self.state = State::Adopted;
+            Ok(writes)
+        } else if open.summary.is_intact() {
+            Err(SessionFailure::InvalidReply)
+        } else {
+            open.lacks_retained_writes = true;
+            self.abandon_load(was_adopted, volume.context.get_time());
+            Ok(Vec::new())
+        }
     }
 }

@@ -290,10 +290,21 @@ impl OwnedVolume {
         };
         let acked_sequence = self.window.get_acked_sequence();
         let base_limit = self.sessions.iter().all(is_reached_by).then_some(acked_sequence);
+        self.send_to_followers(&OwnerRequest::Advance { acked_sequence, base_limit });
+    }
+
+    /// Tells the replicas that their last writes are acknowledged. Without that, a takeover that
+    /// proves two rolled-back members would take the third one's writes for unacknowledged ones.
+    pub fn announce_acked_sequence(&mut self) {
+        if let Some(acked_sequence) = self.window.poll_announcement(self.context.get_time()) {
+            self.send_to_followers(&OwnerRequest::Advance { acked_sequence, base_limit: None });
+        }
+    }
+
+    fn send_to_followers(&mut self, request: &OwnerRequest) {
         for session in &self.sessions {
             if session.get_writable_follower().is_some() {
-                self.context
-                    .send_request(session, OwnerRequest::Advance { acked_sequence, base_limit });
+                self.context.send_request(session, request.clone());
             }
         }
     }

@@ -16,6 +16,9 @@ use crate::{
 const ADVANCE_INTERVAL: Duration = Duration::from_secs(1);
 /// One `Advance` for each of the bitmap's two sets.
 const CLEARING_ADVANCE_COUNT: u8 = 2;
+/// If no write carries a new `acked_sequence` to the replicas, an `Advance` does after one to two of
+/// these intervals. A process's volumes share the due times, so their messages are batched.
+const ANNOUNCEMENT_INTERVAL_MILLIS: u64 = 4;
 /// An older latency says nothing about the present load.
 const LATENCY_SAMPLE_VALIDITY: Duration = Duration::from_millis(250);
 
@@ -49,6 +52,8 @@ pub struct Window {
     unreported_latency: (Duration, Duration),
     /// The latency that the newest write carries.
     reported_latency: Duration,
+    /// When to send `acked_sequence`, if the replicas have not been sent its present value.
+    announcement_time: Option<Duration>,
     remaining_advance_count: u8,
     next_advance_time: Duration,
 }
@@ -127,6 +132,15 @@ impl Window {
         }
     }
 
+    pub fn get_announcement_time(&self) -> Duration {
+        self.announcement_time.unwrap_or(Duration::MAX)
+    }
+
+    /// Returns `acked_sequence` if it is due to be sent.
+    pub fn poll_announcement(&mut self, now: Duration) -> Option<u64> {
+        self.announcement_time.take_if(|time| *time <= now).map(|_| self.acked_sequence)
+    }
+
     /// Returns whether the periodic `Advance` is due, and then schedules the next one.
     pub fn poll_advance(&mut self, context: &mut Context) -> bool {
         let is_due =
@@ -147,6 +161,7 @@ impl Window {
         if origin.is_none() {
             self.inherited_sequence = write.sequence;
         }
+        self.announcement_time = None;
         self.data_bytes += write.get_data_bytes();
         self.entries.push_back(Entry { write, origin, issue_time: now });
     }
@@ -166,5 +181,9 @@ impl Window {
         let Some(latency) = oldest.map(|entry| now - entry.issue_time) else { return };
         self.mean_latency = (self.mean_latency * 7 + latency.min(Duration::from_secs(1))) / 8;
         self.unreported_latency = (self.unreported_latency.0.max(latency), now);
+        self.announcement_time.get_or_insert_with(|| {
+            let interval_count = now.as_millis() as u64 / ANNOUNCEMENT_INTERVAL_MILLIS;
+            Duration::from_millis((interval_count + 2) * ANNOUNCEMENT_INTERVAL_MILLIS)
+        });
     }
 }

@@ -17,6 +17,8 @@ enum MemberState {
     Restarted(u64),
     Resyncing(u64),
     Damaged(u64),
+    /// Damaged, and its log shows that its last write was acknowledged.
+    DamagedAfterAcknowledgement(u64),
     Blank,
     Absent,
     Removed,
@@ -30,7 +32,9 @@ enum FloorState {
 }
 
 use FloorState::{KnownToOwner, Published, Sealed};
-use MemberState::{Absent, Blank, Damaged, Removed, Restarted, Resyncing, Running};
+use MemberState::{
+    Absent, Blank, Damaged, DamagedAfterAcknowledgement, Removed, Restarted, Resyncing, Running,
+};
 
 fn create_member(index: usize, incarnation: u64) -> Member {
     Member {
@@ -45,6 +49,10 @@ fn create_summary(state: MemberState, lineage: &Lineage) -> Option<ReplicaSummar
     match state {
         Absent | Removed => None,
         Blank => Some(ReplicaSummary::default()),
+        DamagedAfterAcknowledgement(acked_sequence) => Some(ReplicaSummary {
+            acked_sequence,
+            ..create_summary(Damaged(acked_sequence), lineage)?
+        }),
         Running(sequence) | Restarted(sequence) | Resyncing(sequence) | Damaged(sequence) => {
             Some(ReplicaSummary {
                 lineage: lineage.clone(),
@@ -81,12 +89,15 @@ fn prove_first_member(states: [MemberState; 3], floor_state: FloorState) -> Opti
     let answers: Vec<Answer> = (replicas.iter())
         .map(|(member, summary)| {
             let verdict = classify_replica(&record, Some(&lineage), member, summary);
-            Answer { member, summary, verdict }
+            // The start of a resync clears the retained writes.
+            let lacks_retained_writes = summary.resync_epoch.is_some() && !summary.is_damaged;
+            Answer { member, summary, verdict, lacks_retained_writes }
         })
         .collect();
+    let floor_sequence = compute_floor(&record, &answers);
     let is_floor_known_to_owner = floor_state == KnownToOwner;
     find_proof(
-        &Evidence { record: &record, answers: &answers, is_floor_known_to_owner },
+        &Evidence { record: &record, answers: &answers, is_floor_known_to_owner, floor_sequence },
         answers[0],
     )
 }
@@ -109,6 +120,13 @@ fn proof_follows_the_decision_table() {
         ([Restarted(12), Blank, Damaged(12)], Published, Some(Proof::SoleSurvivor)),
         ([Restarted(12), Removed, Removed], Published, Some(Proof::SoleSurvivor)),
         ([Restarted(9), Blank, Blank], Published, None),
+        ([Restarted(12), Blank, DamagedAfterAcknowledgement(13)], Published, None),
+        ([Restarted(12), Restarted(12), DamagedAfterAcknowledgement(13)], Published, None),
+        ([Restarted(12), Absent, DamagedAfterAcknowledgement(13)], KnownToOwner, None),
+        ([Restarted(12), Blank, Resyncing(13)], Published, None),
+        ([Restarted(12), Restarted(12), Resyncing(13)], Published, None),
+        ([Restarted(12), Blank, Damaged(13)], Published, Some(Proof::SoleSurvivor)),
+        ([Running(12), Blank, Resyncing(13)], Published, Some(Proof::NotRestarted)),
         ([Damaged(12), Blank, Blank], Sealed, None),
         ([Resyncing(12), Restarted(12), Blank], KnownToOwner, None),
     ];

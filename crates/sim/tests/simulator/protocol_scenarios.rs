@@ -110,6 +110,7 @@ fn rolled_back_member_needs_a_witness() {
     assert_eq!(script.list_nodes(ReplicaState::Unproven), [C]);
 
     script.start_nodes(&[A]);
+    assert_eq!(script.read_block(BLOCKS[0]), None, "the takeover first waits for B");
     assert_eq!(script.read_block(BLOCKS[0]), Some(newer));
 }
 
