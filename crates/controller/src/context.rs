@@ -4,6 +4,7 @@ use std::collections::HashMap;
 
 use mirrorvol_api::{ErrorCode, VolumeStatus};
 use mirrorvol_core::{
+    continuity::Continuity,
     id::{Incarnation, Name, VolumeId},
     record::{StoredRecord, VolumeRecord},
 };
@@ -59,15 +60,18 @@ impl Context {
     /// Like `synchronize_view`, and also updates `View::outdated_reason`.
     pub async fn refresh_view(&self) -> Result<(), Failure> {
         self.synchronize_view().await?;
-        let outdated_reason = match self.metadata.check_cluster().await {
-            Ok(_) => None,
+        let (outdated_reason, continuity) = match self.metadata.check_cluster().await {
+            Ok(continuity) => (None, continuity),
             Err(error @ (metadata::Error::Uninitialized | metadata::Error::Outdated(_))) => {
-                Some(error.to_string())
+                (Some(error.to_string()), Continuity::default())
             }
             Err(error) => return Err(error.into()),
         };
         if self.watcher.read_state().view.outdated_reason != outdated_reason {
             self.watcher.edit_state(|state| state.view.outdated_reason = outdated_reason);
+        }
+        if self.watcher.read_state().view.continuity != continuity {
+            self.watcher.edit_state(|state| state.view.continuity = continuity);
         }
         Ok(())
     }

@@ -8,6 +8,7 @@ use std::{
 
 use mirrorvol_api::ErrorCode;
 use mirrorvol_core::{
+    continuity::is_record_rolled_back,
     id::Name,
     record::{StoredRecord, VolumeRecord},
 };
@@ -40,6 +41,8 @@ pub struct WatchedState {
     revision: i64,
     /// How often the view was loaded.
     load_count: u64,
+    /// A record that the update being applied has replaced with an older version.
+    lost_record: Option<VolumeRecord>,
     node_records: HashMap<Name, NodeRecord>,
     node_registrations: HashMap<Name, NodeRegistration>,
 }
@@ -149,6 +152,9 @@ pub async fn follow_metadata(context: Arc<Context>) {
                 state.revision = update.revision;
                 state.load_count += u64::from(update.is_snapshot);
             }
+            if let Some(record) = state.lost_record.take() {
+                context.metadata.report_rolled_back_record(&record);
+            }
         });
     }
 }
@@ -255,6 +261,9 @@ impl WatchedEntry for VolumeRecord {
         state.changed_nodes.extend(unassigned.cloned());
         if let Some(new) = new {
             state.resync_meter.record_change(old, new, now);
+            if is_record_rolled_back(old, new) {
+                state.lost_record = Some(old.clone());
+            }
         }
     }
 }

@@ -9,7 +9,12 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{id::Name, record::VolumeRecord, replica::ReplicaSummary};
+use crate::{
+    id::Name,
+    lineage::{ChangeReason, Generation},
+    record::{REPLICA_COUNT, VolumeRecord},
+    replica::ReplicaSummary,
+};
 
 /// A period in which one etcd process was the leader, so that no restore happened within it.
 #[derive(
@@ -148,6 +153,14 @@ pub fn confirm_record(
     }
     let is_attested = continuity.is_some_and(|continuity| continuity.is_attested);
     (is_attested && !histories.contains(&NodeHistory::Unknown)).then_some(Confirmation::Attested)
+}
+
+/// Returns whether `generation` may leave behind two members of an earlier head. Those would confirm
+/// a restored record to each other, so other nodes have to remember that it is outdated.
+pub fn needs_witnesses(generation: &Generation) -> bool {
+    generation.is_forced()
+        || (generation.reason == ChangeReason::MemberAdded
+            && generation.members.len() < REPLICA_COUNT)
 }
 
 /// Returns whether etcd has lost a write, given that it returned `later` after `earlier`. A rebuild

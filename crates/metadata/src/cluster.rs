@@ -67,7 +67,9 @@ impl Client {
     }
 
     /// Makes the next check mark the metadata as outdated, unless it finds a new rebuild.
-    pub fn report_lost_write(&self, evidence: String) {
+    pub fn report_rolled_back_record(&self, lost: &VolumeRecord) {
+        let evidence =
+            format!("it lost version {} of the record of volume {}", lost.version, lost.name);
         self.transport.regressions.report_evidence(evidence);
     }
 

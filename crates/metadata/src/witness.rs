@@ -144,7 +144,11 @@ impl SharedState {
         loop {
             let is_requested = tokio::select! {
                 Some(request) = requests.recv() => {
-                    last_request.replace(request.clone()).is_some_and(|last| last != request)
+                    let is_new = last_request.replace(request.clone()).is_some_and(|last| last != request);
+                    if is_new {
+                        tracing::info!("an owner asked for a witness advance");
+                    }
+                    is_new
                 }
                 _ = continuity.changed() => continuity.borrow().is_some_and(|it| it.needs_attestation()),
             };

@@ -7,11 +7,12 @@
 use std::{
     future::poll_fn,
     pin::Pin,
-    sync::Arc,
+    sync::{Arc, Once},
     time::{Duration, Instant},
 };
 
 use mirrorvol_core::{
+    continuity::is_record_rolled_back,
     coordinator::{Action, CloseReason, Coordinator},
     id::Name,
     record::{StoredRecord, SwapOutcome, VolumeRecord},
@@ -38,6 +39,8 @@ pub struct Driver {
     pool: Arc<PoolState>,
     name: Name,
     state: Mutex<DriverState>,
+    /// A second report could arrive after the rebuild, and would undo it.
+    rollback_report: Once,
     pub status: watch::Sender<VolumeStatus>,
 }
 
@@ -75,6 +78,7 @@ impl Driver {
             name: record.name.clone(),
             status: watch::Sender::new(state.build_status(record)),
             state: Mutex::new(state),
+            rollback_report: Once::new(),
         }
     }
 
@@ -93,7 +97,7 @@ impl Driver {
             let mut watch = self.pool.metadata.watch_entry::<VolumeRecord>(&self.name);
             while let Some(entry) = watch.recv().await {
                 let stored = entry.map(StoredRecord::from);
-                self.apply_input(|state, now| state.coordinator.handle_record_change(stored, now));
+                self.apply_answer(|coordinator, now| coordinator.handle_record_change(stored, now));
             }
             std::future::pending().await
         };
@@ -183,31 +187,48 @@ impl Driver {
     }
 
     async fn swap_record(self: Arc<Self>, expected_revision: i64, record: Box<VolumeRecord>) {
+        let known = self.status.borrow().record.clone();
         let mut outcome = self.pool.metadata.swap_record(expected_revision, &record).await;
         if let SwapOutcome::Conflict(stored) = &outcome
-            && self.is_record_lost(stored.as_deref()).await
+            && self.is_record_lost(&known, stored.as_deref()).await
         {
             outcome = SwapOutcome::Unknown;
         }
-        self.apply_input(|state, now| state.coordinator.handle_swap_outcome(outcome, now));
+        // No write waits for the swap that acquires the record.
+        if record.epoch > known.epoch && outcome != SwapOutcome::Unknown {
+            self.pool.metadata.refresh_continuity(&record).await;
+        }
+        self.apply_answer(|coordinator, now| coordinator.handle_swap_outcome(outcome, now));
     }
 
     async fn read_record(self: Arc<Self>) {
+        let known = self.status.borrow().record.clone();
         let mut result = self.pool.metadata.read_record(&self.name).await.map_err(|error| {
             tracing::debug!(volume = %self.name, %error, "cannot read the volume record");
         });
         if let Ok(stored) = &result
-            && self.is_record_lost(stored.as_ref()).await
+            && self.is_record_lost(&known, stored.as_ref()).await
         {
             result = Err(());
         }
-        self.apply_input(|state, now| state.coordinator.handle_record_read(result, now));
+        self.apply_answer(|coordinator, now| coordinator.handle_record_read(result, now));
+    }
+
+    /// Gives the coordinator an answer from etcd, after what is known of that etcd's history.
+    fn apply_answer(self: &Arc<Self>, input: impl FnOnce(&mut Coordinator, Duration)) {
+        self.apply_input(|state, now| {
+            state.coordinator.set_continuity(self.pool.metadata.get_continuity());
+            input(&mut state.coordinator, now);
+        });
     }
 
     /// A missing record means a deletion only if etcd has lost no data. Otherwise the volume keeps
     /// serving as during an outage of etcd, and this delays the coordinator's next attempt.
-    async fn is_record_lost(&self, stored: Option<&StoredRecord>) -> bool {
-        let id = self.status.borrow().record.volume.id;
+    async fn is_record_lost(&self, known: &VolumeRecord, stored: Option<&StoredRecord>) -> bool {
+        if stored.is_some_and(|stored| is_record_rolled_back(known, &stored.record)) {
+            self.rollback_report.call_once(|| self.pool.metadata.report_rolled_back_record(known));
+        }
+        let id = known.volume.id;
         let is_lost = stored.is_none_or(|stored| stored.record.volume.id != id)
             && self.pool.metadata.check_cluster().await.is_err();
         if is_lost {

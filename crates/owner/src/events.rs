@@ -2,6 +2,7 @@
 
 use mirrorvol_core::{
     classification::Verdict,
+    continuity::needs_witnesses,
     coordinator::{CloseReason, Event},
     id::Name,
     lineage::Generation,
@@ -43,6 +44,10 @@ impl EventReporter {
         if let Event::GenerationCommitted(generation) = &event {
             let reason = generation.reason.to_string().replace(' ', "_");
             self.generation_changes.get_or_create(&[("reason", reason)]).inc();
+            if needs_witnesses(generation) {
+                let metadata = self.metadata.clone();
+                tokio::spawn(async move { metadata.request_witness_advance().await });
+            }
         }
         self.publish_report(volume, describe_event(event));
     }

@@ -5,6 +5,7 @@
 
 use mirrorvol_api::{ReplicaState, VolumeState};
 use mirrorvol_core::{
+    continuity::{Continuity, NodeHistory, confirm_record},
     id::Name,
     record::{self, Availability, OwnerKind, REPLICA_COUNT, ReplicaReport, VolumeRecord},
 };
@@ -108,7 +109,9 @@ impl<'a> Assessment<'a> {
                 return VolumeState::ReadOnly;
             }
             Availability::Writable if self.has_live_owner => true,
-            _ => in_sync_count > 0 || has_witness(view, record),
+            _ => {
+                can_confirm_record(view, record) && (in_sync_count > 0 || has_witness(view, record))
+            }
         };
         match usable_count {
             count if count == 0 || !has_proof => VolumeState::Unavailable,
@@ -188,6 +191,19 @@ fn assess_replica(
         _ if member.is_some() || record.head.is_none() => ReplicaState::Unproven,
         _ => ReplicaState::Behind,
     }
+}
+
+/// Returns whether the next owner can expect to show that the record is not from a restored etcd.
+fn can_confirm_record(view: &View, record: &VolumeRecord) -> bool {
+    let predict_history = |node: &Name| {
+        let Some(process) = view.find_live_process(node) else { return NodeHistory::Unknown };
+        let member = record.head.as_ref().and_then(|head| head.find_member(node));
+        let is_replaced = member.is_some_and(|member| member.disk_id != process.disk_id);
+        if is_replaced { NodeHistory::Lost } else { NodeHistory::Intact }
+    };
+    // Live nodes attest within moments of their start.
+    let continuity = Continuity { is_attested: true, ..view.continuity };
+    confirm_record(record, Some(continuity), predict_history).is_some()
 }
 
 /// Returns whether the next owner can expect to prove one of the head's members current.

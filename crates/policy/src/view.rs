@@ -11,6 +11,7 @@ use std::{
 };
 
 use mirrorvol_core::{
+    continuity::Continuity,
     id::{DiskId, Incarnation, Name},
     record::{Assignment, Owner, OwnerKind, StoredRecord},
 };
@@ -80,6 +81,7 @@ pub struct View {
     pub orphans: HashMap<Name, Vec<Name>>,
     /// Why the metadata store cannot be trusted, if it was lost or restored from a backup.
     pub outdated_reason: Option<String>,
+    pub continuity: Continuity,
 }
 
 impl View {

@@ -119,6 +119,7 @@ fn place_volumes(
         let (volume, nodes) =
             (VolumeDescriptor { id, size_bytes, checksum_key }, placer.place_volume(size_bytes)?);
         let mut record = VolumeRecord::new(name.clone(), volume, min_write_replicas, nodes);
+        record.confirmed_term = view.continuity.terms.last;
         // The first periodic scrub is due one interval from now.
         record.scrub_request = get_unix_time_ms();
         record.last_scrub.request = record.scrub_request;

@@ -43,6 +43,7 @@ use self::{
     volume::OwnedVolume,
 };
 use crate::{
+    continuity::Continuity,
     id::Name,
     message::{NodeError, OwnerReply, OwnerRequest, SessionId},
     record::{Availability, Owner, StoredRecord, SwapOutcome, VolumeRecord},
@@ -129,6 +130,11 @@ impl Coordinator {
     /// While other volumes take small writes, new bulk writes are sent in short parts, one at a time.
     pub fn set_contended(&mut self, is_contended: bool) {
         self.io.set_contended(is_contended);
+    }
+
+    /// Describes the metadata store that gives the next answer. `None` trusts no record by itself.
+    pub fn set_continuity(&mut self, continuity: Option<Continuity>) {
+        self.takeover.set_continuity(continuity);
     }
 
     pub fn submit_request(&mut self, id: RequestId, request: IoRequest, now: Duration) {
@@ -375,13 +381,14 @@ impl Coordinator {
     /// Starts a swap if the record should differ from what is stored.
     fn write_record(&mut self) {
         let reporter = self.get_reporter();
-        let (record, floor) = (reporter.build_record(), reporter.compute_floor(false));
+        let (mut record, floor) = (reporter.build_record(), reporter.compute_floor(false));
         let is_progress_report = reporter.is_progress_report(&record.report);
         let OwnedVolume { record: access, context, .. } = &mut self.volume;
         if access.poll_swap(&record, self.io.get_read_round(), context)
             && !(is_progress_report && access.defer_progress(&record, context))
         {
             self.membership.note_swap(record.head.as_ref());
+            self.takeover.record_confirmation(&mut record);
             access.start_swap(record, floor, context);
         }
     }

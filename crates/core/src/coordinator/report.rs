@@ -207,6 +207,8 @@ impl Reporter<'_> {
             "its files are damaged".into()
         } else if summary.resync_epoch.is_some() {
             "its resync was interrupted".into()
+        } else if !self.takeover.is_record_confirmed(self.volume) {
+            "all of etcd has restarted, and nothing shows that etcd or this disk was not rolled back".into()
         } else {
             "nothing shows that its disk was not rolled back".into()
         };

@@ -9,6 +9,7 @@ use super::{
 };
 use crate::{
     classification::{Verdict, is_member_at_head},
+    continuity::{Continuity, NodeHistory, confirm_record},
     id::Name,
     lineage::Position,
     message::{OwnerRequest, SessionId},
@@ -52,11 +53,39 @@ pub struct Takeover {
     state: State,
     /// The highest acknowledged position seen so far. It outlives the session that reported it.
     floor: Position,
+    continuity: Option<Continuity>,
 }
 
 impl Takeover {
     pub fn new(promotion: Option<Name>) -> Self {
-        Self { state: State::Acquiring { promotion }, floor: Position::default() }
+        Self { state: State::Acquiring { promotion }, floor: Position::default(), continuity: None }
+    }
+
+    pub fn set_continuity(&mut self, continuity: Option<Continuity>) {
+        self.continuity = continuity;
+    }
+
+    /// Returns whether the record is known not to come from a restored copy of the metadata store.
+    pub fn is_record_confirmed(&self, volume: &OwnedVolume) -> bool {
+        let record = volume.record.get_stored();
+        let get_history = |node: &Name| {
+            let session = volume.sessions.iter().find(|session| session.node == *node);
+            session.and_then(Session::get_open).map_or(NodeHistory::Unknown, |open| {
+                NodeHistory::from_summary(record, node, &open.summary)
+            })
+        };
+        self.is_adopted()
+            || volume.owns_head()
+            || confirm_record(record, self.continuity, get_history).is_some()
+    }
+
+    /// Lets the next owner trust `record` without asking its nodes, until the next gap.
+    pub fn record_confirmation(&self, record: &mut VolumeRecord) {
+        if let Some(continuity) = self.continuity.filter(|_| self.is_adopted())
+            && !continuity.covers_record(record)
+        {
+            record.confirmed_term = continuity.terms.last;
+        }
     }
 
     pub fn is_adopted(&self) -> bool {
@@ -130,11 +159,12 @@ impl Takeover {
         if self.poll_loading(volume) || self.is_collecting_answers(volume) {
             return Ok(());
         }
-        if volume.record.get_stored().head.is_none() {
+        let is_confirmed = self.is_record_confirmed(volume);
+        if is_confirmed && volume.record.get_stored().head.is_none() {
             self.state = State::Adopted;
             return Ok(());
         }
-        if let Some(selection) = self.select_member(volume) {
+        if is_confirmed && let Some(selection) = self.select_member(volume) {
             if selection.is_proof_exact || !self.await_absent_members(volume) {
                 self.adopt_position(volume, selection);
             }

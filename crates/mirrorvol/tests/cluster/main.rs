@@ -17,6 +17,7 @@ mod inspection;
 mod interface;
 mod local_ports;
 mod metadata_loss;
+mod metadata_restore;
 mod migration;
 mod monitoring;
 mod moves;

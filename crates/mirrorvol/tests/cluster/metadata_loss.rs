@@ -18,7 +18,7 @@ use crate::harness::{
     wait_until,
 };
 
-const REBUILD: [&str; 3] = ["cluster", "rebuild", "--yes"];
+pub const REBUILD: [&str; 3] = ["cluster", "rebuild", "--yes"];
 
 /// Kills `etcd-0` and replaces its data. `None` leaves it empty.
 fn replace_etcd_data(cluster: &TestCluster, backup: Option<&str>) {
@@ -29,13 +29,13 @@ fn replace_etcd_data(cluster: &TestCluster, backup: Option<&str>) {
     }
 }
 
-fn replace_etcd(cluster: &TestCluster, backup: Option<&str>) {
+pub fn replace_etcd(cluster: &TestCluster, backup: Option<&str>) {
     replace_etcd_data(cluster, backup);
     cluster.start_processes(&["etcd-0"]);
 }
 
 /// After a loss of etcd, each node registers again when it next renews its lease.
-fn wait_for_nodes(cluster: &TestCluster, expected_count: usize) {
+pub fn wait_for_nodes(cluster: &TestCluster, expected_count: usize) {
     wait_until(&format!("{expected_count} nodes are up"), || {
         let nodes: Vec<NodeStatus> = cluster.query_json(&["node", "list"]).unwrap_or_default();
         let up_count = nodes.iter().filter(|node| node.state == NodeState::Up).count();
@@ -43,7 +43,7 @@ fn wait_for_nodes(cluster: &TestCluster, expected_count: usize) {
     });
 }
 
-fn back_up_etcd(cluster: &TestCluster, member: &str) -> String {
+pub fn back_up_etcd(cluster: &TestCluster, member: &str) -> String {
     cluster.kill(&[member]);
     let backup = cluster.back_up_data_dir(member);
     cluster.start_processes(&[member]);
@@ -62,7 +62,7 @@ fn start_with_stale_replica_and_backup() -> (TestCluster, String) {
 }
 
 /// Waits until the operator is told to rebuild, and asserts that the volume is not served.
-fn wait_for_detection(cluster: &TestCluster, node_count: usize) {
+pub fn wait_for_detection(cluster: &TestCluster, node_count: usize) {
     wait_for_nodes(cluster, node_count);
     wait_until("the cluster's status asks for a rebuild", || {
         match cluster.run_command(&["cluster", "status"]) {
@@ -278,33 +278,20 @@ fn etcd_member_that_returns_empty_or_old_causes_no_wrong_answer_and_can_rejoin()
 
 /// Replaces `etcd-0` as docs/runbook.md describes. `arguments` are its former command line.
 fn rejoin_etcd_member(cluster: &TestCluster, arguments: &str) {
-    let credentials = cluster.get_credentials_dir("operator/admin");
-    let run_etcdctl = |member: &str, command: &[&str]| {
-        wait_until(&format!("etcdctl {command:?} succeeds"), || {
-            let endpoint = format!("https://{}", cluster.read_manifest_field(member, "address"));
-            let output = Command::new("etcdctl")
-                .current_dir(&credentials)
-                .args(["--cacert=ca-cert.pem", "--cert=cert.pem", "--key=key.pem"])
-                .args(["--endpoints", &endpoint])
-                .args(command)
-                .output()
-                .expect("etcdctl is on PATH");
-            if output.status.success() { Ok(output.stdout) } else { Err(output) }
-        })
-    };
     cluster.kill(&["etcd-0"]);
     let _ = fs::remove_dir_all(cluster.get_process("etcd-0").get_data_dir());
-    let members = String::from_utf8(run_etcdctl("etcd-1", &["member", "list"])).unwrap();
+    let members = cluster.run_etcdctl("etcd-1", &["member", "list"]);
     let member = members.lines().find(|line| line.contains("etcd-0")).unwrap();
-    run_etcdctl("etcd-1", &["member", "remove", member.split(',').next().unwrap()]);
+    cluster.run_etcdctl("etcd-1", &["member", "remove", member.split(',').next().unwrap()]);
     let peer_url = cluster.read_manifest_field("etcd-0", "peer_url");
-    run_etcdctl("etcd-1", &["member", "add", "etcd-0", "--peer-urls", &peer_url]);
+    cluster.run_etcdctl("etcd-1", &["member", "add", "etcd-0", "--peer-urls", &peer_url]);
 
     let mut arguments = arguments.split_terminator('\0');
     let mut command = Command::new(arguments.next().unwrap());
     command.args(arguments).arg("--initial-cluster-state=existing").stderr(Stdio::null());
     let mut etcd = command.spawn().unwrap();
-    let result = catch_unwind(AssertUnwindSafe(|| run_etcdctl("etcd-0", &["endpoint", "health"])));
+    let result =
+        catch_unwind(AssertUnwindSafe(|| cluster.run_etcdctl("etcd-0", &["endpoint", "health"])));
     etcd.kill().unwrap();
     etcd.wait().unwrap();
     result.expect("the new member joined");

@@ -96,10 +96,11 @@ impl<S: Store> Cluster<S> {
         let incarnation = Incarnation(state.incarnation);
         let owner = Owner { kind: state.kind, name, incarnation, id };
         let (config, epoch) = (self.coordinator_config.clone(), stored.record.epoch + 1);
-        let coordinator = match promoted_node.map(get_node_name) {
+        let mut coordinator = match promoted_node.map(get_node_name) {
             Some(node) => Coordinator::new_promotion(config, owner, stored, node, self.now),
             None => Coordinator::new(config, owner, stored, self.now),
         };
+        coordinator.set_continuity(Some(self.continuity));
         state.owner = Some(ActiveOwner {
             coordinator,
             id,

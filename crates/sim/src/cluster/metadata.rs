@@ -1,6 +1,7 @@
 //! The metadata store: one linearizable register per volume, with compare-and-swap and watches.
 
 use mirrorvol_core::{
+    continuity::{Continuity, Term, TermRange},
     record::{StoredRecord, SwapOutcome, VolumeRecord},
     store::Store,
 };
@@ -22,6 +23,14 @@ impl<S: Store> Cluster<S> {
     pub fn restore_record(&mut self, volume: VolumeIndex, backup: StoredRecord) {
         self.volumes[volume].revision = backup.revision;
         self.volumes[volume].outdated_record = Some(backup.record);
+        self.restart_metadata();
+    }
+
+    /// Starts a term after a gap. The witness counters are too old to have noticed any restore.
+    pub fn restart_metadata(&mut self) {
+        let term = Term { raft_term: self.continuity.terms.last.raft_term + 1, ..Term::default() };
+        self.continuity =
+            Continuity { terms: TermRange { first: term, last: term }, is_attested: true };
     }
 
     pub fn read_record(&self, volume: VolumeIndex) -> StoredRecord {

@@ -15,6 +15,7 @@ use std::{
 
 use mirrorvol_core::{
     block::ChecksumKey,
+    continuity::Continuity,
     coordinator::{CloseReason, CoordinatorConfig, Event, IoError, IoReply, RequestId},
     id::VolumeId,
     node::NodeConfig,
@@ -89,6 +90,7 @@ pub struct Cluster<S: Store> {
     /// For the scheduler to drain.
     pub notifications: Vec<(HostIndex, Notification)>,
     coordinator_config: CoordinatorConfig,
+    continuity: Continuity,
     node_config: NodeConfig,
     volumes: Vec<Volume>,
     hosts: Vec<Host>,
@@ -114,6 +116,7 @@ impl<S: Store> Cluster<S> {
             successor: None,
         };
         Self {
+            continuity: Continuity::default(),
             now: Duration::ZERO,
             network: Network::default(),
             notifications: Vec::new(),

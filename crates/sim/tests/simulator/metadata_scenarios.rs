@@ -60,3 +60,44 @@ fn running_owner_keeps_its_generation_but_commits_no_other_on_an_old_record() {
     let id = script.submit_write(BLOCKS[1]);
     assert!(!script.wait_for_acknowledgement(id));
 }
+
+/// Nothing but the gap distinguishes the stale replicas from current survivors.
+#[test]
+fn replicas_that_match_a_restored_record_are_not_served() {
+    for (min_write_replicas, stale, current) in [(2, &[A][..], &[B, C][..]), (1, &[A, B], &[C])] {
+        let mut script = Script::start_with(1, min_write_replicas, 3);
+        script.write_block(BLOCKS[0]);
+        script.release_writer();
+        let backup = script.simulation.cluster.read_record(0);
+        script.cut_power(stale);
+        script.attach_writer();
+        script.write_block(BLOCKS[0]);
+        script.crash_writer();
+        script.cut_power(current);
+        script.run_for(SECOND);
+        script.simulation.cluster.restore_record(0, backup);
+        script.start_nodes(stale);
+        // The first, failed takeover must not make the record trustworthy for the second.
+        for _ in 0..2 {
+            script.attach_writer();
+            script.assert_unavailable();
+        }
+    }
+}
+
+#[test]
+fn lone_survivor_is_served_once_a_second_replica_has_confirmed_the_record() {
+    let mut script = Script::start(1);
+    let stamp = script.write_block(BLOCKS[0]);
+    script.release_writer();
+    script.cut_power(&[B, C]);
+    script.simulation.cluster.restart_metadata();
+    script.attach_writer();
+    script.assert_unavailable();
+    script.start_nodes(&[B]);
+    script.wait_until_in_sync(&[A, B]);
+    script.release_writer();
+    script.cut_power(&[B]);
+    script.attach_writer();
+    assert_eq!(script.read_block(BLOCKS[0]), Some(stamp));
+}

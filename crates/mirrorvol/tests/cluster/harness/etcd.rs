@@ -3,6 +3,7 @@
 use std::{
     io::{self, Read, Write},
     net::{Shutdown, TcpListener, TcpStream},
+    process::Command,
     sync::Arc,
     thread,
 };
@@ -10,7 +11,7 @@ use std::{
 use mirrorvol_metadata::Client;
 use mirrorvol_wire::Credentials;
 
-use super::{Disk, TestCluster};
+use super::{Disk, TestCluster, wait_until};
 
 impl TestCluster {
     /// Returns a client of all etcd members.
@@ -23,6 +24,22 @@ impl TestCluster {
     pub fn connect_endpoints(&self, endpoints: &[String]) -> Client {
         let credentials = Credentials::load(&self.get_credentials_dir("operator/admin")).unwrap();
         Disk::block_on(async { Client::new(endpoints, &credentials).unwrap() })
+    }
+
+    /// Repeats `etcdctl` against `member` until it succeeds, and returns its standard output.
+    pub fn run_etcdctl(&self, member: &str, command: &[&str]) -> String {
+        let endpoint = format!("https://{}", self.read_manifest_field(member, "address"));
+        let output = wait_until(&format!("etcdctl {command:?} succeeds"), || {
+            let output = Command::new("etcdctl")
+                .current_dir(self.get_credentials_dir("operator/admin"))
+                .args(["--cacert=ca-cert.pem", "--cert=cert.pem", "--key=key.pem"])
+                .args(["--endpoints", &endpoint])
+                .args(command)
+                .output()
+                .expect("etcdctl is on PATH");
+            if output.status.success() { Ok(output.stdout) } else { Err(output) }
+        });
+        String::from_utf8(output).unwrap()
     }
 
     /// Returns the endpoint of a proxy for `etcd-0`. It calls `should_forward` before it passes on

@@ -1,0 +1,174 @@
+//! A restored etcd serves no old data, also if no process has seen its revision decrease.
+
+use mirrorvol_metadata::{Error, Event, EventLevel};
+
+use crate::{
+    harness::{
+        Disk, TestCluster, Topology, VolumeState, run_program,
+        scenario::{NODE_A, NODE_B, NODE_C, VOLUME, VOLUME_BYTES, get_region},
+        wait_until,
+    },
+    metadata_loss::{REBUILD, back_up_etcd, replace_etcd, wait_for_detection, wait_for_nodes},
+};
+
+const DAEMONS: [&str; 3] = ["gateway", "controller", "node"];
+
+/// Returns a cluster with three spare nodes, the volume's nodes, and a backup of etcd.
+fn start_with_backup() -> (TestCluster, [String; 3], String) {
+    let cluster = TestCluster::start(Topology { nodes_per_rack: 2, ..Topology::default() });
+    cluster.create_volume(VOLUME, VOLUME_BYTES);
+    cluster.write_detached(get_region(0));
+    let replicas = cluster.wait_for_state(VOLUME, VolumeState::Healthy).replicas;
+    let backup = back_up_etcd(&cluster, "etcd-0");
+    (cluster, [0, 1, 2].map(|index| replicas[index].node.to_string()), backup)
+}
+
+fn start_daemons_except(cluster: &TestCluster, excluded: &[&str]) {
+    let processes = DAEMONS.iter().flat_map(|role| cluster.select_processes(role));
+    let names = processes.map(|process| process.name.as_str());
+    cluster.start_processes(&Vec::from_iter(names.filter(|name| !excluded.contains(name))));
+}
+
+#[track_caller]
+fn assert_not_served(cluster: &TestCluster) {
+    assert!(cluster.try_attach("gateway-0", VOLUME).is_err(), "{:#?}", cluster.get_status(VOLUME));
+}
+
+#[test]
+fn lone_stale_replica_is_not_served_after_a_restore_that_nothing_detects() {
+    let (cluster, [a, b, c], backup) = start_with_backup();
+    cluster.kill(&[&a]);
+    cluster.write_detached(get_region(0));
+    cluster.kill(&DAEMONS);
+    replace_etcd(&cluster, Some(&backup));
+    for node in cluster.select_processes("node") {
+        std::fs::remove_file(node.get_data_dir().join("etcd-witness.json")).unwrap();
+    }
+    start_daemons_except(&cluster, &[&b, &c]);
+    cluster.assert_unavailable();
+    cluster.wait_for_status_text("all of etcd has restarted");
+    cluster.wait_for_status(VOLUME, "waits for both", |status| status.waiting_for.len() == 2);
+    assert_eq!(cluster.assert_unavailable().replicas.len(), 3, "a spare node was assigned");
+
+    cluster.start_processes(&[&b, &c]);
+    cluster.wait_for_status_text("cluster rebuild");
+    cluster.run(&REBUILD);
+    cluster.assert_recovery();
+}
+
+#[test]
+fn writes_on_a_wiped_member_and_an_absent_replacement_block_the_rebuild() {
+    let (cluster, [a, b, c], backup) = start_with_backup();
+    let disk = cluster.attach(VOLUME);
+    cluster.kill(&[&a, &b]);
+    disk.write(get_region(0));
+    cluster.detach(VOLUME, disk);
+    let replacement = cluster.get_status(VOLUME).replicas[3].node.to_string();
+    cluster.kill(&DAEMONS);
+    replace_etcd(&cluster, Some(&backup));
+    cluster.wipe_data_dir(&c);
+    start_daemons_except(&cluster, &[&replacement]);
+    wait_for_detection(&cluster, 5);
+    for options in [&["--restored"][..], &["--lost-node", &c]] {
+        cluster.assert_refused(&[&REBUILD[..], options].concat(), "refused 1 volume");
+        assert_not_served(&cluster);
+    }
+    cluster.start_processes(&[&replacement]);
+    wait_for_nodes(&cluster, 6);
+    cluster.run(&[&REBUILD[..], &["--lost-node", &c]].concat());
+    cluster.attach(VOLUME).verify_writes();
+}
+
+#[test]
+fn every_node_remembers_a_generation_with_an_urgent_replacement() {
+    let (cluster, [a, b, _], _) = start_with_backup();
+    let disk = cluster.attach(VOLUME);
+    cluster.kill(&[&a, &b]);
+    let mut nodes = cluster.select_processes("node");
+    nodes.retain(|node| node.name != a && node.name != b);
+    let read_files = || {
+        let paths = nodes.iter().map(|node| node.get_data_dir().join("etcd-witness.json"));
+        Vec::from_iter(paths.map(|path| std::fs::read_to_string(path).unwrap()))
+    };
+    cluster.wait_for_state(VOLUME, VolumeState::ReadOnly);
+    let earlier_files = read_files();
+    disk.write(get_region(0));
+    wait_until("every node has advanced its counter on request", || {
+        let is_advanced = read_files().iter().zip(&earlier_files).all(|(new, old)| new != old);
+        let request_count = cluster.read_logs().matches("asked for a witness advance").count();
+        if is_advanced && request_count >= nodes.len() { Ok(()) } else { Err(request_count) }
+    });
+}
+
+#[test]
+fn restored_snapshot_is_detected_although_its_revision_is_higher() {
+    let cluster = TestCluster::start_with_volume(&[]);
+    cluster.write_detached(get_region(0));
+    let snapshot = cluster.get_scratch_path("snapshot.db");
+    cluster.run_etcdctl("etcd-0", &["snapshot", "save", &snapshot]);
+    cluster.kill(&[NODE_A]);
+    cluster.write_detached(get_region(0));
+    cluster.kill(&["controller", NODE_B, NODE_C]);
+    cluster.pause(&["gateway"]);
+    let lost_revision = Disk::block_on(cluster.connect_etcd().get_revision()).unwrap();
+
+    cluster.kill(&["etcd-0"]);
+    cluster.wipe_data_dir("etcd-0");
+    let peer_url = cluster.read_manifest_field("etcd-0", "peer_url");
+    let options = [
+        format!("--data-dir={}", cluster.get_process("etcd-0").get_data_dir().display()),
+        format!("--initial-cluster=etcd-0={peer_url}"),
+        format!("--initial-advertise-peer-urls={peer_url}"),
+    ];
+    let command = ["snapshot", "restore", &snapshot, "--name=etcd-0"];
+    run_program("etcdctl", &[&command[..], &options.each_ref().map(String::as_str)].concat());
+    cluster.start_processes(&["etcd-0"]);
+    // These writes have the effect of `--bump-revision`, which etcd 3.4 lacks.
+    let client = cluster.connect_etcd();
+    Disk::block_on(async {
+        let event = Event::new(EventLevel::Info, "test".parse().unwrap(), String::new());
+        while client.get_revision().await? <= lost_revision {
+            client.store_event(&event).await?;
+        }
+        Ok::<(), Error>(())
+    })
+    .unwrap();
+
+    cluster.resume(&["gateway"]);
+    wait_until("the gateway reports the restore", || {
+        match cluster.try_attach("gateway-0", VOLUME) {
+            Err(error) if error.to_string().contains("Raft log was replaced") => Ok(()),
+            other => Err(other.err().expect("the volume is served")),
+        }
+    });
+    cluster.start_processes(&["controller", "node"]);
+    wait_for_detection(&cluster, 3);
+    cluster.run(&REBUILD);
+    cluster.assert_recovery();
+}
+
+#[test]
+fn lone_survivor_is_served_after_a_rolling_restart_of_etcd() {
+    let cluster = TestCluster::start(Topology { etcd_members: 3, ..Topology::default() });
+    cluster.create_volume(VOLUME, VOLUME_BYTES);
+    cluster.write_detached(get_region(0));
+    cluster.kill(&[NODE_B, NODE_C]);
+    for member in ["etcd-0", "etcd-1", "etcd-2"] {
+        cluster.kill(&[member]);
+        cluster.wait_for_status(VOLUME, "has a status", |_| true);
+        cluster.start_processes(&[member]);
+    }
+    cluster.attach(VOLUME).verify_writes();
+}
+
+#[test]
+fn controller_confirms_records_after_a_restart_of_etcd() {
+    let cluster = TestCluster::start_with_volume(&[]);
+    cluster.write_detached(get_region(0));
+    let generation = cluster.get_status(VOLUME).generation;
+    cluster.kill(&["etcd"]);
+    cluster.start_processes(&["etcd"]);
+    cluster.wait_for_status(VOLUME, "is confirmed", |status| status.generation > generation);
+    cluster.kill(&[NODE_B, NODE_C]);
+    cluster.attach(VOLUME).verify_writes();
+}
