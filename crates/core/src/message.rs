@@ -23,13 +23,33 @@ pub struct SessionId {
     pub number: u64,
 }
 
+/// The classes of background I/O, in the order in which a node serves them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Priority {
+    /// A resync that the volume's writes wait for. No rate limits it.
+    Urgent,
+    /// A resync that restores redundancy, or an export.
+    Normal,
+    /// A resync of a volume that already has full redundancy: a drain or rebalancing.
+    Move,
+    /// It runs only while the node has no other background I/O.
+    Scrub,
+}
+
 #[derive(Clone, Debug, PartialEq, Hash, Serialize, Deserialize)]
 pub enum Request {
     /// From a gateway or a controller.
     Owner { volume: VolumeId, session: SessionId, body: OwnerRequest },
     /// From a resync target. `session` is the source's, which proves that it is still current.
     /// The source waits until it has reached `min_sequence`.
-    Peer { volume: VolumeId, session: SessionId, id: u64, min_sequence: u64, body: PeerRequest },
+    Peer {
+        volume: VolumeId,
+        session: SessionId,
+        id: u64,
+        min_sequence: u64,
+        priority: Priority,
+        body: PeerRequest,
+    },
     /// From a controller. It needs no session.
     Admin { id: u64, body: AdminRequest },
 }
@@ -100,10 +120,7 @@ pub enum OwnerRequest {
         is_urgent: bool,
     },
     BeginResync(Box<ResyncPlan>),
-    /// An urgent resync is not paced, because the volume's writes wait for it.
-    SetResyncUrgency {
-        is_urgent: bool,
-    },
+    SetResyncPriority(Priority),
     FinishResync {
         lineage: Lineage,
         acked_sequence: u64,
@@ -126,6 +143,7 @@ pub struct ResyncPlan {
     pub source: ResyncSource,
     /// Another current replica, whose checksums must agree with the source's.
     pub second_source: Option<ResyncSource>,
+    pub priority: Priority,
     pub stream_start: u64,
     /// The last write that both hold. `None` makes all regions dirty.
     pub common_sequence: Option<u64>,
@@ -167,6 +185,8 @@ pub enum OwnerReply {
         /// The length of the hole that follows the extent. It is 0 unless the extent is all zeros.
         hole_block_count: u64,
     },
+    /// A scrub's `Inspect` waits for the scheduler, and the node's disk is working.
+    InspectionDeferred,
     ResyncAdmitted,
     ResyncProgress(ResyncProgress),
     /// Only the stream remains: the target's content is that of its stream position.
@@ -208,6 +228,8 @@ pub enum PeerReply {
     },
     /// The first block that may not be zero.
     NextData(u64),
+    /// The request waits for the scheduler, and the source's disk is working. The answer follows.
+    Deferred,
     Refused(NodeError),
 }
 

@@ -11,7 +11,7 @@ use std::{
 
 use mirrorvol_core::{
     id::{Name, VolumeId},
-    message::{PeerRequest, Request, SessionId},
+    message::{PeerRequest, Priority, Request, SessionId},
 };
 use mirrorvol_wire::{Authority, Credentials, LinkConfig, LinkPool, Listener, ListenerEvent, Role};
 use rustix::time::{ClockId, clock_gettime};
@@ -43,7 +43,17 @@ async fn main() -> Result<(), Box<dyn Error>> {
             LinkPool::new(&credentials, LinkConfig::default(), resolve_address, handle_event);
         // An unanswered request keeps the link open.
         let (volume, session, body) = (VolumeId(1), SessionId::default(), PeerRequest::ReadBitmap);
-        pool.send(&name, Request::Peer { volume, session, id: 0, min_sequence: 0, body });
+        pool.send(
+            &name,
+            Request::Peer {
+                volume,
+                session,
+                id: 0,
+                min_sequence: 0,
+                priority: Priority::Normal,
+                body,
+            },
+        );
         while !matches!(events.recv().await, Some(ListenerEvent::Requests { .. })) {}
         pools.push(pool);
     }

@@ -13,7 +13,7 @@ use std::{
 use futures_util::FutureExt;
 use mirrorvol_core::{
     id::{Name, VolumeId},
-    message::{OwnerReply, OwnerRequest, Reply, Request, SessionId},
+    message::{OwnerReply, OwnerRequest, PeerReply, Reply, Request, SessionId},
 };
 use tokio::{
     net::TcpStream,
@@ -229,7 +229,7 @@ impl LinkUsage {
             Reply::Owner { volume, session, body: OwnerReply::Closed(_) } => {
                 self.open_sessions.remove(&(volume, session));
             }
-            Reply::Owner { .. } => {}
+            Reply::Owner { .. } | Reply::Peer { body: PeerReply::Deferred, .. } => {}
             Reply::Peer { .. } | Reply::Admin { .. } => {
                 self.unanswered_request_count = self.unanswered_request_count.saturating_sub(1);
             }

@@ -12,7 +12,8 @@ use super::{
 use crate::{
     classification::Verdict,
     lineage::{Lineage, Member},
-    message::{OwnerReply, OwnerRequest, ResyncPlan, ResyncSource},
+    message::{OwnerReply, OwnerRequest, Priority, ResyncPlan, ResyncSource},
+    record::REPLICA_COUNT,
 };
 
 /// A working target reports its progress far more often than this.
@@ -61,21 +62,28 @@ pub fn drive_resyncs(volume: &mut OwnedVolume, io: &Io) {
             _ => {}
         }
     }
-    send_urgency(volume);
+    send_priority(volume);
 }
 
 fn is_resync_urgent(volume: &OwnedVolume) -> bool {
     volume.count_writable_followers() < volume.record.get_stored().min_write_replicas
 }
 
-fn send_urgency(volume: &mut OwnedVolume) {
-    let is_resyncing = |session: &Session| matches!(session.get_role(), Some(Role::Resyncing(_)));
-    let is_urgent = is_resync_urgent(volume) && volume.sessions.iter().any(is_resyncing);
+fn choose_priority(volume: &OwnedVolume) -> Priority {
+    match volume.count_writable_followers() {
+        _ if is_resync_urgent(volume) => Priority::Urgent,
+        ..REPLICA_COUNT => Priority::Normal,
+        _ => Priority::Move,
+    }
+}
+
+fn send_priority(volume: &mut OwnedVolume) {
+    let priority = choose_priority(volume);
     for session in &mut volume.sessions {
-        if let Some(open) = session.get_open_mut()
-            && std::mem::replace(&mut open.is_resync_urgent, is_urgent) != is_urgent
+        if let Some(OpenSession { role: Role::Resyncing(stream), .. }) = session.get_open_mut()
+            && std::mem::replace(&mut stream.priority, priority) != priority
         {
-            volume.context.send_request(session, OwnerRequest::SetResyncUrgency { is_urgent });
+            volume.context.send_request(session, OwnerRequest::SetResyncPriority(priority));
         }
     }
 }
@@ -126,6 +134,7 @@ fn begin_resync(volume: &mut OwnedVolume, io: &Io, index: usize) {
     let plan = ResyncPlan {
         source: describe_source(source),
         second_source: second_source.map(describe_source),
+        priority: choose_priority(volume),
         stream_start: volume.window.get_acked_sequence(),
         common_sequence: get_common_sequence(volume, open),
         audit: has_restarted(&open.member)
@@ -139,7 +148,8 @@ fn begin_resync(volume: &mut OwnedVolume, io: &Io, index: usize) {
     volume.context.report_event(event);
     let open = session.get_open_mut().expect("the target's session is open");
     (open.sent_sequence, open.durable_sequence) = (plan.stream_start, plan.stream_start);
-    open.role = Role::Resyncing(Stream::new(plan.source.clone(), volume.context.get_time()));
+    open.role =
+        Role::Resyncing(Stream::new(plan.source.clone(), plan.priority, volume.context.get_time()));
     volume.context.send_request(session, OwnerRequest::BeginResync(Box::new(plan)));
     volume.window.send_writes(session, &mut volume.context);
 }
@@ -156,6 +166,7 @@ pub fn handle_resync_reply(
             (stream.progress, stream.last_report) = (Some(progress), volume.context.get_time());
         }
         (Role::Resyncing(stream), OwnerReply::ResyncCopied) => stream.is_copied = true,
+        (_, OwnerReply::InspectionDeferred) => open.deferral_time = volume.context.get_time(),
         _ => return Err(SessionFailure::InvalidReply),
     }
     volume.context.request_control();

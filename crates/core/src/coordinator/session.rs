@@ -54,9 +54,9 @@ pub struct OpenSession {
     pub confirmed_round: u64,
     /// Reads avoid the replica until this time.
     pub slow_until: Duration,
+    /// When the node last reported that a scrub waits for its scheduler.
+    pub deferral_time: Duration,
     pub lag: LagTimers,
-    /// What the node was last told.
-    pub is_resync_urgent: bool,
 }
 
 impl OpenSession {
@@ -76,8 +76,8 @@ impl OpenSession {
             expected_round: 0,
             confirmed_round: 0,
             slow_until: Duration::ZERO,
+            deferral_time: Duration::ZERO,
             lag: LagTimers::default(),
-            is_resync_urgent: false,
         }
     }
 

@@ -3,7 +3,7 @@
 use std::{collections::VecDeque, time::Duration};
 
 use crate::{
-    message::ResyncSource,
+    message::{Priority, ResyncSource},
     record::ResyncProgress,
     replica::{MAX_WINDOW_BYTES, MAX_WINDOW_WRITES, Write},
 };
@@ -12,6 +12,8 @@ use crate::{
 #[derive(Clone, Hash)]
 pub struct Stream {
     pub source: ResyncSource,
+    /// What the target was last told.
+    pub priority: Priority,
     pub progress: Option<ResyncProgress>,
     pub last_report: Duration,
     pub is_copied: bool,
@@ -21,9 +23,10 @@ pub struct Stream {
 }
 
 impl Stream {
-    pub fn new(source: ResyncSource, now: Duration) -> Self {
+    pub fn new(source: ResyncSource, priority: Priority, now: Duration) -> Self {
         Self {
             source,
+            priority,
             progress: None,
             last_report: now,
             is_copied: false,

@@ -2,13 +2,13 @@
 
 use super::{
     ConnectionId, DurableAction, Node,
-    reads::{ReadJob, Requester},
+    read_job::{ReadJob, Requester},
     require,
 };
 use crate::{
     id::{InstanceId, VolumeId},
     lineage::Position,
-    message::{AdminReply, AdminRequest, NodeError, ReplicaDetails, Reply},
+    message::{AdminReply, AdminRequest, NodeError, Priority, ReplicaDetails, Reply},
     store::Store,
 };
 
@@ -62,7 +62,7 @@ impl<S: Store> Node<S> {
                 let requester = Requester::Admin { id, is_table_read };
                 let job =
                     ReadJob { volume, session: None, connection, extents: vec![extent], requester };
-                self.reads.queue_background(&mut self.context, job, 0);
+                self.reads.queue_background(&mut self.context, job, Priority::Normal, 0);
                 return Ok(None);
             }
         };

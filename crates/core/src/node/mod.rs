@@ -9,6 +9,7 @@ mod admin;
 mod context;
 mod interface;
 mod owner_requests;
+mod read_job;
 mod reads;
 mod resync;
 mod scheduler;
@@ -20,7 +21,8 @@ pub use interface::*;
 
 use self::{
     context::{Context, DurableAction, OwnerAddress},
-    reads::{ReadJob, Reads},
+    read_job::ReadJob,
+    reads::Reads,
     resync::Resyncs,
     scheduler::Scheduler,
     sessions::{Session, Sessions},
@@ -92,9 +94,9 @@ impl<S: Store> Node<S> {
             Request::Owner { volume, session, body } => {
                 self.handle_owner_request(OwnerAddress { volume, session, connection }, body);
             }
-            Request::Peer { volume, session, id, min_sequence, body } => {
+            Request::Peer { volume, session, id, min_sequence, priority, body } => {
                 let job = ReadJob::from_peer_request(connection, volume, session, id, body);
-                self.reads.queue_background(&mut self.context, job, min_sequence);
+                self.reads.queue_background(&mut self.context, job, priority, min_sequence);
             }
             Request::Admin { id, body } => self.handle_admin_request(connection, id, body),
         }
@@ -126,10 +128,10 @@ impl<S: Store> Node<S> {
         loop {
             self.run_durable_actions();
             self.finish_reads();
-            for (volume, error) in self.resyncs.use_replies(&mut self.context, &self.sessions) {
+            for (volume, error) in self.resyncs.use_replies(&mut self.context) {
                 self.close_session(volume, Some(error));
             }
-            self.resyncs.start_operations(&mut self.context, &self.sessions);
+            self.resyncs.start_operations(&mut self.context);
             self.reads.start_background(&mut self.context, &self.sessions);
             // No wake-up follows for a read from memory, or for records that are already durable.
             if !self.finish_reads() && !self.context.has_durable_action() {
@@ -137,6 +139,7 @@ impl<S: Store> Node<S> {
             }
         }
         self.resyncs.admit_requests(&mut self.context);
+        self.reads.report_deferred(&mut self.context);
         if let Some(deadline) = self.context.scheduler.take_deadline() {
             self.context.schedule_advance(deadline);
         }
@@ -167,7 +170,12 @@ impl<S: Store> Node<S> {
     /// Ends the replica's session, if any, and with it its resync. `error` is sent to its owner.
     fn close_session(&mut self, volume: VolumeId, error: Option<NodeError>) {
         self.sessions.close_session(&mut self.context, volume, error);
+        self.cancel_session_work(volume);
+    }
+
+    fn cancel_session_work(&mut self, volume: VolumeId) {
         self.resyncs.cancel_resync(&mut self.context, volume);
+        self.reads.cancel_scrub(volume);
     }
 
     fn close_sessions(&mut self, is_selected: impl Fn(&Session) -> bool, error: Option<NodeError>) {

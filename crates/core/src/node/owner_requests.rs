@@ -4,14 +4,14 @@ use std::{sync::Arc, time::Duration};
 
 use super::{
     DurableAction, Node, OwnerAddress,
-    reads::{ReadJob, Requester},
+    read_job::{ReadJob, Requester},
     require,
     sessions::check_size,
 };
 use crate::{
     block::{BLOCK_BYTES, Extent},
     lineage::Generation,
-    message::{NodeError, OwnerReply, OwnerRequest},
+    message::{NodeError, OwnerReply, OwnerRequest, Priority},
     replica::{Content, MAX_WINDOW_WRITES, ReplicaRecord, Write},
     store::Store,
 };
@@ -23,7 +23,7 @@ impl<S: Store> Node<S> {
             OwnerRequest::Open { volume, label, epoch } => self
                 .sessions
                 .open_session(context, owner, volume, label, epoch)
-                .map(|()| self.resyncs.cancel_resync(context, owner.volume)),
+                .map(|()| self.cancel_session_work(owner.volume)),
             OwnerRequest::Close if !is_open => Ok(()),
             _ if !is_open => Err(self.sessions.explain_closed_session(context, owner)),
             request => {
@@ -67,8 +67,8 @@ impl<S: Store> Node<S> {
                 let job =
                     self.create_owner_job(owner, extent, Requester::Inspection { id, verify })?;
                 if verify {
-                    self.reads.check_queue()?;
-                    self.reads.queue_background(&mut self.context, job, 0);
+                    self.reads.check_queue(volume, Priority::Scrub)?;
+                    self.reads.queue_background(&mut self.context, job, Priority::Scrub, 0);
                 } else {
                     self.reads.start_foreground(&mut self.context, job);
                 }
@@ -109,8 +109,8 @@ impl<S: Store> Node<S> {
             OwnerRequest::BeginResync(plan) => {
                 self.resyncs.begin_resync(&mut self.context, owner, *plan)?
             }
-            OwnerRequest::SetResyncUrgency { is_urgent } => {
-                self.sessions.set_resync_urgency(volume, is_urgent);
+            OwnerRequest::SetResyncPriority(priority) => {
+                self.resyncs.set_priority(volume, priority)
             }
             OwnerRequest::FinishResync { lineage, acked_sequence } => {
                 self.resyncs.finish_resync(&mut self.context, volume, lineage, acked_sequence)?;

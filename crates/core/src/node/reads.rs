@@ -1,150 +1,44 @@
-//! Reads of the store on behalf of another process: validation, pacing and replies.
+//! The reads of the store for other processes, from their queue to their completion.
 
-use std::{
-    collections::{BTreeMap, VecDeque},
-    time::Duration,
-};
+use std::{collections::BTreeMap, time::Duration};
 
 use super::{
-    ConnectionId, Context, Sessions, require,
-    resync::encode_differing_regions,
-    scheduler::{Direction, Permit, compute_cost},
+    ConnectionId, Context, Sessions,
+    read_job::{ReadJob, Requester, answer_job, refuse_job},
+    require,
+    scheduler::{Direction, Permit, PriorityQueue, compute_cost},
 };
 use crate::{
-    block::{
-        BLOCK_BYTES, CHECKSUM_BYTES, Checksums, Extent, MAX_CHECKSUM_BLOCKS, MAX_MESSAGE_BLOCKS,
-    },
     id::VolumeId,
-    message::{AdminReply, NodeError, OwnerReply, PeerReply, PeerRequest, Reply, SessionId},
+    message::{NodeError, OwnerReply, PeerReply, Priority, Reply},
     store::{ReadResult, ReadToken, Store},
 };
 
 /// The node accepts no requests while its running reads return this much.
 const MAX_RUNNING_BYTES: u64 = 32 << 20;
-/// Further background reads are refused.
+/// Further reads for resyncs and exports are refused. Scrubs do not count toward this limit.
 const MAX_QUEUED_COUNT: usize = 4096;
-
-#[derive(Clone, Hash)]
-pub enum Requester {
-    OwnerRead {
-        id: u64,
-    },
-    Inspection {
-        id: u64,
-        verify: bool,
-    },
-    /// Needs no read, but must wait for `min_sequence` like one.
-    Bitmap {
-        id: u64,
-    },
-    Comparison {
-        id: u64,
-        digests: Checksums,
-    },
-    Pull {
-        id: u64,
-    },
-    HoleSearch {
-        id: u64,
-    },
-    Admin {
-        id: u64,
-        is_table_read: bool,
-    },
-}
-
-#[derive(Clone, Hash)]
-pub struct ReadJob {
-    pub volume: VolumeId,
-    /// The session that must be open when the read starts. It implies an intact replica.
-    pub session: Option<SessionId>,
-    pub connection: ConnectionId,
-    pub extents: Vec<Extent>,
-    pub requester: Requester,
-}
-
-impl ReadJob {
-    /// The source of a resync keeps no state: each request of the target is one job.
-    pub fn from_peer_request(
-        connection: ConnectionId,
-        volume: VolumeId,
-        session: SessionId,
-        id: u64,
-        request: PeerRequest,
-    ) -> Self {
-        let (extents, requester) = match request {
-            PeerRequest::ReadBitmap => (Vec::new(), Requester::Bitmap { id }),
-            PeerRequest::Compare { extents, digests } => {
-                (extents, Requester::Comparison { id, digests })
-            }
-            PeerRequest::Pull { extents } => (extents, Requester::Pull { id }),
-            PeerRequest::FindData { first_block } => {
-                (vec![Extent::from_block(first_block)], Requester::HoleSearch { id })
-            }
-        };
-        Self { volume, session: Some(session), connection, extents, requester }
-    }
-
-    /// Checks that the job could start now.
-    pub fn check_start(
-        &self,
-        context: &Context<impl Store>,
-        sessions: &Sessions,
-    ) -> Result<(), NodeError> {
-        context.check_disk()?;
-        let replica = context.get_replica(self.volume)?;
-        if let Some(session) = self.session {
-            if sessions.find_owner(self.volume, session).is_none() {
-                return Err(NodeError::SessionClosed);
-            }
-            require(replica.summary.is_intact(), "the replica must be intact")?;
-        }
-        let limit = if self.is_table_read() { MAX_CHECKSUM_BLOCKS } else { MAX_MESSAGE_BLOCKS };
-        require(
-            self.count_blocks() <= limit
-                && self.extents.is_empty() == matches!(self.requester, Requester::Bitmap { .. })
-                && self.extents.iter().all(|&extent| replica.volume.contains_extent(extent))
-                && self.extents.is_sorted_by(|left, right| left.get_end() <= right.first_block),
-            "the extents must be ascending, inside the volume and within the size limit",
-        )
-    }
-
-    fn is_table_read(&self) -> bool {
-        matches!(
-            self.requester,
-            Requester::Inspection { verify: false, .. }
-                | Requester::Comparison { .. }
-                | Requester::Admin { is_table_read: true, .. }
-        )
-    }
-
-    fn get_entry_bytes(&self) -> u64 {
-        (if self.is_table_read() { CHECKSUM_BYTES } else { BLOCK_BYTES }) as u64
-    }
-
-    /// Returns whether the requester scans the volume, and `result` may be the start of a hole.
-    fn should_find_data(&self, result: &ReadResult) -> bool {
-        match (&self.requester, result) {
-            (Requester::Inspection { .. }, ReadResult::Blocks { blocks, corrupt_blocks }) => {
-                corrupt_blocks.is_empty() && blocks.checksums.is_all_zero()
-            }
-            (
-                Requester::Inspection { .. } | Requester::Admin { .. },
-                ReadResult::Checksums(checksums),
-            ) => checksums.is_all_zero(),
-            _ => false,
-        }
-    }
-
-    fn count_blocks(&self) -> u64 {
-        self.extents.iter().fold(0, |sum, extent| sum.saturating_add(extent.block_count))
-    }
-}
+/// The limit for the scrub of one volume. An owner sends fewer, so it never refuses a scrub.
+const MAX_QUEUED_SCRUB_COUNT: usize = 16;
+/// How often a requester learns that its reads are queued, so that its timeout does not expire.
+const DEFERRAL_INTERVAL: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Hash)]
 struct BackgroundRead {
     job: ReadJob,
     min_sequence: u64,
+}
+
+impl BackgroundRead {
+    fn is_scrub_of(&self, volume: VolumeId) -> bool {
+        self.job.volume == volume && matches!(self.job.requester, Requester::Inspection { .. })
+    }
+
+    fn is_sequence_reached(&self, store: &impl Store) -> bool {
+        store
+            .get_replica(self.job.volume)
+            .is_some_and(|replica| replica.summary.sequence >= self.min_sequence)
+    }
 }
 
 #[derive(Clone, Hash)]
@@ -157,7 +51,8 @@ struct RunningRead {
 
 #[derive(Clone, Default, Hash)]
 pub struct Reads {
-    queued: VecDeque<BackgroundRead>,
+    queued: PriorityQueue<BackgroundRead>,
+    next_deferral_time: Option<Duration>,
     running: BTreeMap<ReadToken, RunningRead>,
     running_bytes: u64,
 }
@@ -175,8 +70,15 @@ impl Reads {
         self.running.contains_key(&token)
     }
 
-    pub fn check_queue(&self) -> Result<(), NodeError> {
-        require(self.queued.len() < MAX_QUEUED_COUNT, "the background queue must have room")
+    pub fn check_queue(&self, volume: VolumeId, priority: Priority) -> Result<(), NodeError> {
+        let has_room = if priority == Priority::Scrub {
+            self.queued.iter().filter(|(_, read)| read.is_scrub_of(volume)).count()
+                < MAX_QUEUED_SCRUB_COUNT
+        } else {
+            self.queued.iter().take_while(|entry| entry.0 != Priority::Scrub).count()
+                < MAX_QUEUED_COUNT
+        };
+        require(has_room, "the background queue must have room")
     }
 
     /// Starts `job` when the replica has reached `min_sequence` and the scheduler permits.
@@ -184,16 +86,21 @@ impl Reads {
         &mut self,
         context: &mut Context<impl Store>,
         job: ReadJob,
+        priority: Priority,
         min_sequence: u64,
     ) {
-        match self.check_queue() {
-            Ok(()) => self.queued.push_back(BackgroundRead { job, min_sequence }),
+        match self.check_queue(job.volume, priority) {
+            Ok(()) => self.queued.push_entry(priority, BackgroundRead { job, min_sequence }),
             Err(error) => refuse_job(context, job, error),
         }
     }
 
     pub fn forget_connection(&mut self, connection: ConnectionId) {
-        self.queued.retain(|read| read.job.connection != connection);
+        self.queued.retain_entries(|read| read.job.connection != connection);
+    }
+
+    pub fn cancel_scrub(&mut self, volume: VolumeId) {
+        self.queued.retain_entries(|read| !read.is_scrub_of(volume));
     }
 
     pub fn start_foreground(&mut self, context: &mut Context<impl Store>, job: ReadJob) {
@@ -229,32 +136,58 @@ impl Reads {
         self.running.insert(token, RunningRead { job, sequence, start_time, permit });
     }
 
-    /// Starts the queued reads that are ready, in order, as far as the scheduler permits.
+    /// Starts the queued reads that are ready, by priority, as far as the scheduler permits.
     pub fn start_background(&mut self, context: &mut Context<impl Store>, sessions: &Sessions) {
-        let mut index = 0;
-        while let Some(BackgroundRead { job, min_sequence }) = self.queued.get(index) {
-            let result = job.check_start(context, sessions);
-            let replica = context.store.get_replica(job.volume);
-            if result.is_ok() && replica.is_some_and(|found| found.summary.sequence < *min_sequence)
-            {
-                index += 1;
-                continue;
-            }
+        while let Some((priority, read)) =
+            { self.queued.iter().find(|(_, read)| is_ready(read, context, sessions)) }
+        {
+            let result = read.job.check_start(context, sessions);
             let mut permit = None;
-            if result.is_ok() && !job.extents.is_empty() {
-                let cost = compute_cost(&job.extents, job.is_table_read());
-                let priority = sessions.get_resync_priority(job.volume);
+            if result.is_ok() && !read.job.extents.is_empty() {
                 if !context.scheduler.can_start(Direction::Outgoing, priority, context.get_time()) {
-                    index += 1;
-                    continue;
+                    return;
                 }
+                let cost = compute_cost(&read.job.extents, read.job.is_table_read());
                 permit = Some(context.scheduler.take_permit(Direction::Outgoing, cost));
             }
-            let job = self.queued.remove(index).expect("the index is valid").job;
+            let read = self.queued.pop_first_if(|read| is_ready(read, context, sessions));
+            let job = read.expect("the read is still queued").job;
             match result {
                 Ok(()) => self.start_read(context, job, permit),
                 Err(error) => refuse_job(context, job, error),
             }
+        }
+    }
+
+    /// Tells the requesters of the queued reads to keep waiting. If the disk is hung it sends nothing,
+    /// so that their timeouts detect that.
+    pub fn report_deferred(&mut self, context: &mut Context<impl Store>) {
+        if self.queued.iter().next().is_none() {
+            self.next_deferral_time = None;
+            return;
+        }
+        let now = context.get_time();
+        let due_time = self.next_deferral_time.get_or_insert(now + DEFERRAL_INTERVAL);
+        let is_due = *due_time <= now;
+        if is_due {
+            *due_time = now + DEFERRAL_INTERVAL;
+        }
+        context.schedule_advance(*due_time);
+        if !is_due || self.running.values().any(|read| read.start_time + DEFERRAL_INTERVAL <= now) {
+            return;
+        }
+        for (_, read) in self.queued.iter() {
+            let ReadJob { volume, session, connection, ref requester, .. } = read.job;
+            let reply = match (requester.get_peer_id(), session) {
+                (Some(id), _) if read.is_sequence_reached(&context.store) => {
+                    Reply::Peer { volume, id, sequence: 0, body: PeerReply::Deferred }
+                }
+                (None, Some(session)) => {
+                    Reply::Owner { volume, session, body: OwnerReply::InspectionDeferred }
+                }
+                _ => continue,
+            };
+            context.send_reply(connection, reply);
         }
     }
 
@@ -283,77 +216,7 @@ impl Reads {
     }
 }
 
-fn refuse_job(context: &mut Context<impl Store>, job: ReadJob, error: NodeError) {
-    let volume = job.volume;
-    let reply = match job.requester {
-        // A queued job of an owner fails only if its session has ended.
-        Requester::OwnerRead { .. } | Requester::Inspection { .. } => return,
-        Requester::Bitmap { id }
-        | Requester::Comparison { id, .. }
-        | Requester::Pull { id }
-        | Requester::HoleSearch { id } => {
-            Reply::Peer { volume, id, sequence: 0, body: PeerReply::Refused(error) }
-        }
-        Requester::Admin { id, .. } => Reply::Admin { id, result: Err(error) },
-    };
-    context.send_reply(job.connection, reply);
-}
-
-fn answer_job(
-    context: &mut Context<impl Store>,
-    sessions: &Sessions,
-    job: ReadJob,
-    sequence: u64,
-    result: ReadResult,
-) {
-    let volume = job.volume;
-    let owner = job.session.and_then(|session| sessions.find_owner(volume, session));
-    if job.session.is_some() && owner.is_none() {
-        return refuse_job(context, job, NodeError::SessionClosed);
-    }
-    let build_owner_reply =
-        |body| Reply::Owner { volume, session: job.session.expect("an owner has a session"), body };
-    let reply = match (job.requester, result) {
-        (Requester::OwnerRead { id }, ReadResult::Blocks { blocks, corrupt_blocks }) => {
-            context.statistics.read_bytes += job.extents[0].block_count * BLOCK_BYTES as u64;
-            build_owner_reply(OwnerReply::Read { id, blocks, corrupt_blocks })
-        }
-        (Requester::Inspection { id, .. }, result) => {
-            let (checksums, corrupt_blocks, hole_block_count) = match result {
-                ReadResult::Blocks { blocks, corrupt_blocks } => {
-                    (blocks.checksums, corrupt_blocks, 0)
-                }
-                ReadResult::Checksums(checksums) => (checksums, Vec::new(), 0),
-                ReadResult::NextData(block) => {
-                    (Checksums::default(), Vec::new(), block - job.extents[0].get_end())
-                }
-            };
-            let body = OwnerReply::Inspected { id, checksums, corrupt_blocks, hole_block_count };
-            build_owner_reply(body)
-        }
-        (Requester::Comparison { id, digests }, ReadResult::Checksums(checksums)) => {
-            let hasher = sessions.get_hasher(volume);
-            let regions = encode_differing_regions(hasher, &job.extents, &digests, &checksums);
-            context.scheduler.charge_checksums(&regions);
-            Reply::Peer { volume, id, sequence, body: PeerReply::Compared(regions) }
-        }
-        (Requester::Pull { id }, ReadResult::Blocks { blocks, corrupt_blocks }) => {
-            Reply::Peer { volume, id, sequence, body: PeerReply::Pulled { blocks, corrupt_blocks } }
-        }
-        (Requester::HoleSearch { id }, ReadResult::NextData(block)) => {
-            Reply::Peer { volume, id, sequence, body: PeerReply::NextData(block) }
-        }
-        (Requester::Admin { id, .. }, ReadResult::Blocks { blocks, corrupt_blocks }) => {
-            Reply::Admin { id, result: Ok(AdminReply::Blocks { blocks, corrupt_blocks }) }
-        }
-        (Requester::Admin { id, .. }, ReadResult::Checksums(checksums)) => {
-            Reply::Admin { id, result: Ok(AdminReply::Checksums(checksums)) }
-        }
-        (Requester::Admin { id, .. }, ReadResult::NextData(block)) => {
-            let hole_block_count = block - job.extents[0].get_end();
-            Reply::Admin { id, result: Ok(AdminReply::Zeros { hole_block_count }) }
-        }
-        (_, result) => unreachable!("the store returned the wrong kind of result: {result:?}"),
-    };
-    context.send_reply(job.connection, reply);
+/// Returns whether `read` can start or must be refused.
+fn is_ready(read: &BackgroundRead, context: &Context<impl Store>, sessions: &Sessions) -> bool {
+    read.is_sequence_reached(&context.store) || read.job.check_start(context, sessions).is_err()
 }

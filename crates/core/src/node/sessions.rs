@@ -4,7 +4,7 @@
 
 use std::collections::BTreeMap;
 
-use super::{Context, OwnerAddress, require, scheduler::Priority};
+use super::{Context, OwnerAddress, require};
 use crate::{
     block::{BlockHasher, MAX_VOLUME_BYTES},
     id::{InstanceId, VolumeId},
@@ -18,7 +18,6 @@ pub struct Session {
     owner: OwnerAddress,
     hasher: BlockHasher,
     is_full: bool,
-    is_resync_urgent: bool,
 }
 
 impl Session {
@@ -61,19 +60,6 @@ impl Sessions {
     /// Requires an open session.
     pub fn get_hasher(&self, volume: VolumeId) -> &BlockHasher {
         &self.open_sessions[&volume].hasher
-    }
-
-    /// Returns the priority of the resync I/O of `volume`, as its source or its target.
-    pub fn get_resync_priority(&self, volume: VolumeId) -> Priority {
-        match self.open_sessions.get(&volume) {
-            Some(session) if session.is_resync_urgent => Priority::UrgentResync,
-            _ => Priority::Resync,
-        }
-    }
-
-    pub fn set_resync_urgency(&mut self, volume: VolumeId, is_urgent: bool) {
-        let session = self.open_sessions.get_mut(&volume).expect("the session is open");
-        session.is_resync_urgent = is_urgent;
     }
 
     pub fn select_volumes(&self, is_selected: impl Fn(&Session) -> bool) -> Vec<VolumeId> {
@@ -139,8 +125,7 @@ impl Sessions {
             context.store.append_record(volume, ReplicaRecord::Fence(fence));
         }
         let hasher = BlockHasher::new(descriptor.checksum_key);
-        self.open_sessions
-            .insert(volume, Session { owner, hasher, is_full, is_resync_urgent: false });
+        self.open_sessions.insert(volume, Session { owner, hasher, is_full });
         self.newest_sessions.insert(volume, id);
         context.reply_when_durable(owner, body);
         Ok(())

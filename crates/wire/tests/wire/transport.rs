@@ -6,8 +6,8 @@ use mirrorvol_core::{
     block::{ChecksumKey, Extent},
     id::VolumeId,
     message::{
-        AdminReply, AdminRequest, NodeError, OwnerReply, OwnerRequest, PeerRequest, Reply, Request,
-        SessionId,
+        AdminReply, AdminRequest, NodeError, OwnerReply, OwnerRequest, PeerRequest, Priority,
+        Reply, Request, SessionId,
     },
     replica::{VolumeDescriptor, VolumeLabel},
 };
@@ -125,8 +125,14 @@ async fn server_refuses_client_of_another_cluster() {
 #[tokio::test]
 async fn each_role_sends_only_its_requests() {
     let (volume, session) = (VolumeId(1), SessionId::default());
-    let peer =
-        Request::Peer { volume, session, id: 1, min_sequence: 0, body: PeerRequest::ReadBitmap };
+    let peer = Request::Peer {
+        volume,
+        session,
+        id: 1,
+        min_sequence: 0,
+        priority: Priority::Normal,
+        body: PeerRequest::ReadBitmap,
+    };
     let admin = Request::Admin { id: 1, body: AdminRequest::ListReplicas };
     for (request, permitted_roles) in [
         (build_write(1, 1, 1), &[Role::Gateway, Role::Controller][..]),

@@ -35,7 +35,8 @@ const MAX_INSPECTION_COUNT: usize = 8;
 const MIN_QUERY_BLOCKS: u64 = (BLOCK_BYTES / CHECKSUM_BYTES) as u64;
 /// After this, an allocation query reports its whole range as allocated.
 const ALLOCATION_TIMEOUT: Duration = Duration::from_secs(1);
-/// After this, a member that has not answered a scrub is presumed to have a hung disk.
+/// After this, a member that has neither answered nor deferred a scrub is presumed
+/// to have a hung disk.
 const SCRUB_TIMEOUT: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Hash)]
@@ -54,7 +55,18 @@ struct Inspection {
     written: Vec<Extent>,
 }
 
+fn get_scrub_deadline(volume: &OwnedVolume, session: SessionId) -> Duration {
+    let open = volume.find_session(session).and_then(|index| volume.sessions[index].get_open());
+    open.map_or(Duration::ZERO, |open| open.deferral_time + SCRUB_TIMEOUT)
+}
+
 impl Inspection {
+    /// A scrub does not time out on a node that defers it in favor of other background I/O.
+    fn compute_deadline(&self, volume: &OwnedVolume) -> Duration {
+        let deadlines = self.waiting.iter().map(|&session| get_scrub_deadline(volume, session));
+        deadlines.min().filter(|_| self.query.is_none()).unwrap_or_default().max(self.deadline)
+    }
+
     fn note_write(&mut self, extent: Extent) {
         if self.extent.overlaps(extent) && !self.written.contains(&extent) {
             self.written.push(extent);
@@ -367,10 +379,13 @@ impl Inspections {
     pub fn expire_inspections(&mut self, volume: &mut OwnedVolume) {
         let mut hung_sessions = Vec::new();
         for inspection in self.running.values_mut() {
-            if inspection.deadline <= volume.context.get_time() {
+            if inspection.compute_deadline(volume) <= volume.context.get_time() {
                 inspection.is_incomplete = true;
                 let waiting = std::mem::take(&mut inspection.waiting);
-                hung_sessions.extend(waiting.into_iter().filter(|_| inspection.query.is_none()));
+                hung_sessions.extend(waiting.into_iter().filter(|&session| {
+                    inspection.query.is_none()
+                        && get_scrub_deadline(volume, session) <= volume.context.get_time()
+                }));
             }
         }
         for index in 0..volume.sessions.len() {

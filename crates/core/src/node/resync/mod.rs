@@ -13,12 +13,12 @@ use self::{
     admission::{Admission, Rank},
     target::Resync,
 };
-use super::{Context, OwnerAddress, Sessions, require};
+use super::{Context, OwnerAddress, require};
 use crate::{
     block::Extent,
     id::{Name, VolumeId},
     lineage::Lineage,
-    message::{NodeError, Reply, ResyncPlan},
+    message::{NodeError, Priority, Reply, ResyncPlan},
     store::{ReadResult, ReadToken, Store},
 };
 
@@ -97,6 +97,12 @@ impl Resyncs {
         }
     }
 
+    pub fn set_priority(&mut self, volume: VolumeId, priority: Priority) {
+        if let Some(resync) = self.running.get_mut(&volume) {
+            resync.set_priority(priority);
+        }
+    }
+
     pub fn note_write(&mut self, volume: VolumeId, extent: Extent) {
         if let Some(resync) = self.running.get_mut(&volume) {
             resync.note_write(extent);
@@ -132,32 +138,23 @@ impl Resyncs {
     }
 
     /// Returns the resyncs that have failed. The caller must end their sessions.
-    pub fn use_replies(
-        &mut self,
-        context: &mut Context<impl Store>,
-        sessions: &Sessions,
-    ) -> Vec<(VolumeId, NodeError)> {
+    pub fn use_replies(&mut self, context: &mut Context<impl Store>) -> Vec<(VolumeId, NodeError)> {
         let copying = self.running.iter_mut().filter(|(_, resync)| !resync.is_copied());
         let failures = copying.filter_map(|(&volume, resync)| {
-            let priority = sessions.get_resync_priority(volume);
-            let result = resync
-                .use_replies(context)
-                .and_then(|()| resync.report_progress(context, priority));
+            let result = resync.use_replies(context).and_then(|()| resync.report_progress(context));
             result.err().map(|error| (volume, error))
         });
         failures.collect()
     }
 
     /// Offers the scheduler's permits to the resyncs in round-robin order.
-    pub fn start_operations(&mut self, context: &mut Context<impl Store>, sessions: &Sessions) {
+    pub fn start_operations(&mut self, context: &mut Context<impl Store>) {
         let mut copying: Vec<_> =
             self.running.iter_mut().filter(|(_, resync)| !resync.is_copied()).collect();
         let rotation = self.operation_count % copying.len().max(1);
         copying.rotate_left(rotation);
         while !copying.is_empty() && context.store.has_background_capacity() {
-            copying.retain_mut(|(volume, resync)| {
-                resync.start_operation(context, sessions.get_resync_priority(**volume))
-            });
+            copying.retain_mut(|(_, resync)| resync.start_operation(context));
             self.operation_count += copying.len();
         }
     }

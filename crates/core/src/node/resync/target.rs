@@ -23,10 +23,12 @@ use crate::{
     block::{BLOCK_BYTES, BlockHasher, Extent},
     id::Name,
     lineage::Lineage,
-    message::{NodeError, OwnerReply, PeerReply, PeerRequest, Request, ResyncPlan, ResyncSource},
+    message::{
+        NodeError, OwnerReply, PeerReply, PeerRequest, Priority, Request, ResyncPlan, ResyncSource,
+    },
     node::{
         Context, DurableAction, OwnerAddress, require,
-        scheduler::{Direction, Permit, Priority, Scheduler},
+        scheduler::{Direction, Permit, Scheduler},
     },
     record::ResyncProgress,
     replica::ReplicaRecord,
@@ -111,6 +113,10 @@ impl Resync {
         ResyncProgress { finished_region_count, ..self.progress }
     }
 
+    pub fn set_priority(&mut self, priority: Priority) {
+        self.plan.priority = priority;
+    }
+
     pub fn note_write(&mut self, extent: Extent) {
         for blocks in [&mut self.unrequested_blocks, &mut self.requested_blocks] {
             blocks.extract_if(extent.to_range(), |_| true).count();
@@ -178,7 +184,9 @@ impl Resync {
         if (self.plan.source.node == *node || self.is_second_source(node))
             && self.operations.contains_key(&id)
         {
-            self.replies.push_back((id, sequence, body));
+            if body != PeerReply::Deferred {
+                self.replies.push_back((id, sequence, body));
+            }
             self.last_activity = now;
         }
     }
@@ -303,7 +311,14 @@ impl Resync {
         min_sequence: u64,
         body: PeerRequest,
     ) {
-        let request = Request::Peer { volume: self.owner.volume, session, id, min_sequence, body };
+        let request = Request::Peer {
+            volume: self.owner.volume,
+            session,
+            id,
+            min_sequence,
+            priority: self.plan.priority,
+            body,
+        };
         context.send_request(node, request);
     }
 
@@ -377,12 +392,8 @@ impl Resync {
         Ok(())
     }
 
-    pub fn report_progress(
-        &mut self,
-        context: &mut Context<impl Store>,
-        priority: Priority,
-    ) -> Result<(), NodeError> {
-        let (now, is_urgent) = (context.get_time(), priority == Priority::UrgentResync);
+    pub fn report_progress(&mut self, context: &mut Context<impl Store>) -> Result<(), NodeError> {
+        let (now, is_urgent) = (context.get_time(), self.plan.priority == Priority::Urgent);
         // A silent second source may be the reason why writes are waiting for this resync.
         if (is_urgent || now >= self.last_activity + SOURCE_TIMEOUT) && self.abandon_cross_checks()
         {
@@ -412,11 +423,7 @@ impl Resync {
     }
 
     /// Starts one comparison or pull, and returns whether it did.
-    pub fn start_operation(
-        &mut self,
-        context: &mut Context<impl Store>,
-        priority: Priority,
-    ) -> bool {
+    pub fn start_operation(&mut self, context: &mut Context<impl Store>) -> bool {
         let batch_blocks = context.scheduler.get_batch_blocks(context.get_time());
         let (comparison_count, block_count) =
             (self.count_comparisons(), self.unrequested_blocks.len());
@@ -426,7 +433,11 @@ impl Resync {
             && (comparison_count == 0 || block_count < batch_blocks as usize)
             && self.seek_region();
         if !(can_compare || block_count > 0)
-            || !context.scheduler.can_start(Direction::Incoming, priority, context.get_time())
+            || !context.scheduler.can_start(
+                Direction::Incoming,
+                self.plan.priority,
+                context.get_time(),
+            )
         {
             return false;
         }

@@ -4,6 +4,7 @@
 //! can find ahead of it. Without foreground load only a large bound on the bytes in flight applies.
 
 mod feedback;
+mod queue;
 
 use std::{
     hash::{Hash, Hasher},
@@ -11,10 +12,11 @@ use std::{
 };
 
 use self::feedback::Feedback;
+pub use self::queue::PriorityQueue;
 use super::{DEFAULT_LATENCY_TARGET, Pacing};
 use crate::{
     block::{BLOCK_BYTES, CHECKSUM_BYTES, Extent, MAX_MESSAGE_BLOCKS},
-    message::RegionChecksums,
+    message::{Priority, RegionChecksums},
 };
 
 /// The cost of one more disk operation, in bytes.
@@ -31,14 +33,12 @@ const MAX_IN_FLIGHT_COST: u64 = 8 << 20;
 /// One request takes this long at the present rate.
 const BATCH_SECONDS: f64 = 0.001;
 const MIN_BATCH_BLOCKS: u64 = 16;
-
-/// The classes of background I/O, the most important first.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub enum Priority {
-    /// The volume's writes wait for this resync, so no rate limits it.
-    UrgentResync,
-    Resync,
-}
+/// Bounds the scrub reads that a foreground read or a new resync can find ahead of it, however
+/// many volumes are being scrubbed.
+const MAX_SCRUB_IN_FLIGHT_COST: u64 = 512 << 10;
+/// A scrub waits this long after other background I/O, which covers the gaps between the requests
+/// of a resync.
+const SCRUB_DELAY: Duration = Duration::from_millis(500);
 
 /// Each direction has its own bound on bytes in flight. With a shared one, two nodes that resync
 /// from each other could fill it with requests that neither can then serve.
@@ -76,6 +76,7 @@ pub struct Scheduler {
     in_flight: [u64; 2],
     deadline: Option<Duration>,
     last_sample: Option<Duration>,
+    earliest_scrub_time: Duration,
 }
 
 /// The rate only delays work, so an exhaustive search need not tell rates apart.
@@ -101,6 +102,7 @@ impl Scheduler {
             in_flight: [0; 2],
             deadline: None,
             last_sample: None,
+            earliest_scrub_time: Duration::ZERO,
         }
     }
 
@@ -150,12 +152,20 @@ impl Scheduler {
 
     pub fn can_start(&mut self, direction: Direction, priority: Priority, now: Duration) -> bool {
         let in_flight = self.in_flight[direction as usize];
+        if priority != Priority::Scrub {
+            self.earliest_scrub_time = now + SCRUB_DELAY;
+        } else if now < self.earliest_scrub_time {
+            self.deadline.get_or_insert(self.earliest_scrub_time);
+            return false;
+        } else if in_flight >= MAX_SCRUB_IN_FLIGHT_COST {
+            return false;
+        }
         let has_room = in_flight < MAX_IN_FLIGHT_COST;
         let Some(rate) = self.get_rate_limit(now) else {
             self.credit = 0.0;
             return has_room;
         };
-        if priority == Priority::UrgentResync || !has_room {
+        if priority == Priority::Urgent || !has_room {
             return has_room;
         }
         if self.credit < 0.0 {
