@@ -37,6 +37,8 @@ define_random_ids! {
     InstanceId,
     /// Random per attempt to own a volume.
     OwnerId,
+    /// Random per attachment.
+    AttachmentId,
 }
 
 pub const MAX_NAME_LENGTH: usize = 63;

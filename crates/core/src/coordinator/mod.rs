@@ -95,6 +95,13 @@ impl Coordinator {
         Self { takeover: Takeover::new(Some(node)), ..Self::new(config, owner, stored, now) }
     }
 
+    /// Makes the acquiring swap also write the changes of `record`, which derives from the stored
+    /// one. The takeover then ends as `Contended` if any other write comes first.
+    pub fn with_record_change(mut self, record: Box<VolumeRecord>) -> Self {
+        self.volume.record.set_changed_record(record);
+        self
+    }
+
     pub fn get_record(&self) -> &VolumeRecord {
         self.volume.record.get_stored()
     }

@@ -65,6 +65,8 @@ struct RecordRead {
 pub struct RecordAccess {
     phase: Phase,
     stored: StoredRecord,
+    /// `stored` with the changes that the acquiring swap also makes. They hold for no later version.
+    changed_record: Option<Box<VolumeRecord>>,
     /// The record that the outstanding swap writes.
     swap: Option<VolumeRecord>,
     read: Option<RecordRead>,
@@ -84,6 +86,7 @@ impl RecordAccess {
         Self {
             phase: Phase::Acquiring,
             stored,
+            changed_record: None,
             swap: None,
             read: None,
             confirmed_round: 0,
@@ -95,6 +98,10 @@ impl RecordAccess {
             is_write_needed: false,
             is_release_requested: false,
         }
+    }
+
+    pub fn set_changed_record(&mut self, record: Box<VolumeRecord>) {
+        self.changed_record = Some(record);
     }
 
     /// Returns the newest version of the record that this owner knows to be stored.
@@ -282,12 +289,13 @@ impl RecordAccess {
         let update = match &self.phase {
             Phase::Closed => return Ok(None),
             Phase::Acquiring if is_owner => {
-                self.phase = Phase::Owning;
+                (self.phase, self.changed_record) = (Phase::Owning, None);
                 self.schedule_floor(context);
                 Some(RecordUpdate::Acquired)
             }
             Phase::Acquiring
-                if theirs.epoch == ours.epoch
+                if self.changed_record.is_none()
+                    && theirs.epoch == ours.epoch
                     && theirs.reserved_gateway == ours.reserved_gateway
                     && !matches!(
                         theirs.report.availability,
@@ -347,6 +355,9 @@ impl RecordAccess {
         let mut record = self.stored.record.clone();
         match &self.phase {
             Phase::Acquiring => {
+                if let Some(changed) = &self.changed_record {
+                    record.clone_from(changed);
+                }
                 record.epoch += 1;
                 record.owner = Some(context.owner.clone());
                 record.report = OwnerReport::default();
