@@ -104,6 +104,10 @@ pub enum OwnerRequest {
     Prepare(Box<Generation>),
     Activate(GenerationId),
     LoadRetainedWrites,
+    /// Saves the retained writes past `fork_sequence` in a file, before a resync discards them.
+    SaveRetainedWrites {
+        fork_sequence: u64,
+    },
     Resize {
         size_bytes: u64,
     },
@@ -177,6 +181,10 @@ pub enum OwnerReply {
     },
     Prepared(GenerationId),
     RetainedWrites(Vec<Arc<Write>>),
+    /// The file at `path` is durable. There is none if an earlier resync has replaced the writes.
+    RetainedWritesSaved {
+        path: Option<String>,
+    },
     /// Empty `checksums` stand for all zeros.
     Inspected {
         id: u64,
@@ -310,6 +318,8 @@ pub enum NodeError {
     SourceFailed(String),
     #[error("blocks {0:?} of the resync source are corrupt")]
     SourceCorrupt(Vec<u64>),
+    #[error("the writes that a resync would discard cannot be saved: {0}")]
+    SaveFailed(String),
     #[error("invalid request: {0}")]
     InvalidRequest(String),
 }

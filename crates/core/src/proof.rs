@@ -5,7 +5,7 @@
 
 use crate::{
     classification::{Verdict, is_member_at_head},
-    lineage::Member,
+    lineage::{Lineage, Member},
     record::VolumeRecord,
     replica::ReplicaSummary,
 };
@@ -111,6 +111,17 @@ pub fn compute_floor(record: &VolumeRecord, answers: &[Answer]) -> u64 {
     (holders.map(|answer| answer.summary.acked_sequence))
         .chain(record.get_head_floor().map(|floor| floor.position.sequence))
         .fold(head.start_sequence, u64::max)
+}
+
+/// Returns the fork sequence if the replica holds writes past it that may have been acknowledged.
+///
+/// They were not if a member of the next generation ran through the replica's last one without a
+/// restart, because that member lacks them. Otherwise all those members may have been rolled back.
+pub fn find_unproven_fork(ancestry: &Lineage, summary: &ReplicaSummary) -> Option<u64> {
+    let last = summary.lineage.get_last()?;
+    let child = ancestry.find_child(last)?;
+    let is_fork_exact = child.members.iter().any(|member| last.members.contains(member));
+    (summary.sequence > child.start_sequence && !is_fork_exact).then_some(child.start_sequence)
 }
 
 #[cfg(test)]

@@ -115,7 +115,7 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
         node: Node::new(config.build_node_config()?, config.name.clone(), incarnation, engine),
         disk_notifier: io_thread.register(|| register_notifier(&disk)).map_err(wrap_error)?,
         disk,
-        requests: RequestSource::new(events, witness.clone(), resync_received_bytes),
+        requests: RequestSource::new(events, witness.clone(), resync_received_bytes, data_dir),
         links,
         link_events,
         witness,

@@ -116,6 +116,9 @@ impl Driver {
     }
 
     fn dispatch_actions(&mut self) {
+        while let Some(writes) = self.node.poll_discarded_writes() {
+            self.requests.save_writes(writes);
+        }
         while let Some(action) = self.node.poll_action() {
             match action {
                 NodeAction::Reply { connection, reply } => {

@@ -2,6 +2,7 @@
 
 mod config;
 mod daemon;
+mod discarded_writes;
 mod driver;
 mod metrics;
 mod requests;

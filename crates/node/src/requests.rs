@@ -5,6 +5,7 @@
 
 use std::{
     collections::BTreeMap,
+    path::PathBuf,
     sync::Arc,
     task::{Context, Poll, ready},
 };
@@ -12,12 +13,14 @@ use std::{
 use futures_util::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesOrdered};
 use mirrorvol_core::{
     message::{AdminRequest, NodeError, Reply, Request},
-    node::ConnectionId,
+    node::{ConnectionId, DiscardedWrites},
 };
 use mirrorvol_metadata::Witness;
 use mirrorvol_wire::{ListenerEvent, ReplySender, Role};
 use prometheus_client::metrics::counter::Counter;
 use tokio::sync::mpsc;
+
+use crate::discarded_writes::save_writes;
 
 const MAX_PENDING_DELETION_COUNT: usize = 1024;
 
@@ -28,7 +31,7 @@ pub(crate) enum Input {
 
 struct Client {
     role: Role,
-    replies: ReplySender,
+    replies: Arc<ReplySender>,
 }
 
 struct CheckedDeletion {
@@ -45,6 +48,7 @@ pub(crate) struct RequestSource {
     witness: Arc<Witness>,
     pending_deletions: FuturesOrdered<BoxFuture<'static, CheckedDeletion>>,
     resync_received_bytes: Counter,
+    data_dir: PathBuf,
 }
 
 impl RequestSource {
@@ -52,6 +56,7 @@ impl RequestSource {
         events: mpsc::Receiver<ListenerEvent>,
         witness: Arc<Witness>,
         resync_received_bytes: Counter,
+        data_dir: PathBuf,
     ) -> Self {
         Self {
             events,
@@ -61,6 +66,7 @@ impl RequestSource {
             witness,
             pending_deletions: FuturesOrdered::new(),
             resync_received_bytes,
+            data_dir,
         }
     }
 
@@ -72,6 +78,16 @@ impl RequestSource {
         if let Some(client) = self.clients.get(&connection) {
             client.replies.send(reply);
         }
+    }
+
+    /// Saves `writes` on a blocking thread, which then replies.
+    pub fn save_writes(&self, writes: DiscardedWrites) {
+        let Some(client) = self.clients.get(&writes.connection) else { return };
+        let (replies, data_dir) = (client.replies.clone(), self.data_dir.clone());
+        tokio::task::spawn_blocking(move || {
+            let result = save_writes(&data_dir, &writes).map(|path| path.display().to_string());
+            replies.send(writes.build_reply(result.map_err(|error| error.to_string())));
+        });
     }
 
     pub fn poll_input(&mut self, context: &mut Context) -> Poll<Input> {
@@ -96,7 +112,8 @@ impl RequestSource {
             }
             match ready!(self.events.poll_recv(context)) {
                 Some(ListenerEvent::Opened { connection, peer, replies }) => {
-                    self.clients.insert(connection, Client { role: peer.role, replies });
+                    self.clients
+                        .insert(connection, Client { role: peer.role, replies: replies.into() });
                 }
                 Some(ListenerEvent::Requests { connection, requests, frame_bytes }) => {
                     if self.clients[&connection].role == Role::Node {

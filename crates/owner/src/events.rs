@@ -104,6 +104,14 @@ fn describe_event(event: Event) -> Report {
             let message = format!("finished the resync of the replica on {node}");
             ("resync_finished", Some(Info), message, Some(node))
         }
+        Event::WritesDiscarded { node, path } => {
+            let message = format!(
+                "the replica on {node} holds writes that the other members lack after their \
+                 restart. They were never acknowledged, unless all those disks lost them. Its \
+                 resync discards them, and {path} on that node keeps a copy"
+            );
+            ("writes_discarded", Some(Warning), message, Some(node))
+        }
         Event::HistoryDiscarded { node } => {
             let message = format!("discarded the diverged history of the replica on {node}");
             ("history_discarded", Some(Warning), message, Some(node))

@@ -126,6 +126,7 @@ pub enum Event {
     ResyncStarted { node: Name, source: Name },
     ResyncFailed { node: Name, cause: SessionFailure },
     ResyncFinished { node: Name },
+    WritesDiscarded { node: Name, path: String },
     HistoryDiscarded { node: Name },
     CorruptionFound { node: Name, block: u64 },
     BlockRepaired { block: u64 },

@@ -10,12 +10,13 @@ use super::{
     volume::OwnedVolume,
 };
 use crate::{
-    classification::Verdict,
+    classification::{Verdict, is_member_at_head},
     lineage::{Lineage, Member},
     message::{OwnerReply, OwnerRequest, Priority, ResyncPlan, ResyncSource},
     record::REPLICA_COUNT,
 };
 
+const UNIQUE_WRITES_POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// A working target reports its progress far more often than this.
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -97,7 +98,22 @@ fn get_common_sequence(volume: &OwnedVolume, open: &OpenSession) -> Option<u64> 
     common_sequence.map(|sequence| sequence.min(volume.window.get_issued_sequence()))
 }
 
+/// Returns whether `target` holds writes that are stored nowhere else. The start of a resync clears
+/// its retained writes and keeps its position, which would then stop the proof of a lower member.
+fn has_unique_writes(volume: &OwnedVolume, target: &OpenSession) -> bool {
+    let is_at_head = is_member_at_head(volume.record.get_stored(), &target.member, &target.summary);
+    let sequence = target.summary.sequence.min(volume.window.get_issued_sequence());
+    let mut followers = volume.sessions.iter().filter_map(Session::get_writable_follower);
+    target.is_saving_writes
+        || (is_at_head && followers.any(|follower| follower.durable_sequence < sequence))
+}
+
 fn request_resync(volume: &mut OwnedVolume, index: usize) {
+    if volume.sessions[index].get_open().is_some_and(|open| has_unique_writes(volume, open)) {
+        return volume
+            .context
+            .schedule_control(volume.context.get_time() + UNIQUE_WRITES_POLL_INTERVAL);
+    }
     let current_replica_count = volume.count_writable_followers();
     let is_urgent = is_resync_urgent(volume);
     if !is_urgent && !volume.context.poll_deadline(volume.sessions[index].rejoin.not_before) {
@@ -161,6 +177,12 @@ pub fn handle_resync_reply(
 ) -> Result<(), SessionFailure> {
     let open = volume.sessions[index].get_open_mut().expect("replies belong to open sessions");
     match (&mut open.role, reply) {
+        (_, OwnerReply::RetainedWritesSaved { path }) => {
+            if let (true, Some(path)) = (std::mem::take(&mut open.is_saving_writes), path) {
+                let node = open.member.node.clone();
+                volume.context.report_event(Event::WritesDiscarded { node, path });
+            }
+        }
         (Role::Queued, OwnerReply::ResyncAdmitted) => open.role = Role::Admitted,
         (Role::Resyncing(stream), OwnerReply::ResyncProgress(progress)) => {
             (stream.progress, stream.last_report) = (Some(progress), volume.context.get_time());

@@ -42,6 +42,8 @@ pub struct OpenSession {
     pub role: Role,
     /// The owner asked for its unacknowledged writes, and they did not reach its position.
     pub lacks_retained_writes: bool,
+    /// Its node is saving the writes past its fork, and the resync that discards them must wait.
+    pub is_saving_writes: bool,
     pub is_full: bool,
     pub size_bytes: u64,
     pub sent_sequence: u64,
@@ -66,6 +68,7 @@ impl OpenSession {
             verdict: Verdict::Pending,
             role: Role::Idle,
             lacks_retained_writes: false,
+            is_saving_writes: false,
             is_full,
             size_bytes: 0,
             sent_sequence: summary.sequence,

@@ -5,7 +5,7 @@
 use std::{collections::VecDeque, time::Duration};
 
 use super::{
-    ConnectionId, NodeAction, NodeStatistics,
+    ConnectionId, DiscardedWrites, NodeAction, NodeStatistics,
     scheduler::{Permit, Scheduler},
 };
 use crate::{
@@ -48,6 +48,7 @@ pub struct Context<S> {
     now: Duration,
     deadline: Option<Duration>,
     actions: VecDeque<NodeAction>,
+    discarded_writes: VecDeque<DiscardedWrites>,
     /// Numbers replica instances, peer requests and reads.
     next_serial: u64,
     /// Ordered by index.
@@ -65,6 +66,7 @@ impl<S: Store> Context<S> {
             now: Duration::ZERO,
             deadline: None,
             actions: VecDeque::new(),
+            discarded_writes: VecDeque::new(),
             next_serial: 0,
             awaiting_durability: VecDeque::new(),
         }
@@ -142,6 +144,31 @@ impl<S: Store> Context<S> {
     pub fn reply_when_durable(&mut self, owner: OwnerAddress, body: OwnerReply) {
         let reply = Box::new(owner.build_reply(body));
         self.await_durability(DurableAction::SendReply(owner.connection, reply));
+    }
+
+    /// Has the retained writes past `fork_sequence` saved, if they still end at the replica's position.
+    pub fn save_retained_writes(
+        &mut self,
+        owner: OwnerAddress,
+        fork_sequence: u64,
+    ) -> Result<(), NodeError> {
+        let OwnerAddress { volume, session, connection } = owner;
+        let replica = self.get_replica(volume)?;
+        let position = replica.summary.get_position();
+        let retained = replica.retained_writes.iter();
+        let writes: Vec<_> =
+            retained.filter(|write| write.sequence > fork_sequence).cloned().collect();
+        if writes.last().is_some_and(|last| last.sequence == position.sequence) {
+            let writes = DiscardedWrites { connection, volume, session, position, writes };
+            self.discarded_writes.push_back(writes);
+        } else {
+            self.reply_to_owner(owner, OwnerReply::RetainedWritesSaved { path: None });
+        }
+        Ok(())
+    }
+
+    pub fn poll_discarded_writes(&mut self) -> Option<DiscardedWrites> {
+        self.discarded_writes.pop_front()
     }
 
     pub fn poll_action(&mut self) -> Option<NodeAction> {

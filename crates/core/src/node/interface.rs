@@ -1,10 +1,12 @@
 //! The node's inputs and outputs.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use crate::{
-    id::Name,
-    message::{Reply, Request},
+    id::{Name, VolumeId},
+    lineage::Position,
+    message::{NodeError, OwnerReply, Reply, Request, SessionId},
+    replica::Write,
 };
 
 pub const DEFAULT_LATENCY_TARGET: Duration = Duration::from_millis(10);
@@ -42,6 +44,28 @@ pub enum NodeAction {
     Reply { connection: ConnectionId, reply: Reply },
     /// Sends on the link to `node`, connecting if necessary.
     Send { node: Name, request: Request },
+}
+
+/// The writes that a replica holds beyond the volume's history.
+#[derive(Clone, Debug, Hash)]
+pub struct DiscardedWrites {
+    pub connection: ConnectionId,
+    pub volume: VolumeId,
+    pub session: SessionId,
+    /// The position of the last write.
+    pub position: Position,
+    pub writes: Vec<Arc<Write>>,
+}
+
+impl DiscardedWrites {
+    /// `result` is the path of the durable file, or the cause of the failure.
+    pub fn build_reply(&self, result: Result<String, String>) -> Reply {
+        let body = match result {
+            Ok(path) => OwnerReply::RetainedWritesSaved { path: Some(path) },
+            Err(cause) => OwnerReply::Closed(NodeError::SaveFailed(cause)),
+        };
+        Reply::Owner { volume: self.volume, session: self.session, body }
+    }
 }
 
 /// Totals since the process started, and present values.

@@ -149,6 +149,11 @@ impl<S: Store> Node<S> {
         self.context.poll_action()
     }
 
+    /// The caller stores the result durably, and then sends `DiscardedWrites::build_reply`.
+    pub fn poll_discarded_writes(&mut self) -> Option<DiscardedWrites> {
+        self.context.poll_discarded_writes()
+    }
+
     /// Returns when `advance` is due if nothing else happens.
     pub fn get_deadline(&self) -> Option<Duration> {
         self.context.get_deadline()

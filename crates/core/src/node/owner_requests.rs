@@ -91,6 +91,9 @@ impl<S: Store> Node<S> {
                 let writes = replica.retained_writes.iter().cloned().collect();
                 self.context.reply_to_owner(owner, OwnerReply::RetainedWrites(writes));
             }
+            OwnerRequest::SaveRetainedWrites { fork_sequence } => {
+                self.context.save_retained_writes(owner, fork_sequence)?;
+            }
             OwnerRequest::Resize { size_bytes } if size_bytes > replica.volume.size_bytes => {
                 check_size(size_bytes)?;
                 self.context.store.append_record(volume, ReplicaRecord::Resize { size_bytes });

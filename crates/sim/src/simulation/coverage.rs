@@ -163,6 +163,7 @@ fn describe_event(event: &Event) -> &'static str {
         Event::ResyncStarted { .. } => "resync: started",
         Event::ResyncFailed { .. } => "resync: failed",
         Event::ResyncFinished { .. } => "resync: finished",
+        Event::WritesDiscarded { .. } => "resync: discarded writes saved",
         Event::HistoryDiscarded { .. } => "resolve: history discarded",
         Event::CorruptionFound { .. } => "corruption: found",
         Event::BlockRepaired { .. } => "corruption: repaired",

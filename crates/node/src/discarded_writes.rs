@@ -1,0 +1,57 @@
+//! The files that keep the writes which a resync discards. `docs/runbook.md` describes them.
+
+use std::{
+    fs::File,
+    io::{self, Write as _},
+    path::{Path, PathBuf},
+};
+
+use base64::{Engine as _, engine::general_purpose::STANDARD};
+use mirrorvol_core::{
+    block::BLOCK_BYTES,
+    node::DiscardedWrites,
+    replica::{Content, Write},
+};
+use serde::Serialize;
+use tempfile::NamedTempFile;
+
+#[derive(Serialize)]
+struct SavedWrite {
+    sequence: u64,
+    offset_bytes: u64,
+    length_bytes: u64,
+    /// `None` stands for zeros.
+    data_base64: Option<String>,
+}
+
+impl From<&Write> for SavedWrite {
+    fn from(write: &Write) -> Self {
+        Self {
+            sequence: write.sequence,
+            offset_bytes: write.extent.first_block * BLOCK_BYTES as u64,
+            length_bytes: write.extent.block_count * BLOCK_BYTES as u64,
+            data_base64: match &write.content {
+                Content::Data(blocks) => Some(STANDARD.encode(blocks.to_data())),
+                Content::Zeros { .. } => None,
+            },
+        }
+    }
+}
+
+/// Stores one line of JSON for each write durably, and returns the file's path.
+pub(crate) fn save_writes(data_dir: &Path, discarded: &DiscardedWrites) -> io::Result<PathBuf> {
+    let DiscardedWrites { volume, position, writes, .. } = discarded;
+    let name = format!("discarded-{volume}-{:?}-{}.jsonl", position.generation, position.sequence);
+    let path = data_dir.join(name);
+    // A file of this position is complete. An interrupted resync may since have replaced the writes.
+    if !path.try_exists()? {
+        let mut file = NamedTempFile::new_in(data_dir)?;
+        for write in writes {
+            writeln!(file, "{}", serde_json::to_string(&SavedWrite::from(&**write))?)?;
+        }
+        file.as_file().sync_all()?;
+        file.persist(&path)?;
+    }
+    File::open(data_dir)?.sync_all()?;
+    Ok(path)
+}
