@@ -105,14 +105,14 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
     tasks.spawn(reconciler::reconcile_volumes(context.clone()));
     tasks.spawn(inventory::collect_garbage(context.clone()));
     tasks.spawn(context.metadata.clone().maintain_etcd(context.leadership.clone()));
-    let result = tokio::select! {
-        () = serve_metrics => Ok(()),
-        result = server.serve(context.clone(), token) => result.map_err(wrap_error),
+    tasks.spawn(server.serve(context.clone(), token));
+    tokio::select! {
+        () = serve_metrics => {}
         result = tasks.join_next() => panic!("a background task ended: {result:?}"),
-    };
+    }
     tasks.shutdown().await;
     context.releases.close();
     let _ = tokio::time::timeout(RELEASE_TIMEOUT, context.releases.wait()).await;
     registration.deregister().await;
-    result
+    Ok(())
 }

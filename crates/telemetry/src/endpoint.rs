@@ -12,6 +12,9 @@ use prometheus_client::{encoding::text::encode, registry::Registry};
 use tokio::net::TcpListener;
 use tokio_util::sync::CancellationToken;
 
+use crate::serve_http;
+
+const MAX_CONNECTIONS: usize = 32;
 const METRICS_CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
 /// `Err` holds the reason, which `/health` returns with status 503.
@@ -51,8 +54,9 @@ impl Endpoint {
         let router = Router::new()
             .route("/metrics", get(move || async move { render_metrics(&registry) }))
             .route("/health", get(move || async move { render_health(get_health()) }));
-        // `axum::serve` retries failed accepts, so it ends only by cancellation.
-        shutdown.run_until_cancelled(axum::serve(self.listener, router).into_future()).await;
+        shutdown
+            .run_until_cancelled(serve_http(self.listener, None, router, MAX_CONNECTIONS))
+            .await;
     }
 }
 

@@ -1,7 +1,9 @@
-//! Structured logging and the monitoring endpoint, shared by the daemons.
+//! Structured logging, the HTTP server and the monitoring endpoint, shared by the daemons.
 
 mod endpoint;
+mod http_server;
 mod logging;
 
 pub use endpoint::{Endpoint, EndpointError, Health};
+pub use http_server::serve_http;
 pub use logging::{LogFormat, LoggingError, initialize_logging};

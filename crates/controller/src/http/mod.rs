@@ -1,14 +1,16 @@
-//! The HTTP server: its routes, authentication and limits.
+//! The HTTP server: its routes and authentication.
 
 mod choices;
 mod cluster;
 mod creation;
+mod description;
 mod export;
 mod lifecycle;
+mod limits;
 mod nodes;
 mod volumes;
 
-use std::{io, net::SocketAddr, sync::Arc, time::Duration};
+use std::{io, net::SocketAddr, sync::Arc};
 
 use axum::{
     Json, Router,
@@ -19,40 +21,27 @@ use axum::{
     response::{IntoResponse, Response},
     routing::get,
 };
-use axum_server::tls_rustls::RustlsConfig;
-use hyper_util::rt::TokioTimer;
-use mirrorvol_api::{ApiError, ErrorCode, routes::MAX_BODY_BYTES};
+use mirrorvol_api::{ErrorCode, routes::MAX_BODY_BYTES};
+use mirrorvol_telemetry::serve_http;
 use mirrorvol_wire::{Credentials, credentials::OperatorToken};
-use tokio::{net::TcpListener, sync::Semaphore};
-use utoipa::{
-    OpenApi,
-    openapi::{
-        self,
-        security::{Http, HttpAuthScheme, SecurityScheme},
-    },
-};
+use tokio::net::TcpListener;
+use tokio_rustls::TlsAcceptor;
+use utoipa::{OpenApi, openapi};
 use utoipa_axum::router::OpenApiRouter;
 
+use self::{
+    description::{ApiDescription, complete_description},
+    limits::{MAX_CONNECTIONS, apply_limits},
+};
 use crate::{context::Context, failure::Failure, web};
-
-const MAX_CONCURRENT_REQUESTS: usize = 256;
-const HEADER_TIMEOUT: Duration = Duration::from_secs(30);
 
 type ApiRouter = OpenApiRouter<Arc<Context>>;
 type Reply<T> = Result<Json<T>, Failure>;
 
-#[derive(OpenApi)]
-#[openapi(
-    info(title = "mirrorvol", description = "The control API of a mirrorvol cluster."),
-    security(("operator_token" = [])),
-    components(schemas(ApiError))
-)]
-struct ApiDescription;
-
 pub struct Server {
-    listener: std::net::TcpListener,
+    listener: TcpListener,
     address: SocketAddr,
-    tls: Option<RustlsConfig>,
+    tls: Option<TlsAcceptor>,
 }
 
 impl Server {
@@ -61,9 +50,8 @@ impl Server {
         loopback_https: bool,
         credentials: &Credentials,
     ) -> io::Result<Self> {
-        let listener = TcpListener::bind(address).await?.into_std()?;
-        let build_tls =
-            || RustlsConfig::from_config(Arc::new(credentials.build_https_server_config()));
+        let listener = TcpListener::bind(address).await?;
+        let build_tls = || TlsAcceptor::from(Arc::new(credentials.build_https_server_config()));
         let tls = (loopback_https || !address.ip().is_loopback()).then(build_tls);
         Ok(Self { address: listener.local_addr()?, listener, tls })
     }
@@ -72,19 +60,8 @@ impl Server {
         format!("{}://{}", if self.tls.is_some() { "https" } else { "http" }, self.address)
     }
 
-    pub async fn serve(self, context: Arc<Context>, token: OperatorToken) -> io::Result<()> {
-        let service = build_router(context, token).into_make_service();
-        let mut server = axum_server::from_tcp(self.listener)?.http1_only();
-        server.http_builder().http1().timer(TokioTimer::new()).header_read_timeout(HEADER_TIMEOUT);
-        match self.tls {
-            Some(tls) => {
-                server
-                    .acceptor(axum_server::tls_rustls::RustlsAcceptor::new(tls))
-                    .serve(service)
-                    .await
-            }
-            None => server.serve(service).await,
-        }
+    pub async fn serve(self, context: Arc<Context>, token: OperatorToken) {
+        serve_http(self.listener, self.tls, build_router(context, token), MAX_CONNECTIONS).await
     }
 }
 
@@ -98,26 +75,16 @@ fn build_api() -> (Router<Arc<Context>>, openapi::OpenApi) {
         .merge(nodes::build_routes())
         .merge(cluster::build_routes())
         .split_for_parts();
-    let scheme = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
-    description.components.get_or_insert_default().add_security_scheme("operator_token", scheme);
-    let content = openapi::Content::new(Some(openapi::Ref::from_schema_name("ApiError")));
-    let failure = openapi::ResponseBuilder::new().description("The request failed.");
-    let failure = failure.content("application/json", content).build();
-    for item in description.paths.paths.values_mut() {
-        for operation in
-            [&mut item.get, &mut item.put, &mut item.post, &mut item.delete].into_iter().flatten()
-        {
-            operation.responses.responses.insert("default".into(), failure.clone().into());
-        }
-    }
+    complete_description(&mut description);
     (router, description)
 }
 
 fn build_router(context: Arc<Context>, token: OperatorToken) -> Router {
     let (api, description) = build_api();
-    let permits = Semaphore::new(MAX_CONCURRENT_REQUESTS);
-    let admission = Arc::new(Admission { context: context.clone(), token, permits });
-    api.route_layer(middleware::from_fn_with_state(admission, admit_request))
+    // A request passes the last layer first.
+    api.route_layer(middleware::from_fn_with_state(context.clone(), refresh_view))
+        .route_layer(middleware::from_fn_with_state(Arc::default(), apply_limits))
+        .route_layer(middleware::from_fn_with_state(token, authorize_request))
         .route("/openapi.json", get(async move || Json(description)))
         .route("/health", get(get_health))
         .with_state(context)
@@ -131,32 +98,30 @@ async fn get_health(State(context): State<Arc<Context>>) -> Result<&'static str,
     Ok("ok\n")
 }
 
-struct Admission {
-    context: Arc<Context>,
-    token: OperatorToken,
-    permits: Semaphore,
-}
-
-async fn admit_request(
-    State(admission): State<Arc<Admission>>,
+async fn authorize_request(
+    State(token): State<OperatorToken>,
     request: Request,
     next: Next,
 ) -> Result<Response, Failure> {
     let header = request.headers().get(header::AUTHORIZATION).and_then(|value| value.to_str().ok());
     let is_authorized =
-        header.and_then(|value| value.split_once(' ')).is_some_and(|(scheme, token)| {
-            scheme.eq_ignore_ascii_case("Bearer") && admission.token.matches_token(token)
+        header.and_then(|value| value.split_once(' ')).is_some_and(|(scheme, presented)| {
+            scheme.eq_ignore_ascii_case("Bearer") && token.matches_token(presented)
         });
     if !is_authorized {
         let message = "the bearer token is missing or wrong; use the file api-token of this \
                        cluster's operator credentials";
         return Err(Failure::new(ErrorCode::Unauthorized, message));
     }
-    let _permit = admission.permits.try_acquire().map_err(|_| {
-        let message = format!("{MAX_CONCURRENT_REQUESTS} requests are already running; try again");
-        Failure::new(ErrorCode::Unavailable, message)
-    })?;
-    admission.context.refresh_view().await?;
+    Ok(next.run(request).await)
+}
+
+async fn refresh_view(
+    State(context): State<Arc<Context>>,
+    request: Request,
+    next: Next,
+) -> Result<Response, Failure> {
+    context.refresh_view().await?;
     Ok(next.run(request).await)
 }
 

@@ -15,6 +15,7 @@ mod formats;
 pub mod harness;
 mod inspection;
 mod interface;
+mod isolation;
 mod local_ports;
 mod metadata_loss;
 mod metadata_restore;

@@ -74,14 +74,28 @@ impl RawClient {
     pub fn call_option(&mut self, option: u32, data: &[u8]) -> (u32, String) {
         self.send_option(option, data);
         loop {
-            let header: OptionReplyHeader = self.read_value();
-            assert_eq!((header.magic.get(), header.option.get()), (OPTION_REPLY_MAGIC, option));
-            let (reply_type, data) =
-                (header.reply_type.get(), self.read_bytes(header.length.get()));
+            let (reply_type, data) = self.read_option_reply(option);
             if reply_type == REP_ACK || reply_type & REP_FLAG_ERROR != 0 {
                 return (reply_type, String::from_utf8(data).unwrap());
             }
         }
+    }
+
+    fn read_option_reply(&mut self, option: u32) -> (u32, Vec<u8>) {
+        let header: OptionReplyHeader = self.read_value();
+        assert_eq!((header.magic.get(), header.option.get()), (OPTION_REPLY_MAGIC, option));
+        (header.reply_type.get(), self.read_bytes(header.length.get()))
+    }
+
+    pub fn list_exports(&mut self) -> Vec<String> {
+        self.send_option(OPT_LIST, &[]);
+        let replies = std::iter::repeat_with(|| self.read_option_reply(OPT_LIST));
+        let entries = replies.take_while(|&(reply_type, _)| reply_type == REP_SERVER);
+        entries.map(|(_, data)| String::from_utf8(data[4..].to_vec()).unwrap()).collect()
+    }
+
+    pub fn count_unread_bytes(&self) -> u64 {
+        rustix::io::ioctl_fionread(&self.0).unwrap()
     }
 
     pub fn call_go(&mut self, name: &str) -> (u32, String) {

@@ -1,0 +1,97 @@
+//! The limits on authorized requests. A slow client holds nothing that a small request needs.
+
+use std::{sync::Arc, time::Duration};
+
+use axum::{
+    body::{Body, Bytes, HttpBody, to_bytes},
+    extract::{FromRequest, Request, State},
+    middleware::Next,
+    response::{IntoResponse, Response},
+};
+use http_body_util::BodyExt;
+use mirrorvol_api::ErrorCode;
+use mirrorvol_wire::ConnectionSlot;
+use tokio::{
+    sync::{OwnedSemaphorePermit, Semaphore},
+    time::timeout,
+};
+
+use crate::failure::Failure;
+
+pub const MAX_CONNECTIONS: usize = 512;
+const MAX_CONCURRENT_REQUESTS: usize = 256;
+const BODY_TIMEOUT: Duration = Duration::from_secs(10);
+/// A longer response counts against `MAX_UNSENT_BYTES` until its client has read it.
+const MAX_SMALL_RESPONSE_BYTES: u64 = 1 << 20;
+const MAX_UNSENT_BYTES: usize = 256 << 20;
+
+pub struct Limits {
+    requests: Arc<Semaphore>,
+    unsent_bytes: Arc<Semaphore>,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        let [requests, unsent_bytes] = [MAX_CONCURRENT_REQUESTS, MAX_UNSENT_BYTES]
+            .map(|count| Arc::new(Semaphore::new(count)));
+        Self { requests, unsent_bytes }
+    }
+}
+
+struct ChargedBytes {
+    bytes: Bytes,
+    _permit: OwnedSemaphorePermit,
+}
+
+impl AsRef<[u8]> for ChargedBytes {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
+    }
+}
+
+/// A request counts as running from the end of its body to the end of its response's production.
+pub async fn apply_limits(
+    State(limits): State<Arc<Limits>>,
+    request: Request,
+    next: Next,
+) -> Result<Response, Failure> {
+    let (parts, body) = request.into_parts();
+    let body = Bytes::from_request(Request::from_parts(parts.clone(), body), &());
+    let body = match timeout(BODY_TIMEOUT, body).await {
+        Ok(Ok(body)) => body,
+        Ok(Err(rejection)) => return Ok(rejection.into_response()),
+        Err(_) => {
+            let message = format!("the request's body did not arrive within {BODY_TIMEOUT:?}");
+            return Err(Failure::new(ErrorCode::InvalidRequest, message));
+        }
+    };
+    let permit = limits.requests.clone().try_acquire_owned().map_err(|_| {
+        let message = format!("{MAX_CONCURRENT_REQUESTS} requests are already running; try again");
+        Failure::new(ErrorCode::Unavailable, message)
+    })?;
+    let slot: &Arc<ConnectionSlot> = parts.extensions.get().expect("`serve_http` adds the slot");
+    let guards = (permit, slot.prevent_eviction());
+    let (parts, body) = next.run(Request::from_parts(parts, body.into())).await.into_parts();
+    let body = match body.size_hint().exact() {
+        Some(..=MAX_SMALL_RESPONSE_BYTES) => body,
+        Some(_) => limits.charge_response(body).await?,
+        // The closure owns the guards, so they last as long as the stream.
+        None => Body::new(body.map_frame(move |frame| {
+            let _guards = &guards;
+            frame
+        })),
+    };
+    Ok(Response::from_parts(parts, body))
+}
+
+impl Limits {
+    async fn charge_response(&self, body: Body) -> Result<Body, Failure> {
+        let bytes = to_bytes(body, usize::MAX).await.expect("the body is in memory");
+        let permit = self.unsent_bytes.clone().try_acquire_many_owned(bytes.len() as u32);
+        let _permit = permit.map_err(|_| {
+            let message = "too many long responses are unread; request a page with `limit`";
+            Failure::new(ErrorCode::Unavailable, message)
+        })?;
+        Ok(Bytes::from_owner(ChargedBytes { bytes, _permit }).into())
+    }
+}
