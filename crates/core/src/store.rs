@@ -1,9 +1,12 @@
 //! What the node's protocol requires of its storage.
 
+pub mod space;
+
+use self::space::ReservationPurpose;
 use crate::{
     block::{Blocks, Checksums, Extent},
     id::{DiskId, VolumeId},
-    replica::{Replica, ReplicaRecord},
+    replica::{Replica, ReplicaRecord, Write},
 };
 
 /// Counts appended records. Records become durable in order, and a crash keeps a prefix of them.
@@ -17,8 +20,8 @@ pub struct ReadToken(pub u64);
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum StoreHealth {
     Ready,
-    /// The file system is full. Reads and records without blocks still work, within
-    /// `has_capacity`. The store becomes `Ready` again once space is free.
+    /// A checkpoint has used up the reserved space. Reads and records without blocks still work,
+    /// within `has_log_space`. The store becomes `Ready` again once space is free.
     Full,
     /// A write or a sync failed. Nothing completes until the process restarts.
     Failed(String),
@@ -52,6 +55,28 @@ pub trait Store {
     /// Returns whether `Install` records can be appended without soon using up `has_capacity`,
     /// which would stall foreground writes. It becomes true without further appends.
     fn has_background_capacity(&self) -> bool;
+
+    /// Returns whether records may be appended. A `Full` store keeps the end of its log for
+    /// `delete_replica`, which is the only way to free space then.
+    fn has_log_space(&self) -> bool;
+
+    /// Returns whether owners must reserve space before they sequence writes.
+    fn is_space_low(&self) -> bool;
+
+    /// Returns whether the store holds the space to apply `write`. If not, it must not be appended.
+    fn can_store_write(&self, volume: VolumeId, write: &Write) -> bool;
+
+    /// Reserves the space to write `extents`, which are disjoint. Repeat the call until it returns
+    /// whether each extent is granted. A grant lasts until a record uses it, or until the next
+    /// reservation or cancellation with this `volume` and `purpose`.
+    fn poll_reservation(
+        &mut self,
+        volume: VolumeId,
+        purpose: ReservationPurpose,
+        extents: &[Extent],
+    ) -> Option<Vec<bool>>;
+
+    fn cancel_reservation(&mut self, volume: VolumeId, purpose: ReservationPurpose);
 
     fn get_replica(&self, volume: VolumeId) -> Option<&Replica>;
 

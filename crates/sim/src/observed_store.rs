@@ -5,8 +5,8 @@ use std::hash::{Hash, Hasher};
 use mirrorvol_core::{
     block::Extent,
     id::{DiskId, VolumeId},
-    replica::{Replica, ReplicaRecord},
-    store::{LogIndex, ReadResult, ReadToken, Store, StoreHealth},
+    replica::{Replica, ReplicaRecord, Write},
+    store::{LogIndex, ReadResult, ReadToken, Store, StoreHealth, space::ReservationPurpose},
 };
 
 #[derive(Clone, Debug)]
@@ -59,6 +59,31 @@ impl<S: Store> Store for ObservedStore<S> {
 
     fn has_background_capacity(&self) -> bool {
         self.inner.has_background_capacity()
+    }
+
+    fn has_log_space(&self) -> bool {
+        self.inner.has_log_space()
+    }
+
+    fn is_space_low(&self) -> bool {
+        self.inner.is_space_low()
+    }
+
+    fn can_store_write(&self, volume: VolumeId, write: &Write) -> bool {
+        self.inner.can_store_write(volume, write)
+    }
+
+    fn poll_reservation(
+        &mut self,
+        volume: VolumeId,
+        purpose: ReservationPurpose,
+        extents: &[Extent],
+    ) -> Option<Vec<bool>> {
+        self.inner.poll_reservation(volume, purpose, extents)
+    }
+
+    fn cancel_reservation(&mut self, volume: VolumeId, purpose: ReservationPurpose) {
+        self.inner.cancel_reservation(volume, purpose);
     }
 
     fn get_replica(&self, volume: VolumeId) -> Option<&Replica> {

@@ -8,6 +8,8 @@ use crate::buffer::PAGE_BYTES;
 pub const MIN_LOG_BYTES: u64 = 4 << 20;
 /// The smallest overlay that holds several writes of the largest size.
 pub const MIN_OVERLAY_BYTES: u64 = 1 << 20;
+/// The smallest reserve file that always has room for a write of the largest size.
+const MIN_RESERVE_BYTES: u64 = 1 << 20;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct StorageConfig {
@@ -30,6 +32,8 @@ pub struct StorageConfig {
     pub idle_timeout: Duration,
     /// The time between attempts to continue a checkpoint on a full file system.
     pub retry_interval: Duration,
+    /// Limits the margin, which is otherwise 5% of the file system. No block is allocated in it.
+    pub max_margin_bytes: u64,
 }
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
@@ -52,6 +56,7 @@ impl Default for StorageConfig {
             min_apply_bytes_per_second: 8 << 20,
             idle_timeout: Duration::from_secs(10),
             retry_interval: Duration::from_secs(1),
+            max_margin_bytes: u64::MAX,
         }
     }
 }
@@ -86,6 +91,12 @@ impl StorageConfig {
             Some((name, value, minimum)) => Err(ConfigError { name, value, minimum }),
             None => Ok(Self { log_bytes: log_bytes / page_bytes * page_bytes, ..self.clone() }),
         }
+    }
+
+    /// Returns the length of an idle node's reserve file. Half of it takes the writes that arrive
+    /// while the file grows, and the other half is for metadata.
+    pub fn get_min_reserve_bytes(&self) -> u64 {
+        (self.log_bytes / 8).max(2 * self.max_append_bytes).max(MIN_RESERVE_BYTES)
     }
 
     /// Returns the most log space that concurrent commits cover.

@@ -126,6 +126,12 @@ pub enum Operation {
     Remove(FileId),
     /// Renames the file to `NAME.orphaned`, which storage never touches again.
     Orphan(FileId),
+    /// Sets the allocated length of the reserve file, if `length` is given and the file system has
+    /// the space. Then returns a `SpaceMeasurement`.
+    ResizeReserve {
+        length: Option<u64>,
+        volumes: Vec<VolumeId>,
+    },
 }
 
 impl Operation {
@@ -144,7 +150,7 @@ impl Operation {
             | Self::Sync(file)
             | Self::Remove(file)
             | Self::Orphan(file) => Some(file),
-            Self::SyncDirectory => None,
+            Self::SyncDirectory | Self::ResizeReserve { .. } => None,
         }
     }
 
@@ -169,6 +175,7 @@ impl fmt::Display for Operation {
             Self::Sync(file) => write!(formatter, "sync of {file}"),
             Self::SyncDirectory => write!(formatter, "sync of the data directory"),
             Self::Remove(file) => write!(formatter, "removal of {file}"),
+            Self::ResizeReserve { .. } => write!(formatter, "resize of the reserve file"),
             Self::Orphan(file) => write!(formatter, "renaming of {file}"),
         }
     }

@@ -19,6 +19,7 @@ mod recovery;
 mod replicas;
 #[cfg(feature = "simulation")]
 pub mod simulated;
+mod space;
 
 pub use backend::{Backend, DirectoryError, FileDisk, get_image_path};
 pub use config::{ConfigError, MIN_LOG_BYTES, MIN_OVERLAY_BYTES, StorageConfig};

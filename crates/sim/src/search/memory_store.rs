@@ -7,8 +7,8 @@ use bytes::Bytes;
 use mirrorvol_core::{
     block::{Blocks, Checksum, Extent, ZERO_BLOCK, iterate_blocks},
     id::{DiskId, VolumeId},
-    replica::{Content, Replica, ReplicaRecord},
-    store::{LogIndex, ReadResult, ReadToken, Store, StoreHealth},
+    replica::{Content, Replica, ReplicaRecord, Write},
+    store::{LogIndex, ReadResult, ReadToken, Store, StoreHealth, space::ReservationPurpose},
 };
 
 use crate::{content::Layout, oracle::ReplicaSnapshot};
@@ -67,6 +67,29 @@ impl Store for MemoryStore {
     fn has_background_capacity(&self) -> bool {
         true
     }
+
+    fn has_log_space(&self) -> bool {
+        true
+    }
+
+    fn is_space_low(&self) -> bool {
+        false
+    }
+
+    fn can_store_write(&self, _: VolumeId, _: &Write) -> bool {
+        true
+    }
+
+    fn poll_reservation(
+        &mut self,
+        _: VolumeId,
+        _: ReservationPurpose,
+        extents: &[Extent],
+    ) -> Option<Vec<bool>> {
+        Some(vec![true; extents.len()])
+    }
+
+    fn cancel_reservation(&mut self, _: VolumeId, _: ReservationPurpose) {}
 
     fn get_replica(&self, _: VolumeId) -> Option<&Replica> {
         self.replica.as_ref()

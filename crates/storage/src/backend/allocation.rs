@@ -14,7 +14,7 @@ use crate::{buffer::PAGE_BYTES, disk::Segment};
 /// Longer segments are likely to be continued, so the file system should keep them contiguous.
 const MAX_SCATTERED_BYTES: u64 = 128 << 10;
 /// The unit of `st_blocks`.
-const SECTOR_BYTES: u64 = 512;
+pub const SECTOR_BYTES: u64 = 512;
 
 /// A write in progress to a file that has holes.
 pub struct Allocation<'a> {

@@ -23,6 +23,7 @@ use rustix::{
     io::{Errno, ReadWriteFlags},
 };
 
+use super::reserve::ReserveFile;
 use crate::{
     buffer::{PAGE_BYTES, allocate_aligned, copy_to_pages},
     disk::{DiskError, FileId, Operation, Segment},
@@ -61,6 +62,7 @@ pub struct Directory {
     /// The lock is on the directory itself, so that a refused directory gains no file.
     handle: File,
     is_in_memory: bool,
+    reserve: ReserveFile,
     open_files: RwLock<BTreeMap<FileId, Arc<File>>>,
 }
 
@@ -75,7 +77,8 @@ impl Directory {
             }
             let handle = File::open(&path)?;
             let is_in_memory = rustix::fs::fstatfs(&handle)?.f_type == libc::TMPFS_MAGIC;
-            Ok(Self { handle, is_in_memory, path, open_files: RwLock::default() })
+            let reserve = ReserveFile::new(&path)?;
+            Ok(Self { handle, is_in_memory, reserve, path, open_files: RwLock::default() })
         };
         let directory =
             open_directory().map_err(|error| DirectoryError::Open { path: path.into(), error })?;
@@ -164,6 +167,9 @@ impl Directory {
                 Err(error) if error.kind() == io::ErrorKind::NotFound => {}
                 result => result?,
             },
+            Operation::ResizeReserve { length, ref volumes } => {
+                return Ok(self.reserve.resize_and_measure(length, volumes)?.to_bytes());
+            }
             Operation::Orphan(file) => {
                 let path = self.close_file(file);
                 // A rename replaces its target, which may be the only complete copy.

@@ -6,6 +6,7 @@
 
 mod allocation;
 mod directory;
+mod reserve;
 mod ring;
 
 use std::{

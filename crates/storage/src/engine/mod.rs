@@ -4,6 +4,7 @@
 //! or is removed under a read that expects its earlier content.
 
 mod scheduling;
+mod space;
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -14,12 +15,13 @@ use bytes::Bytes;
 use mirrorvol_core::{
     block::{BlockHasher, Extent},
     id::{DiskId, VolumeId},
-    replica::{Replica, ReplicaRecord},
-    store::{LogIndex, ReadResult, ReadToken, Store, StoreHealth},
+    replica::{Replica, ReplicaRecord, Write},
+    store::{LogIndex, ReadResult, ReadToken, Store, StoreHealth, space::ReservationPurpose},
 };
 use slab::Slab;
 
 use self::scheduling::RunningCheckpoint;
+pub(crate) use self::space::Space;
 use crate::{
     checkpoint::Step,
     config::StorageConfig,
@@ -62,6 +64,7 @@ enum Purpose {
     Read { number: u64, part: ReadPart },
     Checkpoint(Step),
     Removal(FileId),
+    Reserve,
 }
 
 struct Deletion {
@@ -78,6 +81,7 @@ pub struct Engine {
     seek_cost_bytes: u64,
     health: StoreHealth,
     replicas: ReplicaMap,
+    space: Space,
     /// Deriving a hasher costs more than verifying a block.
     block_hashers: BTreeMap<VolumeId, BlockHasher>,
     log: LogWriter,
@@ -86,7 +90,8 @@ pub struct Engine {
     running: Option<RunningCheckpoint>,
     next_checkpoint_number: u64,
     next_checkpoint_slot: u8,
-    reads: BTreeMap<u64, (ReadToken, PendingRead)>,
+    /// A read without a token serves a reservation.
+    reads: BTreeMap<u64, (Option<ReadToken>, PendingRead)>,
     next_read_number: u64,
     completed_reads: VecDeque<(ReadToken, ReadResult)>,
     deletions: VecDeque<Deletion>,
@@ -106,7 +111,12 @@ pub struct Engine {
 }
 
 impl Engine {
-    pub(crate) fn new(state: RecoveredState, nonce: u64, seek_cost_bytes: u64) -> Self {
+    pub(crate) fn new(
+        state: RecoveredState,
+        space: Space,
+        nonce: u64,
+        seek_cost_bytes: u64,
+    ) -> Self {
         let RecoveredState { config, label, replicas, tail_position, head, .. } = state;
         let hasher = BlockHasher::new(label.digest_key);
         let mut engine = Self {
@@ -117,6 +127,7 @@ impl Engine {
             seek_cost_bytes,
             health: StoreHealth::Ready,
             replicas,
+            space,
             block_hashers: BTreeMap::new(),
             active_position: tail_position,
             running: None,
@@ -162,6 +173,7 @@ impl Engine {
         let was_failed = self.is_failed();
         if !was_failed {
             self.schedule_checkpoint(now);
+            self.maintain_reserve(now);
         }
         if self.is_failed() {
             self.submissions.clear();
@@ -262,7 +274,13 @@ impl Engine {
         self.log.append_entry(entry, data);
     }
 
-    fn begin_read(&mut self, token: ReadToken, volume: VolumeId, extents: &[Extent], verify: bool) {
+    fn begin_read(
+        &mut self,
+        token: Option<ReadToken>,
+        volume: VolumeId,
+        extents: &[Extent],
+        verify: bool,
+    ) {
         let state = &self.replicas.states[&volume];
         let hasher = verify.then(|| {
             let build_hasher = || BlockHasher::new(state.stored.replica.volume.checksum_key);
@@ -274,15 +292,15 @@ impl Engine {
 
     fn submit_read(
         &mut self,
-        token: ReadToken,
+        token: Option<ReadToken>,
         read: PendingRead,
         operations: Vec<(ReadPart, Operation)>,
     ) {
-        if read.is_complete() {
-            return self.completed_reads.push_back((token, read.into_result()));
-        }
         let number = self.next_read_number;
         self.next_read_number += 1;
+        if read.is_complete() {
+            return self.complete_read(number, token, read.into_result());
+        }
         self.reads.insert(number, (token, read));
         for (part, operation) in operations {
             self.submit_operation(operation, Purpose::Read { number, part });
@@ -306,7 +324,11 @@ impl Engine {
                 self.health = StoreHealth::Failed(format!("write to {}: {error}", FileId::Log));
             }
             (Purpose::Checkpoint(step), result) => self.handle_step(step, result.err(), now),
-            (Purpose::Removal(_), Ok(_)) => self.removal_count -= 1,
+            (Purpose::Reserve, result) => self.handle_measurement(result),
+            (Purpose::Removal(_), Ok(_)) => {
+                self.removal_count -= 1;
+                self.request_space_measurement();
+            }
             (Purpose::Removal(file), Err(error)) => {
                 self.health = StoreHealth::Failed(format!("removal of {file}: {error}"));
             }
@@ -319,9 +341,8 @@ impl Engine {
         if let Some((part, operation)) = read.handle_part(part, result) {
             self.submit_operation(operation, Purpose::Read { number, part });
         } else if read.is_complete() {
-            let completed =
-                self.reads.remove(&number).map(|(token, read)| (token, read.into_result()));
-            self.completed_reads.extend(completed);
+            let (token, read) = self.reads.remove(&number).expect("the read is pending");
+            self.complete_read(number, token, read.into_result());
         }
     }
 
@@ -369,6 +390,31 @@ impl Store for Engine {
         self.can_admit_install()
     }
 
+    fn has_log_space(&self) -> bool {
+        self.can_log_record()
+    }
+
+    fn is_space_low(&self) -> bool {
+        self.space.ledger.is_low()
+    }
+
+    fn can_store_write(&self, volume: VolumeId, write: &Write) -> bool {
+        self.space.can_store_write(volume, write)
+    }
+
+    fn poll_reservation(
+        &mut self,
+        volume: VolumeId,
+        purpose: ReservationPurpose,
+        extents: &[Extent],
+    ) -> Option<Vec<bool>> {
+        self.poll_grants(volume, purpose, extents)
+    }
+
+    fn cancel_reservation(&mut self, volume: VolumeId, purpose: ReservationPurpose) {
+        self.space.cancel_reservation(volume, purpose);
+    }
+
     fn get_replica(&self, volume: VolumeId) -> Option<&Replica> {
         self.replicas.states.get(&volume).map(|state| &state.stored.replica)
     }
@@ -384,11 +430,13 @@ impl Store for Engine {
     fn delete_replica(&mut self, volume: VolumeId) {
         self.append_entry(&LogEntry::Delete(volume));
         self.block_hashers.remove(&volume);
+        self.space.remove_replica(volume);
         let (index, first_read_number) = (self.log.get_appended_index(), self.next_read_number);
         self.deletions.push_back(Deletion { volume, index, first_read_number });
     }
 
     fn append_record(&mut self, volume: VolumeId, record: ReplicaRecord) {
+        self.space.charge_record(volume, &record);
         self.append_entry(&LogEntry::Record(volume, record));
     }
 
@@ -401,17 +449,17 @@ impl Store for Engine {
     }
 
     fn read_blocks(&mut self, token: ReadToken, volume: VolumeId, extents: &[Extent]) {
-        self.begin_read(token, volume, extents, true);
+        self.begin_read(Some(token), volume, extents, true);
     }
 
     fn read_checksums(&mut self, token: ReadToken, volume: VolumeId, extents: &[Extent]) {
-        self.begin_read(token, volume, extents, false);
+        self.begin_read(Some(token), volume, extents, false);
     }
 
     fn find_data(&mut self, token: ReadToken, volume: VolumeId, first_block: u64) {
         let (read, operations) =
             PendingRead::new_search(&self.replicas.states[&volume], first_block);
-        self.submit_read(token, read, operations);
+        self.submit_read(Some(token), read, operations);
     }
 
     fn poll_read(&mut self) -> Option<(ReadToken, ReadResult)> {

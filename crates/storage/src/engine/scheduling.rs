@@ -29,6 +29,9 @@ const MAX_TOTAL_FILL: u64 = FULL * 5 / 2;
 /// files, and on a `discard` mount each freed extent delays commits.
 const MAX_NEW_REPLICA_BYTES: u64 = 4 << 20;
 
+/// While no checkpoint can finish, the last `log_bytes` over this are kept for deletions.
+const DELETION_LOG_DIVISOR: u64 = 32;
+
 pub(super) struct RunningCheckpoint {
     pub checkpoint: Checkpoint,
     /// It starts once the log is durable up to here, the reads before `first_read_number` have
@@ -47,17 +50,21 @@ pub(super) struct RunningCheckpoint {
 
 impl Engine {
     pub(super) fn can_admit_record(&self) -> bool {
-        let StorageConfig { log_bytes, max_append_bytes, .. } = self.config;
         match (&self.health, &self.running) {
             (StoreHealth::Failed(_), _) => false,
             // No checkpoint frees the log, so only what fits in it now can become durable.
-            (StoreHealth::Full, _) => {
-                self.get_active_log_bytes() + max_append_bytes <= log_bytes
-                    && self.log.get_used_bytes() <= log_bytes - log_bytes / 16
-            }
+            (StoreHealth::Full, _) => self.log.get_used_bytes() < self.config.log_bytes,
+            (StoreHealth::Ready, _) if self.space.ledger.must_writers_wait() => false,
             (StoreHealth::Ready, None) => self.get_fill_level() < FULL,
             (StoreHealth::Ready, Some(running)) => self.get_lag(running) < MAX_LAG,
         }
+    }
+
+    pub(super) fn can_log_record(&self) -> bool {
+        let StorageConfig { log_bytes, max_append_bytes, .. } = self.config;
+        self.health != StoreHealth::Full
+            || (self.get_active_log_bytes() + max_append_bytes <= log_bytes
+                && self.log.get_used_bytes() <= log_bytes - log_bytes / DELETION_LOG_DIVISOR)
     }
 
     pub(super) fn can_admit_install(&self) -> bool {
@@ -100,9 +107,11 @@ impl Engine {
             }
             // A failed sync may have dropped dirty pages, so its success on a retry proves nothing.
             Some(DiskError::NoSpace) if !step.operation.is_sync() => {
+                if !self.space.release_for_operation(&step.operation) {
+                    self.health = StoreHealth::Full;
+                    self.retry_deadline = Some(now + self.config.retry_interval);
+                }
                 running.checkpoint.retry_step(step);
-                self.health = StoreHealth::Full;
-                self.retry_deadline = Some(now + self.config.retry_interval);
             }
             Some(error) => {
                 self.health = StoreHealth::Failed(format!("{}: {error}", step.operation));
@@ -129,6 +138,7 @@ impl Engine {
                 || self.replicas.new_replica_bytes >= MAX_NEW_REPLICA_BYTES
                 || self.idle_deadline.is_some_and(|deadline| deadline <= now)
                 || self.restamp_checkpoint_count > 0
+                || self.space.ledger.is_checkpoint_due()
                 || self.is_shutting_down && self.has_unapplied_changes())
         {
             self.begin_checkpoint();
@@ -160,6 +170,7 @@ impl Engine {
         });
         self.active_position = stamp.cursor.position;
         self.replicas.new_replica_bytes = 0;
+        self.space.ledger.begin_checkpoint();
         self.next_checkpoint_number += 1;
         self.next_checkpoint_slot ^= 1;
         (self.observed_active_bytes, self.idle_deadline) = (0, None);
@@ -186,6 +197,7 @@ impl Engine {
 
     fn can_continue(&self, running: &RunningCheckpoint) -> bool {
         self.retry_deadline.is_none()
+            && !self.space.ledger.is_releasing()
             && self.log.get_durable_position() >= running.required_position
             && !self.has_reads_before(running.first_read_number)
             && self.deletions.front().is_none_or(|deletion| deletion.index > running.last_index)
@@ -200,6 +212,7 @@ impl Engine {
             || self.health == StoreHealth::Full
             || self.restamp_checkpoint_count > 0
             || running.target_fill == 0
+            || self.space.ledger.is_checkpoint_urgent()
         {
             return max_bytes.max(1);
         }
@@ -224,6 +237,7 @@ impl Engine {
         }
         self.restamp_checkpoint_count = self.restamp_checkpoint_count.saturating_sub(1);
         self.statistics.checkpoint_count += 1;
+        self.space.ledger.finish_checkpoint();
         self.health = StoreHealth::Ready;
     }
 }

@@ -34,7 +34,7 @@ use crate::{
     buffer::{PAGE_BYTES, copy_to_pages},
     config::{ConfigError, StorageConfig},
     disk::{Disk, DiskError, FileId, Operation},
-    engine::Engine,
+    engine::{Engine, Space},
     format::{
         DiskLabel, LogCursor, NodeIdentity, Stamp,
         batch::{BatchHeader, LogEntry},
@@ -145,7 +145,10 @@ impl Engine {
                 recovery.format_directory(config, label, &headers)?
             }
         };
-        Ok((Self::new(state, nonce as u64, recovery.disk.get_seek_cost_bytes()), recovery.report))
+        let run_operation = |operation| recovery.run_operation(operation);
+        let space = Space::open(&state.config, &state.replicas, run_operation)?;
+        let engine = Self::new(state, space, nonce as u64, recovery.disk.get_seek_cost_bytes());
+        Ok((engine, recovery.report))
     }
 }
 

@@ -5,6 +5,7 @@ use std::{collections::BTreeMap, ops::Range, sync::Arc};
 use bytes::Bytes;
 use fastrand::Rng;
 use mirrorvol_core::block::ZERO_BLOCK;
+use rangemap::RangeSet;
 
 use crate::buffer::PAGE_BYTES;
 
@@ -137,11 +138,37 @@ pub struct SimulatedFile {
     durable: FileContent,
     /// The changes since the last sync, in order. The flag marks one that was synced by itself.
     unsynced: Vec<(Change, bool)>,
+    /// The indexes of the pages that occupy space even without content.
+    preallocated: RangeSet<u64>,
 }
 
 impl SimulatedFile {
     pub fn from_content(content: FileContent) -> Self {
-        Self { visible: content.clone(), durable: content, unsynced: Vec::new() }
+        Self { visible: content.clone(), durable: content, ..Self::default() }
+    }
+
+    pub fn set_preallocated(&mut self, range: Range<u64>, is_allocated: bool) {
+        let whole_pages = range.start.div_ceil(PAGE)..range.end / PAGE;
+        if is_allocated {
+            self.preallocated.insert(range.start / PAGE..range.end.div_ceil(PAGE));
+        } else if !whole_pages.is_empty() {
+            self.preallocated.remove(whole_pages);
+        }
+    }
+
+    fn count_empty_bytes(&self, indexes: Range<u64>) -> u64 {
+        (indexes.end - indexes.start - self.visible.pages.range(indexes).count() as u64) * PAGE
+    }
+
+    pub fn get_allocated_bytes(&self) -> u64 {
+        let empty_bytes = self.preallocated.iter().map(|it| self.count_empty_bytes(it.clone()));
+        self.visible.pages.len() as u64 * PAGE + empty_bytes.sum::<u64>()
+    }
+
+    /// Returns the space that a write of `range` allocates.
+    pub fn count_hole_bytes(&self, range: Range<u64>) -> u64 {
+        let indexes = range.start / PAGE..range.end.div_ceil(PAGE);
+        self.preallocated.gaps(&indexes).map(|gap| self.count_empty_bytes(gap)).sum()
     }
 
     pub fn apply_change(&mut self, change: Change, is_durable: bool) {

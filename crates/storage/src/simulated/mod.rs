@@ -3,6 +3,7 @@
 //! A submitted operation has no effect until the caller completes it, in any order. A disk whose
 //! operations are never completed is hung. A clone is a cheap snapshot of the directory.
 
+mod capacity;
 mod file;
 mod silent_faults;
 
@@ -13,6 +14,7 @@ use fastrand::Rng;
 
 pub use self::silent_faults::{SilentFaultKind, SilentFaults};
 use self::{
+    capacity::Capacity,
     file::{Change, SimulatedFile},
     silent_faults::SilentDamage,
 };
@@ -23,7 +25,7 @@ use crate::{
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Faults {
-    /// Creating a file or allocating a page fails with `DiskError::NoSpace`.
+    /// Creating a file or allocating a page fails with `DiskError::NoSpace`, whatever is freed.
     pub is_full: bool,
     /// The next write stores a part of its data and fails.
     pub fail_next_write: bool,
@@ -39,6 +41,7 @@ pub struct Faults {
 pub struct SimulatedDisk {
     pub faults: Faults,
     random: Rng,
+    capacity: Capacity,
     inodes: BTreeMap<u64, SimulatedFile>,
     next_inode: u64,
     entries: BTreeMap<FileId, u64>,
@@ -56,6 +59,7 @@ impl SimulatedDisk {
         Self {
             faults: Faults::default(),
             random: Rng::with_seed(seed),
+            capacity: Capacity::new(seed),
             inodes: BTreeMap::new(),
             next_inode: 0,
             entries: BTreeMap::new(),
@@ -134,7 +138,7 @@ impl SimulatedDisk {
 
     /// Returns the bytes that the file occupies, or 0 if it is missing.
     pub fn get_allocated_bytes(&self, file: FileId) -> u64 {
-        self.get_file(file).map_or(0, |file| (file.visible.pages.len() * PAGE_BYTES) as u64)
+        self.get_file(file).map_or(0, SimulatedFile::get_allocated_bytes)
     }
 
     /// Reads without faults. A missing file reads as zeros.
@@ -231,7 +235,6 @@ impl SimulatedDisk {
         is_durable: bool,
     ) -> Result<(), DiskError> {
         let is_failing = std::mem::take(&mut self.faults.fail_next_write);
-        let is_full = self.faults.is_full;
         for Segment { mut offset, buffers } in segments {
             for data in buffers {
                 let end = offset + data.len() as u64;
@@ -245,9 +248,7 @@ impl SimulatedDisk {
                 if is_failing && self.random.bool() {
                     return Err(DiskError::Device);
                 }
-                if is_full && !self.get_file(file)?.visible.is_allocated(offset..end) {
-                    return Err(DiskError::NoSpace);
-                }
+                self.check_space(file, offset..end)?;
                 // A copy, since `data` would keep a whole chunk of the overlay allocated.
                 let data = Bytes::copy_from_slice(&data);
                 let change = Change::Write { offset, data };
@@ -322,13 +323,18 @@ impl Disk for SimulatedDisk {
                 self.write_segments(file, segments, is_durable)?;
             }
             Operation::Zero { file, range, keep_allocated } => {
-                self.store_change(file, range.clone(), Change::Zero(range), false)?;
-                if keep_allocated && self.faults.is_full {
-                    return Err(DiskError::NoSpace);
+                self.store_change(file, range.clone(), Change::Zero(range.clone()), false)?;
+                self.get_file_mut(file)?.set_preallocated(range.clone(), false);
+                if keep_allocated {
+                    self.check_space(file, range.clone())?;
+                    self.get_file_mut(file)?.set_preallocated(range, true);
                 }
             }
             Operation::SetLength { file, length, discard } => {
                 self.set_length(file, length, discard)?
+            }
+            Operation::ResizeReserve { length, volumes } => {
+                return Ok(self.resize_reserve(length, &volumes).to_bytes());
             }
             Operation::Sync(file) => self.sync_file(file)?,
             Operation::SyncDirectory => self.sync_directory(),

@@ -125,6 +125,7 @@ fn no_set_of_files_from_during_a_checkpoint_gives_a_wrong_block() {
         copies.extend([store.crash_copy(), store.crash_copy(), store.crash_copy()]);
         store.disk.complete_random_operation();
     }
+    store.complete_operations();
     let mut files = store.disk.get_file_ids();
     files.retain(|file| file.get_volume() != Some(VOLUMES[1]));
     let (first, last) = (&copies[0], &store.disk);

@@ -20,7 +20,7 @@ impl<D: Disk> TestStore<D> {
         let volume = VolumeId(self.random.u64(0..VOLUME_COUNT));
         let Some(replica) = self.get_state().get(&volume).map(|state| state.replica.clone()) else {
             let block_count = self.random.u64(8..24);
-            return if self.engine.has_capacity() {
+            return if self.engine.has_capacity() && self.engine.has_log_space() {
                 self.create_replica(volume, block_count)
             };
         };
@@ -32,7 +32,7 @@ impl<D: Disk> TestStore<D> {
             Extent::from_range(first_block..block_count.min(first_block + self.random.u64(1..5)));
         match self.random.u8(0..100) {
             0..20 => self.start_read(volume, scattered),
-            _ if !self.engine.has_capacity() => {}
+            _ if !self.engine.has_capacity() || !self.engine.has_log_space() => {}
             20..65 => {
                 let blocks = self.generate_blocks(volume, &[extent], 15);
                 self.append_write(volume, extent, Content::Data(blocks));

@@ -1,0 +1,220 @@
+//! The engine's part of space accounting: charges, reservations and the reserve file's operations.
+//!
+//! Whatever allocates blocks in a replica's files must be charged to the ledger first.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use bytes::Bytes;
+use mirrorvol_core::{
+    block::{BLOCK_BYTES, Blocks, Extent},
+    id::VolumeId,
+    replica::{Content, ReplicaRecord, Write},
+    store::{
+        ReadResult, ReadToken, StoreHealth,
+        space::{ReplicaUsage, ReservationPurpose, SpaceReport, SpaceThreshold},
+    },
+};
+
+use super::{Engine, Purpose};
+use crate::{
+    buffer::PAGE_BYTES,
+    config::StorageConfig,
+    disk::{DiskError, Operation},
+    replicas::ReplicaMap,
+    space::{
+        SpaceMeasurement,
+        cost::{compute_extent_costs, estimate_extent_bytes, estimate_write_bytes},
+        ledger::Ledger,
+        reservations::Reservations,
+    },
+};
+
+/// Added to each release, for the metadata that the file system needs for the failed operation.
+const RELEASE_OVERHEAD_BYTES: u64 = 64 << 10;
+const WRITE_PURPOSES: [ReservationPurpose; 2] =
+    [ReservationPurpose::Write, ReservationPurpose::Resend];
+
+pub(crate) struct Space {
+    pub(super) ledger: Ledger,
+    reservations: Reservations,
+    /// The space of each replica's files.
+    used_bytes: BTreeMap<VolumeId, u64>,
+    /// The `volumes` of the running `Operation::ResizeReserve`.
+    measured_volumes: Vec<VolumeId>,
+}
+
+impl Space {
+    /// Measures the file system and allocates the reserve file, through `run_operation`.
+    pub(crate) fn open<E>(
+        config: &StorageConfig,
+        replicas: &ReplicaMap,
+        mut run_operation: impl FnMut(Operation) -> Result<Bytes, E>,
+    ) -> Result<Self, E> {
+        let volumes: Vec<_> = replicas.states.keys().copied().collect();
+        let mut resize_reserve = |length| {
+            run_operation(Operation::ResizeReserve { length, volumes: volumes.clone() })
+                .map(SpaceMeasurement::from_bytes)
+        };
+        let measurement = resize_reserve(None)?;
+        let used_bytes = volumes.iter().copied().zip(measurement.used_bytes.clone()).collect();
+        let mut ledger = Ledger::new(config, measurement, replicas.active_bytes > 0);
+        if let Some(length) = ledger.poll_resize(0, Duration::ZERO) {
+            ledger.handle_measurement(resize_reserve(Some(length))?);
+        }
+        let (reservations, measured_volumes) = Default::default();
+        Ok(Self { ledger, reservations, used_bytes, measured_volumes })
+    }
+
+    pub(super) fn can_store_write(&self, volume: VolumeId, write: &Write) -> bool {
+        self.ledger.can_charge(estimate_write_bytes(write))
+            || WRITE_PURPOSES
+                .iter()
+                .any(|&it| self.reservations.has_grant((volume, it), write.extent))
+    }
+
+    /// Charges the cost that was granted for `record`, or else its upper bound.
+    pub(super) fn charge_record(&mut self, volume: VolumeId, record: &ReplicaRecord) {
+        let Self { ledger, reservations, .. } = self;
+        let has_zeros =
+            |blocks: &Blocks| blocks.data.len() < blocks.checksums.get_count() * BLOCK_BYTES;
+        match record {
+            ReplicaRecord::Write { write, .. } => {
+                let take_grant = |it| reservations.take_grant((volume, it), write.extent, ledger);
+                let granted_bytes = WRITE_PURPOSES.into_iter().find_map(take_grant);
+                let is_trim = match &write.content {
+                    Content::Data(blocks) => has_zeros(blocks),
+                    Content::Zeros { keep_allocated } => !keep_allocated,
+                };
+                let cost_bytes = granted_bytes.unwrap_or_else(|| estimate_write_bytes(write));
+                ledger.add_charge(cost_bytes, is_trim);
+            }
+            ReplicaRecord::Install { extents, blocks } => {
+                let key = (volume, ReservationPurpose::Install);
+                let estimate_bytes = || extents.iter().copied().map(estimate_extent_bytes).sum();
+                let granted_bytes = reservations.remove_reservation(key, ledger);
+                ledger.add_charge(granted_bytes.unwrap_or_else(estimate_bytes), has_zeros(blocks));
+            }
+            _ => {}
+        }
+    }
+
+    pub(super) fn cancel_reservation(&mut self, volume: VolumeId, purpose: ReservationPurpose) {
+        self.reservations.remove_reservation((volume, purpose), &mut self.ledger);
+    }
+
+    pub(super) fn remove_replica(&mut self, volume: VolumeId) {
+        self.used_bytes.remove(&volume);
+        for purpose in WRITE_PURPOSES.into_iter().chain([ReservationPurpose::Install]) {
+            self.cancel_reservation(volume, purpose);
+        }
+    }
+
+    /// Releases the space for `operation`, which found the file system full. Returns whether the
+    /// reserve file had any.
+    pub(super) fn release_for_operation(&mut self, operation: &Operation) -> bool {
+        let length_bytes = match operation {
+            Operation::Write { segments, .. } => {
+                segments.iter().map(|it| it.get_length().next_multiple_of(PAGE_BYTES as u64)).sum()
+            }
+            Operation::Zero { range, keep_allocated: true, .. } => range.end - range.start,
+            _ => 0,
+        };
+        self.ledger.release_space(length_bytes + RELEASE_OVERHEAD_BYTES)
+    }
+}
+
+impl Engine {
+    /// Makes `drive` measure the free space. Without this call an idle engine does not notice the
+    /// other users of its file system.
+    pub fn request_space_measurement(&mut self) {
+        self.space.ledger.request_measurement();
+    }
+
+    pub fn build_space_report(&self) -> SpaceReport {
+        let Space { ledger, used_bytes, .. } = &self.space;
+        let replicas = self.replicas.states.iter().map(|(&volume, state)| ReplicaUsage {
+            volume,
+            used_bytes: used_bytes.get(&volume).copied().unwrap_or(0),
+            is_blank: state.stored.replica.summary.lineage.get_last().is_none(),
+        });
+        SpaceReport {
+            file_system_id: ledger.get_measurement().file_system_id,
+            size_bytes: ledger.get_measurement().size_bytes,
+            free_bytes: ledger.get_free_bytes(),
+            margin_bytes: ledger.get_margin_bytes(),
+            replicas: replicas.collect(),
+        }
+    }
+
+    pub(super) fn poll_grants(
+        &mut self,
+        volume: VolumeId,
+        purpose: ReservationPurpose,
+        extents: &[Extent],
+    ) -> Option<Vec<bool>> {
+        let (key, Space { ledger, reservations, .. }) = ((volume, purpose), &mut self.space);
+        if self.health == StoreHealth::Full {
+            reservations.remove_reservation(key, ledger);
+            return Some(vec![false; extents.len()]);
+        }
+        if reservations.get_extents(key) != Some(extents) {
+            let lineage = &self.replicas.states[&volume].stored.replica.summary.lineage;
+            let margin_bytes = ledger.get_margin_bytes();
+            let min_free_bytes = match purpose {
+                ReservationPurpose::Resend => 0,
+                ReservationPurpose::Install if lineage.get_last().is_none() => {
+                    SpaceThreshold::NewReplica.to_bytes(margin_bytes)
+                }
+                _ => SpaceThreshold::Allocation.to_bytes(margin_bytes),
+            };
+            let number = self.next_read_number;
+            if reservations.insert_reservation(key, extents, min_free_bytes, number, ledger) {
+                self.begin_read(None, volume, extents, false);
+            }
+        }
+        self.space.reservations.poll_grants(key, &mut self.space.ledger)
+    }
+
+    /// Passes the result of the read `number` to `poll_read` or, without a token, to its reservation.
+    pub(super) fn complete_read(
+        &mut self,
+        number: u64,
+        token: Option<ReadToken>,
+        result: ReadResult,
+    ) {
+        if let Some(token) = token {
+            return self.completed_reads.push_back((token, result));
+        }
+        if let Some((key, extents)) = self.space.reservations.find_reader(number)
+            && let ReadResult::Checksums(checksums) = result
+        {
+            let costs = compute_extent_costs(extents, &checksums, |_| false);
+            self.space.reservations.set_costs(key, costs);
+            self.space.reservations.decide_all(&mut self.space.ledger);
+        }
+    }
+
+    /// Decides reservations, and starts the resize or the measurement that is due.
+    pub(super) fn maintain_reserve(&mut self, now: Duration) {
+        let Space { ledger, reservations, measured_volumes, .. } = &mut self.space;
+        let requested_bytes = reservations.decide_all(ledger);
+        if let Some(length) = ledger.poll_resize(requested_bytes, now) {
+            *measured_volumes = self.replicas.states.keys().copied().collect();
+            let (length, volumes) = (Some(length), measured_volumes.clone());
+            self.submit_operation(Operation::ResizeReserve { length, volumes }, Purpose::Reserve);
+        }
+    }
+
+    pub(super) fn handle_measurement(&mut self, result: Result<Bytes, DiskError>) {
+        match result.map(SpaceMeasurement::from_bytes) {
+            Ok(mut measurement) => {
+                let volumes = self.space.measured_volumes.drain(..);
+                self.space.used_bytes = volumes.zip(measurement.used_bytes.drain(..)).collect();
+                self.space.ledger.handle_measurement(measurement);
+            }
+            Err(error) => {
+                self.health = StoreHealth::Failed(format!("resize of the reserve file: {error}"));
+            }
+        }
+    }
+}

@@ -1,0 +1,76 @@
+//! The finite capacity of a simulated disk.
+
+use std::ops::Range;
+
+use mirrorvol_core::id::VolumeId;
+
+use super::SimulatedDisk;
+use crate::{
+    disk::{DiskError, FileId},
+    space::SpaceMeasurement,
+};
+
+#[derive(Clone)]
+pub(super) struct Capacity {
+    size_bytes: u64,
+    /// The space that other users of the file system occupy.
+    foreign_bytes: u64,
+    reserve_bytes: u64,
+    file_system_id: u64,
+}
+
+impl Capacity {
+    pub fn new(file_system_id: u64) -> Self {
+        Self { size_bytes: 1 << 50, foreign_bytes: 0, reserve_bytes: 0, file_system_id }
+    }
+}
+
+impl SimulatedDisk {
+    pub fn set_size(&mut self, size_bytes: u64) {
+        self.capacity.size_bytes = size_bytes;
+    }
+
+    /// Lets another user of the file system take or return space, so that `available_bytes` are
+    /// left if this directory's own files permit that.
+    pub fn set_available_bytes(&mut self, available_bytes: u64) {
+        self.capacity.foreign_bytes = 0;
+        self.capacity.foreign_bytes = self.get_available_bytes().saturating_sub(available_bytes);
+    }
+
+    pub fn get_available_bytes(&self) -> u64 {
+        let Capacity { size_bytes, foreign_bytes, reserve_bytes, .. } = self.capacity;
+        let file_bytes: u64 = self.entries.keys().map(|&file| self.get_allocated_bytes(file)).sum();
+        let available_bytes = size_bytes.saturating_sub(foreign_bytes + reserve_bytes + file_bytes);
+        if self.faults.is_full { 0 } else { available_bytes }
+    }
+
+    /// Fails unless the holes of `file` within `range` can be allocated.
+    pub(super) fn check_space(&self, file: FileId, range: Range<u64>) -> Result<(), DiskError> {
+        match self.get_file(file)?.count_hole_bytes(range) {
+            hole_bytes @ 1.. if hole_bytes > self.get_available_bytes() => Err(DiskError::NoSpace),
+            _ => Ok(()),
+        }
+    }
+
+    pub(super) fn resize_reserve(
+        &mut self,
+        length: Option<u64>,
+        volumes: &[VolumeId],
+    ) -> SpaceMeasurement {
+        let max_bytes = self.capacity.reserve_bytes + self.get_available_bytes();
+        if let Some(length) = length.filter(|&length| length <= max_bytes) {
+            self.capacity.reserve_bytes = length;
+        }
+        let measure_replica = |&volume| {
+            FileId::list_for_volume(volume).into_iter().map(|it| self.get_allocated_bytes(it)).sum()
+        };
+        let Capacity { size_bytes, reserve_bytes, file_system_id, .. } = self.capacity;
+        SpaceMeasurement {
+            file_system_id,
+            size_bytes,
+            available_bytes: self.get_available_bytes(),
+            reserve_bytes,
+            used_bytes: volumes.iter().map(measure_replica).collect(),
+        }
+    }
+}

@@ -1,0 +1,278 @@
+//! The space that unapplied writes may need, and the reserve file that holds it for them.
+//!
+//! Free space can be taken by any other user of the file system between a write's acknowledgement
+//! and its checkpoint. So the engine allocates that space ahead of time, in the reserve file, and
+//! shrinks the file when a checkpoint finds the file system full.
+//!
+//! Invariant: a charge is accepted only if the reserve file then holds all charges, plus half of
+//! `min_reserve_bytes` for checkpoint slots, stamps and the file system's own metadata.
+
+use std::time::Duration;
+
+use mirrorvol_core::block::{Extent, MAX_MESSAGE_BLOCKS};
+
+use super::{SpaceMeasurement, cost::estimate_extent_bytes};
+use crate::config::StorageConfig;
+
+const MARGIN_PERCENT: u64 = 5;
+/// While blocks change, the free space is measured at least this often.
+const MEASUREMENT_INTERVAL: Duration = Duration::from_secs(1);
+/// The free space that a file system needs for its own metadata to grow the reserve file.
+const GROWTH_OVERHEAD_BYTES: u64 = 64 << 10;
+
+/// The changes of one checkpoint.
+#[derive(Clone, Copy, Default)]
+struct Charges {
+    cost_bytes: u64,
+    /// Applying the changes may free space.
+    has_trims: bool,
+}
+
+impl Charges {
+    fn is_empty(self) -> bool {
+        self.cost_bytes == 0 && !self.has_trims
+    }
+}
+
+/// Counts of checkpoints and measurements. A measurement includes the checkpoints before its start.
+#[derive(Clone, Copy, Default)]
+pub struct Progress {
+    checkpoint_count: u64,
+    measurement_count: u64,
+}
+
+/// The running `Operation::ResizeReserve`.
+struct Resize {
+    length: u64,
+    progress: Progress,
+    /// The part of `unmeasured_bytes` that its measurement includes.
+    applied_bytes: u64,
+}
+
+pub struct Ledger {
+    min_reserve_bytes: u64,
+    max_margin_bytes: u64,
+    max_write_cost_bytes: u64,
+    /// While the reserve file shrinks, this shows the expected result.
+    measurement: SpaceMeasurement,
+    active: Charges,
+    frozen: Option<Charges>,
+    /// The cost of the finished checkpoints that `measurement` may not include.
+    unmeasured_bytes: u64,
+    /// The cost of the granted reservations that no record has used yet.
+    pub granted_bytes: u64,
+    /// The finished checkpoints and the started measurements.
+    progress: Progress,
+    measured_progress: Progress,
+    /// The progress that some reservation waits for.
+    awaited_progress: Progress,
+    resize: Option<Resize>,
+    next_measurement_time: Duration,
+    has_new_charges: bool,
+    has_growth_failed: bool,
+    /// Set from a checkpoint's first `NoSpace` until its end, to the bytes that are yet to be
+    /// released. The reserve file must not grow meanwhile, or it would take that space back.
+    release_bytes: Option<u64>,
+}
+
+impl Ledger {
+    /// The charges of a replayed log are unknown, but the reserve file held all of them.
+    pub fn new(config: &StorageConfig, measurement: SpaceMeasurement, has_changes: bool) -> Self {
+        let min_reserve_bytes = config.get_min_reserve_bytes();
+        let cost_bytes = measurement.reserve_bytes.saturating_sub(min_reserve_bytes / 2);
+        // This extent crosses a page boundary in every file.
+        let largest_write = Extent { first_block: (1 << 31) - 1, block_count: MAX_MESSAGE_BLOCKS };
+        Self {
+            min_reserve_bytes,
+            max_margin_bytes: config.max_margin_bytes,
+            max_write_cost_bytes: estimate_extent_bytes(largest_write),
+            measurement,
+            active: if has_changes {
+                Charges { cost_bytes, has_trims: true }
+            } else {
+                Charges::default()
+            },
+            frozen: None,
+            unmeasured_bytes: 0,
+            granted_bytes: 0,
+            progress: Progress::default(),
+            measured_progress: Progress::default(),
+            awaited_progress: Progress::default(),
+            resize: None,
+            next_measurement_time: Duration::ZERO,
+            has_new_charges: false,
+            has_growth_failed: false,
+            release_bytes: None,
+        }
+    }
+
+    pub fn get_measurement(&self) -> &SpaceMeasurement {
+        &self.measurement
+    }
+
+    pub fn get_margin_bytes(&self) -> u64 {
+        (self.measurement.size_bytes / 100 * MARGIN_PERCENT).min(self.max_margin_bytes)
+    }
+
+    /// Returns the free space as if the reserve file had its smallest length.
+    pub fn get_free_bytes(&self) -> u64 {
+        let SpaceMeasurement { available_bytes, reserve_bytes, .. } = self.measurement;
+        available_bytes.saturating_add(reserve_bytes).saturating_sub(self.min_reserve_bytes)
+    }
+
+    /// Returns the least free space that remains once all charges and grants are applied.
+    pub fn get_unclaimed_bytes(&self) -> u64 {
+        self.get_free_bytes().saturating_sub(self.get_claimed_bytes() + self.unmeasured_bytes)
+    }
+
+    pub fn get_unapplied_bytes(&self) -> u64 {
+        self.active.cost_bytes + self.frozen.map_or(0, |frozen| frozen.cost_bytes)
+    }
+
+    fn get_claimed_bytes(&self) -> u64 {
+        self.get_unapplied_bytes() + self.granted_bytes
+    }
+
+    /// Returns whether owners must reserve space before they sequence a write. Claims count twice,
+    /// because a checkpoint allocates their space while the reserve file still holds it.
+    pub fn is_low(&self) -> bool {
+        self.get_unclaimed_bytes()
+            < self.get_margin_bytes() + self.get_claimed_bytes() + self.min_reserve_bytes
+    }
+
+    /// Returns whether the reserve file holds a further charge of `cost_bytes`.
+    pub fn can_charge(&self, cost_bytes: u64) -> bool {
+        let required_bytes = self.min_reserve_bytes / 2 + self.get_claimed_bytes() + cost_bytes;
+        cost_bytes == 0 || required_bytes <= self.measurement.reserve_bytes
+    }
+
+    /// Returns whether the reserve file has too little room for a write, and waiting may add some.
+    pub fn must_writers_wait(&self) -> bool {
+        !self.can_charge(self.max_write_cost_bytes)
+            && (self.can_grow() || self.get_unapplied_bytes() + self.unmeasured_bytes > 0)
+    }
+
+    pub fn can_grow(&self) -> bool {
+        self.measurement.available_bytes > GROWTH_OVERHEAD_BYTES
+            && !self.has_growth_failed
+            && self.release_bytes.is_none()
+    }
+
+    pub fn add_charge(&mut self, cost_bytes: u64, is_trim: bool) {
+        self.active.cost_bytes += cost_bytes;
+        self.active.has_trims |= is_trim;
+        self.has_new_charges = true;
+    }
+
+    pub fn request_measurement(&mut self) {
+        self.awaited_progress.measurement_count = self.progress.measurement_count + 1;
+    }
+
+    /// Requests the checkpoints and the measurement that replace the present estimates with the
+    /// real free space. Returns the argument for `has_reached`.
+    pub fn request_exact_measurement(&mut self) -> Progress {
+        let checkpoint_count = match self.frozen {
+            frozen if !self.active.is_empty() => 1 + u64::from(frozen.is_some()),
+            frozen => u64::from(frozen.is_some_and(|frozen| !frozen.is_empty())),
+        };
+        self.awaited_progress.checkpoint_count = self.progress.checkpoint_count + checkpoint_count;
+        self.request_measurement();
+        self.awaited_progress
+    }
+
+    pub fn has_reached(&self, progress: Progress) -> bool {
+        self.measured_progress.checkpoint_count >= progress.checkpoint_count
+            && self.measured_progress.measurement_count >= progress.measurement_count
+    }
+
+    /// Returns whether a request waits for a checkpoint, which must therefore run at full speed.
+    pub fn is_checkpoint_urgent(&self) -> bool {
+        self.awaited_progress.checkpoint_count > self.progress.checkpoint_count
+            || self.release_bytes.is_some()
+            || (!self.can_charge(self.max_write_cost_bytes) && self.get_unapplied_bytes() > 0)
+    }
+
+    pub fn is_checkpoint_due(&self) -> bool {
+        self.is_checkpoint_urgent() || (self.active.has_trims && self.is_low())
+    }
+
+    pub fn begin_checkpoint(&mut self) {
+        self.frozen = Some(std::mem::take(&mut self.active));
+    }
+
+    pub fn finish_checkpoint(&mut self) {
+        self.unmeasured_bytes += self.frozen.take().map_or(0, |frozen| frozen.cost_bytes);
+        self.progress.checkpoint_count += 1;
+        self.release_bytes = None;
+        self.request_measurement();
+    }
+
+    /// Schedules the release of `length_bytes` to the running checkpoint. Returns whether the
+    /// reserve file has anything left to release.
+    pub fn release_space(&mut self, length_bytes: u64) -> bool {
+        let is_shrinking = self.release_bytes.is_some() && self.resize.is_some();
+        let length_bytes = length_bytes.min(self.measurement.reserve_bytes);
+        *self.release_bytes.get_or_insert(0) += length_bytes;
+        length_bytes > 0 || is_shrinking
+    }
+
+    /// Returns whether the running checkpoint must wait for the reserve file to shrink.
+    pub fn is_releasing(&self) -> bool {
+        self.release_bytes.is_some_and(|bytes| bytes > 0 || self.resize.is_some())
+    }
+
+    /// Returns the length for the next `Operation::ResizeReserve`, if one is due. Reservations wait
+    /// for the reserve file to grow by `requested_bytes`.
+    pub fn poll_resize(&mut self, requested_bytes: u64, now: Duration) -> Option<u64> {
+        if self.resize.is_some() {
+            return None;
+        }
+        let length = self.choose_length(requested_bytes);
+        if length == self.measurement.reserve_bytes
+            && self.awaited_progress.measurement_count <= self.progress.measurement_count
+            && !(self.has_new_charges && self.next_measurement_time <= now)
+            && !self.is_releasing()
+        {
+            return None;
+        }
+        let freed_bytes = self.measurement.reserve_bytes.saturating_sub(length);
+        self.measurement.reserve_bytes -= freed_bytes;
+        self.measurement.available_bytes += freed_bytes;
+        self.release_bytes = self.release_bytes.and(Some(0));
+        self.progress.measurement_count += 1;
+        (self.has_new_charges, self.next_measurement_time) = (false, now + MEASUREMENT_INTERVAL);
+        let (progress, applied_bytes) = (self.progress, self.unmeasured_bytes);
+        self.resize = Some(Resize { length, progress, applied_bytes });
+        Some(length)
+    }
+
+    fn choose_length(&self, requested_bytes: u64) -> u64 {
+        let SpaceMeasurement { available_bytes, reserve_bytes, .. } = self.measurement;
+        if let Some(release_bytes) = self.release_bytes {
+            return reserve_bytes.saturating_sub(release_bytes);
+        }
+        let claimed_bytes = self.get_claimed_bytes() + requested_bytes;
+        let required_bytes = self.min_reserve_bytes + claimed_bytes;
+        // The tolerance and the spare space keep the number of resizes logarithmic in the load.
+        let tolerance_bytes = self.min_reserve_bytes / 8;
+        if reserve_bytes + tolerance_bytes < required_bytes && self.can_grow() {
+            let has_spare = claimed_bytes > 0 && !self.is_low();
+            let spare_bytes = if has_spare { self.get_unapplied_bytes() / 4 } else { 0 };
+            let max_bytes = reserve_bytes.saturating_add(available_bytes - GROWTH_OVERHEAD_BYTES);
+            (required_bytes + spare_bytes).min(max_bytes)
+        } else if reserve_bytes > required_bytes + tolerance_bytes
+            && (claimed_bytes == 0 || self.is_low())
+        {
+            required_bytes
+        } else {
+            reserve_bytes
+        }
+    }
+
+    pub fn handle_measurement(&mut self, measurement: SpaceMeasurement) {
+        let resize = self.resize.take().expect("a measurement is the result of a resize");
+        self.has_growth_failed = measurement.reserve_bytes < resize.length;
+        self.unmeasured_bytes -= resize.applied_bytes;
+        (self.measurement, self.measured_progress) = (measurement, resize.progress);
+    }
+}
