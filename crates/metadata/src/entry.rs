@@ -1,7 +1,8 @@
 //! The mapping of typed entries to etcd keys and values.
 //!
-//! A value is one format version byte and then MessagePack with named fields. Adding a field with a
-//! default needs no new version.
+//! A value is one format version byte and then MessagePack with named fields. A reader drops the
+//! fields that it does not know when it writes the value back, so a release that adds a field raises
+//! the version. Each added field has a default, which is its value in the older formats.
 
 use bytes::Bytes;
 use mirrorvol_core::id::Name;
@@ -11,7 +12,7 @@ use crate::{Error, etcd::messages::KeyValue};
 
 pub const KEY_ROOT: &str = "/mirrorvol/";
 pub const ENTRY_ROOT: &str = "/mirrorvol/entries/";
-const FORMAT_VERSION: u8 = 1;
+const FORMAT_VERSION: u8 = 2;
 
 /// A value that is stored under the key `/mirrorvol/entries/TABLE/NAME`.
 pub trait Entry: Clone + Serialize + DeserializeOwned + Send + Sync + 'static {
@@ -52,12 +53,12 @@ pub fn encode_value(value: &impl Serialize) -> Bytes {
 
 pub fn decode_value<T: DeserializeOwned>(pair: &KeyValue) -> Result<Stored<T>, Error> {
     let value = match pair.value.split_first() {
-        Some((&FORMAT_VERSION, bytes)) => {
+        Some((1..=FORMAT_VERSION, bytes)) => {
             rmp_serde::from_slice(bytes).map_err(|error| error.to_string())
         }
-        Some((version, _)) => {
-            Err(format!("its format version is {version}, and this build reads {FORMAT_VERSION}"))
-        }
+        Some((version, _)) => Err(format!(
+            "its format version is {version}, and this build reads 1 to {FORMAT_VERSION}"
+        )),
         None => Err("it is empty".into()),
     };
     let value = value.map_err(|reason| Error::InvalidValue { key: pair.key.clone(), reason })?;
