@@ -91,6 +91,18 @@ tests:
               summary: "etcd is older than the replicas. Run `mirrorvol cluster rebuild`."
   - interval: 1m
     input_series:
+      - series: mirrorvol_etcd_alarms
+        values: 0x29 1x90
+    alert_rule_test:
+      - { alertname: MirrorvolEtcdAlarm, eval_time: 29m }
+      - alertname: MirrorvolEtcdAlarm
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: { severity: critical }
+            exp_annotations:
+              summary: "etcd has raised an alarm and takes no writes. Run `mirrorvol cluster status`."
+  - interval: 1m
+    input_series:
       - series: mirrorvol_metadata_available{instance="c1"}
         values: 0x120
       - series: mirrorvol_metadata_available{instance="c2"}

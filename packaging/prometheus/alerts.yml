@@ -41,6 +41,11 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "etcd is older than the replicas. Run `mirrorvol cluster rebuild`."
+      - alert: MirrorvolEtcdAlarm
+        expr: max(mirrorvol_etcd_alarms) > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "etcd has raised an alarm and takes no writes. Run `mirrorvol cluster status`."
       - alert: MirrorvolMetadataUnavailable
         expr: max(mirrorvol_metadata_available) == 0
         for: 1m

@@ -102,17 +102,19 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
     // Separate tasks, so that a pass over the fleet delays neither the view nor a response.
     let mut tasks = tokio::task::JoinSet::new();
     tasks.spawn(watcher::follow_metadata(context.clone()));
+    tasks.spawn(watcher::follow_etcd_health(context.clone()));
     tasks.spawn(reconciler::reconcile_volumes(context.clone()));
     tasks.spawn(inventory::collect_garbage(context.clone()));
     tasks.spawn(context.metadata.clone().maintain_etcd(context.leadership.clone()));
     tasks.spawn(server.serve(context.clone(), token));
-    tokio::select! {
-        () = serve_metrics => {}
+    let result = tokio::select! {
+        () = serve_metrics => Ok(()),
+        result = registration.wait_for_shutdown(&shutdown) => result,
         result = tasks.join_next() => panic!("a background task ended: {result:?}"),
-    }
+    };
     tasks.shutdown().await;
     context.releases.close();
     let _ = tokio::time::timeout(RELEASE_TIMEOUT, context.releases.wait()).await;
     registration.deregister().await;
-    Ok(())
+    Ok(result?)
 }

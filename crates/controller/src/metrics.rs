@@ -115,6 +115,11 @@ impl Collector for FleetGauges {
             ),
             ("orphan_volumes", "Volumes with a replica but no record", orphans.len() as u64),
             ("metadata_outdated", "1 if etcd is older than the replicas", is_outdated.into()),
+            (
+                "etcd_alarms",
+                "Kinds of alarm that etcd has raised",
+                state.etcd_health.alarms.len() as u64,
+            ),
             ("controller_elected", "1 on the elected controller", is_elected.into()),
             ("capacity_bytes", "The sum of the nodes' capacities", cluster.capacity_bytes),
             ("allocated_bytes", "The sum of the replicas' sizes", cluster.allocated_bytes),

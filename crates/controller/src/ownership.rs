@@ -5,19 +5,23 @@
 
 use std::{sync::Arc, time::Duration};
 
+use futures_util::future::join_all;
 use mirrorvol_api::ErrorCode;
 use mirrorvol_core::{
     coordinator::CloseReason,
     id::{Name, VolumeId},
-    record::StoredRecord,
+    message::{AdminReply, AdminRequest},
+    record::{StoredRecord, VolumeRecord},
 };
 use mirrorvol_owner::{OwnedVolume, VolumeStatus};
 use tokio::time::timeout;
 
-use crate::{context::Context, failure::Failure};
+use crate::{context::Context, failure::Failure, replicas::call_node};
 
 /// The longest wait for one step of an operator's request.
 pub const STEP_TIMEOUT: Duration = Duration::from_secs(20);
+
+const HEARTBEAT_QUERY_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Keeps the reconciler of this controller away from a volume.
 pub struct Claim {
@@ -100,4 +104,42 @@ async fn release_volume(context: &Context, volume: &OwnedVolume) {
     volume.wait_until_closed().await;
     // The claim lasts until then, or the reconciler would see an owner that nothing releases.
     let _ = context.synchronize_view().await;
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum OwnerLiveness {
+    Registered,
+    /// Its lease has lapsed, but a node receives its heartbeats.
+    HeardByNodes,
+    Absent,
+}
+
+pub async fn read_owner_liveness(
+    context: &Context,
+    record: &VolumeRecord,
+) -> Result<OwnerLiveness, Failure> {
+    let Some(owner) = &record.owner else { return Ok(OwnerLiveness::Absent) };
+    // An owner ends its heartbeats once it has registered again, so the nodes are asked first.
+    let mut nodes: Vec<_> = record.assignments.iter().map(|assignment| &assignment.node).collect();
+    {
+        let view = &context.watcher.read_state().view;
+        if view.is_owner_live(owner) {
+            return Ok(OwnerLiveness::Registered);
+        }
+        let is_any_live = nodes.iter().any(|node| view.find_live_process(node).is_some());
+        // A dead node would delay every takeover. But a fault of etcd can end all leases at once.
+        nodes.retain(|node| !is_any_live || view.find_live_process(node).is_some());
+    }
+    let request = AdminRequest::QueryHeartbeat { volume: record.volume.id };
+    let queries = nodes
+        .into_iter()
+        .map(|node| timeout(HEARTBEAT_QUERY_TIMEOUT, call_node(context, node, request.clone())));
+    let mut replies = join_all(queries).await.into_iter().flatten().flatten();
+    Ok(if context.metadata.is_owner_live(owner).await? {
+        OwnerLiveness::Registered
+    } else if replies.any(|reply| reply == AdminReply::Heartbeat(Some(owner.id))) {
+        OwnerLiveness::HeardByNodes
+    } else {
+        OwnerLiveness::Absent
+    })
 }

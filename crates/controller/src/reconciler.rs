@@ -6,7 +6,10 @@ use std::{
 };
 
 use futures_util::{StreamExt, stream};
-use mirrorvol_core::record::{StoredRecord, SwapOutcome};
+use mirrorvol_core::{
+    id::Name,
+    record::{StoredRecord, SwapOutcome, VolumeRecord},
+};
 use mirrorvol_metadata::get_unix_time_ms;
 use mirrorvol_policy::{
     ownership::OwnershipScheduler,
@@ -17,7 +20,11 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use crate::{context::Context, failure::Failure, ownership::Ownership};
+use crate::{
+    context::Context,
+    failure::Failure,
+    ownership::{OwnerLiveness, Ownership, read_owner_liveness},
+};
 
 const MIN_PASS_INTERVAL: Duration = Duration::from_millis(50);
 const MAX_PASS_INTERVAL: Duration = Duration::from_secs(1);
@@ -82,11 +89,30 @@ pub async fn apply_update(context: &Context, update: RecordUpdate) {
     }
 }
 
+/// Waits while `owner` is unregistered but works: a fault of etcd must not stop its guest.
+async fn wait_for_owner(
+    context: &Context,
+    record: &VolumeRecord,
+    owner: &Name,
+) -> Result<OwnerLiveness, Failure> {
+    let mut liveness = read_owner_liveness(context, record).await?;
+    if liveness == OwnerLiveness::HeardByNodes {
+        let message = format!(
+            "{owner} has lost its etcd lease, but keeps the volume: the nodes still hear from it"
+        );
+        context.publish_volume_event(&record.name, message);
+    }
+    while liveness == OwnerLiveness::HeardByNodes {
+        sleep(MAX_PASS_INTERVAL).await;
+        liveness = read_owner_liveness(context, record).await?;
+    }
+    Ok(liveness)
+}
+
 async fn settle_volume(context: &Arc<Context>, stored: &StoredRecord) -> Result<(), Failure> {
-    // The owner may have registered again since the pass.
     if let Some(owner) = &stored.record.owner
         && owner.incarnation != context.incarnation
-        && context.metadata.is_owner_live(owner).await?
+        && wait_for_owner(context, &stored.record, &owner.name).await? == OwnerLiveness::Registered
     {
         return Ok(());
     }

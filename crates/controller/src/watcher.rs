@@ -13,8 +13,8 @@ use mirrorvol_core::{
     record::{StoredRecord, VolumeRecord},
 };
 use mirrorvol_metadata::{
-    Change, ControllerRegistration, Entry, GatewayRegistration, NodeRecord, NodeRegistration,
-    StoreUpdate, Stored,
+    Change, ControllerRegistration, Entry, EtcdHealth, GatewayRegistration, NodeRecord,
+    NodeRegistration, StoreUpdate, Stored,
 };
 use mirrorvol_policy::{
     summary::ResyncMeter,
@@ -27,6 +27,7 @@ use crate::{context::Context, failure::Failure};
 
 /// Covers the detection of a silent watch, and a new listing.
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(10);
+const HEALTH_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_UPDATES_PER_LOCK: usize = 256;
 
 #[derive(Default)]
@@ -37,6 +38,7 @@ pub struct WatchedState {
     pub changed_nodes: HashSet<Name>,
     /// Whether the last synchronization with etcd succeeded.
     pub is_etcd_available: bool,
+    pub etcd_health: EtcdHealth,
     /// 0 until the view is loaded.
     revision: i64,
     /// How often the view was loaded.
@@ -156,6 +158,17 @@ pub async fn follow_metadata(context: Arc<Context>) {
                 context.metadata.report_rolled_back_record(&record);
             }
         });
+    }
+}
+
+pub async fn follow_etcd_health(context: Arc<Context>) {
+    loop {
+        let health = context.metadata.read_etcd_health().await;
+        if context.watcher.read_state().etcd_health != health {
+            health.list_warnings().for_each(|warning| tracing::warn!("{warning}"));
+            context.watcher.edit_state(|state| state.etcd_health = health);
+        }
+        tokio::time::sleep(HEALTH_INTERVAL).await;
     }
 }
 

@@ -133,6 +133,8 @@ pub enum OwnerRequest {
     DiscardHistory,
     /// Deletes a replica that has no history, so that the next `Open` creates an undamaged one.
     DeleteEmpty,
+    /// Shows that the owner works, while its registration in the metadata store may have lapsed.
+    Heartbeat,
     Close,
 }
 
@@ -254,6 +256,10 @@ pub struct RegionChecksums {
 #[derive(Clone, Debug, PartialEq, Hash, Serialize, Deserialize)]
 pub enum AdminRequest {
     ListReplicas,
+    /// Asks which owner has sent a `Heartbeat` in the last few seconds.
+    QueryHeartbeat {
+        volume: VolumeId,
+    },
     QueryReplica {
         volume: VolumeId,
     },
@@ -279,6 +285,7 @@ pub enum AdminRequest {
 pub enum AdminReply {
     Replicas(Vec<(VolumeId, InstanceId)>),
     Replica(Box<ReplicaDetails>),
+    Heartbeat(Option<OwnerId>),
     Deleted,
     Blocks {
         blocks: Blocks,

@@ -102,7 +102,7 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
     }
     services.spawn(gateway.clone().report_load());
 
-    shutdown.cancelled().await;
+    let result = gateway.registration.wait_for_shutdown(&shutdown).await;
     services.shutdown().await;
     gateway.tasks.close();
     if timeout(SHUTDOWN_TIMEOUT, gateway.tasks.wait()).await.is_err() {
@@ -112,7 +112,7 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
         );
     }
     gateway.registration.deregister().await;
-    Ok(())
+    Ok(result?)
 }
 
 /// Also returns the bound address, which differs if `address` has port 0.

@@ -7,7 +7,7 @@ use mirrorvol_core::id::Name;
 use mirrorvol_wire::Credentials;
 use prometheus_client::registry::Registry;
 use serde::{Serialize, de::DeserializeOwned};
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
 
 use crate::{
     Entry, Error, Event, NodeRecord, Stored,
@@ -25,6 +25,7 @@ use crate::{
         watch_stream::WatchStream,
     },
     events::start_event_writer,
+    registration::LeaseState,
 };
 
 const PAGE_KEY_COUNT: i64 = 2000;
@@ -46,6 +47,9 @@ pub struct Client {
     pub(crate) transport: Arc<Transport>,
     pub(crate) watch_stream: Arc<WatchStream>,
     pub(crate) cluster_monitor: Arc<ClusterMonitor>,
+    pub(crate) credentials: Credentials,
+    /// The lease of this process's registration.
+    pub(crate) lease: watch::Sender<LeaseState>,
     pub(crate) events: mpsc::Sender<Event>,
     reads: Arc<Batcher>,
     writes: Arc<Batcher>,
@@ -61,6 +65,8 @@ impl Client {
         Ok(Self {
             watch_stream: Arc::new(WatchStream::start(transport.clone())),
             cluster_monitor: Arc::new(ClusterMonitor::new(transport.clone())),
+            credentials: credentials.clone(),
+            lease: watch::Sender::default(),
             events: start_event_writer(writes.clone()),
             reads: Arc::new(Batcher::start(transport.clone(), priority)),
             writes,

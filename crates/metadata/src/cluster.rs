@@ -102,12 +102,12 @@ impl Client {
     }
 
     /// Updates the record after each new connection, election and regression. It never returns.
-    pub(crate) async fn report_observations(self) {
+    pub(crate) async fn report_observations(&self) {
         let mut terms = self.transport.terms.subscribe_to_changes();
         let mut regressions = self.transport.regressions.subscribe_to_regressions();
         loop {
             while self.update_cluster_record(|_| {}).await.is_err() {
-                self.transport.wait_for_answer().await;
+                self.wait_for_renewal().await;
             }
             tokio::select! {
                 _ = terms.changed() => {}
@@ -142,8 +142,13 @@ impl Client {
             monitor.apply_observations(&mut value);
             change(&mut value);
             if value != stored.value {
-                let outcome = self.swap_value(CLUSTER_KEY, stored.revision, &value).await?;
-                let WriteOutcome::Written { revision } = outcome else { continue };
+                let revision = match self.swap_value(CLUSTER_KEY, stored.revision, &value).await {
+                    Ok(WriteOutcome::Written { revision }) => revision,
+                    Ok(WriteOutcome::Conflict(_)) => continue,
+                    // Queries must keep working. Every later check derives the same value again.
+                    Err(Error::NoSpace) => stored.revision,
+                    Err(error) => return Err(error),
+                };
                 if let (None, Some(rollback)) = (&stored.value.rollback, &value.rollback) {
                     tracing::error!(error = %Error::Outdated(rollback.evidence.clone()));
                 }

@@ -2,6 +2,8 @@
 
 use std::{io, path::PathBuf};
 
+use mirrorvol_core::id::Name;
+
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum Error {
     #[error("invalid etcd endpoint {0:?}: expected https://HOST:PORT")]
@@ -13,6 +15,16 @@ pub enum Error {
     Unavailable(String),
     #[error("etcd rejected the request: {0}")]
     Rejected(String),
+    #[error(
+        "etcd has exceeded its space quota and refuses writes; compact and defragment it, and run \
+         `etcdctl alarm disarm` (runbook: \"etcd is full\")"
+    )]
+    NoSpace,
+    #[error(
+        "another running process is registered as {0}; stop it, or give this one a name and \
+         credentials of its own"
+    )]
+    DuplicateName(Name),
     #[error("the etcd lease expired")]
     LeaseExpired,
     #[error("the requested etcd revision was compacted")]

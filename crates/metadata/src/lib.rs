@@ -22,6 +22,7 @@ pub use election::Leadership;
 pub use entry::{Entry, Stored};
 pub use error::Error;
 pub use events::{Event, EventLevel, MAX_EVENT_COUNT, MAX_EVENTS_PER_SUBJECT};
+pub use maintenance::EtcdHealth;
 pub use registration::{Registered, Registration};
 pub use schema::{
     ControllerRegistration, GatewayLoad, GatewayRegistration, NodeRecord, NodeRegistration,

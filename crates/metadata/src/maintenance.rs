@@ -1,16 +1,65 @@
 //! Keeps etcd's size bounded: compacts its history and trims the events.
 
-use std::{collections::VecDeque, time::Duration};
+use std::{
+    collections::{BTreeSet, VecDeque},
+    time::Duration,
+};
 
 use tokio::time::sleep;
 
-use crate::{Client, Error, Leadership};
+use crate::{Client, Error, Leadership, etcd::survey::survey_members};
 
 const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(30);
 /// History is kept for this many maintenance intervals.
 const RETAINED_INTERVAL_COUNT: usize = 2;
+const SURVEY_GRACE_PERIOD: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct EtcdHealth {
+    /// The endpoints that do not answer, or have no leader.
+    pub unreachable_members: Vec<String>,
+    /// etcd takes no writes while it has an alarm.
+    pub alarms: BTreeSet<String>,
+}
+
+impl EtcdHealth {
+    /// Returns one sentence for each problem, with its remedy.
+    pub fn list_warnings(&self) -> impl Iterator<Item = String> {
+        let describe_alarm = |alarm: &String| {
+            let cause = match alarm.as_str() {
+                "NOSPACE" => Error::NoSpace.to_string(),
+                _ => "see `etcdctl alarm list`".into(),
+            };
+            format!(
+                "etcd has raised the alarm {alarm}, so no volume can attach or fail over: {cause}."
+            )
+        };
+        let describe_member = |endpoint| {
+            format!("The etcd member at {endpoint} does not answer. Start or reconnect it.")
+        };
+        self.alarms
+            .iter()
+            .map(describe_alarm)
+            .chain(self.unreachable_members.iter().map(describe_member))
+    }
+}
 
 impl Client {
+    pub async fn read_etcd_health(&self) -> EtcdHealth {
+        let answers =
+            survey_members(&self.transport, SURVEY_GRACE_PERIOD).await.unwrap_or_default();
+        let is_silent =
+            |&(index, _): &(usize, _)| answers.iter().all(|it| it.member_index != index);
+        let silent_members = self.transport.iter_endpoints().enumerate().filter(is_silent);
+        let errors = answers.iter().flat_map(|answer| &answer.status.errors);
+        EtcdHealth {
+            unreachable_members: silent_members.map(|(_, endpoint)| endpoint.clone()).collect(),
+            alarms: errors
+                .filter_map(|error| Some(error.split_once("alarm:")?.1.trim().into()))
+                .collect(),
+        }
+    }
+
     /// Never returns, and works only while this controller is elected.
     pub async fn maintain_etcd(self, leadership: Leadership) {
         let client = self.create_background_client();

@@ -1,38 +1,28 @@
 //! Registrations: entries that exist while their process is running.
 //!
 //! A registration is attached to an etcd lease. The process watches its own entry, so that it
-//! registers again at once if the lease expires while it is alive. An unanswered keep-alive never
-//! ends a lease here: a new etcd leader extends all leases, so they outlast a loss of quorum.
+//! registers again at once if the lease expires while it is alive.
 
-use std::{
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering},
-    },
-    time::Duration,
-};
+mod lease;
+mod predecessor;
+mod registrar;
+
+use std::{sync::Arc, time::Duration};
 
 use mirrorvol_core::id::Incarnation;
 use tokio::{
-    sync::watch,
-    time::{Instant, sleep, sleep_until, timeout},
+    sync::{SetOnce, watch},
+    time::timeout,
 };
-use tokio_util::task::AbortOnDropHandle;
+use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
 
+pub(crate) use self::lease::LeaseState;
+use self::{lease::keep_lease_alive, registrar::Registrar};
 use crate::{
-    Client, Entry, Error, NodeRecord, NodeRegistration, WriteOutcome,
-    entry::{decode_value, format_entry_key},
-    etcd::{
-        add_jitter,
-        messages::{Compare, LeaseGrantRequest, LeaseKeepAliveRequest, LeaseRevokeRequest},
-        transport::Priority,
-    },
+    Client, Entry, Error, Event, EventLevel, NodeRecord, NodeRegistration, Witness,
+    etcd::{messages::LeaseRevokeRequest, transport::Priority},
 };
 
-/// A dead process is deregistered this long after its last keep-alive, or after an etcd election.
-const LEASE_TTL: Duration = Duration::from_secs(7);
-const KEEP_ALIVE_INTERVAL: Duration = Duration::from_millis(2500);
-const RETRY_DELAY: Duration = Duration::from_millis(300);
 const REVOKE_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub trait Registered: Entry + PartialEq {
@@ -43,11 +33,8 @@ pub trait Registered: Entry + PartialEq {
 pub struct Registration<T> {
     pub(crate) client: Client,
     pub(crate) value: watch::Sender<T>,
-    /// The lease under which the entry is registered, as far as this process knows.
-    lease: watch::Receiver<Option<i64>>,
-    is_etcd_reachable: Arc<AtomicBool>,
+    refusal: Arc<SetOnce<Error>>,
     task: AbortOnDropHandle<()>,
-    _observer: AbortOnDropHandle<()>,
 }
 
 impl<T: Registered> Registration<T> {
@@ -61,22 +48,29 @@ impl<T: Registered> Registration<T> {
     }
 
     pub fn is_registered(&self) -> bool {
-        self.lease.borrow().is_some()
+        self.client.lease.borrow().is_registered
     }
 
     /// Returns whether etcd answered the last grant or renewal of the lease.
     pub fn is_etcd_reachable(&self) -> bool {
-        self.is_etcd_reachable.load(Ordering::Relaxed)
+        self.client.lease.borrow().renewal_time.is_some()
     }
 
     pub async fn wait_until_registered(&self) {
-        let _ = self.lease.clone().wait_for(Option::is_some).await;
+        let _ = self.client.lease.subscribe().wait_for(|state| state.is_registered).await;
+    }
+
+    /// Waits for `shutdown`. If another running process had the name first, it cancels that and fails.
+    pub async fn wait_for_shutdown(&self, shutdown: &CancellationToken) -> Result<(), Error> {
+        let refusal = shutdown.run_until_cancelled(self.refusal.wait()).await;
+        shutdown.cancel();
+        refusal.cloned().map_or(Ok(()), Err)
     }
 
     /// Removes the entry, or leaves it to expire if etcd does not answer within a second.
     pub async fn deregister(&self) {
         self.task.abort();
-        let lease = *self.lease.borrow();
+        let lease = self.client.lease.borrow().id;
         if let Some(id) = lease {
             let revoke = self.client.transport.call(LeaseRevokeRequest { id }, Priority::Urgent);
             let _ = timeout(REVOKE_TIMEOUT, revoke).await;
@@ -85,14 +79,37 @@ impl<T: Registered> Registration<T> {
 }
 
 impl Client {
-    /// Registers a gateway or controller in the background, in place of any earlier incarnation.
+    /// Registers a gateway or controller in the background, in place of a dead predecessor.
     pub fn register_process<T: Registered>(&self, value: T) -> Registration<T> {
         self.start_registration(value, |_, _| async { Ok(()) })
     }
 
-    /// Like `register_process`, and first creates or updates the node's `NodeRecord`.
-    pub fn register_node(&self, value: NodeRegistration) -> Registration<NodeRegistration> {
-        self.start_registration(value, Client::store_node_record)
+    /// Like `register_process`. It first lets `witness` check etcd, so that no live node hides
+    /// evidence of a restore, and creates or updates the node's `NodeRecord`.
+    pub fn register_node(
+        &self,
+        value: NodeRegistration,
+        witness: Arc<Witness>,
+    ) -> Registration<NodeRegistration> {
+        self.start_registration(value, move |client, value| {
+            let witness = witness.clone();
+            async move {
+                witness.complete_first_check().await?;
+                client.store_node_record(value).await
+            }
+        })
+    }
+
+    /// Returns whether others may see this process as unregistered, now or within seconds.
+    pub fn is_registration_at_risk(&self) -> bool {
+        self.lease.borrow().is_at_risk()
+    }
+
+    /// Waits for the next renewal of this process's lease. Renewals are spread evenly over the
+    /// fleet, so retries that wait for them add no load to an etcd that is down or has just returned.
+    pub(crate) async fn wait_for_renewal(&self) {
+        let known_time = self.lease.borrow().renewal_time;
+        let _ = self.lease.subscribe().wait_for(|state| state.renewal_time > known_time).await;
     }
 
     async fn store_node_record(self, registration: NodeRegistration) -> Result<(), Error> {
@@ -111,148 +128,38 @@ impl Client {
     fn start_registration<T: Registered, F: Future<Output = Result<(), Error>> + Send>(
         &self,
         value: T,
-        prepare: impl Fn(Client, T) -> F + Send + Sync + 'static,
+        prepare_write: impl Fn(Client, T) -> F + Send + Sync + 'static,
     ) -> Registration<T> {
-        let (value, value_receiver) = watch::channel(value);
-        let (lease_sender, lease) = watch::channel(None);
-        let is_etcd_reachable = Arc::<AtomicBool>::default();
-        let mut registrar = Registrar {
-            client: self.create_background_client(),
-            value: value_receiver,
-            registered_lease: lease_sender,
-            is_etcd_reachable: is_etcd_reachable.clone(),
-            lease: None,
-            has_registered: false,
-        };
-        let observer = tokio::spawn(registrar.client.clone().report_observations());
+        let (name, client) = (value.get_name().clone(), self.create_background_client());
+        let (value, refusal) = (watch::Sender::new(value), Arc::<SetOnce<Error>>::default());
+        let mut registrar = Registrar::new(client.clone(), value.subscribe(), prepare_write);
+        let task_refusal = refusal.clone();
         let task = tokio::spawn(async move {
-            let mut last_error = String::new();
-            loop {
-                match registrar.maintain_entry(&prepare).await {
-                    Ok(()) => last_error.clear(),
-                    Err(Error::LeaseExpired) => registrar.handle_lease_expiry(),
-                    Err(error) => {
-                        if error.to_string() != last_error {
-                            tracing::warn!(%error, "cannot register in etcd");
-                            last_error = error.to_string();
-                        }
-                        sleep(add_jitter(RETRY_DELAY)).await;
-                    }
-                }
-            }
+            let error = tokio::select! {
+                error = registrar.run_until_refused() => error,
+                () = keep_lease_alive(&client.transport, &client.lease) => unreachable!("it never returns"),
+                () = client.report_observations() => unreachable!("it never returns"),
+            };
+            let message =
+                format!("refused a second process named {name}; check for a cloned machine");
+            let _ = client.store_event(&Event::new(EventLevel::Error, name, message)).await;
+            let _ = task_refusal.set(error);
         });
-        Registration {
-            client: self.clone(),
-            value,
-            lease,
-            is_etcd_reachable,
-            task: AbortOnDropHandle::new(task),
-            _observer: AbortOnDropHandle::new(observer),
-        }
+        Registration { client: self.clone(), value, refusal, task: AbortOnDropHandle::new(task) }
     }
 }
 
-struct Registrar<T> {
-    client: Client,
-    value: watch::Receiver<T>,
-    registered_lease: watch::Sender<Option<i64>>,
-    is_etcd_reachable: Arc<AtomicBool>,
-    lease: Option<i64>,
-    has_registered: bool,
-}
+/// Logs an error once, until another result follows it.
+#[derive(Default)]
+struct ErrorLog(Option<String>);
 
-impl<T: Registered> Registrar<T> {
-    /// Writes the entry and keeps it alive. Returns when its state has to be read again.
-    async fn maintain_entry<F: Future<Output = Result<(), Error>>>(
-        &mut self,
-        prepare: &impl Fn(Client, T) -> F,
-    ) -> Result<(), Error> {
-        let lease = self.renew_lease().await?;
-        let mut value = self.value.borrow_and_update().clone();
-        let key = format_entry_key::<T>(value.get_name());
-        let (current, read_revision) = self.client.read_key(&key).await?;
-        self.client.update_cluster_record(|_| {}).await?;
-        let holder = current.as_ref().and_then(|pair| decode_value::<T>(pair).ok());
-        if let Some(holder) = &holder
-            && self.has_registered
-            && holder.value.get_incarnation() != value.get_incarnation()
-        {
-            self.registered_lease.send_replace(None);
-            return Err(Error::Rejected(format!("another process has registered as {key}")));
+impl ErrorLog {
+    fn log_result<T>(&mut self, result: &Result<T, Error>) {
+        let error = result.as_ref().err().filter(|error| !matches!(error, Error::LeaseExpired));
+        let text = error.map(Error::to_string);
+        if let Some(error) = text.as_ref().filter(|_| text != self.0) {
+            tracing::warn!(%error, "cannot register in etcd");
         }
-        let mut revision = current.as_ref().map_or(0, |pair| pair.mod_revision);
-        let is_current = current.is_some_and(|pair| pair.lease == lease)
-            && holder.is_some_and(|holder| holder.value == value);
-        let mut needs_write = !is_current;
-        let stream = &self.client.watch_stream;
-        let mut changes = stream.subscribe_to_range(
-            key.clone(),
-            String::new(),
-            read_revision,
-            Priority::Background,
-        );
-        let mut next_renewal = Instant::now() + add_jitter(KEEP_ALIVE_INTERVAL / 2);
-        loop {
-            if needs_write {
-                prepare(self.client.clone(), value.clone()).await?;
-                let conditions = vec![Compare::new(&key, revision)];
-                match self.client.put_value(&key, &value, lease, conditions).await? {
-                    WriteOutcome::Written { revision: written } => revision = written,
-                    WriteOutcome::Conflict(_) => return Ok(()),
-                }
-                needs_write = false;
-            }
-            if self.registered_lease.send_replace(Some(lease)).is_none() {
-                tracing::info!(key, "registered in etcd");
-            }
-            self.has_registered = true;
-            tokio::select! {
-                () = sleep_until(next_renewal) => {
-                    next_renewal = Instant::now() + KEEP_ALIVE_INTERVAL;
-                    self.renew_lease().await?;
-                }
-                Ok(()) = self.value.changed() => {
-                    value = self.value.borrow_and_update().clone();
-                    needs_write = true;
-                }
-                events = changes.recv() => match events {
-                    Some(events) if events.iter().all(|e| e.kv.mod_revision <= revision) => {}
-                    Some(_) => return Ok(()),
-                    // An election ends every process's watch at once. Renewals are spread evenly.
-                    None => {
-                        tokio::select! {
-                            () = sleep_until(next_renewal) => {}
-                            _ = self.value.changed() => {}
-                        }
-                        return Ok(());
-                    }
-                },
-            }
-        }
-    }
-
-    /// Renews the lease, or grants one if there is none.
-    async fn renew_lease(&mut self) -> Result<i64, Error> {
-        let (transport, priority) = (&self.client.transport, Priority::Background);
-        let answer = match self.lease {
-            Some(id) => transport.call(LeaseKeepAliveRequest { id }, priority).await,
-            None => {
-                let ttl_seconds = LEASE_TTL.as_secs() as i64;
-                transport.call(LeaseGrantRequest { ttl_seconds }, priority).await
-            }
-        };
-        self.is_etcd_reachable.store(answer.is_ok(), Ordering::Relaxed);
-        let answer = answer?;
-        if answer.response.ttl_seconds <= 0 {
-            return Err(Error::LeaseExpired);
-        }
-        Ok(*self.lease.insert(answer.response.id))
-    }
-
-    fn handle_lease_expiry(&mut self) {
-        tracing::warn!("the etcd lease expired; registering again");
-        self.client.transport.metrics.expired_leases.inc();
-        self.lease = None;
-        self.registered_lease.send_replace(None);
+        self.0 = text;
     }
 }

@@ -87,7 +87,7 @@ impl Client {
             async move {
                 let result = client.follow_entry(key, sender).await;
                 if let Priority::Background = client.priority {
-                    client.transport.wait_for_answer().await;
+                    client.wait_for_renewal().await;
                 }
                 result
             }

@@ -17,7 +17,7 @@ use mirrorvol_core::{continuity::Term, id::Name};
 use serde::{Deserialize, Serialize};
 use tempfile::NamedTempFile;
 use tokio::{
-    sync::{Mutex, Notify},
+    sync::{Mutex, Notify, SetOnce},
     time::{Instant, sleep, timeout},
 };
 use tokio_util::task::AbortOnDropHandle;
@@ -75,6 +75,8 @@ struct SharedState {
     path: PathBuf,
     state: Mutex<CounterState>,
     advance_request: Notify,
+    /// Set once etcd has answered a check of the counter.
+    first_check: SetOnce<()>,
 }
 
 struct CounterState {
@@ -100,6 +102,7 @@ impl Witness {
             path,
             state,
             advance_request: Notify::new(),
+            first_check: SetOnce::new(),
         });
         let task = tokio::spawn({
             let shared = shared.clone();
@@ -111,6 +114,15 @@ impl Witness {
     /// Call this when a replica is created, so that an etcd without its volume is detected.
     pub fn request_advance(&self) {
         self.shared.advance_request.notify_one();
+    }
+
+    /// Compares the counter with etcd's, unless that has been done since the start.
+    pub(crate) async fn complete_first_check(&self) -> Result<(), Error> {
+        tokio::select! {
+            biased;
+            _ = self.shared.first_check.wait() => Ok(()),
+            result = self.confirm_metadata() => result.or_else(|error| self.shared.first_check.get().copied().ok_or(error)),
+        }
     }
 
     /// Succeeds if etcd is as recent as this node has ever seen it, and no other process has marked
@@ -190,7 +202,9 @@ impl SharedState {
                 record.add_attestation(&self.rack, file.first_term);
             }
         };
-        let cluster = require_trusted(self.client.update_cluster_record(add_evidence).await?)?;
+        let cluster = self.client.update_cluster_record(add_evidence).await?;
+        let _ = self.first_check.set(());
+        let cluster = require_trusted(cluster)?;
         let continuity = cluster.value.get_continuity().expect("a trusted record has a history");
         Ok(VerifiedCounter {
             term: continuity.terms.last,

@@ -5,6 +5,7 @@
 
 use std::{io, os::fd::OwnedFd, path::PathBuf, sync::Arc, time::Duration};
 
+use futures_util::future::try_join;
 use mirrorvol_core::{
     id::{Incarnation, Name},
     node::Node,
@@ -126,7 +127,8 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
     driver.publish_status();
     let _listener_task =
         AbortOnDropHandle::new(io_thread.runtime.spawn(listener.serve(event_sender)));
-    serve_until_shutdown(&io_thread, driver, client.register_node(value), shutdown).await
+    let registration = client.register_node(value, driver.witness.clone());
+    serve_until_shutdown(&io_thread, driver, registration, shutdown).await
 }
 
 async fn recover_engine(
@@ -190,14 +192,16 @@ async fn serve_until_shutdown(
     shutdown: CancellationToken,
 ) -> Result<(), Error> {
     let (status, witness) = (driver.status.clone(), driver.witness.clone());
+    let driver_shutdown = shutdown.clone();
     let driver_task = io_thread.runtime.spawn(async move {
-        shutdown.run_until_cancelled(run_pinned(driver.run_steps())).await;
+        driver_shutdown.run_until_cancelled(run_pinned(driver.run_steps())).await;
         // Dropping the rest closes all connections, so owners do not wait for the checkpoint.
         let Driver { node, disk, .. } = { driver };
         (node.into_store(), disk)
     });
-    let (mut engine, mut disk) = tokio::select! {
-        result = driver_task => result?,
+    let wait_for_shutdown = async { Ok(registration.wait_for_shutdown(&shutdown).await) };
+    let ((mut engine, mut disk), outcome) = tokio::select! {
+        result = try_join(driver_task, wait_for_shutdown) => result?,
         () = status.maintain_registration(&registration) => unreachable!("it never returns"),
     };
     let checkpoint = spawn_blocking(move || (engine.shut_down(&mut disk), disk));
@@ -207,7 +211,7 @@ async fn serve_until_shutdown(
     let (result, _disk) = checkpoint?;
     result.map_err(|error| Error::Checkpoint(error.to_string()))?;
     tracing::info!("node stopped");
-    Ok(())
+    Ok(outcome?)
 }
 
 #[cfg(test)]

@@ -33,6 +33,7 @@ use crate::{
 const MAX_TIMER_DURATION: Duration = Duration::from_secs(3600);
 /// Distant deadlines are rounded up to a multiple of this, so that idle volumes share a wake-up.
 const TIMER_ALIGNMENT: Duration = Duration::from_millis(100);
+const MIN_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(500);
 const LOST_RECORD_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 pub struct Driver {
@@ -85,9 +86,18 @@ impl Driver {
     /// Supplies ticks and record changes until the coordinator closes.
     pub async fn run_until_closed(self: Arc<Self>) {
         let supply_ticks = async {
+            let mut next_heartbeat_time = Duration::ZERO;
             loop {
                 poll_fn(|context| self.state.lock().timer.as_mut().poll(context)).await;
-                self.apply_input(|state, _| state.timer_deadline = Duration::MAX);
+                self.apply_input(|state, now| {
+                    state.timer_deadline = Duration::MAX;
+                    if now >= next_heartbeat_time {
+                        next_heartbeat_time = now + MIN_HEARTBEAT_INTERVAL;
+                        if self.pool.metadata.is_registration_at_risk() {
+                            state.coordinator.send_heartbeats();
+                        }
+                    }
+                });
                 if self.state.lock().close_reason.is_some() {
                     break;
                 }

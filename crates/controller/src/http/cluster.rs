@@ -45,7 +45,9 @@ async fn get_cluster(State(context): State<Arc<Context>>) -> Json<ClusterStatus>
     let elected_controller = context.leadership.get_leader();
     let state = context.watcher.read_state();
     let rates = state.resync_meter.get_rates(context.watcher.get_time());
-    Json(ClusterStatus { elected_controller, ..summarize_cluster(&state.view, rates) })
+    let mut status = summarize_cluster(&state.view, rates);
+    status.warnings.splice(..0, state.etcd_health.list_warnings());
+    Json(ClusterStatus { elected_controller, ..status })
 }
 
 /// Rebuilds the volume records from the replicas, after etcd was lost or restored from a backup.

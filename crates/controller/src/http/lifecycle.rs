@@ -21,7 +21,12 @@ use tokio::time::{Instant, sleep};
 use utoipa_axum::routes;
 
 use super::{ApiRouter, Reply, volumes::read_status};
-use crate::{context::Context, failure::Failure, inventory::Tombstone, ownership::Ownership};
+use crate::{
+    context::Context,
+    failure::Failure,
+    inventory::Tombstone,
+    ownership::{OwnerLiveness, Ownership, read_owner_liveness},
+};
 
 const SECTOR_BYTES: u64 = 512;
 /// A gateway releases a volume shortly after its last client has exited.
@@ -145,7 +150,7 @@ pub async fn read_detached_volume(context: &Context, name: &Name) -> Result<Stor
 
 pub async fn check_detached(context: &Context, record: &VolumeRecord) -> Result<(), Failure> {
     if let Some(owner) = record.owner.as_ref().filter(|owner| owner.kind == OwnerKind::Gateway)
-        && context.metadata.is_owner_live(owner).await?
+        && read_owner_liveness(context, record).await? != OwnerLiveness::Absent
     {
         let message =
             format!("volume {} has a client on {}; disconnect it first", record.name, owner.name);

@@ -139,6 +139,14 @@ impl Coordinator {
         self.io.set_contended(is_contended);
     }
 
+    /// Tells the nodes that this owner works, so that the controller does not fence it.
+    pub fn send_heartbeats(&mut self) {
+        let OwnedVolume { context, sessions, .. } = &mut self.volume;
+        for session in sessions.iter().filter(|session| session.get_open().is_some()) {
+            context.send_request(session, OwnerRequest::Heartbeat);
+        }
+    }
+
     /// Describes the metadata store that gives the next answer. `None` trusts no record by itself.
     pub fn set_continuity(&mut self, continuity: Option<Continuity>) {
         self.takeover.set_continuity(continuity);

@@ -49,6 +49,9 @@ impl<S: Store> Node<S> {
                     replicas.map(|replica| (replica.volume.id, replica.summary.instance)).collect(),
                 )
             }
+            AdminRequest::QueryHeartbeat { volume } => AdminReply::Heartbeat(
+                self.sessions.find_heard_owner(volume, self.context.get_time()),
+            ),
             AdminRequest::QueryReplica { volume } => {
                 AdminReply::Replica(Box::new(self.describe_replica(volume)?))
             }

@@ -45,6 +45,9 @@ impl<S: Store> Node<S> {
         let replica = self.context.get_replica(volume)?;
         match request {
             OwnerRequest::Open { .. } => unreachable!("opening needs no session"),
+            OwnerRequest::Heartbeat => {
+                self.sessions.note_heartbeat(volume, self.context.get_time())
+            }
             OwnerRequest::Close => self.close_session(volume, None),
             OwnerRequest::Write { write, acked_sequence, latency_micros } => {
                 self.store_write(owner, write, acked_sequence)?;

@@ -2,21 +2,24 @@
 //!
 //! Invariant: a replica has at most one open session, that of the owner named in its fence.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 use super::{Context, OwnerAddress, require};
 use crate::{
     block::{BlockHasher, MAX_VOLUME_BYTES},
-    id::{InstanceId, VolumeId},
+    id::{InstanceId, OwnerId, VolumeId},
     message::{NodeError, OwnerReply, SessionId},
     replica::{Fence, Replica, ReplicaRecord, VolumeDescriptor, VolumeLabel},
     store::Store,
 };
 
+const HEARTBEAT_VALIDITY: Duration = Duration::from_secs(4);
+
 #[derive(Clone, Hash)]
 pub struct Session {
     owner: OwnerAddress,
     hasher: BlockHasher,
+    heartbeat_time: Option<Duration>,
     is_full: bool,
 }
 
@@ -55,6 +58,18 @@ impl Sessions {
 
     pub fn has_session(&self, volume: VolumeId) -> bool {
         self.open_sessions.contains_key(&volume)
+    }
+
+    pub fn note_heartbeat(&mut self, volume: VolumeId, now: Duration) {
+        self.open_sessions.get_mut(&volume).expect("the session is open").heartbeat_time =
+            Some(now);
+    }
+
+    /// Returns the owner of the open session, if its last heartbeat is recent.
+    pub fn find_heard_owner(&self, volume: VolumeId, now: Duration) -> Option<OwnerId> {
+        let session = self.open_sessions.get(&volume)?;
+        (now < session.heartbeat_time? + HEARTBEAT_VALIDITY)
+            .then_some(session.owner.session.owner_id)
     }
 
     /// Requires an open session.
@@ -125,7 +140,7 @@ impl Sessions {
             context.store.append_record(volume, ReplicaRecord::Fence(fence));
         }
         let hasher = BlockHasher::new(descriptor.checksum_key);
-        self.open_sessions.insert(volume, Session { owner, hasher, is_full });
+        self.open_sessions.insert(volume, Session { owner, heartbeat_time: None, hasher, is_full });
         self.newest_sessions.insert(volume, id);
         context.reply_when_durable(owner, body);
         Ok(())

@@ -35,6 +35,7 @@ define_calls! {
     LeaseGrantRequest => LeaseResponse, "/etcdserverpb.Lease/LeaseGrant";
     LeaseRevokeRequest => EmptyResponse, "/etcdserverpb.Lease/LeaseRevoke";
     LeaseKeepAliveRequest => LeaseResponse, "/etcdserverpb.Lease/LeaseKeepAlive";
+    LeaseTimeToLiveRequest => LeaseResponse, "/etcdserverpb.Lease/LeaseTimeToLive";
     StatusRequest => StatusResponse, "/etcdserverpb.Maintenance/Status";
 }
 
@@ -226,7 +227,13 @@ pub struct LeaseKeepAliveRequest {
     pub id: i64,
 }
 
-/// The response to a grant or a keep-alive.
+#[derive(Clone, Message)]
+pub struct LeaseTimeToLiveRequest {
+    #[prost(int64, tag = 1)]
+    pub id: i64,
+}
+
+/// The response to a grant, a keep-alive or a query of the remaining time.
 #[derive(Clone, Message)]
 pub struct LeaseResponse {
     #[prost(message, required, tag = 1)]
@@ -248,6 +255,9 @@ pub struct StatusResponse {
     /// The member's last committed log entry. etcd reads it after the header's revision.
     #[prost(int64, tag = 5)]
     pub raft_index: i64,
+    /// The cluster's alarms, such as `memberID:1 alarm:NOSPACE`.
+    #[prost(string, repeated, tag = 8)]
+    pub errors: Vec<String>,
 }
 
 #[derive(Clone, Message)]
@@ -256,8 +266,6 @@ pub struct WatchRequest {
     pub create: Option<WatchCreateRequest>,
     #[prost(message, optional, tag = 2)]
     pub cancel: Option<WatchCancelRequest>,
-    #[prost(message, optional, tag = 3)]
-    pub progress: Option<()>,
 }
 
 #[derive(Clone, Message)]

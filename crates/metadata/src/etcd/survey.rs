@@ -12,6 +12,7 @@ use super::{
 use crate::Error;
 
 pub struct MemberAnswer {
+    pub member_index: usize,
     pub status: StatusResponse,
     /// The Raft terms throughout which this process has been connected to the member.
     pub terms: RangeInclusive<u64>,
@@ -25,14 +26,14 @@ pub async fn survey_members(
 ) -> Result<Vec<MemberAnswer>, Error> {
     let start_call = |index| {
         let transport = transport.clone();
-        tokio::spawn(async move { transport.call_member(index, StatusRequest {}).await })
+        tokio::spawn(async move { (index, transport.call_member(index, StatusRequest {}).await) })
     };
     let mut calls: FuturesUnordered<_> =
-        (0..transport.get_member_count()).map(start_call).collect();
+        (0..transport.iter_endpoints().len()).map(start_call).collect();
     let (mut answers, mut deadline) = (Vec::new(), Instant::now() + CALL_TIMEOUT);
     while let Ok(Some(result)) = timeout_at(deadline, calls.next()).await {
-        if let Ok(Some((status, terms))) = result {
-            answers.push(MemberAnswer { status, terms });
+        if let Ok((member_index, Some((status, terms)))) = result {
+            answers.push(MemberAnswer { member_index, status, terms });
             deadline = deadline.min(Instant::now() + grace_period);
         }
     }

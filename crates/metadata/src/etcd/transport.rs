@@ -26,7 +26,6 @@ use prometheus_client::{
 use rustls::ClientConfig;
 use tokio::{
     net::TcpStream,
-    sync::Notify,
     time::{Instant, sleep_until, timeout},
 };
 use tokio_rustls::TlsConnector;
@@ -114,7 +113,6 @@ pub struct Transport {
     preferred_index: AtomicUsize,
     /// A moving average over the attempts that were answered.
     mean_latency_micros: AtomicU64,
-    answer: Notify,
     pub regressions: RegressionDetector,
     pub terms: Arc<TermTracker>,
     pub metrics: Metrics,
@@ -139,7 +137,6 @@ impl Transport {
             members: members.collect::<Result<_, _>>()?,
             preferred_index: fastrand::usize(..endpoints.len()).into(),
             mean_latency_micros: 0.into(),
-            answer: Notify::new(),
             regressions: RegressionDetector::default(),
             terms,
             metrics: Metrics::default(),
@@ -201,7 +198,6 @@ impl Transport {
                     let header = C::get_header(&response);
                     self.terms.record_term(index, header.raft_term);
                     self.regressions.record_revision(baseline, header.revision, is_linearizable);
-                    self.answer.notify_waiters();
                     return Ok(Answer { response, is_repeated: attempt_count > 1 });
                 }
                 Err(status) => {
@@ -229,14 +225,8 @@ impl Transport {
         Some((response, terms))
     }
 
-    /// Waits until another call succeeds, such as the next renewal of this process's lease. Those
-    /// are spread evenly, so retries that wait for them add no load to an etcd without a quorum.
-    pub async fn wait_for_answer(&self) {
-        self.answer.notified().await;
-    }
-
-    pub fn get_member_count(&self) -> usize {
-        self.members.len()
+    pub fn iter_endpoints(&self) -> impl ExactSizeIterator<Item = &String> {
+        self.members.iter().map(|member| &member.endpoint)
     }
 
     pub fn get_mean_latency(&self) -> Duration {
@@ -285,6 +275,9 @@ fn classify_status(status: &Status) -> Result<(), Error> {
     match status.code() {
         Code::NotFound => Err(Error::LeaseExpired),
         Code::OutOfRange => Err(Error::Compacted),
+        Code::ResourceExhausted if message.contains("database space exceeded") => {
+            Err(Error::NoSpace)
+        }
         Code::InvalidArgument | Code::PermissionDenied | Code::Unauthenticated => {
             Err(Error::Rejected(message.into()))
         }

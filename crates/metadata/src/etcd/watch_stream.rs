@@ -23,6 +23,8 @@ use super::{
 /// A stream with an urgent subscription is probed after this much silence, and fails after as much
 /// again. Others rely on the connection's pings: probes from every node would double etcd's load.
 const PROBE_INTERVAL: Duration = Duration::from_millis(2500);
+/// Nothing writes this key.
+const PROBE_KEY: &str = "/mirrorvol/probe";
 const MAX_QUEUED_RESPONSES: usize = 4096;
 
 struct Subscription {
@@ -68,7 +70,7 @@ impl WatchStream {
 
 /// The subscriptions of one stream, by watch id.
 struct Subscribers {
-    /// Holds at most two requests per subscription, and one probe.
+    /// Holds at most two requests for each subscription and for one probe.
     requests: mpsc::UnboundedSender<WatchRequest>,
     senders: HashMap<i64, mpsc::Sender<Vec<WatchEvent>>>,
     last_watch_id: i64,
@@ -91,6 +93,19 @@ impl Subscribers {
         request.watch_id = self.last_watch_id;
         self.senders.insert(request.watch_id, sender);
         self.send_request(WatchRequest { create: Some(request), ..WatchRequest::default() });
+    }
+
+    /// Creates and cancels a watch, which etcd always confirms. Its recent releases do not answer a
+    /// progress request while any watch of the stream starts after the present revision.
+    fn send_probe(&mut self) {
+        self.last_watch_id += 1;
+        let create = WatchCreateRequest {
+            key: PROBE_KEY.into(),
+            watch_id: self.last_watch_id,
+            ..Default::default()
+        };
+        self.send_request(WatchRequest { create: Some(create), ..WatchRequest::default() });
+        self.cancel_subscription(self.last_watch_id);
     }
 
     fn cancel_subscription(&mut self, watch_id: i64) {
@@ -147,7 +162,7 @@ async fn run_stream(
                 if is_probing {
                     return Err(silent());
                 }
-                subscribers.send_request(WatchRequest { progress: Some(()), ..Default::default() });
+                subscribers.send_probe();
                 (deadline, is_probing) = (Instant::now() + PROBE_INTERVAL, true);
             }
         }

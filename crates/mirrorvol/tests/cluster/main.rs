@@ -3,6 +3,7 @@
 mod access;
 mod bad_input;
 mod clients;
+mod control_plane;
 mod corruption;
 mod crashes;
 mod creation;

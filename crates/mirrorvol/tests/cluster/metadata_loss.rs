@@ -2,8 +2,6 @@
 
 use std::{
     fs,
-    panic::{AssertUnwindSafe, catch_unwind},
-    process::{Command, Stdio},
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering},
@@ -13,7 +11,9 @@ use std::{
 use mirrorvol_api::{NodeState, NodeStatus, RebuildReport};
 
 use crate::harness::{
-    Disk, MIB, ReplicaState, TestCluster, Topology, VolumeState, get_replica,
+    Disk, MIB, ReplicaState, TestCluster, Topology, VolumeState,
+    etcd::EtcdProcess,
+    get_replica,
     scenario::{NODE_A, NODE_B, NODE_C, VOLUME, VOLUME_BYTES, assert_contains, get_region},
     wait_until,
 };
@@ -255,8 +255,7 @@ fn etcd_member_that_returns_empty_or_old_causes_no_wrong_answer_and_can_rejoin()
     let cluster = TestCluster::start(Topology { etcd_members: 3, ..Topology::default() });
     cluster.create_volume(VOLUME, VOLUME_BYTES);
     let backup = back_up_etcd(&cluster, "etcd-0");
-    let pid = cluster.get_process("etcd-0").read_pid().unwrap().as_raw_nonzero();
-    let etcd_arguments = fs::read_to_string(format!("/proc/{pid}/cmdline")).unwrap();
+    let etcd_arguments = cluster.read_command_line("etcd-0");
     let load = cluster.start_load(&[VOLUME]);
     for (backup, node) in [(Some(backup.as_str()), NODE_A), (None, NODE_B)] {
         replace_etcd_data(&cluster, backup);
@@ -286,15 +285,9 @@ fn rejoin_etcd_member(cluster: &TestCluster, arguments: &str) {
     let peer_url = cluster.read_manifest_field("etcd-0", "peer_url");
     cluster.run_etcdctl("etcd-1", &["member", "add", "etcd-0", "--peer-urls", &peer_url]);
 
-    let mut arguments = arguments.split_terminator('\0');
-    let mut command = Command::new(arguments.next().unwrap());
-    command.args(arguments).arg("--initial-cluster-state=existing").stderr(Stdio::null());
-    let mut etcd = command.spawn().unwrap();
-    let result =
-        catch_unwind(AssertUnwindSafe(|| cluster.run_etcdctl("etcd-0", &["endpoint", "health"])));
-    etcd.kill().unwrap();
-    etcd.wait().unwrap();
-    result.expect("the new member joined");
+    let etcd = EtcdProcess::start(arguments, "--initial-cluster-state=existing");
+    cluster.run_etcdctl("etcd-0", &["endpoint", "health"]);
+    drop(etcd);
     cluster.start_processes(&["etcd-0"]);
 }
 

@@ -53,6 +53,7 @@ pub enum CredentialsError {
 
 #[derive(Clone, Debug)]
 pub struct Credentials {
+    directory: PathBuf,
     identity: Identity,
     provider: Arc<CryptoProvider>,
     roots: Arc<RootCertStore>,
@@ -78,7 +79,13 @@ impl Credentials {
             let key = PrivateKeyDer::from_pem_slice(text.as_bytes())?;
             Ok::<_, ParseError>(CertifiedKey::from_der(vec![certificate], key, &provider)?)
         })?;
-        Ok(Self { identity, provider, roots, key: Arc::new(key.into()) })
+        Ok(Self {
+            directory: directory.into(),
+            identity,
+            provider,
+            roots,
+            key: Arc::new(key.into()),
+        })
     }
 
     /// Loads a daemon's credentials, and checks that they were issued for `role` and `name`.
@@ -89,6 +96,10 @@ impl Credentials {
             return Err(CredentialsError::WrongIdentity { actual, role, name: name.clone() });
         }
         Ok(credentials)
+    }
+
+    pub fn get_directory(&self) -> &Path {
+        &self.directory
     }
 
     pub fn get_identity(&self) -> &Identity {

@@ -3,7 +3,7 @@
 use std::{
     io::{self, Read, Write},
     net::{Shutdown, TcpListener, TcpStream},
-    process::Command,
+    process::{Child, Command, Stdio},
     sync::Arc,
     thread,
 };
@@ -13,7 +13,37 @@ use mirrorvol_wire::Credentials;
 
 use super::{Disk, TestCluster, wait_until};
 
+/// An etcd member that the test started itself. Dropping it kills the process.
+pub struct EtcdProcess(Child);
+
+impl EtcdProcess {
+    /// `command_line` is the result of `read_command_line`.
+    pub fn start(command_line: &str, extra_option: &str) -> Self {
+        let mut arguments = command_line.split_terminator('\0');
+        let mut command = Command::new(arguments.next().unwrap());
+        Self(command.args(arguments).arg(extra_option).stderr(Stdio::null()).spawn().unwrap())
+    }
+}
+
+impl Drop for EtcdProcess {
+    fn drop(&mut self) {
+        self.0.kill().unwrap();
+        self.0.wait().unwrap();
+    }
+}
+
 impl TestCluster {
+    pub fn read_command_line(&self, process: &str) -> String {
+        let pid = self.get_process(process).read_pid().unwrap().as_raw_nonzero();
+        std::fs::read_to_string(format!("/proc/{pid}/cmdline")).unwrap()
+    }
+
+    pub fn restart_etcd_with_option(&self, member: &str, option: &str) -> EtcdProcess {
+        let command_line = self.read_command_line(member);
+        self.kill(&[member]);
+        EtcdProcess::start(&command_line, option)
+    }
+
     /// Returns a client of all etcd members.
     pub fn connect_etcd(&self) -> Client {
         let members = self.select_processes("etcd").into_iter();

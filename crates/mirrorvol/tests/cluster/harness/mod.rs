@@ -6,7 +6,7 @@
 
 pub mod data_directory;
 mod disk;
-mod etcd;
+pub mod etcd;
 mod load;
 pub mod scenario;
 

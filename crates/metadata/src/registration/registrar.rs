@@ -1,0 +1,165 @@
+//! Writes a process's entry, and writes it again whenever it changes or disappears.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tokio::{sync::watch, time::sleep};
+
+use super::{
+    ErrorLog, Registered,
+    lease::report_expiry,
+    predecessor::{LeaseObserver, LockId, NameLock},
+};
+use crate::{
+    Client, Error, WriteOutcome,
+    entry::{decode_value, format_entry_key},
+    etcd::{
+        add_jitter,
+        messages::{Compare, LeaseTimeToLiveRequest},
+        transport::Priority,
+    },
+};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(500);
+
+/// The stored value. Other readers decode it as `T`.
+#[derive(PartialEq, Serialize, Deserialize)]
+struct LockedEntry<T> {
+    #[serde(flatten)]
+    value: T,
+    lock_id: Option<LockId>,
+}
+
+pub struct Registrar<T, P> {
+    client: Client,
+    value: watch::Receiver<T>,
+    /// Precedes each write of the entry.
+    prepare_write: P,
+    name_lock: Option<NameLock>,
+    predecessor_lease: LeaseObserver,
+    has_registered: bool,
+}
+
+impl<T, P, F> Registrar<T, P>
+where
+    T: Registered,
+    P: Fn(Client, T) -> F,
+    F: Future<Output = Result<(), Error>>,
+{
+    pub fn new(client: Client, value: watch::Receiver<T>, prepare_write: P) -> Self {
+        let predecessor_lease = LeaseObserver::default();
+        Self {
+            client,
+            value,
+            prepare_write,
+            name_lock: None,
+            predecessor_lease,
+            has_registered: false,
+        }
+    }
+
+    /// Returns only if another running process had the name first.
+    pub async fn run_until_refused(&mut self) -> Error {
+        let (mut states, mut error_log) = (self.client.lease.subscribe(), ErrorLog::default());
+        loop {
+            let granted =
+                states.wait_for(|state| state.id.is_some()).await.ok().and_then(|it| it.id);
+            let result = self.maintain_entry(granted.expect("the client holds the sender")).await;
+            error_log.log_result(&result);
+            match result {
+                Ok(()) => {}
+                Err(error @ Error::DuplicateName(_)) if !self.has_registered => return error,
+                Err(Error::LeaseExpired) => {
+                    report_expiry(&self.client.transport, &self.client.lease, granted)
+                }
+                Err(_) => self.client.wait_for_renewal().await,
+            }
+        }
+    }
+
+    /// Returns when the entry has to be read again.
+    async fn maintain_entry(&mut self, lease: i64) -> Result<(), Error> {
+        if self.name_lock.is_none() {
+            self.name_lock = NameLock::try_acquire(self.client.credentials.get_directory()).ok();
+        }
+        let lock_id = self.name_lock.as_ref().map(|lock| lock.id.clone());
+        let mut entry = LockedEntry { value: self.value.borrow_and_update().clone(), lock_id };
+        let key = format_entry_key::<T>(entry.value.get_name());
+        let (current, read_revision) = self.client.read_key(&key).await?;
+        let (mut revision, holder_lease) =
+            current.as_ref().map_or((0, 0), |pair| (pair.mod_revision, pair.lease));
+        let holder = current
+            .as_ref()
+            .map(decode_value::<LockedEntry<T>>)
+            .transpose()?
+            .map(|stored| stored.value);
+        if let Some(holder) = &holder
+            && holder.value.get_incarnation() != entry.value.get_incarnation()
+            && (entry.lock_id.is_none() || holder.lock_id != entry.lock_id || self.has_registered)
+        {
+            self.set_registered(lease, false);
+            return self.poll_predecessor(holder_lease).await;
+        }
+        self.set_registered(lease, holder_lease == lease);
+        let mut needs_write = holder_lease != lease || holder.as_ref() != Some(&entry);
+        let stream = &self.client.watch_stream;
+        let mut changes = stream.subscribe_to_range(
+            key.clone(),
+            String::new(),
+            read_revision,
+            Priority::Background,
+        );
+        let mut states = self.client.lease.subscribe();
+        loop {
+            if std::mem::take(&mut needs_write) {
+                (self.prepare_write)(self.client.clone(), entry.value.clone()).await?;
+                let conditions = vec![Compare::new(&key, revision)];
+                match self.client.put_value(&key, &entry, lease, conditions).await? {
+                    WriteOutcome::Written { revision: written } => revision = written,
+                    WriteOutcome::Conflict(_) => return Ok(()),
+                }
+                self.set_registered(lease, true);
+            }
+            let wait_for_change = async {
+                while let Some(events) = changes.recv().await {
+                    if events.iter().any(|event| event.kv.mod_revision > revision) {
+                        return;
+                    }
+                }
+                // An election ends every process's watch at once. Renewals are spread evenly.
+                self.client.wait_for_renewal().await;
+            };
+            tokio::select! {
+                () = wait_for_change => return Ok(()),
+                _ = states.wait_for(|state| state.id != Some(lease)) => return Ok(()),
+                Ok(()) = self.value.changed() => {}
+            }
+            if changes.is_closed() {
+                return Ok(());
+            }
+            (entry.value, needs_write) = (self.value.borrow_and_update().clone(), true);
+        }
+    }
+
+    /// Fails once the process that holds the name, under lease `id`, is known to be running.
+    async fn poll_predecessor(&mut self, id: i64) -> Result<(), Error> {
+        let request = LeaseTimeToLiveRequest { id };
+        let lease = self.client.transport.call(request, Priority::Background).await?.response;
+        if self.predecessor_lease.observe_lease(lease) {
+            return Err(Error::DuplicateName(self.value.borrow().get_name().clone()));
+        }
+        sleep(add_jitter(POLL_INTERVAL)).await;
+        Ok(())
+    }
+
+    fn set_registered(&mut self, lease: i64, is_registered: bool) {
+        self.has_registered |= is_registered;
+        let is_changed = self.client.lease.send_if_modified(|state| {
+            state.id == Some(lease)
+                && std::mem::replace(&mut state.is_registered, is_registered) != is_registered
+        });
+        if is_changed && is_registered {
+            tracing::info!(name = %self.value.borrow().get_name(), "registered in etcd");
+        }
+    }
+}

@@ -1,0 +1,201 @@
+//! No fault of etcd, and no second process with its name, disturbs a gateway that works.
+
+use std::{
+    process::Command,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+};
+
+use mirrorvol_metadata::{Error, Event, EventLevel};
+
+use crate::harness::{
+    BINARY, Disk, TestCluster, VolumeState, run_program,
+    scenario::{NODE_A, NODE_C, VOLUME, assert_contains, get_region},
+    wait_until,
+};
+
+const EXPIRY_METRIC: &str = "mirrorvol_etcd_expired_leases_total";
+
+/// Returns the epoch, which every takeover raises.
+fn read_epoch(cluster: &TestCluster) -> u64 {
+    let stored = Disk::block_on(cluster.connect_etcd().read_record(&VOLUME.parse().unwrap()));
+    stored.unwrap().unwrap().record.epoch
+}
+
+#[track_caller]
+fn assert_undisturbed(cluster: &TestCluster, disk: &Disk, expected_epoch: u64) {
+    disk.write(get_region(0));
+    disk.verify_writes();
+    assert_eq!(read_epoch(cluster), expected_epoch, "the volume was taken over");
+}
+
+/// Routes the gateway's link to etcd through a proxy, which passes bytes while the result is true.
+fn insert_etcd_proxy(cluster: &TestCluster) -> Arc<AtomicBool> {
+    let is_connected = Arc::new(AtomicBool::new(true));
+    let flag = is_connected.clone();
+    let endpoint = cluster.start_etcd_proxy(move || flag.load(Ordering::SeqCst));
+    cluster.redirect_etcd_endpoint("gateway-0", &endpoint);
+    is_connected
+}
+
+#[track_caller]
+fn wait_for_output(cluster: &TestCluster, arguments: &[&str], expected: &str) {
+    wait_until(&format!("{arguments:?} prints {expected:?}"), || {
+        match cluster.run_command(arguments) {
+            Ok(text) if text.contains(expected) => Ok(()),
+            other => Err(other),
+        }
+    });
+}
+
+#[test]
+fn gateway_without_etcd_keeps_its_volume_until_the_nodes_stop_hearing_from_it() {
+    let cluster = TestCluster::start_with_volume(&[]);
+    let is_connected = insert_etcd_proxy(&cluster);
+    let disk = cluster.attach(VOLUME);
+    let epoch = read_epoch(&cluster);
+    is_connected.store(false, Ordering::SeqCst);
+    wait_for_output(&cluster, &["volume", "events", VOLUME], "still hear from it");
+    assert_undisturbed(&cluster, &disk, epoch);
+
+    cluster.pause(&["gateway"]);
+    wait_until("the controller fences the gateway", || {
+        (read_epoch(&cluster) > epoch).then_some(()).ok_or(())
+    });
+    cluster.kill(&["gateway"]);
+}
+
+#[test]
+fn revoked_leases_disturb_no_volume() {
+    let cluster = TestCluster::start_with_volume(&[]);
+    let disk = cluster.attach(VOLUME);
+    let epoch = read_epoch(&cluster);
+    revoke_leases(&cluster);
+    cluster.wait_for_status(VOLUME, "is healthy and attached", |status| {
+        status.state == VolumeState::Healthy && status.owner.is_some()
+    });
+    assert_undisturbed(&cluster, &disk, epoch);
+}
+
+/// Does what an etcd leader does after a long stall of its disk.
+fn revoke_leases(cluster: &TestCluster) {
+    for lease in cluster.run_etcdctl("etcd-0", &["lease", "list"]).lines().skip(1) {
+        cluster.run_etcdctl("etcd-0", &["lease", "revoke", lease]);
+    }
+    cluster.wait_for_metric("gateway-0", EXPIRY_METRIC, 1);
+}
+
+#[test]
+fn full_etcd_is_reported_and_stops_no_io() {
+    let cluster = TestCluster::start_with_volume(&[]);
+    let _etcd = cluster.restart_etcd_with_option("etcd-0", "--quota-backend-bytes=4194304");
+    let disk = cluster.attach(VOLUME);
+    // From now on, etcd confirms every read.
+    cluster.stop(&[NODE_C]);
+    disk.write(get_region(0));
+    let (client, epoch) = (cluster.connect_etcd(), read_epoch(&cluster));
+    let event = Event::new(EventLevel::Info, "test".parse().unwrap(), "x".repeat(256 << 10));
+    wait_until("etcd is full", || match Disk::block_on(client.store_event(&event)) {
+        Err(Error::NoSpace) => Ok(()),
+        other => Err(other),
+    });
+    cluster.wait_for_metric("controller-0", "mirrorvol_etcd_alarms", 1);
+
+    // The gateway's load report cannot be written, which must not stop its renewals.
+    assert_undisturbed(&cluster, &disk, epoch);
+    let renewal_metric = r#"mirrorvol_etcd_requests_total{method="LeaseKeepAlive"}"#;
+    let renewal_count = cluster.read_metric("gateway-0", renewal_metric);
+    cluster.wait_for_metric("gateway-0", renewal_metric, renewal_count + 3);
+    revoke_leases(&cluster);
+    wait_for_output(&cluster, &["cluster", "status"], "alarm NOSPACE");
+    assert_undisturbed(&cluster, &disk, epoch);
+
+    cluster.run_etcdctl("etcd-0", &["del", "--prefix", "/mirrorvol/events/cluster/"]);
+    let revision = Disk::block_on(client.get_revision()).unwrap().to_string();
+    for command in [&["compact", "--physical", &revision][..], &["defrag"], &["alarm", "disarm"]] {
+        cluster.run_etcdctl("etcd-0", command);
+    }
+    cluster.start_processes(&[NODE_C]);
+    cluster.wait_for_state(VOLUME, VolumeState::Healthy);
+    assert_undisturbed(&cluster, &disk, epoch);
+}
+
+#[test]
+fn clone_of_any_daemon_is_refused_and_reported() {
+    let cluster = TestCluster::start_with_volume(&[]);
+    let disk = cluster.attach(VOLUME);
+    let (epoch, nodes) = (read_epoch(&cluster), cluster.connect_etcd());
+    let resolve_node =
+        || Disk::block_on(nodes.clone().resolve_node_address(NODE_A.parse().unwrap()));
+    let node_address = resolve_node();
+    let clones = [("gateway", "gateway-0"), ("controller", "controller-0"), ("node", NODE_A)];
+    std::thread::scope(|scope| {
+        for (role, name) in clones {
+            let mut command = build_clone_command(&cluster, role, name);
+            scope.spawn(move || {
+                let output = command.output().unwrap();
+                assert_eq!(output.status.code(), Some(1), "{output:?}");
+                let expected = format!("another running process is registered as {name}");
+                assert_contains(&String::from_utf8_lossy(&output.stderr), &expected);
+            });
+        }
+    });
+    let events = Disk::block_on(nodes.list_events(None, 100)).unwrap();
+    let reports = events.iter().filter(|event| event.message.contains("refused a second process"));
+    assert_eq!((reports.count(), resolve_node()), (clones.len(), node_address));
+    assert_undisturbed(&cluster, &disk, epoch);
+}
+
+/// Returns a daemon with copies of the credentials and the configuration of `name`.
+fn build_clone_command(cluster: &TestCluster, role: &str, name: &str) -> Command {
+    let path = cluster.get_directory().join(format!("config/{name}.toml"));
+    let mut config: toml::Table = std::fs::read_to_string(path).unwrap().parse().unwrap();
+    let directory = cluster.get_scratch_path(name);
+    run_program("cp", &["-a", config["credentials_dir"].as_str().unwrap(), &directory]);
+    for (key, value) in &mut config {
+        match key.as_str() {
+            "credentials_dir" => *value = directory.clone().into(),
+            "data_dir" | "nbd_socket" => *value = format!("{directory}/{key}").into(),
+            key if key.ends_with("address") => *value = "127.0.0.1:0".into(),
+            _ => {}
+        }
+    }
+    let path = format!("{directory}/config.toml");
+    std::fs::write(&path, config.to_string()).unwrap();
+    let mut command = Command::new("timeout");
+    command.args(["90", BINARY, "serve", role, "--config", &path]);
+    command
+}
+
+#[test]
+fn restarted_daemon_does_not_wait_for_the_lease_of_its_predecessor() {
+    let cluster = TestCluster::start_with_volume(&[]);
+    let daemons = ["gateway-0", "controller-0", NODE_A];
+    cluster.kill(&daemons);
+    cluster.start_processes(&daemons);
+    cluster.write_detached(get_region(0));
+    cluster.wait_for_state(VOLUME, VolumeState::Healthy);
+    for daemon in daemons {
+        let metrics = cluster.get_process(daemon).scrape_metrics().unwrap();
+        assert!(
+            metrics.contains("LeaseGrant") && !metrics.contains("LeaseTimeToLive"),
+            "{metrics}"
+        );
+    }
+}
+
+/// Only a release of etcd that ignores such a progress request can fail this test.
+#[test]
+fn idle_watch_stream_passes_its_probes() {
+    let cluster = TestCluster::start_with_volume(&[]);
+    cluster.stop(&["gateway", "controller", "node"]);
+    let client = cluster.connect_etcd();
+    Disk::block_on(async {
+        let mut updates = client.watch_store();
+        assert!(updates.recv().await.unwrap().is_snapshot);
+        let next_update = tokio::time::timeout(std::time::Duration::from_secs(7), updates.recv());
+        assert!(next_update.await.is_err(), "the store was listed again");
+    });
+}
