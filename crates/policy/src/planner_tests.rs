@@ -188,6 +188,14 @@ fn removed_node_is_replaced_at_once() {
 }
 
 #[test]
+fn removed_nodes_are_replaced_before_the_first_generation() {
+    let mut scenario = Scenario::new(3, 2, 1);
+    let record = scenario.fleet.edit_record();
+    *record = VolumeRecord::new(record.name.clone(), record.volume, 2, []);
+    assert_eq!(scenario.advance_time(Duration::ZERO), 3);
+}
+
+#[test]
 fn quarantined_replica_is_replaced_but_stays_assigned() {
     let mut scenario = Scenario::new(3, 2, 1);
     let branch = Branch::from_summary(scenario.nodes[0].parse().unwrap(), &Default::default());

@@ -74,8 +74,12 @@ pub fn plan_repair(
             plan.unassign_node(node, "an operator removed the node");
         }
     }
-    // Without a source, a new replica would stay blank.
-    if plan.reasons.is_empty() && assessment.state != VolumeState::Unavailable {
+    // Without a source, a new replica would stay blank. Generation 1 needs no source, and would
+    // never be committed if removed nodes were not replaced.
+    let lacks_first_members = record.head.is_none() && record.assignments.len() < REPLICA_COUNT;
+    if plan.reasons.is_empty()
+        && (assessment.state != VolumeState::Unavailable || lacks_first_members)
+    {
         let in_sync = assessment.iter_replicas().filter(|(assignment, state)| {
             *state == ReplicaState::InSync && is_staying(view, assignment)
         });
