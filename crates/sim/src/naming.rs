@@ -11,6 +11,10 @@ pub fn create_name(text: String) -> Name {
     text.try_into().expect("the simulator's names are valid")
 }
 
+pub fn get_host_name(host: HostIndex) -> Name {
+    create_name(format!("host{host}"))
+}
+
 pub fn get_node_name(node: NodeIndex) -> Name {
     create_name(char::from(b'a' + node as u8).into())
 }

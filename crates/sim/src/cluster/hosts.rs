@@ -12,7 +12,7 @@ use mirrorvol_core::{
 
 use super::{Call, Channel, Cluster, Message, Notification, Process, Volume};
 use crate::{
-    naming::{HostIndex, NodeIndex, VolumeIndex, create_name, get_node_index, get_node_name},
+    naming::{HostIndex, NodeIndex, VolumeIndex, get_host_name, get_node_index, get_node_name},
     oracle::Operation,
     violation::{CheckResult, ensure},
 };
@@ -57,6 +57,10 @@ impl<S: Store> Cluster<S> {
         self.hosts[host].volume
     }
 
+    pub fn get_host_identity(&self, host: HostIndex) -> (OwnerKind, Incarnation) {
+        (self.hosts[host].kind, Incarnation(self.hosts[host].incarnation))
+    }
+
     pub fn list_hosts(&self, volume: VolumeIndex, kind: OwnerKind) -> Vec<HostIndex> {
         let is_match = |host: &Host| host.volume == volume && host.kind == kind;
         (0..self.hosts.len()).filter(|&host| is_match(&self.hosts[host])).collect()
@@ -92,7 +96,7 @@ impl<S: Store> Cluster<S> {
         assert!(state.owner.is_none(), "host {host} already has a coordinator");
         state.owner_count += 1;
         let id = OwnerId((host as u64) << 32 | state.owner_count);
-        let name = create_name(format!("host{host}"));
+        let name = get_host_name(host);
         let incarnation = Incarnation(state.incarnation);
         let owner = Owner { kind: state.kind, name, incarnation, id };
         let (config, epoch) = (self.coordinator_config.clone(), stored.record.epoch + 1);

@@ -39,7 +39,7 @@ impl<S: Store> Cluster<S> {
     }
 
     /// Returns the record that is stored under the name of `volume`.
-    fn read_by_name(&self, volume: VolumeIndex) -> Option<Box<StoredRecord>> {
+    pub fn read_by_name(&self, volume: VolumeIndex) -> Option<Box<StoredRecord>> {
         let Volume { is_deleted, successor, .. } = self.volumes[volume];
         let named_volume = if is_deleted { successor } else { Some(volume) };
         named_volume.map(|volume| self.read_record(volume).into())

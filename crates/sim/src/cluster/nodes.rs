@@ -1,9 +1,11 @@
 //! Storage nodes: the driver around each `Node`.
 
+use std::collections::BTreeMap;
+
 use mirrorvol_core::{
     id::{Incarnation, VolumeId},
     lineage::Member,
-    message::{AdminRequest, OwnerReply, PeerReply, Reply, Request},
+    message::{AdminReply, AdminRequest, NodeError, OwnerReply, PeerReply, Reply, Request},
     node::{Node, NodeAction},
     replica::Replica,
     store::Store,
@@ -22,11 +24,20 @@ pub(super) struct NodeProcess<S: Store> {
     start_count: u64,
     node: Option<Node<ObservedStore<S>>>,
     audit_mismatch_count: u64,
+    admin_request_count: u64,
+    /// The replies that no controller has taken yet, by request id.
+    admin_replies: BTreeMap<u64, Result<AdminReply, NodeError>>,
 }
 
 impl<S: Store> Default for NodeProcess<S> {
     fn default() -> Self {
-        Self { start_count: 0, node: None, audit_mismatch_count: 0 }
+        Self {
+            start_count: 0,
+            node: None,
+            audit_mismatch_count: 0,
+            admin_request_count: 0,
+            admin_replies: BTreeMap::new(),
+        }
     }
 }
 
@@ -51,7 +62,7 @@ impl<S: Store> Cluster<S> {
         self.nodes[node].is_running() && self.get_incarnation(node) == member.incarnation
     }
 
-    fn get_incarnation(&self, node: NodeIndex) -> Incarnation {
+    pub fn get_incarnation(&self, node: NodeIndex) -> Incarnation {
         Incarnation((node as u64) << 32 | self.nodes[node].start_count)
     }
 
@@ -97,10 +108,26 @@ impl<S: Store> Cluster<S> {
         Ok(())
     }
 
-    /// Sends a request as the controller on `host` does. The reply is dropped.
-    pub fn send_admin_request(&mut self, host: HostIndex, node: NodeIndex, body: AdminRequest) {
-        let (request, is_running) = (Request::Admin { id: 0, body }, self.nodes[node].is_running());
-        self.network.send_request(Process::Host(host), node, is_running, request);
+    /// Sends a request as the controller on `host` does, and returns its id.
+    pub fn send_admin_request(
+        &mut self,
+        host: HostIndex,
+        node: NodeIndex,
+        body: AdminRequest,
+    ) -> u64 {
+        let process = &mut self.nodes[node];
+        process.admin_request_count += 1;
+        let request = Request::Admin { id: process.admin_request_count, body };
+        self.network.send_request(Process::Host(host), node, process.is_running(), request);
+        process.admin_request_count
+    }
+
+    pub fn take_admin_reply(
+        &mut self,
+        node: NodeIndex,
+        id: u64,
+    ) -> Option<Result<AdminReply, NodeError>> {
+        self.nodes[node].admin_replies.remove(&id)
     }
 
     pub(super) fn deliver_to_node(&mut self, index: NodeIndex, channel: Channel, message: Message) {
@@ -127,9 +154,17 @@ impl<S: Store> Cluster<S> {
         let Some(node) = &mut self.nodes[index].node else { return Ok(()) };
         node.advance(self.now);
         self.check_store(index)?;
+        while let Some(saved) =
+            self.nodes[index].node.as_mut().and_then(Node::poll_discarded_writes)
+        {
+            let reply = saved.build_reply(Ok(format!("a file of {} writes", saved.writes.len())));
+            self.network.send_reply(Connection::from_id(saved.connection, index), reply);
+        }
         while let Some(action) = self.nodes[index].node.as_mut().and_then(Node::poll_action) {
             match action {
-                NodeAction::Reply { reply: Reply::Admin { .. }, .. } => {}
+                NodeAction::Reply { reply: Reply::Admin { id, result }, .. } => {
+                    self.nodes[index].admin_replies.insert(id, result);
+                }
                 NodeAction::Reply { connection, reply } => {
                     self.check_reply(index, &reply)?;
                     self.network.send_reply(Connection::from_id(connection, index), reply);

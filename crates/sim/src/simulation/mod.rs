@@ -145,6 +145,13 @@ impl Simulation {
         self.is_paused(receiver) || self.blocked_links.contains(&(sender, receiver))
     }
 
+    /// Returns whether `process` is running, and can exchange messages with the metadata store.
+    pub fn reaches_metadata(&self, process: Process) -> bool {
+        !matches!(process, Process::Node(node) if self.cluster.get_node(node).is_none())
+            && !self.is_link_blocked(process, Process::Metadata)
+            && !self.is_link_blocked(Process::Metadata, process)
+    }
+
     /// Replaces the filter of held messages.
     pub fn hold_messages(&mut self, filter: Option<MessageFilter>) {
         self.held_messages = filter;

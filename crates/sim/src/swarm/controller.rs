@@ -1,28 +1,37 @@
-//! The controller's policy and the operator's commands, as changes of the volume record.
+//! The driver around the controller's production decisions. It makes none of its own.
+//!
+//! Each volume has a controller, which sees all volumes and acts on that one. An update is written
+//! one pass after it was planned, so that other events come between the view and the write.
+
+use std::{collections::HashSet, time::Duration};
 
 use mirrorvol_core::{
-    bitmap::REGION_BLOCKS,
-    block::BLOCK_BYTES,
-    id::VolumeId,
-    message::AdminRequest,
-    record::{Assignment, OwnerKind, REPLICA_COUNT, ReplicaState, VolumeRecord},
+    id::{Incarnation, VolumeId},
+    record::OwnerKind,
+};
+use mirrorvol_policy::{
+    ownership::OwnershipScheduler,
+    planner::{Planner, RecordUpdate},
+    view::View,
 };
 
-use super::{Run, profile::MAX_REGION_COUNT};
+use super::{Run, collector::CollectionState};
 use crate::{
     cluster::Process,
-    content::SECTOR_BYTES,
-    naming::{HostIndex, NodeIndex, VolumeIndex, get_node_index, get_node_name},
-    simulation::Fault,
-    violation::CheckResult,
+    naming::{HostIndex, NodeIndex, VolumeIndex, get_node_name},
+    violation::{CheckResult, ensure},
 };
 
-fn is_member(record: &VolumeRecord, assignment: &Assignment) -> bool {
-    record.head.as_ref().is_some_and(|head| head.find_member(&assignment.node).is_some())
-}
-
-fn count_staying(record: &VolumeRecord) -> usize {
-    record.assignments.iter().filter(|assignment| !assignment.is_retiring).count()
+pub(super) struct Controller {
+    incarnation: Incarnation,
+    planner: Planner,
+    scheduler: OwnershipScheduler,
+    is_attempt_running: bool,
+    /// It runs `Profile::controller_clock_rate` times as fast as the simulation's clock.
+    clock: Duration,
+    last_pass_time: Duration,
+    pub planned_update: Option<RecordUpdate>,
+    pub collections: Vec<(NodeIndex, CollectionState)>,
 }
 
 impl Run {
@@ -32,130 +41,113 @@ impl Run {
 
     pub(super) fn run_controller(&mut self, volume: VolumeIndex) -> CheckResult {
         let host = self.get_controller(volume);
-        if self.simulation.is_paused(Process::Host(host)) {
+        let view = self.registry.read_view(&self.simulation);
+        if !self.simulation.reaches_metadata(Process::Host(host)) {
             return Ok(());
         }
-        if self.simulation.cluster.is_deleted(volume) {
-            (0..self.simulation.cluster.get_node_count())
-                .for_each(|node| self.delete_replica(volume, node));
-            return Ok(());
+        let mut controller = self.take_controller(volume);
+        let now = self.simulation.get_time();
+        let elapsed = now - std::mem::replace(&mut controller.last_pass_time, now);
+        controller.clock += elapsed * self.profile.controller_clock_rate;
+        match controller.planned_update.take() {
+            Some(update) => self.apply_update(volume, update)?,
+            None => self.plan_update(volume, &mut controller, &view)?,
         }
-        if count_staying(self.simulation.cluster.get_record(volume)) < REPLICA_COUNT {
-            self.add_replica(volume)?;
-        }
-        let record = self.simulation.cluster.get_record(volume);
-        if count_staying(record) > REPLICA_COUNT {
-            let last = record.assignments.iter().rfind(|assignment| !assignment.is_retiring);
-            self.retire_replica(volume, get_node_index(&last.expect("some are staying").node))?;
-        }
-        self.delete_surplus_replica(volume)?;
-        self.simulation.cluster.flush_process(Process::Host(host))?;
-        let cluster = &self.simulation.cluster;
-        match cluster.get_coordinator(host) {
-            Some(coordinator) if coordinator.is_settled() => self.simulation.release_owner(host),
-            None if self.find_live_gateway(volume).is_none() && !self.is_healthy(volume) => {
-                self.simulation.start_owner(host, None)
-            }
-            _ => Ok(()),
-        }
-    }
-
-    /// Returns whether the record shows three running replicas in sync, and no work to do.
-    pub(super) fn is_healthy(&self, volume: VolumeIndex) -> bool {
-        let cluster = &self.simulation.cluster;
-        let record = cluster.get_record(volume);
-        let members = record.head.iter().flat_map(|head| &head.members);
-        let reports = &record.report.replicas;
-        (record.is_sealed() || cluster.find_owner(volume).is_some())
-            && record.scrub_request == record.last_scrub.request
-            && record.quarantined.is_empty()
-            && record.assignments.len() == REPLICA_COUNT
-            && record.assignments.iter().all(|assignment| is_member(record, assignment))
-            && members.clone().count() == REPLICA_COUNT
-            && members.clone().all(|member| cluster.is_member_running(member))
-            && reports.iter().filter(|report| report.state == ReplicaState::InSync).count()
-                == REPLICA_COUNT
-    }
-
-    fn add_replica(&mut self, volume: VolumeIndex) -> CheckResult {
-        let record = self.simulation.cluster.get_record(volume);
-        let names = (0..self.simulation.cluster.get_node_count()).map(get_node_name);
-        let candidates: Vec<_> =
-            names.filter(|node| record.find_assignment(node).is_none()).collect();
-        let candidate = self.simulation.rng.choice(candidates);
-        self.simulation.update_record(volume, "assign a replica", |record| match candidate {
-            Some(node) => record.assignments.push(Assignment { node, is_retiring: false }),
-            None => {
-                let retiring = record.assignments.iter_mut().find(|entry| entry.is_retiring);
-                retiring.expect("there are at least three nodes").is_retiring = false;
-            }
-        })
-    }
-
-    fn delete_surplus_replica(&mut self, volume: VolumeIndex) -> CheckResult {
-        let record = self.simulation.cluster.get_record(volume);
-        let assignments = || record.assignments.iter();
-        let member_count = assignments().filter(|entry| is_member(record, entry)).count();
-        let is_surplus = |entry: &&Assignment| entry.is_retiring && !is_member(record, entry);
-        let Some(surplus) =
-            assignments().find(is_surplus).filter(|_| member_count >= REPLICA_COUNT)
-        else {
-            return Ok(());
-        };
-        let node = get_node_index(&surplus.node);
-        self.unassign_replica(volume, node)?;
-        self.simulation.coverage.count_state("controller: surplus replica unassigned");
-        self.delete_replica(volume, node);
+        self.collect_replicas(volume, &mut controller, &view)?;
+        self.schedule_ownership(volume, &mut controller)?;
+        self.controllers[volume] = Some(controller);
         Ok(())
     }
 
-    fn delete_replica(&mut self, volume: VolumeIndex, node: NodeIndex) {
-        if let Some(replica) = self.simulation.cluster.get_replica(node, volume) {
-            let (host, instance) = (self.get_controller(volume), replica.summary.instance);
-            let request = AdminRequest::DeleteReplica {
-                volume: VolumeId(volume as u64),
-                instance,
-                position: replica.summary.get_position(),
-            };
-            self.simulation.cluster.send_admin_request(host, node, request);
-        }
-    }
-
-    /// For a member of the head, this is `node remove`.
-    pub(super) fn unassign_replica(&mut self, volume: VolumeIndex, node: NodeIndex) -> CheckResult {
-        self.simulation.update_record(volume, "unassign a replica", |record| {
-            record.assignments.retain(|assignment| get_node_index(&assignment.node) != node);
-        })
-    }
-
-    /// The controller then assigns a replacement.
-    pub(super) fn retire_replica(&mut self, volume: VolumeIndex, node: NodeIndex) -> CheckResult {
-        self.simulation.update_record(volume, "retire a replica", |record| {
-            for assignment in &mut record.assignments {
-                assignment.is_retiring |= get_node_index(&assignment.node) == node;
+    /// A crash of the host ends the state of its controller.
+    fn take_controller(&mut self, volume: VolumeIndex) -> Controller {
+        let (_, incarnation) =
+            self.simulation.cluster.get_host_identity(self.get_controller(volume));
+        let running = self.controllers[volume].take();
+        running.filter(|running| running.incarnation == incarnation).unwrap_or_else(|| {
+            let seed = self.simulation.rng.u64(..);
+            Controller {
+                incarnation,
+                planner: Planner::new(self.profile.policy.clone(), seed, Duration::ZERO),
+                scheduler: OwnershipScheduler::new(incarnation),
+                is_attempt_running: false,
+                clock: Duration::ZERO,
+                last_pass_time: self.simulation.get_time(),
+                planned_update: None,
+                collections: Vec::new(),
             }
         })
     }
 
-    pub(super) fn force_promote(&mut self, volume: VolumeIndex, node: NodeIndex) -> CheckResult {
-        let live_gateway = self.find_live_gateway(volume);
-        for index in 0..self.clients.len() {
-            if self.clients[index].connection.is_some_and(|(host, _)| Some(host) == live_gateway) {
-                self.disconnect_client(index, true)?;
-            }
+    fn plan_update(
+        &mut self,
+        volume: VolumeIndex,
+        controller: &mut Controller,
+        view: &View,
+    ) -> CheckResult {
+        // The Unix time stands still, so no periodic scrub is due. `Disruption::Scrub` causes them.
+        let mut updates = controller.planner.plan_updates(view, controller.clock, 0).into_iter();
+        controller.planned_update = updates.find(|it| it.record.volume.id.0 == volume as u64);
+        let Some(update) = &controller.planned_update else { return Ok(()) };
+        let members = self.simulation.cluster.get_oracle(volume).iterate_intact_members();
+        let stored = self.simulation.cluster.get_record(volume);
+        for node in members.map(get_node_name) {
+            ensure!(
+                update.record.find_assignment(&node).is_some()
+                    || stored.find_assignment(&node).is_none()
+                    || view.nodes[&node].is_removed,
+                LostWrite,
+                "the controller unassigns the intact member {node}: {:?}",
+                update.reasons
+            );
         }
-        let host = self.get_controller(volume);
-        self.simulation.inject_fault(Fault::CrashHost(host))?;
-        self.simulation.start_owner(host, Some(node))
+        Ok(())
     }
 
-    pub(super) fn grow_volume(&mut self, volume: VolumeIndex) -> CheckResult {
-        let max_sector_count = MAX_REGION_COUNT * REGION_BLOCKS * BLOCK_BYTES as u64 / SECTOR_BYTES;
-        let sector_count =
-            self.simulation.cluster.get_record(volume).volume.size_bytes / SECTOR_BYTES;
-        let size_bytes = self.simulation.rng.u64(sector_count..=max_sector_count.max(sector_count))
-            * SECTOR_BYTES;
-        self.simulation
-            .update_record(volume, "resize", |record| record.volume.size_bytes = size_bytes)
+    fn apply_update(&mut self, volume: VolumeIndex, update: RecordUpdate) -> CheckResult {
+        let RecordUpdate { expected_revision, record: updated, reasons } = update;
+        if self.simulation.cluster.read_record(volume).revision != expected_revision {
+            self.simulation.coverage.count_state("controller: update conflict");
+            return Ok(());
+        }
+        let command = reasons.join("; ");
+        for (text, state) in [
+            ("below min_write_replicas", "controller: urgent replacement"),
+            ("it replaces", "controller: replacement"),
+            ("rebalancing", "controller: rebalancing move"),
+            ("is draining", "controller: drain"),
+            ("unassigned", "controller: replica unassigned"),
+            ("it returned", "controller: surplus replica assigned again"),
+        ] {
+            if command.contains(text) {
+                self.simulation.coverage.count_state(state);
+            }
+        }
+        self.simulation.update_record(volume, &command, |record| *record = updated)
+    }
+
+    fn schedule_ownership(
+        &mut self,
+        volume: VolumeIndex,
+        controller: &mut Controller,
+    ) -> CheckResult {
+        let (host, id) = (self.get_controller(volume), VolumeId(volume as u64));
+        self.simulation.cluster.flush_process(Process::Host(host))?;
+        match self.simulation.cluster.get_coordinator(host) {
+            Some(coordinator) if coordinator.is_settled() => {
+                return self.simulation.release_owner(host);
+            }
+            Some(_) => return Ok(()),
+            None => {}
+        }
+        if std::mem::take(&mut controller.is_attempt_running) {
+            controller.scheduler.finish_attempt(id, controller.clock);
+        }
+        let mut view = self.registry.read_view(&self.simulation);
+        view.volumes.retain(|_, stored| stored.record.volume.id == id);
+        let due =
+            controller.scheduler.select_volumes(&view, &HashSet::new(), true, controller.clock);
+        controller.is_attempt_running = !due.is_empty();
+        if due.is_empty() { Ok(()) } else { self.simulation.start_owner(host, None) }
     }
 }

@@ -8,7 +8,7 @@ use std::time::Duration;
 use mirrorvol_core::{
     coordinator::IoError,
     id::VolumeId,
-    record::{Availability, OwnerKind},
+    record::{Availability, OwnerKind, REPLICA_COUNT, ReplicaState},
 };
 
 use super::{Outcome, Run};
@@ -24,13 +24,19 @@ use crate::{
 
 const CONVERGENCE_TIMEOUT: Duration = Duration::from_secs(25);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// The controller's longest backoff then takes three seconds.
+const CONTROLLER_CLOCK_RATE: u32 = 100;
 /// How long an unavailable volume waits for the operator.
 const OPERATOR_DELAY: Duration = Duration::from_secs(3);
 
 impl Run {
     pub(super) fn converge_volumes(&mut self) -> CheckResult<Outcome> {
         self.simulation.timing = Timing::default();
+        self.profile.controller_clock_rate = CONTROLLER_CLOCK_RATE;
         self.simulation.heal_faults()?;
+        for node in 0..self.simulation.cluster.get_node_count() {
+            self.return_node(node)?;
+        }
         if self.profile.keeps_one_fault {
             self.check_degraded_service(0)?;
             self.simulation.heal_faults()?;
@@ -187,6 +193,27 @@ impl Run {
         }
     }
 
+    /// Returns whether the record shows three running replicas in sync, and no work to do.
+    fn is_healthy(&self, volume: VolumeIndex) -> bool {
+        let cluster = &self.simulation.cluster;
+        let record = cluster.get_record(volume);
+        let members = record.head.iter().flat_map(|head| &head.members);
+        let reports = &record.report.replicas;
+        let in_sync_count =
+            reports.iter().filter(|report| report.state == ReplicaState::InSync).count();
+        let is_in_sync = match record.owner {
+            Some(_) => cluster.find_owner(volume).is_some() && in_sync_count == REPLICA_COUNT,
+            None => record.is_sealed(),
+        };
+        is_in_sync
+            && record.scrub_request == record.last_scrub.request
+            && record.quarantined.is_empty()
+            && record.assignments.len() == REPLICA_COUNT
+            && members.clone().all(|member| record.find_assignment(&member.node).is_some())
+            && members.clone().count() == REPLICA_COUNT
+            && members.clone().all(|member| cluster.is_member_running(member))
+    }
+
     fn are_clients_idle(&mut self, volume: VolumeIndex) -> CheckResult<bool> {
         let Some(owner) = self.find_live_gateway(volume) else { return Ok(false) };
         self.simulation.cluster.flush_process(Process::Host(owner))?;
@@ -208,7 +235,9 @@ impl Run {
     fn is_promotion_needed(&self, volume: VolumeIndex) -> bool {
         let cluster = &self.simulation.cluster;
         let record = cluster.get_record(volume);
-        !matches!(record.report.availability, Availability::Writable | Availability::ReadOnly)
+        let is_available =
+            matches!(record.report.availability, Availability::Writable | Availability::ReadOnly);
+        (!is_available || record.assignments.is_empty())
             && cluster.get_oracle(volume).iterate_intact_members().next().is_none()
     }
 

@@ -64,7 +64,7 @@ define_disruptions! {
     ForcePromote,
     Resolve,
     RemoveNode,
-    RetireReplica,
+    DrainNode,
     Resize,
     Scrub,
     /// The second volume, if there is one. The first one may then have its name.
@@ -78,7 +78,7 @@ impl Disruption {
             Self::RestoreDisk | Self::RestoreFiles => &[Self::CrashOwner, Self::StallLink],
             Self::ForcePromote => &[Self::CutPower, Self::Resolve],
             Self::Resolve => &[Self::ForcePromote, Self::StallLink],
-            Self::SplitOwners => &[Self::RetireReplica],
+            Self::SplitOwners => &[Self::DrainNode],
             _ => &[],
         }
     }
@@ -199,11 +199,16 @@ impl Run {
                     None => self.simulation.discard_quarantined(volume),
                 }
             }
-            Disruption::RemoveNode if self.may_lose_node(node) => {
-                self.unassign_replica(volume, node)
+            Disruption::RemoveNode => {
+                if self.may_lose_node(node) {
+                    self.remove_node(node);
+                }
+                Ok(())
             }
-            Disruption::RemoveNode => Ok(()),
-            Disruption::RetireReplica => self.retire_replica(volume, node),
+            Disruption::DrainNode => {
+                self.drain_node(node);
+                Ok(())
+            }
             Disruption::Resize => self.grow_volume(volume),
             Disruption::Scrub => self.simulation.request_scrub(volume),
             Disruption::DeleteVolume => {

@@ -1,12 +1,15 @@
 //! Seeded runs: random clients, faults and operator commands, and then convergence.
 
 mod clients;
+mod collector;
 mod controller;
 mod convergence;
 mod degraded;
 mod disruptions;
+mod operator;
 mod profile;
 mod rebuild;
+mod registry;
 
 use std::{collections::BTreeMap, ops::Range, sync::Mutex, time::Duration};
 
@@ -14,7 +17,7 @@ use fastrand::Rng;
 use mirrorvol_core::record::VolumeRecord;
 use rayon::prelude::*;
 
-use self::{clients::Client, profile::Profile};
+use self::{clients::Client, controller::Controller, profile::Profile, registry::Registry};
 use crate::{
     naming::{NodeIndex, VolumeIndex},
     simulation::{Coverage, Fault, Simulation},
@@ -41,12 +44,16 @@ enum Timer {
     Disruption,
     Inject(Fault),
     DestroyData(NodeIndex, Fault),
+    ReturnNode(NodeIndex),
 }
 
 struct Run {
     simulation: Simulation,
     profile: Profile,
     clients: Vec<Client>,
+    /// One per volume, from its first pass on.
+    controllers: Vec<Option<Controller>>,
+    registry: Registry,
     connection_count: u64,
     request_count: usize,
     /// Keyed by time, then by the order of insertion.
@@ -131,10 +138,14 @@ impl Run {
             unanswered: Vec::new(),
         };
         let client_count = config.volumes.len() * profile.clients_per_volume;
+        let controllers = config.volumes.iter().map(|_| None).collect();
+        let registry = Registry::generate(&mut rng, config.node_count, profile.lease_duration);
         let mut simulation = Simulation::new(config, timing, rng, trace);
         simulation.storage_config = storage_config;
         Self {
             clients: (0..client_count).map(create_client).collect(),
+            controllers,
+            registry,
             simulation,
             connection_count: 0,
             request_count: 0,
@@ -164,7 +175,7 @@ impl Run {
             self.set_timer(Duration::ZERO, Timer::Client(index));
         }
         for volume in 0..self.simulation.cluster.get_volume_count() {
-            self.set_timer(self.profile.max_disruption_gap, Timer::Controller(volume));
+            self.set_timer(self.profile.max_disruption_gap / 4, Timer::Controller(volume));
         }
         self.schedule_disruption();
         while self.remaining_disruption_count > 0 {
@@ -212,7 +223,7 @@ impl Run {
         match timer {
             Timer::Client(index) => self.run_client(index),
             Timer::Controller(volume) => {
-                let gap = self.sample_duration(self.profile.max_disruption_gap * 2);
+                let gap = self.sample_duration(self.profile.max_disruption_gap / 2);
                 self.set_timer(gap, Timer::Controller(volume));
                 self.run_controller(volume)
             }
@@ -224,6 +235,7 @@ impl Run {
             }
             Timer::Inject(fault) => self.simulation.inject_fault(fault),
             Timer::DestroyData(node, fault) => self.destroy_data(node, fault),
+            Timer::ReturnNode(node) => self.return_node(node),
         }
     }
 }

@@ -12,6 +12,7 @@ use mirrorvol_core::{
     record::{OwnerKind, VolumeRecord},
     replica::MAX_WINDOW_WRITES,
 };
+use mirrorvol_policy::settings::Policy;
 use mirrorvol_storage::StorageConfig;
 
 use super::disruptions::Disruption;
@@ -44,6 +45,10 @@ pub struct Profile {
     pub keeps_one_fault: bool,
     /// The controller, not a gateway, owns the volumes while they converge.
     pub converges_detached: bool,
+    pub policy: Policy,
+    /// The controller's delays are seconds to hours, so its clock runs this many times as fast.
+    pub controller_clock_rate: u32,
+    pub lease_duration: Duration,
 }
 
 fn choose_millis(rng: &mut Rng, choices: &[u64]) -> Duration {
@@ -78,6 +83,14 @@ impl Profile {
             misaligned_percent: [0, 20, 80][rng.usize(..3)],
             keeps_one_fault: rng.bool(),
             converges_detached: rng.u8(..3) == 0,
+            policy: Policy {
+                node_replacement_delay: choose_millis(rng, &[4000, 15_000, 1_800_000]),
+                rack_replacement_delay: choose_millis(rng, &[4000, 15_000, 1_800_000]),
+                rebalance_delay: choose_millis(rng, &[1000, 60_000]),
+                ..Policy::default()
+            },
+            controller_clock_rate: (3000 << rng.u32(..4)) / max_disruption_gap.as_millis() as u32,
+            lease_duration: max_disruption_gap * rng.u32(..3) / 2,
         }
     }
 }

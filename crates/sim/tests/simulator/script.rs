@@ -355,7 +355,7 @@ impl Script {
         assert_eq!(self.read_block(BLOCKS[0]), None);
         let availability = &self.get_record().report.availability;
         assert!(matches!(availability, Availability::Unavailable { .. }), "{availability:?}");
-        assert_eq!(self.list_nodes(ReplicaState::InSync), []);
+        assert_eq!(self.list_nodes(ReplicaState::InSync), Vec::<NodeIndex>::new());
     }
 
     /// Waits for three replicas in sync, and checks `expected` through the owner and on each disk.

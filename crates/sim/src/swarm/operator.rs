@@ -1,0 +1,70 @@
+//! The operator's commands.
+
+use mirrorvol_core::{bitmap::REGION_BLOCKS, block::BLOCK_BYTES};
+
+use super::{Run, Timer, profile::MAX_REGION_COUNT};
+use crate::{
+    content::SECTOR_BYTES,
+    naming::{NodeIndex, VolumeIndex},
+    oracle::DataLoss,
+    simulation::Fault,
+    violation::CheckResult,
+};
+
+impl Run {
+    /// Declares `node` lost. It may still be running, as it would be behind a partition.
+    pub(super) fn remove_node(&mut self, node: NodeIndex) {
+        self.registry.read_view(&self.simulation);
+        self.registry.get_node_mut(node).is_removed = true;
+        for oracle in self.simulation.cluster.iterate_oracles_mut() {
+            oracle.record_data_loss(node, DataLoss::Detectable);
+        }
+        self.schedule_return("remove", node);
+    }
+
+    pub(super) fn drain_node(&mut self, node: NodeIndex) {
+        self.registry.get_node_mut(node).is_draining = true;
+        self.schedule_return("drain", node);
+    }
+
+    fn schedule_return(&mut self, command: &str, node: NodeIndex) {
+        let line = format_args!("COMMAND {command} node {node}");
+        self.simulation.trace.record_line(self.simulation.get_time(), line);
+        let delay = self.sample_duration(self.profile.max_fault_duration * 3);
+        self.set_timer(delay, Timer::ReturnNode(node));
+    }
+
+    /// Ends the drain of `node`. If it was removed, it returns with an empty disk.
+    pub(super) fn return_node(&mut self, node: NodeIndex) -> CheckResult {
+        let view = self.registry.get_node_mut(node);
+        view.is_draining = false;
+        if view.is_removed {
+            self.simulation.inject_fault(Fault::WipeDisk(node))?;
+            self.simulation.inject_fault(Fault::StartNode(node))?;
+            self.registry.read_view(&self.simulation);
+        }
+        Ok(())
+    }
+
+    pub(super) fn force_promote(&mut self, volume: VolumeIndex, node: NodeIndex) -> CheckResult {
+        let live_gateway = self.find_live_gateway(volume);
+        for index in 0..self.clients.len() {
+            if self.clients[index].connection.is_some_and(|(host, _)| Some(host) == live_gateway) {
+                self.disconnect_client(index, true)?;
+            }
+        }
+        let host = self.get_controller(volume);
+        self.simulation.inject_fault(Fault::CrashHost(host))?;
+        self.simulation.start_owner(host, Some(node))
+    }
+
+    pub(super) fn grow_volume(&mut self, volume: VolumeIndex) -> CheckResult {
+        let max_sector_count = MAX_REGION_COUNT * REGION_BLOCKS * BLOCK_BYTES as u64 / SECTOR_BYTES;
+        let sector_count =
+            self.simulation.cluster.get_record(volume).volume.size_bytes / SECTOR_BYTES;
+        let size_bytes = self.simulation.rng.u64(sector_count..=max_sector_count.max(sector_count))
+            * SECTOR_BYTES;
+        self.simulation
+            .update_record(volume, "resize", |record| record.volume.size_bytes = size_bytes)
+    }
+}
