@@ -27,7 +27,7 @@ use crate::{
 };
 
 /// The ALPN protocol name, which carries the version of the frames and messages.
-pub const PROTOCOL_NAME: &str = "mirrorvol/1";
+pub const PROTOCOL_NAME: &str = "mirrorvol/2";
 
 const RECEIVE_BATCH_BYTES: usize = 256 << 10;
 /// A batch ends with the message that reaches this size.
@@ -52,7 +52,9 @@ pub enum LinkError {
     Connect { address: String, cause: io::Error },
     #[error("the TLS handshake failed: {0}")]
     Handshake(io::Error),
-    #[error("the peer does not speak {PROTOCOL_NAME}")]
+    #[error(
+        "the peer does not use protocol {PROTOCOL_NAME}: run the same mirrorvol release on all machines"
+    )]
     WrongProtocol,
     #[error("the peer's certificate has no mirrorvol identity")]
     MissingIdentity,
@@ -70,6 +72,18 @@ pub enum LinkError {
     Tls(#[from] rustls::Error),
     #[error(transparent)]
     Io(#[from] io::Error),
+}
+
+impl LinkError {
+    pub(crate) fn from_handshake(error: io::Error) -> Self {
+        match error.get_ref().and_then(|cause| cause.downcast_ref()) {
+            Some(
+                rustls::Error::NoApplicationProtocol
+                | rustls::Error::AlertReceived(rustls::AlertDescription::NoApplicationProtocol),
+            ) => Self::WrongProtocol,
+            _ => Self::Handshake(error),
+        }
+    }
 }
 
 pub(crate) fn configure_socket(socket: &TcpStream) -> io::Result<()> {

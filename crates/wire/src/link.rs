@@ -139,7 +139,7 @@ impl Link {
         configure_socket(&socket)?;
         let handshake = self.context.connector.connect(Role::Node.get_server_name(), socket);
         let stream = run_offloaded(limit_duration(HANDSHAKE_TIMEOUT, handshake)).await;
-        let (socket, tls) = stream.map_err(LinkError::Handshake)?.into_inner();
+        let (socket, tls) = stream.map_err(LinkError::from_handshake)?.into_inner();
         let (connection, actual) = Connection::from_handshake(socket, tls.into())?;
         if (actual.role, &actual.name) != (Role::Node, &self.node) {
             return Err(LinkError::WrongPeer { expected: self.node.clone(), actual });

@@ -140,7 +140,7 @@ async fn accept_connection(
 ) -> Result<(Box<Connection>, Identity), LinkError> {
     configure_socket(&socket)?;
     let stream = limit_duration(HANDSHAKE_TIMEOUT, acceptor.accept(socket)).await;
-    let (socket, tls) = stream.map_err(LinkError::Handshake)?.into_inner();
+    let (socket, tls) = stream.map_err(LinkError::from_handshake)?.into_inner();
     let (connection, peer) = Connection::from_handshake(socket, tls.into())?;
     match peer.role {
         Role::Node | Role::Gateway | Role::Controller => Ok((Box::new(connection), peer)),

@@ -158,8 +158,23 @@ async fn each_role_sends_only_its_requests() {
 #[tokio::test]
 async fn unknown_version_is_refused_in_handshake() {
     let (cluster, server, _) = start_pair(Role::Gateway, LinkConfig::default());
-    let error = connect_raw(&cluster, server.address, "mirrorvol/2").await.unwrap_err();
+    let error = connect_raw(&cluster, server.address, "mirrorvol/1").await.unwrap_err();
     assert!(error.to_string().contains("NoApplicationProtocol"), "{error}");
+}
+
+#[tokio::test]
+async fn client_explains_a_server_of_another_version() {
+    let cluster = TestCluster::new();
+    let mut config = cluster.issue_credentials(Role::Node, "node").build_server_config();
+    config.alpn_protocols = vec!["mirrorvol/1".into()];
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap();
+    let mut client = cluster.start_client(Role::Gateway, address, LinkConfig::default());
+    client.send_request(build_write(1, 1, 1));
+    let (socket, _) = listener.accept().await.unwrap();
+    tokio_rustls::TlsAcceptor::from(Arc::new(config)).accept(socket).await.unwrap_err();
+    let error = client.expect_failure().await.to_string();
+    assert!(error.contains("run the same mirrorvol release"), "{error}");
 }
 
 #[tokio::test]
