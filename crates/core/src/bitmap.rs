@@ -2,61 +2,15 @@
 //!
 //! Invariant: the set bits cover every region that changed after sequence `base`.
 
-use std::ops::Range;
-
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::block::Extent;
+use crate::{block::Extent, index_set::IndexSet};
 
 /// A region is 1 MiB, so that its checksums fill one 4 KiB page of the checksum table.
 pub const REGION_BLOCKS: u64 = 256;
 
-/// A set of region indexes, one bit each. It grows as regions are inserted.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-#[serde(from = "Bytes", into = "Bytes")]
-pub struct RegionSet(Vec<u8>);
-
-impl RegionSet {
-    pub fn insert_range(&mut self, regions: Range<u64>) {
-        let byte_count = regions.end.div_ceil(8) as usize;
-        if self.0.len() < byte_count {
-            self.0.resize(byte_count, 0);
-        }
-        for region in regions {
-            self.0[(region / 8) as usize] |= 1 << (region % 8);
-        }
-    }
-
-    pub fn insert_all(&mut self, other: &Self) {
-        self.0.resize(self.0.len().max(other.0.len()), 0);
-        self.0.iter_mut().zip(&other.0).for_each(|(byte, other)| *byte |= other);
-    }
-
-    pub fn contains(&self, region: u64) -> bool {
-        self.0.get((region / 8) as usize).is_some_and(|byte| byte >> (region % 8) & 1 == 1)
-    }
-
-    pub fn get_count(&self) -> u64 {
-        self.0.iter().map(|byte| u64::from(byte.count_ones())).sum()
-    }
-
-    pub fn get_encoded_bytes(&self) -> usize {
-        self.0.len()
-    }
-}
-
-impl From<Bytes> for RegionSet {
-    fn from(bytes: Bytes) -> Self {
-        Self(bytes.into())
-    }
-}
-
-impl From<RegionSet> for Bytes {
-    fn from(set: RegionSet) -> Self {
-        set.0.into()
-    }
-}
+pub type RegionSet = IndexSet;
+pub type BlockSet = IndexSet;
 
 /// Two sets, so that bits can be cleared without a sequence number per region.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]

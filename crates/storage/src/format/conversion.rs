@@ -4,9 +4,9 @@ use std::{collections::VecDeque, sync::Arc};
 
 use bytes::Bytes;
 use mirrorvol_core::{
-    bitmap::RegionSet,
     block::{ChecksumKey, Checksums},
     id::{DiskId, Incarnation, InstanceId, Name, OwnerId, VolumeId},
+    index_set::IndexSet,
     lineage::GenerationId,
 };
 
@@ -97,11 +97,10 @@ macro_rules! define_newtypes {
     )*};
 }
 
-define_identities!(bool, u64, usize, Bytes, Name);
+define_identities!(bool, u64, usize, Bytes, Name, IndexSet);
 define_newtypes!(u64: DiskId, Incarnation, InstanceId, OwnerId, VolumeId);
 define_newtypes!(u128: ChecksumKey, GenerationId);
 define_newtypes!(Bytes: Checksums);
-define_conversion!(Bytes, RegionSet, |set| set.clone().into(), |bytes| bytes.into());
 
 impl<Domain, Stored: StoredForm<Domain>> StoredForm<Option<Domain>> for Option<Stored> {
     fn from_domain(value: &Option<Domain>) -> Self {

@@ -7,7 +7,7 @@
 
 use bytes::Bytes;
 use mirrorvol_core::{
-    bitmap::IntentBitmap,
+    bitmap::{IntentBitmap, RegionSet},
     block::{Blocks, Extent},
     id::Name,
     lineage::{ChangeReason, Generation, Lineage, Member},
@@ -43,7 +43,7 @@ define_stored_enum!(StoredRecord for ReplicaRecord {
         lineage: StoredLineage,
         acked_sequence: u64,
         source_base: u64,
-        source_regions: Bytes,
+        source_regions: StoredRegions,
     },
     Quarantine,
     DiscardHistory,
@@ -89,9 +89,24 @@ define_stored_struct!(StoredSummary for ReplicaSummary {
 
 define_stored_struct!(StoredBitmap for IntentBitmap {
     base: u64,
-    older: Bytes,
+    older: StoredRegions,
     split: u64,
-    newer: Bytes,
+    newer: StoredRegions,
+});
+
+#[derive(serde::Serialize, serde::Deserialize)]
+#[serde(untagged)]
+pub enum StoredRegions {
+    Compressed((RegionSet,)),
+    /// Format 1 has one bit for each region.
+    Bits(Bytes),
+}
+
+define_conversion!(StoredRegions, RegionSet, |set| Self::Compressed((set.clone(),)), |stored| {
+    match stored {
+        Self::Compressed((set,)) => set,
+        Self::Bits(bytes) => RegionSet::from_bits(&bytes),
+    }
 });
 
 pub type StoredLineage = Vec<StoredGeneration>;
