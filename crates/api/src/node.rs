@@ -63,4 +63,7 @@ pub struct StopSafety {
     /// The first 100 volumes that would not.
     #[schema(value_type = Vec<String>)]
     pub blocking_volumes: Vec<Name>,
+    /// The nodes of those volumes that count as stopped, because their maintenance started earlier.
+    #[schema(value_type = Vec<String>)]
+    pub blocking_nodes: Vec<Name>,
 }

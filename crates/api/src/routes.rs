@@ -81,7 +81,9 @@ define_routes! {
     REMOVE_NODE = Delete "/v1/nodes/{node}", Empty => RemovedNode;
     /// Returns at once. Poll `GET_NODE` until `replica_count` is 0.
     SET_DRAIN = Put "/v1/nodes/{node}/drain", SetEnabled => NodeStatus;
-    /// `target` is a node or a rack.
+    /// `target` is a node or a rack, here and in the next three routes.
+    SET_TARGET_DRAIN = Put "/v1/drains/{target}", SetEnabled => Vec<NodeStatus>;
+    GET_TARGET_DRAIN = Get "/v1/drains/{target}", Empty => Vec<NodeStatus>;
     SET_MAINTENANCE = Put "/v1/maintenance/{target}", SetEnabled => StopSafety;
     CHECK_STOP_SAFETY = Get "/v1/maintenance/{target}", Empty => StopSafety;
 

@@ -11,6 +11,7 @@ mod error;
 mod etcd;
 mod events;
 mod maintenance;
+mod maintenance_queue;
 mod registration;
 mod schema;
 mod volumes;

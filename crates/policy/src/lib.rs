@@ -10,6 +10,7 @@ mod fixture;
 pub mod garbage;
 mod guidance;
 pub mod lineage;
+pub mod maintenance;
 pub mod ownership;
 pub mod placement;
 pub mod planner;

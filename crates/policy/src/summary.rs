@@ -7,7 +7,7 @@ use std::{
 
 use mirrorvol_api::{
     ClusterStatus, GatewayStatus, NodeState, NodeStatus, RackStatus, ReplicaState, ResyncSummary,
-    StopSafety, VolumeCounts, VolumeState,
+    VolumeCounts, VolumeState,
 };
 use mirrorvol_core::{
     id::{Name, join_names},
@@ -21,7 +21,6 @@ use super::{
 };
 use crate::view::{DiskState, NodeView, View};
 
-const MAX_BLOCKING_VOLUMES: usize = 100;
 const MAX_NAMES_PER_WARNING: usize = 5;
 
 /// Returns the status of each node, sorted by name.
@@ -77,31 +76,6 @@ pub fn get_node_state(node: &NodeView) -> NodeState {
         Some(DiskState::Working) => NodeState::Up,
         Some(DiskState::Full) => NodeState::DiskFull,
         Some(DiskState::Failed) => NodeState::DiskFailed,
-    }
-}
-
-/// Stopping `nodes` is safe if each volume on them stays writable and loses no resync source that
-/// it needs to become writable.
-pub fn check_stop_safety(view: &View, nodes: BTreeSet<Name>) -> StopSafety {
-    let records = view.volumes.values().map(|stored| &stored.record);
-    let blocking = records.filter(|record| {
-        let is_running = |node: &Name| view.find_live_process(node).is_some();
-        let is_stopped = |node: &Name| nodes.contains(node) && is_running(node);
-        record.assignments.iter().any(|assignment| is_stopped(&assignment.node)) && {
-            let assessment = Assessment::new(view, record);
-            let remaining = assessment.iter_replicas().filter(|(assignment, state)| {
-                *state == ReplicaState::InSync && !nodes.contains(&assignment.node)
-            });
-            remaining.count() < record.min_write_replicas
-        }
-    });
-    let blocking: Vec<_> = blocking.map(|record| &record.name).collect();
-    StopSafety {
-        is_in_maintenance: nodes.iter().all(|node| view.nodes[node].is_in_maintenance),
-        nodes: nodes.into_iter().collect(),
-        is_safe_to_stop: blocking.is_empty(),
-        blocking_volume_count: blocking.len(),
-        blocking_volumes: blocking.into_iter().take(MAX_BLOCKING_VOLUMES).cloned().collect(),
     }
 }
 
@@ -311,15 +285,6 @@ impl ResyncMeter {
 mod tests {
     use super::*;
     use crate::fixture::Fleet;
-
-    #[test]
-    fn stopping_a_second_rack_is_unsafe() {
-        let mut fleet = Fleet::with_one_volume(3, 1);
-        let nodes = fleet.view.find_target_nodes(&"rack-1".parse().unwrap());
-        assert!(check_stop_safety(&fleet.view, nodes.clone()).is_safe_to_stop);
-        fleet.stop_node("node-0-0");
-        assert_eq!(join_names(&check_stop_safety(&fleet.view, nodes).blocking_volumes), "volume-0");
-    }
 
     #[test]
     fn remaining_time_follows_the_reported_progress() {

@@ -7,6 +7,7 @@ mod description;
 mod export;
 mod lifecycle;
 mod limits;
+mod maintenance;
 mod nodes;
 mod volumes;
 
@@ -72,6 +73,7 @@ fn build_api() -> (Router<Arc<Context>>, openapi::OpenApi) {
         .merge(lifecycle::build_routes())
         .merge(choices::build_routes())
         .merge(export::build_routes())
+        .merge(maintenance::build_routes())
         .merge(nodes::build_routes())
         .merge(cluster::build_routes())
         .split_for_parts();

@@ -1,4 +1,4 @@
-//! The status of nodes, and their drain, maintenance and removal.
+//! The status of nodes, and their drain and removal.
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
@@ -8,8 +8,8 @@ use axum::{
 };
 use futures_util::future::try_join_all;
 use mirrorvol_api::{
-    ErrorCode, NodeState, NodeStatus, RemovedNode, SetEnabled, StopSafety,
-    routes::{CHECK_STOP_SAFETY, GET_NODE, LIST_NODES, REMOVE_NODE, SET_DRAIN, SET_MAINTENANCE},
+    ErrorCode, NodeState, NodeStatus, RemovedNode, SetEnabled,
+    routes::{GET_NODE, GET_TARGET_DRAIN, LIST_NODES, REMOVE_NODE, SET_DRAIN, SET_TARGET_DRAIN},
 };
 use mirrorvol_core::{id::Name, record::VolumeRecord};
 use mirrorvol_metadata::NodeRecord;
@@ -28,7 +28,7 @@ pub fn build_routes() -> ApiRouter {
         .routes(routes!(list_nodes))
         .routes(routes!(get_node, remove_node))
         .routes(routes!(set_drain))
-        .routes(routes!(check_stop_safety, set_maintenance))
+        .routes(routes!(get_target_drain, set_target_drain))
 }
 
 /// Lists the status of the nodes.
@@ -63,9 +63,36 @@ async fn set_drain(
     Path(name): Path<Name>,
     Json(request): Json<SetEnabled>,
 ) -> Reply<NodeStatus> {
-    let message = if request.is_enabled { "drain started" } else { "drain cancelled" };
-    update_node(&context, &name, message, |record| record.is_draining = request.is_enabled).await?;
+    update_drain(&context, &name, request.is_enabled).await?;
     describe_node(&context, &name).map(Json)
+}
+
+/// Starts or cancels the drain of a node, or of each node of a rack.
+#[utoipa::path(put, path = SET_TARGET_DRAIN.path, params(("target" = String, Path)), request_body = SetEnabled, responses((status = OK, body = Vec<NodeStatus>)))]
+async fn set_target_drain(
+    State(context): State<Arc<Context>>,
+    Path(target): Path<Name>,
+    Json(request): Json<SetEnabled>,
+) -> Reply<Vec<NodeStatus>> {
+    let names = find_nodes(&context.watcher.read_state().view, &target)?;
+    try_join_all(names.iter().map(|name| update_drain(&context, name, request.is_enabled))).await?;
+    get_target_drain(State(context), Path(target)).await
+}
+
+/// Returns the status of a node, or of each node of a rack.
+#[utoipa::path(get, path = GET_TARGET_DRAIN.path, params(("target" = String, Path)), responses((status = OK, body = Vec<NodeStatus>)))]
+async fn get_target_drain(
+    State(context): State<Arc<Context>>,
+    Path(target): Path<Name>,
+) -> Reply<Vec<NodeStatus>> {
+    let names = find_nodes(&context.watcher.read_state().view, &target)?;
+    let nodes = describe_nodes(&context).into_iter();
+    Ok(Json(nodes.filter(|node| names.contains(&node.name)).collect()))
+}
+
+async fn update_drain(context: &Context, name: &Name, is_draining: bool) -> Result<(), Failure> {
+    let message = if is_draining { "drain started" } else { "drain cancelled" };
+    update_node(context, name, message, |record| record.is_draining = is_draining).await
 }
 
 /// Declares a node lost for good. Its replicas are replaced at once.
@@ -93,6 +120,7 @@ async fn remove_node(
         (record.is_removed, record.is_draining, record.is_in_maintenance) = (true, false, false);
     };
     update_node(&context, &name, "removed", remove).await?;
+    context.metadata.leave_maintenance_queue(&[name.clone()].into()).await?;
     // The elected controller unassigns it.
     let is_assigned = |record: &VolumeRecord| {
         record.find_assignment(&name).is_some() && !is_marked_outdated(record)
@@ -106,31 +134,7 @@ async fn remove_node(
     Ok(Json(RemovedNode { volume_count: node.replica_count }))
 }
 
-/// Says whether a node or a rack can be stopped without blocking writes.
-#[utoipa::path(get, path = CHECK_STOP_SAFETY.path, params(("target" = String, Path)), responses((status = OK, body = StopSafety)))]
-async fn check_stop_safety(
-    State(context): State<Arc<Context>>,
-    Path(target): Path<Name>,
-) -> Reply<StopSafety> {
-    let view = &context.watcher.read_state().view;
-    Ok(Json(summary::check_stop_safety(view, find_nodes(view, &target)?)))
-}
-
-/// Holds off or resumes the replacement of the replicas of a node or a rack.
-#[utoipa::path(put, path = SET_MAINTENANCE.path, params(("target" = String, Path)), request_body = SetEnabled, responses((status = OK, body = StopSafety)))]
-async fn set_maintenance(
-    State(context): State<Arc<Context>>,
-    Path(target): Path<Name>,
-    Json(request): Json<SetEnabled>,
-) -> Reply<StopSafety> {
-    let nodes = find_nodes(&context.watcher.read_state().view, &target)?;
-    let message = if request.is_enabled { "maintenance started" } else { "maintenance ended" };
-    let change = |record: &mut NodeRecord| record.is_in_maintenance = request.is_enabled;
-    try_join_all(nodes.iter().map(|node| update_node(&context, node, message, change))).await?;
-    check_stop_safety(State(context), Path(target)).await
-}
-
-fn find_nodes(view: &View, target: &Name) -> Result<BTreeSet<Name>, Failure> {
+pub fn find_nodes(view: &View, target: &Name) -> Result<BTreeSet<Name>, Failure> {
     let nodes = view.find_target_nodes(target);
     if nodes.is_empty() {
         let message = format!("there is no node or rack {target}; see `mirrorvol node list`");
@@ -139,7 +143,7 @@ fn find_nodes(view: &View, target: &Name) -> Result<BTreeSet<Name>, Failure> {
     Ok(nodes)
 }
 
-async fn update_node(
+pub async fn update_node(
     context: &Context,
     name: &Name,
     message: &str,

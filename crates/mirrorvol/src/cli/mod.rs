@@ -6,6 +6,7 @@ mod choice;
 mod client;
 mod cluster;
 mod cluster_file;
+mod drain;
 mod duration;
 mod format;
 mod image_file;

@@ -7,9 +7,10 @@ use mirrorvol_core::id::Name;
 
 use super::{
     Context, POLL_INTERVAL,
+    drain::{DrainOptions, drain_nodes},
     format::{
         build_row, build_state_cell, format_bytes, format_count, format_list, format_optional,
-        format_seconds, render_table, start_progress_bar,
+        format_seconds, render_table,
     },
 };
 
@@ -17,16 +18,8 @@ use super::{
 pub enum NodeCommand {
     /// List the storage nodes
     List,
-    /// Move a node's replicas away without losing redundancy
-    Drain {
-        node: Name,
-        /// Return when the node holds no replica
-        #[arg(long)]
-        wait: bool,
-        /// End the drain, so that the node takes replicas again
-        #[arg(long, conflicts_with = "wait")]
-        cancel: bool,
-    },
+    /// Move a node's or rack's replicas away without losing redundancy
+    Drain(DrainOptions),
     /// Declare a node lost for good, and replace its replicas
     Remove {
         node: Name,
@@ -67,14 +60,7 @@ pub async fn run_command(context: &Context, command: NodeCommand) -> Result<()> 
             let nodes = context.api.fetch_value(routes::LIST_NODES, &[]).await?;
             context.print_result(&nodes, |nodes| render_nodes(nodes))
         }
-        NodeCommand::Drain { node, wait, cancel } => {
-            let request = SetEnabled { is_enabled: !cancel };
-            let mut status = context.api.call_route(routes::SET_DRAIN, &[&node], &request).await?;
-            if wait {
-                status = wait_for_drain(context, status).await?;
-            }
-            context.print_result(&status, describe_drain)
-        }
+        NodeCommand::Drain(options) => drain_nodes(context, options).await,
         NodeCommand::Remove { node, yes } => remove_node(context, &node, yes).await,
         NodeCommand::Maintenance(command) => run_maintenance_command(context, command).await,
     }
@@ -103,35 +89,6 @@ fn render_nodes(nodes: &[NodeStatus]) -> String {
     });
     let header = ["NAME", "RACK", "STATE", "IN SYNC", "ALLOCATED", "CAPACITY", "ADDRESS", "NOTES"];
     render_table(&header, rows)
-}
-
-fn describe_drain(node: &NodeStatus) -> String {
-    let (name, replicas) = (&node.name, format_count(node.replica_count, "replica"));
-    match &node.drain_blocked_reason {
-        _ if !node.is_draining => format!("{name} is not draining, and holds {replicas}."),
-        _ if node.replica_count == 0 => format!("{name} is drained: it holds no replica."),
-        Some(reason) => format!("{name} is draining, but keeps {replicas} for now: {reason}"),
-        None => format!("{name} is draining: {replicas} left to move."),
-    }
-}
-
-async fn wait_for_drain(context: &Context, mut node: NodeStatus) -> Result<NodeStatus> {
-    let initial_count = node.replica_count;
-    let bar = start_progress_bar(initial_count as u64, "{pos} of {len} replicas moved");
-    while node.replica_count > 0 {
-        let name = &node.name;
-        ensure!(node.is_draining, "the drain of {name} was cancelled: repeat it to continue");
-        if let Some(reason) = &node.drain_blocked_reason {
-            bail!(
-                "the drain of {name} cannot finish: {reason}\nIt resumes when that changes. To end \
-                 it, run `mirrorvol node drain {name} --cancel`."
-            );
-        }
-        bar.set_position(initial_count.saturating_sub(node.replica_count) as u64);
-        tokio::time::sleep(POLL_INTERVAL).await;
-        node = context.api.poll_value(routes::GET_NODE, &[name]).await?;
-    }
-    Ok(node)
 }
 
 async fn remove_node(context: &Context, node: &Name, is_confirmed: bool) -> Result<()> {
@@ -199,8 +156,12 @@ async fn run_maintenance_command(context: &Context, command: MaintenanceCommand)
 
 fn describe_blockers(safety: &StopSafety) -> String {
     let is_truncated = safety.blocking_volume_count > safety.blocking_volumes.len();
+    let condition = match &safety.blocking_nodes[..] {
+        [] => String::new(),
+        nodes => format!(" until the maintenance of {} is ended", format_list(nodes)),
+    };
     format!(
-        "{} would have too few replicas in sync ({}{})",
+        "{} would have too few replicas in sync ({}{}){condition}",
         format_count(safety.blocking_volume_count, "volume"),
         format_list(&safety.blocking_volumes),
         if is_truncated { ", ..." } else { "" }

@@ -1,5 +1,7 @@
 //! Drains, rebalancing and maintenance never lower redundancy, whichever controller finishes them.
 
+use mirrorvol_api::NodeStatus;
+
 use crate::{
     fleet::{SLOW_RESYNC, VOLUME, list_nodes},
     harness::{MIB, ReplicaState, TestCluster, Topology, wait_until},
@@ -116,5 +118,51 @@ fn paused_controller_that_resumes_after_its_move_changes_nothing() {
     disk.write(MIB..2 * MIB);
     assert_eq!(list_nodes(&cluster.get_status(VOLUME)), expected_nodes);
     cluster.detach(VOLUME, disk);
+    cluster.verify_volume();
+}
+
+#[test]
+fn concurrent_maintenance_requests_are_approved_one_at_a_time() {
+    let cluster = TestCluster::start_with_options(TWO_PER_RACK, &["--controllers=2"]);
+    cluster.create_filled_volume(MIB);
+    let mut requests = Vec::from(["rack-0", "rack-1", "rack-2"].map(|rack| {
+        let mut command = cluster.build_command(&["node", "maintenance", "start", rack, "--wait"]);
+        (rack, std::thread::spawn(move || command.output().unwrap()))
+    }));
+    wait_until("every node is in maintenance", || {
+        let nodes = cluster.list_node_statuses();
+        if nodes.iter().all(|node| node.is_in_maintenance) { Ok(()) } else { Err(nodes) }
+    });
+    while !requests.is_empty() {
+        let index = wait_until("a rack is approved", || {
+            requests.iter().position(|(_, request)| request.is_finished()).ok_or(())
+        });
+        let (rack, request) = requests.remove(index);
+        assert!(request.join().unwrap().status.success());
+        let expected = format!("until the maintenance of {}", rack.replace("rack", "node"));
+        for (other_rack, other_request) in &requests {
+            cluster.assert_refused(&["node", "maintenance", "start", other_rack], "too few");
+            let error = cluster.run_failing(&["node", "maintenance", "check", other_rack]);
+            assert!(requests.len() > 1 || error.contains(&expected), "{error}");
+            assert!(!other_request.is_finished(), "{rack} and {other_rack} were approved");
+        }
+        cluster.run(&["node", "maintenance", "check", rack]);
+        cluster.run(&["node", "maintenance", "end", rack]);
+    }
+}
+
+#[test]
+fn drain_of_a_rack_empties_all_its_nodes() {
+    let cluster = TestCluster::start(Topology { racks: 4, ..TWO_PER_RACK });
+    cluster.stop(&["rack-3"]);
+    cluster.create_filled_volume(MIB);
+    cluster.assert_refused(&["node", "drain", "rack-0", "--wait"], "drain rack-0 --cancel");
+    cluster.start_processes(&["rack-3"]);
+    let nodes: Vec<NodeStatus> =
+        cluster.query_json(&["node", "drain", "rack-0", "--wait"]).unwrap();
+    let nodes = nodes.iter().map(|node| (node.name.as_str(), node.is_draining, node.replica_count));
+    assert_eq!(nodes.collect::<Vec<_>>(), [("node-0-0", true, 0), ("node-0-1", true, 0)]);
+    cluster.run(&["node", "drain", "rack-0", "--cancel"]);
+    assert!(cluster.list_node_statuses().iter().all(|node| !node.is_draining));
     cluster.verify_volume();
 }

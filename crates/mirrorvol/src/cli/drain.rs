@@ -1,0 +1,75 @@
+//! `mirrorvol node drain`.
+
+use anyhow::{Result, bail, ensure};
+use clap::Args;
+use mirrorvol_api::{NodeStatus, SetEnabled, routes};
+use mirrorvol_core::id::Name;
+
+use super::{
+    Context, POLL_INTERVAL,
+    format::{format_count, start_progress_bar},
+};
+
+#[derive(Args)]
+pub struct DrainOptions {
+    #[arg(value_name = "NODE_OR_RACK")]
+    target: Name,
+    /// Return when the nodes hold no replica
+    #[arg(long)]
+    wait: bool,
+    /// End the drain, so that the nodes take replicas again
+    #[arg(long, conflicts_with = "wait")]
+    cancel: bool,
+}
+
+/// The JSON result is a node's status, or an array of them for a rack.
+pub async fn drain_nodes(context: &Context, options: DrainOptions) -> Result<()> {
+    let DrainOptions { target, wait, cancel } = options;
+    let request = SetEnabled { is_enabled: !cancel };
+    let mut nodes = context.api.call_route(routes::SET_TARGET_DRAIN, &[&target], &request).await?;
+    if wait {
+        nodes = wait_for_drain(context, &target, nodes).await?;
+    }
+    match &nodes[..] {
+        [node] if node.name == target => context.print_result(node, describe_drain),
+        _ => context.print_result(&nodes, |nodes| {
+            nodes.iter().map(describe_drain).collect::<Vec<_>>().join("\n")
+        }),
+    }
+}
+
+fn describe_drain(node: &NodeStatus) -> String {
+    let (name, replicas) = (&node.name, format_count(node.replica_count, "replica"));
+    match &node.drain_blocked_reason {
+        _ if !node.is_draining => format!("{name} is not draining, and holds {replicas}."),
+        _ if node.replica_count == 0 => format!("{name} is drained: it holds no replica."),
+        Some(reason) => format!("{name} is draining, but keeps {replicas} for now: {reason}"),
+        None => format!("{name} is draining: {replicas} left to move."),
+    }
+}
+
+async fn wait_for_drain(
+    context: &Context,
+    target: &Name,
+    mut nodes: Vec<NodeStatus>,
+) -> Result<Vec<NodeStatus>> {
+    let count_replicas =
+        |nodes: &[NodeStatus]| nodes.iter().map(|node| node.replica_count as u64).sum::<u64>();
+    let initial_count = count_replicas(&nodes);
+    let bar = start_progress_bar(initial_count, "{pos} of {len} replicas moved");
+    while count_replicas(&nodes) > 0 {
+        for NodeStatus { name, is_draining, drain_blocked_reason, .. } in &nodes {
+            ensure!(is_draining, "the drain of {name} was cancelled: repeat it to continue");
+            if let Some(reason) = drain_blocked_reason {
+                bail!(
+                    "the drain of {name} cannot finish: {reason}\nIt resumes when that changes. To \
+                     end it, run `mirrorvol node drain {target} --cancel`."
+                );
+            }
+        }
+        bar.set_position(initial_count.saturating_sub(count_replicas(&nodes)));
+        tokio::time::sleep(POLL_INTERVAL).await;
+        nodes = context.api.poll_value(routes::GET_TARGET_DRAIN, &[target]).await?;
+    }
+    Ok(nodes)
+}
