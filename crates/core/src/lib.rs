@@ -3,6 +3,7 @@
 //! This crate has no I/O, clock, threads or global randomness. Time is a `Duration` since an
 //! arbitrary origin, supplied by the caller. The daemons and the simulator drive the same code.
 
+pub mod attachment;
 pub mod bitmap;
 pub mod block;
 pub mod classification;

@@ -6,6 +6,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
+    attachment::Attachments,
     continuity::Term,
     id::{Incarnation, InstanceId, Name, OwnerId},
     lineage::{Generation, GenerationId, Position},
@@ -156,6 +157,9 @@ pub struct VolumeRecord {
     pub migration_gateways: Vec<Name>,
     /// One of `migration_gateways` that asks the owner to release. Any takeover clears this.
     pub handover_request: Option<Name>,
+    /// The clients that may use the volume, and those that have lost it. Gateways change this too.
+    #[serde(default)]
+    pub attachments: Attachments,
     /// Diverged histories that an operator chose to discard. The owner erases and removes them.
     pub discards: Vec<Branch>,
     /// A scrub is due while this exceeds `last_scrub.request`. It is a Unix time in milliseconds.
@@ -195,6 +199,7 @@ impl VolumeRecord {
             reserved_gateway: None,
             migration_gateways: Vec::new(),
             handover_request: None,
+            attachments: Attachments::default(),
             discards: Vec::new(),
             scrub_request: 0,
             epoch: 0,

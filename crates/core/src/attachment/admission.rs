@@ -1,0 +1,188 @@
+//! Whether a gateway may attach a client, and whether it may take the volume over.
+
+use std::time::Duration;
+
+use super::table::{Access, Attachment, AttachmentState, ClientIdentity, MAX_ATTACHMENT_COUNT};
+use crate::{
+    coordinator::CloseReason,
+    id::{AttachmentId, Incarnation, Name},
+    record::{Availability, OwnerKind, VolumeRecord},
+};
+
+/// Why a connection is refused or closed.
+#[derive(Clone, Debug, PartialEq, thiserror::Error)]
+pub enum Refusal {
+    #[error("it does not exist")]
+    MissingVolume,
+    #[error("this client is fenced, because it lost the volume and may resend old writes")]
+    Fenced,
+    #[error("the client's attachment has ended")]
+    Detached,
+    #[error("it is in use through gateway {0}")]
+    InUse(Name),
+    #[error("it is attached through gateway {0}, which may be restarting")]
+    GatewayRestarting(Name),
+    #[error("it is reserved for gateway {0}")]
+    Reserved(Name),
+    #[error("it is being handed to another gateway")]
+    HandoverPending,
+    #[error("it has {MAX_ATTACHMENT_COUNT} attachments and fenced clients, which is the limit")]
+    TooManyAttachments,
+    #[error("this gateway is not registered in etcd")]
+    NotRegistered,
+    #[error("the takeover did not finish within {0:?}; check etcd and the nodes")]
+    TakeoverTimeout(Duration),
+    #[error("etcd did not answer within {0:?}; check that a majority of its members is running")]
+    MetadataTimeout(Duration),
+    #[error("it is unavailable")]
+    Unavailable(Availability),
+    #[error("{0}")]
+    Metadata(String),
+    #[error(transparent)]
+    OwnershipEnded(CloseReason),
+}
+
+/// The registered gateways among `list_competitors`.
+pub type LiveGateways = [(Name, Incarnation)];
+
+/// Returns the other gateways whose registrations the decisions of gateway `name` depend on.
+pub fn list_competitors<'a>(record: &'a VolumeRecord, name: &Name) -> Vec<&'a Name> {
+    let mut names: Vec<_> = (get_owning_gateway(record).into_iter())
+        .chain(&record.reserved_gateway)
+        .chain(&record.handover_request)
+        .chain(record.attachments.iter_active().map(|entry| &entry.gateway))
+        .filter(|other| *other != name)
+        .collect();
+    names.sort();
+    names.dedup();
+    names
+}
+
+pub(super) fn get_owning_gateway(record: &VolumeRecord) -> Option<&Name> {
+    record.owner.as_ref().filter(|owner| owner.kind == OwnerKind::Gateway).map(|owner| &owner.name)
+}
+
+fn is_live(live_gateways: &LiveGateways, gateway: &Name) -> bool {
+    live_gateways.iter().any(|(name, _)| name == gateway)
+}
+
+/// Returns whether the two gateways may have active attachments at the same time.
+pub(super) fn can_coexist(permit: &[Name], first: &Name, second: &Name) -> bool {
+    first == second || (permit.contains(first) && permit.contains(second))
+}
+
+pub(super) struct Applicant<'a> {
+    pub gateway: &'a Name,
+    pub client: &'a ClientIdentity,
+    /// The id of the attachment, if the client needs a new one.
+    pub new_id: AttachmentId,
+    /// A gateway that stopped cleanly has had the time to start again.
+    pub has_awaited_restart: bool,
+}
+
+/// Gives the applicant an active attachment in `record`. A refusal leaves `record` unchanged.
+pub(super) fn admit_client(
+    record: &mut VolumeRecord,
+    applicant: &Applicant,
+    live_gateways: &LiveGateways,
+) -> Result<(), Refusal> {
+    let Applicant { gateway, client, new_id, .. } = *applicant;
+    let is_explicit = matches!(client, ClientIdentity::Explicit { .. });
+    let reserved = record.reserved_gateway.clone().filter(|other| other != gateway);
+    let existing = record.attachments.find_by_client(gateway, client);
+    let id = existing.map_or(new_id, |entry| entry.id);
+    match (existing.map(|entry| entry.state), reserved) {
+        (Some(AttachmentState::Fenced), _) => return Err(Refusal::Fenced),
+        (Some(AttachmentState::Active), _) => {}
+        (Some(AttachmentState::Suspended), Some(other)) => return Err(Refusal::Reserved(other)),
+        (Some(AttachmentState::Suspended), None) => record.attachments.resume_entries(gateway),
+        (None, _) if is_explicit => return Err(Refusal::Detached),
+        (None, Some(other)) if is_live(live_gateways, &other) => {
+            return Err(Refusal::Reserved(other));
+        }
+        (None, _) if record.attachments.is_full() => return Err(Refusal::TooManyAttachments),
+        (None, _) => {
+            check_displacement(record, applicant, live_gateways)?;
+            let attachment = Attachment::new(id, gateway.clone(), client.clone(), Access::ReadOnly);
+            record.insert_attachment(attachment);
+        }
+    }
+    if !is_explicit && record.attachments.find_exclusive_writer(gateway).is_none() {
+        record.attachments.edit_entry(id).expect("the client is attached").access =
+            Access::ReadWrite;
+    }
+    Ok(())
+}
+
+/// Fails unless the applicant may displace the clients of all other gateways.
+fn check_displacement(
+    record: &VolumeRecord,
+    applicant: &Applicant,
+    live_gateways: &LiveGateways,
+) -> Result<(), Refusal> {
+    for Attachment { gateway, client, .. } in record.attachments.iter_active() {
+        match client {
+            _ if can_coexist(&record.migration_gateways, gateway, applicant.gateway) => {}
+            ClientIdentity::Process(_) if client == applicant.client => {}
+            ClientIdentity::Explicit { .. } => return Err(Refusal::InUse(gateway.clone())),
+            _ if is_live(live_gateways, gateway) => return Err(Refusal::InUse(gateway.clone())),
+            // An owner loses its registration only when its lease expires. Any other gateway may
+            // have deregistered a moment ago, for a restart.
+            _ if get_owning_gateway(record) == Some(gateway) || applicant.has_awaited_restart => {}
+            _ => return Err(Refusal::GatewayRestarting(gateway.clone())),
+        }
+    }
+    Ok(())
+}
+
+impl VolumeRecord {
+    /// Adds an active attachment, and fences the clients that cannot coexist with it.
+    pub(super) fn insert_attachment(&mut self, attachment: Attachment) {
+        let gateway = attachment.gateway.clone();
+        self.reserved_gateway.take_if(|reserved| *reserved != gateway);
+        self.attachments.insert_entry(attachment);
+        let permit = &self.migration_gateways;
+        self.attachments.fence_entries(|entry| !can_coexist(permit, &entry.gateway, &gateway));
+    }
+}
+
+/// This is policy: the replicas' fences make any takeover safe.
+#[derive(Clone, Debug, PartialEq)]
+pub(super) enum TakeoverDecision {
+    Acquire,
+    /// The other gateway of a migration owns the volume, and hands it over on request.
+    Share,
+    /// The volume was released for the other gateway of a migration, which has yet to acquire it.
+    Yield,
+    OwnedBy(Name),
+}
+
+pub(super) fn decide_takeover(
+    record: &VolumeRecord,
+    name: &Name,
+    live_gateways: &LiveGateways,
+) -> TakeoverDecision {
+    if record.reserved_gateway.as_ref() == Some(name) {
+        return TakeoverDecision::Acquire;
+    }
+    let live_owner = record.owner.as_ref().filter(|owner| {
+        owner.kind == OwnerKind::Gateway
+            && live_gateways.contains(&(owner.name.clone(), owner.incarnation))
+    });
+    let requester = record.handover_request.as_ref().filter(|other| is_live(live_gateways, other));
+    match (live_owner, requester) {
+        (Some(owner), _) if can_coexist(&record.migration_gateways, name, &owner.name) => {
+            TakeoverDecision::Share
+        }
+        (Some(owner), _) => TakeoverDecision::OwnedBy(owner.name.clone()),
+        (None, Some(_)) => TakeoverDecision::Yield,
+        (None, None) => TakeoverDecision::Acquire,
+    }
+}
+
+/// Returns whether the other gateway of a migration asks the owner `name` to release the volume.
+pub(super) fn is_handover_requested(record: &VolumeRecord, name: &Name) -> bool {
+    let requester = record.handover_request.as_ref();
+    requester
+        .is_some_and(|other| other != name && can_coexist(&record.migration_gateways, name, other))
+}

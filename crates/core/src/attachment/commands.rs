@@ -1,0 +1,119 @@
+//! What operators' commands change in a volume's attachments. An error leaves the record unchanged.
+
+use std::collections::BTreeSet;
+
+use super::{
+    admission::{can_coexist, get_owning_gateway},
+    table::{Access, Attachment, AttachmentState, Attachments, MAX_ATTACHMENT_COUNT},
+};
+use crate::{
+    id::{AttachmentId, Name, join_names},
+    record::VolumeRecord,
+};
+
+#[derive(Clone, Debug, PartialEq, thiserror::Error)]
+pub enum CommandError {
+    #[error("it has {0}, and no migration permit names both gateways")]
+    AttachedElsewhere(Box<Attachment>),
+    #[error("{0} already writes to it")]
+    WriterExists(Box<Attachment>),
+    #[error("it has {MAX_ATTACHMENT_COUNT} attachments and fenced clients, which is the limit")]
+    TooManyAttachments,
+    #[error("it has no attachment {0}")]
+    UnknownAttachment(AttachmentId),
+    #[error("it has clients on {}, and neither gateway is its owner", join_names(.0))]
+    AmbiguousMigration(BTreeSet<Name>),
+}
+
+impl VolumeRecord {
+    /// `volume attach`. It never displaces an active client.
+    pub fn add_explicit_attachment(&mut self, attachment: Attachment) -> Result<(), CommandError> {
+        assert!(attachment.is_explicit() && attachment.is_active(), "{attachment:?}");
+        let Self { attachments, migration_gateways, .. } = &*self;
+        let is_foreign = |entry: &&Attachment| {
+            !can_coexist(migration_gateways, &entry.gateway, &attachment.gateway)
+        };
+        if let Some(other) = attachments.iter_active().find(is_foreign) {
+            return Err(CommandError::AttachedElsewhere(other.clone().into()));
+        }
+        if let Some(writer) = attachments.find_exclusive_writer(&attachment.gateway)
+            && attachment.access == Access::ReadWrite
+        {
+            return Err(CommandError::WriterExists(writer.clone().into()));
+        }
+        if attachments.is_full() {
+            return Err(CommandError::TooManyAttachments);
+        }
+        self.insert_attachment(attachment);
+        Ok(())
+    }
+
+    /// `volume detach`: fences the client of attachment `id`, or all clients.
+    pub fn detach_clients(&mut self, id: Option<AttachmentId>) -> Result<(), CommandError> {
+        if let Some(id) = id.filter(|&id| self.attachments.find_by_id(id).is_none()) {
+            return Err(CommandError::UnknownAttachment(id));
+        }
+        self.attachments.fence_entries(|entry| id.is_none_or(|id| entry.id == id));
+        Ok(())
+    }
+
+    /// `volume unfence`.
+    pub fn remove_client_fences(&mut self) {
+        self.attachments.remove_entries(|entry| entry.state == AttachmentState::Fenced);
+    }
+
+    /// `volume share`. Revoking it fences all but the oldest writer of each gateway.
+    pub fn set_shared(&mut self, is_shared: bool) {
+        self.attachments.is_shared = is_shared;
+        let mut gateways = BTreeSet::new();
+        let surplus_ids: Vec<_> = (self.attachments.iter_all())
+            .filter(|entry| {
+                entry.state != AttachmentState::Fenced && entry.access == Access::ReadWrite
+            })
+            .filter(|entry| !is_shared && !gateways.insert(&entry.gateway))
+            .map(|entry| entry.id)
+            .collect();
+        self.attachments.fence_entries(|entry| surplus_ids.contains(&entry.id));
+    }
+
+    /// `volume takeover`. `is_owner` tells whether the running process of `gateway` is the owner.
+    pub fn reserve_for_gateway(&mut self, gateway: &Name, is_owner: bool) {
+        self.reserved_gateway = (!is_owner).then(|| gateway.clone());
+        (self.migration_gateways, self.handover_request) = (Vec::new(), None);
+        self.attachments.resume_entries(gateway);
+        self.attachments.suspend_entries(|entry| entry.gateway != *gateway);
+    }
+
+    /// `volume migration`, with two `gateways` or none. If that ends a migration whose gateways
+    /// both have clients, the gateway that is not the owner loses the volume.
+    pub fn set_migration_permit(&mut self, gateways: Vec<Name>) -> Result<(), CommandError> {
+        if let Some(attached) = self.find_unpermitted_gateways(&gateways) {
+            let Some(owner) = get_owning_gateway(self).filter(|it| attached.contains(it)).cloned()
+            else {
+                return Err(CommandError::AmbiguousMigration(attached));
+            };
+            self.attachments.fence_entries(|entry| entry.gateway != owner);
+        }
+        self.handover_request.take_if(|gateway| !gateways.contains(gateway));
+        self.reserved_gateway.take_if(|_| !gateways.is_empty());
+        self.migration_gateways = gateways;
+        Ok(())
+    }
+
+    /// Returns whether a command that changed the attachments from `previous` has to fence the
+    /// owner. A gateway that is cut off from the metadata store would otherwise go on serving.
+    pub fn needs_owner_fence(&self, previous: &Attachments) -> bool {
+        let Some(owner) = get_owning_gateway(self) else { return false };
+        let has_ended = |id| !self.attachments.find_by_id(id).is_some_and(Attachment::is_active);
+        self.reserved_gateway.as_ref().is_some_and(|reserved| reserved != owner)
+            || previous.iter_active().any(|entry| entry.gateway == *owner && has_ended(entry.id))
+    }
+
+    /// Returns the gateways with active attachments, unless they can coexist under `permit`.
+    pub fn find_unpermitted_gateways(&self, permit: &[Name]) -> Option<BTreeSet<Name>> {
+        let attached: BTreeSet<_> =
+            self.attachments.iter_active().map(|entry| entry.gateway.clone()).collect();
+        (attached.len() > 1 && !attached.iter().all(|name| permit.contains(name)))
+            .then_some(attached)
+    }
+}

@@ -1,0 +1,88 @@
+//! The attachment manager's inputs and outputs.
+
+use crate::{
+    attachment::{Access, Attachments, Refusal, SocketState},
+    id::{AttachmentId, Incarnation, Name},
+    record::{StoredRecord, VolumeRecord},
+};
+
+/// Chosen by the caller. A later connection has a higher id.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ConnectionId(pub u64);
+
+/// Decides what becomes of an implicit attachment when its last connection ends.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum CloseCause {
+    /// The client is finished with the volume, and its attachment ends.
+    Client,
+    /// The client will reconnect and resend, and its attachment stays.
+    Gateway,
+    /// The client's host is dead or cut off, and its attachment is suspended.
+    Timeout,
+}
+
+#[derive(Clone, Debug)]
+pub enum StoredVolume {
+    Present(Box<StoredRecord>),
+    /// No volume has the name. The fences are those that a deleted one left.
+    Missing(Attachments),
+}
+
+impl StoredVolume {
+    pub fn get_attachments(&self) -> &Attachments {
+        match self {
+            Self::Present(stored) => &stored.record.attachments,
+            Self::Missing(fences) => fences,
+        }
+    }
+}
+
+/// What the caller found after it read the volume.
+#[derive(Clone, Debug, Default)]
+pub struct Observation {
+    /// This gateway's own registration is present.
+    pub is_registered: bool,
+    /// The registered gateways among `list_competitors`.
+    pub live_gateways: Vec<(Name, Incarnation)>,
+    /// This gateway's attachments whose processes have exited.
+    pub exited_ids: Vec<AttachmentId>,
+    /// The sockets of this gateway's explicit attachments.
+    pub sockets: Vec<(AttachmentId, SocketState)>,
+}
+
+#[derive(Clone, Debug)]
+pub struct MetadataFailure {
+    pub message: String,
+    /// The failure may end without an operator, so new connections wait.
+    pub is_transient: bool,
+}
+
+#[derive(Clone, Debug)]
+pub enum Action {
+    /// Starts a linearizable read. Requires exactly one call of `handle_read`.
+    ReadVolume,
+    /// Replaces `stored` by `record`. Requires exactly one call of `handle_swap_outcome`.
+    SwapRecord {
+        stored: Box<StoredRecord>,
+        record: Box<VolumeRecord>,
+    },
+    /// Starts a takeover whose first swap also makes the changes of `record`. Requires calls of
+    /// `handle_owner_status`, and finally one of `handle_owner_close`.
+    Acquire {
+        stored: Box<StoredRecord>,
+        record: Box<VolumeRecord>,
+    },
+    /// The former owner is fenced, so the connections' requests can go to this one.
+    StartForwarding,
+    Release,
+    Accept {
+        connection: ConnectionId,
+        size_bytes: u64,
+        access: Access,
+    },
+    /// Refuses a new connection, or closes an accepted one and withdraws its requests.
+    Close {
+        connection: ConnectionId,
+        refusal: Refusal,
+    },
+}

@@ -1,0 +1,320 @@
+//! One volume on one gateway: it attaches clients, and acquires and releases the volume for them.
+//!
+//! Invariants:
+//! - At most one ownership exists at a time, and at most one read or swap is outstanding.
+//! - A connection is closed as soon as a record shows that its attachment is not active. That
+//!   precedes the acceptance of any later client, and the start of any later ownership.
+//! - The end of an ownership closes no connection whose attachment is active and whose replicas
+//!   work. The volume is acquired again, and the unanswered requests go to the new owner.
+
+mod cache;
+mod connections;
+mod interface;
+mod reconciliation;
+
+use std::{collections::VecDeque, sync::Arc, time::Duration};
+
+pub use interface::*;
+
+use self::{
+    cache::{RecordCache, is_older},
+    connections::{Connections, OPEN_TIMEOUT, Opening, Stage},
+};
+use super::{
+    Attachment, ClientIdentity, Refusal,
+    admission::{get_owning_gateway, is_handover_requested},
+};
+use crate::{
+    coordinator::CloseReason,
+    id::{AttachmentId, Name},
+    record::{Availability, VolumeRecord},
+};
+
+/// Lets the requests that waited for a takeover start before the volume is handed back.
+const MIN_OWNERSHIP_DURATION: Duration = Duration::from_millis(20);
+/// A registration expires without any change to the record.
+const POLL_INTERVAL: Duration = Duration::from_millis(250);
+
+enum Ownership {
+    None,
+    Acquiring,
+    Serving { start_time: Duration, availability: Availability, was_writable: bool },
+    Releasing,
+}
+
+enum Call {
+    None,
+    /// `known` is the cached record at the start of the read. No answer can be older than that,
+    /// unless the metadata store has lost writes.
+    Read {
+        known: Option<Arc<VolumeRecord>>,
+    },
+    Swap {
+        record: Box<VolumeRecord>,
+        observation: Observation,
+    },
+}
+
+pub struct AttachmentManager {
+    gateway: Name,
+    cache: RecordCache,
+    connections: Connections,
+    ownership: Ownership,
+    call: Call,
+    /// When the next read is due.
+    read_time: Option<Duration>,
+    has_waiting_requests: bool,
+    /// Until when the gateway for which the volume was released gets to acquire it.
+    handover_deadline: Option<Duration>,
+    actions: VecDeque<Action>,
+}
+
+impl AttachmentManager {
+    pub fn new(gateway: Name) -> Self {
+        Self {
+            gateway,
+            cache: RecordCache::default(),
+            connections: Connections::default(),
+            ownership: Ownership::None,
+            call: Call::None,
+            read_time: None,
+            has_waiting_requests: false,
+            handover_deadline: None,
+            actions: VecDeque::new(),
+        }
+    }
+
+    /// Leads to `Action::Accept` or `Action::Close`. `new_id` is random.
+    pub fn open_connection(
+        &mut self,
+        connection: ConnectionId,
+        client: ClientIdentity,
+        new_id: AttachmentId,
+        now: Duration,
+    ) {
+        self.connections.openings.insert(connection, Opening::new(client, new_id, now));
+        self.schedule_read(now);
+    }
+
+    pub fn close_connection(&mut self, connection: ConnectionId, cause: CloseCause, now: Duration) {
+        if self.connections.remove_connection(connection, cause) {
+            self.schedule_read(now);
+        }
+    }
+
+    /// Tells whether requests wait for an ownership, and so for a handover during a migration.
+    pub fn set_requests_waiting(&mut self, has_waiting_requests: bool, now: Duration) {
+        if has_waiting_requests && !self.has_waiting_requests {
+            self.schedule_read(now);
+        }
+        self.has_waiting_requests = has_waiting_requests;
+    }
+
+    /// Reads the volume no later than `time`, for example because a client has exited.
+    pub fn schedule_read(&mut self, time: Duration) {
+        self.read_time = Some(self.read_time.map_or(time, |earlier| earlier.min(time)));
+    }
+
+    /// Handles a watch event, which may be late or repeated.
+    pub fn handle_record_change(&mut self, record: Option<&VolumeRecord>, now: Duration) {
+        if self.cache.is_relevant_change(record) {
+            self.schedule_read(now);
+        }
+    }
+
+    pub fn handle_owner_status(
+        &mut self,
+        record: Arc<VolumeRecord>,
+        availability: Availability,
+        now: Duration,
+    ) {
+        if get_owning_gateway(&record) == Some(&self.gateway)
+            && self.cache.get_record().is_some_and(|known| is_older(known, &record))
+        {
+            if self.has_unbound_socket(&record) {
+                self.schedule_read(now);
+            }
+            self.adopt_record(record);
+        }
+        let is_writable = availability == Availability::Writable;
+        match &mut self.ownership {
+            // Until the former owner is fenced, a client could resend a queued write there, and
+            // overwrite it before it takes effect here.
+            Ownership::Acquiring if availability != Availability::Starting => {
+                self.ownership =
+                    Ownership::Serving { start_time: now, availability, was_writable: is_writable };
+                self.actions.push_back(Action::StartForwarding);
+                if self.connections.is_empty() {
+                    self.schedule_read(now);
+                }
+            }
+            Ownership::Serving { availability: present, was_writable, .. } => {
+                (*present, *was_writable) = (availability, *was_writable || is_writable);
+            }
+            _ => {}
+        }
+    }
+
+    pub fn handle_owner_close(&mut self, reason: CloseReason, now: Duration) {
+        let ownership = std::mem::replace(&mut self.ownership, Ownership::None);
+        // An owner without a generation of its own may have returned unacknowledged writes that
+        // its successor drops. Its clients must not see that on one connection.
+        let is_history_uncertain = matches!(reason, CloseReason::NewerReplicaFound { .. })
+            || matches!(ownership, Ownership::Serving { was_writable: false, .. });
+        if is_history_uncertain {
+            for (connection, _) in self.connections.remove_detached(&Default::default()) {
+                let refusal = Refusal::OwnershipEnded(reason.clone());
+                self.actions.push_back(Action::Close { connection, refusal });
+            }
+        }
+        let is_outdated = reason == CloseReason::MetadataOutdated;
+        self.schedule_read(if is_outdated { now + POLL_INTERVAL } else { now });
+    }
+
+    pub fn get_record(&self) -> Option<&Arc<VolumeRecord>> {
+        self.cache.get_record()
+    }
+
+    /// Returns this gateway's attachments and fences.
+    pub fn iter_attachments(&self) -> impl Iterator<Item = &Attachment> {
+        self.cache.get_attachments().iter_on_gateway(&self.gateway)
+    }
+
+    /// Returns the entries that end when their clients exit. The caller then schedules a read.
+    pub fn iter_unconnected(&self) -> impl Iterator<Item = &Attachment> {
+        self.iter_attachments().filter(|entry| !self.connections.is_connected(entry))
+    }
+
+    /// Returns whether the volume has neither a connection nor an ownership on this gateway.
+    pub fn is_released(&self) -> bool {
+        self.connections.is_empty() && matches!(self.ownership, Ownership::None)
+    }
+
+    /// Returns whether the manager has no further work, so that the caller may drop it.
+    pub fn is_finished(&self) -> bool {
+        self.is_released()
+            && self.actions.is_empty()
+            && self.cache.is_settled()
+            && self.iter_attachments().next().is_none()
+    }
+
+    /// Returns when `poll_action` is due next, after it has returned `None` at `now`.
+    pub fn get_deadline(&self, now: Duration) -> Option<Duration> {
+        let openings = self.connections.openings.values();
+        (openings.flat_map(|opening| [opening.refresh_deadline, opening.deadline]))
+            .chain(self.read_time)
+            .chain(self.find_handover_time())
+            .filter(|&deadline| deadline > now)
+            .min()
+    }
+
+    pub fn poll_action(&mut self, now: Duration) -> Option<Action> {
+        if self.actions.is_empty() {
+            self.answer_openings(now);
+            if self.find_handover_time().is_some_and(|time| time <= now) {
+                self.release_volume();
+            }
+        }
+        if self.actions.is_empty() {
+            self.start_read(now);
+        }
+        self.actions.pop_front()
+    }
+
+    fn has_unbound_socket(&self, record: &VolumeRecord) -> bool {
+        let mut attachments = record.attachments.iter_on_gateway(&self.gateway);
+        attachments.any(|entry| entry.is_explicit() && entry.socket.is_none())
+    }
+
+    fn find_handover_time(&self) -> Option<Duration> {
+        let Ownership::Serving { start_time, .. } = self.ownership else { return None };
+        let is_requested = is_handover_requested(self.cache.get_record()?, &self.gateway);
+        is_requested.then_some(start_time + MIN_OWNERSHIP_DURATION)
+    }
+
+    fn release_volume(&mut self) {
+        self.ownership = Ownership::Releasing;
+        self.actions.push_back(Action::Release);
+    }
+
+    fn start_read(&mut self, now: Duration) {
+        if matches!(self.call, Call::None)
+            && matches!(self.ownership, Ownership::None | Ownership::Serving { .. })
+            && self.read_time.take_if(|time| *time <= now).is_some()
+        {
+            let openings = self.connections.openings.values_mut();
+            for opening in openings.filter(|opening| opening.stage == Stage::Arrived) {
+                opening.stage = Stage::Deciding;
+            }
+            self.call = Call::Read { known: self.cache.get_record().cloned() };
+            self.actions.push_back(Action::ReadVolume);
+        }
+    }
+
+    fn adopt_record(&mut self, record: Arc<VolumeRecord>) {
+        self.cache.store_record(record);
+        self.close_detached_connections();
+    }
+
+    fn close_detached_connections(&mut self) {
+        let attachments = self.cache.get_attachments();
+        for (connection, refusal) in self.connections.remove_detached(attachments) {
+            self.actions.push_back(Action::Close { connection, refusal });
+            // The read releases the volume if this was its last connection.
+            self.read_time = Some(Duration::ZERO);
+        }
+        if self.cache.is_settled() {
+            self.connections.forget_departures(attachments);
+        }
+    }
+
+    fn answer_openings(&mut self, now: Duration) {
+        let ids: Vec<_> = self.connections.openings.keys().copied().collect();
+        for connection in ids {
+            match self.decide_opening(&self.connections.openings[&connection], now) {
+                None => {}
+                Some(Ok(&Attachment { id, access, .. })) => {
+                    let record = self.cache.get_record().expect("the attachment is in a record");
+                    let size_bytes = record.volume.size_bytes;
+                    self.connections.accept_connection(connection, id);
+                    self.actions.push_back(Action::Accept { connection, size_bytes, access });
+                }
+                Some(Err(refusal)) => {
+                    self.close_connection(connection, CloseCause::Gateway, now);
+                    self.actions.push_back(Action::Close { connection, refusal });
+                }
+            }
+        }
+    }
+
+    /// Returns `None` while the connection has to wait.
+    fn decide_opening(
+        &self,
+        opening: &Opening,
+        now: Duration,
+    ) -> Option<Result<&Attachment, Refusal>> {
+        let attachment =
+            (self.cache.get_attachments().find_by_client(&self.gateway, &opening.client))
+                .filter(|entry| entry.is_active() && !self.cache.may_have_ended(entry.id));
+        // The cached record lets an attached client reconnect while the metadata store is down.
+        let is_refreshed = opening.stage == Stage::Admitted || opening.refresh_deadline <= now;
+        match (attachment, &self.ownership) {
+            (Some(attachment), _) if opening.stage == Stage::AdmittedWithoutOwnership => {
+                return Some(Ok(attachment));
+            }
+            (Some(attachment), Ownership::Serving { availability, .. }) if is_refreshed => {
+                match availability {
+                    Availability::Starting => {}
+                    Availability::Writable | Availability::ReadOnly => return Some(Ok(attachment)),
+                    other => return Some(Err(Refusal::Unavailable(other.clone()))),
+                }
+            }
+            _ => {}
+        }
+        let timeout = match self.ownership {
+            Ownership::Acquiring => Refusal::TakeoverTimeout(OPEN_TIMEOUT),
+            _ => Refusal::MetadataTimeout(OPEN_TIMEOUT),
+        };
+        (opening.deadline <= now).then(|| Err(opening.last_refusal.clone().unwrap_or(timeout)))
+    }
+}

@@ -1,0 +1,286 @@
+//! What follows from an answer of the metadata store: a swap, a takeover or a release.
+
+use std::{sync::Arc, time::Duration};
+
+use super::{
+    Action, AttachmentManager, Call, MetadataFailure, Observation, Ownership, POLL_INTERVAL,
+    StoredVolume, cache::is_older, connections::Stage,
+};
+use crate::{
+    attachment::{
+        Attachments, Refusal,
+        admission::{Applicant, TakeoverDecision, admit_client, decide_takeover},
+    },
+    coordinator::CloseReason,
+    record::{Availability, StoredRecord, SwapOutcome, VolumeRecord},
+};
+
+/// How long the gateway for which a volume was released gets to acquire it.
+const HANDOVER_GRACE_PERIOD: Duration = Duration::from_secs(1);
+/// Applies after a failure of the metadata store, unless a new connection waits.
+const RETRY_DELAY: Duration = Duration::from_millis(500);
+
+/// How this gateway can serve connections.
+#[derive(Clone, PartialEq)]
+enum Plan {
+    KeepOwnership,
+    Acquire,
+    /// The other gateway of a migration has the volume, or is about to acquire it.
+    Follow {
+        can_request_handover: bool,
+    },
+    Wait(Refusal),
+}
+
+/// Returns whether the metadata store lost writes, and `known` has the latest attachments.
+fn has_lost_attachments(record: &VolumeRecord, known: &VolumeRecord) -> bool {
+    let is_rebuilt_successor = record.volume.id == known.volume.id
+        && record.attachments.rebuild_epoch == Some(known.epoch + 1);
+    is_rebuilt_successor || is_older(record, known)
+}
+
+impl AttachmentManager {
+    pub fn handle_read(
+        &mut self,
+        result: Result<(StoredVolume, Observation), MetadataFailure>,
+        now: Duration,
+    ) {
+        let Call::Read { known } = std::mem::replace(&mut self.call, Call::None) else {
+            panic!("no read is outstanding");
+        };
+        match result {
+            Err(failure) => self.handle_failure(failure, now),
+            Ok((StoredVolume::Missing(fences), _)) => self.handle_missing_volume(fences, now),
+            Ok((StoredVolume::Present(stored), observation)) => {
+                match known.filter(|known| has_lost_attachments(&stored.record, known)) {
+                    Some(known) => self.restore_attachments(stored, &known, observation, now),
+                    None => self.reconcile_record(stored, observation, now),
+                }
+            }
+        }
+    }
+
+    pub fn handle_swap_outcome(&mut self, outcome: SwapOutcome, now: Duration) {
+        let Call::Swap { record, observation } = std::mem::replace(&mut self.call, Call::None)
+        else {
+            panic!("no swap is outstanding");
+        };
+        match outcome {
+            SwapOutcome::Written { revision } => {
+                let stored = Box::new(StoredRecord { revision, record: *record });
+                self.reconcile_record(stored, observation, now);
+            }
+            SwapOutcome::Conflict(_) => self.schedule_read(now),
+            SwapOutcome::Unknown => self.schedule_read(now + POLL_INTERVAL),
+        }
+    }
+
+    fn handle_failure(&mut self, failure: MetadataFailure, now: Duration) {
+        for opening in self.connections.openings.values_mut() {
+            opening.refresh_deadline = now;
+            opening.last_refusal = Some(Refusal::Metadata(failure.message.clone()));
+            if !failure.is_transient {
+                opening.deadline = now;
+            }
+        }
+        let delay = if self.connections.openings.is_empty() { RETRY_DELAY } else { POLL_INTERVAL };
+        self.schedule_read(now + delay);
+    }
+
+    fn handle_missing_volume(&mut self, fences: Attachments, now: Duration) {
+        self.cache.store_fences(fences);
+        self.close_detached_connections();
+        let openings = self.connections.openings.values_mut();
+        for opening in openings.filter(|opening| opening.stage != Stage::Arrived) {
+            opening.note_decision(Err(Refusal::MissingVolume), now);
+        }
+        if let Ownership::Serving { .. } = self.ownership {
+            self.release_volume();
+        }
+    }
+
+    /// Writes the attachments of `known` back, so that guests keep their sockets and connections.
+    fn restore_attachments(
+        &mut self,
+        stored: Box<StoredRecord>,
+        known: &VolumeRecord,
+        observation: Observation,
+        now: Duration,
+    ) {
+        match self.ownership {
+            Ownership::None => {
+                let record = VolumeRecord {
+                    attachments: known.attachments.clone(),
+                    migration_gateways: known.migration_gateways.clone(),
+                    reserved_gateway: known.reserved_gateway.clone(),
+                    ..stored.record.clone()
+                };
+                if record == stored.record {
+                    self.adopt_record(Arc::new(record));
+                    self.reconcile_record(stored, observation, now);
+                } else {
+                    self.swap_record(stored, record, observation);
+                }
+            }
+            Ownership::Serving { .. } if stored.record.epoch > known.epoch => self.release_volume(),
+            _ => {
+                let message = CloseReason::MetadataOutdated.to_string();
+                self.handle_failure(MetadataFailure { message, is_transient: false }, now);
+            }
+        }
+    }
+
+    fn reconcile_record(
+        &mut self,
+        stored: Box<StoredRecord>,
+        observation: Observation,
+        now: Duration,
+    ) {
+        let known = self.cache.get_record();
+        if known.is_some_and(|known| is_older(&stored.record, known)) {
+            return self.schedule_read(now);
+        }
+        let get_epoch = |record: &VolumeRecord| (record.volume.id, record.epoch);
+        let is_same_epoch =
+            known.is_some_and(|known| get_epoch(known) == get_epoch(&stored.record));
+        self.handover_deadline.take_if(|_| !is_same_epoch);
+        self.adopt_record(Arc::new(stored.record.clone()));
+        let plan = match self.ownership {
+            Ownership::None => self.plan_takeover(&stored.record, &observation, now),
+            Ownership::Serving { .. } if is_same_epoch => Plan::KeepOwnership,
+            // The release shows the owner that it is fenced. Its close starts the next read.
+            Ownership::Serving { .. } => return self.release_volume(),
+            Ownership::Acquiring | Ownership::Releasing => return self.schedule_read(now),
+        };
+
+        let mut record = stored.record.clone();
+        // An unregistered process may run on a clone of this gateway's machine, where none of the
+        // clients' processes exists.
+        if observation.is_registered {
+            let attachments = &mut record.attachments;
+            self.connections.apply_departures(attachments, &self.gateway, &observation.exited_ids);
+            for (id, state) in &observation.sockets {
+                if let Some(entry) = attachments.edit_entry(*id) {
+                    entry.socket = Some(state.clone());
+                }
+            }
+        } else {
+            self.schedule_read(now + POLL_INTERVAL);
+        }
+        self.admit_openings(&mut record, &plan, &observation, now);
+        self.execute_plan(plan, stored, record, observation, now);
+    }
+
+    fn plan_takeover(
+        &mut self,
+        record: &VolumeRecord,
+        observation: &Observation,
+        now: Duration,
+    ) -> Plan {
+        if let Availability::MetadataOutdated { .. } = record.report.availability {
+            return Plan::Wait(Refusal::OwnershipEnded(CloseReason::MetadataOutdated));
+        }
+        match decide_takeover(record, &self.gateway, &observation.live_gateways) {
+            TakeoverDecision::OwnedBy(owner) => Plan::Wait(Refusal::InUse(owner)),
+            // Others would take an unregistered gateway for dead, and displace it.
+            _ if !observation.is_registered => Plan::Wait(Refusal::NotRegistered),
+            TakeoverDecision::Share => Plan::Follow { can_request_handover: true },
+            TakeoverDecision::Yield
+                if now < *self.handover_deadline.get_or_insert(now + HANDOVER_GRACE_PERIOD) =>
+            {
+                match record.migration_gateways.contains(&self.gateway) {
+                    true => Plan::Follow { can_request_handover: false },
+                    false => Plan::Wait(Refusal::HandoverPending),
+                }
+            }
+            TakeoverDecision::Acquire | TakeoverDecision::Yield => Plan::Acquire,
+        }
+    }
+
+    /// Attaches the clients of the new connections in `record`, or notes why they are refused.
+    fn admit_openings(
+        &mut self,
+        record: &mut VolumeRecord,
+        plan: &Plan,
+        observation: &Observation,
+        now: Duration,
+    ) {
+        let openings = self.connections.openings.values_mut();
+        for opening in openings.filter(|opening| opening.stage != Stage::Arrived) {
+            let applicant = Applicant {
+                gateway: &self.gateway,
+                client: &opening.client,
+                new_id: opening.new_id,
+                has_awaited_restart: opening.has_awaited_restart(now),
+            };
+            let admit = |record| admit_client(record, &applicant, &observation.live_gateways);
+            let mut discarded_record;
+            let decision = match plan {
+                Plan::Wait(refusal) => {
+                    discarded_record = record.clone();
+                    admit(&mut discarded_record).and(Err(refusal.clone()))
+                }
+                _ => admit(record),
+            };
+            opening.note_decision(decision, now);
+        }
+    }
+
+    /// `record` is `stored` with this gateway's changes.
+    fn execute_plan(
+        &mut self,
+        plan: Plan,
+        stored: Box<StoredRecord>,
+        mut record: VolumeRecord,
+        observation: Observation,
+        now: Duration,
+    ) {
+        let openings = &self.connections.openings;
+        let is_needed =
+            self.connections.has_accepted() || openings.values().any(|it| it.is_approved());
+        let is_blocked = match plan {
+            Plan::Follow { .. } => self.has_waiting_requests,
+            Plan::Wait(_) => self.connections.has_accepted(),
+            Plan::KeepOwnership | Plan::Acquire => false,
+        };
+        if is_blocked || openings.values().any(|opening| opening.last_refusal.is_some()) {
+            self.schedule_read(now + POLL_INTERVAL);
+        }
+        if is_blocked && is_needed && plan == (Plan::Follow { can_request_handover: true }) {
+            record.handover_request = Some(self.gateway.clone());
+        }
+
+        if plan == Plan::Acquire && is_needed {
+            self.cache.note_swap(&record.attachments);
+            self.ownership = Ownership::Acquiring;
+            self.actions.push_back(Action::Acquire { stored, record: record.into() });
+        } else if record != stored.record || !self.cache.is_settled() {
+            // Only a write shows that an earlier swap with an unknown outcome can no longer succeed.
+            return self.swap_record(stored, record, observation);
+        } else if plan == Plan::KeepOwnership && self.connections.is_empty() {
+            // A release cannot be undone, and cannot finish without the metadata store. So it starts
+            // only after an answer, and a client that reconnects during an outage is still served.
+            self.release_volume();
+        }
+        let stage = match plan {
+            Plan::Follow { .. } => Stage::AdmittedWithoutOwnership,
+            _ => Stage::Admitted,
+        };
+        for opening in self.connections.openings.values_mut().filter(|it| it.is_approved()) {
+            opening.stage = stage;
+        }
+    }
+
+    fn swap_record(
+        &mut self,
+        stored: Box<StoredRecord>,
+        mut record: VolumeRecord,
+        observation: Observation,
+    ) {
+        record.version += 1;
+        self.cache.note_swap(&record.attachments);
+        let record = Box::new(record);
+        self.call = Call::Swap { record: record.clone(), observation };
+        self.actions.push_back(Action::SwapRecord { stored, record });
+    }
+}

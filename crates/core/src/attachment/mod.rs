@@ -1,0 +1,30 @@
+//! Attachments: which clients may use a volume, and through which gateway.
+//!
+//! QEMU reconnects by name whenever it has a request, and then resends its unanswered writes,
+//! however old they are. So the right to use a volume belongs to a client and not to a connection,
+//! and it is stored in the volume's record.
+//!
+//! Invariants:
+//! - A connection is served only under an active attachment that the metadata store has held.
+//! - A client that another has displaced is fenced. It reaches neither the volume nor a later
+//!   volume of that name, until it has exited or an operator removes the fence.
+//! - The active attachments are on one gateway, or on the two gateways of a migration permit.
+//! - Each gateway has one writing attachment at most, unless the volume is shared.
+
+mod admission;
+mod commands;
+mod manager;
+mod requests;
+mod table;
+#[cfg(test)]
+mod tests;
+
+pub use admission::{Refusal, list_competitors};
+pub use commands::CommandError;
+pub use manager::{
+    Action, AttachmentManager, CloseCause, ConnectionId, MetadataFailure, Observation, StoredVolume,
+};
+pub use requests::{ClientConnection, FinishedRequest, RequestSink, RequestTable};
+pub use table::{
+    Access, Attachment, AttachmentState, Attachments, ClientIdentity, ProcessIdentity, SocketState,
+};

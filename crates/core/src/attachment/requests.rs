@@ -1,0 +1,248 @@
+//! The unanswered requests of a volume's connections, which outlive any one ownership.
+//!
+//! A client that loses its connection resends its outstanding requests on another one, and may then
+//! overwrite those blocks. So no request of the lost connection may be sequenced after that, not
+//! even one that was still in a socket buffer. The socket is therefore checked, under the lock that
+//! orders requests, whenever a resend is possible:
+//! - for all connections, when one joins;
+//! - for all connections, when an ownership begins, since another gateway may have served their
+//!   clients before it;
+//! - for every batch, once the volume has had several connections at a time.
+
+use std::{collections::BTreeMap, ops::Deref, time::Duration};
+
+use slab::Slab;
+
+use super::{ClientIdentity, ConnectionId};
+use crate::coordinator::{Coordinator, IoError, IoReply, IoRequest, RequestId};
+
+const DISCONNECTED: &str = "the client closed the connection";
+const REPLACED: &str = "a newer TCP connection wrote to the volume; see the option tcp_multi_conn";
+
+/// Receives a client's results. The volume's lock is held during each call, so none may block.
+pub trait ClientConnection {
+    fn complete_request(&self, tag: u64, result: Result<IoReply, IoError>);
+
+    /// Returns whether the client has closed its socket, even if unread requests remain in it.
+    fn is_disconnected(&self) -> bool;
+
+    /// Returns the client if the connection can be lost without `is_disconnected` showing it, as in
+    /// a network partition. The first write of such a connection closes that client's earlier ones.
+    fn get_exclusive_client(&self) -> Option<&ClientIdentity>;
+
+    /// Ends the connection. Its outstanding requests get no result.
+    fn close_connection(&self, reason: &str);
+}
+
+/// Orders and executes requests, like the methods of `Coordinator` with the same names.
+pub trait RequestSink {
+    fn submit_request(&mut self, id: RequestId, request: IoRequest, now: Duration);
+    fn cancel_client(&mut self, client: u64);
+}
+
+impl RequestSink for Coordinator {
+    fn submit_request(&mut self, id: RequestId, request: IoRequest, now: Duration) {
+        Coordinator::submit_request(self, id, request, now);
+    }
+
+    fn cancel_client(&mut self, client: u64) {
+        Coordinator::cancel_client(self, client);
+    }
+}
+
+/// The sink of a gateway that does not own the volume.
+impl RequestSink for () {
+    fn submit_request(&mut self, id: RequestId, _: IoRequest, _: Duration) {
+        unreachable!("{id:?} is forwarded without an ownership");
+    }
+
+    fn cancel_client(&mut self, _: u64) {}
+}
+
+pub struct FinishedRequest {
+    pub request: IoRequest,
+    pub start_time: Duration,
+    pub error: Option<IoError>,
+}
+
+struct PendingRequest {
+    /// Numbers the requests of all connections in the order of their arrival.
+    serial: u64,
+    tag: u64,
+    request: IoRequest,
+    start_time: Duration,
+}
+
+struct ConnectionState<C> {
+    connection: C,
+    requests: Slab<PendingRequest>,
+    has_written: bool,
+}
+
+/// Every `sink` argument is the present owner of the volume.
+pub struct RequestTable<C> {
+    connections: BTreeMap<ConnectionId, ConnectionState<C>>,
+    next_serial: u64,
+    /// Requests from this serial on wait for the next ownership. `None` while all are forwarded.
+    first_waiting_serial: Option<u64>,
+    has_had_several_connections: bool,
+}
+
+impl<C> Default for RequestTable<C> {
+    fn default() -> Self {
+        Self {
+            connections: BTreeMap::new(),
+            next_serial: 0,
+            first_waiting_serial: Some(0),
+            has_had_several_connections: false,
+        }
+    }
+}
+
+fn is_write(request: &IoRequest) -> bool {
+    matches!(request, IoRequest::Write { .. } | IoRequest::WriteZeros { .. })
+}
+
+impl<C: Deref<Target: ClientConnection>> RequestTable<C> {
+    /// Withdraws the requests of all connections that their clients have closed.
+    pub fn add_connection(&mut self, id: ConnectionId, connection: C, sink: &mut dyn RequestSink) {
+        let state = ConnectionState { connection, requests: Slab::new(), has_written: false };
+        self.connections.insert(id, state);
+        self.close_disconnected(sink);
+        self.has_had_several_connections |= self.connections.len() > 1;
+    }
+
+    /// Withdraws the connection's unsequenced requests, and discards its later ones.
+    pub fn remove_connection(&mut self, id: ConnectionId, sink: &mut dyn RequestSink) {
+        self.connections.remove(&id);
+        sink.cancel_client(id.0);
+    }
+
+    /// Takes tagged requests in order. It discards them if the connection is closed.
+    pub fn submit_batch(
+        &mut self,
+        id: ConnectionId,
+        requests: impl Iterator<Item = (u64, IoRequest)>,
+        sink: &mut dyn RequestSink,
+        now: Duration,
+    ) {
+        let Some(state) = self.connections.get_mut(&id) else { return };
+        if self.has_had_several_connections && state.connection.is_disconnected() {
+            return self.close_connections(sink, DISCONNECTED, |other, _| other == id);
+        }
+        let had_written = state.has_written;
+        for (tag, request) in requests {
+            state.has_written |= is_write(&request);
+            let entry = state.requests.vacant_entry();
+            if self.first_waiting_serial.is_none() {
+                let request_id = RequestId { client: id.0, tag: entry.key() as u64 };
+                sink.submit_request(request_id, request.clone(), now);
+            }
+            entry.insert(PendingRequest {
+                serial: self.next_serial,
+                tag,
+                request,
+                start_time: now,
+            });
+            self.next_serial += 1;
+        }
+        // The sink sequences nothing before this input ends.
+        if state.has_written
+            && !had_written
+            && let Some(client) = state.connection.get_exclusive_client().cloned()
+        {
+            self.close_connections(sink, REPLACED, |other, connection| {
+                other < id && connection.get_exclusive_client() == Some(&client)
+            });
+        }
+    }
+
+    pub fn complete_request(
+        &mut self,
+        id: RequestId,
+        result: Result<IoReply, IoError>,
+    ) -> FinishedRequest {
+        let state = self.connections.get_mut(&ConnectionId(id.client));
+        let state = state.expect("the requests of a removed connection were cancelled");
+        let PendingRequest { tag, request, start_time, .. } =
+            state.requests.remove(id.tag as usize);
+        let error = result.as_ref().err().cloned();
+        state.connection.complete_request(tag, result);
+        FinishedRequest { request, start_time, error }
+    }
+
+    /// Gives all unanswered requests to a new owner.
+    ///
+    /// The former owner may have applied some of the writes. So they keep their order and precede
+    /// all reads, and no read sees a block return to an earlier write.
+    pub fn start_forwarding(&mut self, sink: &mut dyn RequestSink, now: Duration) {
+        assert_eq!(self.first_waiting_serial.take(), Some(0), "a former owner holds requests");
+        self.close_disconnected(sink);
+        let mut requests: Vec<_> = self.iter_requests().collect();
+        requests.sort_by_key(|(_, pending)| (!is_write(&pending.request), pending.serial));
+        for (id, pending) in requests {
+            sink.submit_request(id, pending.request.clone(), now);
+        }
+    }
+
+    /// Keeps further requests for the next owner. The present one still answers those that it has.
+    pub fn stop_forwarding(&mut self) {
+        self.first_waiting_serial.get_or_insert(self.next_serial);
+    }
+
+    /// Keeps all unanswered requests for the next owner, because the present one has closed.
+    pub fn recall_requests(&mut self) {
+        self.first_waiting_serial = Some(0);
+    }
+
+    pub fn is_forwarding(&self) -> bool {
+        self.first_waiting_serial.is_none()
+    }
+
+    pub fn is_busy(&self) -> bool {
+        self.connections.values().any(|state| !state.requests.is_empty())
+    }
+
+    /// Returns the arrival of the oldest request that waits for an ownership.
+    pub fn find_first_waiting_time(&self) -> Option<Duration> {
+        self.iter_waiting().map(|(_, pending)| pending.start_time).min()
+    }
+
+    /// Fails the requests that have waited for an ownership for `timeout`.
+    pub fn expire_requests(&mut self, timeout: Duration, now: Duration) -> Vec<FinishedRequest> {
+        let expired =
+            self.iter_waiting().filter(|(_, pending)| pending.start_time + timeout <= now);
+        let ids: Vec<_> = expired.map(|(id, _)| id).collect();
+        ids.into_iter().map(|id| self.complete_request(id, Err(IoError::Timeout))).collect()
+    }
+
+    fn iter_requests(&self) -> impl Iterator<Item = (RequestId, &PendingRequest)> {
+        self.connections.iter().flat_map(|(id, state)| {
+            let requests = state.requests.iter();
+            requests.map(|(key, pending)| (RequestId { client: id.0, tag: key as u64 }, pending))
+        })
+    }
+
+    fn iter_waiting(&self) -> impl Iterator<Item = (RequestId, &PendingRequest)> {
+        self.first_waiting_serial.into_iter().flat_map(|first| {
+            self.iter_requests().filter(move |(_, pending)| pending.serial >= first)
+        })
+    }
+
+    fn close_disconnected(&mut self, sink: &mut dyn RequestSink) {
+        self.close_connections(sink, DISCONNECTED, |_, connection| connection.is_disconnected());
+    }
+
+    fn close_connections(
+        &mut self,
+        sink: &mut dyn RequestSink,
+        reason: &str,
+        is_selected: impl Fn(ConnectionId, &C) -> bool,
+    ) {
+        let selected = self.connections.extract_if(.., |&id, it| is_selected(id, &it.connection));
+        for (id, state) in selected {
+            sink.cancel_client(id.0);
+            state.connection.close_connection(reason);
+        }
+    }
+}

@@ -1,0 +1,227 @@
+//! The attachments and client fences in a volume's record.
+
+use std::{fmt, net::IpAddr};
+
+use serde::{Deserialize, Serialize};
+
+use crate::id::{AttachmentId, Name};
+
+/// Bounds the size of a volume's record. Fences count too.
+pub const MAX_ATTACHMENT_COUNT: usize = 128;
+
+/// No two processes ever have the same identity, on any machine.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ProcessIdentity {
+    pub boot_id: String,
+    pub pid: i32,
+    /// Clock ticks between the boot and the start of the process.
+    pub start_ticks: u64,
+}
+
+/// What a gateway recognizes when a client reconnects.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum ClientIdentity {
+    /// Whoever connects to the socket that `volume attach` created.
+    Explicit { id: AttachmentId, owner_uid: Option<u32> },
+    /// A peer of the gateway's shared Unix socket.
+    Process(ProcessIdentity),
+    /// A TCP peer. Its exit cannot be observed.
+    Network { address: IpAddr, certificate: Option<Name> },
+}
+
+impl fmt::Display for ClientIdentity {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        match self {
+            Self::Explicit { owner_uid: None, .. } => write!(formatter, "a dedicated socket"),
+            Self::Explicit { owner_uid: Some(uid), .. } => {
+                write!(formatter, "a dedicated socket for uid {uid}")
+            }
+            Self::Process(process) => write!(formatter, "process {}", process.pid),
+            Self::Network { address, certificate: None } => write!(formatter, "host {address}"),
+            Self::Network { address, certificate: Some(name) } => {
+                write!(formatter, "{name} at host {address}")
+            }
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Access {
+    ReadOnly,
+    ReadWrite,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum AttachmentState {
+    Active,
+    /// The client has lost the volume, by `volume takeover` or a TCP timeout, but no other client
+    /// has had it since. So its resent writes are still valid, and it may resume.
+    Suspended,
+    Fenced,
+}
+
+/// The gateway's report on the socket of an explicit attachment.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum SocketState {
+    Listening { path: String },
+    Failed { reason: String },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Attachment {
+    pub id: AttachmentId,
+    pub gateway: Name,
+    pub client: ClientIdentity,
+    pub access: Access,
+    pub state: AttachmentState,
+    pub socket: Option<SocketState>,
+}
+
+impl Attachment {
+    pub fn new(id: AttachmentId, gateway: Name, client: ClientIdentity, access: Access) -> Self {
+        Self { id, gateway, client, access, state: AttachmentState::Active, socket: None }
+    }
+
+    pub fn is_active(&self) -> bool {
+        self.state == AttachmentState::Active
+    }
+
+    pub fn is_explicit(&self) -> bool {
+        matches!(self.client, ClientIdentity::Explicit { .. })
+    }
+
+    pub(super) fn is_active_writer(&self) -> bool {
+        self.is_active() && self.access == Access::ReadWrite
+    }
+
+    /// Returns the only export name that the socket of an explicit attachment accepts.
+    pub fn format_export_name(&self, volume: &Name) -> String {
+        format!("{volume}.{}", self.id)
+    }
+}
+
+impl fmt::Display for Attachment {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        write!(formatter, "attachment {} ({} on {})", self.id, self.client, self.gateway)
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Attachments {
+    /// Oldest first. Each pair of a gateway and a client occurs once at most.
+    entries: Vec<Attachment>,
+    /// `volume share` lets several clients of one gateway write.
+    pub(super) is_shared: bool,
+    /// The epoch that `cluster rebuild` gave the record, until a client attaches. The gateway that
+    /// knew the preceding epoch restores the attachments that the metadata store lost.
+    pub(super) rebuild_epoch: Option<u64>,
+}
+
+impl Attachments {
+    /// Includes suspended and fenced attachments.
+    pub fn iter_all(&self) -> impl Iterator<Item = &Attachment> + Clone {
+        self.entries.iter()
+    }
+
+    pub fn iter_active(&self) -> impl Iterator<Item = &Attachment> + Clone {
+        self.entries.iter().filter(|entry| entry.is_active())
+    }
+
+    pub fn iter_on_gateway<'a>(&'a self, name: &'a Name) -> impl Iterator<Item = &'a Attachment> {
+        self.entries.iter().filter(move |entry| entry.gateway == *name)
+    }
+
+    pub fn find_by_id(&self, id: AttachmentId) -> Option<&Attachment> {
+        self.entries.iter().find(|entry| entry.id == id)
+    }
+
+    pub fn find_by_client(&self, gateway: &Name, client: &ClientIdentity) -> Option<&Attachment> {
+        self.entries.iter().find(|entry| entry.gateway == *gateway && entry.client == *client)
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.entries.is_empty()
+    }
+
+    pub fn is_shared(&self) -> bool {
+        self.is_shared
+    }
+
+    /// Returns the attachment that keeps any further client of `gateway` from writing.
+    pub fn find_exclusive_writer(&self, gateway: &Name) -> Option<&Attachment> {
+        let mut writers = self.entries.iter().filter(|entry| entry.is_active_writer());
+        writers.find(|entry| entry.gateway == *gateway && !self.is_shared)
+    }
+
+    /// Returns what the next volume of this name inherits when this one is deleted.
+    pub fn build_inherited_fences(&self) -> Self {
+        let mut fences = Self { entries: self.entries.clone(), ..Self::default() };
+        fences.fence_entries(|_| true);
+        fences
+    }
+
+    pub fn note_rebuild(&mut self, epoch: u64) {
+        self.rebuild_epoch = Some(epoch);
+    }
+
+    pub fn remove_entries(&mut self, is_selected: impl Fn(&Attachment) -> bool) {
+        self.entries.retain(|entry| !is_selected(entry));
+    }
+
+    pub(super) fn edit_entry(&mut self, id: AttachmentId) -> Option<&mut Attachment> {
+        self.entries.iter_mut().find(|entry| entry.id == id)
+    }
+
+    pub(super) fn is_full(&self) -> bool {
+        self.entries.len() >= MAX_ATTACHMENT_COUNT
+    }
+
+    /// Fences the suspended clients, whose resent writes could replace those of the new client.
+    pub(super) fn insert_entry(&mut self, attachment: Attachment) {
+        assert!(self.find_by_client(&attachment.gateway, &attachment.client).is_none());
+        self.entries.push(attachment);
+        self.fence_entries(|entry| entry.state == AttachmentState::Suspended);
+        self.rebuild_epoch = None;
+    }
+
+    /// Two kinds of entries are removed instead. An explicit attachment needs no fence, because its
+    /// id is never valid again. A process that is attached through another gateway of its host has
+    /// not lost the volume.
+    pub(super) fn fence_entries(&mut self, is_selected: impl Fn(&Attachment) -> bool) {
+        let remaining_processes: Vec<_> = (self.iter_active())
+            .filter(|entry| {
+                !is_selected(entry) && matches!(entry.client, ClientIdentity::Process(_))
+            })
+            .map(|entry| entry.client.clone())
+            .collect();
+        self.entries.retain_mut(|entry| {
+            if entry.state == AttachmentState::Fenced || !is_selected(entry) {
+                return true;
+            }
+            entry.state = AttachmentState::Fenced;
+            !entry.is_explicit() && !remaining_processes.contains(&entry.client)
+        });
+    }
+
+    /// Fences the selected attachments instead if another client can write meanwhile.
+    pub(super) fn suspend_entries(&mut self, is_selected: impl Fn(&Attachment) -> bool) {
+        if self.entries.iter().any(|entry| entry.is_active() && !is_selected(entry)) {
+            return self.fence_entries(is_selected);
+        }
+        for entry in self.entries.iter_mut().filter(|entry| entry.is_active()) {
+            entry.state = AttachmentState::Suspended;
+        }
+    }
+
+    /// Reactivates the suspended attachments of `gateway`, and fences those of other gateways.
+    pub(super) fn resume_entries(&mut self, gateway: &Name) {
+        let is_suspended = |entry: &Attachment| entry.state == AttachmentState::Suspended;
+        for entry in self.entries.iter_mut().filter(|it| it.gateway == *gateway && is_suspended(it))
+        {
+            entry.state = AttachmentState::Active;
+        }
+        if self.iter_on_gateway(gateway).any(Attachment::is_active) {
+            self.fence_entries(is_suspended);
+        }
+    }
+}

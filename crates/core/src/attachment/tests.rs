@@ -1,0 +1,133 @@
+//! Decision tables. The simulator covers the manager and the request table.
+
+use super::{
+    admission::{
+        Applicant, TakeoverDecision, admit_client, decide_takeover, is_handover_requested,
+    },
+    table::MAX_ATTACHMENT_COUNT,
+    *,
+};
+use crate::{
+    block::ChecksumKey,
+    id::{AttachmentId, Incarnation, Name, OwnerId, VolumeId},
+    record::{Owner, OwnerKind, VolumeRecord},
+    replica::VolumeDescriptor,
+};
+
+fn parse_name(text: &str) -> Name {
+    text.parse().unwrap()
+}
+
+fn build_record(owner: Option<(OwnerKind, &str, u64)>) -> VolumeRecord {
+    let volume =
+        VolumeDescriptor { id: VolumeId(1), size_bytes: 4096, checksum_key: ChecksumKey(1) };
+    let owner = owner.map(|(kind, name, incarnation)| Owner {
+        kind,
+        name: parse_name(name),
+        incarnation: Incarnation(incarnation),
+        id: OwnerId(1),
+    });
+    VolumeRecord { owner, ..VolumeRecord::new(parse_name("volume"), volume, 2, []) }
+}
+
+/// Every gateway but `dead` is registered with incarnation 1.
+fn list_live_gateways(record: &VolumeRecord, name: &Name) -> Vec<(Name, Incarnation)> {
+    let competitors = list_competitors(record, name).into_iter();
+    competitors.filter(|it| it.as_str() != "dead").map(|it| (it.clone(), Incarnation(1))).collect()
+}
+
+fn decide_for_local(record: &VolumeRecord) -> TakeoverDecision {
+    let name = parse_name("local");
+    decide_takeover(record, &name, &list_live_gateways(record, &name))
+}
+
+/// Returns the access that process `pid` gets through `gateway`.
+fn admit_process(record: &mut VolumeRecord, gateway: &str, pid: i32) -> Result<Access, Refusal> {
+    let client =
+        &ClientIdentity::Process(ProcessIdentity { boot_id: "b".into(), pid, start_ticks: 1 });
+    record.version += 1;
+    let (gateway, new_id) = (&parse_name(gateway), AttachmentId(record.version));
+    let applicant = Applicant { gateway, client, new_id, has_awaited_restart: false };
+    admit_client(record, &applicant, &list_live_gateways(record, gateway))?;
+    Ok(record.attachments.find_by_client(gateway, client).unwrap().access)
+}
+
+#[test]
+fn only_another_live_gateway_keeps_its_ownership() {
+    let cases = [
+        (None, TakeoverDecision::Acquire),
+        (Some((OwnerKind::Controller, "other", 1)), TakeoverDecision::Acquire),
+        (Some((OwnerKind::Gateway, "local", 1)), TakeoverDecision::Acquire),
+        (Some((OwnerKind::Gateway, "dead", 1)), TakeoverDecision::Acquire),
+        (Some((OwnerKind::Gateway, "other", 0)), TakeoverDecision::Acquire),
+        (Some((OwnerKind::Gateway, "other", 1)), TakeoverDecision::OwnedBy(parse_name("other"))),
+    ];
+    for (owner, expected) in cases {
+        assert_eq!(decide_for_local(&build_record(owner)), expected, "{owner:?}");
+    }
+}
+
+#[test]
+fn handover_needs_a_permit_for_both_gateways() {
+    let mut record = build_record(Some((OwnerKind::Gateway, "other", 1)));
+    record.handover_request = Some(parse_name("local"));
+    for (permit, is_permitted) in
+        [(["local", "other"], true), (["local", "third"], false), (["other", "third"], false)]
+    {
+        record.migration_gateways = permit.map(parse_name).into();
+        assert_eq!(decide_for_local(&record) == TakeoverDecision::Share, is_permitted);
+        assert_eq!(is_handover_requested(&record, &parse_name("other")), is_permitted);
+    }
+    record.owner = None;
+    assert_eq!(decide_for_local(&record), TakeoverDecision::Acquire);
+    record.handover_request = Some(parse_name("other"));
+    assert_eq!(decide_for_local(&record), TakeoverDecision::Yield);
+}
+
+#[test]
+fn reservation_refuses_new_clients_only_while_its_gateway_is_live() {
+    let mut record = build_record(Some((OwnerKind::Gateway, "other", 1)));
+    record.reserve_for_gateway(&parse_name("local"), false);
+    assert_eq!(decide_for_local(&record), TakeoverDecision::Acquire);
+    assert_eq!(admit_process(&mut record, "other", 1), Err(Refusal::Reserved(parse_name("local"))));
+    record.reserve_for_gateway(&parse_name("dead"), false);
+    assert_eq!(admit_process(&mut record, "other", 1), Ok(Access::ReadWrite));
+    assert_eq!(record.reserved_gateway, None);
+}
+
+#[test]
+fn takeover_is_reversible_until_another_client_attaches() {
+    for has_successor in [false, true] {
+        let mut record = build_record(None);
+        admit_process(&mut record, "local", 1).unwrap();
+        record.reserve_for_gateway(&parse_name("other"), false);
+        if has_successor {
+            admit_process(&mut record, "other", 2).unwrap();
+        }
+        record.reserve_for_gateway(&parse_name("local"), false);
+        let expected = if has_successor { Err(Refusal::Fenced) } else { Ok(Access::ReadWrite) };
+        assert_eq!(admit_process(&mut record, "local", 1), expected);
+    }
+}
+
+#[test]
+fn client_of_an_unregistered_gateway_is_displaced_at_once_only_after_a_lease_expiry() {
+    let restarting = Err(Refusal::GatewayRestarting(parse_name("dead")));
+    let expired_owner = Some((OwnerKind::Gateway, "dead", 1));
+    for (owner, expected) in [(None, restarting), (expired_owner, Ok(Access::ReadWrite))] {
+        let mut record = build_record(owner);
+        admit_process(&mut record, "dead", 1).unwrap();
+        assert_eq!(admit_process(&mut record, "local", 2), expected);
+    }
+}
+
+#[test]
+fn attached_client_is_still_admitted_when_the_table_is_full() {
+    let mut record = build_record(None);
+    for pid in 0..MAX_ATTACHMENT_COUNT as i32 {
+        admit_process(&mut record, "local", pid).unwrap();
+    }
+    assert_eq!(admit_process(&mut record, "local", -1), Err(Refusal::TooManyAttachments));
+    assert_eq!(admit_process(&mut record, "local", 0), Ok(Access::ReadWrite));
+    assert_eq!(admit_process(&mut record, "local", 1), Ok(Access::ReadOnly));
+}
