@@ -16,6 +16,11 @@ use crate::{
     replica::{Fence, ReplicaSummary, VolumeDescriptor, VolumeLabel, Write},
 };
 
+/// The most extents in one `OwnerRequest::Reserve`.
+pub const MAX_RESERVED_EXTENTS: usize = 128;
+/// The most blocks in those extents. The longest zero write has this many.
+pub const MAX_RESERVED_BLOCKS: u64 = 1 << 18;
+
 /// One owner's conversation with one replica, on one connection. A later number ends the earlier.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct SessionId {
@@ -92,6 +97,12 @@ pub enum OwnerRequest {
     Read {
         id: u64,
         extent: Extent,
+    },
+    /// Reserves the space for one write to each of `extents`, which are ascending and disjoint. It
+    /// cancels the session's previous reservation. Without extents it gets no reply.
+    Reserve {
+        id: u64,
+        extents: Vec<Extent>,
     },
     /// Asks whether the session is still open, and so whether no later owner has fenced it.
     Confirm {
@@ -180,6 +191,16 @@ pub enum OwnerReply {
     },
     Confirmed {
         round: u64,
+    },
+    /// While `is_low`, the owner reserves space before it sequences a write that may allocate.
+    /// A session starts without a shortage, and this reply may precede `Opened`.
+    Space {
+        is_low: bool,
+    },
+    /// `grants` has one entry for each extent. `None` announces that they follow in another reply.
+    Reserved {
+        id: u64,
+        grants: Option<Vec<bool>>,
     },
     Prepared(GenerationId),
     RetainedWrites(Vec<Arc<Write>>),

@@ -2,6 +2,8 @@
 //!
 //! Each limit is a token bucket, stored as the time at which its balance returns to zero. A request
 //! passes while both balances are not negative, so one that exceeds the burst size passes too.
+//!
+//! An allocating zero write can be gigabytes long, so it is paid for in steps before it passes.
 
 use std::time::{Duration, Instant};
 
@@ -10,12 +12,15 @@ use mirrorvol_nbd::Submission;
 
 /// An idle volume saves up this much of its rate.
 const BURST_DURATION: Duration = Duration::from_millis(100);
+const PREPAYMENT_STEP_BYTES: u64 = 256 << 10;
 
 #[derive(Default)]
 pub struct RateLimiter {
     limits: IoLimits,
     /// For requests and for bytes. `None` is a full bucket.
     ready_times: [Option<Instant>; 2],
+    /// The bytes that are charged for allocating zero writes that have not passed yet.
+    prepaid_bytes: u64,
 }
 
 impl RateLimiter {
@@ -33,23 +38,45 @@ impl RateLimiter {
         for (index, submission) in batch.iter().enumerate() {
             // The rest of a long command has been charged as a request already.
             let skipped_count = usize::from(submission.is_continuation);
-            let ready_time = self.ready_times[skipped_count..].iter().flatten().max();
-            if let Some(&ready_time) = ready_time.filter(|&&time| time > now) {
-                return if index > 0 { Ok(index) } else { Err(ready_time) };
+            loop {
+                let ready_time = self.ready_times[skipped_count..].iter().flatten().max();
+                if let Some(&ready_time) = ready_time.filter(|&&time| time > now) {
+                    return if index > 0 { Ok(index) } else { Err(ready_time) };
+                }
+                if self.charge_request(submission, now) {
+                    break;
+                }
             }
-            self.charge_request(submission, now);
         }
         Ok(batch.len())
     }
 
-    fn charge_request(&mut self, submission: &Submission, now: Instant) {
+    /// Returns whether `submission` is paid for in full.
+    fn charge_request(&mut self, submission: &Submission, now: Instant) -> bool {
         let transferred_bytes = match &submission.request {
             IoRequest::Read { length_bytes, .. } => *length_bytes,
             IoRequest::Write { data, .. } => data.len() as u64,
+            &IoRequest::WriteZeros { length_bytes, keep_allocated: true, .. }
+                if self.limits.bytes_per_second.is_some() =>
+            {
+                let unpaid_bytes = length_bytes.saturating_sub(self.prepaid_bytes);
+                if unpaid_bytes > PREPAYMENT_STEP_BYTES {
+                    self.prepaid_bytes += PREPAYMENT_STEP_BYTES;
+                    self.charge_buckets(0, PREPAYMENT_STEP_BYTES, now);
+                    return false;
+                }
+                self.prepaid_bytes = self.prepaid_bytes.saturating_sub(length_bytes);
+                unpaid_bytes
+            }
             IoRequest::WriteZeros { .. } | IoRequest::ReadAllocation { .. } => 0,
         };
+        self.charge_buckets(u64::from(!submission.is_continuation), transferred_bytes, now);
+        true
+    }
+
+    fn charge_buckets(&mut self, request_count: u64, transferred_bytes: u64, now: Instant) {
         let charges = [
-            (self.limits.requests_per_second, u64::from(!submission.is_continuation)),
+            (self.limits.requests_per_second, request_count),
             (self.limits.bytes_per_second, transferred_bytes),
         ];
         let full_time = now.checked_sub(BURST_DURATION).unwrap_or(now);
@@ -94,6 +121,21 @@ mod tests {
         assert_eq!(count_admitted(limits, &build_reads(1000, 1)), 1011);
         assert_eq!(count_admitted(limits, &build_reads(100_000, 1)), 102);
         assert_eq!(count_admitted(limits, &build_reads(1000, 2)), 2 * 1011);
+    }
+
+    #[test]
+    fn only_allocating_zero_writes_wait_for_their_bytes() {
+        let limits = IoLimits { bytes_per_second: Some(1 << 20), ..IoLimits::default() };
+        for (length_mib, keep_allocated, expected_count) in
+            [(900, false, 9), (900, true, 0), (3, true, 3)]
+        {
+            let length_bytes = length_mib << 20;
+            let request = IoRequest::WriteZeros { offset_bytes: 0, length_bytes, keep_allocated };
+            let build_write =
+                |tag| Submission { tag, request: request.clone(), is_continuation: false };
+            let batch: Vec<_> = (0..9).map(build_write).collect();
+            assert_eq!(count_admitted(limits, &batch), expected_count, "{request:?}");
+        }
     }
 
     #[test]

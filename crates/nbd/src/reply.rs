@@ -160,7 +160,11 @@ impl QueueState {
         let PendingRequest { cookie, format, offset_bytes, charged_bytes, part } = request;
         self.batch.charged_bytes += charged_bytes;
         let mut error = result.as_ref().err().map(|error| CommandError {
-            code: if *error == IoError::OutOfRange { EINVAL } else { EIO },
+            code: match error {
+                IoError::OutOfRange => EINVAL,
+                IoError::NoSpace => ENOSPC,
+                _ => EIO,
+            },
             message: error.to_string(),
         });
         let (mut is_last, mut data_bytes) = (true, None);

@@ -90,6 +90,8 @@ pub enum IoError {
     OutOfRange,
     #[error("too few current replicas answered within the I/O timeout")]
     Timeout,
+    #[error("a replica's node has no space for the write")]
+    NoSpace,
     #[error("block {block} has no valid copy on any current replica")]
     Corrupt { block: u64 },
 }

@@ -258,6 +258,10 @@ impl Coordinator {
         let open = match (&mut self.volume.sessions[index].state, &reply) {
             (SessionState::Closed { .. }, _) => return Ok(()),
             (_, OwnerReply::Closed(error)) => return self.handle_refusal(index, error.clone()),
+            (_, &OwnerReply::Space { is_low }) => {
+                self.volume.sessions[index].is_space_low = is_low;
+                return Ok(());
+            }
             (SessionState::Opening { .. }, _) => return self.volume.handle_opened(index, reply),
             (SessionState::Open(open), _) => open,
         };
@@ -283,6 +287,9 @@ impl Coordinator {
                     corrupt_blocks,
                     hole_block_count,
                 )?;
+            }
+            OwnerReply::Reserved { id, grants } => {
+                self.io.handle_reserved(self.volume.sessions[index].id, id, grants)?;
             }
             OwnerReply::Prepared(id) => {
                 open.prepared_id = Some(id);

@@ -24,6 +24,8 @@ pub struct Session {
     /// The source of the last resync, unless that finished.
     pub unfinished_source: Option<Name>,
     pub rejoin: RejoinBackoff,
+    /// What the node last reported in this session.
+    pub is_space_low: bool,
 }
 
 #[derive(Clone, Hash)]
@@ -118,6 +120,11 @@ impl RejoinBackoff {
         self.last_join = Some(now);
     }
 
+    /// Each attempt compares checksums again, and is in vain until the node has more space.
+    pub fn note_full_disk(&mut self, now: Duration, failure_count: u32) {
+        self.not_before = now + Self::MIN_DELAY * (1 << failure_count.min(5));
+    }
+
     pub fn note_ejection(&mut self, now: Duration) {
         if self.last_join.take().is_some_and(|time| now < time + Self::STABLE_TIME) {
             self.not_before = now + Self::MIN_DELAY * (1 << self.flap_count.min(5));
@@ -138,6 +145,7 @@ impl Session {
             failure_count: 0,
             unfinished_source: None,
             rejoin: RejoinBackoff::default(),
+            is_space_low: false,
         }
     }
 

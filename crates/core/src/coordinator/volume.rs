@@ -173,6 +173,9 @@ impl OwnedVolume {
             }
             _ => {}
         }
+        if cause == SessionFailure::Node(NodeError::DiskFull) {
+            session.rejoin.note_full_disk(self.context.get_time(), session.failure_count);
+        }
         let max_delay = match cause {
             SessionFailure::Node(_) | SessionFailure::InvalidReply => MAX_REFUSAL_DELAY,
             _ => MAX_RECONNECT_DELAY,
@@ -258,6 +261,7 @@ impl OwnedVolume {
         let (session, record) = (&mut self.sessions[index], self.record.get_stored());
         session.id = SessionId { owner_id: self.context.owner.id, number };
         session.state = SessionState::Opening { deadline };
+        session.is_space_low = false;
         let label = VolumeLabel {
             name: record.name.clone(),
             min_write_replicas: record.min_write_replicas,

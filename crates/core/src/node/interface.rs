@@ -73,6 +73,8 @@ impl DiscardedWrites {
 pub struct NodeStatistics {
     pub write_count: u64,
     pub written_bytes: u64,
+    /// The parts of writes whose reservation was refused for lack of space.
+    pub refused_write_count: u64,
     pub read_count: u64,
     pub read_bytes: u64,
     pub corrupt_block_count: u64,

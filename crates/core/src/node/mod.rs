@@ -14,6 +14,7 @@ mod reads;
 mod resync;
 mod scheduler;
 mod sessions;
+mod space;
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -26,6 +27,7 @@ use self::{
     resync::Resyncs,
     scheduler::Scheduler,
     sessions::{Session, Sessions},
+    space::SpaceAdmission,
 };
 use crate::{
     id::{Incarnation, Name, VolumeId},
@@ -40,6 +42,7 @@ pub struct Node<S> {
     sessions: Sessions,
     reads: Reads,
     resyncs: Resyncs,
+    space: SpaceAdmission,
     /// The store's health when the sessions were last checked against it.
     health: StoreHealth,
 }
@@ -51,6 +54,7 @@ impl<S: Store> Node<S> {
             sessions: Sessions::default(),
             reads: Reads::default(),
             resyncs: Resyncs::new(config.resync_slot_count),
+            space: SpaceAdmission::default(),
             health: StoreHealth::Ready,
         }
     }
@@ -138,6 +142,10 @@ impl<S: Store> Node<S> {
                 break;
             }
         }
+        for volume in self.space.update_owners(&mut self.context, &self.sessions) {
+            let is_selected = |it: &Session| it.is_full() && it.get_owner().volume == volume;
+            self.close_sessions(is_selected, Some(NodeError::SessionClosed));
+        }
         self.resyncs.admit_requests(&mut self.context);
         self.reads.report_deferred(&mut self.context);
         if let Some(deadline) = self.context.scheduler.take_deadline() {
@@ -181,6 +189,7 @@ impl<S: Store> Node<S> {
     fn cancel_session_work(&mut self, volume: VolumeId) {
         self.resyncs.cancel_resync(&mut self.context, volume);
         self.reads.cancel_scrub(volume);
+        self.space.cancel_reservations(&mut self.context, volume);
     }
 
     fn close_sessions(&mut self, is_selected: impl Fn(&Session) -> bool, error: Option<NodeError>) {

@@ -16,14 +16,29 @@ use crate::{
     store::Store,
 };
 
+fn may_append_record(request: &OwnerRequest) -> bool {
+    !matches!(
+        request,
+        OwnerRequest::Read { .. }
+            | OwnerRequest::Inspect { .. }
+            | OwnerRequest::Confirm { .. }
+            | OwnerRequest::Reserve { .. }
+            | OwnerRequest::Heartbeat
+            | OwnerRequest::LoadRetainedWrites
+    )
+}
+
 impl<S: Store> Node<S> {
     pub(super) fn handle_owner_request(&mut self, owner: OwnerAddress, request: OwnerRequest) {
         let (context, is_open) = (&mut self.context, self.sessions.is_open(owner));
         let refusal = match request {
-            OwnerRequest::Open { volume, label, epoch } => self
-                .sessions
-                .open_session(context, owner, volume, label, epoch)
-                .map(|()| self.cancel_session_work(owner.volume)),
+            OwnerRequest::Open { volume, label, epoch } => {
+                self.space.announce_shortage(context, owner);
+                let is_full = self.space.is_full(context, owner.volume);
+                let result =
+                    self.sessions.open_session(context, owner, volume, label, epoch, is_full);
+                result.map(|()| self.cancel_session_work(owner.volume))
+            }
             OwnerRequest::Close if !is_open => Ok(()),
             _ if !is_open => Err(self.sessions.explain_closed_session(context, owner)),
             request => {
@@ -49,6 +64,15 @@ impl<S: Store> Node<S> {
                 self.sessions.note_heartbeat(volume, self.context.get_time())
             }
             OwnerRequest::Close => self.close_session(volume, None),
+            // An `Advance` only lets the replica discard state, so the session can do without it.
+            OwnerRequest::Advance { .. } if !self.context.store.has_log_space() => {}
+            OwnerRequest::Resize { size_bytes } if size_bytes <= replica.volume.size_bytes => {}
+            request if !self.context.store.has_log_space() && may_append_record(&request) => {
+                return Err(NodeError::DiskFull);
+            }
+            OwnerRequest::Reserve { id, extents } => {
+                self.space.start_reservation(&mut self.context, owner, id, extents)?;
+            }
             OwnerRequest::Write { write, acked_sequence, latency_micros } => {
                 self.store_write(owner, write, acked_sequence)?;
                 if latency_micros > 0 {
@@ -97,11 +121,10 @@ impl<S: Store> Node<S> {
             OwnerRequest::SaveRetainedWrites { fork_sequence } => {
                 self.context.save_retained_writes(owner, fork_sequence)?;
             }
-            OwnerRequest::Resize { size_bytes } if size_bytes > replica.volume.size_bytes => {
+            OwnerRequest::Resize { size_bytes } => {
                 check_size(size_bytes)?;
                 self.context.store.append_record(volume, ReplicaRecord::Resize { size_bytes });
             }
-            OwnerRequest::Resize { .. } => {}
             OwnerRequest::RequestResync {
                 current_replica_count,
                 missed_write_count,
@@ -161,7 +184,6 @@ impl<S: Store> Node<S> {
         write: Arc<Write>,
         acked_sequence: u64,
     ) -> Result<(), NodeError> {
-        self.context.check_space()?;
         let (volume, sequence) = (owner.volume, write.sequence);
         let replica = self.context.get_replica(volume)?;
         require(
@@ -182,6 +204,7 @@ impl<S: Store> Node<S> {
             let mismatches = blocks.find_mismatches(hasher, write.extent.to_range());
             require(mismatches.is_empty(), "the blocks must match their checksums")?;
         }
+        self.space.admit_write(&mut self.context, volume, &write)?;
         self.resyncs.note_write(volume, write.extent);
         self.context.scheduler.record_foreground_request(write.get_data_bytes() as u64);
         self.context.statistics.write_count += 1;

@@ -77,6 +77,10 @@ impl Sessions {
         &self.open_sessions[&volume].hasher
     }
 
+    pub fn list_owners(&self) -> impl Iterator<Item = OwnerAddress> {
+        self.open_sessions.values().map(Session::get_owner)
+    }
+
     pub fn select_volumes(&self, is_selected: impl Fn(&Session) -> bool) -> Vec<VolumeId> {
         let selected = self.open_sessions.iter().filter(|(_, session)| is_selected(session));
         selected.map(|(&volume, _)| volume).collect()
@@ -103,6 +107,7 @@ impl Sessions {
         descriptor: VolumeDescriptor,
         label: VolumeLabel,
         epoch: u64,
+        is_full: bool,
     ) -> Result<(), NodeError> {
         let OwnerAddress { volume, session: id, .. } = owner;
         require(descriptor.id == volume, "the volume ids must be equal")?;
@@ -127,7 +132,9 @@ impl Sessions {
         if is_same_owner && newest.is_some_and(|newest| newest.number >= id.number) {
             return Err(NodeError::SessionClosed);
         }
-        let is_full = context.check_space().is_err();
+        if !is_same_owner && !context.store.has_log_space() {
+            return Err(NodeError::DiskFull);
+        }
         let summary = Box::new(replica.summary.clone());
         let body = OwnerReply::Opened { member: context.get_member(replica), summary, is_full };
 

@@ -55,7 +55,7 @@ impl Drop for FaultyCluster {
 }
 
 #[test]
-fn f12_full_disks_block_writes_and_recover_without_a_restart() {
+fn f12_full_disks_refuse_writes_and_recover_without_a_restart() {
     let faulty = FaultyCluster::start(&[]);
     let FaultyCluster { cluster, disks } = &faulty;
     let disk = cluster.attach(VOLUME);
@@ -66,15 +66,16 @@ fn f12_full_disks_block_writes_and_recover_without_a_restart() {
     assert_eq!(cluster.read_metric(NODE_C, "mirrorvol_node_disk_full"), 1);
 
     disks.iter().for_each(|disk| disk.set_fault(Some(DiskFault::Full)));
-    let write = disk.spawn_write(9 * MIB..VOLUME_BYTES);
+    let result = Disk::block_on(disk.spawn_write(9 * MIB..VOLUME_BYTES)).unwrap();
+    assert_contains(&result.unwrap_err().to_string(), "No space left");
     cluster.wait_for_status(VOLUME, "is read-only for lack of space", |status| {
         status.state == VolumeState::ReadOnly
             && status.options.first().is_some_and(|option| option.starts_with("Free some space on"))
     });
     disk.verify_range(0..9 * MIB);
-    assert!(!write.is_finished(), "a write larger than the log ended on full disks");
     disks.iter().for_each(|disk| disk.set_fault(None));
-    Disk::block_on(write).unwrap().unwrap();
+    cluster.wait_for_state(VOLUME, VolumeState::Healthy);
+    disk.write(9 * MIB..VOLUME_BYTES);
     cluster.detach(VOLUME, disk);
     cluster.assert_recovery();
 }

@@ -109,7 +109,7 @@ impl Oracle {
             // A forced promotion voids the promises of the owners before it.
             _ if request.epoch < self.record.last_forced_epoch => None,
             Ok(reply) => Some(reply),
-            Err(IoError::Timeout) => None,
+            Err(IoError::Timeout | IoError::NoSpace) => None,
             Err(error) => {
                 let is_explained =
                     matches!(error, IoError::Corrupt { block } if self.may_be_lost(*block));

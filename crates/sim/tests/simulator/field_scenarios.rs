@@ -358,13 +358,13 @@ fn f12_full_disks_stop_writes_and_lose_nothing() {
     // The preallocated log holds this write durably. Its image blocks find no space.
     let logged = script.write_block(BLOCKS[2]);
     script.run_for(5 * SECOND);
-    let waiting = script.submit_write(BLOCKS[3]);
-    assert!(!script.wait_for_acknowledgement(waiting));
+    let refused = script.submit_write(BLOCKS[3]);
+    assert!(!script.wait_for_acknowledgement(refused));
     assert_eq!(script.get_record().report.availability, Availability::ReadOnly);
     assert_eq!(script.read_block(BLOCKS[0]), Some(flushed));
 
     [A, B, C].into_iter().for_each(|node| script.inject_fault(Fault::SetDiskFull(node, false)));
-    assert!(script.wait_for_acknowledgement(waiting));
-    let stamps = [flushed, without_c, logged, Stamp::from_request(waiting)];
+    script.wait_until_in_sync(&[A, B, C]);
+    let stamps = [flushed, without_c, logged, script.write_block(BLOCKS[3])];
     script.assert_converged(&Vec::from_iter(BLOCKS.into_iter().zip(stamps)));
 }

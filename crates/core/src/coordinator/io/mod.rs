@@ -3,6 +3,7 @@
 mod inspection;
 mod reads;
 mod requests;
+mod reservation;
 mod state;
 mod writes;
 
@@ -15,6 +16,7 @@ use self::{
     inspection::{InspectionIo, Inspections},
     reads::{Reads, UnreadableBlock},
     requests::{Requests, split_bytes},
+    reservation::{Admission, Reservations},
     writes::Writes,
 };
 use super::{
@@ -25,6 +27,7 @@ use super::{
 };
 use crate::{
     block::{Blocks, Checksums, Extent, MAX_MESSAGE_BLOCKS},
+    message::SessionId,
     record::ScrubResult,
     replica::Write,
 };
@@ -35,6 +38,7 @@ pub struct Io {
     requests: Requests,
     reads: Reads,
     writes: Writes,
+    reservations: Reservations,
     inspections: Inspections,
 }
 
@@ -130,6 +134,7 @@ impl Io {
         self.forget_ended_sessions(volume);
         self.reads.retry_slow_reads(volume);
         self.inspections.expire_inspections(volume);
+        self.reservations.expire_answers(volume);
     }
 
     pub fn forget_ended_sessions(&mut self, volume: &mut OwnedVolume) {
@@ -196,20 +201,48 @@ impl Io {
         )
     }
 
+    pub fn handle_reserved(
+        &mut self,
+        session: SessionId,
+        id: u64,
+        grants: Option<Vec<bool>>,
+    ) -> Result<(), SessionFailure> {
+        self.reservations.handle_answer(session, id, grants)
+    }
+
     /// Advances every queue as far as the state permits.
     pub fn run_queues(&mut self, volume: &mut OwnedVolume) {
         assert!(volume.record.is_serving(), "I/O requires a serving owner");
         self.forget_ended_sessions(volume);
         self.acknowledge_writes(volume);
-        while matches!(self.state, IoState::Writable)
-            && let Some((write, origin)) = self.writes.sequence_next(volume, &mut self.reads)
-        {
-            self.issue_write(volume, Arc::new(write), Some(origin));
-        }
+        self.sequence_writes(volume);
         self.dispatch_reads(volume);
-        let Self { state, requests, reads, writes, inspections } = self;
+        let Self { state, requests, reads, writes, inspections, .. } = self;
         reads.complete_reads(volume, state, requests);
         inspections.run_inspections(&mut InspectionIo { volume, state, requests, reads, writes });
+    }
+
+    fn sequence_writes(&mut self, volume: &mut OwnedVolume) {
+        let mut refused = Vec::new();
+        while matches!(self.state, IoState::Writable) && self.writes.is_next_ready(volume) {
+            match self.reservations.admit_first(volume, self.writes.list_allocations()) {
+                Admission::Granted => {}
+                Admission::Pending => break,
+                Admission::Refused(serials) => {
+                    refused = serials;
+                    break;
+                }
+            }
+            let (write, origin) = self.writes.sequence_next(volume, &mut self.reads);
+            self.issue_write(volume, Arc::new(write), Some(origin));
+        }
+        if self.reservations.poll_exhaustion(volume) {
+            refused = self.requests.list_writes();
+        }
+        for serial in refused {
+            self.fail_request(volume, serial, IoError::NoSpace);
+        }
+        self.reservations.finish_batch(volume, &self.requests);
     }
 
     fn dispatch_reads(&mut self, volume: &mut OwnedVolume) {

@@ -36,6 +36,11 @@ impl Requests {
         self.pending.contains_key(&serial)
     }
 
+    pub fn list_writes(&self) -> Vec<Serial> {
+        let writes = self.pending.iter().filter(|(_, request)| request.reply == IoReply::Written);
+        writes.map(|(&serial, _)| serial).collect()
+    }
+
     pub fn allocate_serial(&mut self) -> Serial {
         let serial = self.next_serial;
         self.next_serial.0 += 1;

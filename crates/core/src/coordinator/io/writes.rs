@@ -24,11 +24,12 @@ use crate::{
         window::{Origin, Serial},
     },
     id::Name,
+    message::MAX_RESERVED_BLOCKS,
     replica::{Content, Write},
 };
 
 /// Bounds the work of one log record.
-const MAX_ZERO_BLOCKS: u64 = (1 << 30) / BLOCK_LENGTH;
+const MAX_ZERO_BLOCKS: u64 = MAX_RESERVED_BLOCKS;
 /// One such part ahead of a small write adds less than that write's own latency.
 const YIELDING_PART_BLOCKS: u64 = 16;
 /// Further corrupt blocks are repaired when they are found again.
@@ -55,7 +56,23 @@ enum Payload {
     },
 }
 
+/// Describes a client's write that needs space unless its blocks are allocated already.
+#[derive(Clone, Copy)]
+pub struct Allocation {
+    pub serial: Serial,
+    pub is_preallocation: bool,
+}
+
 impl WaitingWrite {
+    /// Zeros in a partly covered block leave it a hole, or else it was allocated before.
+    fn get_allocation(&self) -> Option<Allocation> {
+        let Origin::Client(serial) = self.origin else { return None };
+        let is_preallocation = matches!(self.payload, Payload::Zeros { keep_allocated: true });
+        let has_data = matches!(&self.payload, Payload::Data { data, .. }
+            if data.chunks(BLOCK_BYTES).any(|chunk| *chunk != ZERO_BLOCK[..chunk.len()]));
+        (is_preallocation || has_data).then_some(Allocation { serial, is_preallocation })
+    }
+
     /// Yields the blocks whose present content the write needs.
     fn list_partial_blocks(&self) -> impl Iterator<Item = u64> + use<> {
         let (is_first_partial, is_last_partial) = match &self.payload {
@@ -304,21 +321,24 @@ impl Writes {
         removed.into_iter().map(|write| (write.origin, write.extent)).collect()
     }
 
-    /// Gives the first waiting write the next sequence, if it has its blocks and the window has room.
-    pub fn sequence_next(
-        &mut self,
-        volume: &OwnedVolume,
-        reads: &mut Reads,
-    ) -> Option<(Write, Origin)> {
-        let next = self.waiting.front()?;
+    pub fn list_allocations(&self) -> impl Iterator<Item = (Extent, Option<Allocation>)> + Clone {
+        self.waiting.iter().map(|write| (write.extent, write.get_allocation()))
+    }
+
+    /// Returns whether the first waiting write has its blocks, and the window has room for it.
+    pub fn is_next_ready(&self, volume: &OwnedVolume) -> bool {
+        let Some(next) = self.waiting.front() else { return false };
         let is_stream_full = |session: &Session| matches!(session.get_role(), Some(Role::Resyncing(stream)) if stream.is_full());
-        if next.list_partial_blocks().any(|block| self.get_pinned_block(block).is_none())
-            || volume.window.is_full()
-            || (next.is_yielding && !volume.window.is_empty())
-            || volume.sessions.iter().any(is_stream_full)
-        {
-            return None;
-        }
+        let must_wait =
+            next.list_partial_blocks().any(|block| self.get_pinned_block(block).is_none())
+                || volume.window.is_full()
+                || (next.is_yielding && !volume.window.is_empty())
+                || volume.sessions.iter().any(is_stream_full);
+        !must_wait
+    }
+
+    /// Gives the first waiting write the next sequence. Requires `is_next_ready`.
+    pub fn sequence_next(&mut self, volume: &OwnedVolume, reads: &mut Reads) -> (Write, Origin) {
         let next = self.waiting.pop_front().expect("the queue has a first write");
         let content = match &next.payload {
             Payload::Data { offset_bytes, data } => {
@@ -329,6 +349,6 @@ impl Writes {
         };
         self.unpin_blocks(&next, reads);
         let sequence = volume.window.get_issued_sequence() + 1;
-        Some((Write { sequence, extent: next.extent, content }, next.origin))
+        (Write { sequence, extent: next.extent, content }, next.origin)
     }
 }

@@ -19,7 +19,7 @@ use crate::{
     id::{Name, VolumeId},
     lineage::Lineage,
     message::{NodeError, Priority, Reply, ResyncPlan},
-    store::{ReadResult, ReadToken, Store},
+    store::{ReadResult, ReadToken, Store, space::ReservationPurpose},
 };
 
 #[derive(Clone, Hash)]
@@ -94,6 +94,7 @@ impl Resyncs {
         self.admission.remove_volume(volume);
         if let Some(resync) = self.running.remove(&volume) {
             resync.return_permits(&mut context.scheduler);
+            context.store.cancel_reservation(volume, ReservationPurpose::Install);
         }
     }
 

@@ -71,6 +71,9 @@ pub struct Resync {
     last_activity: Duration,
     next_report: Duration,
     is_copied: bool,
+    /// An install was refused for lack of space. The attempt fails, but first copies the source's
+    /// zero blocks: they may free the space for the next attempt.
+    lacks_space: bool,
 }
 
 /// What follows from the two bitmaps.
@@ -261,6 +264,7 @@ impl Resync {
             last_activity: context.get_time(),
             next_report: context.get_time() + PROGRESS_INTERVAL,
             is_copied: false,
+            lacks_space: false,
         };
 
         // The source's bitmap must cover every write that the stream does not deliver.
@@ -326,11 +330,12 @@ impl Resync {
         context.check_space()?;
         while context.store.has_capacity() {
             let stream_sequence = context.get_replica(self.owner.volume)?.stream_sequence;
-            let Some((id, _, reply)) =
-                self.replies.pop_front_if(|reply| reply.1 <= stream_sequence)
-            else {
+            if self.replies.front().is_none_or(|reply| reply.1 > stream_sequence)
+                || !self.poll_pull_space(context)?
+            {
                 break;
-            };
+            }
+            let (id, _, reply) = self.replies.pop_front().expect("there is a first reply");
             match (self.operations.remove(&id), reply) {
                 (Some(Operation::Bitmap), PeerReply::Bitmap { base, regions, baseline_micros }) => {
                     context.scheduler.adopt_baseline(Duration::from_micros(baseline_micros.into()));
@@ -408,6 +413,9 @@ impl Resync {
         let unavailable_count = self.unavailable_blocks.len();
         if unavailable_count >= MAX_UNAVAILABLE_BLOCKS || self.is_copied && unavailable_count > 0 {
             return Err(NodeError::SourceCorrupt(std::mem::take(&mut self.unavailable_blocks)));
+        }
+        if self.is_copied && self.lacks_space {
+            return Err(NodeError::DiskFull);
         }
         if self.is_copied {
             context.reply_to_owner(self.owner, OwnerReply::ResyncCopied);

@@ -81,7 +81,9 @@ impl Resync {
             // The target has the content that the source lost, and may have its last valid copy.
             let is_kept = (is_clean || difference == Difference::FlippedBits)
                 && self.plan.lost_blocks.get(&block).is_some_and(Option::is_none);
-            if !is_kept && !written.contains(block) {
+            let is_skipped = self.lacks_space
+                && region.source.iter().nth(offset as usize) != Some(Checksum::ZERO);
+            if !is_kept && !is_skipped && !written.contains(block) {
                 self.unrequested_blocks.insert(block);
                 audit_mismatch_count += u64::from(is_clean && difference != Difference::Unreadable);
             }

@@ -3,8 +3,11 @@
 use super::{Context, Operation, Resync, report_malformed_reply};
 use crate::{
     block::{Blocks, Checksum, Extent, PLACEHOLDER_BLOCK, iterate_blocks},
-    message::{NodeError, PeerRequest},
-    node::scheduler::{Direction, compute_cost},
+    message::{NodeError, PeerReply, PeerRequest},
+    node::{
+        scheduler::{Direction, compute_cost},
+        space::poll_install_space,
+    },
     replica::ReplicaRecord,
     store::Store,
 };
@@ -18,6 +21,31 @@ impl Resync {
         let permit = context.scheduler.take_permit(Direction::Incoming, cost);
         let id = self.add_operation(context, Operation::Pull(extents.clone(), permit));
         self.send_to_source(context, id, 0, PeerRequest::Pull { extents });
+    }
+
+    /// Returns whether the first of `replies` can be used without waiting for a reservation.
+    pub(super) fn poll_pull_space(
+        &mut self,
+        context: &mut Context<impl Store>,
+    ) -> Result<bool, NodeError> {
+        let Some((id, _, PeerReply::Pulled { blocks, .. })) = self.replies.front() else {
+            return Ok(true);
+        };
+        let Some(Operation::Pull(extents, _)) = self.operations.get(id) else { return Ok(true) };
+        match poll_install_space(context, self.owner.volume, extents, blocks) {
+            Some(false) => {}
+            is_granted => return Ok(is_granted.is_some()),
+        }
+        if context.get_replica(self.owner.volume)?.summary.lineage.get_last().is_none() {
+            return Err(NodeError::DiskFull);
+        }
+        self.lacks_space = true;
+        for (block, checksum) in iterate_blocks(extents).zip(blocks.checksums.iter()) {
+            if checksum != Checksum::ZERO {
+                self.requested_blocks.remove(&block);
+            }
+        }
+        Ok(true)
     }
 
     pub(super) fn install_blocks(

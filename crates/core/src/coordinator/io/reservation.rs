@@ -1,0 +1,255 @@
+//! Space admission on the owner.
+//!
+//! A sequenced write cannot be withdrawn, so one that a member cannot store would hold up every
+//! later write. While a node reports low space, a write that may allocate is therefore sequenced
+//! only after that node has reserved its space. Otherwise the node's reserve covers the window, and
+//! no message is exchanged. Allocating zero writes always ask, since the window does not bound them.
+
+use std::time::Duration;
+
+use super::{requests::Requests, writes::Allocation};
+use crate::{
+    block::Extent,
+    coordinator::{
+        interface::SessionFailure,
+        session::{Role, Session},
+        volume::OwnedVolume,
+        window::Serial,
+    },
+    message::{MAX_RESERVED_BLOCKS, MAX_RESERVED_EXTENTS, NodeError, OwnerRequest, SessionId},
+};
+
+/// A node may run two checkpoints before it answers a reservation.
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(10);
+/// Bounds what one tick adds to a wait, so that a pause of this process ejects no member.
+const MAX_TICK_DURATION: Duration = Duration::from_millis(20);
+/// A node that has refused a sequenced write gets this long to find the space for it.
+const FULL_MEMBER_TIMEOUT: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Hash)]
+enum Answer {
+    Missing,
+    /// The node has received the request, and is looking for the space.
+    Deferred,
+    Grants(Vec<bool>),
+}
+
+/// One `Reserve` request to each of several replicas.
+#[derive(Clone, Hash)]
+struct Batch {
+    id: u64,
+    /// The parts that are not sequenced yet, sorted by block.
+    parts: Vec<(Serial, Extent)>,
+    has_preallocation: bool,
+    answers: Vec<(SessionId, Answer)>,
+    is_decided: bool,
+    waited: Duration,
+    last_tick: Duration,
+}
+
+pub enum Admission {
+    Granted,
+    Pending,
+    /// These requests must fail for lack of space.
+    Refused(Vec<Serial>),
+}
+
+#[derive(Clone, Default, Hash)]
+pub struct Reservations {
+    batch: Option<Batch>,
+    batch_count: u64,
+    /// Since when full replicas have kept the volume below `min_write_replicas`.
+    full_since: Option<Duration>,
+}
+
+fn must_ask(session: &Session, has_preallocation: bool) -> bool {
+    (session.is_space_low || has_preallocation)
+        && (session.get_writable_follower().is_some()
+            || matches!(session.get_role(), Some(Role::Resyncing(_))))
+}
+
+impl Batch {
+    fn find_answer(&self, session: &Session) -> Option<&Answer> {
+        self.answers.iter().find(|(id, _)| *id == session.id).map(|(_, answer)| answer)
+    }
+
+    fn is_awaited(&self, session: &Session) -> bool {
+        must_ask(session, self.has_preallocation)
+            && matches!(self.find_answer(session), Some(Answer::Missing | Answer::Deferred))
+    }
+
+    fn has_refused(&self, session: &Session, part_index: usize) -> bool {
+        session.get_open().is_some()
+            && matches!(self.find_answer(session), Some(Answer::Grants(it)) if !it[part_index])
+    }
+
+    /// Gives up the replicas that refused if enough others have room. Otherwise the requests fail
+    /// and the volume keeps its redundancy, since the other members would be full soon after.
+    fn decide_parts(&mut self, volume: &mut OwnedVolume) -> Admission {
+        let part_indexes = 0..self.parts.len();
+        let has_refused_any =
+            |session: &Session| part_indexes.clone().any(|index| self.has_refused(session, index));
+        let is_follower = |session: &&Session| session.get_writable_follower().is_some();
+        let followers = || volume.sessions.iter().filter(is_follower);
+        let spare_count = followers().filter(|it| !it.is_space_low && !has_refused_any(it)).count();
+        let can_eject = spare_count >= volume.record.get_stored().min_write_replicas
+            && !volume.record.is_failing();
+        let is_refused = |&index: &usize| followers().any(|it| self.has_refused(it, index));
+        let refused_indexes = part_indexes.clone().filter(|index| !can_eject && is_refused(index));
+        let refused: Vec<_> = refused_indexes.map(|index| self.parts[index].0).collect();
+        let mut has_failed_session = false;
+        for index in 0..volume.sessions.len() {
+            let mut remaining =
+                part_indexes.clone().filter(|&it| !refused.contains(&self.parts[it].0));
+            if remaining.any(|part_index| self.has_refused(&volume.sessions[index], part_index)) {
+                volume.fail_session(index, SessionFailure::Node(NodeError::DiskFull));
+                has_failed_session = true;
+            }
+        }
+        self.is_decided = true;
+        if refused.is_empty() && !has_failed_session {
+            return Admission::Granted;
+        }
+        volume.context.request_io();
+        Admission::Refused(refused)
+    }
+}
+
+impl Reservations {
+    /// Decides whether the first of the `waiting` writes may be sequenced now.
+    pub fn admit_first(
+        &mut self,
+        volume: &mut OwnedVolume,
+        waiting: impl Iterator<Item = (Extent, Option<Allocation>)> + Clone,
+    ) -> Admission {
+        let Some((extent, Some(allocation))) = waiting.clone().next() else {
+            return Admission::Granted;
+        };
+        let asked =
+            || volume.sessions.iter().filter(|it| must_ask(it, allocation.is_preallocation));
+        let found = self.batch.as_mut().and_then(|batch| {
+            let index = batch.parts.iter().position(|&part| part == (allocation.serial, extent))?;
+            asked().all(|session| batch.find_answer(session).is_some()).then_some((batch, index))
+        });
+        let Some((batch, index)) = found else {
+            if asked().next().is_none() {
+                return Admission::Granted;
+            }
+            self.start_batch(volume, waiting);
+            return Admission::Pending;
+        };
+        if !batch.is_decided {
+            if volume.sessions.iter().any(|session| batch.is_awaited(session)) {
+                return Admission::Pending;
+            }
+            if let refusal @ Admission::Refused(_) = batch.decide_parts(volume) {
+                return refusal;
+            }
+        }
+        batch.parts.remove(index);
+        Admission::Granted
+    }
+
+    /// A batch ends before a write that overlaps an earlier one, which may free its blocks.
+    fn start_batch(
+        &mut self,
+        volume: &mut OwnedVolume,
+        waiting: impl Iterator<Item = (Extent, Option<Allocation>)>,
+    ) {
+        self.cancel_batch(volume);
+        let (mut parts, mut earlier_extents) = (Vec::new(), Vec::new());
+        let (mut has_preallocation, mut block_count) = (false, 0);
+        for (extent, allocation) in waiting.take(MAX_RESERVED_EXTENTS) {
+            block_count += allocation.map_or(0, |_| extent.block_count);
+            if block_count > MAX_RESERVED_BLOCKS
+                || earlier_extents.iter().any(|&earlier| extent.overlaps(earlier))
+            {
+                break;
+            }
+            earlier_extents.push(extent);
+            parts.extend(allocation.map(|allocation| (allocation.serial, extent)));
+            has_preallocation |= allocation.is_some_and(|allocation| allocation.is_preallocation);
+        }
+        parts.sort_by_key(|(_, extent)| extent.first_block);
+        self.batch_count += 1;
+        let (id, mut answers) = (self.batch_count, Vec::new());
+        for session in volume.sessions.iter().filter(|it| must_ask(it, has_preallocation)) {
+            let extents = parts.iter().map(|&(_, extent)| extent).collect();
+            volume.context.send_request(session, OwnerRequest::Reserve { id, extents });
+            answers.push((session.id, Answer::Missing));
+        }
+        let (is_decided, waited, last_tick) = (false, Duration::ZERO, volume.context.get_time());
+        self.batch =
+            Some(Batch { id, parts, has_preallocation, answers, is_decided, waited, last_tick });
+    }
+
+    /// Lets the nodes free the space of the parts that will not be sequenced.
+    fn cancel_batch(&mut self, volume: &mut OwnedVolume) {
+        let Some(batch) = self.batch.take() else { return };
+        for session in volume.sessions.iter().filter(|session| session.get_open().is_some()) {
+            let is_unused =
+                |answer: &Answer| !batch.parts.is_empty() || !matches!(answer, Answer::Grants(_));
+            if batch.find_answer(session).is_some_and(is_unused) {
+                let request = OwnerRequest::Reserve { id: batch.id, extents: Vec::new() };
+                volume.context.send_request(session, request);
+            }
+        }
+    }
+
+    /// Ends the batch once each of its parts is sequenced, or belongs to no pending request.
+    pub fn finish_batch(&mut self, volume: &mut OwnedVolume, requests: &Requests) {
+        let is_waiting = |&(serial, _): &(Serial, Extent)| requests.contains(serial);
+        if self.batch.as_ref().is_some_and(|batch| !batch.parts.iter().any(is_waiting)) {
+            self.cancel_batch(volume);
+        }
+    }
+
+    pub fn handle_answer(
+        &mut self,
+        session: SessionId,
+        id: u64,
+        grants: Option<Vec<bool>>,
+    ) -> Result<(), SessionFailure> {
+        let batch = self.batch.as_mut().filter(|batch| batch.id == id && !batch.is_decided);
+        let Some(Batch { parts, answers, .. }) = batch else { return Ok(()) };
+        let entry = answers.iter_mut().find(|(asked, _)| *asked == session);
+        entry.ok_or(SessionFailure::InvalidReply)?.1 = match grants {
+            None => Answer::Deferred,
+            Some(grants) if grants.len() == parts.len() => Answer::Grants(grants),
+            Some(_) => return Err(SessionFailure::InvalidReply),
+        };
+        Ok(())
+    }
+
+    /// Ejects a replica whose answer alone is holding up the writes.
+    pub fn expire_answers(&mut self, volume: &mut OwnedVolume) {
+        let Some(batch) = self.batch.as_mut().filter(|batch| !batch.is_decided) else { return };
+        let now = volume.context.get_time();
+        let elapsed = (now - std::mem::replace(&mut batch.last_tick, now)).min(MAX_TICK_DURATION);
+        let is_ready = |it: &Session| it.get_writable_follower().is_some() && !batch.is_awaited(it);
+        if !volume.sessions.iter().any(is_ready) {
+            return;
+        }
+        batch.waited += elapsed;
+        for index in 0..volume.sessions.len() {
+            let timeout = match batch.find_answer(&volume.sessions[index]) {
+                Some(Answer::Missing) => 4 * volume.get_eject_timeout(),
+                _ => ANSWER_TIMEOUT,
+            };
+            if batch.waited >= timeout && batch.is_awaited(&volume.sessions[index]) {
+                volume.fail_session(index, SessionFailure::Lagged(timeout));
+            }
+        }
+    }
+
+    /// Returns whether writes must fail, because replicas that take none are required for them.
+    pub fn poll_exhaustion(&mut self, volume: &OwnedVolume) -> bool {
+        let min_count = volume.record.get_stored().min_write_replicas;
+        let is_full = volume.count_writable_followers() < min_count
+            && volume.sessions.iter().filter_map(Session::get_follower).count() >= min_count;
+        let now = volume.context.get_time();
+        self.full_since = is_full.then(|| self.full_since.unwrap_or(now));
+        let timeout = FULL_MEMBER_TIMEOUT.min(volume.context.config.io_timeout / 2);
+        self.full_since.is_some_and(|since| now >= since + timeout)
+    }
+}

@@ -1,0 +1,186 @@
+//! The node's part of space admission: it tells owners when space is low, answers their
+//! reservations, and refuses a write for which the store holds no space.
+//!
+//! Invariant: no write is appended, and so none is confirmed, unless the store can apply it.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use super::{Context, OwnerAddress, require, sessions::Sessions};
+use crate::{
+    block::{Blocks, Checksum, Extent, iterate_blocks},
+    id::VolumeId,
+    message::{MAX_RESERVED_BLOCKS, MAX_RESERVED_EXTENTS, NodeError, OwnerReply},
+    replica::Write,
+    store::{Store, space::ReservationPurpose},
+};
+
+/// The time between two attempts to reserve the space of a refused write.
+const RETRY_INTERVAL: Duration = Duration::from_millis(500);
+/// The owner may have ejected the replica, and then never resends the refused write.
+const REFUSAL_TIMEOUT: Duration = Duration::from_secs(10);
+
+#[derive(Clone, Hash)]
+struct PendingReservation {
+    owner: OwnerAddress,
+    id: u64,
+    extents: Vec<Extent>,
+}
+
+#[derive(Clone, Hash)]
+struct RefusedWrite {
+    extent: Extent,
+    retry_time: Duration,
+    deadline: Duration,
+    is_granted: bool,
+}
+
+#[derive(Clone, Default, Hash)]
+pub struct SpaceAdmission {
+    /// What the owners of all open sessions were last told.
+    is_low: bool,
+    reservations: BTreeMap<VolumeId, PendingReservation>,
+    refused_writes: BTreeMap<VolumeId, RefusedWrite>,
+}
+
+impl SpaceAdmission {
+    /// Precedes `Opened`, so that the owner sequences no write before it knows of the shortage.
+    pub fn announce_shortage(&self, context: &mut Context<impl Store>, owner: OwnerAddress) {
+        if self.is_low {
+            context.reply_to_owner(owner, OwnerReply::Space { is_low: true });
+        }
+    }
+
+    /// Returns whether the replica would refuse the next write that its owner has sequenced.
+    pub fn is_full(&self, context: &Context<impl Store>, volume: VolumeId) -> bool {
+        context.check_space().is_err()
+            || self.refused_writes.get(&volume).is_some_and(|refused| !refused.is_granted)
+    }
+
+    pub fn admit_write(
+        &mut self,
+        context: &mut Context<impl Store>,
+        volume: VolumeId,
+        write: &Write,
+    ) -> Result<(), NodeError> {
+        context.check_space()?;
+        if context.store.can_store_write(volume, write) {
+            return Ok(());
+        }
+        let (extent, retry_time) = (write.extent, context.get_time());
+        let deadline = retry_time + REFUSAL_TIMEOUT;
+        let refused = RefusedWrite { extent, retry_time, deadline, is_granted: false };
+        self.refused_writes.insert(volume, refused);
+        Err(NodeError::DiskFull)
+    }
+
+    pub fn start_reservation(
+        &mut self,
+        context: &mut Context<impl Store>,
+        owner: OwnerAddress,
+        id: u64,
+        extents: Vec<Extent>,
+    ) -> Result<(), NodeError> {
+        let volume = context.get_replica(owner.volume)?.volume;
+        require(
+            extents.len() <= MAX_RESERVED_EXTENTS
+                && extents.iter().all(|&extent| volume.contains_extent(extent))
+                && extents.is_sorted_by(|first, second| first.get_end() <= second.first_block)
+                && extents.iter().map(|it| it.block_count).sum::<u64>() <= MAX_RESERVED_BLOCKS,
+            "the extents must be ascending, disjoint, inside the volume and within the limits",
+        )?;
+        self.cancel_reservations(context, owner.volume);
+        if extents.is_empty() {
+            return Ok(());
+        }
+        context.check_space()?;
+        let reservation = PendingReservation { owner, id, extents };
+        if !reservation.send_answer(context) {
+            context.reply_to_owner(owner, OwnerReply::Reserved { id, grants: None });
+            self.reservations.insert(owner.volume, reservation);
+        }
+        Ok(())
+    }
+
+    /// Frees the space that the owner of `volume` has reserved and not used.
+    pub fn cancel_reservations(&mut self, context: &mut Context<impl Store>, volume: VolumeId) {
+        self.reservations.remove(&volume);
+        context.store.cancel_reservation(volume, ReservationPurpose::Write);
+    }
+
+    /// Sends the answers that are due. Returns the volumes for which `is_full` may have ended.
+    pub fn update_owners(
+        &mut self,
+        context: &mut Context<impl Store>,
+        sessions: &Sessions,
+    ) -> Vec<VolumeId> {
+        let is_low = context.store.is_space_low();
+        if std::mem::replace(&mut self.is_low, is_low) != is_low {
+            for owner in sessions.list_owners() {
+                context.reply_to_owner(owner, OwnerReply::Space { is_low });
+            }
+        }
+        self.reservations.retain(|_, reservation| !reservation.send_answer(context));
+        let mut writable_volumes = Vec::new();
+        self.refused_writes.retain(|&volume, refused| {
+            let is_expired =
+                context.get_time() >= refused.deadline || context.get_replica(volume).is_err();
+            if is_expired {
+                context.store.cancel_reservation(volume, ReservationPurpose::Resend);
+            } else {
+                context.schedule_advance(refused.deadline);
+            }
+            if !refused.is_granted && (is_expired || refused.poll_grant(context, volume)) {
+                writable_volumes.push(volume);
+            }
+            !is_expired
+        });
+        writable_volumes
+    }
+}
+
+impl PendingReservation {
+    /// Returns whether the store has decided the reservation.
+    fn send_answer(&self, context: &mut Context<impl Store>) -> bool {
+        let Self { owner, id, extents } = self;
+        let grants =
+            context.store.poll_reservation(owner.volume, ReservationPurpose::Write, extents);
+        let Some(grants) = grants else { return false };
+        context.statistics.refused_write_count += grants.iter().filter(|it| !**it).count() as u64;
+        context.reply_to_owner(*owner, OwnerReply::Reserved { id: *id, grants: Some(grants) });
+        true
+    }
+}
+
+impl RefusedWrite {
+    fn poll_grant(&mut self, context: &mut Context<impl Store>, volume: VolumeId) -> bool {
+        let purpose = ReservationPurpose::Resend;
+        if context.get_time() >= self.retry_time {
+            let Some(grants) = context.store.poll_reservation(volume, purpose, &[self.extent])
+            else {
+                return false;
+            };
+            self.is_granted = grants == [true];
+            self.retry_time = context.get_time() + RETRY_INTERVAL;
+        }
+        if !self.is_granted {
+            context.store.cancel_reservation(volume, purpose);
+            context.schedule_advance(self.retry_time);
+        }
+        self.is_granted
+    }
+}
+
+/// Reserves the space for one `Install` record of `blocks`, or of a part of them. Repeat the call
+/// until it returns whether the space is granted.
+pub fn poll_install_space(
+    context: &mut Context<impl Store>,
+    volume: VolumeId,
+    extents: &[Extent],
+    blocks: &Blocks,
+) -> Option<bool> {
+    let checksums = iterate_blocks(extents).zip(blocks.checksums.iter());
+    let stored = checksums.filter_map(|(block, it)| (it != Checksum::ZERO).then_some(block));
+    let extents = Extent::merge_blocks(stored);
+    let grants = context.store.poll_reservation(volume, ReservationPurpose::Install, &extents)?;
+    Some(grants.into_iter().all(|is_granted| is_granted))
+}
