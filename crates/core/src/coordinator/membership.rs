@@ -15,6 +15,7 @@ use crate::{
     id::Name,
     lineage::{ChangeReason, Generation, Lineage, Member},
     message::{OwnerRequest, SessionId},
+    proof::find_unproven_fork,
 };
 
 #[derive(Clone, Hash)]
@@ -135,11 +136,20 @@ impl Membership {
             let id = open.summary.lineage.get_last_id();
             let verdict =
                 classify_replica(record, self.ancestry.as_ref(), &open.member, &open.summary);
+            let mut unproven_fork = None;
             if std::mem::replace(&mut open.verdict, verdict) != verdict {
+                if let (Verdict::Behind { .. }, Some(ancestry)) = (verdict, &self.ancestry) {
+                    unproven_fork = find_unproven_fork(ancestry, &open.summary);
+                    open.is_saving_writes |= unproven_fork.is_some();
+                }
                 volume.context.report_event(Event::Classified { node: node.clone(), verdict });
             }
             if is_activated {
                 volume.context.send_request(session, OwnerRequest::Activate(id));
+            }
+            if let Some(fork_sequence) = unproven_fork {
+                let request = OwnerRequest::SaveRetainedWrites { fork_sequence };
+                volume.context.send_request(session, request);
             }
             if verdict == Verdict::MetadataOutdated {
                 outdated_node = Some(node);

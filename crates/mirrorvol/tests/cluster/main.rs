@@ -28,6 +28,7 @@ mod raw_nbd;
 mod rejoin;
 mod repair;
 mod replacement;
+mod rollback;
 mod rolling_restart;
 mod status;
 mod takeover;

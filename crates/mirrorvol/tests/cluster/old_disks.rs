@@ -27,12 +27,11 @@ fn start_with_backups_inside_head<const COUNT: usize>(
     nodes: [&str; COUNT],
     is_sealed: bool,
 ) -> (TestCluster, Option<Disk>, [String; COUNT]) {
-    let mut cluster = TestCluster::start_with_volume(&[]);
-    cluster.has_damaged_files = true;
+    let cluster = TestCluster::start_without_ejections();
     let disk = cluster.attach(VOLUME);
     disk.write(0..4 * MIB);
     cluster.wait_for_state(VOLUME, VolumeState::Healthy);
-    let backups = nodes.map(|node| cluster.back_up_data_dir(node));
+    let backups = nodes.map(|node| cluster.snapshot_data_dir(node));
     disk.write(2 * MIB..6 * MIB);
     if !is_sealed {
         return (cluster, Some(disk), backups);
@@ -72,6 +71,21 @@ fn old_copy_from_inside_the_head_generation_is_not_trusted() {
         cluster.start_processes(&[NODE_B]);
         cluster.assert_recovery();
     }
+}
+
+/// A copy that begins before a replica's first checkpoint and ends after it lacks the image.
+#[test]
+fn torn_copy_from_inside_the_head_generation_proves_no_other_member() {
+    let (cluster, _disk, []) = start_with_backups_inside_head([], false);
+    let image_path = cluster.get_image_path(VOLUME, NODE_C);
+    cluster.kill(&["gateway", "controller"]);
+    cluster.stop(&[NODE_C]);
+    cluster.crash_cluster();
+    fs::remove_file(image_path).unwrap();
+    cluster.start_processes(&[NODE_A, NODE_C]);
+    cluster.assert_unavailable();
+    cluster.start_processes(&[NODE_B]);
+    cluster.assert_recovery();
 }
 
 #[test]

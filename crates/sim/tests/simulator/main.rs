@@ -9,5 +9,6 @@ mod metadata_scenarios;
 mod protocol_scenarios;
 mod regression_scenarios;
 mod resync_scenarios;
+mod rollback_scenarios;
 mod script;
 mod seeded_runs;

@@ -1,0 +1,25 @@
+//! Steps for tests that restore a node to an earlier state of the head generation.
+
+use super::TestCluster;
+
+/// A `--set` option that keeps a member in the head however long it stalls.
+pub const NO_EJECTION: &str = "gateway.eject_timeout=1min";
+
+impl TestCluster {
+    /// Starts the default topology with `VOLUME`, whose generation changes only with its owner or
+    /// when a node stops.
+    pub fn start_without_ejections() -> Self {
+        let mut cluster = Self::start_with_volume(&["--set", NO_EJECTION]);
+        cluster.has_damaged_files = true;
+        cluster
+    }
+
+    /// Copies the files of a running node as of one instant, and returns the path of the copy.
+    /// A copy that overlaps a checkpoint would be a damaged replica instead of an old one.
+    pub fn snapshot_data_dir(&self, node: &str) -> String {
+        self.pause(&[node]);
+        let backup = self.back_up_data_dir(node);
+        self.resume(&[node]);
+        backup
+    }
+}

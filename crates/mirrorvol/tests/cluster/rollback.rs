@@ -1,0 +1,101 @@
+//! Members lose their last writes in a crash of the whole cluster, and C still holds them.
+
+use std::{fs, thread, time::Duration};
+
+use crate::harness::{
+    BLOCK_BYTES, ReplicaState, TestCluster, VolumeState, get_replica, run_program,
+    scenario::{
+        NODE_A, NODE_B, NODE_C, VOLUME, assert_contains, assert_same_content, build_content,
+        get_region,
+    },
+    wait_until,
+};
+
+/// Gives the nodes time to store that a write was acknowledged. The periodic message takes 1 s.
+const ANNOUNCEMENT_TIME: Duration = Duration::from_millis(300);
+
+/// Crashes the cluster after a write that `nodes` then lose, and starts those nodes. Returns the
+/// content with that write.
+fn start_with_rollback(nodes: &[&str]) -> (TestCluster, Vec<u8>) {
+    let cluster = TestCluster::start_without_ejections();
+    let disk = cluster.attach(VOLUME);
+    disk.fill_range(get_region(0), 1);
+    cluster.wait_for_state(VOLUME, VolumeState::Healthy);
+    let backups: Vec<_> = nodes.iter().map(|node| cluster.snapshot_data_dir(node)).collect();
+    disk.fill_range(get_region(0), 2);
+    thread::sleep(ANNOUNCEMENT_TIME);
+    cluster.crash_cluster();
+    for (node, backup) in nodes.iter().zip(&backups) {
+        cluster.restore_data_dir(node, backup);
+    }
+    cluster.start_processes(nodes);
+    (cluster, build_content(&[(0, 2)]))
+}
+
+#[test]
+fn writes_of_a_survivor_that_starts_seconds_later_are_served() {
+    let (cluster, expected) = start_with_rollback(&[NODE_A, NODE_B]);
+    thread::scope(|scope| {
+        scope.spawn(|| cluster.assert_volume_content(&expected));
+        thread::sleep(Duration::from_secs(3));
+        cluster.start_processes(&[NODE_C]);
+    });
+    cluster.assert_images_converge(&[VOLUME]);
+}
+
+#[test]
+fn survivor_that_starts_after_the_takeover_is_quarantined_with_its_writes() {
+    let (cluster, expected) = start_with_rollback(&[NODE_A, NODE_B]);
+    let _disk = cluster.attach(VOLUME);
+    cluster.start_processes(&[NODE_C]);
+    cluster.wait_for_quarantine(&[NODE_C]);
+    assert_same_content(&cluster.export_replica(NODE_C), &expected);
+}
+
+#[test]
+fn survivor_with_a_corrupt_watermark_is_not_overwritten_by_an_old_copy() {
+    let (cluster, expected) = start_with_rollback(&[NODE_A]);
+    cluster.wipe_data_dir(NODE_B);
+    let watermark = cluster.get_process(NODE_C).get_data_dir().join("mirrorvol.watermark");
+    fs::write(&watermark, vec![0xff; fs::read(&watermark).unwrap().len()]).unwrap();
+    cluster.start_processes(&[NODE_B, NODE_C]);
+    cluster.assert_unavailable();
+    assert_contains(&cluster.wait_for_status_text("was rolled back"), "its files are damaged");
+    assert_eq!(get_replica(&cluster.get_status(VOLUME), NODE_C).state, ReplicaState::Unproven);
+
+    cluster.run(&["volume", "force-promote", VOLUME, "--node", NODE_C, "--accept-data-loss"]);
+    cluster.assert_volume_content(&expected);
+    cluster.assert_images_converge(&[VOLUME]);
+}
+
+/// For C, a write that A and B never received is the same as one that both confirmed and lost.
+#[test]
+fn writes_that_a_resync_discards_after_a_full_restart_are_saved_and_reported() {
+    let cluster = TestCluster::start_without_ejections();
+    let disk = cluster.attach(VOLUME);
+    cluster.wait_for_state(VOLUME, VolumeState::Healthy);
+    cluster.pause(&[NODE_A, NODE_B]);
+    let _write = disk.spawn_write(BLOCK_BYTES..2 * BLOCK_BYTES);
+    cluster.wait_for_metric(NODE_C, "mirrorvol_node_writes_total", 1);
+    let expected =
+        cluster.export_replica(NODE_C)[BLOCK_BYTES as usize..][..BLOCK_BYTES as usize].to_vec();
+    cluster.crash_cluster();
+    cluster.start_processes(&[NODE_A, NODE_B]);
+    cluster.assert_volume_content(&build_content(&[]));
+    cluster.start_processes(&[NODE_C]);
+    cluster.wait_for_state(VOLUME, VolumeState::Healthy);
+
+    let entries = fs::read_dir(cluster.get_process(NODE_C).get_data_dir()).unwrap();
+    let mut paths = entries.map(|entry| entry.unwrap().path().display().to_string());
+    let path = paths.find(|path| path.ends_with(".jsonl")).expect("C has saved the write");
+    let saved: serde_json::Value = serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
+    assert_eq!(saved["offset_bytes"], BLOCK_BYTES);
+    let block_path = cluster.get_scratch_path("block");
+    fs::write(&block_path, expected).unwrap();
+    assert_eq!(saved["data_base64"], run_program("base64", &["--wrap=0", &block_path]).trim_end());
+    wait_until("an event names the file", || {
+        let events = cluster.run(&["volume", "events", VOLUME]);
+        if events.contains(&path) { Ok(()) } else { Err(events) }
+    });
+    cluster.assert_images_converge(&[VOLUME]);
+}

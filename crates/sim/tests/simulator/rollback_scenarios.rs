@@ -1,0 +1,105 @@
+//! Members lose their last writes in a crash of the whole cluster, and one surviving copy has them.
+
+use std::time::Duration;
+
+use mirrorvol_core::record::ReplicaState;
+use mirrorvol_sim::{content::Stamp, naming::NodeIndex, simulation::Fault};
+use mirrorvol_storage::FileId;
+
+use crate::script::{A, B, BLOCKS, C, SECOND, Script};
+
+/// Long enough for the replicas to store that the write was acknowledged.
+const ANNOUNCEMENT_TIME: Duration = Duration::from_millis(30);
+
+/// Stops everything `idle_time` after a write, which `nodes` then lose. Returns its stamp.
+fn start_with_rollback(nodes: &[NodeIndex], idle_time: Duration) -> (Script, Stamp) {
+    let mut script = Script::start(1);
+    nodes.iter().for_each(|&node| script.inject_fault(Fault::BackUpDisk(node)));
+    let stamp = script.write_block(BLOCKS[0]);
+    script.run_for(idle_time);
+    script.crash_writer();
+    script.cut_power(&[A, B, C]);
+    nodes.iter().for_each(|&node| script.restart_from_backup(node));
+    (script, stamp)
+}
+
+fn start_with_empty_and_damaged_members(idle_time: Duration) -> (Script, Stamp) {
+    let (mut script, stamp) = start_with_rollback(&[A], idle_time);
+    script.inject_fault(Fault::WipeDisk(B));
+    script.inject_fault(Fault::RemoveFile(C, FileId::Watermark));
+    script.start_nodes(&[B, C]);
+    script.attach_writer();
+    (script, stamp)
+}
+
+#[test]
+fn restarted_members_wait_for_the_absent_one() {
+    let (mut script, stamp) = start_with_rollback(&[A, B], Duration::ZERO);
+    script.attach_writer();
+    script.run_for(3 * SECOND);
+    script.start_nodes(&[C]);
+    script.assert_converged(&[(BLOCKS[0], stamp)]);
+}
+
+#[test]
+fn retained_writes_of_a_damaged_member_are_replayed() {
+    let (mut script, stamp) = start_with_empty_and_damaged_members(Duration::ZERO);
+    script.assert_converged(&[(BLOCKS[0], stamp)]);
+}
+
+#[test]
+fn acknowledgement_on_a_damaged_member_stops_the_proof() {
+    let (mut script, stamp) = start_with_empty_and_damaged_members(ANNOUNCEMENT_TIME);
+    script.assert_unavailable();
+    assert_eq!(script.list_nodes(ReplicaState::Unproven), [A, C]);
+    script.force_promote(C);
+    script.assert_converged(&[(BLOCKS[0], stamp)]);
+}
+
+#[test]
+fn acknowledgement_outlives_the_member_and_the_owner_that_saw_it() {
+    let (mut script, _) = start_with_empty_and_damaged_members(ANNOUNCEMENT_TIME);
+    script.run_for(SECOND);
+    script.crash_writer();
+    script.inject_fault(Fault::WipeDisk(C));
+    script.start_nodes(&[C]);
+    script.attach_writer();
+    script.assert_unavailable();
+}
+
+/// Only C holds the write when it returns damaged, and then everything crashes.
+#[test]
+fn resync_of_a_damaged_member_waits_until_its_writes_are_stored_elsewhere() {
+    let mut script = Script::start(1);
+    script.hold_writes([(A, 0), (B, 0)]);
+    let id = script.submit_write(BLOCKS[0]);
+    script.run_for(Duration::from_millis(10));
+    script.inject_fault(Fault::RemoveFile(C, FileId::Watermark));
+    script.start_nodes(&[C]);
+    script.run_for(Duration::from_millis(300));
+    script.abandon_writer();
+    script.cut_power(&[A, B, C]);
+    script.start_nodes(&[A, B, C]);
+    assert_eq!(script.get_count("resync: started"), 0);
+    script.attach_writer();
+    script.assert_converged(&[(BLOCKS[0], Stamp::from_request(id))]);
+}
+
+#[test]
+fn writes_past_the_fork_are_saved_only_if_every_other_member_restarted() {
+    for (stopped_nodes, expected_count) in [(&[A, B][..], 1), (&[A], 0)] {
+        let mut script = Script::start(1);
+        script.hold_writes([(A, 0), (B, 0)]);
+        script.submit_write(BLOCKS[0]);
+        script.run_for(Duration::from_millis(10));
+        script.abandon_writer();
+        script.cut_power(&[C]);
+        script.cut_power(stopped_nodes);
+        script.start_nodes(stopped_nodes);
+        script.attach_writer();
+        script.wait_until_in_sync(&[A, B]);
+        script.start_nodes(&[C]);
+        script.assert_converged(&[(BLOCKS[0], Stamp::ZERO)]);
+        assert_eq!(script.get_count("resync: discarded writes saved"), expected_count);
+    }
+}
