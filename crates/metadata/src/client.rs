@@ -99,19 +99,43 @@ impl Client {
 
     /// Writes `entry` unless its name is in use.
     pub async fn create_entry<T: Entry>(&self, entry: &T) -> Result<WriteOutcome<T>, Error> {
-        let key = format_entry_key::<T>(entry.get_name());
-        // "Absent" is a condition that can become true again, so a delayed copy of this request
-        // could recreate a deleted entry. Deletions also write the guard key, which prevents that.
-        let guard_key = format_deletion_guard_key(&key);
         for _ in 0..MAX_UPDATE_ATTEMPTS {
-            let guard_revision = self.read_key(&guard_key).await?.0.map_or(0, |g| g.mod_revision);
-            let conditions = vec![Compare::new(&key, 0), Compare::new(&guard_key, guard_revision)];
-            match self.put_value(&key, entry, 0, conditions).await? {
+            match self.attempt_creation(entry, Vec::new(), Vec::new()).await? {
                 WriteOutcome::Conflict(None) => {}
                 outcome => return Ok(outcome),
             }
         }
-        Err(create_contention_error(&key))
+        Err(create_contention_error(entry.get_name().as_str()))
+    }
+
+    /// `Conflict(None)` means that one of `conditions` failed, or that a deletion intervened.
+    pub(crate) async fn attempt_creation<T: Entry>(
+        &self,
+        entry: &T,
+        mut conditions: Vec<Compare>,
+        operations: Vec<RequestOp>,
+    ) -> Result<WriteOutcome<T>, Error> {
+        let key = format_entry_key::<T>(entry.get_name());
+        // "Absent" is a condition that can become true again, so a delayed copy of this request
+        // could recreate a deleted entry. Deletions also write the guard key, which prevents that.
+        let guard_key = format_deletion_guard_key(&key);
+        let guard_revision = self.read_key(&guard_key).await?.0.map_or(0, |g| g.mod_revision);
+        conditions.extend([Compare::new(&key, 0), Compare::new(&guard_key, guard_revision)]);
+        self.put_with_operations(&key, entry, 0, conditions, operations).await
+    }
+
+    /// Like `swap_entry`, and also writes the index keys that `entry` needs beyond `previous`.
+    pub(crate) async fn replace_entry<T: Entry>(
+        &self,
+        expected_revision: i64,
+        previous: &T,
+        entry: &T,
+    ) -> Result<WriteOutcome<T>, Error> {
+        let key = format_entry_key::<T>(entry.get_name());
+        let index_keys = entry.list_index_keys(previous);
+        let puts = index_keys.iter().map(|key| RequestOp::new_put(key, Bytes::new(), 0)).collect();
+        self.put_with_operations(&key, entry, 0, vec![Compare::new(&key, expected_revision)], puts)
+            .await
     }
 
     /// Replaces the entry if it was last changed at `expected_revision`.
@@ -133,19 +157,7 @@ impl Client {
         self.execute_deletion(name, expected_revision, Vec::new()).await
     }
 
-    /// Like `delete_entry`, and writes `tombstone` in the same transaction.
-    pub async fn delete_entry_with_tombstone<T: Entry, U: Entry>(
-        &self,
-        name: &Name,
-        expected_revision: i64,
-        tombstone: &U,
-    ) -> Result<WriteOutcome<T>, Error> {
-        let key = format_entry_key::<U>(tombstone.get_name());
-        let put = RequestOp::new_put(&key, encode_value(tombstone), 0);
-        self.execute_deletion(name, expected_revision, vec![put]).await
-    }
-
-    async fn execute_deletion<T: Entry>(
+    pub(crate) async fn execute_deletion<T: Entry>(
         &self,
         name: &Name,
         expected_revision: i64,
@@ -183,7 +195,7 @@ impl Client {
             if value == stored.value {
                 return Ok(Some(stored));
             }
-            match self.swap_entry(stored.revision, &value).await? {
+            match self.replace_entry(stored.revision, &stored.value, &value).await? {
                 WriteOutcome::Written { revision } => return Ok(Some(Stored { revision, value })),
                 WriteOutcome::Conflict(latest) => current = latest,
             }
@@ -267,8 +279,20 @@ impl Client {
         lease: i64,
         compare: Vec<Compare>,
     ) -> Result<WriteOutcome<T>, Error> {
+        self.put_with_operations(key, value, lease, compare, Vec::new()).await
+    }
+
+    /// The operations of `success` take effect together with the write of `value`.
+    async fn put_with_operations<T: Serialize + DeserializeOwned>(
+        &self,
+        key: &str,
+        value: &T,
+        lease: i64,
+        compare: Vec<Compare>,
+        mut success: Vec<RequestOp>,
+    ) -> Result<WriteOutcome<T>, Error> {
         let value = encode_value(value);
-        let success = vec![RequestOp::new_put(key, value.clone(), lease)];
+        success.push(RequestOp::new_put(key, value.clone(), lease));
         let txn = TxnRequest { compare, success, failure: vec![RequestOp::new_get(key)] };
         let (mut response, revision, is_repeated) = if lease == 0 {
             let result = self.writes.execute_operation(RequestOp::new_txn(txn)).await?;

@@ -20,6 +20,11 @@ pub trait Entry: Clone + Serialize + DeserializeOwned + Send + Sync + 'static {
     const TABLE: &str;
 
     fn get_name(&self) -> &Name;
+
+    /// Returns the empty keys that are written in the transaction that replaces `previous`.
+    fn list_index_keys(&self, _previous: &Self) -> Vec<String> {
+        Vec::new()
+    }
 }
 
 /// A value with the revision of its last change, on which a compare-and-swap is conditional.

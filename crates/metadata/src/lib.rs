@@ -3,6 +3,7 @@
 //! Every read is linearizable, and every write of an entry is a compare-and-swap. A request may
 //! therefore be sent to several etcd members at once, and a delayed copy of it has no effect.
 
+mod attachments;
 mod client;
 mod cluster;
 mod election;
@@ -18,6 +19,7 @@ mod volumes;
 mod watch;
 mod witness;
 
+pub use attachments::OrphanedFences;
 pub use client::{Client, WriteOutcome};
 pub use election::Leadership;
 pub use entry::{Entry, Stored};

@@ -109,6 +109,10 @@ impl Entry for VolumeRecord {
     fn get_name(&self) -> &Name {
         &self.name
     }
+
+    fn list_index_keys(&self, previous: &Self) -> Vec<String> {
+        crate::attachments::list_index_keys(self, previous)
+    }
 }
 
 pub fn get_unix_time_ms() -> u64 {

@@ -30,7 +30,17 @@ impl Client {
 
     /// The caller has incremented `record.version`.
     pub async fn swap_record(&self, expected_revision: i64, record: &VolumeRecord) -> SwapOutcome {
-        match self.swap_entry(expected_revision, record).await {
+        self.replace_record(expected_revision, record, record).await
+    }
+
+    /// Like `swap_record`, for a `record` that may have attachments which `previous` lacks.
+    pub async fn replace_record(
+        &self,
+        expected_revision: i64,
+        previous: &VolumeRecord,
+        record: &VolumeRecord,
+    ) -> SwapOutcome {
+        match self.replace_entry(expected_revision, previous, record).await {
             Ok(WriteOutcome::Written { revision }) => SwapOutcome::Written { revision },
             Ok(WriteOutcome::Conflict(current)) => {
                 SwapOutcome::Conflict(current.map(|stored| Box::new(stored.into())))

@@ -28,7 +28,7 @@ pub enum Change<T> {
 }
 
 /// A change of a key of any type.
-pub struct EncodedChange(WatchEvent);
+pub struct EncodedChange(pub(crate) WatchEvent);
 
 impl EncodedChange {
     /// Returns `None` if the key is not an entry of type `T`. An invalid value is logged and
@@ -96,7 +96,11 @@ impl Client {
 
     /// Watches all entries of type `T`, until the receiver is dropped.
     pub fn watch_entries<T: Entry>(&self) -> mpsc::Receiver<StoreUpdate> {
-        let (client, prefix) = (self.clone(), format_entry_prefix::<T>());
+        self.watch_prefix(format_entry_prefix::<T>())
+    }
+
+    pub(crate) fn watch_prefix(&self, prefix: String) -> mpsc::Receiver<StoreUpdate> {
+        let client = self.clone();
         spawn_watch(move |sender| {
             client.clone().follow_prefix(prefix.clone(), prefix.clone(), sender)
         })

@@ -157,7 +157,7 @@ impl Creation<'_> {
     ) -> Result<(StoredRecord, Claim), Failure> {
         while !self.is_stalled() {
             let claim = Claim::new(self.context, record.volume.id);
-            let stored = match self.context.metadata.create_entry(&record).await {
+            let stored = match self.context.metadata.create_record(&mut record).await {
                 Ok(WriteOutcome::Written { revision }) => StoredRecord { revision, record },
                 // An earlier attempt succeeded without an answer. The key is random.
                 Ok(WriteOutcome::Conflict(Some(stored)))

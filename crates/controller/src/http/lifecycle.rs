@@ -124,10 +124,7 @@ async fn delete_volume(
 /// Returns false if the record has changed since it was read.
 pub async fn delete_record(context: &Context, stored: &StoredRecord) -> Result<bool, Failure> {
     let (name, tombstone) = (&stored.record.name, Tombstone::new(&stored.record));
-    let outcome = context
-        .metadata
-        .delete_entry_with_tombstone::<VolumeRecord, _>(name, stored.revision, &tombstone)
-        .await?;
+    let outcome = context.metadata.delete_record(stored, &tombstone).await?;
     if let WriteOutcome::Conflict(Some(_)) = outcome {
         return Ok(false);
     }

@@ -1,0 +1,130 @@
+//! The keys that accompany the attachments in volume records.
+//!
+//! - `entries/fences/VOLUME` holds a deleted volume's client fences until its name is reused.
+//! - `gateway-volumes/GATEWAY/VOLUME` is written with each new attachment, so that a gateway finds
+//!   its attachments without reading every record. The gateway deletes it after the last one.
+
+use mirrorvol_core::{
+    attachment::Attachments,
+    id::Name,
+    record::{StoredRecord, VolumeRecord},
+};
+use serde::{Deserialize, Serialize};
+use tokio::sync::mpsc;
+
+use crate::{
+    Client, Entry, Error, StoreUpdate, Stored, WriteOutcome,
+    client::{MAX_UPDATE_ATTEMPTS, create_contention_error},
+    entry::{encode_value, format_entry_key, format_key},
+    etcd::messages::{Compare, RequestOp, TxnRequest},
+};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct OrphanedFences {
+    pub name: Name,
+    pub fences: Attachments,
+}
+
+impl Entry for OrphanedFences {
+    const TABLE: &str = "fences";
+
+    fn get_name(&self) -> &Name {
+        &self.name
+    }
+}
+
+fn format_index_prefix(gateway: &Name) -> String {
+    format_key("gateway-volumes", format_args!("{gateway}/"))
+}
+
+fn format_index_key(gateway: &Name, volume: &Name) -> String {
+    format!("{}{volume}", format_index_prefix(gateway))
+}
+
+/// Returns the keys of the gateways that have an attachment in `record` which `previous` lacks.
+pub(crate) fn list_index_keys(record: &VolumeRecord, previous: &VolumeRecord) -> Vec<String> {
+    let mut keys: Vec<_> = (record.attachments.iter_all())
+        .filter(|entry| previous.attachments.find_by_id(entry.id).is_none())
+        .map(|entry| format_index_key(&entry.gateway, &record.name))
+        .collect();
+    keys.sort();
+    keys.dedup();
+    keys
+}
+
+fn build_put<T: Entry>(entry: &T) -> RequestOp {
+    RequestOp::new_put(&format_entry_key::<T>(entry.get_name()), encode_value(entry), 0)
+}
+
+/// The volumes that may have an attachment or a fence on one gateway.
+pub struct GatewayVolumeWatch(mpsc::Receiver<StoreUpdate>);
+
+impl GatewayVolumeWatch {
+    /// Returns volume names with the revisions of their keys: first all, then the written ones.
+    pub async fn receive_volumes(&mut self) -> Option<Vec<Stored<Name>>> {
+        let changes = self.0.recv().await?.changes.into_iter();
+        let pairs = changes.filter(|change| !change.0.is_deletion).map(|change| change.0.kv);
+        let volumes = pairs.filter_map(|pair| {
+            let value = pair.key.rsplit('/').next()?.parse().ok()?;
+            Some(Stored { revision: pair.mod_revision, value })
+        });
+        Some(volumes.collect())
+    }
+}
+
+impl Client {
+    /// Like `create_entry`, and moves the fences that a deleted volume left into `record`.
+    pub async fn create_record(
+        &self,
+        record: &mut VolumeRecord,
+    ) -> Result<WriteOutcome<VolumeRecord>, Error> {
+        let fences_key = format_entry_key::<OrphanedFences>(&record.name);
+        let mut orphaned: Option<Stored<OrphanedFences>> = None;
+        for _ in 0..MAX_UPDATE_ATTEMPTS {
+            let revision;
+            (revision, record.attachments) =
+                orphaned.map(|stored| (stored.revision, stored.value.fences)).unwrap_or_default();
+            let conditions = vec![Compare::new(&fences_key, revision)];
+            let operations = vec![RequestOp::new_delete(&fences_key)];
+            match self.attempt_creation(&*record, conditions, operations).await? {
+                WriteOutcome::Conflict(None) => orphaned = self.get_entry(&record.name).await?,
+                outcome => return Ok(outcome),
+            }
+        }
+        Err(create_contention_error(&fences_key))
+    }
+
+    /// Like `delete_entry`. The same transaction writes `tombstone`, and fences the volume's clients.
+    pub async fn delete_record(
+        &self,
+        stored: &StoredRecord,
+        tombstone: &impl Entry,
+    ) -> Result<WriteOutcome<VolumeRecord>, Error> {
+        let (name, fences) =
+            (&stored.record.name, stored.record.attachments.build_inherited_fences());
+        let mut operations = vec![build_put(tombstone)];
+        if !fences.is_empty() {
+            operations.push(build_put(&OrphanedFences { name: name.clone(), fences }));
+        }
+        self.execute_deletion(name, stored.revision, operations).await
+    }
+
+    pub fn watch_gateway_volumes(&self, gateway: &Name) -> GatewayVolumeWatch {
+        GatewayVolumeWatch(self.watch_prefix(format_index_prefix(gateway)))
+    }
+
+    /// Deletes the key of `volume`, unless an attachment was added after `volume.revision`.
+    pub async fn delete_gateway_volume(
+        &self,
+        gateway: &Name,
+        volume: &Stored<Name>,
+    ) -> Result<(), Error> {
+        let key = format_index_key(gateway, &volume.value);
+        let txn = TxnRequest {
+            compare: vec![Compare::new(&key, volume.revision)],
+            success: vec![RequestOp::new_delete(&key)],
+            failure: Vec::new(),
+        };
+        self.write_unconditionally(RequestOp::new_txn(txn)).await
+    }
+}
