@@ -11,7 +11,7 @@ use tokio::sync::watch;
 pub struct TermTracker {
     /// For each member. `None` until its present connection has carried an answer.
     connections: Mutex<Vec<Option<RangeInclusive<u64>>>>,
-    /// Counts the answers that came on a new connection or in a new term.
+    /// Counts the answers that came on a new connection or in a new term, or that joined terms.
     change_count: watch::Sender<u64>,
 }
 
@@ -28,12 +28,17 @@ impl TermTracker {
     pub fn record_term(&self, member_index: usize, term: u64) -> RangeInclusive<u64> {
         let mut connections = self.connections.lock();
         let is_new_term = connections.iter().flatten().all(|terms| *terms.end() < term);
-        let known = &mut connections[member_index];
-        if known.is_none() || is_new_term {
+        let known = connections[member_index].take();
+        let mut is_changed = known.is_none() || is_new_term;
+        let (first, last) = known.map_or((term, term), RangeInclusive::into_inner);
+        // This member still runs, so the members that were connected later continue its history.
+        for terms in connections.iter_mut().flatten().filter(|terms| *terms.start() > first) {
+            (*terms, is_changed) = (first..=*terms.end(), true);
+        }
+        if is_changed {
             self.change_count.send_modify(|count| *count += 1);
         }
-        let (first, last) = known.take().map_or((term, term), RangeInclusive::into_inner);
-        known.insert(first..=last.max(term)).clone()
+        connections[member_index].insert(first..=last.max(term)).clone()
     }
 
     /// While this count is unchanged, no answer has come from a restored etcd.
@@ -43,5 +48,25 @@ impl TermTracker {
 
     pub fn subscribe_to_changes(&self) -> watch::Receiver<u64> {
         self.change_count.subscribe()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn new_connection_inherits_terms_only_from_a_member_that_answers_later() {
+        let tracker = TermTracker::new(2);
+        assert_eq!((tracker.record_term(0, 2), tracker.record_term(1, 2)), (2..=2, 2..=2));
+        tracker.record_connection(0);
+        assert_eq!(tracker.record_term(0, 3), 3..=3);
+        assert_eq!(tracker.record_term(1, 2), 2..=2, "a member may lag");
+        assert_eq!(tracker.record_term(0, 4), 2..=4);
+
+        let change_count = tracker.get_change_count();
+        (0..2).for_each(|index| tracker.record_connection(index));
+        assert_eq!((tracker.record_term(0, 5), tracker.record_term(1, 5)), (5..=5, 5..=5));
+        assert!(tracker.get_change_count() > change_count);
     }
 }

@@ -90,13 +90,14 @@ fn revoke_leases(cluster: &TestCluster) {
 #[test]
 fn full_etcd_is_reported_and_stops_no_io() {
     let cluster = TestCluster::start_with_volume(&[]);
-    let _etcd = cluster.restart_etcd_with_option("etcd-0", "--quota-backend-bytes=4194304");
     let disk = cluster.attach(VOLUME);
     // From now on, etcd confirms every read.
     cluster.stop(&[NODE_C]);
     disk.write(get_region(0));
     let (client, epoch) = (cluster.connect_etcd(), read_epoch(&cluster));
     let event = Event::new(EventLevel::Info, "test".parse().unwrap(), "x".repeat(256 << 10));
+    (0..16).for_each(|_| Disk::block_on(client.store_event(&event)).unwrap());
+    let _etcd = cluster.restart_etcd_with_option("etcd-0", "--quota-backend-bytes=2000000");
     wait_until("etcd is full", || match Disk::block_on(client.store_event(&event)) {
         Err(Error::NoSpace) => Ok(()),
         other => Err(other),
@@ -106,6 +107,7 @@ fn full_etcd_is_reported_and_stops_no_io() {
     // The gateway's load report cannot be written, which must not stop its renewals.
     assert_undisturbed(&cluster, &disk, epoch);
     let renewal_metric = r#"mirrorvol_etcd_requests_total{method="LeaseKeepAlive"}"#;
+    cluster.wait_for_metric("gateway-0", renewal_metric, 1);
     let renewal_count = cluster.read_metric("gateway-0", renewal_metric);
     cluster.wait_for_metric("gateway-0", renewal_metric, renewal_count + 3);
     revoke_leases(&cluster);

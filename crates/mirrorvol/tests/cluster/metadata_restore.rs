@@ -1,5 +1,6 @@
 //! A restored etcd serves no old data, also if no process has seen its revision decrease.
 
+use mirrorvol_api::ClusterStatus;
 use mirrorvol_metadata::{Error, Event, EventLevel};
 
 use crate::{
@@ -155,8 +156,12 @@ fn lone_survivor_is_served_after_a_rolling_restart_of_etcd() {
     cluster.kill(&[NODE_B, NODE_C]);
     for member in ["etcd-0", "etcd-1", "etcd-2"] {
         cluster.kill(&[member]);
-        cluster.wait_for_status(VOLUME, "has a status", |_| true);
+        let address = cluster.read_manifest_field(member, "address");
+        let is_named =
+            |status: &ClusterStatus| status.warnings.iter().any(|it| it.contains(&address));
+        cluster.wait_for_cluster("warns of the member", is_named);
         cluster.start_processes(&[member]);
+        cluster.wait_for_cluster("has the member again", |status| !is_named(status));
     }
     cluster.attach(VOLUME).verify_writes();
 }

@@ -40,7 +40,7 @@ impl TestCluster {
 
     pub fn restart_etcd_with_option(&self, member: &str, option: &str) -> EtcdProcess {
         let command_line = self.read_command_line(member);
-        self.kill(&[member]);
+        self.stop(&[member]);
         EtcdProcess::start(&command_line, option)
     }
 
