@@ -51,6 +51,13 @@ impl IndexSet {
         self.0 &= &other.0;
     }
 
+    /// Removes and returns the lowest indexes, at most `max_count`.
+    pub fn pop_first(&mut self, max_count: u64) -> Vec<u64> {
+        let indexes: Vec<_> = self.iterate_from(0).take(max_count as usize).collect();
+        self.remove_range(0..indexes.last().map_or(0, |last| last + 1));
+        indexes
+    }
+
     pub fn contains(&self, index: u64) -> bool {
         index.try_into().is_ok_and(|index| self.0.contains(index))
     }

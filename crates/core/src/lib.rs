@@ -13,6 +13,7 @@ pub mod digest;
 pub mod id;
 pub mod index_set;
 pub mod lineage;
+pub mod lost_blocks;
 pub mod message;
 pub mod node;
 pub mod proof;

@@ -10,6 +10,7 @@ use crate::{
     continuity::Term,
     id::{Incarnation, InstanceId, Name, OwnerId},
     lineage::{Generation, GenerationId, Position},
+    lost_blocks::LostBlocks,
     replica::{ReplicaSummary, VolumeDescriptor},
 };
 
@@ -134,7 +135,7 @@ pub struct ScrubResult {
     /// The number of replicas that were read throughout.
     pub replica_count: u64,
     pub repaired_block_count: u64,
-    /// Blocks without a valid copy, or whose valid copies disagree without a majority.
+    /// Blocks without a valid copy, or whose valid copies disagree .
     pub lost_block_count: u64,
 }
 
@@ -178,6 +179,8 @@ pub struct VolumeRecord {
     pub quarantined: Vec<Branch>,
     pub report: OwnerReport,
     pub last_scrub: ScrubResult,
+    #[serde(default)]
+    pub lost_blocks: LostBlocks,
 }
 
 impl VolumeRecord {
@@ -211,6 +214,7 @@ impl VolumeRecord {
             quarantined: Vec::new(),
             report: OwnerReport::default(),
             last_scrub: ScrubResult::default(),
+            lost_blocks: LostBlocks::default(),
         }
     }
 

@@ -55,6 +55,9 @@ impl Reporter<'_> {
         if let Some(result) = self.io.get_scrub_result() {
             record.last_scrub = result;
         }
+        if let Some(lost_blocks) = self.io.summarize_lost_blocks() {
+            record.lost_blocks = lost_blocks;
+        }
         if self.takeover.is_adopted() {
             self.record_quarantines(&mut record);
         }

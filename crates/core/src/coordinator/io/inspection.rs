@@ -9,28 +9,24 @@ use std::{
 };
 
 use super::{
+    loss_tracker::LossTracker,
     reads::Reads,
     requests::{Requests, cover_bytes, split_bytes},
     state::IoState,
-    writes::{MAX_REPAIR_COUNT, Writes},
+    writes::Writes,
 };
 use crate::{
-    block::{
-        BLOCK_BYTES, CHECKSUM_BYTES, Checksum, Checksums, Extent, MAX_CHECKSUM_BLOCKS,
-        MAX_MESSAGE_BLOCKS,
-    },
+    block::{BLOCK_BYTES, CHECKSUM_BYTES, Checksum, Checksums, Extent, MAX_CHECKSUM_BLOCKS},
     coordinator::{
-        interface::{AllocationRun, Event, IoReply, SessionFailure},
-        session::{Role, Session},
+        interface::{AllocationRun, IoReply, SessionFailure},
         volume::OwnedVolume,
         window::Serial,
     },
     id::Name,
     message::{OwnerRequest, SessionId},
-    record::ScrubResult,
 };
 
-const MAX_INSPECTION_COUNT: usize = 8;
+pub const MAX_INSPECTION_COUNT: usize = 8;
 /// One page of a checksum table.
 const MIN_QUERY_BLOCKS: u64 = (BLOCK_BYTES / CHECKSUM_BYTES) as u64;
 /// After this, an allocation query reports its whole range as allocated.
@@ -39,8 +35,16 @@ const ALLOCATION_TIMEOUT: Duration = Duration::from_secs(1);
 /// to have a hung disk.
 const SCRUB_TIMEOUT: Duration = Duration::from_secs(60);
 
+/// One member's copy of a block.
+#[derive(Clone, Copy, Hash)]
+pub struct StoredCopy {
+    pub checksum: Checksum,
+    /// The data matches `checksum`, or was not read.
+    pub is_valid: bool,
+}
+
 #[derive(Clone, Hash)]
-struct Inspection {
+pub struct Inspection {
     extent: Extent,
     /// The end of the hole that follows `extent` in all answers so far, and that no write touches.
     hole_end_block: u64,
@@ -48,8 +52,7 @@ struct Inspection {
     query: Option<(Serial, Range<u64>)>,
     deadline: Duration,
     waiting: Vec<SessionId>,
-    /// Each member's checksums, in which corrupt blocks are `Checksum::LOST`.
-    answers: Vec<(Name, Vec<Checksum>)>,
+    answers: Vec<(Name, Vec<StoredCopy>)>,
     is_incomplete: bool,
     /// Writes that some answers may include and others not.
     written: Vec<Extent>,
@@ -81,11 +84,29 @@ impl Inspection {
     }
 
     /// Returns the end of `extent` if no hole follows it.
-    fn get_hole_end(&self) -> u64 {
+    pub fn get_hole_end(&self) -> u64 {
         if self.is_incomplete { self.extent.get_end() } else { self.hole_end_block }
     }
 
-    fn is_written(&self, block: u64) -> bool {
+    pub fn get_extent(&self) -> Extent {
+        self.extent
+    }
+
+    /// Returns whether every member answered.
+    pub fn is_complete(&self) -> bool {
+        !self.is_incomplete
+    }
+
+    pub fn count_answers(&self) -> usize {
+        self.answers.len()
+    }
+
+    pub fn list_copies(&self, block: u64) -> impl Iterator<Item = (&Name, StoredCopy)> {
+        let index = (block - self.extent.first_block) as usize;
+        self.answers.iter().map(move |(node, copies)| (node, copies[index]))
+    }
+
+    pub fn is_written(&self, block: u64) -> bool {
         self.written.iter().any(|extent| extent.to_range().contains(&block))
     }
 
@@ -95,7 +116,7 @@ impl Inspection {
             .map(|block| bytes.end.min(block * BLOCK_BYTES as u64));
         let parts = split_bytes(bytes.start..extent_end, 1).enumerate().map(|(index, part)| {
             let is_zero = !self.is_incomplete
-                && self.answers.iter().all(|(_, checksums)| checksums[index] == Checksum::ZERO)
+                && self.answers.iter().all(|(_, copies)| copies[index].checksum == Checksum::ZERO)
                 && !self.is_written(self.extent.first_block + index as u64);
             (part, is_zero)
         });
@@ -112,12 +133,6 @@ impl Inspection {
     }
 }
 
-#[derive(Clone, Hash)]
-struct Scrub {
-    result: ScrubResult,
-    next_block: u64,
-}
-
 /// The parts of the coordinator through which inspections answer queries and start repairs.
 pub struct InspectionIo<'a> {
     pub volume: &'a mut OwnedVolume,
@@ -125,6 +140,7 @@ pub struct InspectionIo<'a> {
     pub requests: &'a mut Requests,
     pub reads: &'a mut Reads,
     pub writes: &'a mut Writes,
+    pub losses: &'a mut LossTracker,
 }
 
 #[derive(Clone, Default, Hash)]
@@ -136,17 +152,15 @@ pub struct Inspections {
     /// The most checksums that the last query read.
     query_block_count: Option<u64>,
     running: BTreeMap<u64, Inspection>,
-    scrub: Option<Scrub>,
-    last_scrub: Option<ScrubResult>,
 }
 
 impl Inspections {
-    pub fn is_scrubbing(&self) -> bool {
-        self.scrub.is_some()
+    pub fn count_running(&self) -> usize {
+        self.running.len()
     }
 
-    pub fn get_scrub_result(&self) -> Option<ScrubResult> {
-        self.last_scrub
+    pub fn is_verifying(&self) -> bool {
+        self.running.values().any(|inspection| inspection.query.is_none())
     }
 
     /// Returns the number of parts: 1, or 0 for an empty range.
@@ -189,19 +203,13 @@ impl Inspections {
         }
     }
 
-    pub fn note_repair(&mut self, is_repaired: bool) {
-        if let Some(Scrub { result, .. }) = &mut self.scrub {
-            result.repaired_block_count += u64::from(is_repaired);
-            result.lost_block_count += u64::from(!is_repaired);
-        }
-    }
-
-    pub fn run_inspections(&mut self, io: &mut InspectionIo) {
+    /// Answers and starts allocation queries. Returns the verifications that have ended.
+    pub fn run_inspections(&mut self, io: &mut InspectionIo) -> Vec<Inspection> {
         let is_finished = |_: &u64, inspection: &mut Inspection| inspection.waiting.is_empty();
         let finished: Vec<_> = self.running.extract_if(.., is_finished).collect();
-        for (_, inspection) in finished {
-            self.finish_inspection(io, inspection);
-        }
+        let finished = finished.into_iter().map(|(_, inspection)| inspection);
+        let verifications =
+            finished.filter(|inspection| !self.answer_query(io, inspection)).collect();
         while self.running.len() < MAX_INSPECTION_COUNT
             && !io.state.is_changing()
             && let Some(query) = self.queries.pop_front()
@@ -209,7 +217,12 @@ impl Inspections {
             let extent = self.choose_query_extent(&query.1);
             self.start_inspection(io, extent, Some(query));
         }
-        self.run_scrub(io);
+        verifications
+    }
+
+    /// Reads and verifies `extent` on every member, as background I/O.
+    pub fn start_verification(&mut self, io: &mut InspectionIo, extent: Extent) {
+        self.start_inspection(io, extent, None);
     }
 
     fn start_inspection(
@@ -238,12 +251,12 @@ impl Inspections {
             inspection.note_write(write.extent);
         }
         if inspection.is_incomplete {
-            return self.finish_inspection(io, inspection);
+            io.volume.context.request_io();
         }
         self.next_id += 1;
         let id = self.next_id;
         for session in &io.volume.sessions {
-            if io.volume.get_reader(session).is_some() {
+            if !inspection.is_incomplete && io.volume.get_reader(session).is_some() {
                 inspection.waiting.push(session.id);
                 io.volume
                     .context
@@ -253,98 +266,16 @@ impl Inspections {
         self.running.insert(id, inspection);
     }
 
-    fn finish_inspection(&mut self, io: &mut InspectionIo, inspection: Inspection) {
-        if let Some((serial, bytes)) = inspection.query.clone() {
-            let runs = inspection.build_runs(bytes.clone());
-            let length_bytes: u64 = runs.iter().map(|run| run.length_bytes).sum();
-            self.answered_bytes = bytes.start..bytes.start + length_bytes;
-            return io.requests.complete_part(serial, &mut io.volume.context, |reply| {
-                *reply = IoReply::Allocation(runs)
-            });
-        }
-        let Some(scrub) = &mut self.scrub else { return };
-        scrub.result.replica_count =
-            scrub.result.replica_count.min(inspection.answers.len() as u64);
-        // An inspection of an abandoned scrub may be ahead of this one.
-        if inspection.extent.get_end() <= scrub.next_block {
-            scrub.next_block = scrub.next_block.max(inspection.get_hole_end());
-        }
-        for (index, block) in inspection.extent.to_range().enumerate() {
-            let copies =
-                inspection.answers.iter().map(|(node, checksums)| (node, checksums[index]));
-            if !inspection.is_written(block) {
-                self.compare_copies(io, block, copies);
-            }
-        }
-    }
-
-    /// Repairs `block` from the checksum that most valid copies have.
-    fn compare_copies<'a>(
-        &mut self,
-        io: &mut InspectionIo,
-        block: u64,
-        copies: impl Iterator<Item = (&'a Name, Checksum)> + Clone,
-    ) {
-        let valid = copies.clone().map(|(_, entry)| entry).filter(|&entry| entry != Checksum::LOST);
-        let majority = valid.clone().find(|&candidate| {
-            2 * valid.clone().filter(|&entry| entry == candidate).count() > valid.clone().count()
+    /// Returns whether `inspection` belongs to an allocation query.
+    fn answer_query(&mut self, io: &mut InspectionIo, inspection: &Inspection) -> bool {
+        let Some((serial, bytes)) = inspection.query.clone() else { return false };
+        let runs = inspection.build_runs(bytes.clone());
+        let length_bytes: u64 = runs.iter().map(|run| run.length_bytes).sum();
+        self.answered_bytes = bytes.start..bytes.start + length_bytes;
+        io.requests.complete_part(serial, &mut io.volume.context, |reply| {
+            *reply = IoReply::Allocation(runs)
         });
-        let wrong_nodes: Vec<Name> = copies
-            .filter(|&(_, entry)| Some(entry) != majority)
-            .map(|(node, _)| node.clone())
-            .collect();
-        for node in &wrong_nodes {
-            io.volume.context.report_event(Event::CorruptionFound { node: node.clone(), block });
-        }
-        match majority {
-            _ if wrong_nodes.is_empty() => {}
-            Some(_) => io.writes.start_repair(io.volume, io.reads, block, wrong_nodes),
-            None => self.note_repair(false),
-        }
-    }
-
-    fn run_scrub(&mut self, io: &mut InspectionIo) {
-        let record = io.volume.record.get_stored();
-        let last_scrub = self.last_scrub.unwrap_or(record.last_scrub);
-        if record.scrub_request <= last_scrub.request {
-            return;
-        }
-        let is_joining = |session: &Session| {
-            matches!(session.get_role(), Some(Role::Queued | Role::Admitted | Role::Resyncing(_)))
-        };
-        if matches!(io.state, IoState::ReadOnly) {
-            // Nothing can be repaired. The scrub starts again when the volume is writable.
-            self.scrub = None;
-            return;
-        }
-        if io.state.is_changing() || io.volume.sessions.iter().any(is_joining) {
-            return;
-        }
-        let (request, block_count) = (record.scrub_request, record.volume.get_block_count());
-        let result = ScrubResult { request, replica_count: u64::MAX, ..ScrubResult::default() };
-        let mut next_block = self.scrub.get_or_insert(Scrub { result, next_block: 0 }).next_block;
-        // Leaves room for the repairs that the running inspections may need.
-        let max_repair_count =
-            MAX_REPAIR_COUNT - MAX_INSPECTION_COUNT * MAX_MESSAGE_BLOCKS as usize;
-        while next_block < block_count
-            && self.running.len() < MAX_INSPECTION_COUNT - 1
-            && io.writes.get_repair_count() <= max_repair_count
-        {
-            let end = (next_block + MAX_MESSAGE_BLOCKS).min(block_count);
-            self.start_inspection(io, Extent::from_range(next_block..end), None);
-            next_block = end;
-        }
-        let scrub = self.scrub.as_mut().expect("the scrub is running");
-        scrub.next_block = next_block;
-        if next_block == block_count
-            && self.running.values().all(|inspection| inspection.query.is_some())
-            && io.writes.get_repair_count() == 0
-        {
-            let result = scrub.result;
-            (self.scrub, self.last_scrub) = (None, Some(result));
-            io.volume.context.report_event(Event::ScrubFinished(result));
-            io.volume.context.request_control();
-        }
+        true
     }
 
     pub fn handle_inspected(
@@ -366,13 +297,15 @@ impl Inspections {
         if checksums.len() as u64 != block_count || !inspection.waiting.contains(&session.id) {
             return Err(SessionFailure::InvalidReply);
         }
+        let to_copy = |checksum| StoredCopy { checksum, is_valid: checksum != Checksum::LOST };
+        let mut copies: Vec<_> = checksums.into_iter().map(to_copy).collect();
         for block in corrupt_blocks {
-            let entry = checksums.get_mut(block.wrapping_sub(first_block) as usize);
-            *entry.ok_or(SessionFailure::InvalidReply)? = Checksum::LOST;
+            let copy = copies.get_mut(block.wrapping_sub(first_block) as usize);
+            copy.ok_or(SessionFailure::InvalidReply)?.is_valid = false;
         }
         inspection.waiting.retain(|&waiting| waiting != session.id);
         inspection.end_hole_at(inspection.extent.get_end().saturating_add(hole_block_count));
-        inspection.answers.push((session.node.clone(), checksums));
+        inspection.answers.push((session.node.clone(), copies));
         Ok(())
     }
 

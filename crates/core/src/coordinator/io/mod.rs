@@ -1,9 +1,12 @@
 //! Client I/O: the queues of requests, reads, writes and inspections, and the calls between them.
 
 mod inspection;
+mod loss_tracker;
+mod read_assembly;
 mod reads;
 mod requests;
 mod reservation;
+mod scrub;
 mod state;
 mod writes;
 
@@ -14,9 +17,11 @@ pub use state::IoState;
 
 use self::{
     inspection::{InspectionIo, Inspections},
+    loss_tracker::LossTracker,
     reads::{Reads, UnreadableBlock},
     requests::{Requests, split_bytes},
     reservation::{Admission, Reservations},
+    scrub::Scrubber,
     writes::Writes,
 };
 use super::{
@@ -27,6 +32,7 @@ use super::{
 };
 use crate::{
     block::{Blocks, Checksums, Extent, MAX_MESSAGE_BLOCKS},
+    lost_blocks::LostBlocks,
     message::SessionId,
     record::ScrubResult,
     replica::Write,
@@ -40,6 +46,8 @@ pub struct Io {
     writes: Writes,
     reservations: Reservations,
     inspections: Inspections,
+    scrubber: Scrubber,
+    losses: LossTracker,
 }
 
 impl Io {
@@ -64,7 +72,9 @@ impl Io {
     }
 
     pub fn has_background_work(&self) -> bool {
-        self.inspections.is_scrubbing() || self.writes.get_repair_count() > 0
+        self.scrubber.is_scrubbing()
+            || (self.losses.is_check_pending() && matches!(self.state, IoState::Writable))
+            || self.writes.get_repair_count() > 0
     }
 
     pub fn get_read_round(&self) -> u64 {
@@ -72,7 +82,12 @@ impl Io {
     }
 
     pub fn get_scrub_result(&self) -> Option<ScrubResult> {
-        self.inspections.get_scrub_result()
+        self.scrubber.get_result()
+    }
+
+    /// Returns `None` while the record's value is still the previous owner's.
+    pub fn summarize_lost_blocks(&self) -> Option<LostBlocks> {
+        self.losses.build_summary()
     }
 
     pub fn list_lost_blocks(&self) -> BTreeMap<u64, Option<Bytes>> {
@@ -170,7 +185,9 @@ impl Io {
         blocks: Blocks,
         corrupt_blocks: Vec<u64>,
     ) -> Result<(), SessionFailure> {
-        let findings = self.reads.handle_read_reply(volume, index, id, blocks, corrupt_blocks)?;
+        let conflicts = self.losses.get_conflicting_blocks();
+        let findings =
+            self.reads.handle_read_reply(volume, index, id, blocks, corrupt_blocks, conflicts)?;
         if let Some((block, content)) = findings.fetched_block {
             self.writes.set_fetched_block(block, content);
         }
@@ -214,12 +231,18 @@ impl Io {
     pub fn run_queues(&mut self, volume: &mut OwnedVolume) {
         assert!(volume.record.is_serving(), "I/O requires a serving owner");
         self.forget_ended_sessions(volume);
+        self.losses.follow_record(volume.record.get_stored());
         self.acknowledge_writes(volume);
+        self.writes.postpone_repairs();
         self.sequence_writes(volume);
         self.dispatch_reads(volume);
-        let Self { state, requests, reads, writes, inspections, .. } = self;
+        let Self { state, requests, reads, writes, inspections, scrubber, losses, .. } = self;
         reads.complete_reads(volume, state, requests);
-        inspections.run_inspections(&mut InspectionIo { volume, state, requests, reads, writes });
+        let io = &mut InspectionIo { volume, state, requests, reads, writes, losses };
+        for inspection in inspections.run_inspections(io) {
+            scrubber.finish_verification(io, &inspection);
+        }
+        scrubber.start_verifications(io, inspections);
     }
 
     fn sequence_writes(&mut self, volume: &mut OwnedVolume) {
@@ -253,6 +276,8 @@ impl Io {
                     self.fail_request(volume, serial, IoError::Corrupt { block });
                 }
                 Some(UnreadableBlock::Fetch { block }) => {
+                    self.losses.mark_lost(Extent::from_block(block));
+                    volume.context.request_control();
                     for (origin, extent) in self.writes.remove_writes_to(block, &mut self.reads) {
                         self.finish_write(volume, origin, extent, Err(IoError::Corrupt { block }));
                     }
@@ -295,6 +320,9 @@ impl Io {
 
     pub fn complete_writes(&mut self, volume: &mut OwnedVolume, durable_sequence: u64) {
         while let Some((extent, origin)) = volume.window.pop_write(durable_sequence) {
+            if self.losses.clear_extent(extent) {
+                volume.context.request_control();
+            }
             if let Some(origin) = origin {
                 self.finish_write(volume, origin, extent, Ok(()));
             }
@@ -316,8 +344,8 @@ impl Io {
             (Origin::Repair, result) => {
                 let block = extent.first_block;
                 self.writes.finish_repair(block);
-                self.inspections.note_repair(result.is_ok());
                 if result.is_ok() {
+                    self.scrubber.note_repair();
                     volume.context.report_event(Event::BlockRepaired { block });
                 }
             }

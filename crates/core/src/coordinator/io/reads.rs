@@ -12,11 +12,13 @@ use std::{
 use bytes::Bytes;
 
 use super::{
+    read_assembly::ReadAssembly,
     requests::{BLOCK_LENGTH, Requests, cover_bytes},
     state::IoState,
 };
 use crate::{
-    block::{BLOCK_BYTES, Blocks, Extent},
+    bitmap::BlockSet,
+    block::{Blocks, Extent},
     coordinator::{
         interface::{IoReply, SessionFailure},
         session::Session,
@@ -54,11 +56,9 @@ struct Read {
     /// The sessions whose answer is outstanding.
     attempts: Vec<SessionId>,
     sent_time: Duration,
-    /// The nodes that have no valid copy of `missing_blocks`.
+    /// The nodes that have no valid copy of the missing blocks.
     excluded_nodes: Vec<Name>,
-    /// The answers so far, of which `missing_blocks` are invalid.
-    partial_data: Option<Bytes>,
-    missing_blocks: Vec<u64>,
+    assembly: ReadAssembly,
     /// Every member has failed once, and is being asked again.
     is_last_pass: bool,
 }
@@ -125,8 +125,7 @@ impl Reads {
             attempts: Vec::new(),
             sent_time: Duration::MAX,
             excluded_nodes: excluded_nodes.to_vec(),
-            partial_data: None,
-            missing_blocks: Vec::new(),
+            assembly: ReadAssembly::default(),
             is_last_pass: false,
         };
         self.pending.insert(self.next_id, read);
@@ -248,7 +247,7 @@ impl Reads {
             self.unsent.push_front(id);
             return None;
         }
-        let block = read.missing_blocks.first().copied().unwrap_or(read.extent.first_block);
+        let block = read.assembly.get_missing_block().unwrap_or(read.extent.first_block);
         // A repair or a write may have replaced the block since the first member answered.
         if let Purpose::Client { .. } = read.purpose {
             let is_repair_ready = is_repair_ready(block);
@@ -298,6 +297,7 @@ impl Reads {
         id: u64,
         blocks: Blocks,
         mut invalid_blocks: Vec<u64>,
+        conflicting_blocks: &BlockSet,
     ) -> Result<ReadFindings, SessionFailure> {
         let session = &mut volume.sessions[index];
         let Some(read) = self.pending.get_mut(&id) else { return Ok(ReadFindings::default()) };
@@ -311,9 +311,18 @@ impl Reads {
         if let (Purpose::Client { .. }, Some(open)) = (&read.purpose, session.get_open_mut()) {
             open.confirmed_round = open.confirmed_round.max(read.round);
         }
+        let unusable_blocks: Vec<_> =
+            conflicting_blocks.iterate_ranges(range.clone()).flatten().collect();
+        invalid_blocks.extend(&unusable_blocks);
         invalid_blocks.extend(blocks.find_mismatches(&volume.hasher, range));
         let mut fetched_block = None;
-        if let Some(data) = read.merge_answer(blocks.to_data(), &invalid_blocks) {
+        if let Some(data) = read.assembly.add_answer(
+            &volume.hasher,
+            read.extent.first_block,
+            &blocks,
+            &invalid_blocks,
+            &unusable_blocks,
+        ) {
             let read = self.remove_read(id).expect("the read is pending");
             match read.purpose {
                 Purpose::Client { .. } => self.answered.push((read, data)),
@@ -407,25 +416,5 @@ impl Read {
     /// Returns whether the read must be added to `unsent`, where it is not yet.
     fn schedule_retry(&mut self) -> bool {
         std::mem::replace(&mut self.sent_time, Duration::MAX) != Duration::MAX
-    }
-
-    /// Combines an answer with the earlier ones, and returns the data once all of it is valid.
-    fn merge_answer(&mut self, mut data: Bytes, invalid_blocks: &[u64]) -> Option<Bytes> {
-        if let Some(earlier) = self.partial_data.take() {
-            let mut merged = Vec::from(data);
-            for block in invalid_blocks {
-                let start = (block - self.extent.first_block) as usize * BLOCK_BYTES;
-                merged[start..][..BLOCK_BYTES].copy_from_slice(&earlier[start..][..BLOCK_BYTES]);
-            }
-            data = merged.into();
-            self.missing_blocks.retain(|block| invalid_blocks.contains(block));
-        } else {
-            self.missing_blocks = invalid_blocks.to_vec();
-        }
-        if self.missing_blocks.is_empty() {
-            return Some(data);
-        }
-        self.partial_data = Some(data);
-        None
     }
 }

@@ -325,6 +325,16 @@ impl Writes {
         self.waiting.iter().map(|write| (write.extent, write.get_allocation()))
     }
 
+    /// Moves the repairs that wait for their fetch from the front of the queue to its back. A repair
+    /// changes no content, so no other write needs to wait for it.
+    pub fn postpone_repairs(&mut self) {
+        let is_fetching = |write: &&WaitingWrite| {
+            matches!(write.origin, Origin::Repair)
+                && self.get_pinned_block(write.extent.first_block).is_none()
+        };
+        self.waiting.rotate_left(self.waiting.iter().take_while(is_fetching).count());
+    }
+
     /// Returns whether the first waiting write has its blocks, and the window has room for it.
     pub fn is_next_ready(&self, volume: &OwnedVolume) -> bool {
         let Some(next) = self.waiting.front() else { return false };
@@ -348,6 +358,7 @@ impl Writes {
             &Payload::Zeros { keep_allocated } => Content::Zeros { keep_allocated },
         };
         self.unpin_blocks(&next, reads);
+        self.postpone_repairs();
         let sequence = volume.window.get_issued_sequence() + 1;
         (Write { sequence, extent: next.extent, content }, next.origin)
     }

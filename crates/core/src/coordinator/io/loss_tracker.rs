@@ -1,0 +1,156 @@
+//! The owner's exact view of the blocks that `LostBlocks` summarizes in the record.
+//!
+//! A suspect block may lack a valid copy on some member. It stops being suspect only when a write
+//! to it is acknowledged, or when it is verified on `REPLICA_COUNT` members.
+
+use std::time::Duration;
+
+use crate::{
+    bitmap::BlockSet,
+    block::{Extent, MAX_MESSAGE_BLOCKS},
+    lineage::GenerationId,
+    lost_blocks::{LostBlocks, cover_runs},
+    record::{REPLICA_COUNT, VolumeRecord},
+};
+
+/// Lost blocks are read again, because a disk's read errors may be transient. The interval doubles.
+const MIN_RETRY_INTERVAL: Duration = Duration::from_secs(1);
+const MAX_RETRY_INTERVAL: Duration = Duration::from_secs(600);
+
+#[derive(Clone, Default, Hash)]
+pub struct LossTracker {
+    suspect_blocks: BlockSet,
+    /// A subset of `suspect_blocks`.
+    lost_blocks: BlockSet,
+    /// The lost blocks that have different valid copies. No read returns any of them.
+    conflicting_blocks: BlockSet,
+    /// The suspect blocks that the present check has yet to read.
+    unchecked_blocks: BlockSet,
+    /// The head of the present or last check. `None` until the record's extents are loaded.
+    checked_head: Option<GenerationId>,
+    /// The previous owner's count. It applies until this owner's first check ends.
+    inherited_count: u64,
+    is_check_pending: bool,
+    retry_interval: Duration,
+    last_check_time: Duration,
+}
+
+impl LossTracker {
+    /// Loads the record's extents once, and starts a check whenever the members have changed.
+    pub fn follow_record(&mut self, record: &VolumeRecord) {
+        if self.checked_head.is_none() {
+            record.lost_blocks.extents.iter().for_each(|&extent| self.mark_suspect(extent));
+            self.inherited_count = record.lost_blocks.block_count;
+        }
+        if self.checked_head.replace(record.get_head_id()) != self.checked_head {
+            self.unchecked_blocks.clone_from(&self.suspect_blocks);
+            self.is_check_pending = !self.suspect_blocks.is_empty();
+        }
+    }
+
+    /// Returns `None` until `follow_record` has run.
+    pub fn build_summary(&self) -> Option<LostBlocks> {
+        self.checked_head?;
+        let runs: Vec<_> = self.suspect_blocks.iterate_ranges(0..u64::MAX).collect();
+        let inherited_count = self.inherited_count.min(self.suspect_blocks.get_count());
+        Some(LostBlocks {
+            block_count: self.count_lost_blocks().max(inherited_count),
+            extents: cover_runs(&runs),
+            is_check_pending: self.is_check_pending,
+        })
+    }
+
+    pub fn count_lost_blocks(&self) -> u64 {
+        self.lost_blocks.get_count()
+    }
+
+    pub fn is_lost(&self, block: u64) -> bool {
+        self.lost_blocks.contains(block)
+    }
+
+    pub fn get_conflicting_blocks(&self) -> &BlockSet {
+        &self.conflicting_blocks
+    }
+
+    pub fn is_check_pending(&self) -> bool {
+        self.is_check_pending
+    }
+
+    pub fn mark_suspect(&mut self, extent: Extent) {
+        self.suspect_blocks.insert_range(extent.to_range());
+        self.unchecked_blocks.insert_range(extent.to_range());
+        self.is_check_pending = true;
+    }
+
+    pub fn mark_lost(&mut self, extent: Extent) {
+        if self.lost_blocks.count_in_range(extent.to_range()) < extent.block_count {
+            self.retry_interval = MIN_RETRY_INTERVAL;
+        }
+        self.suspect_blocks.insert_range(extent.to_range());
+        self.lost_blocks.insert_range(extent.to_range());
+    }
+
+    pub fn mark_conflicting(&mut self, block: u64) {
+        self.mark_lost(Extent::from_block(block));
+        self.conflicting_blocks.insert_range(block..block + 1);
+    }
+
+    /// Notes that all of `member_count` members have the same valid copy of `block`.
+    pub fn note_verified(&mut self, block: u64, member_count: usize) {
+        if member_count >= REPLICA_COUNT {
+            self.clear_extent(Extent::from_block(block));
+        } else if !self.conflicting_blocks.contains(block) {
+            self.lost_blocks.remove_range(block..block + 1);
+        }
+    }
+
+    /// Notes that `extent` is valid on every member. Returns whether any of it was suspect.
+    pub fn clear_extent(&mut self, extent: Extent) -> bool {
+        let is_suspect = self.suspect_blocks.count_in_range(extent.to_range()) > 0;
+        if is_suspect {
+            let Self { suspect_blocks, lost_blocks, conflicting_blocks, unchecked_blocks, .. } =
+                self;
+            for blocks in [suspect_blocks, lost_blocks, conflicting_blocks, unchecked_blocks] {
+                blocks.remove_range(extent.to_range());
+            }
+        }
+        is_suspect
+    }
+
+    /// Returns the next extent that the check must read.
+    pub fn take_unchecked_extent(&mut self) -> Option<Extent> {
+        let first_block = self.unchecked_blocks.iterate_from(0).next()?;
+        let runs =
+            self.unchecked_blocks.iterate_ranges(first_block..first_block + MAX_MESSAGE_BLOCKS);
+        let blocks = first_block..runs.last()?.end;
+        self.unchecked_blocks.remove_range(blocks.clone());
+        Some(Extent::from_range(blocks))
+    }
+
+    /// Makes the check read the suspect blocks of `extent` again, after a member did not answer.
+    pub fn repeat_extent(&mut self, extent: Extent) {
+        let runs = self.suspect_blocks.iterate_ranges(extent.to_range());
+        runs.for_each(|run| self.unchecked_blocks.insert_range(run));
+    }
+
+    /// Queues the lost blocks for another check if that is due.
+    pub fn retry_lost_blocks(&mut self, now: Duration) {
+        if !self.unchecked_blocks.is_empty() || self.is_check_pending || self.lost_blocks.is_empty()
+        {
+            self.last_check_time = now;
+        } else if now >= self.last_check_time + self.retry_interval {
+            self.unchecked_blocks.clone_from(&self.lost_blocks);
+            (self.last_check_time, self.retry_interval) =
+                (now, MAX_RETRY_INTERVAL.min(self.retry_interval * 2));
+        }
+    }
+
+    /// Requires that no verification and no repair is running. Returns whether a check has ended.
+    pub fn finish_check(&mut self) -> bool {
+        let is_finished = self.is_check_pending && self.unchecked_blocks.is_empty();
+        if is_finished {
+            (self.is_check_pending, self.inherited_count) = (false, 0);
+        }
+        is_finished
+    }
+}
