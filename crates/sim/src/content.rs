@@ -3,11 +3,11 @@
 //! Clients write data only to a few tracked blocks, so a volume's content is one stamp per tracked
 //! sector. All other sectors must be zero.
 
-use std::ops::Range;
+use std::{collections::BTreeMap, ops::Range};
 
 use bytes::Bytes;
 use mirrorvol_core::{
-    block::{BLOCK_BYTES, Blocks, Extent, PLACEHOLDER_BLOCK},
+    block::{BLOCK_BYTES, BlockHasher, Blocks, Checksum, ChecksumKey, Extent, iterate_blocks},
     coordinator::RequestId,
 };
 
@@ -15,7 +15,7 @@ pub const SECTOR_BYTES: u64 = 512;
 pub const BLOCK_SECTORS: u64 = BLOCK_BYTES as u64 / SECTOR_BYTES;
 
 /// Identifies one client write.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Stamp(pub u32);
 
 impl Stamp {
@@ -51,6 +51,46 @@ impl Stamp {
             _ => Self::INVALID,
         }
     }
+}
+
+/// One stamp per sector of a block.
+pub type BlockStamps = [Stamp; BLOCK_SECTORS as usize];
+
+/// What a store holds for a block whose bytes and checksum do not match.
+#[derive(Clone, Copy, Debug, Hash)]
+pub struct UnreadableBlock {
+    pub stamps: BlockStamps,
+    pub checksum: Checksum,
+}
+
+pub fn encode_block(block: u64, stamps: BlockStamps) -> Vec<u8> {
+    let sectors = (block * BLOCK_SECTORS..).zip(stamps).map(|(sector, stamp)| match stamp {
+        Stamp::ZERO => vec![0; SECTOR_BYTES as usize].into(),
+        _ => stamp.encode_sectors(sector..sector + 1),
+    });
+    sectors.flatten().collect()
+}
+
+fn decode_block(block: u64, data: &[u8]) -> BlockStamps {
+    let (sectors, _) = data.as_chunks::<{ SECTOR_BYTES as usize }>();
+    std::array::from_fn(|index| {
+        Stamp::decode_sector(block * BLOCK_SECTORS + index as u64, &sectors[index])
+    })
+}
+
+/// Returns those of `blocks`, the content of `extents`, that do not match their checksums.
+pub fn list_unreadable_blocks(
+    key: ChecksumKey,
+    extents: &[Extent],
+    blocks: &Blocks,
+) -> BTreeMap<u64, UnreadableBlock> {
+    let hasher = BlockHasher::new(key);
+    (iterate_blocks(extents).zip(blocks.iter()))
+        .filter(|&(block, (checksum, data))| hasher.compute_checksum(block, data) != checksum)
+        .map(|(block, (checksum, data))| {
+            (block, UnreadableBlock { stamps: decode_block(block, data), checksum })
+        })
+        .collect()
 }
 
 /// One stamp per tracked sector.
@@ -98,6 +138,11 @@ impl Layout {
         count_below(sectors.start)..count_below(sectors.end)
     }
 
+    /// Returns `None` if `block` is not tracked.
+    pub fn get_block_stamps(&self, image: &Image, block: u64) -> Option<BlockStamps> {
+        image[self.find_indexes(block * BLOCK_SECTORS..(block + 1) * BLOCK_SECTORS)].try_into().ok()
+    }
+
     pub fn fill_extent(&self, image: &mut Image, extent: Extent, stamp: Stamp) {
         let sectors = extent.first_block * BLOCK_SECTORS..extent.get_end() * BLOCK_SECTORS;
         image[self.find_indexes(sectors)].fill(stamp);
@@ -112,12 +157,8 @@ impl Layout {
     ) {
         for (block, (_, data)) in indexes.into_iter().zip(blocks.iter()) {
             let sectors = block * BLOCK_SECTORS..(block + 1) * BLOCK_SECTORS;
-            let is_lost = data == PLACEHOLDER_BLOCK;
-            let contents = sectors.clone().zip(data.chunks_exact(SECTOR_BYTES as usize));
-            for (index, (sector, data)) in self.find_indexes(sectors).zip(contents) {
-                image[index] =
-                    if is_lost { Stamp::UNREADABLE } else { Stamp::decode_sector(sector, data) };
-            }
+            let stamps = decode_block(block, data);
+            self.find_indexes(sectors).zip(stamps).for_each(|(index, stamp)| image[index] = stamp);
         }
     }
 }

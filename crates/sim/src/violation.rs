@@ -11,6 +11,10 @@ pub enum Check {
     LostWrite,
     /// P1: a restart lost state that the node had reported as durable.
     LostDurableState,
+    /// P1: a resync or the controller removed a valid copy of a block that the members lack.
+    LastCopyRemoved,
+    /// P1: a block is unreadable although a copy of it can be proven valid.
+    UnrecoveredBlock,
     /// P2: the reads and writes of a sector are not linearizable.
     StaleRead,
     /// P3: a replica that is not current was chosen for a read or as a resync source.
@@ -44,13 +48,6 @@ pub struct Violation {
 impl fmt::Display for Violation {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
         write!(formatter, "{:?}: {}", self.check, self.detail)
-    }
-}
-
-impl Violation {
-    /// Beyond the fault model the promises are void, but no process may panic.
-    pub fn is_excused(&self, is_beyond_fault_model: bool) -> bool {
-        is_beyond_fault_model && self.check != Check::Panic
     }
 }
 

@@ -1,11 +1,14 @@
 //! Gateways and controllers: the driver around each `Coordinator`.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use mirrorvol_core::{
-    coordinator::{Action, CloseReason, Coordinator, RequestId},
+    coordinator::{Action, CloseReason, Coordinator, IoError, RequestId},
     id::{Incarnation, OwnerId},
-    message::Reply,
+    message::{OwnerReply, OwnerRequest, Reply, Request},
     record::{Availability, Owner, OwnerKind, SwapOutcome},
     store::Store,
 };
@@ -13,9 +16,12 @@ use mirrorvol_core::{
 use super::{Call, Channel, Cluster, Message, Notification, Process, Volume};
 use crate::{
     naming::{HostIndex, NodeIndex, VolumeIndex, get_host_name, get_node_index, get_node_name},
-    oracle::Operation,
+    oracle::{Operation, OwnerKnowledge},
     violation::{CheckResult, ensure},
 };
+
+/// A member that starts within this many `takeover_timeout`s, by default 5 s, must be consulted.
+const LATE_START_TIMEOUT_COUNT: u32 = 10;
 
 #[derive(Clone, Copy, Debug, Hash)]
 enum CallKind {
@@ -34,6 +40,20 @@ struct ActiveOwner {
     requests: BTreeSet<RequestId>,
     /// Clients that have left. The coordinator may still complete their requests.
     departed_clients: BTreeSet<u64>,
+    knowledge: OwnerKnowledge,
+    late_start_deadline: Duration,
+}
+
+/// Returns whether only an owner that has proved a member current sends `request`.
+fn implies_proof(request: &Request) -> bool {
+    use OwnerRequest::{BeginResync, Inspect, Prepare, Read, Write};
+    matches!(
+        request,
+        Request::Owner {
+            body: Write { .. } | Read { .. } | Inspect { .. } | Prepare(_) | BeginResync(_),
+            ..
+        }
+    )
 }
 
 #[derive(Clone, Hash)]
@@ -113,6 +133,9 @@ impl<S: Store> Cluster<S> {
             awaited_calls: BTreeMap::new(),
             requests: BTreeSet::new(),
             departed_clients: BTreeSet::new(),
+            knowledge: OwnerKnowledge::default(),
+            late_start_deadline: self.now
+                + self.coordinator_config.takeover_timeout * LATE_START_TIMEOUT_COUNT,
         });
         self.flush_host(host)
     }
@@ -205,13 +228,17 @@ impl<S: Store> Cluster<S> {
     }
 
     pub(super) fn deliver_to_host(&mut self, host: HostIndex, channel: Channel, message: Message) {
-        let Some(ActiveOwner { coordinator, awaited_calls, .. }) = &mut self.hosts[host].owner
+        let Some(ActiveOwner { coordinator, awaited_calls, knowledge, .. }) =
+            &mut self.hosts[host].owner
         else {
             return;
         };
         let now = self.now;
         match (channel, message) {
             (Channel::Replies(connection), Message::Reply(Reply::Owner { session, body, .. })) => {
+                if let OwnerReply::Opened { summary, .. } = &body {
+                    knowledge.record_answer(connection.node, summary);
+                }
                 coordinator.handle_reply(&get_node_name(connection.node), session, body, now);
             }
             (Channel::Replies(connection), Message::Closed) => {
@@ -248,6 +275,12 @@ impl<S: Store> Cluster<S> {
         let Host { volume, owner, .. } = &mut self.hosts[host];
         let owner = owner.as_mut().expect("the action came from this coordinator");
         let Volume { oracle, outdated_record, is_deleted, .. } = &mut self.volumes[*volume];
+        let availability = owner.coordinator.get_availability();
+        if matches!(availability, Availability::Writable | Availability::ReadOnly)
+            || matches!(&action, Action::Send { request, .. } if implies_proof(request))
+        {
+            oracle.record_proof(&mut owner.knowledge, self.now >= owner.late_start_deadline);
+        }
         match action {
             Action::Send { node, request } => {
                 let node = get_node_index(&node);
@@ -269,11 +302,18 @@ impl<S: Store> Cluster<S> {
             Action::Complete { id, .. } if owner.departed_clients.contains(&id.client) => {}
             Action::Complete { id, result } => {
                 owner.requests.remove(&id);
-                let is_writable = owner.coordinator.get_availability() == Availability::Writable;
-                oracle.check_reply(id, &result, is_writable)?;
+                if let Err(IoError::Corrupt { block }) = result {
+                    oracle.check_unreadable_reply(&owner.knowledge, id, block)?;
+                }
+                let outcome =
+                    oracle.check_reply(id, &result, availability == Availability::Writable);
+                oracle.excuse_old_data(outcome)?;
                 self.notifications.push((host, Notification::Completed { id, result }));
             }
-            Action::Report(event) => self.notifications.push((host, Notification::Reported(event))),
+            Action::Report(event) => {
+                oracle.record_event(&mut owner.knowledge, &event);
+                self.notifications.push((host, Notification::Reported(event)));
+            }
             Action::Close(reason) => {
                 let is_explained = match reason {
                     _ if outdated_record.is_some() => true,
@@ -281,6 +321,7 @@ impl<S: Store> Cluster<S> {
                     CloseReason::Contended => oracle.get_record().epoch >= owner.epoch,
                     CloseReason::Fenced => oracle.get_record().epoch > owner.epoch,
                     CloseReason::Deleted => *is_deleted,
+                    CloseReason::NewerReplicaFound { .. } => oracle.has_reached_limit(),
                     CloseReason::PromotionFailed { .. } => true,
                     _ => false,
                 };

@@ -157,6 +157,7 @@ impl<S: Store> Cluster<S> {
         while let Some(saved) =
             self.nodes[index].node.as_mut().and_then(Node::poll_discarded_writes)
         {
+            self.volumes[saved.volume.0 as usize].oracle.record_saved_writes(&saved.writes);
             let reply = saved.build_reply(Ok(format!("a file of {} writes", saved.writes.len())));
             self.network.send_reply(Connection::from_id(saved.connection, index), reply);
         }

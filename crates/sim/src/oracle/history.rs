@@ -29,6 +29,24 @@ impl History {
         self.images.get(&(position.generation, position.sequence))
     }
 
+    pub fn get_newest_image(&self, generation: GenerationId) -> Option<&Image> {
+        Some(self.images.range((generation, 0)..=(generation, u64::MAX)).next_back()?.1)
+    }
+
+    /// No write stores an unreadable block, so such a block at `position` still has its content of
+    /// `previous`, the position before it.
+    pub fn inherit_unreadable_blocks(&mut self, position: Position, previous: Position) {
+        let has_unreadable =
+            self.get_image(position).is_some_and(|it| it.contains(&Stamp::UNREADABLE));
+        if has_unreadable
+            && let Some(previous) = self.get_image(previous).cloned()
+            && let Some(image) = self.images.get_mut(&(position.generation, position.sequence))
+        {
+            let unreadable = image.iter_mut().zip(previous).filter(|it| *it.0 == Stamp::UNREADABLE);
+            unreadable.for_each(|(stamp, previous)| *stamp = previous);
+        }
+    }
+
     /// Records the content at `position`. Returns the first index, and the stamp there, at which
     /// the content recorded earlier differs.
     pub fn insert_image(&mut self, position: Position, image: &Image) -> Option<(usize, Stamp)> {

@@ -3,7 +3,9 @@
 //! It sees client requests and replies, changes of the volume record, and the records that nodes
 //! append. It shares no decision logic with the protocol.
 
+mod copies;
 mod history;
+mod limits;
 mod register;
 mod replicas;
 mod requests;
@@ -11,17 +13,19 @@ mod requests;
 use std::collections::{BTreeMap, BTreeSet};
 
 use mirrorvol_core::{
-    lineage::{Generation, GenerationId, Member},
+    lineage::{Generation, Member},
     record::{Branch, ReplicaState, VolumeRecord},
 };
 
 use self::{
+    copies::BlockDamage,
     history::History,
     register::{Instant, Observer, Register},
     replicas::ReplicaModel,
     requests::PendingRequest,
 };
 pub use self::{
+    limits::OwnerKnowledge,
     replicas::ReplicaSnapshot,
     requests::{Operation, OperationKind},
 };
@@ -33,7 +37,7 @@ use crate::{
 };
 
 /// A fault after which a node no longer holds what its earlier incarnations stored.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum DataLoss {
     /// The node can tell: an empty disk, a damaged file, or removal by the operator.
     Detectable,
@@ -44,6 +48,7 @@ pub enum DataLoss {
 #[derive(Clone, Debug, Default, Hash)]
 struct NodeModel {
     replica: ReplicaModel,
+    damage: BlockDamage,
     /// The newest incarnation that has started.
     incarnation: u64,
     /// The data of incarnations up to this one is gone.
@@ -62,13 +67,15 @@ pub struct Oracle {
     request_count: u32,
     requests: BTreeMap<Stamp, PendingRequest>,
     acknowledged_writes: BTreeSet<Stamp>,
+    /// The writes that a node has saved in a file before a resync discarded them.
+    saved_writes: BTreeSet<Stamp>,
     history: History,
     nodes: Vec<NodeModel>,
     /// The histories that the operator has chosen to discard.
     discards: Vec<Branch>,
     /// The nodes on which each block was corrupted.
     corruptions: BTreeMap<u64, BTreeSet<NodeIndex>>,
-    is_beyond_fault_model: bool,
+    has_reached_limit: bool,
 }
 
 impl Oracle {
@@ -81,11 +88,12 @@ impl Oracle {
             request_count: 0,
             requests: BTreeMap::new(),
             acknowledged_writes: BTreeSet::new(),
+            saved_writes: BTreeSet::new(),
             history: History::default(),
             nodes: vec![NodeModel::default(); node_count],
             discards: Vec::new(),
             corruptions: BTreeMap::new(),
-            is_beyond_fault_model: false,
+            has_reached_limit: false,
         }
     }
 
@@ -95,12 +103,6 @@ impl Oracle {
 
     pub fn get_layout(&self) -> &Layout {
         &self.layout
-    }
-
-    /// Returns whether the documented limit was reached: all the members that a proof needs were
-    /// rolled back or lost at once. Old data is then undetectable, and the promises are void.
-    pub fn is_beyond_fault_model(&self) -> bool {
-        self.is_beyond_fault_model
     }
 
     /// Returns whether any block or file of this volume was corrupted.
@@ -126,7 +128,7 @@ impl Oracle {
             && (has_single_copies || (0..self.nodes.len()).filter(is_faulty).count() > 1)
     }
 
-    fn has_file_damage(&self) -> bool {
+    pub fn has_file_damage(&self) -> bool {
         self.nodes.iter().any(|node| node.has_file_damage)
     }
 
@@ -162,42 +164,19 @@ impl Oracle {
         if loss == DataLoss::Rollback {
             model.rolled_back_incarnation = model.incarnation;
         }
-        self.update_fault_model_limit();
-    }
-
-    /// Without the metadata, only the head's members know of it. So a rebuild may choose another
-    /// head if one of them was rolled back, or if no intact one is running.
-    pub fn record_rebuild(&mut self, head: GenerationId, running_nodes: &[NodeIndex]) {
-        let has_witness = self.count_rolled_back_members() == 0
-            && self.iterate_intact_members().any(|node| running_nodes.contains(&node));
-        self.is_beyond_fault_model |=
-            self.record.head.is_some() && head != self.record.get_head_id() && !has_witness;
-    }
-
-    fn count_rolled_back_members(&self) -> usize {
-        let is_rolled_back = |member: &&Member| {
-            member.incarnation.0 <= self.nodes[get_node_index(&member.node)].rolled_back_incarnation
-        };
-        self.iterate_members().filter(is_rolled_back).count()
-    }
-
-    fn update_fault_model_limit(&mut self) {
-        // Two members are each other's witness.
-        let is_limit_reached = match self.count_rolled_back_members() {
-            0 => false,
-            1 => self.iterate_intact_members().next().is_none(),
-            _ => true,
-        };
-        self.is_beyond_fault_model |= is_limit_reached;
     }
 
     /// Checks a successful write to the metadata store.
     pub fn check_record(&mut self, record: &VolumeRecord) -> CheckResult {
+        let result = self.check_record_change(record);
+        self.excuse_old_data(result)
+    }
+
+    fn check_record_change(&mut self, record: &VolumeRecord) -> CheckResult {
         let previous = std::mem::replace(&mut self.record, record.clone());
         let is_new = |branch: &&Branch| !previous.discards.contains(branch);
         self.discards.extend(record.discards.iter().filter(is_new).cloned());
         if let Some(head) = record.head.as_ref().filter(|head| head.id != previous.get_head_id()) {
-            self.update_fault_model_limit();
             self.check_commit(head, &previous)?;
         }
         let mut states = record.report.replicas.iter().map(|report| report.state);
@@ -260,7 +239,7 @@ impl Oracle {
                     || self.iterate_members().any(|member| member.node == report.node);
                 ensure!(is_member, ContentMismatch, "node {node} is in sync, but not a member");
                 if let Some(reason) = self.explain_not_current(node) {
-                    fail!(ContentMismatch, "node {node} is in sync, but {reason}");
+                    fail!(StaleReplicaUsed, "node {node} is in sync, but {reason}");
                 }
             }
         }

@@ -3,16 +3,16 @@
 use std::{collections::VecDeque, ops::Range, sync::Arc};
 
 use mirrorvol_core::{
-    block::iterate_blocks,
+    block::{Extent, iterate_blocks},
     lineage::{Generation, GenerationId, Member, Position},
     record::Branch,
-    replica::{Content, Replica, ReplicaRecord},
+    replica::{Content, Replica, ReplicaRecord, Write},
     store::LogIndex,
 };
 
 use super::{DataLoss, Oracle};
 use crate::{
-    content::{BLOCK_SECTORS, Image, Layout, Stamp},
+    content::{BLOCK_SECTORS, Image, Layout, Stamp, list_unreadable_blocks},
     naming::{NodeIndex, get_node_index, get_node_name},
     observed_store::StoreChange,
     trace::describe_summary,
@@ -158,6 +158,7 @@ impl Oracle {
         let (Some(before), Some(record), Some(after)) = (before, record, after) else {
             return Ok(());
         };
+        self.check_overwrite(node, &before, &record)?;
         if let ReplicaRecord::Write { write, .. } = &record
             && before.replica.summary.resync_epoch.is_some()
         {
@@ -168,9 +169,16 @@ impl Oracle {
             ReplicaRecord::Prepare(entry) => {
                 let start = self.history.insert_generation(entry);
                 self.check_image(node, start, &after.image)?;
+                if !entry.is_forced() {
+                    self.history.inherit_unreadable_blocks(
+                        start,
+                        Position { generation: entry.parent_id, ..start },
+                    );
+                }
             }
             ReplicaRecord::Quarantine => {
-                ensure!(self.record.last_forced_epoch > 0, FalseQuarantine, "on node {node}");
+                let is_explained = self.record.last_forced_epoch > 0 || self.has_reached_limit;
+                ensure!(is_explained, FalseQuarantine, "on node {node}");
             }
             ReplicaRecord::DiscardHistory => {
                 let branch = Branch::from_summary(get_node_name(node), &before.replica.summary);
@@ -178,7 +186,11 @@ impl Oracle {
                 ensure!(is_chosen, SilentDiscard, "no operator chose to discard {branch:?}");
                 self.nodes[node].replica.has_discarded_history = true;
             }
-            ReplicaRecord::BeginResync { .. } => self.check_resync_target(node, &before)?,
+            ReplicaRecord::BeginResync { .. }
+                if before.replica.fence.epoch >= self.record.last_forced_epoch =>
+            {
+                self.check_discarded_writes(node, &before, "a resync")?;
+            }
             ReplicaRecord::Write { .. } | ReplicaRecord::Install { .. } => {
                 let is_quarantined = before.replica.summary.is_quarantined;
                 ensure!(!is_quarantined, SilentDiscard, "quarantined node {node} changed blocks");
@@ -186,6 +198,19 @@ impl Oracle {
             _ => {}
         }
         self.check_position(node, &after)
+    }
+
+    pub fn record_saved_writes(&mut self, writes: &[Arc<Write>]) {
+        for write in writes {
+            let record = ReplicaRecord::Write { write: write.clone(), acked_sequence: 0 };
+            self.saved_writes.extend(self.apply_blocks(self.layout.create_image(), &record));
+        }
+    }
+
+    /// Returns the replica on `node`, unless it has lost data since its last start.
+    pub(super) fn find_intact_snapshot(&self, node: NodeIndex) -> Option<&ReplicaSnapshot> {
+        let model = &self.nodes[node];
+        Some(model.replica.get_latest().filter(|_| model.incarnation > model.lost_incarnation)?)
     }
 
     fn apply_blocks(&self, mut image: Image, record: &ReplicaRecord) -> Image {
@@ -200,24 +225,39 @@ impl Oracle {
             },
             ReplicaRecord::Install { extents, blocks } => {
                 self.layout.store_blocks(&mut image, iterate_blocks(extents), blocks);
+                for block in
+                    list_unreadable_blocks(self.record.volume.checksum_key, extents, blocks)
+                        .into_keys()
+                {
+                    self.layout.fill_extent(
+                        &mut image,
+                        Extent::from_block(block),
+                        Stamp::UNREADABLE,
+                    );
+                }
             }
             _ => {}
         }
         image
     }
 
-    /// P4: a resync must not overwrite an acknowledged write that the head's history lacks.
-    fn check_resync_target(&self, node: NodeIndex, target: &ReplicaSnapshot) -> CheckResult {
-        let is_replaced_owner = target.replica.fence.epoch < self.record.last_forced_epoch;
-        if is_replaced_owner || self.nodes[node].replica.has_discarded_history {
+    /// P4: `action` must not remove an acknowledged write that the head's history lacks.
+    pub(super) fn check_discarded_writes(
+        &self,
+        node: NodeIndex,
+        target: &ReplicaSnapshot,
+        action: &str,
+    ) -> CheckResult {
+        if self.nodes[node].replica.has_discarded_history {
             return Ok(());
         }
         for (index, &stamp) in target.image.iter().enumerate() {
             ensure!(
                 !self.acknowledged_writes.contains(&stamp)
+                    || self.saved_writes.contains(&stamp)
                     || self.history.contains_stamp(self.record.get_head_id(), index, stamp),
                 SilentDiscard,
-                "a resync of node {node} discards {stamp:?} in {}",
+                "{action} of node {node} discards {stamp:?} in {}",
                 self.layout.describe_sector(index)
             );
         }
@@ -230,7 +270,11 @@ impl Oracle {
         if summary.resync_epoch.is_some() || summary.lineage.get_last().is_none() {
             return Ok(());
         }
-        self.check_image(node, summary.get_position(), &snapshot.image)
+        let position = summary.get_position();
+        self.check_image(node, position, &snapshot.image)?;
+        let previous = Position { sequence: position.sequence.saturating_sub(1), ..position };
+        self.history.inherit_unreadable_blocks(position, previous);
+        Ok(())
     }
 
     fn check_image(&mut self, node: NodeIndex, position: Position, image: &Image) -> CheckResult {
@@ -258,7 +302,7 @@ impl Oracle {
         Ok(())
     }
 
-    fn explain_stale(&self, image: &Image, mut indexes: Range<usize>) -> Option<String> {
+    pub(super) fn explain_stale(&self, image: &Image, mut indexes: Range<usize>) -> Option<String> {
         let index = indexes.find(|&index| self.registers[index].is_stale(image[index]))?;
         Some(format!(
             "{} holds the replaced {:?}",
@@ -323,6 +367,7 @@ impl Oracle {
             head.epoch == fence.epoch && head.find_member(&get_node_name(node)).is_none()
         });
         if is_client_read
+            && !self.has_reached_limit
             && fence.epoch == self.record.epoch
             && !is_excluded
             && let Some(reason) = self.explain_not_current(node)

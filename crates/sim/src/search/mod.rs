@@ -76,7 +76,7 @@ pub struct Bounds {
 pub struct SearchCounts {
     pub state_count: usize,
     pub recovery_count: u64,
-    /// Executions that ended with a failed check beyond the documented limit.
+    /// The recovery checks that started beyond the documented limit.
     pub documented_limit_count: u64,
 }
 
@@ -118,21 +118,13 @@ impl Search {
         shard.lock().expect("insertion does not panic").insert(fingerprint)
     }
 
-    fn report_violation(&self, state: &State, violation: Violation) -> Result<(), Failure> {
-        if violation.is_excused(state.cluster.get_oracle(0).is_beyond_fault_model()) {
-            self.documented_limit_count.fetch_add(1, Ordering::Relaxed);
-            return Ok(());
-        }
-        Err((violation, Vec::new()))
-    }
-
     fn explore_state(&self, state: &State) -> Result<(), Failure> {
         if state.cluster.network.iterate_channels().next().is_none() {
             self.recovery_count.fetch_add(1, Ordering::Relaxed);
-            if let Err(violation) = catch_panic(|| state.clone().check_recovery(&Trace::default()))
-            {
-                return self.report_violation(state, violation);
-            }
+            let has_reached_limit = state.cluster.get_oracle(0).has_reached_limit();
+            self.documented_limit_count.fetch_add(has_reached_limit.into(), Ordering::Relaxed);
+            catch_panic(|| state.clone().check_recovery(&Trace::default()))
+                .map_err(|violation| (violation, Vec::new()))?;
         }
         state.list_transitions().into_par_iter().try_for_each(|transition| {
             let mut next = Box::new(state.clone());
@@ -141,7 +133,7 @@ impl Search {
             }) {
                 Ok(()) if self.mark_visited(&next) => self.explore_state(&next),
                 Ok(()) => Ok(()),
-                Err(violation) => self.report_violation(&next, violation),
+                Err(violation) => Err((violation, Vec::new())),
             };
             result.map_err(|(violation, mut path)| {
                 path.push(transition);

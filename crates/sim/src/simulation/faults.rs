@@ -1,27 +1,15 @@
 //! The faults that can be injected, and their ends.
 
-use mirrorvol_core::{
-    block::{BLOCK_BYTES, CHECKSUM_BYTES},
-    id::VolumeId,
-    store::{Store, StoreHealth},
-};
-use mirrorvol_storage::{FileId, SimulatedDisk};
+use mirrorvol_core::store::{Store, StoreHealth};
+use mirrorvol_storage::{FileId, SimulatedDisk, simulated::SilentFaults};
 
-use super::Simulation;
+use super::{Corruption, Simulation};
 use crate::{
     cluster::{Connection, Process},
     naming::{HostIndex, NodeIndex, VolumeIndex},
     oracle::DataLoss,
     violation::CheckResult,
 };
-
-#[derive(Clone, Copy, Debug)]
-pub enum Corruption {
-    DataBit,
-    ChecksumBit,
-    /// Replaces the table entry.
-    ChecksumValue(u128),
-}
 
 #[derive(Clone, Debug)]
 pub enum Fault {
@@ -52,6 +40,9 @@ pub enum Fault {
         block: u64,
         corruption: Corruption,
     },
+    StartSilentFaults(NodeIndex, SilentFaults),
+    /// Also reverts the writes that were selected for that.
+    EndSilentFaults(NodeIndex),
     /// Takes a crash-consistent copy of the disk.
     BackUpDisk(NodeIndex),
     /// This and the following faults cut the node's power first.
@@ -104,10 +95,22 @@ impl Simulation {
             }
             Fault::CorruptBlock { node, volume, block, corruption } => {
                 self.corrupt_block(node, volume, block, corruption);
+                self.record_silent_damage(node);
+            }
+            Fault::StartSilentFaults(node, faults) => {
+                self.machines[node].disk.faults.silent = Some(faults)
+            }
+            Fault::EndSilentFaults(node) => {
+                let disk = &mut self.machines[node].disk;
+                disk.faults.silent = None;
+                disk.revert_writes();
+                self.record_silent_damage(node);
             }
             Fault::BackUpDisk(node) => {
                 let machine = &mut self.machines[node];
-                machine.backup.insert(machine.disk.clone()).cut_power();
+                let backup = machine.backup.insert(machine.disk.clone());
+                backup.faults.silent = None;
+                backup.cut_power();
             }
             Fault::RestoreDisk(node) => {
                 if let Some(backup) = self.machines[node].backup.clone() {
@@ -168,10 +171,12 @@ impl Simulation {
     fn kill_node(&mut self, node: NodeIndex) -> CheckResult {
         self.paused_processes.remove(&Process::Node(node));
         self.machines[node].disk.kill_process();
-        self.cluster.stop_node(node, |count| self.rng.usize(..=count))
+        self.cluster.stop_node(node, |count| self.rng.usize(..=count))?;
+        self.record_silent_damage(node);
+        Ok(())
     }
 
-    fn cut_power(&mut self, node: NodeIndex) -> CheckResult {
+    pub(super) fn cut_power(&mut self, node: NodeIndex) -> CheckResult {
         self.kill_node(node)?;
         self.machines[node].disk.cut_power();
         Ok(())
@@ -186,53 +191,5 @@ impl Simulation {
     fn replace_disk(&mut self, node: NodeIndex, mut disk: SimulatedDisk) {
         disk.faults = Default::default();
         self.machines[node].disk = disk;
-    }
-
-    fn damage_file(
-        &mut self,
-        node: NodeIndex,
-        file: FileId,
-        damage: impl FnOnce(&mut SimulatedDisk),
-    ) -> CheckResult {
-        // An old log is an old disk if no checkpoint has run since, and damage at its end looks
-        // like a torn tail.
-        self.lose_data(
-            node,
-            if file == FileId::Log { DataLoss::Rollback } else { DataLoss::Detectable },
-        )?;
-        self.cluster.iterate_oracles_mut().for_each(|oracle| oracle.record_file_damage(node));
-        self.machines[node].has_file_damage = true;
-        damage(&mut self.machines[node].disk);
-        Ok(())
-    }
-
-    fn corrupt_block(
-        &mut self,
-        node: NodeIndex,
-        volume: VolumeIndex,
-        block: u64,
-        corruption: Corruption,
-    ) {
-        self.cluster.get_oracle_mut(volume).record_corruption(node, block);
-        let replica = self.cluster.get_replica(node, volume);
-        // An offset beyond the volume would extend the file.
-        if replica.is_none_or(|replica| block >= replica.volume.get_block_count()) {
-            return;
-        }
-        let (id, disk) = (VolumeId(volume as u64), &mut self.machines[node].disk);
-        let (block_bytes, entry_bytes) = (BLOCK_BYTES as u64, CHECKSUM_BYTES as u64);
-        // A table starts with one page of header.
-        let entry_offset = block_bytes + block * entry_bytes;
-        match corruption {
-            Corruption::DataBit => {
-                disk.flip_bit(FileId::Image(id), block * block_bytes + self.rng.u64(..block_bytes));
-            }
-            Corruption::ChecksumBit => {
-                disk.flip_bit(FileId::Table(id), entry_offset + self.rng.u64(..entry_bytes));
-            }
-            Corruption::ChecksumValue(value) => {
-                disk.overwrite_bytes(FileId::Table(id), entry_offset, &value.to_le_bytes());
-            }
-        }
     }
 }

@@ -13,9 +13,9 @@ use mirrorvol_storage::{
 use super::{Simulation, Step};
 use crate::{
     cluster::Process,
-    content::{BLOCK_SECTORS, SECTOR_BYTES, Stamp},
+    content::{BLOCK_SECTORS, SECTOR_BYTES, Stamp, list_unreadable_blocks},
     naming::{NodeIndex, VolumeIndex, get_node_name},
-    oracle::ReplicaSnapshot,
+    oracle::{DataLoss, ReplicaSnapshot},
     violation::{CheckResult, ensure, fail},
 };
 
@@ -26,6 +26,8 @@ pub(super) struct Machine {
     pub is_disk_hung: bool,
     /// The storage engine may refuse to open this disk.
     pub has_file_damage: bool,
+    /// The data loss that takes effect when the process ends.
+    pub pending_loss: Option<DataLoss>,
     /// The pending disk operations that have a step to complete them.
     scheduled_operation_count: usize,
     /// A delivery is parked until the node accepts requests again.
@@ -39,6 +41,7 @@ impl Machine {
             backup: None,
             is_disk_hung: false,
             has_file_damage: false,
+            pending_loss: None,
             scheduled_operation_count: 0,
             has_backpressure: false,
         }
@@ -127,6 +130,7 @@ impl Simulation {
         }
         machine.disk.faults.remaining_operation_count = None;
         machine.disk.cut_power();
+        self.record_silent_damage(node);
     }
 
     /// Applies the log. Each image must then be a raw copy of its replica.
@@ -136,6 +140,8 @@ impl Simulation {
         if self.cluster.get_store_mut(node).is_none_or(|engine| engine.shut_down(disk).is_err()) {
             return Ok(());
         }
+        self.record_silent_damage(node);
+        let disk = &mut self.machines[node].disk;
         disk.faults.read_error_percent = 0;
         for volume in 0..self.cluster.get_volume_count() {
             let Some(replica) = self.cluster.get_replica(node, volume) else { continue };
@@ -168,6 +174,7 @@ impl Simulation {
         volume: VolumeIndex,
     ) -> CheckResult<Option<ReplicaSnapshot>> {
         let Some(replica) = engine.get_replica(VolumeId(volume as u64)).cloned() else {
+            self.cluster.get_oracle_mut(volume).record_unreadable_blocks(node, Default::default());
             return Ok(None);
         };
         let layout = self.cluster.get_oracle(volume).get_layout();
@@ -186,6 +193,9 @@ impl Simulation {
         for block in corrupt_blocks {
             layout.fill_extent(&mut image, Extent::from_block(block), Stamp::UNREADABLE);
         }
+        let unreadable_blocks =
+            list_unreadable_blocks(replica.volume.checksum_key, &extents, &blocks);
+        self.cluster.get_oracle_mut(volume).record_unreadable_blocks(node, unreadable_blocks);
         Ok(Some(ReplicaSnapshot { replica, image }))
     }
 }

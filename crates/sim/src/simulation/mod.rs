@@ -4,6 +4,7 @@
 
 mod commands;
 mod coverage;
+mod damage;
 mod faults;
 mod machine;
 mod mutation;
@@ -18,11 +19,7 @@ use fastrand::Rng;
 use mirrorvol_storage::{Engine, StorageConfig};
 
 use self::machine::Machine;
-pub use self::{
-    commands::SCRIPT_CLIENT,
-    coverage::Coverage,
-    faults::{Corruption, Fault},
-};
+pub use self::{commands::SCRIPT_CLIENT, coverage::Coverage, damage::Corruption, faults::Fault};
 use crate::{
     cluster::{Call, Channel, Cluster, ClusterConfig, Message, Notification, Process},
     naming::{HostIndex, NodeIndex},
@@ -234,6 +231,7 @@ impl Simulation {
             }
             Step::CompleteDiskOperation(node) => {
                 self.machines[node].complete_operation();
+                self.record_silent_damage(node);
                 self.request_flush(Process::Node(node))
             }
             Step::Flush(process) => self.flush_process(process),

@@ -7,7 +7,7 @@ use mirrorvol_core::{
     record::{Availability, OwnerKind},
 };
 
-use super::{Run, Timer};
+use super::{Run, Timer, profile::COLD_BLOCK};
 use crate::{
     cluster::{Notification, Process},
     content::{BLOCK_SECTORS, SECTOR_BYTES},
@@ -173,6 +173,16 @@ impl Run {
             start = start.saturating_sub(rng.u64(..max_extra_count));
             end += rng.u64(..max_extra_count);
         }
-        Operation { kind, sectors: start * unit..(end * unit).min(sector_count) }
+        let sectors = start * unit..(end * unit).min(sector_count);
+        let is_cold = sectors.start < (COLD_BLOCK + 1) * BLOCK_SECTORS
+            && COLD_BLOCK * BLOCK_SECTORS < sectors.end
+            && self.remaining_disruption_count < self.profile.disruption_count * 3 / 4;
+        match kind {
+            OperationKind::Write | OperationKind::WriteZeros { .. } if is_cold => {
+                Operation { kind: OperationKind::Read, sectors }
+            }
+            _ if self.request_count == 1 => Operation::from_block(OperationKind::Write, COLD_BLOCK),
+            _ => Operation { kind, sectors },
+        }
     }
 }

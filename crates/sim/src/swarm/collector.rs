@@ -102,6 +102,7 @@ impl Run {
         match decision {
             Decision::Delete { request, is_surplus } => {
                 if is_surplus {
+                    self.simulation.cluster.get_oracle(volume).check_deletion(node)?;
                     self.simulation.coverage.count_state("controller: surplus replica deleted");
                 }
                 let host = self.get_controller(volume);

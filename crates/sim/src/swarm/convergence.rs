@@ -67,7 +67,14 @@ impl Run {
             self.simulation.inject_fault(Fault::StartNode(node))?;
         }
         for volume in self.simulation.cluster.list_existing_volumes() {
-            self.simulation.cluster.get_oracle(volume).check_identical_members()?;
+            let oracle = self.simulation.cluster.get_oracle(volume);
+            oracle.check_identical_members()?;
+            for (_, has_valid_copy) in oracle.check_lost_blocks()? {
+                self.simulation.coverage.count_state(match has_valid_copy {
+                    true => "lost block: its bytes are kept, but no checksum proves them",
+                    false => "lost block: faults destroyed every copy",
+                });
+            }
         }
         Ok(Outcome::Converged)
     }

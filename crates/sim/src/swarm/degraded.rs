@@ -1,15 +1,16 @@
-//! Availability with one faulty node: the other faults end, and one node stays down, hung or cut off.
+//! Availability with faulty nodes: the other faults end, and one or two nodes stay down, hung or cut
+//! off. With two, writes depend on the replacement that the controller assigns.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use mirrorvol_core::lineage::Member;
 
-use super::Run;
+use super::{Run, profile::COLD_BLOCK};
 use crate::{
     cluster::Process,
     naming::{NodeIndex, VolumeIndex, get_node_index},
     oracle::{Operation, OperationKind},
-    simulation::Fault,
+    simulation::{Corruption, Fault},
     trace::describe_record,
     violation::{CheckResult, ensure},
 };
@@ -19,6 +20,8 @@ const SERVICE_TIMEOUT: Duration = Duration::from_secs(15);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// The fault strikes while the volume is still recovering from the earlier ones.
 const MAX_FAULT_DELAY: Duration = Duration::from_millis(10);
+/// The time for the controller to assign a replacement, after the leases have expired.
+const REPLACEMENT_TIME: Duration = Duration::from_millis(300);
 
 impl Run {
     /// Requires reads and writes to be served if the other nodes suffice.
@@ -26,15 +29,38 @@ impl Run {
         self.connect_clients(volume)?;
         let delay = self.sample_duration(MAX_FAULT_DELAY);
         self.run_for(delay)?;
-        let node = self.choose_node(volume);
-        let fault = self.choose_lasting_fault(node);
-        self.simulation.inject_fault(fault)?;
+        let faulty_count = 1 + usize::from(self.simulation.rng.u8(..3) == 0);
+        let nodes = BTreeSet::from_iter((0..faulty_count).map(|_| self.choose_node(volume)));
+        for &node in &nodes {
+            let fault = self.choose_lasting_fault(node);
+            self.simulation.inject_fault(fault)?;
+        }
+        if nodes.len() > 1 {
+            // One corrupt block on the only source must not stop the writes to the others.
+            let node = self.choose_node(volume);
+            let (block, corruption) = (COLD_BLOCK, Corruption::DataBit);
+            self.simulation.inject_fault(Fault::CorruptBlock {
+                node,
+                volume,
+                block,
+                corruption,
+            })?;
+            let deadline =
+                self.simulation.get_time() + self.profile.lease_duration + REPLACEMENT_TIME;
+            while self.simulation.get_time() < deadline {
+                self.run_controller(volume)?;
+                self.run_for(POLL_INTERVAL)?;
+            }
+        }
 
         let deadline = self.simulation.get_time() + SERVICE_TIMEOUT;
-        while self.is_service_expected(volume, node) {
+        while self.is_service_expected(volume, &nodes) {
             self.connect_clients(volume)?;
             if self.try_requests(volume)? {
-                self.simulation.coverage.count_state("service: with one faulty node");
+                self.simulation.coverage.count_state(match nodes.len() {
+                    1 => "service: with one faulty node",
+                    _ => "service: with two faulty nodes",
+                });
                 break;
             }
             let record = self.simulation.cluster.get_record(volume);
@@ -62,11 +88,12 @@ impl Run {
     }
 
     /// Returns whether the other nodes can prove a replica current, and can form a generation.
-    fn is_service_expected(&self, volume: VolumeIndex, faulty_node: NodeIndex) -> bool {
+    fn is_service_expected(&self, volume: VolumeIndex, faulty_nodes: &BTreeSet<NodeIndex>) -> bool {
         let cluster = &self.simulation.cluster;
         let (oracle, record) = (cluster.get_oracle(volume), cluster.get_record(volume));
-        let is_working =
-            |&node: &NodeIndex| node != faulty_node && !self.simulation.has_failed_disk(node);
+        let is_working = |&node: &NodeIndex| {
+            !faulty_nodes.contains(&node) && !self.simulation.has_failed_disk(node)
+        };
         let witnesses: Vec<_> = oracle.iterate_intact_members().filter(is_working).collect();
         let has_not_restarted = |member: &Member| {
             witnesses.contains(&get_node_index(&member.node)) && cluster.is_member_running(member)
@@ -76,7 +103,7 @@ impl Run {
             || record.head.iter().flat_map(|head| &head.members).any(has_not_restarted))
             && assigned.filter(is_working).count() >= record.min_write_replicas
             && record.last_forced_epoch == 0
-            && !oracle.has_corruption()
+            && !oracle.has_file_damage()
     }
 
     /// Returns whether the present gateway serves a write and then a read.

@@ -1,13 +1,12 @@
 //! The random choice of faults and operator commands.
 
-use mirrorvol_core::block::iterate_blocks;
 use mirrorvol_storage::FileId;
 
 use super::{Run, Timer};
 use crate::{
     cluster::Process,
     naming::{HostIndex, NodeIndex, VolumeIndex, get_node_index},
-    simulation::{Corruption, Fault},
+    simulation::Fault,
     violation::CheckResult,
 };
 
@@ -52,6 +51,12 @@ define_disruptions! {
     FailDisk,
     FailReads,
     CorruptBlock,
+    /// Blocks and their checksums return to an earlier content.
+    RevertBlocks,
+    /// The disk confirms writes, and loses, misdirects or later reverts them.
+    LoseWrites,
+    IsolateLastCopy,
+    RollBackMembers,
     WipeDisk,
     RestoreDisk,
     /// One file, or any subset of them.
@@ -79,6 +84,8 @@ impl Disruption {
             Self::ForcePromote => &[Self::CutPower, Self::Resolve],
             Self::Resolve => &[Self::ForcePromote, Self::StallLink],
             Self::SplitOwners => &[Self::DrainNode],
+            Self::IsolateLastCopy | Self::RevertBlocks => &[Self::Scrub],
+            Self::LoseWrites => &[Self::KillNode],
             _ => &[],
         }
     }
@@ -155,23 +162,14 @@ impl Run {
                 Fault::SetReadErrorPercent(node, 0),
             ),
             Disruption::CorruptBlock => {
-                let extents =
-                    self.simulation.cluster.get_oracle(volume).get_layout().list_extents(u64::MAX);
-                let blocks: Vec<_> = iterate_blocks(&extents).collect();
-                let block = blocks[self.simulation.rng.usize(..blocks.len())];
-                let corruption = match self.simulation.rng.u8(..8) {
-                    0 | 1 => Corruption::ChecksumBit,
-                    2 => Corruption::ChecksumValue(0),
-                    3 => Corruption::ChecksumValue(self.simulation.rng.u128(..)),
-                    _ => Corruption::DataBit,
-                };
-                self.simulation.inject_fault(Fault::CorruptBlock {
-                    node,
-                    volume,
-                    block,
-                    corruption,
-                })
+                let block = self.choose_block(volume);
+                let fault = self.generate_corruption(node, volume, block);
+                self.simulation.inject_fault(fault)
             }
+            Disruption::RevertBlocks => self.revert_blocks(node, volume),
+            Disruption::LoseWrites => self.lose_writes(node),
+            Disruption::IsolateLastCopy => self.isolate_last_copy(volume),
+            Disruption::RollBackMembers => self.schedule_rollbacks(volume),
             Disruption::RestoreDisk => self.restore_backup(node, Fault::RestoreDisk(node)),
             Disruption::RestoreFiles => {
                 files.retain(|&other| {
@@ -229,11 +227,11 @@ impl Run {
         }
     }
 
-    fn choose_owner(&mut self, volume: VolumeIndex) -> HostIndex {
+    pub(super) fn choose_owner(&mut self, volume: VolumeIndex) -> HostIndex {
         self.simulation.cluster.find_owner(volume).unwrap_or_else(|| self.choose_gateway(volume))
     }
 
-    fn inject_temporary_fault(&mut self, fault: Fault, end: Fault) -> CheckResult {
+    pub(super) fn inject_temporary_fault(&mut self, fault: Fault, end: Fault) -> CheckResult {
         let duration = self.sample_duration(self.profile.max_fault_duration);
         self.set_timer(duration, Timer::Inject(end));
         self.simulation.inject_fault(fault)
@@ -289,13 +287,14 @@ impl Run {
     }
 
     /// Returns whether every volume keeps an intact member without `node`.
-    fn may_lose_node(&self, node: NodeIndex) -> bool {
+    pub(super) fn may_lose_node(&self, node: NodeIndex) -> bool {
         let cluster = &self.simulation.cluster;
         self.profile.allows_total_loss
             || cluster.list_existing_volumes().into_iter().all(|volume| {
                 let members = cluster.get_record(volume).head.iter().flat_map(|head| &head.members);
-                let intact_members: Vec<_> =
-                    cluster.get_oracle(volume).iterate_intact_members().collect();
+                let mut intact_members =
+                    Vec::from_iter(cluster.get_oracle(volume).iterate_intact_members());
+                intact_members.retain(|&member| !self.simulation.has_pending_loss(member));
                 intact_members != [node] && intact_members.len() == members.count()
             })
     }

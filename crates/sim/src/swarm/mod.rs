@@ -5,6 +5,7 @@ mod collector;
 mod controller;
 mod convergence;
 mod degraded;
+mod disk_faults;
 mod disruptions;
 mod operator;
 mod profile;
@@ -22,7 +23,7 @@ use crate::{
     naming::{NodeIndex, VolumeIndex},
     simulation::{Coverage, Fault, Simulation},
     trace::Trace,
-    violation::{CheckResult, Violation, catch_panic},
+    violation::{Check, CheckResult, Violation, catch_panic},
 };
 
 #[derive(Clone, Debug, PartialEq)]
@@ -30,7 +31,7 @@ pub enum Outcome {
     Converged,
     /// The faults destroyed every replica, and the volume rightly stayed unavailable.
     AllReplicasLost,
-    /// A check failed after rollbacks that no proof can detect.
+    /// The volume converged, after a rollback that no reachable process could detect.
     DocumentedLimit,
     Failed(Violation),
 }
@@ -45,6 +46,7 @@ enum Timer {
     Inject(Fault),
     DestroyData(NodeIndex, Fault),
     ReturnNode(NodeIndex),
+    RollBackMembers(VolumeIndex),
 }
 
 struct Run {
@@ -74,11 +76,11 @@ pub fn run_seed(seed: u64, trace: Trace) -> (Outcome, Coverage) {
         run.converge_volumes()
     });
     let cluster = &run.simulation.cluster;
-    let is_beyond_fault_model = (0..cluster.get_volume_count())
-        .any(|volume| cluster.get_oracle(volume).is_beyond_fault_model());
+    let has_reached_limit = (0..cluster.get_volume_count())
+        .any(|volume| cluster.get_oracle(volume).has_reached_limit());
     let outcome = match result {
+        Ok(Outcome::Converged) if has_reached_limit => Outcome::DocumentedLimit,
         Ok(outcome) => outcome,
-        Err(violation) if violation.is_excused(is_beyond_fault_model) => Outcome::DocumentedLimit,
         Err(violation) => Outcome::Failed(violation),
     };
     run.simulation.coverage.count_state(match outcome {
@@ -96,7 +98,7 @@ pub fn fuzz_messages(seed: u64, trace: Trace) -> (Outcome, Coverage) {
     let mut run = Run::new(seed, trace);
     run.simulation.mutation_percent = 2;
     let outcome = match catch_panic(|| run.inject_disruptions()) {
-        Err(violation) if !violation.is_excused(true) => Outcome::Failed(violation),
+        Err(violation) if violation.check == Check::Panic => Outcome::Failed(violation),
         _ => Outcome::DocumentedLimit,
     };
     (outcome, run.simulation.coverage)
@@ -236,6 +238,7 @@ impl Run {
             Timer::Inject(fault) => self.simulation.inject_fault(fault),
             Timer::DestroyData(node, fault) => self.destroy_data(node, fault),
             Timer::ReturnNode(node) => self.return_node(node),
+            Timer::RollBackMembers(volume) => self.roll_back_members(volume),
         }
     }
 }

@@ -11,7 +11,7 @@ use mirrorvol_core::{
 use super::Run;
 use crate::{
     cluster::Process,
-    naming::{VolumeIndex, get_node_index, get_node_name},
+    naming::{VolumeIndex, get_node_name},
     simulation::Fault,
     violation::CheckResult,
 };
@@ -38,17 +38,16 @@ impl Run {
             lost_nodes: &BTreeSet::new(),
         };
         let rebuilt = (!input.replicas.is_empty()).then(|| rebuild_record(&input).ok()).flatten();
-        let running_nodes = Vec::from_iter(input.answered_nodes.iter().map(get_node_index));
         let volumes = 0..cluster.get_volume_count();
         self.record_backup = volumes.map(|volume| cluster.get_record(volume).clone()).collect();
         let Some(rebuilt) = rebuilt else {
             self.simulation.coverage.count_state("metadata: rebuild refused");
             return Ok(());
         };
-        self.simulation
-            .cluster
-            .get_oracle_mut(volume)
-            .record_rebuild(rebuilt.get_head_id(), &running_nodes);
+        let oracle = self.simulation.cluster.get_oracle_mut(volume);
+        if rebuilt.get_head_id() != oracle.get_record().get_head_id() {
+            oracle.record_lost_head();
+        }
         self.simulation.coverage.count_state("metadata: rebuilt");
         self.simulation.update_record(volume, "rebuild", |record| {
             // The oracle tells owners apart by their epochs, so none is used twice.

@@ -1,0 +1,180 @@
+//! The checks on each block's copies: no automatic action removes one that may be the last.
+//!
+//! A copy is valid if its bytes are those of the head's newest position. That is judged from the
+//! bytes alone, whatever the replica's own position, marks and checksums say.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use mirrorvol_core::{
+    block::{BlockHasher, Checksum, iterate_blocks},
+    coordinator::RequestId,
+    replica::ReplicaRecord,
+};
+
+use super::{Oracle, OwnerKnowledge, ReplicaSnapshot};
+use crate::{
+    content::{BlockStamps, Stamp, UnreadableBlock, encode_block, list_unreadable_blocks},
+    naming::{NodeIndex, get_node_index, get_node_name},
+    violation::{CheckResult, ensure},
+};
+
+/// A resync does not keep the last valid copy of a block yet.
+const CHECKS_OVERWRITES: bool = false;
+
+/// Where one node's blocks differ from those of its `ReplicaSnapshot`.
+#[derive(Clone, Debug, Default, Hash)]
+pub(super) struct BlockDamage {
+    /// A fault may have changed these bytes since the node stored them.
+    changed_blocks: BTreeSet<u64>,
+    unreadable_blocks: BTreeMap<u64, UnreadableBlock>,
+    /// A resync stored these as unreadable, so the product knows that its sources had no valid copy.
+    unsupplied_blocks: BTreeSet<u64>,
+}
+
+impl Oracle {
+    /// A fault has changed the bytes of `block` in the image file on `node`.
+    pub fn record_changed_block(&mut self, node: NodeIndex, block: u64) {
+        self.record_corruption(node, block);
+        self.nodes[node].damage.changed_blocks.insert(block);
+    }
+
+    /// `unreadable_blocks` are all that `node` could not read after its recovery.
+    pub fn record_unreadable_blocks(
+        &mut self,
+        node: NodeIndex,
+        unreadable_blocks: BTreeMap<u64, UnreadableBlock>,
+    ) {
+        let damage = &mut self.nodes[node].damage;
+        damage.changed_blocks.clear();
+        damage.unsupplied_blocks.retain(|block| unreadable_blocks.contains_key(block));
+        damage.unreadable_blocks = unreadable_blocks;
+    }
+
+    /// Returns `None` if a forced promotion chose a replica on which `block` was unreadable.
+    fn get_current_content(&self, block: u64) -> Option<BlockStamps> {
+        let image = self.history.get_newest_image(self.record.get_head_id())?;
+        self.layout.get_block_stamps(image, block).filter(|stamps| stamps[0] != Stamp::UNREADABLE)
+    }
+
+    fn has_valid_copy(&self, node: NodeIndex, snapshot: &ReplicaSnapshot, block: u64) -> bool {
+        let damage = &self.nodes[node].damage;
+        let stored = match damage.unreadable_blocks.get(&block) {
+            Some(unreadable) => Some(unreadable.stamps),
+            None => self.layout.get_block_stamps(&snapshot.image, block),
+        };
+        let is_blank = snapshot.replica.summary.lineage.get_last().is_none()
+            || block >= snapshot.replica.volume.get_block_count();
+        self.get_current_content(block).is_some_and(|current| {
+            stored == Some(current)
+                && !damage.changed_blocks.contains(&block)
+                && !(is_blank && current.iter().all(|&stamp| stamp == Stamp::ZERO))
+        })
+    }
+
+    /// Checks the blocks that `record` replaces in `before`, the replica on `node`.
+    pub(super) fn check_overwrite(
+        &mut self,
+        node: NodeIndex,
+        before: &ReplicaSnapshot,
+        record: &ReplicaRecord,
+    ) -> CheckResult {
+        let (extents, unreadable_blocks) = match record {
+            ReplicaRecord::Write { write, .. } => (&[write.extent][..], BTreeMap::new()),
+            ReplicaRecord::Install { extents, blocks } => {
+                let key = before.replica.volume.checksum_key;
+                (&extents[..], list_unreadable_blocks(key, extents, blocks))
+            }
+            _ => return Ok(()),
+        };
+        for (&block, installed) in &unreadable_blocks {
+            ensure!(
+                !CHECKS_OVERWRITES
+                    || !self.has_valid_copy(node, before, block)
+                    || Some(installed.stamps) == self.get_current_content(block),
+                LastCopyRemoved,
+                "a resync replaces the valid block {block} of node {node} with an unreadable one"
+            );
+            self.record_corruption(node, block);
+        }
+        let damage = &mut self.nodes[node].damage;
+        let is_kept = |block: &u64| !extents.iter().any(|extent| extent.to_range().contains(block));
+        damage.changed_blocks.retain(is_kept);
+        damage.unsupplied_blocks.retain(is_kept);
+        damage.unreadable_blocks.retain(|block, _| is_kept(block));
+        damage.unsupplied_blocks.extend(unreadable_blocks.keys());
+        damage.unreadable_blocks.extend(unreadable_blocks);
+        Ok(())
+    }
+
+    /// Checks that request `id` found no valid copy of `block` because none of the members that
+    /// followed its owner throughout has one.
+    pub fn check_unreadable_reply(
+        &self,
+        knowledge: &OwnerKnowledge,
+        id: RequestId,
+        block: u64,
+    ) -> CheckResult {
+        let (followers, last_earlier_request) = &knowledge.followers;
+        if Stamp::from_request(id) <= *last_earlier_request {
+            return Ok(());
+        }
+        for &node in followers {
+            let is_faulty = self.nodes[node].has_file_damage
+                || self.record.find_assignment(&get_node_name(node)).is_none()
+                || self.find_intact_snapshot(node).is_none()
+                || self.corruptions.get(&block).is_some_and(|nodes| nodes.contains(&node));
+            ensure!(
+                is_faulty,
+                UnrecoveredBlock,
+                "{id:?} fails on block {block}, which is valid on member {node}"
+            );
+        }
+        Ok(())
+    }
+
+    /// Checks the controller's decision to delete the surplus replica on `node`. A fault after that
+    /// decision, or one that no process has read, cannot prevent the deletion.
+    pub fn check_deletion(&self, node: NodeIndex) -> CheckResult {
+        let Some(snapshot) = self.find_intact_snapshot(node) else { return Ok(()) };
+        for member in self.iterate_members().map(|member| get_node_index(&member.node)) {
+            for &block in &self.nodes[member].damage.unsupplied_blocks {
+                ensure!(
+                    !self.has_valid_copy(node, snapshot, block),
+                    LastCopyRemoved,
+                    "node {node} is deleted with a valid block {block}, which member {member} lacks"
+                );
+            }
+        }
+        self.check_discarded_writes(node, snapshot, "the deletion")
+    }
+
+    /// Checks an idle, scrubbed volume whose nodes have all just recovered: a block is lost only if
+    /// no node has a valid copy, or no member has the checksum that would prove such a copy current.
+    /// Returns the lost blocks, each with whether a valid copy exists.
+    pub fn check_lost_blocks(&self) -> CheckResult<Vec<(u64, bool)>> {
+        let volume = self.record.volume;
+        let hasher = BlockHasher::new(volume.checksum_key);
+        let mut lost_blocks = Vec::new();
+        for block in iterate_blocks(&self.layout.list_extents(volume.get_block_count())) {
+            let checksums = self.iterate_members().map(|member| {
+                let damage = &self.nodes[get_node_index(&member.node)].damage;
+                damage.unreadable_blocks.get(&block).map(|unreadable| unreadable.checksum)
+            });
+            let Some(checksums) = checksums.collect::<Option<Vec<Checksum>>>() else { continue };
+            let holder = (0..self.nodes.len()).find(|&node| {
+                self.find_intact_snapshot(node)
+                    .is_some_and(|snapshot| self.has_valid_copy(node, snapshot, block))
+            });
+            if let Some((node, current)) = holder.zip(self.get_current_content(block)) {
+                let checksum = hasher.compute_checksum(block, &encode_block(block, current));
+                ensure!(
+                    !checksums.contains(&checksum),
+                    UnrecoveredBlock,
+                    "block {block} stays unreadable, but node {node} has a valid copy"
+                );
+            }
+            lost_blocks.push((block, holder.is_some()));
+        }
+        Ok(lost_blocks)
+    }
+}

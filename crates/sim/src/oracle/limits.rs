@@ -1,0 +1,109 @@
+//! The documented limit: an owner continues from old data because nothing that it could reach
+//! showed the later writes.
+//!
+//! The run goes on after that. Only the checks for old data are excused, so a surviving copy of
+//! those writes must still be quarantined or saved, and the volume must still converge.
+
+use std::collections::BTreeSet;
+
+use mirrorvol_core::{
+    coordinator::Event,
+    lineage::{Member, Position},
+    replica::ReplicaSummary,
+};
+
+use super::Oracle;
+use crate::{
+    content::Stamp,
+    naming::{NodeIndex, get_node_index},
+    violation::{Check, CheckResult},
+};
+
+/// What one owner has been told.
+#[derive(Clone, Debug, Default, Hash)]
+pub struct OwnerKnowledge {
+    /// The position in each answer, until the owner has a proof.
+    answers: Vec<(NodeIndex, Position)>,
+    has_proof: bool,
+    /// The members of its last generation that it has not ejected, and the last request before it.
+    pub(super) followers: (BTreeSet<NodeIndex>, Stamp),
+}
+
+impl OwnerKnowledge {
+    pub fn record_answer(&mut self, node: NodeIndex, summary: &ReplicaSummary) {
+        if !self.has_proof {
+            let position = summary.get_position();
+            let prepared =
+                summary.prepared.iter().map(|it| Position { generation: it.id, ..position });
+            self.answers.extend(prepared.chain([position]).map(|position| (node, position)));
+            self.answers.sort_by_key(|answer| answer.0);
+        }
+    }
+}
+
+impl Oracle {
+    pub fn has_reached_limit(&self) -> bool {
+        self.has_reached_limit
+    }
+
+    /// Drops a violation that the documented limit explains.
+    pub fn excuse_old_data(&self, result: CheckResult) -> CheckResult {
+        use Check::{FalseQuarantine, LostWrite, StaleRead, StaleReplicaUsed};
+        match result.as_ref().map_err(|violation| violation.check) {
+            Err(LostWrite | StaleRead | StaleReplicaUsed | FalseQuarantine)
+                if self.has_reached_limit =>
+            {
+                Ok(())
+            }
+            _ => result,
+        }
+    }
+
+    pub fn record_event(&self, knowledge: &mut OwnerKnowledge, event: &Event) {
+        match event {
+            Event::GenerationCommitted(entry) => {
+                let members = entry.members.iter().map(|member| get_node_index(&member.node));
+                knowledge.followers = (members.collect(), Stamp(self.request_count));
+            }
+            Event::Ejected { node, .. } => _ = knowledge.followers.0.remove(&get_node_index(node)),
+            _ => {}
+        }
+    }
+
+    /// The owner treats a position as current. `has_waited` is whether it has given an absent member
+    /// the time to start.
+    pub fn record_proof(&mut self, knowledge: &mut OwnerKnowledge, has_waited: bool) {
+        if std::mem::replace(&mut knowledge.has_proof, true) {
+            return;
+        }
+        let answers = std::mem::take(&mut knowledge.answers);
+        let has_intact_member = self.iterate_intact_members().next().is_some();
+        // Two members are each other's witness.
+        let is_rollback_sufficient = match self.iterate_rolled_back_members().count() {
+            0 => false,
+            1 => !has_intact_member,
+            _ => has_waited || !has_intact_member,
+        };
+        let shows_all_writes = |&(node, position): &(NodeIndex, Position)| {
+            position.generation == self.record.get_head_id()
+                && self.iterate_rolled_back_members().all(|member| member != node)
+                && (self.history.get_image(position))
+                    .is_some_and(|image| self.explain_stale(image, 0..image.len()).is_none())
+        };
+        self.has_reached_limit |= is_rollback_sufficient && !answers.iter().any(shows_all_writes);
+    }
+
+    /// Without the metadata, only the head's members know of it. So a lost head cannot be found
+    /// once none of them is intact.
+    pub fn record_lost_head(&mut self) {
+        self.has_reached_limit |=
+            self.record.head.is_some() && self.iterate_intact_members().next().is_none();
+    }
+
+    fn iterate_rolled_back_members(&self) -> impl Iterator<Item = NodeIndex> {
+        self.iterate_members().filter_map(|member: &Member| {
+            let node = get_node_index(&member.node);
+            (member.incarnation.0 <= self.nodes[node].rolled_back_incarnation).then_some(node)
+        })
+    }
+}

@@ -1,0 +1,128 @@
+//! The faults that change what a disk holds, and what the oracle is told about each.
+
+use mirrorvol_core::{
+    block::{BLOCK_BYTES, CHECKSUM_BYTES},
+    id::VolumeId,
+};
+use mirrorvol_storage::{FileId, SimulatedDisk};
+
+use super::Simulation;
+use crate::{
+    content::SECTOR_BYTES,
+    naming::{NodeIndex, VolumeIndex},
+    oracle::DataLoss,
+    violation::CheckResult,
+};
+
+const PAGE_BYTES: u64 = BLOCK_BYTES as u64;
+const TABLE_HEADER_BYTES: u64 = PAGE_BYTES;
+
+#[derive(Clone, Copy, Debug)]
+pub enum Corruption {
+    DataBit,
+    ChecksumBit,
+    /// Replaces the table entry.
+    ChecksumValue(u128),
+    /// Fills the sector that holds the table entry with random bytes.
+    ChecksumSector,
+    /// Takes the block and its table entry from the copy of `Fault::BackUpDisk`.
+    Revert,
+}
+
+impl Simulation {
+    /// Returns whether the next recovery of `node` will find a damaged file.
+    pub fn has_pending_loss(&self, node: NodeIndex) -> bool {
+        self.machines[node].pending_loss.is_some()
+    }
+
+    pub(super) fn damage_file(
+        &mut self,
+        node: NodeIndex,
+        file: FileId,
+        damage: impl FnOnce(&mut SimulatedDisk),
+    ) -> CheckResult {
+        self.record_file_damage(node, file);
+        self.cut_power(node)?;
+        damage(&mut self.machines[node].disk);
+        Ok(())
+    }
+
+    fn record_file_damage(&mut self, node: NodeIndex, file: FileId) {
+        self.cluster.iterate_oracles_mut().for_each(|oracle| oracle.record_file_damage(node));
+        // An old log is an old disk if no checkpoint has run since, and damage at its end looks
+        // like a torn tail.
+        let loss = if file == FileId::Log { DataLoss::Rollback } else { DataLoss::Detectable };
+        let machine = &mut self.machines[node];
+        machine.has_file_damage = true;
+        machine.pending_loss = machine.pending_loss.max(Some(loss));
+    }
+
+    /// Tells the oracles about the writes that the disk of `node` has lost or misdirected. A running
+    /// process still has in memory what only recovery reads, so it is intact until it ends.
+    pub(super) fn record_silent_damage(&mut self, node: NodeIndex) {
+        for (file, range) in self.machines[node].disk.take_damaged_ranges() {
+            self.coverage.count_state("disk: confirmed write lost");
+            let line = format_args!("DAMAGE node {node}: {file} {range:?}");
+            self.trace.record_line(self.cluster.now, line);
+            match file {
+                FileId::Image(volume) => {
+                    let oracle = self.cluster.get_oracle_mut(volume.0 as usize);
+                    for block in range.start / PAGE_BYTES..range.end.div_ceil(PAGE_BYTES) {
+                        oracle.record_changed_block(node, block);
+                    }
+                }
+                FileId::Table(volume) if range.start >= TABLE_HEADER_BYTES => {
+                    self.cluster.get_oracle_mut(volume.0 as usize).record_file_damage(node);
+                }
+                _ => self.record_file_damage(node, file),
+            }
+        }
+        if self.cluster.get_node(node).is_none()
+            && let Some(loss) = self.machines[node].pending_loss.take()
+        {
+            self.cluster.iterate_oracles_mut().for_each(|it| it.record_data_loss(node, loss));
+        }
+    }
+
+    pub(super) fn corrupt_block(
+        &mut self,
+        node: NodeIndex,
+        volume: VolumeIndex,
+        block: u64,
+        corruption: Corruption,
+    ) {
+        let replica = self.cluster.get_replica(node, volume);
+        // An offset beyond the volume would extend the file.
+        if replica.is_none_or(|replica| block >= replica.volume.get_block_count()) {
+            return;
+        }
+        let id = VolumeId(volume as u64);
+        let (image, table) = (FileId::Image(id), FileId::Table(id));
+        let data = block * PAGE_BYTES..(block + 1) * PAGE_BYTES;
+        let entry_offset = TABLE_HEADER_BYTES + block * CHECKSUM_BYTES as u64;
+        let entry = entry_offset..entry_offset + CHECKSUM_BYTES as u64;
+        let (machine, oracle) = (&mut self.machines[node], self.cluster.get_oracle_mut(volume));
+        let disk = &mut machine.disk;
+        match corruption {
+            Corruption::DataBit => {
+                disk.flip_bit(image, self.rng.u64(data));
+                return oracle.record_changed_block(node, block);
+            }
+            Corruption::ChecksumBit => disk.flip_bit(table, self.rng.u64(entry)),
+            Corruption::ChecksumValue(value) => {
+                disk.overwrite_bytes(table, entry_offset, &value.to_le_bytes());
+            }
+            Corruption::ChecksumSector => {
+                let mut sector = [0; SECTOR_BYTES as usize];
+                self.rng.fill(&mut sector);
+                disk.overwrite_bytes(table, entry_offset / SECTOR_BYTES * SECTOR_BYTES, &sector);
+            }
+            Corruption::Revert => {
+                let Some(backup) = &machine.backup else { return };
+                disk.restore_range(backup, image, data);
+                disk.restore_range(backup, table, entry);
+            }
+        }
+        oracle.record_file_damage(node);
+    }
+}
