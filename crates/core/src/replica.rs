@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     bitmap::{IntentBitmap, RegionSet},
-    block::{BLOCK_BYTES, Blocks, ChecksumKey, Extent, MAX_MESSAGE_BLOCKS},
+    block::{BLOCK_BYTES, Blocks, ChecksumKey, Checksums, Extent, MAX_MESSAGE_BLOCKS},
     id::{InstanceId, Name, OwnerId, VolumeId},
     lineage::{Generation, Lineage, Position},
 };
@@ -144,6 +144,12 @@ pub enum ReplicaRecord {
         extents: Vec<Extent>,
         blocks: Blocks,
     },
+    /// Like `Install`, but keeps the blocks' bytes, which are then valid only if they match. No
+    /// checksum is `Checksum::ZERO`.
+    SetChecksums {
+        extents: Vec<Extent>,
+        checksums: Checksums,
+    },
     Fence(Fence),
     Prepare(Generation),
     Activate,
@@ -217,7 +223,8 @@ impl Replica {
                 self.retained_writes.push_back(write.clone());
                 self.store_acked_sequence(*acked_sequence);
             }
-            ReplicaRecord::Install { extents, .. } => {
+            ReplicaRecord::Install { extents, .. }
+            | ReplicaRecord::SetChecksums { extents, .. } => {
                 assert!(summary.resync_epoch.is_some(), "blocks installed outside a resync");
                 extents.iter().for_each(|&extent| self.bitmap.mark_extent(extent));
             }

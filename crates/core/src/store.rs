@@ -2,9 +2,12 @@
 
 pub mod space;
 
+use std::ops::Range;
+
 use self::space::ReservationPurpose;
 use crate::{
     block::{Blocks, Checksums, Extent},
+    digest::DigestLevel,
     id::{DiskId, VolumeId},
     replica::{Replica, ReplicaRecord, Write},
 };
@@ -29,10 +32,10 @@ pub enum StoreHealth {
 
 #[derive(Clone, Debug, Hash)]
 pub enum ReadResult {
-    /// `corrupt_blocks` were unreadable or did not match their checksums. In `blocks` their
-    /// data is arbitrary, and their checksum is the table's or `Checksum::LOST`.
+    /// `corrupt_blocks` were unreadable or did not match their checksums. In `blocks` they have
+    /// the image's bytes, if readable. Every checksum but `Checksum::LOST` is verified.
     Blocks { blocks: Blocks, corrupt_blocks: Vec<u64> },
-    /// An unreadable entry is `Checksum::LOST`, and so is a zero entry whose block is not zero.
+    /// An entry that the digest tree cannot verify is `Checksum::LOST`.
     Checksums(Checksums),
     /// The first block that may not be zero, or the replica's block count.
     NextData(u64),
@@ -100,6 +103,16 @@ pub trait Store {
 
     /// Reads the checksum table entries of `extents`, which are ascending and disjoint.
     fn read_checksums(&mut self, token: ReadToken, volume: VolumeId, extents: &[Extent]);
+
+    /// Reads at most `MAX_DIGEST_COUNT` digests, as `ReadResult::Checksums`. Equal digests mean
+    /// equal checksums, except that a digest is `Checksum::LOST` if it covers a lost checksum.
+    fn read_digests(
+        &mut self,
+        token: ReadToken,
+        volume: VolumeId,
+        level: DigestLevel,
+        indexes: Range<u64>,
+    );
 
     /// Finds the end of the hole that starts at `first_block`, which may be empty. The image and
     /// the checksum table both have the hole, so its blocks are zero and need no verification.

@@ -2,8 +2,11 @@
 
 use std::hash::{Hash, Hasher};
 
+use std::ops::Range;
+
 use mirrorvol_core::{
     block::Extent,
+    digest::DigestLevel,
     id::{DiskId, VolumeId},
     replica::{Replica, ReplicaRecord, Write},
     store::{LogIndex, ReadResult, ReadToken, Store, StoreHealth, space::ReservationPurpose},
@@ -124,6 +127,16 @@ impl<S: Store> Store for ObservedStore<S> {
 
     fn read_checksums(&mut self, token: ReadToken, volume: VolumeId, extents: &[Extent]) {
         self.inner.read_checksums(token, volume, extents);
+    }
+
+    fn read_digests(
+        &mut self,
+        token: ReadToken,
+        volume: VolumeId,
+        level: DigestLevel,
+        indexes: Range<u64>,
+    ) {
+        self.inner.read_digests(token, volume, level, indexes);
     }
 
     fn find_data(&mut self, token: ReadToken, volume: VolumeId, first_block: u64) {

@@ -5,14 +5,13 @@
 
 use std::{
     collections::{BTreeMap, VecDeque},
+    fmt,
     ops::RangeInclusive,
     sync::Arc,
 };
 
-use mirrorvol_core::{
-    block::{BlockHasher, Checksums},
-    id::VolumeId,
-};
+use bytes::Bytes;
+use mirrorvol_core::{block::BlockHasher, id::VolumeId};
 
 use crate::{
     buffer::PAGE_BYTES,
@@ -21,8 +20,9 @@ use crate::{
         checkpoint::{CheckpointHeader, FileState, StoredReplica},
         stamp::{FileStamp, Watermark, build_stamp_write, get_file_length, locate_blocks},
     },
-    overlay::{Overlay, OverlayBlock},
+    overlay::Overlay,
     replicas::{FrozenOverlay, ReplicaState, StampPolicy},
+    table::{MergeQuota, Table, TableWork},
 };
 
 /// Progress and fill levels are in millionths.
@@ -44,6 +44,10 @@ enum Stage {
     /// A grown image gets its old stamp at the new end before the old end is zeroed. A table gets
     /// a pending stamp, so that old copies of the log and the watermark cannot hide its changes.
     PrepareStamps,
+    /// Before the updates, since a table file may hold only entries of a durable backlog.
+    MergeTables,
+    /// Before the image changes, since a wrong table page is rebuilt from the old blocks.
+    UpdateTables,
     ZeroRanges,
     WriteBlocks,
     SyncBlocks,
@@ -57,27 +61,57 @@ enum Stage {
 
 enum Task {
     Ready(Step),
-    /// Writes the data or the checksums, depending on `file`, from `next_block` on.
+    /// Writes the blocks from `next_block` on to the image `file`.
     WriteBlocks {
         file: FileId,
         overlay: Arc<Overlay>,
         next_block: u64,
     },
     /// Encoded late and one at a time, since a long lineage takes a millisecond.
-    WriteReplica(Box<StoredReplica>),
+    WriteReplica(Box<StoredReplica>, Arc<Table>),
     WriteHeader,
 }
 
 #[derive(Clone)]
+pub enum Work {
+    Operation(Operation),
+    Table(TableWork),
+}
+
+/// Describes the work for an error message.
+impl fmt::Display for Work {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        match self {
+            Self::Operation(operation) => operation.fmt(formatter),
+            Self::Table(work) => {
+                write!(
+                    formatter,
+                    "write to {} or {}",
+                    FileId::Table(work.table.volume),
+                    FileId::Index
+                )
+            }
+        }
+    }
+}
+
+#[derive(Clone)]
 pub struct Step {
-    pub operation: Operation,
+    pub work: Work,
     /// The size of a sequential write that occupies the disk for as long.
     pub cost_bytes: u64,
 }
 
 impl Step {
     pub fn get_volume(&self) -> Option<VolumeId> {
-        self.operation.get_file()?.get_volume()
+        match &self.work {
+            Work::Operation(operation) => operation.get_file()?.get_volume(),
+            Work::Table(work) => Some(work.table.volume),
+        }
+    }
+
+    pub fn is_sync(&self) -> bool {
+        matches!(&self.work, Work::Operation(operation) if operation.is_sync())
     }
 }
 
@@ -89,7 +123,10 @@ impl From<Operation> for Step {
             operation if operation.is_sync() => SYNC_COST_BYTES,
             _ => 0,
         };
-        Self { operation, cost_bytes: cost_bytes.max(MIN_OPERATION_COST_BYTES) }
+        Self {
+            work: Work::Operation(operation),
+            cost_bytes: cost_bytes.max(MIN_OPERATION_COST_BYTES),
+        }
     }
 }
 
@@ -122,22 +159,39 @@ impl Checkpoint {
             completed_cost_bytes: 0,
         };
         checkpoint.add_operation(Stage::RaiseWatermark, watermark.build_write());
+        checkpoint.add_operation(Stage::SyncFiles, Operation::Sync(FileId::Index));
         checkpoint.add_task(Stage::WriteHeader, Task::WriteHeader);
         checkpoint.add_operation(Stage::SyncCheckpoint, Operation::Sync(file));
         checkpoint
     }
 
     /// Freezes the overlay of `state`, and plans the changes to its files.
-    pub fn add_replica(&mut self, state: &mut ReplicaState, hasher: &BlockHasher) {
-        let mut snapshot = state.stored.clone();
-        if !state.active.is_empty() || state.stamp_policy != StampPolicy::IfChanged {
-            let overlay = Arc::new(std::mem::take(&mut state.active));
-            let block_count = snapshot.replica.volume.get_block_count();
-            for file in FileId::list_for_volume(snapshot.replica.volume.id) {
-                self.plan_file(file, state, hasher);
-                self.plan_overlay(file, &overlay);
+    pub fn add_replica(
+        &mut self,
+        state: &mut ReplicaState,
+        hasher: &BlockHasher,
+        quota: MergeQuota,
+    ) {
+        let (mut snapshot, table) = (state.stored.clone(), state.table.clone());
+        let (volume, block_count) = (table.volume, snapshot.replica.volume.get_block_count());
+        let overlay = Arc::new(std::mem::take(&mut state.active));
+        let merges = table.plan_merges(block_count, quota);
+        let updates = table.plan_updates(block_count, &overlay);
+        if !(overlay.is_empty() && merges.is_empty() && updates.is_empty())
+            || state.stamp_policy != StampPolicy::IfChanged
+        {
+            let get_merged_number = |old: FileState| {
+                if merges.is_empty() { old.merged_number } else { old.stamp.number }
+            };
+            let merged_number = snapshot.files.map_or(0, get_merged_number);
+            let files = FileState { stamp: self.header.stamp, block_count, merged_number };
+            for file in FileId::list_for_volume(volume) {
+                self.plan_file(file, state, hasher, files);
             }
-            let files = FileState { stamp: self.header.stamp, block_count };
+            merges.into_iter().for_each(|work| self.add_table_work(Stage::MergeTables, work));
+            updates.into_iter().for_each(|work| self.add_table_work(Stage::UpdateTables, work));
+            self.add_table_work(Stage::WriteBlocks, table.plan_journal_write(block_count));
+            self.plan_overlay(FileId::Image(volume), &overlay);
             snapshot.files = Some(files);
             state.frozen = Some(FrozenOverlay { overlay, files });
             state.stamp_policy = match state.stamp_policy {
@@ -145,7 +199,7 @@ impl Checkpoint {
                 _ => StampPolicy::IfChanged,
             };
         }
-        self.add_task(Stage::WriteStamps, Task::WriteReplica(Box::new(snapshot)));
+        self.add_task(Stage::WriteStamps, Task::WriteReplica(Box::new(snapshot), table));
     }
 
     pub fn get_header(&self) -> &CheckpointHeader {
@@ -212,11 +266,11 @@ impl Checkpoint {
     fn add_task(&mut self, stage: Stage, task: Task) {
         self.total_cost_bytes += match &task {
             Task::Ready(step) => step.cost_bytes,
-            Task::WriteBlocks { file, overlay, .. } => {
-                let costs = iterate_costs(*file, overlay, 0, self.seek_cost_bytes);
+            Task::WriteBlocks { overlay, .. } => {
+                let costs = iterate_costs(overlay, 0, self.seek_cost_bytes);
                 costs.map(|(_, _, cost_bytes)| cost_bytes).sum()
             }
-            Task::WriteReplica(_) | Task::WriteHeader => MIN_OPERATION_COST_BYTES,
+            Task::WriteReplica(..) | Task::WriteHeader => MIN_OPERATION_COST_BYTES,
         };
         self.stages.entry(stage).or_default().push_back(task);
     }
@@ -225,9 +279,20 @@ impl Checkpoint {
         self.add_task(stage, Task::Ready(operation.into()));
     }
 
-    fn plan_file(&mut self, file: FileId, state: &ReplicaState, hasher: &BlockHasher) {
+    /// Many table pages are cached, adjacent or blank, so each costs a fraction of a seek.
+    fn add_table_work(&mut self, stage: Stage, work: TableWork) {
+        let cost_bytes = (work.page_count * self.seek_cost_bytes / 4).max(MIN_OPERATION_COST_BYTES);
+        self.add_task(stage, Task::Ready(Step { work: Work::Table(work), cost_bytes }));
+    }
+
+    fn plan_file(
+        &mut self,
+        file: FileId,
+        state: &ReplicaState,
+        hasher: &BlockHasher,
+        FileState { block_count, merged_number, .. }: FileState,
+    ) {
         let (old_files, policy) = (state.stored.files, state.stamp_policy);
-        let block_count = state.stored.replica.volume.get_block_count();
         let is_resized = old_files.is_some_and(|old| old.block_count != block_count);
         if old_files.is_none() || is_resized || policy != StampPolicy::IfChanged {
             // A file that no checkpoint names is left from a crash or an earlier replica.
@@ -240,12 +305,16 @@ impl Checkpoint {
         if policy != StampPolicy::Defer {
             if let Some(old) = old_files.filter(|_| is_resized || matches!(file, FileId::Table(_)))
             {
-                let stamp = FileStamp { applied: old.stamp, pending: Some(self.header.stamp) };
+                let stamp = FileStamp {
+                    applied: old.stamp,
+                    pending: Some(self.header.stamp),
+                    merged_number,
+                };
                 let write = build_stamp_write(hasher, file, block_count, stamp, true);
                 self.add_operation(Stage::PrepareStamps, write);
             }
-            let write =
-                build_stamp_write(hasher, file, block_count, self.header.stamp.into(), false);
+            let stamp = FileStamp { applied: self.header.stamp, pending: None, merged_number };
+            let write = build_stamp_write(hasher, file, block_count, stamp, false);
             self.add_operation(Stage::SyncBlocks, Operation::Sync(file));
             self.add_operation(Stage::WriteStamps, write);
         }
@@ -262,7 +331,7 @@ impl Checkpoint {
                 );
             }
         }
-        if !overlay.blocks.is_empty() {
+        if overlay.blocks.values().any(|block| block.data.is_some()) {
             let task = Task::WriteBlocks { file, overlay: overlay.clone(), next_block: 0 };
             self.add_task(Stage::WriteBlocks, task);
         }
@@ -286,7 +355,8 @@ impl Checkpoint {
                 }
                 step
             }
-            Task::WriteReplica(replica) => {
+            Task::WriteReplica(mut replica, table) => {
+                replica.journal = Some(table.list_segments());
                 let (offset, pages) = self.header.add_replica(&replica);
                 Operation::from_buffer(self.file, offset, pages, false).into()
             }
@@ -297,30 +367,23 @@ impl Checkpoint {
     }
 }
 
-/// Yields the blocks from `first_block` on, each with what it adds to the cost of a write to `file`.
-/// A checksum in the same page as the previous one adds nothing.
+/// Yields the blocks with data from `first_block` on, each with what it adds to the cost of a write.
 fn iterate_costs(
-    file: FileId,
     overlay: &Overlay,
     first_block: u64,
     seek_cost_bytes: u64,
-) -> impl Iterator<Item = (u64, &OverlayBlock, u64)> {
-    let get_page = move |block| locate_blocks(file, block..block).start / PAGE_BYTES as u64;
-    let previous_block = overlay.blocks.range(..first_block).next_back();
-    let mut previous_page = previous_block.map(|(&block, _)| get_page(block));
-    overlay.blocks.range(first_block..).map(move |(&block, content)| {
-        let page = get_page(block);
-        let cost_bytes = match previous_page.replace(page).map(|previous| page - previous) {
-            Some(0) => 0,
-            Some(1) => PAGE_BYTES as u64,
-            _ => seek_cost_bytes,
-        };
-        (block, content, cost_bytes)
+) -> impl Iterator<Item = (u64, &Bytes, u64)> {
+    let mut previous_block =
+        overlay.blocks.range(..first_block).next_back().map(|(&block, _)| block);
+    overlay.blocks.range(first_block..).filter_map(move |(&block, content)| {
+        let is_adjacent =
+            previous_block.replace(block).is_some_and(|previous| previous + 1 == block);
+        let cost_bytes = if is_adjacent { PAGE_BYTES as u64 } else { seek_cost_bytes };
+        Some((block, content.data.as_ref()?, cost_bytes))
     })
 }
 
-/// Returns a write of the data or checksums from `first_block` on, and the first block that did
-/// not fit. Two writes never share a page.
+/// Returns a write of the blocks from `first_block` on, and the first block that did not fit.
 fn build_block_write(
     file: FileId,
     overlay: &Overlay,
@@ -328,30 +391,16 @@ fn build_block_write(
     seek_cost_bytes: u64,
     max_cost_bytes: u64,
 ) -> (Step, Option<u64>) {
-    let mut runs: Vec<(u64, Vec<&OverlayBlock>)> = Vec::new();
+    let mut segments = Vec::new();
     let (mut cost_bytes, mut remainder) = (0, None);
-    for (block, content, added_bytes) in iterate_costs(file, overlay, first_block, seek_cost_bytes)
-    {
-        if added_bytes > 0 && cost_bytes >= max_cost_bytes {
+    for (block, data, added_bytes) in iterate_costs(overlay, first_block, seek_cost_bytes) {
+        if cost_bytes >= max_cost_bytes {
             remainder = Some(block);
             break;
         }
         cost_bytes += added_bytes;
-        match runs.last_mut().filter(|(start, run)| start + run.len() as u64 == block) {
-            Some((_, run)) => run.push(content),
-            None => runs.push((block, vec![content])),
-        }
+        Segment::append_page(&mut segments, locate_blocks(file, block..block).start, data.clone());
     }
-    let build_segment = |(start, run): (u64, Vec<&OverlayBlock>)| Segment {
-        offset: locate_blocks(file, start..start).start,
-        buffers: match file {
-            FileId::Table(_) => {
-                vec![Checksums::from_iter(run.iter().map(|block| block.checksum)).0]
-            }
-            _ => run.iter().map(|block| block.data.clone()).collect(),
-        },
-    };
-    let segments = runs.into_iter().map(build_segment).collect();
-    let operation = Operation::Write { file, segments, is_durable: false };
-    (Step { operation, cost_bytes }, remainder)
+    let work = Work::Operation(Operation::Write { file, segments, is_durable: false });
+    (Step { work, cost_bytes }, remainder)
 }

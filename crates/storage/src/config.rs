@@ -17,6 +17,11 @@ pub struct StorageConfig {
     pub log_bytes: u64,
     /// The memory for blocks that are not yet in their images. A checkpoint applies half of it.
     pub overlay_bytes: u64,
+    /// The memory for checksums that are not yet in their table files. The more there are, the
+    /// more of them share each write of a table page.
+    pub table_backlog_bytes: u64,
+    /// The memory for verified pages of checksums and digests.
+    pub table_cache_bytes: u64,
     /// The most that the caller appends after one call of `has_capacity`. The default covers a
     /// full lineage with the longest node names, the bitmap of the largest volume and one write.
     pub max_append_bytes: u64,
@@ -49,6 +54,8 @@ impl Default for StorageConfig {
         Self {
             log_bytes: 512 << 20,
             overlay_bytes: 192 << 20,
+            table_backlog_bytes: 96 << 20,
+            table_cache_bytes: 32 << 20,
             max_append_bytes: 3584 << 10,
             batch_bytes: 1 << 20,
             commit_depth: 2,
@@ -67,6 +74,8 @@ impl StorageConfig {
         Self {
             log_bytes: 512 << 10,
             overlay_bytes: 64 << 10,
+            table_backlog_bytes: 128,
+            table_cache_bytes: 16 << 10,
             max_append_bytes: 384 << 10,
             batch_bytes: 16 << 10,
             apply_window_bytes: 256 << 10,

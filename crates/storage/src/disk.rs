@@ -14,13 +14,15 @@ pub enum FileId {
     Log,
     /// Slot 0 or 1.
     Checkpoint(u8),
+    /// The upper levels of every replica's digest tree, and the journals of their backlogs.
+    Index,
     Image(VolumeId),
     Table(VolumeId),
 }
 
 impl FileId {
-    pub(crate) const NODE_FILES: [Self; 4] =
-        [Self::Watermark, Self::Log, Self::Checkpoint(0), Self::Checkpoint(1)];
+    pub(crate) const NODE_FILES: [Self; 5] =
+        [Self::Watermark, Self::Log, Self::Checkpoint(0), Self::Checkpoint(1), Self::Index];
 
     pub(crate) fn list_for_volume(volume: VolumeId) -> [Self; 2] {
         [Self::Image(volume), Self::Table(volume)]
@@ -40,10 +42,10 @@ impl FileId {
         }
     }
 
-    /// Tables use the page cache, with any offset and length. All other files use direct I/O,
-    /// in whole pages.
+    /// Tables and the index use the page cache, and all other files direct I/O. Every write, and
+    /// every direct read, consists of whole pages.
     pub fn is_buffered(self) -> bool {
-        matches!(self, Self::Table(_))
+        matches!(self, Self::Table(_) | Self::Index)
     }
 }
 
@@ -54,6 +56,7 @@ impl fmt::Display for FileId {
             Self::Watermark => write!(formatter, "mirrorvol.watermark"),
             Self::Log => write!(formatter, "mirrorvol.wal"),
             Self::Checkpoint(slot) => write!(formatter, "mirrorvol.checkpoint-{slot}"),
+            Self::Index => write!(formatter, "mirrorvol.index"),
             Self::Image(volume) => write!(formatter, "{volume}.img"),
             Self::Table(volume) => write!(formatter, "{volume}.checksums"),
         }
@@ -70,6 +73,16 @@ pub struct Segment {
 impl Segment {
     pub fn from_buffer(offset: u64, buffer: Bytes) -> Self {
         Self { offset, buffers: vec![buffer] }
+    }
+
+    /// Adds `page` to the last of `segments` if that ends at `offset`, and else as a new one. Each
+    /// buffer of `segments` is one page.
+    pub fn append_page(segments: &mut Vec<Self>, offset: u64, page: Bytes) {
+        let get_end = |segment: &Self| segment.offset + (segment.buffers.len() * page.len()) as u64;
+        match segments.last_mut().filter(|last| get_end(last) == offset) {
+            Some(last) => last.buffers.push(page),
+            None => segments.push(Self::from_buffer(offset, page)),
+        }
     }
 
     pub fn get_length(&self) -> u64 {
@@ -122,6 +135,8 @@ pub enum Operation {
     /// Makes the content and the length durable, but not the directory entry.
     Sync(FileId),
     SyncDirectory,
+    /// Has no effect. It ends one part of a long computation.
+    Yield,
     /// Succeeds if the file is missing.
     Remove(FileId),
     /// Renames the file to `NAME.orphaned`, which storage never touches again.
@@ -150,7 +165,7 @@ impl Operation {
             | Self::Sync(file)
             | Self::Remove(file)
             | Self::Orphan(file) => Some(file),
-            Self::SyncDirectory | Self::ResizeReserve { .. } => None,
+            Self::SyncDirectory | Self::Yield | Self::ResizeReserve { .. } => None,
         }
     }
 
@@ -174,6 +189,7 @@ impl fmt::Display for Operation {
             }
             Self::Sync(file) => write!(formatter, "sync of {file}"),
             Self::SyncDirectory => write!(formatter, "sync of the data directory"),
+            Self::Yield => write!(formatter, "empty operation"),
             Self::Remove(file) => write!(formatter, "removal of {file}"),
             Self::ResizeReserve { .. } => write!(formatter, "resize of the reserve file"),
             Self::Orphan(file) => write!(formatter, "renaming of {file}"),

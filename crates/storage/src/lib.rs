@@ -12,6 +12,8 @@ mod config;
 mod disk;
 mod engine;
 mod format;
+mod index;
+mod job;
 mod log;
 mod overlay;
 mod read;
@@ -20,6 +22,7 @@ mod replicas;
 #[cfg(feature = "simulation")]
 pub mod simulated;
 mod space;
+mod table;
 
 pub use backend::{Backend, DirectoryError, FileDisk, get_image_path};
 pub use config::{ConfigError, MIN_LOG_BYTES, MIN_OVERLAY_BYTES, StorageConfig};

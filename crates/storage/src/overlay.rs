@@ -10,7 +10,8 @@ use rangemap::RangeMap;
 pub struct OverlayBlock {
     /// Never `Checksum::ZERO`.
     pub checksum: Checksum,
-    pub data: Bytes,
+    /// `None` if the block keeps the bytes that it had before this overlay, or in its zero range.
+    pub data: Option<Bytes>,
 }
 
 /// `blocks` are newer than the `zero_ranges` that they overlap.
@@ -37,9 +38,18 @@ impl Overlay {
             if checksum == Checksum::ZERO {
                 self.insert_zeros(block..block + 1, false);
             } else {
-                self.blocks
-                    .insert(block, OverlayBlock { checksum, data: data.split_to(BLOCK_BYTES) });
+                let data = Some(data.split_to(BLOCK_BYTES));
+                self.blocks.insert(block, OverlayBlock { checksum, data });
             }
+        }
+    }
+
+    /// Replaces checksums, none of them `Checksum::ZERO`, and keeps the blocks' bytes.
+    pub fn set_checksums(&mut self, blocks: impl Iterator<Item = u64>, checksums: &Checksums) {
+        for (block, checksum) in blocks.zip(checksums.iter()) {
+            assert_ne!(checksum, Checksum::ZERO, "zero checksum for block {block} without zeros");
+            self.blocks.entry(block).or_insert(OverlayBlock { checksum, data: None }).checksum =
+                checksum;
         }
     }
 

@@ -13,12 +13,17 @@ use mirrorvol_core::{
 
 use crate::{
     arena::BlockArena,
+    config::StorageConfig,
     format::{
         batch::LogEntry,
         checkpoint::{FileState, StoredReplica},
     },
     overlay::Overlay,
+    table::{SharedTables, Table, TableAccess},
 };
+
+/// The memory of an overlay's block without its data.
+const CHECKSUM_MEMORY_BYTES: u64 = 128;
 
 /// What the next checkpoint does with a replica's stamps.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -46,11 +51,24 @@ pub struct ReplicaState {
     /// The changes that the running checkpoint applies.
     pub frozen: Option<FrozenOverlay>,
     pub stamp_policy: StampPolicy,
+    pub table: Arc<Table>,
+}
+
+impl ReplicaState {
+    /// Older changes come first.
+    pub fn iterate_overlays(&self) -> impl Iterator<Item = &Overlay> {
+        self.frozen.iter().map(|frozen| &*frozen.overlay).chain([&self.active])
+    }
+
+    pub fn access_table(&self) -> TableAccess {
+        TableAccess::new(self.table.clone(), self.stored.replica.volume.get_block_count())
+    }
 }
 
 pub struct ReplicaMap {
     pub states: BTreeMap<VolumeId, ReplicaState>,
     pub arena: BlockArena,
+    pub tables: Arc<SharedTables>,
     /// The memory of all `active` overlays, overwritten blocks included. A zero range counts as
     /// one block, because it costs a checkpoint at least as much.
     pub active_bytes: u64,
@@ -59,21 +77,24 @@ pub struct ReplicaMap {
 }
 
 impl ReplicaMap {
-    pub fn new(replicas: Vec<StoredReplica>, overlay_bytes: u64) -> Self {
-        let arena = BlockArena::new(overlay_bytes);
+    pub fn new(replicas: Vec<StoredReplica>, config: &StorageConfig) -> Self {
+        let arena = BlockArena::new(config.overlay_bytes);
+        let tables = Arc::new(SharedTables::new(config.table_cache_bytes));
         let mut map =
-            Self { states: BTreeMap::new(), arena, active_bytes: 0, new_replica_bytes: 0 };
+            Self { states: BTreeMap::new(), arena, tables, active_bytes: 0, new_replica_bytes: 0 };
         replicas.into_iter().for_each(|stored| map.insert_replica(stored));
         map
+    }
+
+    pub fn get_backlog_bytes(&self) -> u64 {
+        self.states.values().map(|state| state.table.get_backlog_bytes()).sum()
     }
 
     /// Returns an aligned copy of the entry's data.
     pub fn apply_entry(&mut self, entry: &LogEntry) -> Bytes {
         let data = self.arena.copy_blocks(entry.get_data());
         match entry {
-            LogEntry::Create(replica) => {
-                self.insert_replica(StoredReplica { replica: (**replica).clone(), files: None });
-            }
+            LogEntry::Create(replica) => self.insert_replica((**replica).clone().into()),
             LogEntry::Delete(volume) => drop(self.states.remove(volume)),
             LogEntry::Record(volume, record) => self.apply_record(*volume, record, data.clone()),
         }
@@ -83,7 +104,8 @@ impl ReplicaMap {
     fn insert_replica(&mut self, stored: StoredReplica) {
         let volume = stored.replica.volume.id;
         let (active, stamp_policy) = Default::default();
-        let state = ReplicaState { stored, active, frozen: None, stamp_policy };
+        let table = Arc::new(Table::new(&stored.replica.volume, self.tables.clone()));
+        let state = ReplicaState { stored, active, frozen: None, stamp_policy, table };
         assert!(self.states.insert(volume, state).is_none(), "replica {volume} already exists");
     }
 
@@ -109,6 +131,10 @@ impl ReplicaMap {
                 }
             },
             ReplicaRecord::Install { extents, blocks } => insert_blocks(extents, &blocks.checksums),
+            ReplicaRecord::SetChecksums { extents, checksums } => {
+                overlay.set_checksums(iterate_blocks(extents), checksums);
+                self.active_bytes += checksums.get_count() as u64 * CHECKSUM_MEMORY_BYTES;
+            }
             // The image's stamp is in the first new block.
             ReplicaRecord::Resize { .. } => {
                 overlay.insert_zeros(old_block_count..replica.volume.get_block_count(), false);

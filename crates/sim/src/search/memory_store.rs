@@ -1,11 +1,15 @@
 //! A `Store` whose changes are durable at once. A crash before a sync is then the same as a crash
 //! before the request arrived, which the search also explores.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    ops::Range,
+};
 
 use bytes::Bytes;
 use mirrorvol_core::{
-    block::{Blocks, Checksum, Extent, ZERO_BLOCK, iterate_blocks},
+    block::{BlockHasher, Blocks, Checksum, Extent, ZERO_BLOCK, iterate_blocks},
+    digest::{DigestLevel, PAGE_ENTRIES, Page, to_comparable_digest},
     id::{DiskId, VolumeId},
     replica::{Content, Replica, ReplicaRecord, Write},
     store::{LogIndex, ReadResult, ReadToken, Store, StoreHealth, space::ReservationPurpose},
@@ -39,6 +43,23 @@ impl MemoryStore {
             None => (Checksum::ZERO, &ZERO_BLOCK[..]),
         };
         iterate_blocks(extents).map(load_block).collect()
+    }
+
+    fn compute_digest(&self, level: DigestLevel, index: u64) -> Checksum {
+        let first_block = index * level.get_block_count();
+        if self.blocks.range(first_block..first_block + level.get_block_count()).next().is_none() {
+            return Checksum::ZERO;
+        }
+        let mut page = Page::ZERO;
+        for (offset, child) in (0..PAGE_ENTRIES).zip(index * PAGE_ENTRIES as u64..) {
+            let entry = match level {
+                DigestLevel::Region => self.blocks.get(&child).map_or(Checksum::ZERO, |it| it.0),
+                DigestLevel::Group => self.compute_digest(DigestLevel::Region, child),
+            };
+            page.set_entry(offset, entry);
+        }
+        let volume = self.replica.as_ref().expect("blocks belong to a replica").volume;
+        page.compute_digest(&BlockHasher::new(volume.checksum_key), level)
     }
 
     fn store_blocks(&mut self, extents: &[Extent], blocks: &Blocks) {
@@ -136,6 +157,18 @@ impl Store for MemoryStore {
 
     fn read_checksums(&mut self, token: ReadToken, _: VolumeId, extents: &[Extent]) {
         self.reads.push_back((token, ReadResult::Checksums(self.load_blocks(extents).checksums)));
+    }
+
+    fn read_digests(
+        &mut self,
+        token: ReadToken,
+        _: VolumeId,
+        level: DigestLevel,
+        indexes: Range<u64>,
+    ) {
+        let digests =
+            indexes.map(|index| to_comparable_digest(self.compute_digest(level, index))).collect();
+        self.reads.push_back((token, ReadResult::Checksums(digests)));
     }
 
     fn find_data(&mut self, token: ReadToken, _: VolumeId, first_block: u64) {

@@ -349,7 +349,7 @@ fn returning_replica_keeps_the_last_valid_copy_after_checksum_corruption() {
         script.inject_fault(Fault::WipeDisk(B));
         script.start_nodes(&[B]);
         script.wait_until_in_sync(&[A, B]);
-        assert_eq!(script.read_block(block), None);
+        assert_eq!(script.read_block(block), Some(stamp));
         script.start_nodes(&[C]);
         assert_converged_after_scrub(script, stamp);
     }
@@ -361,14 +361,14 @@ fn overwritten_checksum_of_the_last_copy_never_yields_old_data() {
         let mut script = Script::start(1);
         script.cut_power(&[C]);
         let block = BLOCKS[0];
-        script.write_block(block);
+        let stamp = script.write_block(block);
         script.run_for(3 * SECOND);
         let corruption = Corruption::ChecksumValue(value);
         script.inject_fault(Fault::CorruptBlock { node: A, volume: 0, block, corruption });
         script.inject_fault(Fault::WipeDisk(B));
         script.start_nodes(&[B, C]);
         script.wait_until_in_sync(&[A, B, C]);
-        assert_eq!(script.read_block(block), None, "the checksum became {value:#x}");
+        assert_eq!(script.read_block(block), Some(stamp), "the checksum became {value:#x}");
     }
 }
 

@@ -4,7 +4,6 @@ use std::{
     collections::BTreeMap,
     fs::{self, DirBuilder, File, OpenOptions, TryLockError},
     io::{self, IoSlice},
-    num::NonZeroU64,
     ops::Range,
     os::{
         fd::AsRawFd,
@@ -143,12 +142,12 @@ impl Directory {
                 let handle = self.open_file(file, false)?;
                 let flags =
                     if is_durable { ReadWriteFlags::DSYNC } else { ReadWriteFlags::empty() };
+                segments.iter().try_for_each(|segment| write_segment(&handle, segment, flags))?;
                 if file.is_buffered() && !is_durable {
-                    write_through_cache(&handle, file, segments)?;
-                } else {
-                    segments
-                        .iter()
-                        .try_for_each(|segment| write_segment(&handle, segment, flags))?;
+                    write_back_range(
+                        &handle,
+                        segments[0].offset..segments[segments.len() - 1].get_end(),
+                    )?;
                 }
             }
             Operation::Zero { file, ref range, keep_allocated } => {
@@ -162,6 +161,7 @@ impl Directory {
                 handle.set_len(length)?;
             }
             Operation::Sync(file) => self.open_file(file, false)?.sync_data()?,
+            Operation::Yield => {}
             Operation::SyncDirectory => self.handle.sync_all()?,
             Operation::Remove(file) => match fs::remove_file(self.close_file(file)) {
                 Err(error) if error.kind() == io::ErrorKind::NotFound => {}
@@ -230,38 +230,17 @@ fn read_range(handle: &File, file: FileId, range: Range<u64>) -> io::Result<Byte
     let length = (range.end - range.start) as usize;
     let mut buffer = allocate_aligned(length);
     buffer.resize(length, 0);
-    if !file.is_buffered() || length <= PAGE_BYTES {
-        fill_buffer(handle, file, range.start, &mut buffer)?;
-        return Ok(buffer);
-    }
-    // Reading a hole would fill the page cache with zeros. The reads double while data continues,
-    // because `SEEK_HOLE` would walk every extent of a full file.
-    let (mut offset, mut step_bytes) = (range.start, PAGE_BYTES as u64);
-    while offset < range.end {
-        let start = find_data(handle, offset).min(range.end);
-        if start > offset {
-            step_bytes = PAGE_BYTES as u64;
-        }
-        offset = range.end.min(start + step_bytes);
-        let indexes = (start - range.start) as usize..(offset - range.start) as usize;
-        fill_buffer(handle, file, start, &mut buffer[indexes])?;
-        step_bytes *= 2;
-    }
-    Ok(buffer)
-}
-
-/// Leaves the part of `buffer` that is past the end of the file unchanged.
-fn fill_buffer(handle: &File, file: FileId, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
     let mut filled_bytes = 0;
     while filled_bytes < buffer.len() {
-        let count = handle.read_at(&mut buffer[filled_bytes..], offset + filled_bytes as u64)?;
+        let count =
+            handle.read_at(&mut buffer[filled_bytes..], range.start + filled_bytes as u64)?;
         filled_bytes += count;
         // A direct read that ends within a page has reached the end of the file.
         if count == 0 || !file.is_buffered() && count % PAGE_BYTES != 0 {
             break;
         }
     }
-    Ok(())
+    Ok(buffer)
 }
 
 pub fn is_hole(handle: &File, range: &Range<u64>) -> bool {
@@ -316,36 +295,8 @@ fn write_segment(handle: &File, segment: &Segment, flags: ReadWriteFlags) -> io:
     Ok(())
 }
 
-/// Changes ascending parts of cached pages, and waits for their write-back. Left to the kernel,
-/// the write-back would come in one burst at the checkpoint's sync, and delay commits.
-fn write_through_cache(handle: &File, file: FileId, segments: &[Segment]) -> io::Result<()> {
-    let page_bytes = PAGE_BYTES as u64;
-    let get_start = |segment: &Segment| segment.offset / page_bytes * page_bytes;
-    let get_end = |segment: &Segment| segment.get_end().next_multiple_of(page_bytes);
-    let runs = segments.chunk_by(|previous, next| get_end(previous) >= get_start(next));
-    let runs: Vec<_> =
-        runs.map(|run| (get_start(&run[0])..get_end(&run[run.len() - 1]), run)).collect();
-    // Uncached pages are read concurrently here, instead of one run at a time below.
-    for (pages, _) in &runs {
-        let length = NonZeroU64::new(pages.end - pages.start);
-        rustix::fs::fadvise(handle, pages.start, length, Advice::WillNeed)?;
-    }
-    for (pages, run) in &runs {
-        if let [segment] = run {
-            write_segment(handle, segment, ReadWriteFlags::empty())?;
-            continue;
-        }
-        let mut data = read_range(handle, file, pages.clone())?;
-        for segment in *run {
-            let mut target = &mut data[(segment.offset - pages.start) as usize..];
-            segment.buffers.iter().for_each(|buffer| target.put_slice(buffer));
-        }
-        handle.write_all_at(&data, pages.start)?;
-    }
-    let (Some((first, _)), Some((last, _))) = (runs.first(), runs.last()) else { return Ok(()) };
-    write_back_range(handle, first.start..last.end)
-}
-
+/// Left to the kernel, the write-back would come in one burst at the checkpoint's sync, and delay
+/// commits.
 #[expect(unsafe_code)]
 fn write_back_range(handle: &File, range: Range<u64>) -> io::Result<()> {
     let (offset, length) = (range.start as i64, (range.end - range.start) as i64);

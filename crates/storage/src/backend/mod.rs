@@ -33,7 +33,7 @@ use crate::disk::{
 };
 
 /// Larger reads of a table go to a worker, since they copy and allocate in the calling thread.
-const MAX_INLINE_TABLE_READ_BYTES: u64 = 4096;
+const MAX_INLINE_TABLE_READ_BYTES: u64 = 128 << 10;
 /// Bounds the worker threads of one disk. Further operations wait in a queue.
 const MAX_WORKER_COUNT: usize = 64;
 

@@ -3,32 +3,38 @@
 //! Invariants: no file changes for an entry that is not durable in the log; and no file changes
 //! or is removed under a read that expects its earlier content.
 
+mod operations;
 mod scheduling;
 mod space;
 
 use std::{
     collections::{BTreeMap, VecDeque},
+    ops::Range,
     time::Duration,
 };
 
-use bytes::Bytes;
 use mirrorvol_core::{
     block::{BlockHasher, Extent},
+    digest::DigestLevel,
     id::{DiskId, VolumeId},
     replica::{Replica, ReplicaRecord, Write},
     store::{LogIndex, ReadResult, ReadToken, Store, StoreHealth, space::ReservationPurpose},
 };
 use slab::Slab;
 
-use self::scheduling::RunningCheckpoint;
 pub(crate) use self::space::Space;
+use self::{
+    operations::{Operations, Purpose},
+    scheduling::RunningCheckpoint,
+};
 use crate::{
     checkpoint::Step,
     config::StorageConfig,
-    disk::{Completion, Disk, DiskError, FileId, Operation, OperationId},
+    disk::{Completion, Disk, DiskError, FileId, Operation},
     format::{DiskLabel, batch::LogEntry},
+    job::Job,
     log::LogWriter,
-    read::{PendingRead, ReadPart},
+    read::{ReadJob, start_block_read, start_checksum_read, start_digest_read, start_search},
     recovery::RecoveredState,
     replicas::{ReplicaMap, StampPolicy},
 };
@@ -45,6 +51,10 @@ pub struct StorageStatistics {
     /// The bytes written to images.
     pub applied_bytes: u64,
     pub read_error_count: u64,
+    /// How often a page of checksums or digests was unreadable or did not have its digest.
+    pub invalid_page_count: u64,
+    /// The memory of the checksums that are not yet in their table files.
+    pub table_backlog_bytes: u64,
 }
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
@@ -56,15 +66,6 @@ pub enum ShutdownError {
     Full,
     #[error("the images are incomplete because the disk failed: {0}")]
     Failed(String),
-}
-
-/// Why an operation was submitted.
-enum Purpose {
-    Commit { end_position: u64 },
-    Read { number: u64, part: ReadPart },
-    Checkpoint(Step),
-    Removal(FileId),
-    Reserve,
 }
 
 struct Deletion {
@@ -82,8 +83,6 @@ pub struct Engine {
     health: StoreHealth,
     replicas: ReplicaMap,
     space: Space,
-    /// Deriving a hasher costs more than verifying a block.
-    block_hashers: BTreeMap<VolumeId, BlockHasher>,
     log: LogWriter,
     /// The log position at which the active overlays begin.
     active_position: u64,
@@ -91,14 +90,14 @@ pub struct Engine {
     next_checkpoint_number: u64,
     next_checkpoint_slot: u8,
     /// A read without a token serves a reservation.
-    reads: BTreeMap<u64, (Option<ReadToken>, PendingRead)>,
+    reads: BTreeMap<u64, (Option<ReadToken>, ReadJob)>,
     next_read_number: u64,
     completed_reads: VecDeque<(ReadToken, ReadResult)>,
     deletions: VecDeque<Deletion>,
     removal_count: usize,
-    /// The unfinished operations, and when they were submitted.
-    operations: Slab<(Purpose, Duration)>,
-    submissions: Vec<(OperationId, Operation)>,
+    operations: Operations,
+    /// The running checkpoint's unfinished work on tables.
+    table_jobs: Slab<(Job<Result<(), DiskError>>, Step)>,
     completions: Vec<Completion>,
     /// `replicas.active_bytes` at the previous `drive`.
     observed_active_bytes: u64,
@@ -107,6 +106,7 @@ pub struct Engine {
     /// The checkpoints that must finish before the stamps that recovery deferred are valid again.
     restamp_checkpoint_count: u8,
     is_shutting_down: bool,
+    has_merged_for_shutdown: bool,
     statistics: StorageStatistics,
 }
 
@@ -128,7 +128,6 @@ impl Engine {
             health: StoreHealth::Ready,
             replicas,
             space,
-            block_hashers: BTreeMap::new(),
             active_position: tail_position,
             running: None,
             next_checkpoint_number: state.next_checkpoint_number,
@@ -138,14 +137,15 @@ impl Engine {
             completed_reads: VecDeque::new(),
             deletions: VecDeque::new(),
             removal_count: 0,
-            operations: Slab::new(),
-            submissions: Vec::new(),
+            operations: Operations::default(),
+            table_jobs: Slab::new(),
             completions: Vec::new(),
             observed_active_bytes: 0,
             idle_deadline: None,
             retry_deadline: None,
             restamp_checkpoint_count: if state.damaged_volumes.is_empty() { 0 } else { 2 },
             is_shutting_down: false,
+            has_merged_for_shutdown: false,
             statistics: StorageStatistics::default(),
         };
         if state.needs_checkpoint {
@@ -176,7 +176,7 @@ impl Engine {
             self.maintain_reserve(now);
         }
         if self.is_failed() {
-            self.submissions.clear();
+            self.operations.drop_queue();
             return has_completions || !was_failed;
         }
         while let Some((end_position, write)) = self.log.poll_commit(now) {
@@ -184,8 +184,7 @@ impl Engine {
         }
         self.remove_deleted_files();
         self.continue_checkpoint(now);
-        self.submissions.iter().for_each(|(id, _)| self.operations[id.0].1 = now);
-        disk.submit_operations(self.submissions.drain(..));
+        self.operations.flush_queue(disk, now);
         has_completions || self.has_capacity() != had_capacity
     }
 
@@ -198,11 +197,7 @@ impl Engine {
 
     /// Returns when the oldest unfinished disk operation was submitted, which exposes a hung disk.
     pub fn get_oldest_operation_time(&self) -> Option<Duration> {
-        self.operations
-            .iter()
-            .map(|(_, &(_, time))| time)
-            .filter(|&time| time < Duration::MAX)
-            .min()
+        self.operations.get_oldest_time()
     }
 
     pub fn get_statistics(&self) -> StorageStatistics {
@@ -211,6 +206,7 @@ impl Engine {
             log_bytes: self.config.log_bytes,
             log_used_bytes: self.log.get_used_bytes().min(self.config.log_bytes),
             overlay_used_bytes: self.replicas.active_bytes + frozen_bytes,
+            table_backlog_bytes: self.replicas.get_backlog_bytes(),
             ..self.statistics
         }
     }
@@ -234,7 +230,7 @@ impl Engine {
             && self.running.is_none()
             && self.operations.is_empty()
             && self.deletions.is_empty()
-            && !self.has_unapplied_changes()
+            && !self.has_shutdown_work()
     }
 
     /// Blocks until every replica's image is a complete and durable raw image.
@@ -265,8 +261,7 @@ impl Engine {
     }
 
     fn submit_operation(&mut self, operation: Operation, purpose: Purpose) {
-        self.submissions
-            .push((OperationId(self.operations.insert((purpose, Duration::MAX))), operation));
+        self.operations.submit_operation(operation, purpose);
     }
 
     fn append_entry(&mut self, entry: &LogEntry) {
@@ -274,46 +269,40 @@ impl Engine {
         self.log.append_entry(entry, data);
     }
 
-    fn begin_read(
-        &mut self,
-        token: Option<ReadToken>,
-        volume: VolumeId,
-        extents: &[Extent],
-        verify: bool,
-    ) {
-        let state = &self.replicas.states[&volume];
-        let hasher = verify.then(|| {
-            let build_hasher = || BlockHasher::new(state.stored.replica.volume.checksum_key);
-            self.block_hashers.entry(volume).or_insert_with(build_hasher).clone()
-        });
-        let (read, operations) = PendingRead::new(state, extents, hasher);
-        self.submit_read(token, read, operations);
+    fn begin_read(&mut self, token: Option<ReadToken>, job: ReadJob) {
+        self.reads.insert(self.next_read_number, (token, job));
+        self.next_read_number += 1;
+        self.continue_read(self.next_read_number - 1);
     }
 
-    fn submit_read(
-        &mut self,
-        token: Option<ReadToken>,
-        read: PendingRead,
-        operations: Vec<(ReadPart, Operation)>,
-    ) {
-        let number = self.next_read_number;
-        self.next_read_number += 1;
-        if read.is_complete() {
-            return self.complete_read(number, token, read.into_result());
-        }
-        self.reads.insert(number, (token, read));
-        for (part, operation) in operations {
-            self.submit_operation(operation, Purpose::Read { number, part });
+    fn continue_read(&mut self, number: u64) {
+        let (token, job) = self.reads.get_mut(&number).expect("the read is running");
+        let submit =
+            |key, next| self.operations.submit_operation(next, Purpose::Read { number, key });
+        if let (token, Some(result)) = (*token, job.poll_result(submit)) {
+            self.reads.remove(&number);
+            self.complete_read(number, token, result);
         }
     }
 
     fn handle_completion(&mut self, Completion { id, result }: Completion, now: Duration) {
-        let (purpose, _) = self.operations.remove(id.0);
+        let purpose = self.operations.finish_operation(id);
         if self.is_failed() {
             return;
         }
         match (purpose, result) {
-            (Purpose::Read { number, part }, result) => self.handle_read(number, part, result),
+            (Purpose::Read { number, key }, result) => {
+                self.statistics.read_error_count += u64::from(result.is_err());
+                let (_, job) = self.reads.get_mut(&number).expect("a read outlives its operations");
+                job.complete_operation(key, result);
+                self.continue_read(number);
+            }
+            (Purpose::TableJob { job_key, key }, result) => {
+                self.table_jobs[job_key].0.complete_operation(key, result);
+                if let Some((step, result)) = self.poll_table_job(job_key) {
+                    self.handle_step(step, result.err(), now);
+                }
+            }
             (Purpose::Commit { end_position }, Ok(_)) => {
                 let old_position = self.log.get_durable_position();
                 self.log.handle_commit(end_position);
@@ -335,17 +324,6 @@ impl Engine {
         }
     }
 
-    fn handle_read(&mut self, number: u64, part: ReadPart, result: Result<Bytes, DiskError>) {
-        self.statistics.read_error_count += u64::from(result.is_err());
-        let (_, read) = self.reads.get_mut(&number).expect("a read outlives its operations");
-        if let Some((part, operation)) = read.handle_part(part, result) {
-            self.submit_operation(operation, Purpose::Read { number, part });
-        } else if read.is_complete() {
-            let (token, read) = self.reads.remove(&number).expect("the read is pending");
-            self.complete_read(number, token, read.into_result());
-        }
-    }
-
     /// Does not wait for a checkpoint, so that a deletion frees space on a full file system.
     fn remove_deleted_files(&mut self) {
         while let Some(&Deletion { volume, index, first_read_number }) = self.deletions.front() {
@@ -358,10 +336,13 @@ impl Engine {
             {
                 running.checkpoint.cancel_volume(volume);
             }
-            let is_written = self.operations.iter().any(|(_, (purpose, _))| {
-                matches!(purpose, Purpose::Checkpoint(step) if step.get_volume() == Some(volume))
-            });
-            if is_written {
+            let table_steps = self.table_jobs.iter().map(|(_, (_, step))| step);
+            if self
+                .operations
+                .iterate_steps()
+                .chain(table_steps)
+                .any(|it| it.get_volume() == Some(volume))
+            {
                 return;
             }
             self.deletions.pop_front();
@@ -429,7 +410,6 @@ impl Store for Engine {
 
     fn delete_replica(&mut self, volume: VolumeId) {
         self.append_entry(&LogEntry::Delete(volume));
-        self.block_hashers.remove(&volume);
         self.space.remove_replica(volume);
         let (index, first_read_number) = (self.log.get_appended_index(), self.next_read_number);
         self.deletions.push_back(Deletion { volume, index, first_read_number });
@@ -449,17 +429,28 @@ impl Store for Engine {
     }
 
     fn read_blocks(&mut self, token: ReadToken, volume: VolumeId, extents: &[Extent]) {
-        self.begin_read(Some(token), volume, extents, true);
+        self.begin_read(Some(token), start_block_read(&self.replicas.states[&volume], extents));
     }
 
     fn read_checksums(&mut self, token: ReadToken, volume: VolumeId, extents: &[Extent]) {
-        self.begin_read(Some(token), volume, extents, false);
+        self.begin_read(Some(token), start_checksum_read(&self.replicas.states[&volume], extents));
+    }
+
+    fn read_digests(
+        &mut self,
+        token: ReadToken,
+        volume: VolumeId,
+        level: DigestLevel,
+        indexes: Range<u64>,
+    ) {
+        self.begin_read(
+            Some(token),
+            start_digest_read(&self.replicas.states[&volume], level, indexes),
+        );
     }
 
     fn find_data(&mut self, token: ReadToken, volume: VolumeId, first_block: u64) {
-        let (read, operations) =
-            PendingRead::new_search(&self.replicas.states[&volume], first_block);
-        self.submit_read(Some(token), read, operations);
+        self.begin_read(Some(token), start_search(&self.replicas.states[&volume], first_block));
     }
 
     fn poll_read(&mut self) -> Option<(ReadToken, ReadResult)> {

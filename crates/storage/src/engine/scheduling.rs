@@ -12,10 +12,11 @@ use mirrorvol_core::store::{LogIndex, StoreHealth};
 
 use super::{Engine, Purpose};
 use crate::{
-    checkpoint::{Checkpoint, FULL, Step},
+    checkpoint::{Checkpoint, FULL, Step, Work},
     config::StorageConfig,
     disk::{DiskError, FileId, Operation},
     format::{Stamp, checkpoint::CheckpointHeader, stamp::Watermark},
+    table::MergeQuota,
 };
 
 /// How far the fill level may run ahead of a checkpoint's schedule before writers wait.
@@ -31,6 +32,11 @@ const MAX_NEW_REPLICA_BYTES: u64 = 4 << 20;
 
 /// While no checkpoint can finish, the last `log_bytes` over this are kept for deletions.
 const DELETION_LOG_DIVISOR: u64 = 32;
+
+/// A clean stop merges a backlog of up to this size into the table files.
+const MAX_SHUTDOWN_BACKLOG_BYTES: u64 = 512 << 10;
+/// Merges can be postponed until the backlog exceeds `table_backlog_bytes` by this much.
+const MAX_EXCESS_BACKLOG_BYTES: u64 = 32 << 20;
 
 pub(super) struct RunningCheckpoint {
     pub checkpoint: Checkpoint,
@@ -99,28 +105,36 @@ impl Engine {
         let running = self.running.as_mut().expect("a checkpoint outlives its operations");
         match error {
             None => {
-                if let Operation::Write { file: FileId::Image(_), segments, .. } = &step.operation {
+                if let Work::Operation(Operation::Write {
+                    file: FileId::Image(_), segments, ..
+                }) = &step.work
+                {
                     let lengths = segments.iter().map(|segment| segment.get_length());
                     self.statistics.applied_bytes += lengths.sum::<u64>();
                 }
                 running.checkpoint.complete_step(&step);
             }
             // A failed sync may have dropped dirty pages, so its success on a retry proves nothing.
-            Some(DiskError::NoSpace) if !step.operation.is_sync() => {
-                if !self.space.release_for_operation(&step.operation) {
+            Some(DiskError::NoSpace) if !step.is_sync() => {
+                if !self.space.release_for_work(&step.work) {
                     self.health = StoreHealth::Full;
                     self.retry_deadline = Some(now + self.config.retry_interval);
                 }
                 running.checkpoint.retry_step(step);
             }
             Some(error) => {
-                self.health = StoreHealth::Failed(format!("{}: {error}", step.operation));
+                self.health = StoreHealth::Failed(format!("{}: {error}", step.work));
             }
         }
     }
 
     pub(super) fn schedule_checkpoint(&mut self, now: Duration) {
-        if self.replicas.active_bytes != self.observed_active_bytes {
+        // A checkpoint replaces the table pages that reads have rebuilt.
+        let invalid_page_count = self.replicas.tables.get_invalid_page_count();
+        if self.replicas.active_bytes != self.observed_active_bytes
+            || invalid_page_count != self.statistics.invalid_page_count
+        {
+            self.statistics.invalid_page_count = invalid_page_count;
             self.observed_active_bytes = self.replicas.active_bytes;
             self.idle_deadline = Some(now + self.config.idle_timeout);
         }
@@ -139,7 +153,7 @@ impl Engine {
                 || self.idle_deadline.is_some_and(|deadline| deadline <= now)
                 || self.restamp_checkpoint_count > 0
                 || self.space.ledger.is_checkpoint_due()
-                || self.is_shutting_down && self.has_unapplied_changes())
+                || self.is_shutting_down && self.has_shutdown_work())
         {
             self.begin_checkpoint();
         }
@@ -155,8 +169,9 @@ impl Engine {
         let header = CheckpointHeader::new(self.label.clone(), stamp);
         let mut checkpoint =
             Checkpoint::new(header, self.next_checkpoint_slot, &watermark, self.seek_cost_bytes);
+        let quota = self.choose_merge_quota();
         for state in self.replicas.states.values_mut() {
-            checkpoint.add_replica(state, &self.hasher);
+            checkpoint.add_replica(state, &self.hasher, quota);
         }
         self.running = Some(RunningCheckpoint {
             checkpoint,
@@ -186,13 +201,63 @@ impl Engine {
                 let seconds =
                     step.cost_bytes as f64 / self.config.min_apply_bytes_per_second as f64;
                 running.next_step_time = now + Duration::from_secs_f64(seconds);
-                self.submit_operation(step.operation.clone(), Purpose::Checkpoint(step));
+                self.start_step(step);
             }
             if !running.checkpoint.has_steps_in_flight() {
                 running.deadline = Some(running.next_step_time);
             }
         }
         self.running = Some(running);
+    }
+
+    fn start_step(&mut self, step: Step) {
+        match &step.work {
+            Work::Operation(operation) => {
+                self.submit_operation(operation.clone(), Purpose::Checkpoint(step));
+            }
+            Work::Table(work) => {
+                let job_key = self.table_jobs.insert((work.start_job(), step));
+                // Work that needs no I/O ends in the next `drive`, so that the window bounds it too.
+                if let Some((step, result)) = self.poll_table_job(job_key) {
+                    result.expect("only an operation can fail");
+                    self.submit_operation(Operation::Yield, Purpose::Checkpoint(step));
+                }
+            }
+        }
+    }
+
+    /// Returns the job's step and result once it has ended.
+    pub(super) fn poll_table_job(
+        &mut self,
+        job_key: usize,
+    ) -> Option<(Step, Result<(), DiskError>)> {
+        let Self { table_jobs, operations, .. } = self;
+        let submit =
+            |key, next| operations.submit_operation(next, Purpose::TableJob { job_key, key });
+        let result = table_jobs[job_key].0.poll_result(submit)?;
+        Some((table_jobs.remove(job_key).1, result))
+    }
+
+    /// Returns whether a clean stop needs another checkpoint.
+    pub(super) fn has_shutdown_work(&self) -> bool {
+        self.has_unapplied_changes()
+            || !self.has_merged_for_shutdown
+                && (1..=MAX_SHUTDOWN_BACKLOG_BYTES).contains(&self.replicas.get_backlog_bytes())
+    }
+
+    fn choose_merge_quota(&mut self) -> MergeQuota {
+        let (backlog_bytes, limit_bytes) =
+            (self.replicas.get_backlog_bytes(), self.config.table_backlog_bytes);
+        self.has_merged_for_shutdown = self.is_shutting_down
+            && !self.has_unapplied_changes()
+            && backlog_bytes <= MAX_SHUTDOWN_BACKLOG_BYTES;
+        let kept_bytes = if self.has_merged_for_shutdown { 0 } else { limit_bytes };
+        let excess_bytes = backlog_bytes.saturating_sub(kept_bytes);
+        MergeQuota {
+            backlog_bytes,
+            excess_bytes,
+            is_forced: backlog_bytes > limit_bytes + MAX_EXCESS_BACKLOG_BYTES,
+        }
     }
 
     fn can_continue(&self, running: &RunningCheckpoint) -> bool {
@@ -232,8 +297,10 @@ impl Engine {
             }
         }
         self.log.trim_log(stamp.cursor.position);
+        self.replicas.tables.index_file.free_expired_blobs();
         if self.replicas.active_bytes == 0 {
             self.replicas.arena.release_chunks();
+            self.replicas.tables.cache.release_pages();
         }
         self.restamp_checkpoint_count = self.restamp_checkpoint_count.saturating_sub(1);
         self.statistics.checkpoint_count += 1;

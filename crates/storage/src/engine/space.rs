@@ -18,8 +18,10 @@ use mirrorvol_core::{
 use super::{Engine, Purpose};
 use crate::{
     buffer::PAGE_BYTES,
+    checkpoint::Work,
     config::StorageConfig,
     disk::{DiskError, Operation},
+    read::start_checksum_read,
     replicas::ReplicaMap,
     space::{
         SpaceMeasurement,
@@ -109,15 +111,18 @@ impl Space {
         }
     }
 
-    /// Releases the space for `operation`, which found the file system full. Returns whether the
+    /// Releases the space for `work`, which found the file system full. Returns whether the
     /// reserve file had any.
-    pub(super) fn release_for_operation(&mut self, operation: &Operation) -> bool {
-        let length_bytes = match operation {
-            Operation::Write { segments, .. } => {
+    pub(super) fn release_for_work(&mut self, work: &Work) -> bool {
+        let length_bytes = match work {
+            Work::Operation(Operation::Write { segments, .. }) => {
                 segments.iter().map(|it| it.get_length().next_multiple_of(PAGE_BYTES as u64)).sum()
             }
-            Operation::Zero { range, keep_allocated: true, .. } => range.end - range.start,
-            _ => 0,
+            Work::Operation(Operation::Zero { range, keep_allocated: true, .. }) => {
+                range.end - range.start
+            }
+            Work::Operation(_) => 0,
+            Work::Table(work) => work.estimate_allocation_bytes(),
         };
         self.ledger.release_space(length_bytes + RELEASE_OVERHEAD_BYTES)
     }
@@ -169,7 +174,7 @@ impl Engine {
             };
             let number = self.next_read_number;
             if reservations.insert_reservation(key, extents, min_free_bytes, number, ledger) {
-                self.begin_read(None, volume, extents, false);
+                self.begin_read(None, start_checksum_read(&self.replicas.states[&volume], extents));
             }
         }
         self.space.reservations.poll_grants(key, &mut self.space.ledger)

@@ -10,7 +10,7 @@ use super::{
     frame::{self, FRAME_HEADER_BYTES, FrameError, Magic, UNKEYED_HASHER},
     stored::StoredState,
 };
-use crate::buffer::PAGE_BYTES;
+use crate::{buffer::PAGE_BYTES, index::BlobAddress};
 
 const HEADER_MAGIC: &Magic = b"MVOLCKPT";
 const REPLICA_MAGIC: &Magic = b"MVOLREPL";
@@ -20,6 +20,9 @@ const REPLICA_MAGIC: &Magic = b"MVOLREPL";
 pub struct FileState {
     pub stamp: Stamp,
     pub block_count: u64,
+    /// The `merged_number` of their stamps.
+    #[serde(default)]
+    pub merged_number: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -27,12 +30,22 @@ pub struct StoredReplica {
     pub replica: Replica,
     /// `None` until a checkpoint creates the files. Until then all applied blocks are zeros.
     pub files: Option<FileState>,
+    /// The root of the digest tree: the segments of the table's journal. Format 1 has none.
+    pub journal: Option<Vec<BlobAddress>>,
+}
+
+impl From<Replica> for StoredReplica {
+    fn from(replica: Replica) -> Self {
+        Self { replica, files: None, journal: None }
+    }
 }
 
 #[derive(Serialize, Deserialize)]
 struct ReplicaFrame {
     replica: StoredState,
     files: Option<FileState>,
+    #[serde(default)]
+    journal: Option<Vec<BlobAddress>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -52,8 +65,11 @@ impl CheckpointHeader {
 
     /// Returns the offset and the bytes of the next frame.
     pub fn add_replica(&mut self, stored: &StoredReplica) -> (u64, Bytes) {
-        let value =
-            ReplicaFrame { replica: StoredForm::from_domain(&stored.replica), files: stored.files };
+        let value = ReplicaFrame {
+            replica: StoredForm::from_domain(&stored.replica),
+            files: stored.files,
+            journal: stored.journal.clone(),
+        };
         let (pages, digest) = frame::encode_value(&UNKEYED_HASHER, REPLICA_MAGIC, &value);
         (self.add_frame(pages.len(), digest), pages)
     }
@@ -80,8 +96,8 @@ impl CheckpointHeader {
             return Err(FrameError::Invalid);
         }
         let decode_replica = |payload| {
-            let ReplicaFrame { replica, files } = frame::take_value(payload)?;
-            Ok(StoredReplica { replica: replica.into_domain(), files })
+            let ReplicaFrame { replica, files, journal } = frame::take_value(payload)?;
+            Ok(StoredReplica { replica: replica.into_domain(), files, journal })
         };
         payloads.iter_mut().map(decode_replica).collect()
     }

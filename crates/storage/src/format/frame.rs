@@ -8,7 +8,7 @@ use serde::{Serialize, de::DeserializeOwned};
 
 use crate::buffer::copy_to_pages;
 
-pub const FORMAT_VERSION: u32 = 1;
+pub const FORMAT_VERSION: u32 = 2;
 /// Digest (16), magic (8), version (4) and payload length (4), all little-endian.
 pub const FRAME_HEADER_BYTES: usize = 32;
 const DIGEST_BYTES: usize = 16;
@@ -76,9 +76,9 @@ pub fn decode_frame<'a>(
         return Err(FrameError::Invalid);
     }
     match get_field(frame, 24).ok_or(FrameError::Invalid)? {
-        FORMAT_VERSION => Ok(Frame { digest, payload: &frame[FRAME_HEADER_BYTES..] }),
+        1..=FORMAT_VERSION => Ok(Frame { digest, payload: &frame[FRAME_HEADER_BYTES..] }),
         version => Err(FrameError::Unsupported(format!(
-            "it has format version {version}, and this release reads version {FORMAT_VERSION}"
+            "it has format version {version}, and this release reads versions 1 to {FORMAT_VERSION}"
         ))),
     }
 }

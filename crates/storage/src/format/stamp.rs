@@ -66,12 +66,10 @@ pub struct FileStamp {
     pub applied: Stamp,
     /// The file may hold some changes of this later one.
     pub pending: Option<Stamp>,
-}
-
-impl From<Stamp> for FileStamp {
-    fn from(applied: Stamp) -> Self {
-        Self { applied, pending: None }
-    }
+    /// A table may hold the backlog of the checkpoint with this number. The digest tree of an
+    /// earlier one does not cover those entries.
+    #[serde(default)]
+    pub merged_number: u64,
 }
 
 #[derive(Serialize, Deserialize)]

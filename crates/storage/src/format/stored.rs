@@ -45,6 +45,7 @@ define_stored_enum!(StoredRecord for ReplicaRecord {
         source_base: u64,
         source_regions: StoredRegions,
     },
+    SetChecksums { extents: Vec<StoredExtent>, checksums: Bytes },
     Quarantine,
     DiscardHistory,
     MarkDamaged,

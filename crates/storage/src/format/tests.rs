@@ -93,7 +93,7 @@ fn checkpoint_decoder_accepts_no_changed_checkpoint() {
     let identity = NodeIdentity { cluster: ClusterId(1), node: "node".parse().unwrap() };
     let label =
         DiskLabel { identity, disk_id: DiskId(2), digest_key: ChecksumKey(3), log_bytes: 4096 };
-    let replicas = vec![StoredReplica { replica: build_entries().0, files: None }; 2];
+    let replicas = vec![StoredReplica::from(build_entries().0); 2];
     let mut header = CheckpointHeader::new(label, Stamp::default());
     let frames: Vec<_> = replicas.iter().map(|replica| header.add_replica(replica).1).collect();
     let file = [header.encode_header(), frames.concat().into()].concat();
@@ -124,5 +124,5 @@ fn frame_of_a_later_version_is_not_taken_for_damage() {
     let digest = UNKEYED_HASHER.compute_digest(&bytes[16..]);
     bytes[..16].copy_from_slice(&digest.to_le_bytes());
     let error = CheckpointHeader::decode_header(&bytes).unwrap_err();
-    assert!(error.to_string().contains("format version 2"), "{error}");
+    assert!(error.to_string().contains("format version 3"), "{error}");
 }

@@ -1,6 +1,6 @@
 //! Opening a data directory: formatting, log replay, and the detection of old and damaged files.
 //!
-//! The first matching row applies. The last two rows apply to each replica.
+//! The first matching row applies. The last three rows apply to each replica.
 //!
 //! | finding | result |
 //! | --- | --- |
@@ -12,6 +12,7 @@
 //! | the replay does not pass the watermark or a stamp | all damaged |
 //! | a later batch shows that the first invalid batch was durable | all damaged |
 //! | an image or table is missing, short, unstamped or older than the checkpoint | damaged |
+//! | a segment of its journal is invalid, or its table is newer than the checkpoint | damaged |
 //! | anything else, including a torn tail, or an unusable checkpoint that the log covers | intact |
 //!
 //! Invariant: the evidence of a fault stays on disk until the damage mark is durable.
@@ -19,6 +20,7 @@
 mod headers;
 mod replay;
 mod stamps;
+mod tables;
 
 use std::collections::BTreeMap;
 
@@ -79,6 +81,8 @@ pub enum Fault {
     OlderCheckpointUsed { number: u64, expected_number: u64 },
     #[error("{0} is missing, unreadable or damaged")]
     DamagedFile(FileId),
+    #[error("the digests of volume {0} in {index} are missing, old or damaged", index = FileId::Index)]
+    DamagedIndex(VolumeId),
     #[error("{0} is an old copy")]
     OldFile(FileId),
     #[error(
@@ -95,6 +99,8 @@ pub enum Fault {
 pub struct RecoveryReport {
     pub is_formatted: bool,
     pub replayed_bytes: u64,
+    /// The replicas of disk format 1, for which this recovery built digest trees.
+    pub migrated_replica_count: usize,
     pub faults: Vec<Fault>,
     /// The replicas that this recovery marked as damaged.
     pub damaged_volumes: Vec<VolumeId>,
@@ -251,12 +257,13 @@ impl<D: Disk> Recovery<'_, D> {
         {
             self.report.faults.push(Fault::NoCheckpoint);
         }
-        let replicas = ReplicaMap::new(Vec::new(), config.overlay_bytes);
+        let replicas = ReplicaMap::new(Vec::new(), &config);
         self.remove_unknown_files(&replicas, true)?;
         let slots = [0, 1].map(FileId::Checkpoint);
         for file in slots {
             self.preallocate_file(file, PAGE_BYTES as u64, &[0; PAGE_BYTES])?;
         }
+        self.create_index()?;
         self.create_log(&label)?;
         self.create_watermark(&label, Stamp::default())?;
         let header = CheckpointHeader::new(label.clone(), Stamp::default()).encode_header();
@@ -285,9 +292,10 @@ impl<D: Disk> Recovery<'_, D> {
         let CheckpointHeader { label, stamp: start, .. } = header;
         let config = config.validate_for_log(label.log_bytes)?;
         let hasher = BlockHasher::new(label.digest_key);
-        let mut replicas = ReplicaMap::new(replicas, config.overlay_bytes);
+        let mut replicas = ReplicaMap::new(replicas, &config);
         let replay = self.replay_log(&hasher, &config, start.cursor, &mut replicas)?;
-        let survey = self.check_stamps(&hasher, &replay, &mut replicas)?;
+        let mut survey = self.check_stamps(&hasher, &replay, &mut replicas)?;
+        self.open_tables(&config, &mut replicas, &mut survey)?;
         let end_position = replay.end.position;
         self.report.replayed_bytes = end_position - start.cursor.position;
 
@@ -320,7 +328,9 @@ impl<D: Disk> Recovery<'_, D> {
             head: replay.end,
             next_checkpoint_number: last_number + 1,
             next_checkpoint_slot: slot ^ 1,
-            needs_checkpoint: node_fault.is_some() || last_number > start.number,
+            needs_checkpoint: node_fault.is_some()
+                || last_number > start.number
+                || self.report.migrated_replica_count > 0,
             damaged_volumes: survey.damaged_volumes,
         };
         self.sync_node_files(state.next_checkpoint_slot)?;

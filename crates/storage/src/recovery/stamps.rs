@@ -29,15 +29,19 @@ impl<D: Disk> Recovery<'_, D> {
     ) -> Result<StampSurvey, OpenError> {
         let mut survey = StampSurvey::default();
         for (&volume, state) in &mut replicas.states {
-            let Some(expected) = state.stored.files else { continue };
+            let Some(files) = &mut state.stored.files else { continue };
+            let expected = *files;
             let later_counts = replay.block_counts.get(&volume).map_or(&[][..], Vec::as_slice);
             let is_newer = |stamp: &Stamp| stamp.number > expected.stamp.number;
             let fault_count = self.report.faults.len();
             for file in FileId::list_for_volume(volume) {
                 match self.read_stamp(hasher, file, expected, later_counts)? {
-                    Some(FileStamp { applied, pending })
+                    Some(FileStamp { applied, pending, merged_number })
                         if applied == expected.stamp || is_newer(&applied) =>
                     {
+                        if file == FileId::Table(volume) {
+                            files.merged_number = files.merged_number.max(merged_number);
+                        }
                         for stamp in pending.into_iter().chain([applied]).filter(is_newer) {
                             survey.newer_stamps.push(stamp);
                             state.stamp_policy = StampPolicy::Always;

@@ -337,6 +337,7 @@ impl Disk for SimulatedDisk {
                 return Ok(self.resize_reserve(length, &volumes).to_bytes());
             }
             Operation::Sync(file) => self.sync_file(file)?,
+            Operation::Yield => {}
             Operation::SyncDirectory => self.sync_directory(),
             Operation::Remove(file) | Operation::Orphan(file) => {
                 self.entries.remove(&file);

@@ -88,26 +88,27 @@ fn zeroed_sector_of_a_checksum_table_is_no_hole() {
     run_with_each_backend(|path, open_disk| {
         let mut store = TestStore::open(open_disk(), build_default_config(8 << 20), 1);
         store.create_replica(VOLUME, 4096);
-        for blocks in [20..40, 50..51, 60..70] {
+        for blocks in [20..40, 50..51, 60..80] {
             store.write_blocks(VOLUME, blocks);
         }
+        // The second checkpoint merges the checksums into the table file.
+        store.run_checkpoint();
+        store.write_blocks(VOLUME, 1000..1001);
         store.run_checkpoint();
         let extent = Extent::from_range(10..4096);
         let read_checksums = |store: &mut TestStore<_>| match store.read_checksums(VOLUME, extent) {
             ReadResult::Checksums(checksums) => checksums.iter().collect::<Vec<_>>(),
             other => panic!("{other:?}"),
         };
-        let mut expected = read_checksums(&mut store);
-        for checksum in expected[22..54].iter_mut().filter(|entry| **entry != Checksum::ZERO) {
-            *checksum = Checksum::LOST;
-        }
-        assert!(expected.contains(&Checksum::LOST));
+        let expected = read_checksums(&mut store);
+        assert!(![Checksum::ZERO, Checksum::LOST].contains(&expected[22]));
 
         // The sector holds the entries of blocks 32 to 63.
         let table_path = path.join(FileId::Table(VOLUME).to_string());
         let table = fs::File::options().write(true).open(table_path).unwrap();
         table.write_all_at(&[0; 512], 4096 + 512).unwrap();
-        assert_eq!(read_checksums(&mut store), expected);
+        assert!(read_checksums(&mut store) == expected);
+        assert_eq!(store.engine.get_statistics().invalid_page_count, 1);
     });
 }
 

@@ -131,7 +131,7 @@ fn idle_store_has_no_deadline_and_unwritten_replicas_have_no_files() {
     let mut store = TestStore::format(1);
     store.create_replica(VOLUME, 16);
     store.complete_operations();
-    assert_eq!((store.engine.get_deadline(), store.disk.get_file_ids().len()), (None, 4));
+    assert_eq!((store.engine.get_deadline(), store.disk.get_file_ids().len()), (None, 5));
     store.write_blocks(VOLUME, 0..1);
     store.run_checkpoint();
     let statistics = store.engine.get_statistics();

@@ -184,6 +184,7 @@ fn each_file_from_before_a_clean_shutdown_is_detected() {
         let mut recovered = open_disk(disk);
         match file {
             FileId::Log | FileId::Watermark => assert_eq!(list_damaged(&recovered), VOLUMES),
+            FileId::Index => assert_eq!(recovered.report.faults, VOLUMES.map(Fault::DamagedIndex)),
             // The other slot and the log replace it.
             FileId::Checkpoint(_) => assert!(recovered.matches_state(store.get_state())),
             FileId::Image(volume) | FileId::Table(volume) => {
@@ -414,11 +415,11 @@ fn read_reports_corrupt_and_unreadable_blocks() {
             ReadResult::Blocks { corrupt_blocks, .. } => corrupt_blocks,
             other => panic!("unexpected result {other:?}"),
         };
-    // The data of block 0, the checksum of block 1, and block 5, which should be zero.
+    // The data of block 0, and block 5, which should be zero. The checksum of block 1 is rebuilt.
     store.disk.flip_bit(FileId::Image(VOLUMES[0]), 100);
     store.disk.flip_bit(FileId::Table(VOLUMES[0]), 4096 + 16);
     store.disk.flip_bit(FileId::Image(VOLUMES[0]), 5 * 4096);
-    assert_eq!(read_corrupt_blocks(&mut store), [0, 1, 5]);
+    assert_eq!(read_corrupt_blocks(&mut store), [0, 5]);
 
     store.write_blocks(VOLUMES[0], 0..2);
     store.disk.faults.read_error_percent = 100;

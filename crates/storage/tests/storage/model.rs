@@ -288,7 +288,7 @@ impl<D: Disk> TestStore<D> {
         self.engine.shut_down(&mut self.disk).unwrap();
         let lengths = self.disk.list_files().unwrap();
         let state = self.get_state().clone();
-        assert_eq!(lengths.len(), 4 + 2 * state.len(), "files: {lengths:?}");
+        assert_eq!(lengths.len(), 5 + 2 * state.len(), "files: {lengths:?}");
         for (&volume, expected) in &state {
             let (file, size_bytes) = (FileId::Image(volume), expected.replica.volume.size_bytes);
             assert!(lengths[&file] >= size_bytes);
