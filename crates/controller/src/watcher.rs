@@ -204,6 +204,7 @@ impl WatchedState {
         let mut node = NodeView {
             rack: latest.rack.clone(),
             capacity_bytes: latest.capacity_bytes,
+            space: latest.space.clone(),
             data_dir: latest.data_dir.clone(),
             process: live.map(describe_process),
             down_since: None,

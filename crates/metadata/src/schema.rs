@@ -8,6 +8,7 @@ use std::{
 use mirrorvol_core::{
     id::{DiskId, Incarnation, Name},
     record::VolumeRecord,
+    store::space::SpaceReport,
 };
 use serde::{Deserialize, Serialize};
 
@@ -27,8 +28,11 @@ pub struct NodeRegistration {
     pub data_dir: PathBuf,
     /// How the disk has failed or hung, or `None` while it works.
     pub disk_error: Option<String>,
-    /// A full node serves reads, but takes no writes.
+    /// The node has used up its reserved space. It serves reads, but takes no writes.
     pub is_disk_full: bool,
+    /// Empty in the node records of format 1.
+    #[serde(default)]
+    pub space: SpaceReport,
 }
 
 /// A node that has registered at some time. The node updates `last_registration` when it

@@ -50,6 +50,8 @@ pub struct Config {
     pub memory_bytes: Option<u64>,
     /// The capacity that placement assumes. Defaults to the size of `data_dir`'s file system.
     pub capacity_bytes: Option<u64>,
+    /// Limits the free space in which no block is allocated, which is 5% of the file system.
+    pub max_margin_bytes: Option<u64>,
     /// The foreground write latency that background I/O yields to.
     #[serde(default, with = "humantime_serde")]
     #[schemars(with = "Option<String>")]
@@ -138,6 +140,7 @@ impl Config {
         let defaults = StorageConfig::default();
         StorageConfig {
             log_bytes: self.log_bytes.unwrap_or(defaults.log_bytes),
+            max_margin_bytes: self.max_margin_bytes.unwrap_or(defaults.max_margin_bytes),
             overlay_bytes: self.memory_bytes.unwrap_or(defaults.overlay_bytes),
             ..defaults
         }

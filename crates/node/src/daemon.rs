@@ -29,7 +29,7 @@ use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
 use crate::{
     Config, ConfigError,
     driver::{Driver, Schedule},
-    metrics::{build_registry, query_space},
+    metrics::build_registry,
     requests::RequestSource,
     status::Status,
 };
@@ -73,11 +73,10 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
     let disk = FileDisk::open(&config.data_dir, config.disk_backend)?;
     let wrap_error = |cause| Error::DataDirectory { path: config.data_dir.clone(), cause };
     let data_dir = std::path::absolute(&config.data_dir).map_err(wrap_error)?;
-    let file_system_bytes = query_space(&data_dir).map_err(wrap_error)?.total_bytes;
 
     let (status, resync_received_bytes) = (Arc::<Status>::default(), Counter::default());
     if let Some(address) = config.metrics_address {
-        let registry = build_registry(&status, &data_dir, &resync_received_bytes, &client);
+        let registry = build_registry(&status, &resync_received_bytes, &client);
         let status = status.clone();
         let get_health = move || status.get_health();
         tokio::spawn(Endpoint::bind(address).await?.serve(registry, get_health, shutdown.clone()));
@@ -88,16 +87,18 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
     let listener = io_thread.register(|| Listener::bind(config.listen_address, &credentials))?;
     let bound_address = listener.get_address().to_string();
     let incarnation = Incarnation(u64::from_le_bytes(generate_random_bytes()));
+    let space = engine.build_space_report();
     let value = NodeRegistration {
         name: config.name.clone(),
         incarnation,
         rack: config.rack.clone(),
         address: config.advertised_address.clone().unwrap_or(bound_address),
         disk_id: engine.get_disk_id(),
-        capacity_bytes: config.capacity_bytes.unwrap_or(file_system_bytes),
+        capacity_bytes: config.capacity_bytes.unwrap_or(space.size_bytes),
         data_dir: data_dir.clone(),
         disk_error: None,
         is_disk_full: false,
+        space,
     };
     tracing::info!(
         name = %value.name,

@@ -31,6 +31,8 @@ use crate::{
 const MAX_INPUTS_PER_STEP: usize = 256;
 /// The published statistics lag by at most this long.
 const PUBLISH_INTERVAL: Duration = Duration::from_millis(20);
+/// How soon an idle node notices that another program has taken or freed space.
+const MEASUREMENT_INTERVAL: Duration = Duration::from_secs(2);
 
 pub(crate) struct Driver {
     pub node: Node<Engine>,
@@ -63,6 +65,10 @@ impl Driver {
             readiness.clear_ready();
         }
         self.take_link_events(context, now);
+        if now >= self.schedule.next_measurement_time {
+            self.schedule.next_measurement_time = now + MEASUREMENT_INTERVAL;
+            self.node.get_store_mut().request_space_measurement();
+        }
         let mut remaining_input_count = MAX_INPUTS_PER_STEP;
         let is_backpressured = loop {
             let is_backpressured = self.take_requests(context, now, &mut remaining_input_count);
@@ -78,7 +84,11 @@ impl Driver {
         self.polling_policy.record_state(self.node.is_busy(), now);
         let deadlines = [self.node.get_deadline(), self.node.get_store().get_deadline()];
         let publish_deadline = self.publish_status_if_due(now);
-        let deadline = deadlines.into_iter().chain([publish_deadline]).flatten().min();
+        let deadline = deadlines
+            .into_iter()
+            .chain([publish_deadline])
+            .flatten()
+            .fold(self.schedule.next_measurement_time, Duration::min);
         self.schedule.arm_timer(context, deadline);
     }
 
@@ -141,7 +151,7 @@ impl Driver {
         has_progressed
     }
 
-    /// Returns when it is due, if not now. So an idle node publishes once and then has no timer.
+    /// Returns when it is due, if not now.
     fn publish_status_if_due(&mut self, now: Duration) -> Option<Duration> {
         if now < self.schedule.next_publish_time {
             return Some(self.schedule.next_publish_time);
@@ -158,6 +168,7 @@ impl Driver {
             node: self.node.get_statistics(),
             engine: engine.get_statistics(),
             health: Some(engine.get_health().clone()),
+            space: engine.build_space_report(),
             replica_count,
             connection_count: self.requests.get_connection_count(),
         });
@@ -171,19 +182,24 @@ pub(crate) struct Schedule {
     /// The origin of the times that the node and the engine see.
     origin: Instant,
     next_publish_time: Duration,
+    next_measurement_time: Duration,
     timer: Pin<Box<Sleep>>,
 }
 
 impl Schedule {
     pub fn new() -> Self {
         let timer = Box::pin(tokio::time::sleep(Duration::ZERO));
-        Self { origin: Instant::now(), next_publish_time: Duration::ZERO, timer }
+        Self {
+            origin: Instant::now(),
+            next_publish_time: Duration::ZERO,
+            next_measurement_time: MEASUREMENT_INTERVAL,
+            timer,
+        }
     }
 
     /// Wakes the task at `deadline` or earlier. A running timer is never postponed, because that
     /// would cost a timer update in every step.
-    fn arm_timer(&mut self, context: &mut Context, deadline: Option<Duration>) {
-        let Some(deadline) = deadline else { return };
+    fn arm_timer(&mut self, context: &mut Context, deadline: Duration) {
         let deadline = tokio::time::Instant::from(self.origin + deadline);
         if self.timer.is_elapsed() || deadline < self.timer.deadline() {
             self.timer.as_mut().reset(deadline);

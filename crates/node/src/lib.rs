@@ -6,6 +6,7 @@ mod discarded_writes;
 mod driver;
 mod metrics;
 mod requests;
+mod space_reports;
 mod status;
 
 pub use config::{Config, ConfigError};

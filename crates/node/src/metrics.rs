@@ -1,12 +1,7 @@
 //! The node's metrics. They are read from the driver's snapshot at each scrape.
 
-use std::{
-    fmt, io,
-    path::{Path, PathBuf},
-    sync::Arc,
-};
+use std::{fmt, sync::Arc};
 
-use mirrorvol_core::store::StoreHealth;
 use mirrorvol_metadata::Client;
 use prometheus_client::{
     collector::Collector,
@@ -20,30 +15,15 @@ use prometheus_client::{
 
 use crate::status::{Snapshot, Status};
 
-pub(crate) struct Space {
-    pub total_bytes: u64,
-    pub available_bytes: u64,
-}
-
-/// Returns the space of the file system that holds `path`.
-pub(crate) fn query_space(path: &Path) -> io::Result<Space> {
-    let statistics = rustix::fs::statvfs(path)?;
-    Ok(Space {
-        total_bytes: statistics.f_blocks.saturating_mul(statistics.f_frsize),
-        available_bytes: statistics.f_bavail.saturating_mul(statistics.f_frsize),
-    })
-}
-
 pub(crate) fn build_registry(
     status: &Arc<Status>,
-    data_dir: &Path,
     resync_received_bytes: &Counter,
     client: &Client,
 ) -> Registry {
     let mut registry = Registry::with_prefix("mirrorvol");
     let help = "Frame bytes of the resync requests and replies received from other nodes";
     registry.register("resync_received_bytes", help, resync_received_bytes.clone());
-    let collector = StatusCollector { status: status.clone(), data_dir: data_dir.into() };
+    let collector = StatusCollector { status: status.clone() };
     registry.register_collector(Box::new(collector));
     client.register_metrics(&mut registry);
     registry
@@ -52,7 +32,6 @@ pub(crate) fn build_registry(
 #[derive(Debug)]
 struct StatusCollector {
     status: Arc<Status>,
-    data_dir: PathBuf,
 }
 
 /// A metric's name, help text and value.
@@ -63,6 +42,7 @@ fn list_counters(Snapshot { node, engine, .. }: &Snapshot) -> Vec<Sample> {
     vec![
         ("node_writes", "Writes received from owners", node.write_count),
         ("node_written_bytes", "Data bytes of those writes", node.written_bytes),
+        ("node_refused_writes", "Parts of writes that were refused for lack of space", node.refused_write_count),
         ("node_reads", "Reads served to owners", node.read_count),
         ("node_read_bytes", "Data bytes of those reads", node.read_bytes),
         ("corrupt_blocks", "Blocks that did not match their checksums", node.corrupt_block_count),
@@ -79,12 +59,16 @@ fn list_counters(Snapshot { node, engine, .. }: &Snapshot) -> Vec<Sample> {
 
 #[rustfmt::skip]
 fn list_gauges(snapshot: &Snapshot, is_disk_healthy: bool) -> Vec<Sample> {
-    let Snapshot { node, engine, health, replica_count, connection_count } = snapshot;
+    let Snapshot { node, engine, space, replica_count, connection_count, .. } = snapshot;
     vec![
         ("node_replicas", "Replicas on this node", *replica_count as u64),
         ("node_connections", "Accepted connections", *connection_count as u64),
         ("node_disk_healthy", "1 unless the disk is in recovery, failed or hung", is_disk_healthy.into()),
-        ("node_disk_full", "1 if the file system is full", (*health == Some(StoreHealth::Full)).into()),
+        ("node_disk_full", "1 if the node refuses writes that allocate blocks", snapshot.is_full().into()),
+        ("node_disk_size_bytes", "The size of the file system", space.size_bytes),
+        ("node_disk_available_bytes", "Its free space", space.free_bytes),
+        ("node_disk_used_bytes", "Its used space", space.get_used_bytes()),
+        ("node_disk_margin_bytes", "The free space in which no block is allocated", space.margin_bytes),
         ("resyncs_active", "Resyncs that this node is receiving", node.active_resync_count),
         ("resyncs_queued", "Resyncs that wait for a slot on this node", node.queued_resync_count),
         ("resync_remaining_regions", "Regions that the active resyncs have yet to process", node.remaining_resync_region_count),
@@ -104,11 +88,7 @@ impl Collector for StatusCollector {
         for (name, help, value) in list_counters(&snapshot) {
             encode_metric(name, help, &ConstCounter::new(value))?;
         }
-        let mut gauges = list_gauges(&snapshot, self.status.find_disk_error().is_none());
-        if let Ok(Space { total_bytes, available_bytes }) = query_space(&self.data_dir) {
-            gauges.push(("node_disk_size_bytes", "The size of the file system", total_bytes));
-            gauges.push(("node_disk_available_bytes", "Its free space", available_bytes));
-        }
+        let gauges = list_gauges(&snapshot, self.status.find_disk_error().is_none());
         let mut gauges = gauges.into_iter();
         gauges
             .try_for_each(|(name, help, value)| encode_metric(name, help, &ConstGauge::new(value)))

@@ -7,18 +7,24 @@ use std::{
     time::{Duration, Instant},
 };
 
-use mirrorvol_core::{node::NodeStatistics, store::StoreHealth};
+use mirrorvol_core::{
+    node::NodeStatistics,
+    store::{StoreHealth, space::SpaceReport},
+};
 use mirrorvol_metadata::{NodeRegistration, Registration};
 use mirrorvol_storage::StorageStatistics;
 use mirrorvol_telemetry::Health;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
+use crate::space_reports::is_report_due;
+
 /// A disk with an operation that has been running for this long is reported as hung.
 const HUNG_DISK_TIMEOUT: Duration = Duration::from_secs(5);
 /// What `/health` answers until the node listens.
 pub const RECOVERY_REASON: &str = "recovery is running";
 const HUNG_DISK_CHECK_INTERVAL: Duration = Duration::from_secs(2);
+const SPACE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Snapshot {
@@ -26,8 +32,15 @@ pub(crate) struct Snapshot {
     pub engine: StorageStatistics,
     /// `None` until recovery has finished.
     pub health: Option<StoreHealth>,
+    pub space: SpaceReport,
     pub replica_count: usize,
     pub connection_count: usize,
+}
+
+impl Snapshot {
+    pub fn is_full(&self) -> bool {
+        self.health == Some(StoreHealth::Full) || self.space.is_full()
+    }
 }
 
 #[derive(Debug, Default)]
@@ -56,7 +69,7 @@ impl Status {
         *self.oldest_operation_time.lock() = time;
     }
 
-    pub fn is_disk_full(&self) -> bool {
+    fn is_disk_full(&self) -> bool {
         self.snapshot.lock().health == Some(StoreHealth::Full)
     }
 
@@ -76,7 +89,7 @@ impl Status {
     pub fn get_health(&self) -> Health {
         match self.find_disk_error() {
             Some(error) => Err(error),
-            None if self.is_disk_full() => Err("the file system is full".into()),
+            None if self.snapshot.lock().is_full() => Err("the file system is full".into()),
             None if self.has_registered.load(Ordering::Relaxed) => Ok(()),
             None => Err("the node is serving, but has not registered in etcd yet".into()),
         }
@@ -88,7 +101,30 @@ impl Status {
             registration.wait_until_registered().await;
             self.has_registered.store(true, Ordering::Relaxed);
         };
-        tokio::join!(record_registration, self.report_disk_errors(registration));
+        tokio::join!(
+            record_registration,
+            self.report_disk_errors(registration),
+            self.report_space(registration)
+        );
+    }
+
+    async fn report_space(&self, registration: &Registration<NodeRegistration>) {
+        let mut report_time = Instant::now();
+        loop {
+            tokio::time::sleep(SPACE_CHECK_INTERVAL).await;
+            let space = self.snapshot.lock().space.clone();
+            registration.update_value(|value| {
+                if is_report_due(&value.space, &space, report_time.elapsed()) {
+                    if space.is_full() && !value.space.is_full() {
+                        tracing::warn!(
+                            space.free_bytes,
+                            "the node refuses writes that allocate blocks"
+                        );
+                    }
+                    (value.space, report_time) = (space, Instant::now());
+                }
+            });
+        }
     }
 
     /// Logs each change of the disk's state and copies it to `registration`.

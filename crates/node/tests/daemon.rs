@@ -72,6 +72,7 @@ impl TestNode {
             log_bytes: Some(MIN_LOG_BYTES),
             memory_bytes: Some(MIN_OVERLAY_BYTES),
             capacity_bytes: None,
+            max_margin_bytes: None,
             latency_target: None,
             resync_bytes_per_second: None,
             disk_backend,

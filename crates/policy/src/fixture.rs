@@ -12,6 +12,7 @@ use mirrorvol_core::{
         ReplicaState, StoredRecord, VolumeRecord,
     },
     replica::{Fence, ReplicaSummary, VolumeDescriptor, VolumeLabel},
+    store::space::SpaceReport,
 };
 
 use super::{assessment::is_quarantined, lineage::Answer, placement::Placer, planner::Planner};
@@ -58,6 +59,13 @@ impl Fleet {
         let node = NodeView {
             rack: format!("rack-{rack}").parse().unwrap(),
             capacity_bytes: CAPACITY_BYTES,
+            space: SpaceReport {
+                file_system_id: self.view.nodes.len() as u64,
+                size_bytes: CAPACITY_BYTES,
+                free_bytes: CAPACITY_BYTES,
+                margin_bytes: CAPACITY_BYTES / 20,
+                replicas: Vec::new(),
+            },
             data_dir: format!("/data/{name}").into(),
             process: None,
             down_since: None,

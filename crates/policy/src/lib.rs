@@ -5,6 +5,7 @@
 pub mod assessment;
 pub mod choice;
 pub mod collection;
+mod evacuation;
 #[cfg(test)]
 mod fixture;
 pub mod garbage;
@@ -22,6 +23,7 @@ pub mod repair;
 #[cfg(test)]
 mod scale_tests;
 pub mod settings;
+pub mod space;
 pub mod status;
 pub mod summary;
 pub mod view;

@@ -4,12 +4,22 @@
 //! allocated bytes over capacity. Each node's rank includes a random fraction of one replica,
 //! drawn anew whenever its load changes. Without it, equally loaded nodes would be taken in the
 //! same order every round, and each node would share all its volumes with the same two peers.
+//!
+//! A node must also have the real free space for the replica's data, after the copies that are
+//! already assigned to its file system.
 
 use std::collections::{BTreeSet, HashMap};
 
-use mirrorvol_core::{id::Name, record::REPLICA_COUNT};
+use mirrorvol_core::{
+    id::Name,
+    record::{REPLICA_COUNT, VolumeRecord},
+    store::space::SpaceThreshold,
+};
 
-use crate::view::View;
+use crate::{
+    space::{find_pending_copy, get_volume_bytes},
+    view::View,
+};
 
 #[derive(Debug, PartialEq, thiserror::Error)]
 pub enum PlacementError {
@@ -24,6 +34,24 @@ pub enum PlacementError {
          or raise the controller's policy.overcommit_ratio"
     )]
     Overcommitted { size_bytes: u64, overcommit_ratio: f64 },
+    #[error(
+        "fewer than {REPLICA_COUNT} racks have a node with enough free space for a new replica; \
+         see `mirrorvol node list`, then add nodes, or delete or trim volumes"
+    )]
+    NoSpace,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct ReplicaSize {
+    pub size_bytes: u64,
+    /// The space that a copy needs now.
+    pub used_bytes: u64,
+}
+
+impl ReplicaSize {
+    pub fn from_record(view: &View, record: &VolumeRecord) -> Self {
+        Self { size_bytes: record.volume.size_bytes, used_bytes: get_volume_bytes(view, record) }
+    }
 }
 
 /// A node that accepts replicas.
@@ -35,6 +63,9 @@ pub struct Candidate {
     /// Excludes retiring replicas.
     pub allocated_bytes: u64,
     rank: Rank,
+    free_bytes: u64,
+    margin_bytes: u64,
+    file_system_id: u64,
 }
 
 impl Candidate {
@@ -52,6 +83,8 @@ pub struct Placer {
     racks: HashMap<Name, BTreeSet<Rank>>,
     /// The lowest rank of each rack.
     rack_order: BTreeSet<Rank>,
+    /// The space that assigned copies have yet to allocate, by file system id.
+    pending_bytes: HashMap<u64, u64>,
     mean_replica_bytes: u64,
     overcommit_ratio: f64,
     random: fastrand::Rng,
@@ -67,17 +100,24 @@ impl Placer {
             capacity_bytes: node.capacity_bytes,
             allocated_bytes: 0,
             rank: Rank::default(),
+            free_bytes: node.space.free_bytes,
+            margin_bytes: node.space.margin_bytes,
+            file_system_id: node.space.file_system_id,
         });
         let mut candidates: Vec<_> = candidates.collect();
         candidates.sort_by(|first, second| first.name.cmp(&second.name));
         let indexes: HashMap<_, _> =
             candidates.iter().map(|entry| entry.name.clone()).zip(0..).collect();
-        let mut total_bytes = 0;
+        let (mut total_bytes, mut pending_bytes) = (0, HashMap::new());
         for record in view.volumes.values().map(|stored| &stored.record) {
             total_bytes += record.volume.size_bytes;
             for assignment in record.assignments.iter().filter(|entry| !entry.is_retiring) {
                 if let Some(&index) = indexes.get(&assignment.node) {
                     candidates[index].allocated_bytes += record.volume.size_bytes;
+                }
+                if let Some(copy) = find_pending_copy(view, record, &assignment.node) {
+                    let file_system_id = view.nodes[&assignment.node].space.file_system_id;
+                    *pending_bytes.entry(file_system_id).or_default() += copy.missing_bytes;
                 }
             }
         }
@@ -86,6 +126,7 @@ impl Placer {
             indexes,
             racks: HashMap::new(),
             rack_order: BTreeSet::new(),
+            pending_bytes,
             mean_replica_bytes: total_bytes / view.volumes.len().max(1) as u64,
             overcommit_ratio,
             random: fastrand::Rng::with_seed(seed),
@@ -113,10 +154,34 @@ impl Placer {
         candidate.get_load_with(size_bytes) <= self.overcommit_ratio
     }
 
-    /// Returns the best node with room for `size_bytes`, outside `racks`, that `is_allowed`.
+    fn has_room(&self, candidate: &Candidate, used_bytes: u64, threshold: SpaceThreshold) -> bool {
+        let required_bytes = threshold.to_bytes(candidate.margin_bytes) + used_bytes;
+        candidate.free_bytes.checked_sub(required_bytes).is_some_and(|spare_bytes| {
+            self.pending_bytes.get(&candidate.file_system_id).is_none_or(|&it| it <= spare_bytes)
+        })
+    }
+
+    pub fn has_any_room(&self, threshold: SpaceThreshold) -> bool {
+        self.candidates.iter().any(|candidate| self.has_room(candidate, 0, threshold))
+    }
+
+    /// Like `find_node_above`, for a replica that a volume needs. A nearly full node is the last choice.
     pub fn find_node(
         &self,
-        size_bytes: u64,
+        size: ReplicaSize,
+        racks: &[&Name],
+        is_allowed: impl Fn(&Name) -> bool,
+    ) -> Option<&Candidate> {
+        let thresholds = [SpaceThreshold::Preferred, SpaceThreshold::NewReplica];
+        thresholds.into_iter().find_map(|it| self.find_node_above(size, it, racks, &is_allowed))
+    }
+
+    /// Returns the best node outside `racks` that `is_allowed`, and stays above `threshold` with
+    /// a further replica of `size`.
+    pub fn find_node_above(
+        &self,
+        size: ReplicaSize,
+        threshold: SpaceThreshold,
         racks: &[&Name],
         is_allowed: impl Fn(&Name) -> bool,
     ) -> Option<&Candidate> {
@@ -130,17 +195,22 @@ impl Placer {
                 continue;
             }
             let mut nodes = self.racks[rack].iter().map(|rank| &self.candidates[rank.1]);
-            let found =
-                nodes.find(|node| self.has_capacity(node, size_bytes) && is_allowed(&node.name));
+            let found = nodes.find(|node| {
+                self.has_room(node, size.used_bytes, threshold)
+                    && self.has_capacity(node, size.size_bytes)
+                    && is_allowed(&node.name)
+            });
             best = best.into_iter().chain(found).min_by_key(|node| node.rank);
         }
         best
     }
 
-    pub fn add_replica(&mut self, node: &Name, size_bytes: u64) {
+    pub fn add_replica(&mut self, node: &Name, size: ReplicaSize) {
         let index = self.indexes[node];
-        self.candidates[index].allocated_bytes += size_bytes;
-        self.rank_candidate(index, size_bytes);
+        let candidate = &mut self.candidates[index];
+        candidate.allocated_bytes += size.size_bytes;
+        *self.pending_bytes.entry(candidate.file_system_id).or_default() += size.used_bytes;
+        self.rank_candidate(index, size.size_bytes);
     }
 
     pub fn remove_replica(&mut self, node: &Name, size_bytes: u64) {
@@ -155,17 +225,25 @@ impl Placer {
             return Err(PlacementError::TooFewRacks { rack_count: self.racks.len() });
         }
         let (mut nodes, mut racks) = (Vec::new(), Vec::new());
+        let size = ReplicaSize { size_bytes, used_bytes: 0 };
         for _ in 0..REPLICA_COUNT {
-            let overcommit_ratio = self.overcommit_ratio;
-            let found = self.find_node(size_bytes, &racks, |_| true);
-            let found =
-                found.ok_or(PlacementError::Overcommitted { size_bytes, overcommit_ratio })?;
+            let found = self.find_node(size, &racks, |_| true);
+            let found = found.ok_or_else(|| self.explain_refusal(size_bytes, &racks))?;
             nodes.push(found.name.clone());
             racks.push(&found.rack);
         }
-        nodes.iter().for_each(|node| self.add_replica(node, size_bytes));
+        nodes.iter().for_each(|node| self.add_replica(node, size));
         nodes.sort();
         Ok(nodes)
+    }
+
+    fn explain_refusal(&self, size_bytes: u64, racks: &[&Name]) -> PlacementError {
+        let mut others = self.candidates.iter().filter(|node| !racks.contains(&&node.rack));
+        if others.any(|node| self.has_room(node, 0, SpaceThreshold::NewReplica)) {
+            PlacementError::Overcommitted { size_bytes, overcommit_ratio: self.overcommit_ratio }
+        } else {
+            PlacementError::NoSpace
+        }
     }
 
     fn rank_candidate(&mut self, index: usize, replica_bytes: u64) {

@@ -16,17 +16,24 @@ use mirrorvol_core::{
 
 use super::{
     assessment::{Assessment, is_metadata_outdated, is_scrub_pending},
+    evacuation::plan_evacuations,
     placement::Placer,
     rebalance::plan_moves,
     repair::{Outage, Reassignment, plan_repair},
+    space::lacks_space,
 };
-use crate::{settings::Policy, view::View};
+use crate::{
+    settings::Policy,
+    view::{DiskState, View},
+};
 
 /// A replica that is unusable for less than this does not cause an urgent repair.
 const URGENT_DELAY: Duration = Duration::from_secs(3);
 /// The same for a detached volume's replica that was unusable in the first pass, as all are while
 /// a cluster starts.
 const STARTUP_DELAY: Duration = Duration::from_secs(120);
+/// A replica on a full node gets this long for a resync that needs no new blocks.
+const FULL_NODE_DELAY: Duration = Duration::from_secs(10);
 const NODES_PER_MOVE: usize = 10;
 const NODES_PER_SCRUB: usize = 30;
 
@@ -97,6 +104,7 @@ impl Planner {
                 ReplicaState::Behind | ReplicaState::Resyncing => {
                     assessment.state != VolumeState::Unavailable
                         && view.nodes[&assignment.node].is_writable()
+                        && !lacks_space(view, record, &assignment.node)
                 }
                 ReplicaState::InSync => assignment.is_retiring,
                 _ => false,
@@ -106,7 +114,7 @@ impl Planner {
                 busy_count += 1;
                 busy_nodes.extend(copying);
                 updates.extend(plan.map(|plan| RecordUpdate::new(view, record, plan)));
-            } else if assessment.state == VolumeState::Healthy {
+            } else if assessment.count_replicas(ReplicaState::InSync) >= REPLICA_COUNT {
                 if is_scrub_pending(record) {
                     scrub_count += 1;
                 } else if record.assignments.len() == REPLICA_COUNT {
@@ -115,17 +123,18 @@ impl Planner {
             }
         }
 
+        let mut moves = plan_evacuations(view, &idle_volumes, &mut busy_nodes, &mut placer);
+        remove_moved_volumes(&mut idle_volumes, &moves);
+        busy_count += moves.len();
         // Repairs count against both limits, so optional work pauses during a mass resync.
         let node_count = placer.get_candidates().len();
         if now >= self.candidates.1 + self.policy.rebalance_delay {
             let move_count = node_count.div_ceil(NODES_PER_MOVE).saturating_sub(busy_count);
-            let moves = plan_moves(view, &idle_volumes, busy_nodes, move_count, &mut placer);
-            let moved: HashSet<_> = moves.iter().map(|(record, _)| record.volume.id).collect();
-            idle_volumes.retain(|record| !moved.contains(&record.volume.id));
-            updates.extend(
-                moves.into_iter().map(|(record, plan)| RecordUpdate::new(view, record, plan)),
-            );
+            moves.extend(plan_moves(view, &idle_volumes, busy_nodes, move_count, &mut placer));
+            remove_moved_volumes(&mut idle_volumes, &moves);
         }
+        updates
+            .extend(moves.into_iter().map(|(record, plan)| RecordUpdate::new(view, record, plan)));
         let scrub_count =
             node_count.div_ceil(NODES_PER_SCRUB).saturating_sub(scrub_count + busy_count);
         updates.extend(self.plan_scrubs(view, idle_volumes, scrub_count, unix_millis));
@@ -159,6 +168,7 @@ impl Planner {
             for (assignment, state) in assessment.iter_replicas() {
                 if matches!(state, ReplicaState::Offline | ReplicaState::Quarantined)
                     || !view.nodes[&assignment.node].is_writable()
+                    || lacks_space(view, assessment.record, &assignment.node)
                 {
                     let key = (assessment.record.volume.id, assignment.node.clone());
                     let since = self.unusable_since.get(&key).copied().unwrap_or(now);
@@ -192,13 +202,17 @@ impl Planner {
     ) -> Outage {
         let key = (assessment.record.volume.id, node.clone());
         let Some(&since) = self.unusable_since.get(&key) else { return Outage::None };
+        // A full node does not recover by waiting, unlike one that is down.
+        let is_full = view.get_disk_state(node) == Some(DiskState::Full)
+            || lacks_space(view, assessment.record, node);
         let node = view.nodes.get(node);
         // A rack's nodes return one by one, so the last of them get the node delay from the moment
         // at which most were back.
         let rack_outage_time = node.and_then(|node| self.rack_outage_times.get(&node.rack));
         let node_deadline = rack_outage_time.map_or(since, |&time| time.max(since))
             + self.policy.node_replacement_delay;
-        let deadline = node_deadline.min(since + self.policy.rack_replacement_delay);
+        let max_delay = if is_full { FULL_NODE_DELAY } else { self.policy.rack_replacement_delay };
+        let deadline = node_deadline.min(since + max_delay);
         let is_cluster_starting =
             since == self.start_time && assessment.get_attached_gateway().is_none();
         if now >= deadline && !node.is_some_and(|node| node.is_in_maintenance) {
@@ -209,6 +223,11 @@ impl Planner {
             Outage::None
         }
     }
+}
+
+fn remove_moved_volumes(volumes: &mut Vec<&VolumeRecord>, moves: &[(&VolumeRecord, Reassignment)]) {
+    let moved: HashSet<_> = moves.iter().map(|(record, _)| record.volume.id).collect();
+    volumes.retain(|record| !moved.contains(&record.volume.id));
 }
 
 #[cfg(test)]

@@ -5,9 +5,12 @@
 
 use std::collections::{HashMap, HashSet};
 
-use mirrorvol_core::{id::Name, record::VolumeRecord};
+use mirrorvol_core::{id::Name, record::VolumeRecord, store::space::SpaceThreshold};
 
-use super::{placement::Placer, repair::Reassignment};
+use super::{
+    placement::{Candidate, Placer, ReplicaSize},
+    repair::Reassignment,
+};
 use crate::view::View;
 
 /// A node within this fraction of the mean load causes no move.
@@ -27,7 +30,10 @@ pub fn plan_moves<'a>(
     let capacity_bytes: f64 = candidates.iter().map(|node| node.capacity_bytes as f64).sum();
     let mean_load = allocated_bytes / capacity_bytes;
     let is_outside = |load: f64| (load - mean_load).abs() > mean_load * LOAD_TOLERANCE;
-    if move_count == 0 || !candidates.iter().any(|node| is_outside(node.get_load_with(0))) {
+    if move_count == 0
+        || !placer.has_any_room(SpaceThreshold::Preferred)
+        || !candidates.iter().any(|node| is_outside(node.get_load_with(0)))
+    {
         return Vec::new();
     }
     let sources = candidates.iter().map(|node| (node.get_load_with(0), node.name.clone()));
@@ -48,10 +54,8 @@ pub fn plan_moves<'a>(
         }
         let records = volumes_by_node.get(&source).filter(|_| !busy_nodes.contains(&source));
         let found = records.into_iter().flatten().find_map(|&record| {
-            let others = record.assignments.iter().filter(|entry| entry.node != source);
-            let racks: Vec<_> = others.map(|entry| &view.nodes[&entry.node].rack).collect();
-            let size_bytes = record.volume.size_bytes;
-            let target = placer.find_node(size_bytes, &racks, |node| !busy_nodes.contains(node))?;
+            let (size_bytes, threshold) = (record.volume.size_bytes, SpaceThreshold::Preferred);
+            let target = find_move_target(view, record, &source, threshold, &busy_nodes, placer)?;
             // A difference of less than one typical replica is not worth moving small volumes for.
             let step_bytes = size_bytes.max(placer.get_mean_replica_bytes());
             let is_useful = target.get_load_with(step_bytes) < source_load
@@ -60,13 +64,42 @@ pub fn plan_moves<'a>(
                 .then(|| (record, target.name.clone()))
         });
         let Some((record, target)) = found else { continue };
-        placer.remove_replica(&source, record.volume.size_bytes);
-        placer.add_replica(&target, record.volume.size_bytes);
-        let mut plan = Reassignment::new(record);
-        plan.assign_node(target.clone(), "rebalancing");
-        plan.retire_node(&source, "rebalancing");
+        let size = ReplicaSize::from_record(view, record);
+        let plan = start_move(record, size, &source, &target, "rebalancing", placer);
         busy_nodes.extend([source, target]);
         moves.push((record, plan));
     }
     moves
+}
+
+pub fn find_move_target<'a>(
+    view: &View,
+    record: &VolumeRecord,
+    source: &Name,
+    threshold: SpaceThreshold,
+    busy_nodes: &HashSet<Name>,
+    placer: &'a Placer,
+) -> Option<&'a Candidate> {
+    let others = record.assignments.iter().filter(|entry| entry.node != *source);
+    let racks: Vec<_> = others.map(|entry| &view.nodes[&entry.node].rack).collect();
+    let is_allowed = |node: &Name| node != source && !busy_nodes.contains(node);
+    placer.find_node_above(ReplicaSize::from_record(view, record), threshold, &racks, is_allowed)
+}
+
+pub fn start_move(
+    record: &VolumeRecord,
+    size: ReplicaSize,
+    source: &Name,
+    target: &Name,
+    reason: &str,
+    placer: &mut Placer,
+) -> Reassignment {
+    if placer.find_candidate(source).is_some() {
+        placer.remove_replica(source, size.size_bytes);
+    }
+    placer.add_replica(target, size);
+    let mut plan = Reassignment::new(record);
+    plan.assign_node(target.clone(), reason);
+    plan.retire_node(source, reason);
+    plan
 }

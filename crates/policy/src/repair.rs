@@ -3,6 +3,7 @@
 //! A replica is unassigned only if it is outside the head, is not quarantined, and three others in
 //! three racks are in sync; or if an operator removed its node. A replacement is added beside the
 //! replica that it replaces, so whichever of the two is in sync first is kept.
+//! A blank replica whose copy cannot finish for lack of space is unassigned too.
 
 use mirrorvol_api::{ReplicaState, VolumeState};
 use mirrorvol_core::{
@@ -12,7 +13,8 @@ use mirrorvol_core::{
 
 use super::{
     assessment::{Assessment, is_head_member, is_quarantined},
-    placement::Placer,
+    placement::{Placer, ReplicaSize},
+    space::find_pending_copy,
 };
 use crate::view::{Location, View};
 
@@ -72,6 +74,11 @@ pub fn plan_repair(
     for Assignment { node, .. } in &record.assignments {
         if view.nodes.get(node).is_some_and(|node| node.is_removed) {
             plan.unassign_node(node, "an operator removed the node");
+        } else if assessment.state != VolumeState::Unavailable
+            && !is_quarantined(record, node)
+            && find_pending_copy(view, record, node).is_some_and(|it| it.is_blank && it.lacks_space)
+        {
+            plan.unassign_node(node, "the node has too little free space to finish the copy");
         }
     }
     // Without a source, a new replica would stay blank. Generation 1 needs no source, and would
@@ -110,9 +117,10 @@ pub fn find_drain_blocker(
     } else if assessment.state == VolumeState::Unavailable {
         "is unavailable; see `mirrorvol volume status`"
     } else if staying.len() < REPLICA_COUNT
-        && find_target(record, &staying, &record.assignments, placer).is_none()
+        && find_target(view, record, &staying, &record.assignments, placer).is_none()
     {
-        "has no other node to move to, in a rack without one of its replicas; add a node"
+        "has no other node to move to, in a rack without one of its replicas and with enough free \
+         space; add a node"
     } else {
         return None;
     };
@@ -128,6 +136,7 @@ fn is_staying(view: &View, assignment: &Assignment) -> bool {
 }
 
 fn find_target(
+    view: &View,
     record: &VolumeRecord,
     occupied: &[Location],
     assignments: &[Assignment],
@@ -135,7 +144,9 @@ fn find_target(
 ) -> Option<Name> {
     let racks: Vec<_> = occupied.iter().map(|location| location.1).collect();
     let is_allowed = |node: &Name| assignments.iter().all(|entry| entry.node != *node);
-    placer.find_node(record.volume.size_bytes, &racks, is_allowed).map(|node| node.name.clone())
+    placer
+        .find_node(ReplicaSize::from_record(view, record), &racks, is_allowed)
+        .map(|node| node.name.clone())
 }
 
 fn remove_surplus(record: &VolumeRecord, retained: &[Location], plan: &mut Reassignment) {
@@ -166,11 +177,11 @@ fn add_replicas(
         if occupied.len() >= count {
             return true;
         }
-        let target = find_target(record, &occupied, &plan.assignments, placer);
+        let target = find_target(view, record, &occupied, &plan.assignments, placer);
         let Some(node) = target.filter(|_| plan.assignments.len() < MAX_ASSIGNMENTS) else {
             return false;
         };
-        placer.add_replica(&node, record.volume.size_bytes);
+        placer.add_replica(&node, ReplicaSize::from_record(view, record));
         plan.assign_node(node, reason);
     };
     let is_writable = |entry: &Assignment| get_outage(&entry.node) == Outage::None;

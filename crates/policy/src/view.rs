@@ -14,6 +14,7 @@ use mirrorvol_core::{
     continuity::Continuity,
     id::{DiskId, Incarnation, Name},
     record::{Assignment, Owner, OwnerKind, StoredRecord},
+    store::space::SpaceReport,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -36,6 +37,8 @@ pub struct NodeProcess {
 pub struct NodeView {
     pub rack: Name,
     pub capacity_bytes: u64,
+    /// From the last registration, if the node is down.
+    pub space: SpaceReport,
     pub data_dir: PathBuf,
     pub process: Option<NodeProcess>,
     /// Since when this controller has seen it without a live process.

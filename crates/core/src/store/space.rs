@@ -67,6 +67,10 @@ impl SpaceReport {
         self.size_bytes.saturating_sub(self.free_bytes)
     }
 
+    pub fn get_bytes_above(&self, threshold: SpaceThreshold) -> u64 {
+        self.free_bytes.saturating_sub(threshold.to_bytes(self.margin_bytes))
+    }
+
     pub fn is_below(&self, threshold: SpaceThreshold) -> bool {
         self.free_bytes < threshold.to_bytes(self.margin_bytes)
     }

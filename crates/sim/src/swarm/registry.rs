@@ -42,6 +42,7 @@ impl Registry {
             let view = NodeView {
                 rack: create_name(format!("rack{rack}")),
                 capacity_bytes: 1 << if has_equal_capacities { 40 } else { rng.u32(40..43) },
+                space: Default::default(),
                 data_dir: PathBuf::new(),
                 process: None,
                 down_since: None,
@@ -101,6 +102,7 @@ impl Registry {
                 let has_same_disk = self.disk_ids.insert(node, disk_id) == Some(disk_id);
                 let view = self.get_node_mut(node);
                 view.is_removed &= has_same_disk;
+                view.space = store.inner.build_space_report();
                 view.process =
                     Some(NodeProcess { disk_id, incarnation, disk_state, address: String::new() });
             }

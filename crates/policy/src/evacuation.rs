@@ -1,0 +1,69 @@
+//! Moves that take replicas off a node before it is full.
+//!
+//! A move's target keeps at least one margin more free space than its source has, so a replica does
+//! not move back unless some volume grows.
+
+use std::collections::{BTreeMap, HashSet};
+
+use mirrorvol_core::{id::Name, record::VolumeRecord, store::space::SpaceThreshold};
+
+use crate::{
+    placement::{Placer, ReplicaSize},
+    rebalance::{find_move_target, start_move},
+    repair::Reassignment,
+    space::get_replica_bytes,
+    view::View,
+};
+
+/// Plans one move for each node that is short of space. `volumes` have three replicas, all in sync.
+/// No move involves one of `busy_nodes`, to which the nodes of the planned moves are added.
+pub fn plan_evacuations<'a>(
+    view: &View,
+    volumes: &[&'a VolumeRecord],
+    busy_nodes: &mut HashSet<Name>,
+    placer: &mut Placer,
+) -> Vec<(&'a VolumeRecord, Reassignment)> {
+    let mut sources: BTreeMap<_, Vec<&VolumeRecord>> = BTreeMap::new();
+    for &record in volumes {
+        for node in record.assignments.iter().map(|assignment| &assignment.node) {
+            let space = &view.nodes[node].space;
+            if space.is_below(SpaceThreshold::Warning) && !view.nodes[node].is_in_maintenance {
+                sources.entry((space.free_bytes, node)).or_default().push(record);
+            }
+        }
+    }
+    let mut moves: Vec<(&VolumeRecord, _)> = Vec::new();
+    let mut moved_volumes = HashSet::new();
+    for ((_, source), mut records) in sources {
+        let space = &view.nodes[source].space;
+        if busy_nodes.contains(source) {
+            continue;
+        }
+        let threshold = match space.is_below(SpaceThreshold::NewReplica) {
+            true => SpaceThreshold::Warning,
+            false => SpaceThreshold::Preferred,
+        };
+        if !placer.has_any_room(threshold) {
+            continue;
+        }
+        // The smallest replica that ends the shortage goes first, or else the largest.
+        let deficit_bytes = SpaceThreshold::Warning.to_bytes(space.margin_bytes) - space.free_bytes;
+        records.retain(|record| !moved_volumes.contains(&record.volume.id));
+        records.sort_by_key(|record| {
+            let used_bytes = get_replica_bytes(view, record, source);
+            (used_bytes < deficit_bytes, used_bytes.abs_diff(deficit_bytes))
+        });
+        let found = records.into_iter().find_map(|record| {
+            let size = ReplicaSize::from_record(view, record);
+            let target = find_move_target(view, record, source, threshold, busy_nodes, placer)?;
+            Some((record, size, target.name.clone()))
+        });
+        let Some((record, size, target)) = found else { continue };
+        let reason = format!("{source} is nearly full");
+        let plan = start_move(record, size, source, &target, &reason, placer);
+        moved_volumes.insert(record.volume.id);
+        busy_nodes.extend([source.clone(), target]);
+        moves.push((record, plan));
+    }
+    moves
+}
