@@ -1,9 +1,15 @@
 //! A bounded history of what happened to each volume and node.
 //!
-//! The key is `events/SUBJECT/TIME-NONCE`, so that one subject's events are a range, and keys alone
-//! suffice to order and trim them.
+//! The key is `events/SUBJECT/TIME-HASH`, with a hash of the source and the message. So one subject's
+//! events are a range, and keys alone suffice to order them, find repetitions and trim them.
 
-use std::{cmp::Reverse, collections::HashMap, sync::Arc, time::Duration};
+use std::{
+    cmp::Reverse,
+    collections::{HashMap, HashSet},
+    hash::{BuildHasher, BuildHasherDefault, DefaultHasher},
+    sync::Arc,
+    time::Duration,
+};
 
 use futures_util::{StreamExt, TryStreamExt, future::join_all, stream};
 use mirrorvol_core::id::Name;
@@ -21,6 +27,8 @@ const TABLE: &str = "events";
 pub const MAX_EVENTS_PER_SUBJECT: usize = 100;
 pub const MAX_EVENT_COUNT: usize = 50_000;
 const MAX_CONCURRENT_OPERATIONS: usize = 240;
+/// The longest cycle of events whose repetitions are omitted.
+const MAX_CYCLE_LENGTH: usize = 4;
 const MAX_QUEUED_EVENTS: usize = 2048;
 /// Events wait this long, so that they are batched and follow the commits that writes wait for.
 const STORE_DELAY: Duration = Duration::from_millis(200);
@@ -58,9 +66,13 @@ impl Event {
         }
     }
 
+    fn compute_hash(&self) -> u32 {
+        BuildHasherDefault::<DefaultHasher>::new().hash_one((&self.source, &self.message)) as u32
+    }
+
     fn build_put(&self) -> RequestOp {
-        let (subject, time_ms, nonce) = (self.format_subject(), self.time_ms, fastrand::u32(..));
-        let key = format_key(TABLE, format_args!("{subject}/{time_ms:015}-{nonce:08x}"));
+        let (subject, time_ms, hash) = (self.format_subject(), self.time_ms, self.compute_hash());
+        let key = format_key(TABLE, format_args!("{subject}/{time_ms:015}-{hash:08x}"));
         RequestOp::new_put(&key, encode_value(self), 0)
     }
 }
@@ -72,7 +84,12 @@ pub fn start_event_writer(writes: Arc<Batcher>) -> mpsc::Sender<Event> {
         while let Some(first) = receiver.recv().await {
             sleep(STORE_DELAY).await;
             let rest = std::iter::from_fn(|| receiver.try_recv().ok()).take(MAX_QUEUED_EVENTS);
-            let puts = std::iter::once(first).chain(rest).map(|event| event.build_put());
+            // A client that is refused in a loop costs one write for each `STORE_DELAY`.
+            let mut seen_events = HashSet::new();
+            let puts = std::iter::once(first)
+                .chain(rest)
+                .filter(|event| seen_events.insert((event.format_subject(), event.compute_hash())))
+                .map(|event| event.build_put());
             let results = join_all(puts.map(|put| writes.execute_operation(put))).await;
             if let Some(error) = results.into_iter().find_map(Result::err) {
                 tracing::debug!(%error, "cannot store an event");
@@ -103,24 +120,25 @@ impl Client {
             None => format_prefix(TABLE),
         };
         let mut keys = self.list_event_keys(&prefix).await?;
+        keys.retain(|(_, is_repetition)| !is_repetition);
         keys.truncate(limit);
         stream::iter(keys.into_iter().rev())
-            .map(|key| async move { self.read_value::<Event>(&key).await })
+            .map(|(key, _)| async move { self.read_value::<Event>(&key).await })
             .buffered(MAX_CONCURRENT_OPERATIONS)
             .try_filter_map(|stored| async { Ok(stored.map(|stored| stored.value)) })
             .try_collect()
             .await
     }
 
-    /// Deletes the oldest events beyond `MAX_EVENTS_PER_SUBJECT` and `MAX_EVENT_COUNT`.
+    /// Deletes repetitions, and the oldest events beyond `MAX_EVENTS_PER_SUBJECT` and `MAX_EVENT_COUNT`.
     pub async fn trim_events(&self) -> Result<(), Error> {
         let keys = self.list_event_keys(&format_prefix(TABLE)).await?;
         let mut counts_by_subject = HashMap::new();
         let mut kept_count = 0;
         let mut deletions = Vec::new();
-        for key in &keys {
+        for (key, is_repetition) in &keys {
             let count = counts_by_subject.entry(split_key(key).0).or_insert(0);
-            if *count < MAX_EVENTS_PER_SUBJECT && kept_count < MAX_EVENT_COUNT {
+            if !is_repetition && *count < MAX_EVENTS_PER_SUBJECT && kept_count < MAX_EVENT_COUNT {
                 *count += 1;
                 kept_count += 1;
             } else {
@@ -131,12 +149,33 @@ impl Client {
         stream::iter(deletions).try_for_each_concurrent(MAX_CONCURRENT_OPERATIONS, delete).await
     }
 
-    /// Returns the keys newest first. Events of one millisecond are in the order of their writes.
-    async fn list_event_keys(&self, prefix: &str) -> Result<Vec<String>, Error> {
+    /// Returns the keys newest first, each with whether it is a repetition. Events of one
+    /// millisecond are in the order of their writes.
+    async fn list_event_keys(&self, prefix: &str) -> Result<Vec<(String, bool)>, Error> {
         let (mut pairs, _) = self.list_prefix(prefix, true).await?;
         pairs.sort_by_cached_key(|pair| Reverse((split_key(&pair.key).1, pair.create_revision)));
-        Ok(pairs.into_iter().map(|pair| pair.key).collect())
+        let repetitions = find_repetitions(pairs.iter().map(|pair| pair.key.as_str()));
+        Ok(pairs.iter().map(|pair| (pair.key.clone(), repetitions.contains(&*pair.key))).collect())
     }
+}
+
+/// Returns those of the ordered `keys` that have an equal event shortly before and shortly after
+/// them. That leaves the first and the last round of a loop, such as a client's repeated refusal.
+fn find_repetitions<'a>(keys: impl Iterator<Item = &'a str>) -> HashSet<&'a str> {
+    let mut keys_by_subject: HashMap<_, Vec<_>> = HashMap::new();
+    keys.for_each(|key| keys_by_subject.entry(split_key(key).0).or_default().push(key));
+    let mut repetitions = HashSet::new();
+    for keys in keys_by_subject.values() {
+        for (index, key) in keys.iter().enumerate() {
+            let has_same_hash = |other: &&str| other.rsplit('-').next() == key.rsplit('-').next();
+            if keys[..index].iter().rev().take(MAX_CYCLE_LENGTH).any(has_same_hash)
+                && keys[index + 1..].iter().take(MAX_CYCLE_LENGTH).any(has_same_hash)
+            {
+                repetitions.insert(*key);
+            }
+        }
+    }
+    repetitions
 }
 
 /// Returns the subject's prefix and the time.

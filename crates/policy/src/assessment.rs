@@ -129,6 +129,13 @@ pub fn is_head_member(record: &VolumeRecord, node: &Name) -> bool {
     record.head.as_ref().is_some_and(|head| head.find_member(node).is_some())
 }
 
+/// Returns whether `node` runs on another disk than the one with which it joined the head.
+pub fn has_changed_disk(view: &View, record: &VolumeRecord, node: &Name) -> bool {
+    let member = record.head.as_ref().and_then(|head| head.find_member(node));
+    let pair = member.zip(view.find_live_process(node));
+    pair.is_some_and(|(member, process)| member.disk_id != process.disk_id)
+}
+
 pub fn is_scrub_pending(record: &VolumeRecord) -> bool {
     record.scrub_request > record.last_scrub.request
 }
@@ -195,11 +202,10 @@ fn assess_replica(
 
 /// Returns whether the next owner can expect to show that the record is not from a restored etcd.
 fn can_confirm_record(view: &View, record: &VolumeRecord) -> bool {
-    let predict_history = |node: &Name| {
-        let Some(process) = view.find_live_process(node) else { return NodeHistory::Unknown };
-        let member = record.head.as_ref().and_then(|head| head.find_member(node));
-        let is_replaced = member.is_some_and(|member| member.disk_id != process.disk_id);
-        if is_replaced { NodeHistory::Lost } else { NodeHistory::Intact }
+    let predict_history = |node: &Name| match view.find_live_process(node) {
+        None => NodeHistory::Unknown,
+        Some(_) if has_changed_disk(view, record, node) => NodeHistory::Lost,
+        Some(_) => NodeHistory::Intact,
     };
     // Live nodes attest within moments of their start.
     let continuity = Continuity { is_attested: true, ..view.continuity };

@@ -9,7 +9,9 @@ use mirrorvol_core::{
     record::REPLICA_COUNT,
 };
 
-use super::assessment::{Assessment, find_current_report, is_head_member, is_quarantined};
+use super::assessment::{
+    Assessment, find_current_report, has_changed_disk, is_head_member, is_quarantined,
+};
 use crate::view::{DiskState, View};
 
 /// Sets the `reason`, `waiting_for` and `options` of `status`.
@@ -28,16 +30,14 @@ pub fn explain_state(view: &View, assessment: &Assessment, status: &mut VolumeSt
             }
         }
         VolumeState::ReadOnly => {
-            status.waiting_for = list_nodes(assessment, |node, state| {
-                let is_full = view.get_disk_state(node) == Some(DiskState::Full);
-                (is_full || state == ReplicaState::Offline) && !is_quarantined(record, node)
-            });
+            status.waiting_for = list_unwritable_nodes(view, assessment);
             status.options = list_read_only_options(view, assessment, &status.waiting_for);
             let minimum = record.min_write_replicas;
             format!("fewer than min_write_replicas ({minimum}) replicas can take writes")
         }
         VolumeState::Degraded if record.head.is_none() => "it is being created".into(),
         VolumeState::Degraded => {
+            status.options = list_remedies(view, &list_unwritable_nodes(view, assessment));
             let in_sync_count = assessment.count_replicas(ReplicaState::InSync);
             format!("{in_sync_count} of {REPLICA_COUNT} replicas are in sync")
         }
@@ -59,6 +59,9 @@ pub fn explain_state(view: &View, assessment: &Assessment, status: &mut VolumeSt
              --keep NODE`."
         ));
     }
+    if assessment.state == VolumeState::ReadOnly && !has_spare_node(view, assessment) {
+        status.options.push("Add a node in another rack. It then gets a new replica.".into());
+    }
 }
 
 fn list_nodes(
@@ -68,6 +71,28 @@ fn list_nodes(
     let replicas =
         assessment.iter_replicas().filter(|&(entry, state)| predicate(&entry.node, state));
     replicas.map(|(assignment, _)| assignment.node.clone()).collect()
+}
+
+fn list_unwritable_nodes(view: &View, assessment: &Assessment) -> Vec<Name> {
+    list_nodes(assessment, |node, state| {
+        let is_full = view.get_disk_state(node) == Some(DiskState::Full);
+        (is_full || state == ReplicaState::Offline) && !is_quarantined(assessment.record, node)
+    })
+}
+
+/// Returns whether a node outside the racks of the volume's usable replicas accepts a new one.
+fn has_spare_node(view: &View, assessment: &Assessment) -> bool {
+    let usable = assessment.iter_replicas().filter(|&(_, state)| is_usable(state));
+    let locations = view.select_distinct_racks(usable.map(|(assignment, _)| assignment));
+    view.nodes.iter().any(|(name, node)| {
+        node.accepts_replicas()
+            && assessment.record.find_assignment(name).is_none()
+            && locations.iter().all(|&(_, rack)| *rack != node.rack)
+    })
+}
+
+fn is_usable(state: ReplicaState) -> bool {
+    !matches!(state, ReplicaState::Offline | ReplicaState::Quarantined)
 }
 
 /// Returns one option for each reason why `nodes` take no writes.
@@ -88,7 +113,9 @@ fn list_read_only_options(view: &View, assessment: &Assessment, awaited: &[Name]
     let returning = list_nodes(assessment, |node, state| {
         matches!(state, ReplicaState::Behind | ReplicaState::Resyncing) && !awaited.contains(node)
     });
-    if !returning.is_empty() {
+    // A resync starts only if it leads to a generation with `min_write_replicas` members.
+    let usable = list_nodes(assessment, |node, state| is_usable(state) && !awaited.contains(node));
+    if !returning.is_empty() && usable.len() >= assessment.record.min_write_replicas {
         return vec![format!("Wait for the resync of {}.", join_names(&returning))];
     }
     let mut options = list_remedies(view, awaited);
@@ -96,13 +123,23 @@ fn list_read_only_options(view: &View, assessment: &Assessment, awaited: &[Name]
         let warning = " A replica with writes that the promoted one lacks is quarantined.";
         options.iter_mut().for_each(|option| option.push_str(warning));
     }
-    options.push("Wait for a new replica, which needs a live node in another rack.".into());
+    if has_spare_node(view, assessment) {
+        options.push("Wait for a new replica, which the controller adds in another rack.".into());
+    }
     options
 }
 
 fn list_unavailable_options(view: &View, assessment: &Assessment, awaited: &[Name]) -> Vec<String> {
     let (record, mut options) = (assessment.record, list_remedies(view, awaited));
     let volume = &record.name;
+    let changed_nodes = list_nodes(assessment, |node, _| has_changed_disk(view, record, node));
+    if !changed_nodes.is_empty() {
+        let option = format!(
+            "Mount the former disk at the data_dir of {}, and restart each node. This loses no data.",
+            join_names(&changed_nodes)
+        );
+        options.insert(0, option);
+    }
     if !awaited.is_empty() && assessment.count_replicas(ReplicaState::Unproven) > 0 {
         options.push(
             "If those nodes are lost for good, run `mirrorvol node remove NODE --yes` for \
@@ -111,9 +148,7 @@ fn list_unavailable_options(view: &View, assessment: &Assessment, awaited: &[Nam
         );
     }
     // A replica without a generation cannot be promoted. A later generation loses fewer writes.
-    let live_nodes = list_nodes(assessment, |_, state| {
-        !matches!(state, ReplicaState::Offline | ReplicaState::Quarantined)
-    });
+    let live_nodes = list_nodes(assessment, |_, state| is_usable(state));
     let reports = live_nodes.iter().map(|node| find_current_report(view, record, node));
     let Some(reports) = reports.collect::<Option<Vec<_>>>() else {
         options.push(format!(
@@ -134,8 +169,8 @@ fn list_unavailable_options(view: &View, assessment: &Assessment, awaited: &[Nam
     }));
     if candidates.is_empty() && awaited.is_empty() && !assessment.has_quarantined_replica() {
         options.push(format!(
-            "If `mirrorvol volume lineage {volume}` shows that no replica holds its data, delete \
-             the volume and restore it from a backup."
+            "If its disks are lost for good, and `mirrorvol volume lineage {volume}` shows that no \
+             replica holds its data, delete the volume and restore it from a backup."
         ));
     }
     options

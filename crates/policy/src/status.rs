@@ -12,8 +12,8 @@ use mirrorvol_storage::get_image_path;
 
 use super::{
     assessment::{
-        Assessment, find_current_report, find_report, is_metadata_outdated, is_quarantined,
-        is_scrub_pending,
+        Assessment, find_current_report, find_report, has_changed_disk, is_metadata_outdated,
+        is_quarantined, is_scrub_pending,
     },
     guidance::explain_state,
 };
@@ -124,6 +124,9 @@ fn explain_replica(
         (ReplicaState::Offline, _) => find_report(record, node)
             .and_then(|report| report.reason.as_deref())
             .unwrap_or("the volume's owner cannot reach its node"),
+        (ReplicaState::Behind, _) if has_changed_disk(view, record, node) => {
+            "its node's disk has changed: data_dir is unmounted, emptied or replaced"
+        }
         (ReplicaState::Behind, _) if is_interrupted => "its resync waits for the next owner",
         (ReplicaState::Behind, _) => {
             reported.unwrap_or("it is not a member of the head generation")

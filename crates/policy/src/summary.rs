@@ -15,7 +15,7 @@ use mirrorvol_core::{
 };
 
 use super::{
-    assessment::{Assessment, find_report, is_marked_outdated},
+    assessment::{Assessment, find_report, has_changed_disk, is_marked_outdated},
     placement::Placer,
     repair::find_drain_blocker,
 };
@@ -189,9 +189,13 @@ fn list_warnings<'a>(
         nodes.map(|(name, _)| name).collect()
     };
     let records = view.volumes.values().map(|stored| &stored.record);
+    let changed_nodes = records.clone().flat_map(|record| {
+        let nodes = record.assignments.iter().map(|assignment| &assignment.node);
+        nodes.filter(|node| has_changed_disk(view, record, node))
+    });
     let outdated = records.clone().filter(|record| is_marked_outdated(record));
     let corrupt = records.filter(|record| record.last_scrub.lost_block_count > 0);
-    let findings: [(BTreeSet<&Name>, _); 5] = [
+    let findings: [(BTreeSet<&Name>, _); _] = [
         (
             outdated.map(|record| &record.name).chain(view.orphans.values().flatten()).collect(),
             "Volumes whose record in etcd is missing or older than their replicas; run `mirrorvol \
@@ -202,6 +206,7 @@ fn list_warnings<'a>(
             "Volumes whose last scrub found lost blocks",
         ),
         (shared_rack_volumes, "Healthy volumes with two replicas in one rack"),
+        (changed_nodes.collect(), "Nodes whose disk has changed; check that data_dir is mounted"),
         (find_nodes(NodeState::DiskFailed), "Nodes with a failed disk"),
         (find_nodes(NodeState::DiskFull), "Nodes with a full file system"),
     ];

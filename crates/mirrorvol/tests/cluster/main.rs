@@ -1,6 +1,7 @@
 //! Tests against real processes. Each test starts its own cluster through `harness`.
 
 mod access;
+mod advice;
 mod bad_input;
 mod clients;
 mod control_plane;
