@@ -25,6 +25,31 @@ A simple reply cannot be cut: an error after its header forces a disconnect. Lon
 reserve their whole length from a second pool, a third of it per volume at most. Three stalled volumes
 can therefore delay such reads of others. Short reads, structured reads and writes never wait for it.
 
+## Second round: the pool for long simple replies failed
+
+The last paragraph above was too optimistic. Three volumes limited to 2 MiB/s each held a third of that
+pool while they waited for their limit, and another volume's 1 MiB read took 14 s. The kernel's
+client uses only simple replies, so this was an ordinary case.
+
+| option | fault |
+| --- | --- |
+| charge the rate limit before the pool | fixes throttled volumes only; three clients that do not read still block the pool for 30 s each |
+| 32 MiB for each volume | nobody waits, but 500 paused volumes hold 16 GiB |
+| always stream | every error after the first segment becomes a disconnect, which the kernel's client does not survive |
+| read twice: verify, then stream | doubles the load and the rate charge, and only narrows the window |
+| buffer if the volume's share has room, otherwise stream | chosen: no wait, and a disconnect needs both memory pressure and an I/O error |
+
+Only the last was built. It also removed the second pool and the 30 s reply timeout. The threshold is now
+per volume and a quarter of the free bytes. By arithmetic, with all of them, 11 stalled connections
+left everyone else one segment; now 20 stalled volumes still leave 1 MiB.
+
+Connections had the same shape of fault, so one table serves all listeners: NBD, the nodes' TLS port, the API and
+`/metrics`. A plain limit lets idle sockets lock everyone out, and a timeout only makes them reconnect. So a
+full table evicts an unauthenticated connection of the largest source. A separate, smaller limit on handshakes
+was rejected, because thousands of volumes reconnect at once after a gateway's restart.
+
+All seven tests of `tests/cluster/isolation.rs` fail on release 0.1.0.
+
 ## Copies
 
 Payloads are copied out of the input buffer, and read data under 64 KiB into the reply buffer. Slices
