@@ -12,6 +12,20 @@ pub const REGION_BLOCKS: u64 = 256;
 pub type RegionSet = IndexSet;
 pub type BlockSet = IndexSet;
 
+/// A larger set of changed blocks is dropped. Every block of 250 GB fits.
+const MAX_CHANGED_BLOCK_BYTES: usize = 8 << 20;
+
+/// The exact blocks behind a set of regions, or `None` if they are unknown. They only make a resync
+/// faster, which compares digests in any case.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ChangedBlocks(pub Option<BlockSet>);
+
+impl Default for ChangedBlocks {
+    fn default() -> Self {
+        Self(Some(BlockSet::default()))
+    }
+}
+
 /// Two sets, so that bits can be cleared without a sequence number per region.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct IntentBitmap {
@@ -21,6 +35,8 @@ pub struct IntentBitmap {
     pub split: u64,
     /// Covers the changes after `split`.
     pub newer: RegionSet,
+    pub older_blocks: ChangedBlocks,
+    pub newer_blocks: ChangedBlocks,
 }
 
 impl IntentBitmap {
@@ -34,7 +50,22 @@ impl IntentBitmap {
         regions
     }
 
+    /// Returns the blocks that changed after `base`, if they are known.
+    pub fn get_changed_blocks(&self) -> Option<BlockSet> {
+        let mut blocks = self.newer_blocks.0.clone()?;
+        blocks.insert_all(self.older_blocks.0.as_ref()?);
+        Some(blocks)
+    }
+
+    /// Bounds the memory of the changed blocks. It takes too long to run for every write.
+    pub fn limit_changed_blocks(&mut self) {
+        self.newer_blocks.0.take_if(|blocks| !blocks.compress_to(MAX_CHANGED_BLOCK_BYTES));
+    }
+
     pub fn mark_extent(&mut self, extent: Extent) {
+        if let Some(blocks) = &mut self.newer_blocks.0 {
+            blocks.insert_range(extent.to_range());
+        }
         let end_region = extent.get_end().div_ceil(REGION_BLOCKS);
         self.newer.insert_range(extent.first_block / REGION_BLOCKS..end_region);
     }
@@ -45,6 +76,7 @@ impl IntentBitmap {
         if limit >= self.split {
             self.base = self.split;
             self.older = std::mem::take(&mut self.newer);
+            self.older_blocks = std::mem::take(&mut self.newer_blocks);
             self.split = sequence;
         }
     }
@@ -53,6 +85,12 @@ impl IntentBitmap {
     pub fn adopt_source(&mut self, source_base: u64, source_regions: &RegionSet, sequence: u64) {
         let mut older = self.get_regions();
         older.insert_all(source_regions);
-        *self = Self { base: source_base, older, split: sequence, newer: RegionSet::default() };
+        *self = Self {
+            base: source_base,
+            older,
+            split: sequence,
+            older_blocks: ChangedBlocks(None),
+            ..Self::default()
+        };
     }
 }

@@ -86,6 +86,12 @@ impl IndexSet {
             .map(|run| u64::from(*run.start())..u64::from(*run.end()) + 1)
     }
 
+    /// Chooses the smallest representation if the set exceeds `max_bytes`. Returns whether it fits.
+    pub fn compress_to(&mut self, max_bytes: usize) -> bool {
+        self.get_encoded_bytes() <= max_bytes
+            || self.0.optimize() && self.get_encoded_bytes() <= max_bytes
+    }
+
     /// Returns an upper bound, which is also close to the memory in use.
     pub fn get_encoded_bytes(&self) -> usize {
         self.0.serialized_size()

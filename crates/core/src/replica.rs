@@ -18,6 +18,8 @@ use crate::{
 pub const MAX_WINDOW_WRITES: usize = 1024;
 /// The most data in those writes. It bounds what a bulk writer queues ahead of other volumes.
 pub const MAX_WINDOW_BYTES: usize = 2 << 20;
+/// The size of the bitmap's changed blocks is checked once in this many writes.
+const SIZE_CHECK_WRITES: u64 = 4096;
 
 /// What a node needs to create a replica.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -220,6 +222,9 @@ impl Replica {
                     summary.prepared = None;
                 }
                 self.bitmap.mark_extent(write.extent);
+                if write.sequence.is_multiple_of(SIZE_CHECK_WRITES) {
+                    self.bitmap.limit_changed_blocks();
+                }
                 self.retained_writes.push_back(write.clone());
                 self.store_acked_sequence(*acked_sequence);
             }
@@ -227,6 +232,7 @@ impl Replica {
             | ReplicaRecord::SetChecksums { extents, .. } => {
                 assert!(summary.resync_epoch.is_some(), "blocks installed outside a resync");
                 extents.iter().for_each(|&extent| self.bitmap.mark_extent(extent));
+                self.bitmap.limit_changed_blocks();
             }
             ReplicaRecord::Fence(fence) => self.fence = *fence,
             ReplicaRecord::Prepare(entry) => summary.prepared = Some(entry.clone()),

@@ -53,6 +53,7 @@ fn list_counters(Snapshot { node, engine, .. }: &Snapshot) -> Vec<Sample> {
         ("storage_committed_bytes", "Bytes written to the log", engine.committed_bytes),
         ("storage_checkpoints", "Checkpoints", engine.checkpoint_count),
         ("storage_applied_bytes", "Bytes written to images", engine.applied_bytes),
+        ("storage_invalid_pages", "Pages of checksums or digests that were unreadable or did not match their digests", engine.invalid_page_count),
         ("storage_read_errors", "Failed disk reads", engine.read_error_count),
     ]
 }
@@ -75,6 +76,7 @@ fn list_gauges(snapshot: &Snapshot, is_disk_healthy: bool) -> Vec<Sample> {
         ("background_rate_limit_bytes_per_second", "The present limit on background I/O", node.background_bytes_per_second),
         ("storage_log_size_bytes", "The size of the log", engine.log_bytes),
         ("storage_log_used_bytes", "Log space that no checkpoint has freed yet", engine.log_used_bytes),
+        ("storage_table_backlog_bytes", "Memory of the checksums that are not yet in their table files", engine.table_backlog_bytes),
         ("storage_overlay_bytes", "Memory of the blocks that are not yet in their images", engine.overlay_used_bytes),
     ]
 }

@@ -7,7 +7,7 @@
 
 use bytes::Bytes;
 use mirrorvol_core::{
-    bitmap::{IntentBitmap, RegionSet},
+    bitmap::{BlockSet, ChangedBlocks, IntentBitmap, RegionSet},
     block::{Blocks, Extent},
     id::Name,
     lineage::{ChangeReason, Generation, Lineage, Member},
@@ -93,6 +93,10 @@ define_stored_struct!(StoredBitmap for IntentBitmap {
     older: StoredRegions,
     split: u64,
     newer: StoredRegions,
+    #[serde(default)]
+    older_blocks: Option<BlockSet>,
+    #[serde(default)]
+    newer_blocks: Option<BlockSet>,
 });
 
 #[derive(serde::Serialize, serde::Deserialize)]
@@ -109,6 +113,8 @@ define_conversion!(StoredRegions, RegionSet, |set| Self::Compressed((set.clone()
         Self::Bits(bytes) => RegionSet::from_bits(&bytes),
     }
 });
+
+define_conversion!(Option<BlockSet>, ChangedBlocks, |it| it.0.clone(), |it| ChangedBlocks(it));
 
 pub type StoredLineage = Vec<StoredGeneration>;
 

@@ -51,8 +51,7 @@ fn build_history() -> History {
     let volume = VolumeDescriptor { id: VOLUME, size_bytes: 1 << 30, checksum_key: ChecksumKey(2) };
     let label = VolumeLabel { name: "disk".parse().unwrap(), min_write_replicas: 3 };
     let replica = Replica::new(volume, label, InstanceId(4));
-    let entries = vec![LogEntry::Create(Box::new(replica.clone()))];
-    let mut history = History { entries, replicas: vec![replica] };
+    let mut history = History { entries: Vec::new(), replicas: vec![replica] };
     history.append_record(ReplicaRecord::Fence(Fence { epoch: 5, owner_id: OwnerId(6) }));
     for reason in [Created, OwnerChanged, MemberRemoved, MemberAdded, MemberRestarted, Forced] {
         let members = vec![Member {
@@ -84,6 +83,11 @@ fn build_history() -> History {
     history.append_record(ReplicaRecord::MarkDamaged);
     history.append_record(ReplicaRecord::DiscardHistory);
     history.entries.push(LogEntry::Delete(VOLUME));
+    // Format 1 has no sets of changed blocks.
+    for replica in &mut history.replicas {
+        (replica.bitmap.older_blocks.0, replica.bitmap.newer_blocks.0) = (None, None);
+    }
+    history.entries.insert(0, LogEntry::Create(Box::new(history.replicas[0].clone())));
     history
 }
 
