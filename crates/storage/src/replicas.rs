@@ -116,6 +116,7 @@ impl ReplicaMap {
         let (replica, overlay) = (&mut state.stored.replica, &mut state.active);
         let old_block_count = replica.volume.get_block_count();
         replica.apply_record(record);
+        state.stored.preallocated.apply_record(record);
 
         let (old_zero_count, data_bytes) = (overlay.zero_ranges.len(), data.len());
         let mut insert_blocks = |extents, checksums: &Checksums| {

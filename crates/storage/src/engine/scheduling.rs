@@ -252,6 +252,7 @@ impl Engine {
             && !self.has_unapplied_changes()
             && backlog_bytes <= MAX_SHUTDOWN_BACKLOG_BYTES;
         let kept_bytes = if self.has_merged_for_shutdown { 0 } else { limit_bytes };
+        let kept_bytes = kept_bytes.min(self.space.get_max_backlog_bytes());
         let excess_bytes = backlog_bytes.saturating_sub(kept_bytes);
         MergeQuota {
             backlog_bytes,

@@ -6,7 +6,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use bytes::Bytes;
 use mirrorvol_core::{
-    block::{BLOCK_BYTES, Blocks, Extent},
+    block::{BLOCK_BYTES, Blocks, CHECKSUM_BYTES, Extent},
     id::VolumeId,
     replica::{Content, ReplicaRecord, Write},
     store::{
@@ -33,6 +33,8 @@ use crate::{
 
 /// Added to each release, for the metadata that the file system needs for the failed operation.
 const RELEASE_OVERHEAD_BYTES: u64 = 64 << 10;
+/// The backlog of one table page has at least its digest and one checksum.
+const MIN_BACKLOG_BYTES_PER_PAGE: u64 = 2 * CHECKSUM_BYTES as u64;
 const WRITE_PURPOSES: [ReservationPurpose; 2] =
     [ReservationPurpose::Write, ReservationPurpose::Resend];
 
@@ -65,6 +67,14 @@ impl Space {
         }
         let (reservations, measured_volumes) = Default::default();
         Ok(Self { ledger, reservations, used_bytes, measured_volumes })
+    }
+
+    /// Returns the largest table backlog that the free space permits. Merging a backlog allocates
+    /// table pages after their writes' charges have ended, so it must shrink as the disk fills.
+    pub(super) fn get_max_backlog_bytes(&self) -> u64 {
+        let room_bytes =
+            self.ledger.get_unclaimed_bytes().saturating_sub(self.ledger.get_margin_bytes());
+        room_bytes / 2 / PAGE_BYTES as u64 * MIN_BACKLOG_BYTES_PER_PAGE
     }
 
     pub(super) fn can_store_write(&self, volume: VolumeId, write: &Write) -> bool {
@@ -163,13 +173,13 @@ impl Engine {
             return Some(vec![false; extents.len()]);
         }
         if reservations.get_extents(key) != Some(extents) {
-            let lineage = &self.replicas.states[&volume].stored.replica.summary.lineage;
+            let summary = &self.replicas.states[&volume].stored.replica.summary;
+            let is_new_copy =
+                summary.lineage.get_last().is_none() && summary.resync_epoch.is_some();
             let margin_bytes = ledger.get_margin_bytes();
             let min_free_bytes = match purpose {
                 ReservationPurpose::Resend => 0,
-                ReservationPurpose::Install if lineage.get_last().is_none() => {
-                    SpaceThreshold::NewReplica.to_bytes(margin_bytes)
-                }
+                _ if is_new_copy => SpaceThreshold::NewReplica.to_bytes(margin_bytes),
                 _ => SpaceThreshold::Allocation.to_bytes(margin_bytes),
             };
             let number = self.next_read_number;
@@ -193,7 +203,8 @@ impl Engine {
         if let Some((key, extents)) = self.space.reservations.find_reader(number)
             && let ReadResult::Checksums(checksums) = result
         {
-            let costs = compute_extent_costs(extents, &checksums, |_| false);
+            let preallocated = &self.replicas.states[&key.0].stored.preallocated;
+            let costs = compute_extent_costs(extents, &checksums, |it| preallocated.contains(it));
             self.space.reservations.set_costs(key, costs);
             self.space.reservations.decide_all(&mut self.space.ledger);
         }

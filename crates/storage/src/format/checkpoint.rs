@@ -10,7 +10,7 @@ use super::{
     frame::{self, FRAME_HEADER_BYTES, FrameError, Magic, UNKEYED_HASHER},
     stored::StoredState,
 };
-use crate::{buffer::PAGE_BYTES, index::BlobAddress};
+use crate::{buffer::PAGE_BYTES, index::BlobAddress, space::preallocation::PreallocatedBlocks};
 
 const HEADER_MAGIC: &Magic = b"MVOLCKPT";
 const REPLICA_MAGIC: &Magic = b"MVOLREPL";
@@ -32,11 +32,12 @@ pub struct StoredReplica {
     pub files: Option<FileState>,
     /// The root of the digest tree: the segments of the table's journal. Format 1 has none.
     pub journal: Option<Vec<BlobAddress>>,
+    pub preallocated: PreallocatedBlocks,
 }
 
 impl From<Replica> for StoredReplica {
     fn from(replica: Replica) -> Self {
-        Self { replica, files: None, journal: None }
+        Self { replica, files: None, journal: None, preallocated: PreallocatedBlocks::default() }
     }
 }
 
@@ -46,6 +47,8 @@ struct ReplicaFrame {
     files: Option<FileState>,
     #[serde(default)]
     journal: Option<Vec<BlobAddress>>,
+    #[serde(default)]
+    preallocated: PreallocatedBlocks,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -69,6 +72,7 @@ impl CheckpointHeader {
             replica: StoredForm::from_domain(&stored.replica),
             files: stored.files,
             journal: stored.journal.clone(),
+            preallocated: stored.preallocated.clone(),
         };
         let (pages, digest) = frame::encode_value(&UNKEYED_HASHER, REPLICA_MAGIC, &value);
         (self.add_frame(pages.len(), digest), pages)
@@ -96,8 +100,9 @@ impl CheckpointHeader {
             return Err(FrameError::Invalid);
         }
         let decode_replica = |payload| {
-            let ReplicaFrame { replica, files, journal } = frame::take_value(payload)?;
-            Ok(StoredReplica { replica: replica.into_domain(), files, journal })
+            let ReplicaFrame { replica, files, journal, preallocated } =
+                frame::take_value(payload)?;
+            Ok(StoredReplica { replica: replica.into_domain(), files, journal, preallocated })
         };
         payloads.iter_mut().map(decode_replica).collect()
     }

@@ -4,6 +4,7 @@
 
 pub mod cost;
 pub mod ledger;
+pub mod preallocation;
 pub mod reservations;
 
 use bytes::{Buf, Bytes};

@@ -5,4 +5,5 @@ mod capacity;
 mod crashes;
 mod damage;
 mod model;
+mod space;
 mod workload;

@@ -1,0 +1,150 @@
+//! Space accounting on a disk of finite size.
+
+use std::ops::Range;
+
+use mirrorvol_core::{
+    block::{BLOCK_BYTES, Extent},
+    id::VolumeId,
+    replica::{Content, ReplicaRecord, Write},
+    store::{Store, StoreHealth, space::ReservationPurpose},
+};
+use mirrorvol_storage::{Engine, FileId, SimulatedDisk, StorageConfig};
+
+use crate::model::TestStore;
+
+const VOLUME: VolumeId = VolumeId(0);
+const DISK_BYTES: u64 = 6 << 20;
+const BLOCK_COUNT: u64 = 1 << 20;
+
+fn build_store(seed: u64) -> TestStore {
+    let mut disk = SimulatedDisk::new(seed);
+    disk.set_size(DISK_BYTES);
+    // A large backlog defers the allocation of table pages, which the accounting must allow for.
+    let config = StorageConfig { table_backlog_bytes: 1 << 30, ..StorageConfig::for_simulation() };
+    let mut store = TestStore::open(disk, config, seed);
+    store.create_replica(VOLUME, BLOCK_COUNT);
+    store
+}
+
+impl TestStore {
+    fn reserve_blocks(&mut self, blocks: Range<u64>) -> bool {
+        let (extents, purpose) = ([Extent::from_range(blocks)], ReservationPurpose::Write);
+        self.run_until(Engine::has_capacity);
+        self.engine.cancel_reservation(VOLUME, purpose);
+        loop {
+            self.engine.poll_reservation(VOLUME, purpose, &extents);
+            self.drive();
+            if let Some(grants) = self.engine.poll_reservation(VOLUME, purpose, &extents) {
+                return grants[0];
+            }
+            assert!(
+                self.disk.complete_random_operation(),
+                "the reservation waits for no operation"
+            );
+        }
+    }
+
+    fn try_write(&mut self, blocks: Range<u64>) -> bool {
+        self.reserve_blocks(blocks.clone()).then(|| self.write_blocks(VOLUME, blocks)).is_some()
+    }
+
+    /// Writes `length` blocks every `stride` until one is refused. Returns its first block.
+    fn fill_disk(&mut self, length: u64, stride: usize) -> u64 {
+        let mut starts = (0..BLOCK_COUNT).step_by(stride);
+        starts.find(|&start| !self.try_write(start..start + length)).expect("the disk is finite")
+    }
+
+    fn write_zeros(&mut self, blocks: Range<u64>, keep_allocated: bool) {
+        self.append_write(VOLUME, Extent::from_range(blocks), Content::Zeros { keep_allocated });
+    }
+
+    fn assert_log_is_applied(&mut self) {
+        self.engine.shut_down(&mut self.disk).unwrap();
+    }
+}
+
+#[test]
+fn allocation_stops_at_the_margin_for_dense_and_scattered_writes() {
+    for (length, stride) in [(8, 8), (1, 256)] {
+        let mut store = build_store(1);
+        store.fill_disk(length, stride);
+        assert!(store.engine.build_space_report().is_full() && store.engine.is_space_low());
+        store.assert_log_is_applied();
+        let percent = store.disk.get_available_bytes() as f64 * 100.0 / DISK_BYTES as f64;
+        assert!((4.0..6.0).contains(&percent), "{percent}% are free with a stride of {stride}");
+    }
+}
+
+#[test]
+fn overwrites_and_trims_work_after_another_program_took_the_margin() {
+    let mut store = build_store(2);
+    let end = store.fill_disk(8, 8);
+    store.disk.set_available_bytes(0);
+    for start in (0..end).step_by(8).cycle().take(400) {
+        assert!(store.try_write(start..start + 8), "the overwrite at block {start} was refused");
+    }
+    assert!(!store.try_write(end..end + 1));
+    store.write_zeros(0..end / 2, false);
+    assert!(store.try_write(end..end + 8));
+    store.assert_log_is_applied();
+}
+
+#[test]
+fn preallocated_blocks_stay_writable_on_a_full_disk_after_a_restart() {
+    let mut store = build_store(3);
+    let blocks = 5000..5100;
+    assert!(!store.reserve_blocks(0..DISK_BYTES / BLOCK_BYTES as u64));
+    assert!(store.reserve_blocks(blocks.clone()));
+    store.write_zeros(blocks, true);
+    store.write_zeros(5050..5100, false);
+    store.fill_disk(8, 8);
+    store.assert_log_is_applied();
+    let mut store = TestStore::open(store.disk, store.config, 4);
+    assert!(store.reserve_blocks(5000..5050));
+    assert!(!store.reserve_blocks(5050..5100));
+}
+
+#[test]
+fn every_admitted_write_is_applied_whenever_another_program_fills_the_disk() {
+    for seed in 0..40 {
+        let mut store = build_store(seed);
+        let (full_index, mut next_block) = (store.random.usize(..40), 0);
+        for index in 0.. {
+            if index == full_index {
+                store.disk.set_available_bytes(0);
+            }
+            store.run_until(Engine::has_capacity);
+            let extent = Extent { first_block: next_block, block_count: store.random.u64(1..16) };
+            next_block = extent.get_end() + store.random.u64(..512);
+            let content = Content::Data(store.generate_blocks(VOLUME, &[extent], 0));
+            let write = Write { sequence: 0, extent, content };
+            if !store.engine.can_store_write(VOLUME, &write) {
+                assert!(index >= full_index, "write {index} was refused on a disk with space");
+                break;
+            }
+            store.append_write(VOLUME, extent, write.content);
+        }
+        store.run_until(|engine| engine.get_durable_index() == engine.get_appended_index());
+        TestStore::open(store.crash_copy(), store.config.clone(), seed).assert_log_is_applied();
+        store.assert_log_is_applied();
+    }
+}
+
+#[test]
+fn deletion_frees_space_after_other_records_have_filled_the_log() {
+    let mut store = build_store(5);
+    store.write_blocks(VOLUME, 0..8);
+    store.run_checkpoint();
+    store.disk.faults.is_full = true;
+    store.write_blocks(VOLUME, 8..16);
+    store.run_checkpoint();
+    assert_eq!(*store.engine.get_health(), StoreHealth::Full);
+    while store.engine.has_log_space() {
+        store.append_record(VOLUME, ReplicaRecord::Fence(Default::default()));
+        store.complete_operations();
+    }
+    assert!(store.engine.has_capacity());
+    store.delete_replica(VOLUME);
+    store.complete_operations();
+    assert_eq!(store.disk.get_allocated_bytes(FileId::Image(VOLUME)), 0);
+}
