@@ -7,7 +7,8 @@ pub mod disk;
 mod faults;
 pub mod history;
 mod invariants;
-mod network;
+pub mod latency;
+pub mod network;
 pub mod run;
 pub mod workload;
 

@@ -14,6 +14,7 @@ use mirrorvol_bench::client::NbdUri;
 use mirrorvol_faults::{
     checker::check_history,
     history::{Recorder, read_history},
+    latency::{LatencyOptions, measure_latency},
     run::{Options, run_faults},
     workload::{Clients, Progress, Volume},
 };
@@ -25,6 +26,8 @@ enum Command {
     Run(Options),
     /// Put load on an existing cluster, whose faults come from elsewhere, and check the history
     Load(LoadOptions),
+    /// Start a local cluster, impair a node or a rack under load, and measure the latency
+    Latency(LatencyOptions),
     /// Check a history file
     Check { history: PathBuf },
 }
@@ -51,6 +54,7 @@ fn main() -> Result<()> {
     match Command::parse() {
         Command::Run(options) => print_json(&run_faults(options)?),
         Command::Load(options) => run_load(&options),
+        Command::Latency(options) => print_json(&measure_latency(options)?),
         Command::Check { history } => check_file(&history),
     }
 }

@@ -1,16 +1,18 @@
-//! TCP proxies on loopback that stall the traffic from one process to another.
+//! TCP proxies on loopback that delay or stall the traffic from one process to another.
 //!
 //! Stalled bytes are delivered after the partition heals, as TCP's retransmissions are. They need
 //! no privilege: a connection's source process is found through `/proc`.
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     fs, io,
     net::{Ipv4Addr, SocketAddr},
     sync::Arc,
+    time::Duration,
 };
 
 use mirrorvol_bench::local_cluster::Process;
+use parking_lot::Mutex;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::{
@@ -18,24 +20,36 @@ use tokio::{
         tcp::{ReadHalf, WriteHalf},
     },
     runtime::{Builder, Runtime},
-    sync::{OnceCell, watch},
+    sync::{OnceCell, mpsc, watch},
     task::spawn_blocking,
+    time::{Instant, sleep_until},
 };
 
 /// A sender's and a receiver's process name.
 pub type Direction = (String, String);
+
+/// The delay of the traffic to each server.
+type Delays = Arc<Mutex<BTreeMap<String, Duration>>>;
+
+const MAX_DELAYED_CHUNK_COUNT: usize = 4096;
 
 pub struct Network {
     runtime: Runtime,
     processes: Arc<[Process]>,
     /// A direction is listed once for each partition that blocks it.
     blocked: watch::Sender<Vec<Direction>>,
+    delays: Delays,
 }
 
 impl Network {
     pub fn new(processes: &[Process]) -> io::Result<Self> {
         let runtime = Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
-        Ok(Self { runtime, processes: processes.into(), blocked: watch::Sender::default() })
+        Ok(Self {
+            runtime,
+            processes: processes.into(),
+            blocked: watch::Sender::default(),
+            delays: Delays::default(),
+        })
     }
 
     /// Returns the address of a new proxy for the process `server`, which listens on `address`.
@@ -43,7 +57,7 @@ impl Network {
         let listener = self.runtime.block_on(TcpListener::bind((Ipv4Addr::LOCALHOST, 0)))?;
         let proxy_address = listener.local_addr()?;
         let (server, processes) = (server.to_owned(), self.processes.clone());
-        let blocked = self.blocked.subscribe();
+        let (blocked, delays) = (self.blocked.subscribe(), self.delays.clone());
         self.runtime.spawn(async move {
             loop {
                 let Ok((stream, client_address)) = listener.accept().await else { continue };
@@ -53,11 +67,16 @@ impl Network {
                     server: server.clone(),
                     processes: processes.clone(),
                     blocked: blocked.clone(),
+                    delays: delays.clone(),
                 };
                 tokio::spawn(async move { link.forward_connection(stream, address).await });
             }
         });
         Ok(proxy_address)
+    }
+
+    pub fn set_delay(&self, server: &str, delay: Duration) {
+        self.delays.lock().insert(server.to_owned(), delay);
     }
 
     pub fn block_directions(&self, directions: &[Direction]) {
@@ -82,6 +101,7 @@ struct Link {
     server: String,
     processes: Arc<[Process]>,
     blocked: watch::Receiver<Vec<Direction>>,
+    delays: Delays,
 }
 
 impl Link {
@@ -108,15 +128,31 @@ impl Link {
         mut writer: WriteHalf<'_>,
         is_to_server: bool,
     ) -> io::Result<()> {
-        let mut buffer = vec![0; 64 << 10];
-        loop {
-            let result = reader.read(&mut buffer).await;
-            self.wait_until_unblocked(is_to_server).await;
-            match result? {
-                0 => return writer.shutdown().await,
-                byte_count => writer.write_all(&buffer[..byte_count]).await?,
+        let (sender, mut receiver) = mpsc::channel(MAX_DELAYED_CHUNK_COUNT);
+        let read_chunks = async move {
+            let mut buffer = vec![0; 64 << 10];
+            loop {
+                let result = reader.read(&mut buffer).await;
+                self.wait_until_unblocked(is_to_server).await;
+                let delay = self.delays.lock().get(&self.server).copied().filter(|_| is_to_server);
+                let (due_time, chunk) =
+                    (Instant::now() + delay.unwrap_or_default(), buffer[..result?].to_vec());
+                if chunk.is_empty() || sender.send((due_time, chunk)).await.is_err() {
+                    return Ok(());
+                }
             }
-        }
+        };
+        let write_chunks = async {
+            while let Some((due_time, chunk)) = receiver.recv().await {
+                // A timer would round even a past time up to the next millisecond.
+                if due_time > Instant::now() {
+                    sleep_until(due_time).await;
+                }
+                writer.write_all(&chunk).await?;
+            }
+            writer.shutdown().await
+        };
+        tokio::try_join!(read_chunks, write_chunks).map(drop)
     }
 
     async fn wait_until_unblocked(&self, is_to_server: bool) {

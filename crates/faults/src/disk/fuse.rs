@@ -4,6 +4,7 @@ use std::{
     ffi::OsStr,
     io,
     sync::Arc,
+    thread,
     time::{Duration, SystemTime},
 };
 
@@ -48,10 +49,26 @@ fn get_attributes(state: &mut State, inode: u64) -> FileAttr {
     }
 }
 
-/// Runs `$operation` through `State::submit_operation`, and `$success` on its value.
+impl Handler {
+    /// A delayed operation waits on a thread of its own, so that the delays of several overlap.
+    fn submit_operation<T: 'static>(
+        &self,
+        operation: impl FnOnce(&mut State) -> Result<T, Errno> + Send + 'static,
+        reply: impl FnOnce(Result<T, Errno>) + Send + 'static,
+    ) {
+        let (state, delay) = (self.0.clone(), self.0.lock().delay);
+        let submit = move || {
+            thread::sleep(delay);
+            state.lock().submit_operation(operation, reply);
+        };
+        if delay.is_zero() { submit() } else { drop(thread::spawn(submit)) }
+    }
+}
+
+/// Runs `$operation` through `Handler::submit_operation`, and `$success` on its value.
 macro_rules! submit {
     ($handler:expr, $reply:ident, $operation:expr, |$value:pat_param| $success:expr) => {
-        $handler.0.lock().submit_operation($operation, move |result| match result {
+        $handler.submit_operation($operation, move |result| match result {
             Ok($value) => $success,
             Err(errno) => $reply.error(errno),
         })

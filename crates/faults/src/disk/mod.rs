@@ -98,6 +98,11 @@ impl FaultyDisk {
         state.run_held_operations();
     }
 
+    /// Makes each later read, write and sync take `delay` longer.
+    pub fn set_delay(&self, delay: Duration) {
+        self.state.lock().delay = delay;
+    }
+
     /// Makes every file durable, for example after restoring a copy.
     pub fn sync_all_files(&self) {
         self.state.lock().sync_everything();

@@ -5,6 +5,7 @@ use std::{
     mem,
     ops::Range,
     sync::Arc,
+    time::Duration,
 };
 
 use fastrand::Rng;
@@ -17,6 +18,7 @@ type HeldOperation = Box<dyn FnOnce(&mut State) + Send>;
 #[derive(Default)]
 pub struct State {
     pub fault: Option<DiskFault>,
+    pub delay: Duration,
     pub power_cut: Option<Arc<PowerCut>>,
     pub entries: BTreeMap<String, u64>,
     durable_entries: BTreeMap<String, u64>,

@@ -47,6 +47,8 @@ pub enum FaultKind {
     OneWayPartition,
     /// Of one node, of a rack or of all nodes, during a disk operation
     PowerLoss,
+    /// The disks of some nodes, or the links to them, are 10 ms to 2 s slower
+    SlowNode,
     HungDisk,
     FullDisk,
     ReadErrors,
@@ -124,7 +126,7 @@ impl<'a> FreeTargets<'a> {
             [("node", 1), ("node", 1), ("node", 2), (&rack, usize::MAX), ("node", usize::MAX)];
         let control_plane = [("controller", 1), ("etcd", 1), ("etcd", 2), ("etcd", 3)];
         let selections = match kind {
-            KillNode | PauseNode | PowerLoss => &nodes[..],
+            KillNode | PauseNode | SlowNode | PowerLoss => &nodes[..],
             HungDisk | FullDisk | WriteErrors | SyncErrors => &nodes[..],
             KillGateway | PauseGateway => &[("gateway", 1), ("gateway", 1), ("gateway", 2)],
             KillControlPlane | PauseControlPlane => &control_plane,
@@ -265,6 +267,7 @@ impl Fault<'_> {
             Partition => self.partition_network(false),
             OneWayPartition => self.partition_network(true),
             PowerLoss => self.interrupt_power(),
+            SlowNode => self.delay_targets(),
             HungDisk => self.impair_disks(DiskFault::Hang),
             FullDisk => self.impair_disks(DiskFault::Full),
             ReadErrors => self.impair_disks(DiskFault::ReadErrors),

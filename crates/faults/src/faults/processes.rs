@@ -1,5 +1,7 @@
 //! Faults of processes and links.
 
+use std::time::Duration;
+
 use anyhow::Result;
 use rustix::process::Signal;
 
@@ -31,6 +33,21 @@ impl Fault<'_> {
         self.run.cluster.send_signal(&self.targets, Signal::STOP)?;
         self.hold_fault();
         self.run.cluster.send_signal(&self.targets, Signal::CONT)
+    }
+
+    pub(super) fn delay_targets(&mut self) -> Result<()> {
+        let (cluster, is_disk_slow) = (&self.run.cluster, self.random.bool());
+        let delay = Duration::from_millis(10).mul_f64(200_f64.powf(self.random.f64()));
+        for delay in [delay, Duration::ZERO] {
+            for node in &self.targets {
+                match cluster.get_disk(node).filter(|_| is_disk_slow) {
+                    Some(disk) => disk.set_delay(delay),
+                    None => cluster.network.set_delay(&node.name, delay),
+                }
+            }
+            self.hold_fault();
+        }
+        Ok(())
     }
 
     /// Separates a few processes from all others, from all of one role, or from a random half.
