@@ -95,7 +95,8 @@ impl Collector for FleetGauges {
         encode_states(&mut encoder, "nodes", "Nodes by state", &node_counts)?;
 
         let is_outdated = view.outdated_reason.is_some() || records.clone().any(is_marked_outdated);
-        let corrupt_count = records.filter(|record| record.last_scrub.lost_block_count > 0).count();
+        let lost_counts = records.map(|record| record.lost_blocks.block_count);
+        let corrupt_count = lost_counts.clone().filter(|&count| count > 0).count();
         let orphans: std::collections::HashSet<_> = view.orphans.values().flatten().collect();
         for (name, help, value) in [
             (
@@ -105,9 +106,10 @@ impl Collector for FleetGauges {
             ),
             (
                 "volumes_with_lost_blocks",
-                "Volumes whose last scrub found lost blocks",
+                "Volumes with a block that has no valid copy",
                 corrupt_count as u64,
             ),
+            ("lost_blocks", "Blocks without a valid copy on a replica in sync", lost_counts.sum()),
             (
                 "volumes_in_shared_racks",
                 "Healthy volumes with two replicas in one rack",

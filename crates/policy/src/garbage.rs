@@ -17,7 +17,8 @@ pub enum Disposal {
     Delete,
     /// Assign it again, as quarantined, so that the operator sees it.
     Quarantine,
-    /// Assign it again, so that the operator can promote it if the members are lost.
+    /// Assign it again, so that the operator can promote it if the members are lost, or so that
+    /// its resync recovers lost blocks.
     Reassign,
     /// Look again later.
     Postpone,
@@ -35,6 +36,11 @@ pub fn decide_disposal(view: &View, survey: &Survey, surplus: &ReplicaDetails) -
     let assessment = Assessment::new(view, record);
     match survey.classify_details(surplus) {
         Verdict::Diverged(_) => Disposal::Quarantine,
+        Verdict::Behind { .. } if record.lost_blocks.requires_all_replicas() => {
+            let is_removed =
+                view.nodes.get(&surplus.member.node).is_none_or(|node| node.is_removed);
+            if is_removed { Disposal::Postpone } else { Disposal::Reassign }
+        }
         Verdict::Blank | Verdict::Behind { .. }
             if survey.iter_current(&assessment).count() >= REPLICA_COUNT =>
         {
@@ -49,7 +55,7 @@ pub fn decide_disposal(view: &View, survey: &Survey, surplus: &ReplicaDetails) -
 mod tests {
     use std::collections::BTreeMap;
 
-    use mirrorvol_core::id::Name;
+    use mirrorvol_core::{block::Extent, id::Name};
 
     use super::*;
     use crate::{fixture::Fleet, lineage::Answer};
@@ -85,6 +91,15 @@ mod tests {
     fn stale_replica_is_deleted_only_beside_three_current_ones() {
         assert_eq!(decide_after(|_, _| {}), Disposal::Delete);
         assert_eq!(decide_after(|_, member| *member = Answer::Missing), Disposal::Postpone);
+    }
+
+    #[test]
+    fn stale_replica_of_a_volume_with_lost_blocks_is_assigned_again() {
+        let (mut fleet, old_node, answers) = replace_replica();
+        fleet.edit_record().lost_blocks.extents.push(Extent::from_block(0));
+        let survey = Survey::new(fleet.get_record(), answers);
+        let surplus = survey.answers[&old_node].get_details().unwrap();
+        assert_eq!(decide_disposal(&fleet.view, &survey, surplus), Disposal::Reassign);
     }
 
     #[test]

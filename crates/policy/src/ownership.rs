@@ -129,7 +129,10 @@ fn needs_owner(view: &View, assessment: &Assessment) -> bool {
         .count();
     let has_replica_work = assessment.iter_replicas().any(|(assignment, state)| {
         let is_member = is_head_member(record, &assignment.node);
-        if assignment.is_retiring && staying_count >= REPLICA_COUNT {
+        if assignment.is_retiring
+            && staying_count >= REPLICA_COUNT
+            && !record.lost_blocks.requires_all_replicas()
+        {
             return is_member;
         }
         matches!(state, ReplicaState::Behind | ReplicaState::Unproven)
@@ -141,6 +144,7 @@ fn needs_owner(view: &View, assessment: &Assessment) -> bool {
                 || !view.continuity.covers_record(record)
                 || has_replica_work
                 || is_scrub_pending(record)
+                || record.lost_blocks.is_check_pending
                 || members.any(|member| record.find_assignment(&member.node).is_none())
                 || record
                     .discards

@@ -116,6 +116,8 @@ pub fn find_drain_blocker(
         "is quarantined on this node; choose a history with `mirrorvol volume resolve`"
     } else if assessment.state == VolumeState::Unavailable {
         "is unavailable; see `mirrorvol volume status`"
+    } else if record.lost_blocks.block_count > 0 {
+        "has lost blocks, so all its replicas are kept; see `mirrorvol volume status`"
     } else if staying.len() < REPLICA_COUNT
         && find_target(view, record, &staying, &record.assignments, placer).is_none()
     {
@@ -151,6 +153,9 @@ fn find_target(
 
 fn remove_surplus(record: &VolumeRecord, retained: &[Location], plan: &mut Reassignment) {
     const REASON: &str = "three other replicas are in sync";
+    if record.lost_blocks.requires_all_replicas() {
+        return;
+    }
     for Assignment { node, .. } in &record.assignments {
         if retained.iter().any(|location| location.0 == node) {
             continue;
