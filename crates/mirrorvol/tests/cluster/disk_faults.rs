@@ -139,9 +139,6 @@ fn reads_survive_read_errors_on_any_two_disks() {
         for node in NODES {
             read_error_count += cluster.read_metric(node, "mirrorvol_storage_read_errors_total");
         }
-        // A write of part of a page reads it first, so the repairs may have failed the disks.
-        cluster.kill(&["node"]);
-        cluster.start_processes(&["node"]);
     }
     assert!(read_error_count > 0);
     cluster.detach(VOLUME, disk);
