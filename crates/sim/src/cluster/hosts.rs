@@ -234,6 +234,9 @@ impl<S: Store> Cluster<S> {
             return;
         };
         let now = self.now;
+        if channel.get_ends().0 == Process::Metadata {
+            coordinator.set_continuity(Some(self.continuity));
+        }
         match (channel, message) {
             (Channel::Replies(connection), Message::Reply(Reply::Owner { session, body, .. })) => {
                 if let OwnerReply::Opened { summary, .. } = &body {
@@ -274,12 +277,16 @@ impl<S: Store> Cluster<S> {
     fn perform_action(&mut self, host: HostIndex, action: Action) -> CheckResult {
         let Host { volume, owner, .. } = &mut self.hosts[host];
         let owner = owner.as_mut().expect("the action came from this coordinator");
-        let Volume { oracle, outdated_record, is_deleted, .. } = &mut self.volumes[*volume];
+        let Volume { oracle, is_deleted, .. } = &mut self.volumes[*volume];
         let availability = owner.coordinator.get_availability();
         if matches!(availability, Availability::Writable | Availability::ReadOnly)
             || matches!(&action, Action::Send { request, .. } if implies_proof(request))
         {
-            oracle.record_proof(&mut owner.knowledge, self.now >= owner.late_start_deadline);
+            oracle.record_proof(
+                &mut owner.knowledge,
+                owner.coordinator.get_record().get_head_id(),
+                self.now >= owner.late_start_deadline,
+            );
         }
         match action {
             Action::Send { node, request } => {
@@ -316,7 +323,7 @@ impl<S: Store> Cluster<S> {
             }
             Action::Close(reason) => {
                 let is_explained = match reason {
-                    _ if outdated_record.is_some() => true,
+                    _ if oracle.is_restored() => true,
                     CloseReason::Released => owner.is_releasing,
                     CloseReason::Contended => oracle.get_record().epoch >= owner.epoch,
                     CloseReason::Fenced => oracle.get_record().epoch > owner.epoch,

@@ -1,7 +1,8 @@
 //! The metadata store: one linearizable register per volume, with compare-and-swap and watches.
 
 use mirrorvol_core::{
-    continuity::{Continuity, Term, TermRange},
+    continuity::{Continuity, Term, TermRange, needs_witnesses},
+    lineage::Generation,
     record::{StoredRecord, SwapOutcome, VolumeRecord},
     store::Store,
 };
@@ -10,7 +11,7 @@ use super::{Call, Channel, Cluster, Message, Volume};
 use crate::{
     naming::{VolumeIndex, get_node_index},
     oracle::DataLoss,
-    violation::{CheckResult, ensure},
+    violation::CheckResult,
 };
 
 impl<S: Store> Cluster<S> {
@@ -19,11 +20,24 @@ impl<S: Store> Cluster<S> {
         outdated_record.as_ref().unwrap_or(oracle.get_record())
     }
 
-    /// Restores a backup of the metadata store. The oracle keeps checking against the lost record.
+    /// Restores a backup of the metadata store, with a bumped revision. The connections to the store
+    /// end, and the oracle keeps checking against a lost head.
     pub fn restore_record(&mut self, volume: VolumeIndex, backup: StoredRecord) {
-        self.volumes[volume].revision = backup.revision;
-        self.volumes[volume].outdated_record = Some(backup.record);
+        let state = &mut self.volumes[volume];
+        (state.revision, state.outdated_record) = (backup.revision, Some(backup.record));
+        state.oracle.record_restore();
+        for channel in Vec::from_iter(self.network.iterate_channels()) {
+            if let Channel::MetadataRequest(_) = channel {
+                self.network.pop_message(channel);
+            }
+        }
         self.restart_metadata();
+        self.notify_watchers(volume);
+    }
+
+    /// Makes the last restore one without a bumped revision.
+    pub fn reuse_revisions(&mut self, volume: VolumeIndex) {
+        self.volumes[volume].next_revision = self.volumes[volume].revision + 1;
     }
 
     /// Starts a term after a gap. The witness counters are too old to have noticed any restore.
@@ -73,17 +87,15 @@ impl<S: Store> Cluster<S> {
     }
 
     fn write_record(&mut self, volume: VolumeIndex, record: &VolumeRecord) -> CheckResult {
-        self.volumes[volume].revision += 1;
-        match &mut self.volumes[volume].outdated_record {
-            Some(outdated) => {
-                ensure!(
-                    record.head == outdated.head,
-                    LostWrite,
-                    "a commit derives from outdated metadata"
-                );
-                outdated.clone_from(record);
-            }
-            None => self.volumes[volume].oracle.check_record(record)?,
+        let is_new = |head: &&Generation| head.id != self.get_record(volume).get_head_id();
+        self.witness_request_count +=
+            u64::from(record.head.as_ref().filter(is_new).is_some_and(needs_witnesses));
+        let state = &mut self.volumes[volume];
+        (state.revision, state.next_revision) = (state.next_revision, state.next_revision + 1);
+        let is_outdated = state.oracle.is_restored() && state.oracle.is_outdated(record);
+        state.outdated_record = is_outdated.then(|| record.clone());
+        if !is_outdated {
+            state.oracle.check_record(record)?;
         }
         self.notify_watchers(volume);
         Ok(())
@@ -107,7 +119,9 @@ impl<S: Store> Cluster<S> {
                     && !self.is_deleted(volume) =>
             {
                 self.write_record(volume, &record)?;
-                Message::SwapOutcome(SwapOutcome::Written { revision: expected_revision + 1 })
+                Message::SwapOutcome(SwapOutcome::Written {
+                    revision: self.volumes[volume].revision,
+                })
             }
             Message::SwapRecord { .. } => {
                 Message::SwapOutcome(SwapOutcome::Conflict(self.read_by_name(volume)))

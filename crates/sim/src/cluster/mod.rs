@@ -75,9 +75,10 @@ pub enum Notification {
 struct Volume {
     /// It holds the record.
     oracle: Oracle,
-    /// Replaces the record after the metadata store was restored from a backup.
+    /// Replaces the oracle's record while a restored metadata store names an earlier head.
     outdated_record: Option<VolumeRecord>,
     revision: i64,
+    next_revision: i64,
     is_deleted: bool,
     /// The volume that was created under the same name after the deletion.
     successor: Option<VolumeIndex>,
@@ -90,7 +91,9 @@ pub struct Cluster<S: Store> {
     /// For the scheduler to drain.
     pub notifications: Vec<(HostIndex, Notification)>,
     coordinator_config: CoordinatorConfig,
-    continuity: Continuity,
+    pub continuity: Continuity,
+    /// The commits after which every node advances its witness counter.
+    pub witness_request_count: u64,
     node_config: NodeConfig,
     volumes: Vec<Volume>,
     hosts: Vec<Host>,
@@ -112,11 +115,13 @@ impl<S: Store> Cluster<S> {
             oracle: Oracle::new(layout, record, node_count),
             outdated_record: None,
             revision: 1,
+            next_revision: 2,
             is_deleted: false,
             successor: None,
         };
         Self {
             continuity: Continuity::default(),
+            witness_request_count: 0,
             now: Duration::ZERO,
             network: Network::default(),
             notifications: Vec::new(),

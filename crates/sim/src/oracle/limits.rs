@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 
 use mirrorvol_core::{
     coordinator::Event,
-    lineage::{Member, Position},
+    lineage::{GenerationId, Member, Position},
     replica::ReplicaSummary,
 };
 
@@ -48,13 +48,9 @@ impl Oracle {
 
     /// Drops a violation that the documented limit explains.
     pub fn excuse_old_data(&self, result: CheckResult) -> CheckResult {
-        use Check::{FalseQuarantine, LostWrite, StaleRead, StaleReplicaUsed};
+        use Check::{LostWrite, StaleRead, StaleReplicaUsed};
         match result.as_ref().map_err(|violation| violation.check) {
-            Err(LostWrite | StaleRead | StaleReplicaUsed | FalseQuarantine)
-                if self.has_reached_limit =>
-            {
-                Ok(())
-            }
+            Err(LostWrite | StaleRead | StaleReplicaUsed) if self.has_reached_limit => Ok(()),
             _ => result,
         }
     }
@@ -70,13 +66,22 @@ impl Oracle {
         }
     }
 
-    /// The owner treats a position as current. `has_waited` is whether it has given an absent member
+    /// The owner treats a position in `head` as current. `has_waited` is whether it has given an absent member
     /// the time to start.
-    pub fn record_proof(&mut self, knowledge: &mut OwnerKnowledge, has_waited: bool) {
+    pub fn record_proof(
+        &mut self,
+        knowledge: &mut OwnerKnowledge,
+        head: GenerationId,
+        has_waited: bool,
+    ) {
         if std::mem::replace(&mut knowledge.has_proof, true) {
             return;
         }
         let answers = std::mem::take(&mut knowledge.answers);
+        if self.is_restored && head != self.record.get_head_id() {
+            self.has_reached_limit |= self.is_head_untraceable(&answers);
+            return;
+        }
         let has_intact_member = self.iterate_intact_members().next().is_some();
         // Two members are each other's witness.
         let is_rollback_sufficient = match self.iterate_rolled_back_members().count() {
@@ -93,11 +98,12 @@ impl Oracle {
         self.has_reached_limit |= is_rollback_sufficient && !answers.iter().any(shows_all_writes);
     }
 
-    /// Without the metadata, only the head's members know of it. So a lost head cannot be found
-    /// once none of them is intact.
-    pub fn record_lost_head(&mut self) {
-        self.has_reached_limit |=
-            self.record.head.is_some() && self.iterate_intact_members().next().is_none();
+    /// Without the metadata, only the head's members know of it. So it cannot be found if none of
+    /// them is intact, or if a rolled-back node denies it while the intact ones are absent.
+    fn is_head_untraceable(&self, answers: &[(NodeIndex, Position)]) -> bool {
+        let has_rollback = self.nodes.iter().any(|node| node.rolled_back_incarnation > 0);
+        self.iterate_intact_members()
+            .all(|node| has_rollback && answers.iter().all(|answer| answer.0 != node))
     }
 
     fn iterate_rolled_back_members(&self) -> impl Iterator<Item = NodeIndex> {

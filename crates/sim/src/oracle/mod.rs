@@ -13,7 +13,7 @@ mod requests;
 use std::collections::{BTreeMap, BTreeSet};
 
 use mirrorvol_core::{
-    lineage::{Generation, Member},
+    lineage::{Generation, GenerationId, Member},
     record::{Branch, ReplicaState, VolumeRecord},
 };
 
@@ -76,6 +76,9 @@ pub struct Oracle {
     /// The nodes on which each block was corrupted.
     corruptions: BTreeMap<u64, BTreeSet<NodeIndex>>,
     has_reached_limit: bool,
+    /// The metadata store was lost or restored at some time.
+    is_restored: bool,
+    committed_generations: BTreeSet<GenerationId>,
 }
 
 impl Oracle {
@@ -94,6 +97,8 @@ impl Oracle {
             discards: Vec::new(),
             corruptions: BTreeMap::new(),
             has_reached_limit: false,
+            is_restored: false,
+            committed_generations: BTreeSet::from([GenerationId::NONE]),
         }
     }
 
@@ -140,6 +145,30 @@ impl Oracle {
         })
     }
 
+    pub fn iterate_nodes_with_data_loss(&self) -> impl Iterator<Item = NodeIndex> {
+        (0..self.nodes.len()).filter(|&node| self.nodes[node].lost_incarnation > 0)
+    }
+
+    pub fn record_restore(&mut self) {
+        self.is_restored = true;
+    }
+
+    pub fn is_restored(&self) -> bool {
+        self.is_restored
+    }
+
+    /// Returns whether a later generation has replaced the head of `record`.
+    pub fn is_outdated(&self, record: &VolumeRecord) -> bool {
+        record.head != self.record.head
+            && self.committed_generations.contains(&record.get_head_id())
+    }
+
+    /// Returns whether histories may have diverged: by a forced promotion, or because a generation
+    /// without writes was lost with the metadata.
+    fn may_diverge(&self) -> bool {
+        self.record.last_forced_epoch > 0 || self.is_restored || self.has_reached_limit
+    }
+
     fn iterate_members(&self) -> impl Iterator<Item = &Member> {
         self.record.head.iter().flat_map(|head| &head.members)
     }
@@ -177,13 +206,14 @@ impl Oracle {
         let is_new = |branch: &&Branch| !previous.discards.contains(branch);
         self.discards.extend(record.discards.iter().filter(is_new).cloned());
         if let Some(head) = record.head.as_ref().filter(|head| head.id != previous.get_head_id()) {
+            self.committed_generations.insert(head.id);
             self.check_commit(head, &previous)?;
         }
         let mut states = record.report.replicas.iter().map(|report| report.state);
         let has_quarantine = !record.quarantined.is_empty()
             || states.any(|state| state == ReplicaState::Quarantined);
         ensure!(
-            !has_quarantine || record.last_forced_epoch > 0,
+            !has_quarantine || self.may_diverge(),
             FalseQuarantine,
             "{}",
             describe_record(record)
@@ -212,7 +242,11 @@ impl Oracle {
             return Ok(());
         }
         let previous_id = previous.get_head_id();
-        ensure!(head.parent_id == previous_id, LostWrite, "{head:?} replaces {previous_id:?}");
+        ensure!(
+            head.parent_id == previous_id || self.is_restored,
+            LostWrite,
+            "{head:?} replaces {previous_id:?}"
+        );
         let (now, observer) =
             (self.advance_clock(), Observer { epoch: head.epoch, is_permanent: true });
         for (index, (register, stamp)) in self.registers.iter_mut().zip(image).enumerate() {

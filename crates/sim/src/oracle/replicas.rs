@@ -177,8 +177,7 @@ impl Oracle {
                 }
             }
             ReplicaRecord::Quarantine => {
-                let is_explained = self.record.last_forced_epoch > 0 || self.has_reached_limit;
-                ensure!(is_explained, FalseQuarantine, "on node {node}");
+                ensure!(self.may_diverge(), FalseQuarantine, "on node {node}");
             }
             ReplicaRecord::DiscardHistory => {
                 let branch = Branch::from_summary(get_node_name(node), &before.replica.summary);

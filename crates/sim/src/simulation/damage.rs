@@ -4,7 +4,7 @@ use mirrorvol_core::{
     block::{BLOCK_BYTES, CHECKSUM_BYTES},
     id::VolumeId,
 };
-use mirrorvol_storage::{FileId, SimulatedDisk};
+use mirrorvol_storage::{Disk, FileId, SimulatedDisk};
 
 use super::Simulation;
 use crate::{
@@ -69,6 +69,12 @@ impl Simulation {
                     let oracle = self.cluster.get_oracle_mut(volume.0 as usize);
                     for block in range.start / PAGE_BYTES..range.end.div_ceil(PAGE_BYTES) {
                         oracle.record_changed_block(node, block);
+                    }
+                    // The last page of an image is its trailer.
+                    let lengths =
+                        self.machines[node].disk.list_files().expect("listing cannot fail");
+                    if lengths.get(&file).is_some_and(|&length| range.end + PAGE_BYTES > length) {
+                        self.record_file_damage(node, file);
                     }
                 }
                 FileId::Table(volume) if range.start >= TABLE_HEADER_BYTES => {

@@ -86,8 +86,12 @@ impl Run {
         }
         simulation.cluster.cancel_departed_clients(host)?;
         self.handle_notifications();
+        let is_outdated = self.is_metadata_outdated(self.clients[index].volume);
         let simulation = &mut self.simulation;
         if simulation.cluster.get_coordinator(host).is_none() {
+            if is_outdated {
+                return Ok(());
+            }
             simulation.start_owner(host, None)?;
         }
         if simulation.cluster.is_releasing(host) {

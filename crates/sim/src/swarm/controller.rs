@@ -42,7 +42,8 @@ impl Run {
     pub(super) fn run_controller(&mut self, volume: VolumeIndex) -> CheckResult {
         let host = self.get_controller(volume);
         let view = self.registry.read_view(&self.simulation);
-        if !self.simulation.reaches_metadata(Process::Host(host)) {
+        if !self.simulation.reaches_metadata(Process::Host(host)) || view.outdated_reason.is_some()
+        {
             return Ok(());
         }
         let mut controller = self.take_controller(volume);

@@ -1,7 +1,7 @@
 //! The end of a run: once the faults stop, every volume must recover and serve all requests.
 //!
-//! The operator acts only where the design needs one: to discard quarantined histories, and to
-//! promote a replica when no member of the head is intact.
+//! The operator acts only where the design needs one: to rebuild outdated metadata, to discard
+//! quarantined histories, and to promote a replica when no member of the head is intact.
 
 use std::time::Duration;
 
@@ -15,7 +15,7 @@ use super::{Outcome, Run};
 use crate::{
     cluster::Process,
     content::{BLOCK_SECTORS, SECTOR_BYTES},
-    naming::{VolumeIndex, get_node_index},
+    naming::{VolumeIndex, get_node_index, get_node_name},
     oracle::{Operation, OperationKind},
     simulation::{Fault, Timing},
     trace::describe_record,
@@ -61,6 +61,8 @@ impl Run {
             }
             self.check_service(volume)?;
         }
+        // The last reads may have started repairs.
+        self.run_for(POLL_INTERVAL)?;
         // Recovery compares what each disk really holds with the oracle's model of it.
         for node in 0..self.simulation.cluster.get_node_count() {
             self.simulation.inject_fault(Fault::CutPower(node))?;
@@ -180,7 +182,11 @@ impl Run {
                 "{}",
                 describe_record(record)
             );
-            if record.quarantined.iter().any(|branch| !record.discards.contains(branch)) {
+            if self.is_metadata_outdated(volume) {
+                if !self.rebuild_without_lost_nodes(volume)? && now > operator_time {
+                    return Ok(false);
+                }
+            } else if record.quarantined.iter().any(|branch| !record.discards.contains(branch)) {
                 self.simulation.discard_quarantined(volume)?;
             } else if now > operator_time && self.is_promotion_needed(volume) {
                 if !self.promote_any_replica(volume)? {
@@ -213,6 +219,7 @@ impl Run {
             None => record.is_sealed(),
         };
         is_in_sync
+            && !self.is_metadata_outdated(volume)
             && record.scrub_request == record.last_scrub.request
             && record.quarantined.is_empty()
             && record.assignments.len() == REPLICA_COUNT
@@ -237,6 +244,15 @@ impl Run {
             && hosts.flatten().all(|host| host == owner || cluster.get_coordinator(host).is_none())
             && !cluster.is_releasing(owner)
             && cluster.get_coordinator(owner).is_some_and(|coordinator| coordinator.is_settled()))
+    }
+
+    /// Gives up the data of the nodes that have lost some. Returns `false` if the rebuild is refused,
+    /// and no member of the head is intact.
+    fn rebuild_without_lost_nodes(&mut self, volume: VolumeIndex) -> CheckResult<bool> {
+        let lost_nodes = self.simulation.cluster.get_oracle(volume).iterate_nodes_with_data_loss();
+        self.rebuild_metadata(lost_nodes.map(get_node_name).collect())?;
+        let mut members = self.simulation.cluster.get_oracle(volume).iterate_intact_members();
+        Ok(!self.is_metadata_outdated(volume) || members.next().is_some())
     }
 
     fn is_promotion_needed(&self, volume: VolumeIndex) -> bool {

@@ -103,6 +103,8 @@ impl Run {
             || record.head.iter().flat_map(|head| &head.members).any(has_not_restarted))
             && assigned.filter(is_working).count() >= record.min_write_replicas
             && record.last_forced_epoch == 0
+            && !oracle.is_restored()
+            && cluster.continuity.covers_record(record)
             && !oracle.has_file_damage()
     }
 

@@ -44,8 +44,10 @@ define_disruptions! {
     /// The owner and its client keep a subset of the nodes, and another gateway takes over.
     SplitOwners,
     CutOffMetadata,
-    /// Every process restarts, and the record is rebuilt from nothing or from a backup.
-    RebuildMetadata,
+    /// All members of etcd restart, and lose nothing.
+    RestartMetadata,
+    RestoreMetadata,
+    LoseMetadata,
     HangDisk,
     FillDisk,
     FailDisk,
@@ -144,7 +146,12 @@ impl Run {
                     .collect();
                 self.block_links(&hosts, &[Process::Metadata])
             }
-            Disruption::RebuildMetadata => self.rebuild_metadata(volume, is_first_variant),
+            Disruption::RestartMetadata => {
+                self.simulation.cluster.restart_metadata();
+                Ok(())
+            }
+            Disruption::RestoreMetadata => self.schedule_restore(volume),
+            Disruption::LoseMetadata => self.lose_metadata(),
             Disruption::HangDisk => self.inject_temporary_fault(
                 Fault::SetDiskHung(node, true),
                 Fault::SetDiskHung(node, false),
@@ -237,7 +244,7 @@ impl Run {
         self.simulation.inject_fault(fault)
     }
 
-    fn stop_node(&mut self, fault: Fault, node: NodeIndex) -> CheckResult {
+    pub(super) fn stop_node(&mut self, fault: Fault, node: NodeIndex) -> CheckResult {
         self.inject_temporary_fault(fault, Fault::StartNode(node))
     }
 

@@ -9,16 +9,17 @@ mod disk_faults;
 mod disruptions;
 mod operator;
 mod profile;
-mod rebuild;
 mod registry;
+mod restore;
 
 use std::{collections::BTreeMap, ops::Range, sync::Mutex, time::Duration};
 
 use fastrand::Rng;
-use mirrorvol_core::record::VolumeRecord;
 use rayon::prelude::*;
 
-use self::{clients::Client, controller::Controller, profile::Profile, registry::Registry};
+use self::{
+    clients::Client, controller::Controller, profile::Profile, registry::Registry, restore::Backup,
+};
 use crate::{
     naming::{NodeIndex, VolumeIndex},
     simulation::{Coverage, Fault, Simulation},
@@ -46,6 +47,8 @@ enum Timer {
     Inject(Fault),
     DestroyData(NodeIndex, Fault),
     ReturnNode(NodeIndex),
+    RestoreMetadata(Backup),
+    RebuildMetadata,
     RollBackMembers(VolumeIndex),
 }
 
@@ -64,8 +67,6 @@ struct Run {
     remaining_disruption_count: u32,
     /// The number of transition messages after which the next disruption strikes early.
     trigger: Option<u32>,
-    /// A backup of the metadata store, with one record per volume.
-    record_backup: Vec<VolumeRecord>,
 }
 
 /// Runs `seed`, writing to `trace`. The result depends on nothing else.
@@ -155,7 +156,6 @@ impl Run {
             timer_count: 0,
             remaining_disruption_count: profile.disruption_count,
             trigger: None,
-            record_backup: Vec::new(),
             profile,
         }
     }
@@ -238,6 +238,8 @@ impl Run {
             Timer::Inject(fault) => self.simulation.inject_fault(fault),
             Timer::DestroyData(node, fault) => self.destroy_data(node, fault),
             Timer::ReturnNode(node) => self.return_node(node),
+            Timer::RestoreMetadata(backup) => self.restore_metadata(backup),
+            Timer::RebuildMetadata => self.rebuild_metadata(Default::default()),
             Timer::RollBackMembers(volume) => self.roll_back_members(volume),
         }
     }

@@ -47,6 +47,9 @@ impl Run {
     }
 
     pub(super) fn force_promote(&mut self, volume: VolumeIndex, node: NodeIndex) -> CheckResult {
+        if self.is_metadata_outdated(volume) {
+            return Ok(());
+        }
         let live_gateway = self.find_live_gateway(volume);
         for index in 0..self.clients.len() {
             if self.clients[index].connection.is_some_and(|(host, _)| Some(host) == live_gateway) {

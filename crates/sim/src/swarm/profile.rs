@@ -62,11 +62,6 @@ impl Profile {
         let mut disruptions = Vec::new();
         for _ in 0..rng.usize(2..=8) {
             let disruption = Disruption::ALL[rng.usize(..Disruption::ALL.len())];
-            // The checksum tables cannot detect these faults yet.
-            if matches!(disruption, Disruption::RevertBlocks | Disruption::LoseWrites) {
-                disruptions.push(Disruption::CorruptBlock);
-                continue;
-            }
             for companion in disruption.list_companions().iter().chain([&disruption]) {
                 disruptions.extend(std::iter::repeat_n(*companion, rng.usize(1..=3)));
             }

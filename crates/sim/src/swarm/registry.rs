@@ -21,6 +21,8 @@ use crate::{
 pub(super) struct Registry {
     /// Without the volumes.
     view: View,
+    /// A process has found that etcd lost writes, and no rebuild has followed.
+    pub is_marked_outdated: bool,
     lease_duration: Duration,
     lease_deadlines: BTreeMap<Process, Duration>,
     /// The disk of each node's last registration.
@@ -54,6 +56,7 @@ impl Registry {
         };
         Self {
             view: View { nodes: (0..node_count).map(generate_node).collect(), ..View::default() },
+            is_marked_outdated: false,
             lease_duration,
             lease_deadlines: BTreeMap::new(),
             disk_ids: BTreeMap::new(),
@@ -73,7 +76,12 @@ impl Registry {
             let stored = cluster.read_record(volume);
             (stored.record.name.clone(), Arc::new(stored))
         });
-        View { volumes: records.collect(), ..self.view.clone() }
+        View {
+            volumes: records.collect(),
+            outdated_reason: self.is_marked_outdated.then(String::new),
+            continuity: cluster.continuity,
+            ..self.view.clone()
+        }
     }
 
     fn renew_lease(&mut self, simulation: &Simulation, process: Process) -> Lease {
