@@ -30,7 +30,11 @@ impl TableAccess {
             state.journal.forget_group(index);
             return Ok(());
         }
-        if !is_forced && group.regions.iter().any(|it| it.get_digest() == Checksum::LOST) {
+        // Without its current digest, a page could not be verified after a torn write.
+        let unverified: Vec<_> =
+            group.regions.iter().filter(|it| it.get_digest() == Checksum::LOST).collect();
+        if !is_forced && !unverified.is_empty() {
+            unverified.iter().for_each(|region| table.request_repair(index, region.region));
             return Ok(());
         }
         let reader = self.build_reader(index, &group);

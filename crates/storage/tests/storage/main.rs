@@ -4,6 +4,8 @@ mod backends;
 mod capacity;
 mod crashes;
 mod damage;
+mod migration;
 mod model;
 mod space;
+mod tables;
 mod workload;

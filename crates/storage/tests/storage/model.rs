@@ -1,13 +1,20 @@
 //! An engine paired with a reference model that keeps the state after every log entry.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+    sync::Arc,
+    time::Duration,
+};
 
 use bytes::Bytes;
 use fastrand::Rng;
 use mirrorvol_core::{
     block::{
-        BLOCK_BYTES, BlockHasher, Blocks, Checksum, ChecksumKey, Extent, ZERO_BLOCK, iterate_blocks,
+        BLOCK_BYTES, BlockHasher, Blocks, Checksum, ChecksumKey, Checksums, Extent, ZERO_BLOCK,
+        iterate_blocks,
     },
+    digest::{DigestLevel, PAGE_ENTRIES, Page},
     id::{ClusterId, InstanceId, VolumeId},
     replica::{Content, Replica, ReplicaRecord, VolumeDescriptor, VolumeLabel, Write},
     store::{ReadResult, ReadToken, Store, StoreHealth},
@@ -21,6 +28,15 @@ pub struct ModelReplica {
     pub replica: Replica,
     /// The blocks that are not zero.
     pub blocks: BTreeMap<u64, Bytes>,
+    /// The blocks that ever had data. A comparison of a large replica reads only these.
+    written_blocks: BTreeSet<u64>,
+}
+
+/// What a read asked for.
+#[derive(Debug)]
+enum Query {
+    Extents(Vec<Extent>),
+    Digests(DigestLevel, Range<u64>),
 }
 
 pub type ModelState = BTreeMap<VolumeId, Arc<ModelReplica>>;
@@ -32,9 +48,11 @@ pub struct TestStore<D = SimulatedDisk> {
     pub report: RecoveryReport,
     pub random: Rng,
     pub now: Duration,
+    /// Reads may then report corrupt blocks and lost checksums, but still no wrong ones.
+    pub may_lose_blocks: bool,
     /// The state after each `LogIndex`.
     history: Vec<ModelState>,
-    reads: BTreeMap<ReadToken, (Arc<ModelReplica>, Vec<Extent>)>,
+    reads: BTreeMap<ReadToken, (Arc<ModelReplica>, Query)>,
     next_token: u64,
 }
 
@@ -85,6 +103,7 @@ impl ModelReplica {
             _ => return,
         };
         for (block, (checksum, data)) in iterate_blocks(&extents).zip(blocks.iter()) {
+            self.written_blocks.insert(block);
             match checksum {
                 Checksum::ZERO => self.blocks.remove(&block),
                 _ => self.blocks.insert(block, Bytes::copy_from_slice(data)),
@@ -92,18 +111,45 @@ impl ModelReplica {
         }
     }
 
-    fn matches_read(&self, extents: &[Extent], result: &ReadResult) -> bool {
+    fn compute_digest(&self, hasher: &BlockHasher, level: DigestLevel, index: u64) -> Checksum {
+        let (mut page, block_count) = (Page::ZERO, level.get_block_count());
+        for (&block, data) in self.blocks.range(index * block_count..(index + 1) * block_count) {
+            let child = block / (block_count / PAGE_ENTRIES as u64);
+            let entry = match level {
+                DigestLevel::Region => hasher.compute_checksum(block, data),
+                DigestLevel::Group => self.compute_digest(hasher, DigestLevel::Region, child),
+            };
+            page.set_entry(child as usize % PAGE_ENTRIES, entry);
+        }
+        page.compute_digest(hasher, level)
+    }
+
+    fn matches_read(&self, query: &Query, result: &ReadResult, may_lose_blocks: bool) -> bool {
         let hasher = self.build_hasher();
-        let expected: Blocks = iterate_blocks(extents)
-            .map(|block| {
-                (hasher.compute_checksum(block, self.get_block(block)), self.get_block(block))
-            })
-            .collect();
+        let compute_checksum = |block| hasher.compute_checksum(block, self.get_block(block));
+        let (extents, expected): (&[_], Vec<_>) = match query {
+            Query::Extents(extents) => {
+                (extents, iterate_blocks(extents).map(compute_checksum).collect())
+            }
+            Query::Digests(level, indexes) => {
+                (&[], indexes.clone().map(|it| self.compute_digest(&hasher, *level, it)).collect())
+            }
+        };
+        let are_expected = |checksums: &Checksums| {
+            checksums.get_count() == expected.len()
+                && checksums.iter().zip(&expected).all(|(actual, &expected)| {
+                    actual == expected || may_lose_blocks && actual == Checksum::LOST
+                })
+        };
         match result {
             ReadResult::Blocks { blocks, corrupt_blocks } => {
-                corrupt_blocks.is_empty() && *blocks == expected
+                are_expected(&blocks.checksums)
+                    && (may_lose_blocks || corrupt_blocks.is_empty())
+                    && iterate_blocks(extents).zip(blocks.iter()).all(|(block, (_, data))| {
+                        corrupt_blocks.contains(&block) || data == self.get_block(block)
+                    })
             }
-            ReadResult::Checksums(checksums) => *checksums == expected.checksums,
+            ReadResult::Checksums(checksums) => are_expected(checksums),
             ReadResult::NextData(block) => {
                 *block <= self.replica.volume.get_block_count()
                     && self.blocks.range(extents[0].first_block..*block).next().is_none()
@@ -120,18 +166,33 @@ impl<D: Disk> TestStore<D> {
         let (engine, report) =
             Engine::open(&mut disk, config.clone(), &build_identity(), random.u128(..)).unwrap();
         let history = vec![ModelState::new(); engine.get_appended_index().0 as usize + 1];
-        let (now, reads, next_token) = Default::default();
-        Self { disk, engine, config, report, random, now, history, reads, next_token }
+        let (now, may_lose_blocks, reads, next_token) = Default::default();
+        Self {
+            disk,
+            engine,
+            config,
+            report,
+            random,
+            now,
+            may_lose_blocks,
+            history,
+            reads,
+            next_token,
+        }
     }
 
     /// Opens `disk`, and requires it to hold one of `candidates` without any damage.
     #[track_caller]
     pub fn recover(disk: D, config: StorageConfig, seed: u64, candidates: &[ModelState]) -> Self {
-        let mut store = Self::open(disk, config, seed);
-        assert_eq!(store.report.damaged_volumes, [], "faults: {:?}", store.report.faults);
-        let state = candidates.iter().find(|state| store.matches_state(state));
-        store.history = vec![state.expect("the recovered state is not a durable prefix").clone()];
-        store
+        Self::open(disk, config, seed).adopt_candidate(candidates)
+    }
+
+    #[track_caller]
+    fn adopt_candidate(mut self, candidates: &[ModelState]) -> Self {
+        assert_eq!(self.report.damaged_volumes, [], "faults: {:?}", self.report.faults);
+        let state = candidates.iter().find(|state| self.matches_state(state));
+        self.history = vec![state.expect("the recovered state is not a durable prefix").clone()];
+        self
     }
 
     pub fn get_state(&self) -> &ModelState {
@@ -154,8 +215,14 @@ impl<D: Disk> TestStore<D> {
         let descriptor = VolumeDescriptor { id: volume, size_bytes, checksum_key };
         let replica = Replica::new(descriptor, label, InstanceId(self.random.u64(..)));
         self.engine.create_replica(replica.clone());
-        self.push_state()
-            .insert(volume, Arc::new(ModelReplica { replica, blocks: BTreeMap::new() }));
+        self.push_state().insert(
+            volume,
+            Arc::new(ModelReplica {
+                replica,
+                blocks: BTreeMap::new(),
+                written_blocks: BTreeSet::new(),
+            }),
+        );
     }
 
     pub fn delete_replica(&mut self, volume: VolumeId) {
@@ -205,19 +272,30 @@ impl<D: Disk> TestStore<D> {
     pub fn start_read(&mut self, volume: VolumeId, extents: Vec<Extent>) {
         let token = ReadToken(self.next_token);
         self.next_token += 1;
-        match (self.random.u8(0..5), extents.first()) {
+        let mut query = Query::Extents(extents.clone());
+        match (self.random.u8(0..6), extents.first()) {
             (0, Some(first)) => self.engine.find_data(token, volume, first.first_block),
             (1 | 2, _) => self.engine.read_checksums(token, volume, &extents),
+            (5, Some(first)) => {
+                let level = self.random.choice([DigestLevel::Region, DigestLevel::Group]).unwrap();
+                let index = first.first_block / level.get_block_count();
+                let indexes = index.saturating_sub(2)..index + 1;
+                self.engine.read_digests(token, volume, level, indexes.clone());
+                query = Query::Digests(level, indexes);
+            }
             _ => self.engine.read_blocks(token, volume, &extents),
         }
-        self.reads.insert(token, (self.get_state()[&volume].clone(), extents));
+        self.reads.insert(token, (self.get_state()[&volume].clone(), query));
     }
 
     pub fn drive(&mut self) {
         self.engine.drive(&mut self.disk, self.now);
         while let Some((token, result)) = self.engine.poll_read() {
-            let (expected, extents) = self.reads.remove(&token).unwrap();
-            assert!(expected.matches_read(&extents, &result), "wrong result for {extents:?}");
+            let (expected, query) = self.reads.remove(&token).unwrap();
+            assert!(
+                expected.matches_read(&query, &result, self.may_lose_blocks),
+                "wrong result for {query:?}"
+            );
         }
     }
 
@@ -261,6 +339,17 @@ impl<D: Disk> TestStore<D> {
         self.wait_for_read()
     }
 
+    pub fn list_lost_checksums(&mut self, volume: VolumeId, extent: Extent) -> Vec<u64> {
+        let ReadResult::Checksums(checksums) = self.read_checksums(volume, extent) else {
+            panic!("a read of checksums returned blocks");
+        };
+        let entries = extent.to_range().zip(checksums.iter());
+        entries
+            .filter(|(_, checksum)| *checksum == Checksum::LOST)
+            .map(|(block, _)| block)
+            .collect()
+    }
+
     fn wait_for_read(&mut self) -> ReadResult {
         loop {
             self.engine.drive(&mut self.disk, self.now);
@@ -273,8 +362,21 @@ impl<D: Disk> TestStore<D> {
 
     pub fn matches_replica(&mut self, expected: &ModelReplica) -> bool {
         let (volume, extent) = (expected.replica.volume.id, expected.get_whole_extent());
-        self.engine.get_replica(volume) == Some(&expected.replica)
-            && expected.matches_read(&[extent], &self.read_blocks(volume, extent))
+        if self.engine.get_replica(volume) != Some(&expected.replica) {
+            return false;
+        }
+        let extents = match extent.block_count {
+            ..=20_000 => vec![extent],
+            _ => Extent::merge_blocks(expected.written_blocks.iter().copied()),
+        };
+        let (token, level) = (ReadToken(u64::MAX), DigestLevel::Group);
+        let groups = 0..extent.block_count.div_ceil(level.get_block_count());
+        self.engine.read_blocks(token, volume, &extents);
+        let blocks = self.wait_for_read();
+        self.engine.read_digests(token, volume, level, groups.clone());
+        let digests = self.wait_for_read();
+        expected.matches_read(&Query::Extents(extents), &blocks, self.may_lose_blocks)
+            && expected.matches_read(&Query::Digests(level, groups), &digests, self.may_lose_blocks)
     }
 
     pub fn matches_state(&mut self, state: &ModelState) -> bool {
@@ -328,6 +430,8 @@ impl TestStore {
     #[track_caller]
     pub fn recover_copy(&mut self) -> Self {
         let (disk, seed) = (self.crash_copy(), self.random.u64(..));
-        Self::recover(disk, self.config.clone(), seed, self.get_candidates())
+        let store = Self::open(disk, self.config.clone(), seed);
+        Self { may_lose_blocks: self.may_lose_blocks, ..store }
+            .adopt_candidate(self.get_candidates())
     }
 }
