@@ -195,6 +195,22 @@ tests:
               summary: "n1 has less than 15% free space. Add nodes or drain it."
   - interval: 1m
     input_series:
+      - series: mirrorvol_node_disk_full{job="mirrorvol-node", instance="n1"}
+        values: 0x9 1x9 0x99
+      - series: mirrorvol_node_refused_writes_total{job="mirrorvol-node", instance="n1"}
+        values: 0x29 1x90
+    alert_rule_test:
+      - { alertname: MirrorvolDiskFull, eval_time: 9m }
+      - alertname: MirrorvolDiskFull
+        eval_time: 10m
+        exp_alerts: &disk_full_alerts
+          - exp_labels: { severity: critical, job: mirrorvol-node, instance: n1 }
+            exp_annotations:
+              summary: "n1 refuses writes for lack of space. Guests may be paused."
+      - { alertname: MirrorvolDiskFull, eval_time: 29m }
+      - { alertname: MirrorvolDiskFull, eval_time: 30m, exp_alerts: *disk_full_alerts }
+  - interval: 1m
+    input_series:
       - series: mirrorvol_corrupt_blocks_total{job="mirrorvol-node", instance="n1"}
         values: 0x29 1x90
     alert_rule_test:

@@ -88,6 +88,11 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} has less than 15% free space. Add nodes or drain it."
+      - alert: MirrorvolDiskFull
+        expr: mirrorvol_node_disk_full == 1 or increase(mirrorvol_node_refused_writes_total[5m]) > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} refuses writes for lack of space. Guests may be paused."
       - alert: MirrorvolCorruptBlocks
         expr: increase(mirrorvol_corrupt_blocks_total[1h]) > 0
         labels: { severity: warning }

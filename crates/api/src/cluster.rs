@@ -17,6 +17,9 @@ pub struct ClusterStatus {
     #[schema(value_type = Option<String>)]
     pub elected_controller: Option<Name>,
     pub capacity_bytes: u64,
+    /// The used space of the nodes' file systems. One that several nodes share counts once.
+    pub used_bytes: u64,
+    pub free_bytes: u64,
     /// The sum of the sizes of all replicas.
     pub allocated_bytes: u64,
     /// The highest of the gateways' recent write p99, or null without load.

@@ -8,7 +8,7 @@ use utoipa::ToSchema;
 #[serde(rename_all = "snake_case")]
 pub enum NodeState {
     Up,
-    /// Its replicas serve reads but take no writes.
+    /// It refuses writes that allocate blocks.
     DiskFull,
     DiskFailed,
     Down,
@@ -25,6 +25,9 @@ pub struct NodeStatus {
     pub state: NodeState,
     pub address: Option<String>,
     pub capacity_bytes: u64,
+    /// The used space of its file system, as of its last report. It includes foreign files.
+    pub used_bytes: u64,
+    pub free_bytes: u64,
     /// The sum of the sizes of its replicas, which are sparse.
     pub allocated_bytes: u64,
     pub replica_count: usize,

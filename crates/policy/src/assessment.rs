@@ -10,7 +10,10 @@ use mirrorvol_core::{
     record::{self, Availability, OwnerKind, REPLICA_COUNT, ReplicaReport, VolumeRecord},
 };
 
-use crate::view::{DiskState, View};
+use crate::{
+    space::is_node_full,
+    view::{DiskState, View},
+};
 
 pub struct Assessment<'a> {
     pub record: &'a VolumeRecord,
@@ -94,7 +97,11 @@ impl<'a> Assessment<'a> {
         let record = self.record;
         let in_sync_count = self.count_replicas(ReplicaState::InSync);
         if in_sync_count >= REPLICA_COUNT {
-            return VolumeState::Healthy;
+            let with_space = self.iter_replicas().filter(|(entry, state)| {
+                *state == ReplicaState::InSync && !is_node_full(view, &entry.node)
+            });
+            let is_healthy = with_space.count() >= REPLICA_COUNT;
+            return if is_healthy { VolumeState::Healthy } else { VolumeState::Degraded };
         }
         let is_report_current = self.has_live_owner
             || record.owner.is_none()

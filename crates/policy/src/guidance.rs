@@ -7,12 +7,16 @@ use mirrorvol_core::{
     id::{Name, join_names},
     lineage::Generation,
     record::REPLICA_COUNT,
+    store::space::SpaceThreshold,
 };
 
 use super::assessment::{
     Assessment, find_current_report, has_changed_disk, is_head_member, is_quarantined,
 };
-use crate::view::{DiskState, View};
+use crate::{
+    space::{get_volume_bytes, is_node_full, lacks_space},
+    view::{DiskState, View},
+};
 
 /// Sets the `reason`, `waiting_for` and `options` of `status`.
 pub fn explain_state(view: &View, assessment: &Assessment, status: &mut VolumeStatus) {
@@ -37,9 +41,15 @@ pub fn explain_state(view: &View, assessment: &Assessment, status: &mut VolumeSt
         }
         VolumeState::Degraded if record.head.is_none() => "it is being created".into(),
         VolumeState::Degraded => {
-            status.options = list_remedies(view, &list_unwritable_nodes(view, assessment));
+            status.options =
+                list_remedies(view, assessment, &list_unwritable_nodes(view, assessment));
             let in_sync_count = assessment.count_replicas(ReplicaState::InSync);
-            format!("{in_sync_count} of {REPLICA_COUNT} replicas are in sync")
+            let full_nodes = list_nodes(assessment, |node, _| needs_space(view, assessment, node));
+            let summary = format!("{in_sync_count} of {REPLICA_COUNT} replicas are in sync");
+            match join_names(&full_nodes).as_str() {
+                "" => summary,
+                nodes => format!("{summary}; the file system is full on {nodes}"),
+            }
         }
         VolumeState::Healthy if assessment.lacks_rack_diversity(view) => {
             let option = "Start or add a node in a third rack. A replica then moves there.";
@@ -59,9 +69,23 @@ pub fn explain_state(view: &View, assessment: &Assessment, status: &mut VolumeSt
              --keep NODE`."
         ));
     }
-    if assessment.state == VolumeState::ReadOnly && !has_spare_node(view, assessment) {
-        status.options.push("Add a node in another rack. It then gets a new replica.".into());
+    let needs_node = record.assignments.len() < REPLICA_COUNT
+        || record.assignments.iter().any(|entry| needs_space(view, assessment, &entry.node));
+    let option = match assessment.state {
+        VolumeState::ReadOnly => "Add a node in another rack. It then gets a new replica.",
+        VolumeState::Degraded if needs_node => {
+            "No other node can take a replica. Add a node with enough free space, or free some on \
+             a node in the rack that needs one."
+        }
+        _ => return,
+    };
+    if !has_spare_node(view, assessment) {
+        status.options.push(option.into());
     }
+}
+
+fn needs_space(view: &View, assessment: &Assessment, node: &Name) -> bool {
+    is_node_full(view, node) || lacks_space(view, assessment.record, node)
 }
 
 fn list_nodes(
@@ -75,17 +99,21 @@ fn list_nodes(
 
 fn list_unwritable_nodes(view: &View, assessment: &Assessment) -> Vec<Name> {
     list_nodes(assessment, |node, state| {
-        let is_full = view.get_disk_state(node) == Some(DiskState::Full);
+        let is_full = needs_space(view, assessment, node);
         (is_full || state == ReplicaState::Offline) && !is_quarantined(assessment.record, node)
     })
 }
 
 /// Returns whether a node outside the racks of the volume's usable replicas accepts a new one.
 fn has_spare_node(view: &View, assessment: &Assessment) -> bool {
-    let usable = assessment.iter_replicas().filter(|&(_, state)| is_usable(state));
+    let usable = assessment
+        .iter_replicas()
+        .filter(|&(entry, state)| is_usable(state) && !needs_space(view, assessment, &entry.node));
+    let used_bytes = get_volume_bytes(view, assessment.record);
     let locations = view.select_distinct_racks(usable.map(|(assignment, _)| assignment));
     view.nodes.iter().any(|(name, node)| {
         node.accepts_replicas()
+            && node.space.get_bytes_above(SpaceThreshold::NewReplica) > used_bytes
             && assessment.record.find_assignment(name).is_none()
             && locations.iter().all(|&(_, rack)| *rack != node.rack)
     })
@@ -96,11 +124,11 @@ fn is_usable(state: ReplicaState) -> bool {
 }
 
 /// Returns one option for each reason why `nodes` take no writes.
-fn list_remedies(view: &View, nodes: &[Name]) -> Vec<String> {
+fn list_remedies(view: &View, assessment: &Assessment, nodes: &[Name]) -> Vec<String> {
     let get_instruction = |node| match view.get_disk_state(node) {
-        Some(DiskState::Full) => "Free some space on",
+        _ if needs_space(view, assessment, node) => "Free some space on",
         Some(DiskState::Failed) => "Fix the disk errors and restart",
-        Some(DiskState::Working) | None => "Start or reconnect",
+        _ => "Start or reconnect",
     };
     let mut groups: BTreeMap<_, Vec<_>> = BTreeMap::new();
     nodes.iter().for_each(|node| groups.entry(get_instruction(node)).or_default().push(node));
@@ -118,7 +146,7 @@ fn list_read_only_options(view: &View, assessment: &Assessment, awaited: &[Name]
     if !returning.is_empty() && usable.len() >= assessment.record.min_write_replicas {
         return vec![format!("Wait for the resync of {}.", join_names(&returning))];
     }
-    let mut options = list_remedies(view, awaited);
+    let mut options = list_remedies(view, assessment, awaited);
     if assessment.record.head.as_ref().is_some_and(Generation::is_forced) {
         let warning = " A replica with writes that the promoted one lacks is quarantined.";
         options.iter_mut().for_each(|option| option.push_str(warning));
@@ -130,7 +158,7 @@ fn list_read_only_options(view: &View, assessment: &Assessment, awaited: &[Name]
 }
 
 fn list_unavailable_options(view: &View, assessment: &Assessment, awaited: &[Name]) -> Vec<String> {
-    let (record, mut options) = (assessment.record, list_remedies(view, awaited));
+    let (record, mut options) = (assessment.record, list_remedies(view, assessment, awaited));
     let volume = &record.name;
     let changed_nodes = list_nodes(assessment, |node, _| has_changed_disk(view, record, node));
     if !changed_nodes.is_empty() {

@@ -24,6 +24,8 @@ pub mod repair;
 mod scale_tests;
 pub mod settings;
 pub mod space;
+#[cfg(test)]
+mod space_tests;
 pub mod status;
 pub mod summary;
 pub mod view;

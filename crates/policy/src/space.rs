@@ -6,7 +6,7 @@ use mirrorvol_core::{
     store::space::{ReplicaUsage, SpaceThreshold},
 };
 
-use crate::view::View;
+use crate::view::{DiskState, View};
 
 fn find_usage<'a>(view: &'a View, record: &VolumeRecord, node: &Name) -> Option<&'a ReplicaUsage> {
     view.nodes.get(node)?.space.find_replica(record.volume.id)
@@ -20,6 +20,26 @@ pub fn get_replica_bytes(view: &View, record: &VolumeRecord, node: &Name) -> u64
 pub fn get_volume_bytes(view: &View, record: &VolumeRecord) -> u64 {
     let members = record.head.iter().flat_map(|head| &head.members);
     members.map(|member| get_replica_bytes(view, record, &member.node)).max().unwrap_or(0)
+}
+
+/// Returns whether `node` is up, and refuses writes that allocate blocks.
+pub fn is_node_full(view: &View, node: &Name) -> bool {
+    view.find_live_process(node).is_some_and(|process| {
+        process.disk_state == DiskState::Full || view.nodes[node].space.is_full()
+    })
+}
+
+/// Returns the used and the free bytes of all file systems. A shared one counts once.
+pub fn sum_space(view: &View) -> (u64, u64) {
+    let mut nodes: Vec<_> = view.nodes.iter().filter(|(_, node)| !node.is_removed).collect();
+    nodes.sort_by_key(|&(name, node)| (node.space.file_system_id, node.process.is_none(), name));
+    nodes.dedup_by_key(|(_, node)| node.space.file_system_id);
+    nodes.iter().map(|(_, node)| &node.space).fold((0, 0), |(used_bytes, free_bytes), space| {
+        (
+            used_bytes.saturating_add(space.get_used_bytes()),
+            free_bytes.saturating_add(space.free_bytes),
+        )
+    })
 }
 
 /// The resync that an assigned replica on a live node needs to become a member.

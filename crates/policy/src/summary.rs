@@ -12,12 +12,14 @@ use mirrorvol_api::{
 use mirrorvol_core::{
     id::{Name, join_names},
     record::{self, REPLICA_COUNT, VolumeRecord},
+    store::space::SpaceThreshold,
 };
 
 use super::{
     assessment::{Assessment, find_report, has_changed_disk, is_marked_outdated},
     placement::Placer,
     repair::find_drain_blocker,
+    space::sum_space,
 };
 use crate::view::{DiskState, NodeView, View};
 
@@ -58,6 +60,8 @@ fn describe_node(name: &Name, node: &NodeView, now: Duration) -> NodeStatus {
         state: get_node_state(node),
         address: node.process.as_ref().map(|process| process.address.clone()),
         capacity_bytes: node.capacity_bytes,
+        used_bytes: node.space.get_used_bytes(),
+        free_bytes: node.space.free_bytes,
         allocated_bytes: 0,
         replica_count: 0,
         in_sync_replica_count: 0,
@@ -73,6 +77,7 @@ pub fn get_node_state(node: &NodeView) -> NodeState {
     match node.process.as_ref().map(|process| process.disk_state) {
         _ if node.is_removed => NodeState::Removed,
         None => NodeState::Down,
+        Some(DiskState::Working) if node.space.is_full() => NodeState::DiskFull,
         Some(DiskState::Working) => NodeState::Up,
         Some(DiskState::Full) => NodeState::DiskFull,
         Some(DiskState::Failed) => NodeState::DiskFailed,
@@ -127,6 +132,7 @@ pub fn summarize_cluster(view: &View, rates: ResyncRates) -> ClusterStatus {
         write_p99_micros: gateway.write_p99_micros,
     });
     let racks: Vec<_> = racks.into_values().collect();
+    let (used_bytes, free_bytes) = sum_space(view);
     ClusterStatus {
         volumes,
         resync,
@@ -140,6 +146,8 @@ pub fn summarize_cluster(view: &View, rates: ResyncRates) -> ClusterStatus {
             .collect(),
         elected_controller: None,
         capacity_bytes: racks.iter().fold(0, |sum, rack| sum.saturating_add(rack.capacity_bytes)),
+        used_bytes,
+        free_bytes,
         allocated_bytes: racks.iter().map(|rack| rack.allocated_bytes).sum(),
         write_p99_micros: view.gateways.values().filter_map(|entry| entry.write_p99_micros).max(),
         warnings: list_warnings(view, &racks, shared_rack_volumes),
@@ -195,6 +203,9 @@ fn list_warnings<'a>(
     });
     let outdated = records.clone().filter(|record| is_marked_outdated(record));
     let corrupt = records.filter(|record| record.last_scrub.lost_block_count > 0);
+    let nearly_full_nodes = view.nodes.iter().filter(|(_, node)| {
+        node.is_writable() && !node.space.is_full() && node.space.is_below(SpaceThreshold::Warning)
+    });
     let findings: [(BTreeSet<&Name>, _); _] = [
         (
             outdated.map(|record| &record.name).chain(view.orphans.values().flatten()).collect(),
@@ -209,6 +220,7 @@ fn list_warnings<'a>(
         (changed_nodes.collect(), "Nodes whose disk has changed; check that data_dir is mounted"),
         (find_nodes(NodeState::DiskFailed), "Nodes with a failed disk"),
         (find_nodes(NodeState::DiskFull), "Nodes with a full file system"),
+        (nearly_full_nodes.map(|(name, _)| name).collect(), "Nodes that are nearly full"),
     ];
     let findings = findings.into_iter().filter(|(names, _)| !names.is_empty());
     let mut warnings: Vec<_> = findings

@@ -81,13 +81,26 @@ fn render_nodes(nodes: &[NodeStatus]) -> String {
             &node.rack,
             build_state_cell(node.state),
             format!("{}/{}", node.in_sync_replica_count, node.replica_count),
+            format_bytes(node.used_bytes),
+            format_bytes(node.free_bytes),
             format_bytes(node.allocated_bytes),
             format_bytes(node.capacity_bytes),
             format_optional(node.address.as_ref()),
             format_list(notes.into_iter().flatten()),
         ]
     });
-    let header = ["NAME", "RACK", "STATE", "IN SYNC", "ALLOCATED", "CAPACITY", "ADDRESS", "NOTES"];
+    let header = [
+        "NAME",
+        "RACK",
+        "STATE",
+        "IN SYNC",
+        "USED",
+        "FREE",
+        "ALLOCATED",
+        "CAPACITY",
+        "ADDRESS",
+        "NOTES",
+    ];
     render_table(&header, rows)
 }
 
