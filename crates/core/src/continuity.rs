@@ -107,7 +107,6 @@ impl NodeHistory {
     pub fn from_summary(record: &VolumeRecord, node: &Name, summary: &ReplicaSummary) -> Self {
         let has_expected_history = match &record.head {
             None => true,
-            Some(_) if summary.resync_epoch.is_some() => true,
             Some(head) if head.find_member(node).is_some() => summary.lineage.contains(head),
             Some(_) => summary.lineage.get_last().is_some(),
         };
@@ -120,7 +119,7 @@ impl NodeHistory {
 pub enum Confirmation {
     /// etcd has run without a gap since the record was last confirmed.
     Continuous,
-    /// The nodes without an intact history are too few to have formed a writable generation.
+    /// The nodes without an intact history cannot have formed a writable generation.
     IntactHistories,
     /// An operator has removed every node without an intact history.
     RemovedNodes,
@@ -138,11 +137,14 @@ pub fn confirm_record(
         return Some(Confirmation::Continuous);
     }
     let members = record.head.iter().flat_map(|head| &head.members).map(|member| &member.node);
-    let nodes = members.chain(record.assignments.iter().map(|assignment| &assignment.node));
+    let nodes = members.clone().chain(record.assignments.iter().map(|assignment| &assignment.node));
     let uncertain_nodes: BTreeSet<_> =
         nodes.filter(|node| get_history(node) != NodeHistory::Intact).collect();
-    // The upper bound makes a second replica, and so a second rack, necessary for every volume.
-    if uncertain_nodes.len() < record.min_write_replicas.min(2) {
+    // A later generation has a member of the head, and `min_write_replicas` members in all. The
+    // bounds of 2 make a second replica, and so a second rack, necessary for every volume.
+    let has_all_members =
+        members.clone().count() >= 2 && members.clone().all(|node| !uncertain_nodes.contains(node));
+    if has_all_members || uncertain_nodes.len() < record.min_write_replicas.min(2) {
         return Some(Confirmation::IntactHistories);
     }
     let assigned_nodes =

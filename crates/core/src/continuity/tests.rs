@@ -83,3 +83,18 @@ fn record_from_before_a_gap_needs_its_nodes() {
         assert_eq!(confirm_record(&record, Some(continuity), get_history), expected, "{row:?}");
     }
 }
+
+#[test]
+fn all_members_confirm_a_record_whatever_its_other_nodes_lack() {
+    let get_history = |node: &Name| if node.as_str() == "d" { Lost } else { Intact };
+    assert_eq!(confirm_record(&build_record(1, 4), None, get_history), Some(IntactHistories));
+}
+
+#[test]
+fn wiped_member_has_lost_its_history_although_its_resync_has_begun() {
+    let summary = ReplicaSummary { resync_epoch: Some(1), ..ReplicaSummary::default() };
+    assert_eq!(
+        NodeHistory::from_summary(&build_record(2, 3), &"b".parse().unwrap(), &summary),
+        Lost
+    );
+}
