@@ -156,6 +156,15 @@ pub fn classify_replica(
     if summary.resync_epoch.is_some_and(|epoch| epoch < record.last_forced_epoch) {
         return Verdict::Diverged(Divergence::ResyncBeforeForce);
     }
+    // A later owner that started below the writes of an unfinished resync had lost them.
+    if let Some(epoch) = summary.resync_epoch
+        && let Some(first) = ancestry.iter().rev().take_while(|entry| entry.epoch > epoch).last()
+        && summary.stream_acked_sequence > first.start_sequence
+    {
+        return Verdict::Diverged(Divergence::WritesPastFork {
+            fork_sequence: first.start_sequence,
+        });
+    }
     if is_member_at_head(record, member, summary) && summary.resync_epoch.is_none() {
         return Verdict::HoldsHead;
     }

@@ -108,7 +108,13 @@ pub fn find_proof(evidence: &Evidence, candidate: Answer) -> Option<Proof> {
 pub fn compute_floor(record: &VolumeRecord, answers: &[Answer]) -> u64 {
     let Some(head) = &record.head else { return 0 };
     let holders = answers.iter().filter(|answer| answer.summary.lineage.get_last_id() == head.id);
+    // Sequences continue across generations, and only a forced one gives up acknowledged writes.
+    let targets = answers.iter().filter(|answer| {
+        answer.summary.resync_epoch >= Some(record.last_forced_epoch)
+            && !matches!(answer.verdict, Verdict::Pending | Verdict::Diverged(_))
+    });
     (holders.map(|answer| answer.summary.acked_sequence))
+        .chain(targets.map(|answer| answer.summary.stream_acked_sequence))
         .chain(record.get_head_floor().map(|floor| floor.position.sequence))
         .fold(head.start_sequence, u64::max)
 }

@@ -108,6 +108,8 @@ pub struct ReplicaSummary {
     /// The image, the checksum table and the bitmap may not describe each other.
     pub is_damaged: bool,
     pub is_quarantined: bool,
+    /// What the owner of `resync_epoch` had acknowledged during the unfinished resync, or 0.
+    pub stream_acked_sequence: u64,
 }
 
 impl ReplicaSummary {
@@ -127,6 +129,7 @@ impl ReplicaSummary {
             self.is_quarantined = false;
             if self.resync_epoch < Some(entry.epoch) {
                 (self.resync_epoch, self.is_damaged) = (None, false);
+                self.stream_acked_sequence = 0;
             }
         }
         self.lineage.append_generation(entry);
@@ -254,6 +257,7 @@ impl Replica {
             ReplicaRecord::BeginResync { stream_start } => {
                 // As for a write, the owner has activated the prepared entry if it was committed.
                 (summary.resync_epoch, summary.prepared) = (Some(self.fence.epoch), None);
+                summary.stream_acked_sequence = *stream_start;
                 self.stream_sequence = *stream_start;
                 self.retained_writes.clear();
             }
@@ -294,6 +298,8 @@ impl Replica {
         if summary.resync_epoch.is_none() {
             summary.acked_sequence =
                 summary.acked_sequence.max(acked_sequence.min(summary.sequence));
+        } else {
+            summary.stream_acked_sequence = summary.stream_acked_sequence.max(acked_sequence);
         }
         while self.retained_writes.pop_front_if(|write| write.sequence <= acked_sequence).is_some()
         {

@@ -135,3 +135,16 @@ fn replica_older_than_the_history_is_behind_unless_a_promotion_was_forced() {
         Verdict::Diverged(Divergence::ForcedBeyondHistory)
     );
 }
+
+#[test]
+fn resync_target_diverges_if_a_later_owner_lacks_its_acknowledged_writes() {
+    let ancestry = extend(&create_lineage(), 8, ChangeReason::OwnerChanged, 0);
+    for (stream_acked_sequence, expected) in [
+        (8, Verdict::Behind { common_sequence: None }),
+        (9, Verdict::Diverged(Divergence::WritesPastFork { fork_sequence: 8 })),
+    ] {
+        let summary =
+            ReplicaSummary { resync_epoch: Some(1), stream_acked_sequence, ..Default::default() };
+        assert_eq!(classify_summary(&ancestry, &summary), expected);
+    }
+}

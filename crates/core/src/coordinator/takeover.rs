@@ -8,7 +8,7 @@ use super::{
     volume::OwnedVolume,
 };
 use crate::{
-    classification::{Verdict, is_member_at_head},
+    classification::Verdict,
     continuity::{Continuity, NodeHistory, confirm_record},
     id::Name,
     lineage::Position,
@@ -241,9 +241,9 @@ impl Takeover {
         volume.context.schedule_control(deadline);
     }
 
-    /// Returns the idle member with the highest position, provided that some member is proven.
+    /// Returns the idle replica with the highest position in the head, if some member is proven.
     ///
-    /// That member may be damaged. Its retained writes come from its log and carry their checksums,
+    /// That replica may be damaged. Its retained writes come from its log and carry their checksums,
     /// so they are valid although its image may not be.
     fn select_member(&self, volume: &OwnedVolume) -> Option<Selection> {
         let record = volume.record.get_stored();
@@ -262,7 +262,7 @@ impl Takeover {
             .filter(|(_, open)| {
                 matches!(open.role, Role::Idle)
                     && matches!(open.verdict, Verdict::HoldsHead | Verdict::Behind { .. })
-                    && is_member_at_head(record, &open.member, &open.summary)
+                    && open.summary.lineage.get_last_id() == record.get_head_id()
                     && !open.lacks_retained_writes
             })
             .max_by_key(|(_, open)| (open.summary.sequence, open.summary.is_intact()))

@@ -14,7 +14,7 @@ use mirrorvol_storage::FileId;
 
 use crate::script::{A, B, BLOCKS, C, D, SECOND, Script};
 
-fn is_copy_report(message: &Message) -> bool {
+pub fn is_copy_report(message: &Message) -> bool {
     matches!(message, Message::Reply(Reply::Owner { body: OwnerReply::ResyncCopied, .. }))
 }
 

@@ -6,7 +6,10 @@ use mirrorvol_core::record::ReplicaState;
 use mirrorvol_sim::{content::Stamp, naming::NodeIndex, simulation::Fault};
 use mirrorvol_storage::FileId;
 
-use crate::script::{A, B, BLOCKS, C, SECOND, Script};
+use crate::{
+    protocol_scenarios::is_copy_report,
+    script::{A, B, BLOCKS, C, SECOND, Script},
+};
 
 /// Long enough for the replicas to store that the write was acknowledged.
 const ANNOUNCEMENT_TIME: Duration = Duration::from_millis(30);
@@ -102,4 +105,27 @@ fn writes_past_the_fork_are_saved_only_if_every_other_member_restarted() {
         script.assert_converged(&[(BLOCKS[0], Stamp::ZERO)]);
         assert_eq!(script.get_count("resync: discarded writes saved"), expected_count);
     }
+}
+
+/// Only A and B store a write, and lose it after C has copied it in a resync that does not finish.
+fn start_with_write_on_resync_target_only() -> (Script, Stamp) {
+    let mut script = Script::start(1);
+    script.inject_fault(Fault::WipeDisk(C));
+    script.wait_until_in_sync(&[A, B]);
+    [A, B].into_iter().for_each(|node| script.inject_fault(Fault::BackUpDisk(node)));
+    let stamp = script.write_block(BLOCKS[0]);
+    script.hold_messages(|_, message| is_copy_report(message));
+    script.start_nodes(&[C]);
+    script.run_for(SECOND);
+    script.abandon_writer();
+    [A, B].into_iter().for_each(|node| script.restart_from_backup(node));
+    (script, stamp)
+}
+
+#[test]
+fn acknowledgement_on_a_resync_target_stops_the_proof() {
+    let (mut script, stamp) = start_with_write_on_resync_target_only();
+    script.attach_writer();
+    script.assert_unavailable();
+    assert_eq!(script.get_stored_stamp(C, BLOCKS[0]), stamp);
 }

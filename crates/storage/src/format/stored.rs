@@ -86,6 +86,8 @@ define_stored_struct!(StoredSummary for ReplicaSummary {
     resync_epoch: Option<u64>,
     is_damaged: bool,
     is_quarantined: bool,
+    #[serde(default)]
+    stream_acked_sequence: u64,
 });
 
 define_stored_struct!(StoredBitmap for IntentBitmap {
