@@ -16,8 +16,6 @@ pub const MAX_CHECKSUM_BLOCKS: u64 = 16 * 1024;
 pub const MAX_VOLUME_BYTES: u64 = 15 << 40;
 
 pub static ZERO_BLOCK: [u8; BLOCK_BYTES] = [0; BLOCK_BYTES];
-/// The data of a lost block. Zeros would become valid if the checksum entry were zeroed.
-pub static PLACEHOLDER_BLOCK: [u8; BLOCK_BYTES] = [0xff; BLOCK_BYTES];
 
 /// A range of whole blocks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

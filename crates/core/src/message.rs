@@ -2,14 +2,15 @@
 //!
 //! A link delivers messages in order, or fails. A node handles the requests of a session in order.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    bitmap::RegionSet,
+    bitmap::{BlockSet, IntentBitmap, REGION_BLOCKS, RegionSet},
     block::{Blocks, Checksums, Extent},
+    digest::DigestLevel,
     id::{InstanceId, Name, OwnerId, VolumeId},
     lineage::{Generation, GenerationId, Lineage, Member, Position},
     record::ResyncProgress,
@@ -136,6 +137,8 @@ pub enum OwnerRequest {
     },
     BeginResync(Box<ResyncPlan>),
     SetResyncPriority(Priority),
+    /// Answers one `SourceCorrupt`, with the present content of those blocks that the owner holds.
+    InstallRepairs(Vec<(u64, Bytes)>),
     FinishResync {
         lineage: Lineage,
         acked_sequence: u64,
@@ -157,19 +160,12 @@ pub struct ResyncSource {
 
 #[derive(Clone, Debug, PartialEq, Hash, Serialize, Deserialize)]
 pub struct ResyncPlan {
-    pub source: ResyncSource,
-    /// Another current replica, whose checksums must agree with the source's.
-    pub second_source: Option<ResyncSource>,
+    /// Every current replica.
+    pub sources: Vec<ResyncSource>,
     pub priority: Priority,
     pub stream_start: u64,
     /// The last write that both hold. `None` makes all regions dirty.
     pub common_sequence: Option<u64>,
-    /// Whether to compare the clean regions too.
-    pub audit: bool,
-    /// Blocks that have no valid copy, or that the owner is about to rewrite. If the source's copy
-    /// is corrupt, the target stores the content given here. Without one, it keeps its own copy if
-    /// that is provably current, and otherwise stores an unreadable placeholder.
-    pub lost_blocks: BTreeMap<u64, Option<Bytes>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Hash, Serialize, Deserialize)]
@@ -220,6 +216,11 @@ pub enum OwnerReply {
     InspectionDeferred,
     ResyncAdmitted,
     ResyncProgress(ResyncProgress),
+    /// A source of the resync cannot read `extents`. If `is_lost`, no source can.
+    SourceCorrupt {
+        extents: Vec<Extent>,
+        is_lost: bool,
+    },
     /// Only the stream remains: the target's content is that of its stream position.
     ResyncCopied,
     /// The session has ended.
@@ -237,28 +238,52 @@ pub enum PeerRequest {
     Pull {
         extents: Vec<Extent>,
     },
-    /// Asks for the end of the hole that starts at `first_block`.
-    FindData {
-        first_block: u64,
+    /// `digests` has one entry, which covers the target's digests at `indexes`.
+    CompareDigests {
+        level: DigestLevel,
+        indexes: Range<u64>,
+        digests: Checksums,
     },
+}
+
+/// What a replica has changed after sequence `base`.
+#[derive(Clone, Debug, PartialEq, Hash, Serialize, Deserialize)]
+pub struct Changes {
+    pub base: u64,
+    pub regions: RegionSet,
+    /// `None` if only the regions are known.
+    pub blocks: Option<BlockSet>,
+}
+
+impl Changes {
+    pub fn from_bitmap(bitmap: &IntentBitmap) -> Self {
+        Self {
+            base: bitmap.get_base(),
+            regions: bitmap.get_regions(),
+            blocks: bitmap.get_changed_blocks(),
+        }
+    }
+
+    pub fn may_contain(&self, block: u64) -> bool {
+        self.regions.contains(block / REGION_BLOCKS)
+            && self.blocks.as_ref().is_none_or(|blocks| blocks.contains(block))
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Hash, Serialize, Deserialize)]
 pub enum PeerReply {
     Bitmap {
-        base: u64,
-        regions: RegionSet,
+        changes: Changes,
         /// The source's foreground p99 without background I/O. A restarted target has not measured one.
         baseline_micros: u32,
     },
-    /// The regions whose digests differ.
+    /// The regions whose digests differ. For `CompareDigests`, the digests stand for one region.
     Compared(Vec<RegionChecksums>),
     Pulled {
         blocks: Blocks,
         corrupt_blocks: Vec<u64>,
     },
-    /// The first block that may not be zero.
-    NextData(u64),
+
     /// The request waits for the scheduler, and the source's disk is working. The answer follows.
     Deferred,
     Refused(NodeError),
@@ -344,8 +369,8 @@ pub enum NodeError {
     DiskFailed(String),
     #[error("the resync source failed: {0}")]
     SourceFailed(String),
-    #[error("blocks {0:?} of the resync source are corrupt")]
-    SourceCorrupt(Vec<u64>),
+    #[error("the resync restarts, because its set of streamed blocks has reached its size limit")]
+    ResyncRestarted,
     #[error("the writes that a resync would discard cannot be saved: {0}")]
     SaveFailed(String),
     #[error("invalid request: {0}")]

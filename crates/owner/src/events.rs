@@ -92,8 +92,8 @@ fn describe_event(event: Event) -> Report {
             let message = format!("ejected the replica on {node}: {cause}");
             ("replica_ejected", Some(Warning), message, Some(node))
         }
-        Event::ResyncStarted { node, source } => {
-            let message = format!("started to resync the replica on {node} from {source}");
+        Event::ResyncStarted { node, sources } => {
+            let message = format!("started to resync the replica on {node} from {sources}");
             ("resync_started", Some(Info), message, Some(node))
         }
         Event::ResyncFailed { node, cause } => {

@@ -75,9 +75,12 @@ impl QueuedMessage for Reply {
             Self::Owner { body: OwnerReply::RetainedWrites(writes), .. } => {
                 writes.iter().map(Arc::as_ref).map(Write::get_data_bytes).sum()
             }
-            Self::Peer { body: PeerReply::Bitmap { regions, .. }, .. } => {
-                regions.get_encoded_bytes()
-            }
+            Self::Peer { body: PeerReply::Bitmap { changes, .. }, .. } => changes
+                .blocks
+                .iter()
+                .chain([&changes.regions])
+                .map(|set| set.get_encoded_bytes())
+                .sum(),
             Self::Peer { body: PeerReply::Compared(regions), .. } => {
                 regions.iter().map(|region| region.checksums.0.len()).sum()
             }

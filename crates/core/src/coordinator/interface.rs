@@ -125,7 +125,7 @@ pub enum Event {
     GenerationCommitted(Arc<Generation>),
     Classified { node: Name, verdict: Verdict },
     Ejected { node: Name, cause: SessionFailure },
-    ResyncStarted { node: Name, source: Name },
+    ResyncStarted { node: Name, sources: String },
     ResyncFailed { node: Name, cause: SessionFailure },
     ResyncFinished { node: Name },
     WritesDiscarded { node: Name, path: String },

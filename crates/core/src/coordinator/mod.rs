@@ -291,6 +291,9 @@ impl Coordinator {
             OwnerReply::Reserved { id, grants } => {
                 self.io.handle_reserved(self.volume.sessions[index].id, id, grants)?;
             }
+            OwnerReply::SourceCorrupt { extents, is_lost } => {
+                self.io.handle_corrupt_source(&mut self.volume, index, extents, is_lost)?;
+            }
             OwnerReply::Prepared(id) => {
                 open.prepared_id = Some(id);
                 self.volume.context.request_control();
@@ -315,9 +318,7 @@ impl Coordinator {
                 let node = self.volume.sessions[index].node.clone();
                 self.volume.record.halt_as_outdated(node, &mut self.volume.context);
             }
-            NodeError::SourceCorrupt(blocks) => {
-                blocks.iter().for_each(|&block| self.io.start_repair(&mut self.volume, block));
-            }
+
             _ => {}
         }
         Err(SessionFailure::Node(error))
@@ -380,7 +381,7 @@ impl Coordinator {
     fn update_members(&mut self) {
         let volume = &mut self.volume;
         roles::assign_roles(volume);
-        resync::drive_resyncs(volume, &self.io);
+        resync::drive_resyncs(volume);
         self.membership.propose_members(volume);
         if !self.membership.is_changing() && volume.window.poll_advance(&mut volume.context) {
             volume.send_advance();

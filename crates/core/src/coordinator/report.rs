@@ -187,7 +187,7 @@ impl Reporter<'_> {
                 "it is current, and waits for a generation that names it".into(),
             ),
             (Role::Resyncing(stream), _) => {
-                (ReplicaState::Resyncing, format!("copying from {}", stream.source.node))
+                (ReplicaState::Resyncing, format!("copying from {}", stream.describe_sources()))
             }
             (Role::Queued | Role::Admitted, _) => {
                 (ReplicaState::Behind, format!("{verdict}; it waits for a resync slot"))

@@ -4,14 +4,13 @@ use std::time::Duration;
 
 use super::{
     interface::{Event, SessionFailure},
-    io::Io,
     session::{OpenSession, Role, Session},
     stream::Stream,
     volume::OwnedVolume,
 };
 use crate::{
     classification::{Verdict, is_member_at_head},
-    lineage::{Lineage, Member},
+    lineage::Lineage,
     message::{OwnerReply, OwnerRequest, Priority, ResyncPlan, ResyncSource},
     record::REPLICA_COUNT,
 };
@@ -42,7 +41,7 @@ pub fn is_resync_possible(volume: &OwnedVolume, session: &Session) -> bool {
 }
 
 /// Requires an adopted position: no replica is changed until some member is proven current.
-pub fn drive_resyncs(volume: &mut OwnedVolume, io: &Io) {
+pub fn drive_resyncs(volume: &mut OwnedVolume) {
     for index in 0..volume.sessions.len() {
         let session = &volume.sessions[index];
         match session.get_role() {
@@ -50,7 +49,7 @@ pub fn drive_resyncs(volume: &mut OwnedVolume, io: &Io) {
                 request_resync(volume, index)
             }
             Some(Role::Admitted) if is_resync_possible(volume, session) => {
-                begin_resync(volume, io, index)
+                begin_resync(volume, index)
             }
             Some(Role::Admitted) => volume.restart_session(index),
             Some(Role::Resyncing(_)) if volume.is_surplus(session) => volume.restart_session(index),
@@ -129,43 +128,25 @@ fn request_resync(volume: &mut OwnedVolume, index: usize) {
     volume.context.send_request(session, request);
 }
 
-fn begin_resync(volume: &mut OwnedVolume, io: &Io, index: usize) {
+fn begin_resync(volume: &mut OwnedVolume, index: usize) {
     let session = &volume.sessions[index];
     let open = session.get_open().expect("the target's session is open");
-    // Spreads volumes over their sources, and tries the other source after a failure.
-    let first_index =
-        (volume.record.get_stored().volume.id.0 % count_sources(volume) as u64) as usize;
-    let (_, source) = (list_sources(volume).enumerate())
-        .min_by_key(|&(index, source)| {
-            (session.unfinished_source.as_ref() == Some(&source.node), index != first_index)
-        })
-        .expect("there is a source");
-    let has_restarted = |member: &Member| {
-        open.summary.lineage.get_last().is_none_or(|last| !last.members.contains(member))
-    };
-    let second_source = (list_sources(volume))
-        .find(|other| other.id != source.id && other.get_writable_follower().is_some());
-    let describe_source =
-        |source: &Session| ResyncSource { node: source.node.clone(), session: source.id };
+    let sources = list_sources(volume)
+        .map(|source| ResyncSource { node: source.node.clone(), session: source.id });
     let plan = ResyncPlan {
-        source: describe_source(source),
-        second_source: second_source.map(describe_source),
+        sources: sources.collect(),
         priority: choose_priority(volume),
         stream_start: volume.window.get_acked_sequence(),
         common_sequence: get_common_sequence(volume, open),
-        audit: has_restarted(&open.member)
-            || source.get_open().is_some_and(|source| has_restarted(&source.member)),
-        lost_blocks: io.list_lost_blocks(),
     };
+    let stream = Stream::new(plan.sources.clone(), plan.priority, volume.context.get_time());
     let session = &mut volume.sessions[index];
-    session.unfinished_source = Some(plan.source.node.clone());
     let event =
-        Event::ResyncStarted { node: session.node.clone(), source: plan.source.node.clone() };
+        Event::ResyncStarted { node: session.node.clone(), sources: stream.describe_sources() };
     volume.context.report_event(event);
     let open = session.get_open_mut().expect("the target's session is open");
     (open.sent_sequence, open.durable_sequence) = (plan.stream_start, plan.stream_start);
-    open.role =
-        Role::Resyncing(Stream::new(plan.source.clone(), plan.priority, volume.context.get_time()));
+    open.role = Role::Resyncing(stream);
     volume.context.send_request(session, OwnerRequest::BeginResync(Box::new(plan)));
     volume.window.send_writes(session, &mut volume.context);
 }
@@ -202,7 +183,7 @@ pub fn finish_resync(volume: &mut OwnedVolume, index: usize, ancestry: &Lineage)
     let Some(open) = session.get_open_mut() else { return };
     if let Role::Resyncing(_) = open.role {
         open.role = Role::Following;
-        (session.failure, session.failure_count, session.unfinished_source) = (None, 0, None);
+        (session.failure, session.failure_count) = (None, 0);
         session.rejoin.note_join(volume.context.get_time());
         let lineage = ancestry.clone();
         let acked_sequence = volume.window.get_acked_sequence();

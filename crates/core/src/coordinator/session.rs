@@ -21,8 +21,7 @@ pub struct Session {
     pub failure: Option<SessionFailure>,
     /// Failures since the replica last followed the writes.
     pub failure_count: u32,
-    /// The source of the last resync, unless that finished.
-    pub unfinished_source: Option<Name>,
+
     pub rejoin: RejoinBackoff,
     /// What the node last reported in this session.
     pub is_space_low: bool,
@@ -143,7 +142,7 @@ impl Session {
             state: SessionState::Closed { reopen_time: now },
             failure: None,
             failure_count: 0,
-            unfinished_source: None,
+
             rejoin: RejoinBackoff::default(),
             is_space_low: false,
         }
@@ -190,9 +189,7 @@ impl Session {
             matches!(
                 failure,
                 SessionFailure::SourceLost
-                    | SessionFailure::Node(
-                        NodeError::SourceCorrupt(_) | NodeError::SourceFailed(_)
-                    )
+                    | SessionFailure::Node(NodeError::ResyncRestarted | NodeError::SourceFailed(_))
             )
         });
         is_reachable

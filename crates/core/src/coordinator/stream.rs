@@ -3,6 +3,7 @@
 use std::{collections::VecDeque, time::Duration};
 
 use crate::{
+    id::join_names,
     message::{Priority, ResyncSource},
     record::ResyncProgress,
     replica::{MAX_WINDOW_BYTES, MAX_WINDOW_WRITES, Write},
@@ -11,7 +12,7 @@ use crate::{
 /// The writes sent to a resync target. Acknowledgements do not wait for them.
 #[derive(Clone, Hash)]
 pub struct Stream {
-    pub source: ResyncSource,
+    pub sources: Vec<ResyncSource>,
     /// What the target was last told.
     pub priority: Priority,
     pub progress: Option<ResyncProgress>,
@@ -23,9 +24,9 @@ pub struct Stream {
 }
 
 impl Stream {
-    pub fn new(source: ResyncSource, priority: Priority, now: Duration) -> Self {
+    pub fn new(sources: Vec<ResyncSource>, priority: Priority, now: Duration) -> Self {
         Self {
-            source,
+            sources,
             priority,
             progress: None,
             last_report: now,
@@ -33,6 +34,10 @@ impl Stream {
             backlog: VecDeque::new(),
             backlog_bytes: 0,
         }
+    }
+
+    pub fn describe_sources(&self) -> String {
+        join_names(self.sources.iter().map(|source| &source.node))
     }
 
     pub fn add_write(&mut self, write: &Write) {

@@ -114,14 +114,9 @@ impl OwnedVolume {
         }
     }
 
-    /// Such a replica cannot supply a block that is corrupt elsewhere: its resync needs that block.
+    /// Such a replica cannot supply a block that is corrupt elsewhere until its resync has ended.
     pub fn is_waiting_for_resync(&self, session: &Session) -> bool {
-        match session.get_open() {
-            Some(open) => self.is_outdated(open),
-            None => {
-                matches!(session.failure, Some(SessionFailure::Node(NodeError::SourceCorrupt(_))))
-            }
-        }
+        session.get_open().is_some_and(|open| self.is_outdated(open))
     }
 
     pub fn get_eject_timeout(&self) -> Duration {
@@ -211,7 +206,7 @@ impl OwnedVolume {
     fn fail_resyncs_from(&mut self, source: SessionId) {
         for index in 0..self.sessions.len() {
             if let Some(Role::Resyncing(stream)) = self.sessions[index].get_role()
-                && stream.source.session == source
+                && stream.sources.iter().any(|entry| entry.session == source)
                 && !stream.is_copied
             {
                 self.fail_session(index, SessionFailure::SourceLost);

@@ -108,14 +108,12 @@ impl<S: Store> Node<S> {
 
     pub fn handle_peer_reply(&mut self, node: &Name, reply: Reply, now: Duration) {
         self.context.advance_time(now);
-        self.resyncs.handle_peer_reply(node, reply, self.context.get_time());
+        self.resyncs.handle_peer_reply(&mut self.context, node, reply);
     }
 
     pub fn handle_link_failure(&mut self, node: &Name, now: Duration) {
         self.context.advance_time(now);
-        for volume in self.resyncs.handle_link_failure(node) {
-            self.close_session(volume, Some(NodeError::SourceFailed("the link failed".into())));
-        }
+        self.resyncs.handle_link_failure(&mut self.context, node);
     }
 
     pub fn handle_connection_closed(&mut self, connection: ConnectionId) {
@@ -132,7 +130,7 @@ impl<S: Store> Node<S> {
         loop {
             self.run_durable_actions();
             self.finish_reads();
-            for (volume, error) in self.resyncs.use_replies(&mut self.context) {
+            for (volume, error) in self.resyncs.advance_resyncs(&mut self.context) {
                 self.close_session(volume, Some(error));
             }
             self.resyncs.start_operations(&mut self.context);

@@ -141,6 +141,9 @@ impl<S: Store> Node<S> {
             OwnerRequest::SetResyncPriority(priority) => {
                 self.resyncs.set_priority(volume, priority)
             }
+            OwnerRequest::InstallRepairs(repairs) => {
+                self.resyncs.install_repairs(&mut self.context, volume, repairs)?;
+            }
             OwnerRequest::FinishResync { lineage, acked_sequence } => {
                 self.resyncs.finish_resync(&mut self.context, volume, lineage, acked_sequence)?;
             }

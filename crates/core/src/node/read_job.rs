@@ -1,10 +1,17 @@
 //! One read of the store for another process: its validation and its reply.
 
-use super::{ConnectionId, Context, Sessions, require, resync::encode_differing_regions};
+use std::ops::Range;
+
+use super::{
+    ConnectionId, Context, Sessions, require,
+    resync::encode_differing_regions,
+    scheduler::{DIGEST_COST, compute_cost},
+};
 use crate::{
     block::{
         BLOCK_BYTES, CHECKSUM_BYTES, Checksums, Extent, MAX_CHECKSUM_BLOCKS, MAX_MESSAGE_BLOCKS,
     },
+    digest::{DigestLevel, MAX_DIGEST_COUNT},
     id::VolumeId,
     message::{AdminReply, NodeError, OwnerReply, PeerReply, PeerRequest, Reply, SessionId},
     store::{ReadResult, Store},
@@ -30,8 +37,11 @@ pub enum Requester {
     Pull {
         id: u64,
     },
-    HoleSearch {
+    DigestComparison {
         id: u64,
+        level: DigestLevel,
+        indexes: Range<u64>,
+        digests: Checksums,
     },
     Admin {
         id: u64,
@@ -46,7 +56,7 @@ impl Requester {
             Self::Bitmap { id }
             | Self::Comparison { id, .. }
             | Self::Pull { id }
-            | Self::HoleSearch { id } => Some(id),
+            | Self::DigestComparison { id, .. } => Some(id),
             Self::OwnerRead { .. } | Self::Inspection { .. } | Self::Admin { .. } => None,
         }
     }
@@ -77,8 +87,8 @@ impl ReadJob {
                 (extents, Requester::Comparison { id, digests })
             }
             PeerRequest::Pull { extents } => (extents, Requester::Pull { id }),
-            PeerRequest::FindData { first_block } => {
-                (vec![Extent::from_block(first_block)], Requester::HoleSearch { id })
+            PeerRequest::CompareDigests { level, indexes, digests } => {
+                (Vec::new(), Requester::DigestComparison { id, level, indexes, digests })
             }
         };
         Self { volume, session: Some(session), connection, extents, requester }
@@ -98,6 +108,14 @@ impl ReadJob {
             }
             require(replica.summary.is_intact(), "the replica must be intact")?;
         }
+        if let Requester::DigestComparison { level, indexes, .. } = &self.requester {
+            let digest_count = replica.volume.get_block_count().div_ceil(level.get_block_count());
+            let max_end = digest_count.min(indexes.start.saturating_add(MAX_DIGEST_COUNT));
+            return require(
+                !indexes.is_empty() && indexes.end <= max_end,
+                "the digests must be inside the volume and within the size limit",
+            );
+        }
         let limit = if self.is_table_read() { MAX_CHECKSUM_BLOCKS } else { MAX_MESSAGE_BLOCKS };
         require(
             self.count_blocks() <= limit
@@ -115,6 +133,15 @@ impl ReadJob {
                 | Requester::Comparison { .. }
                 | Requester::Admin { is_table_read: true, .. }
         )
+    }
+
+    /// Returns the cost for the scheduler, or `None` if the job needs no permit.
+    pub fn compute_cost(&self) -> Option<u64> {
+        match self.requester {
+            Requester::Bitmap { .. } => None,
+            Requester::DigestComparison { .. } => Some(DIGEST_COST),
+            _ => Some(compute_cost(&self.extents, self.is_table_read())),
+        }
     }
 
     pub fn get_entry_bytes(&self) -> u64 {
@@ -148,7 +175,7 @@ pub fn refuse_job(context: &mut Context<impl Store>, job: ReadJob, error: NodeEr
         Requester::Bitmap { id }
         | Requester::Comparison { id, .. }
         | Requester::Pull { id }
-        | Requester::HoleSearch { id } => {
+        | Requester::DigestComparison { id, .. } => {
             Reply::Peer { volume, id, sequence: 0, body: PeerReply::Refused(error) }
         }
         Requester::Admin { id, .. } => Reply::Admin { id, result: Err(error) },
@@ -170,6 +197,12 @@ pub fn answer_job(
     }
     let build_owner_reply =
         |body| Reply::Owner { volume, session: job.session.expect("an owner has a session"), body };
+    let mut compare_checksums = |id, extents: &[Extent], digests: &_, checksums: &_| {
+        let regions =
+            encode_differing_regions(sessions.get_hasher(volume), extents, digests, checksums);
+        context.scheduler.charge_checksums(&regions);
+        Reply::Peer { volume, id, sequence, body: PeerReply::Compared(regions) }
+    };
     let reply = match (job.requester, result) {
         (Requester::OwnerRead { id }, ReadResult::Blocks { blocks, corrupt_blocks }) => {
             context.statistics.read_bytes += job.extents[0].block_count * BLOCK_BYTES as u64;
@@ -189,16 +222,13 @@ pub fn answer_job(
             build_owner_reply(body)
         }
         (Requester::Comparison { id, digests }, ReadResult::Checksums(checksums)) => {
-            let hasher = sessions.get_hasher(volume);
-            let regions = encode_differing_regions(hasher, &job.extents, &digests, &checksums);
-            context.scheduler.charge_checksums(&regions);
-            Reply::Peer { volume, id, sequence, body: PeerReply::Compared(regions) }
+            compare_checksums(id, &job.extents, &digests, &checksums)
+        }
+        (Requester::DigestComparison { id, indexes, digests, .. }, ReadResult::Checksums(own)) => {
+            compare_checksums(id, &[Extent::from_range(indexes)], &digests, &own)
         }
         (Requester::Pull { id }, ReadResult::Blocks { blocks, corrupt_blocks }) => {
             Reply::Peer { volume, id, sequence, body: PeerReply::Pulled { blocks, corrupt_blocks } }
-        }
-        (Requester::HoleSearch { id }, ReadResult::NextData(block)) => {
-            Reply::Peer { volume, id, sequence, body: PeerReply::NextData(block) }
         }
         (Requester::Admin { id, .. }, ReadResult::Blocks { blocks, corrupt_blocks }) => {
             Reply::Admin { id, result: Ok(AdminReply::Blocks { blocks, corrupt_blocks }) }

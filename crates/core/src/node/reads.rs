@@ -6,11 +6,11 @@ use super::{
     ConnectionId, Context, Sessions,
     read_job::{ReadJob, Requester, answer_job, refuse_job},
     require,
-    scheduler::{Direction, Permit, PriorityQueue, compute_cost},
+    scheduler::{Direction, Permit, PriorityQueue},
 };
 use crate::{
     id::VolumeId,
-    message::{NodeError, OwnerReply, PeerReply, Priority, Reply},
+    message::{Changes, NodeError, OwnerReply, PeerReply, Priority, Reply},
     store::{ReadResult, ReadToken, Store},
 };
 
@@ -117,15 +117,15 @@ impl Reads {
         let replica = context.store.get_replica(volume).expect("the job was checked");
         let sequence = replica.summary.sequence;
         if let Requester::Bitmap { id } = job.requester {
-            let (base, regions) = (replica.bitmap.get_base(), replica.bitmap.get_regions());
+            let changes = Changes::from_bitmap(&replica.bitmap);
             let baseline_micros =
                 context.scheduler.get_baseline().as_micros().try_into().unwrap_or(u32::MAX);
-            let body = PeerReply::Bitmap { base, regions, baseline_micros };
+            let body = PeerReply::Bitmap { changes, baseline_micros };
             return context.send_reply(job.connection, Reply::Peer { volume, id, sequence, body });
         }
         let token = context.allocate_read_token();
-        if let Requester::HoleSearch { .. } = job.requester {
-            context.store.find_data(token, volume, job.extents[0].first_block);
+        if let Requester::DigestComparison { level, indexes, .. } = &job.requester {
+            context.store.read_digests(token, volume, *level, indexes.clone());
         } else if job.is_table_read() {
             context.store.read_checksums(token, volume, &job.extents);
         } else {
@@ -143,11 +143,13 @@ impl Reads {
         {
             let result = read.job.check_start(context, sessions);
             let mut permit = None;
-            if result.is_ok() && !read.job.extents.is_empty() {
+            if result.is_ok()
+                && let Some(cost) = read.job.compute_cost()
+            {
                 if !context.scheduler.can_start(Direction::Outgoing, priority, context.get_time()) {
                     return;
                 }
-                let cost = compute_cost(&read.job.extents, read.job.is_table_read());
+
                 permit = Some(context.scheduler.take_permit(Direction::Outgoing, cost));
             }
             let read = self.queued.pop_first_if(|read| is_ready(read, context, sessions));

@@ -6,20 +6,20 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use mirrorvol_core::{
-    block::{BlockHasher, Checksum, iterate_blocks},
+    block::{BlockHasher, Checksum, Checksums, Extent, iterate_blocks},
     coordinator::RequestId,
     replica::ReplicaRecord,
 };
 
 use super::{Oracle, OwnerKnowledge, ReplicaSnapshot};
 use crate::{
-    content::{BlockStamps, Stamp, UnreadableBlock, encode_block, list_unreadable_blocks},
+    content::{
+        BLOCK_SECTORS, BlockStamps, Image, Stamp, UnreadableBlock, encode_block,
+        list_unreadable_blocks,
+    },
     naming::{NodeIndex, get_node_index, get_node_name},
     violation::{CheckResult, ensure},
 };
-
-/// A resync does not keep the last valid copy of a block yet.
-const CHECKS_OVERWRITES: bool = false;
 
 /// Where one node's blocks differ from those of its `ReplicaSnapshot`.
 #[derive(Clone, Debug, Default, Hash)]
@@ -88,8 +88,7 @@ impl Oracle {
         };
         for (&block, installed) in &unreadable_blocks {
             ensure!(
-                !CHECKS_OVERWRITES
-                    || !self.has_valid_copy(node, before, block)
+                !self.has_valid_copy(node, before, block)
                     || Some(installed.stamps) == self.get_current_content(block),
                 LastCopyRemoved,
                 "a resync replaces the valid block {block} of node {node} with an unreadable one"
@@ -104,6 +103,40 @@ impl Oracle {
         damage.unsupplied_blocks.extend(unreadable_blocks.keys());
         damage.unreadable_blocks.extend(unreadable_blocks);
         Ok(())
+    }
+
+    /// Returns the image after a `SetChecksums` record: each block keeps its bytes, and is readable
+    /// if they match its new checksum.
+    pub(super) fn apply_checksums(
+        &mut self,
+        node: NodeIndex,
+        before: &ReplicaSnapshot,
+        extents: &[Extent],
+        checksums: &Checksums,
+    ) -> Image {
+        let (hasher, mut image) =
+            (BlockHasher::new(before.replica.volume.checksum_key), before.image.clone());
+        for (block, checksum) in iterate_blocks(extents).zip(checksums.iter()) {
+            let damage = &mut self.nodes[node].damage;
+            let unreadable = damage.unreadable_blocks.remove(&block).map(|it| it.stamps);
+            let stamps = unreadable
+                .or(self.layout.get_block_stamps(&image, block))
+                .unwrap_or([Stamp::ZERO; _]);
+            let indexes =
+                self.layout.find_indexes(block * BLOCK_SECTORS..(block + 1) * BLOCK_SECTORS);
+            if !damage.changed_blocks.contains(&block)
+                && hasher.compute_checksum(block, &encode_block(block, stamps)) == checksum
+            {
+                damage.unsupplied_blocks.remove(&block);
+                indexes.zip(stamps).for_each(|(index, stamp)| image[index] = stamp);
+            } else {
+                damage.unsupplied_blocks.insert(block);
+                damage.unreadable_blocks.insert(block, UnreadableBlock { stamps, checksum });
+                image[indexes].fill(Stamp::UNREADABLE);
+                self.record_corruption(node, block);
+            }
+        }
+        image
     }
 
     /// Checks that request `id` found no valid copy of `block` because none of the members that

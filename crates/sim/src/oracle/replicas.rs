@@ -146,6 +146,9 @@ impl Oracle {
         let before = self.nodes[node].replica.get_latest().cloned();
         let after = replica.map(|replica| {
             let image = match (&before, &record) {
+                (Some(before), Some(ReplicaRecord::SetChecksums { extents, checksums })) => {
+                    self.apply_checksums(node, before, extents, checksums)
+                }
                 (Some(before), Some(record)) => self.apply_blocks(before.image.clone(), record),
                 _ => self.layout.create_image(),
             };

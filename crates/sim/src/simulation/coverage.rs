@@ -51,14 +51,11 @@ impl Coverage {
             (_, Message::SwapOutcome(SwapOutcome::Conflict(_))) => Some("metadata: swap conflict"),
             (_, Message::ReadRecord) => Some("metadata: linearizable read"),
             (_, Message::Request(Request::Owner { body, .. })) => match body {
-                OwnerRequest::BeginResync(plan) if !plan.lost_blocks.is_empty() => {
-                    Some("resync: with lost blocks")
-                }
                 OwnerRequest::BeginResync(plan) if plan.common_sequence.is_none() => {
                     Some("resync: all regions")
                 }
-                OwnerRequest::BeginResync(plan) if plan.audit => Some("resync: by bitmap, audited"),
-                OwnerRequest::BeginResync(_) => Some("resync: by bitmap, not audited"),
+
+                OwnerRequest::BeginResync(_) => Some("resync: by bitmap, audited"),
                 OwnerRequest::Write { write, acked_sequence, .. }
                     if write.sequence.saturating_sub(*acked_sequence)
                         == MAX_WINDOW_WRITES as u64 =>
@@ -75,6 +72,7 @@ impl Coverage {
                 OwnerReply::RetainedWrites(writes) if !writes.is_empty() => {
                     Some("takeover: unacknowledged writes loaded")
                 }
+                OwnerReply::SourceCorrupt { is_lost: true, .. } => Some("resync: with lost blocks"),
                 OwnerReply::Opened { summary, .. } if summary.is_damaged => {
                     Some("open: damaged replica")
                 }
@@ -95,8 +93,8 @@ impl Coverage {
             (_, Message::Reply(Reply::Peer { body: PeerReply::Pulled { .. }, .. })) => {
                 Some("resync: pull")
             }
-            (_, Message::Reply(Reply::Peer { body: PeerReply::NextData(_), .. })) => {
-                Some("resync: hole searched")
+            (_, Message::Reply(Reply::Peer { body: PeerReply::Compared(_), .. })) => {
+                Some("resync: comparison")
             }
             (_, Message::Reply(Reply::Peer { .. })) => None,
             _ => return false,

@@ -5,6 +5,7 @@ mod crash_scenarios;
 mod exhaustive_search;
 mod field_scenarios;
 mod lifecycle_scenarios;
+mod lost_block_scenarios;
 mod metadata_scenarios;
 mod protocol_scenarios;
 mod regression_scenarios;

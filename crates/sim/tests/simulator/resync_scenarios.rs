@@ -48,7 +48,7 @@ fn second_failure_during_a_resync_copies_nothing_twice() {
 }
 
 /// Only the target has data in the first block, and only the source in the second. The third is
-/// written during the resync. Random runs have no volume that is large enough for a hole search.
+/// written during the resync. Random runs have no volume with more than one group of regions.
 #[test]
 fn resync_skips_only_the_holes_that_both_replicas_have() {
     let [trimmed_block, written_block, streamed_block] = FAR_BLOCKS;
@@ -65,14 +65,15 @@ fn resync_skips_only_the_holes_that_both_replicas_have() {
     let written = script.write_block(written_block);
     script.run_for(SECOND);
     script.start_nodes(&[C]);
-    script.wait_until("the first search", |script| script.get_count("resync: hole searched") == 1);
+    script.wait_until("the first comparison", |script| script.get_count("resync: comparison") == 1);
     let streamed = script.write_block(streamed_block);
     script.assert_converged(&[
         (trimmed_block, Stamp::ZERO),
         (written_block, written),
         (streamed_block, streamed),
     ]);
-    assert!(script.get_count("resync: hole searched") >= 3);
+    // One for all groups, and at most two for each block: its group and its region.
+    assert!((5..=7).contains(&script.get_count("resync: comparison")));
 }
 
 /// Fails the link to C 200 times, 300 ms apart. Every write must succeed meanwhile.

@@ -10,7 +10,7 @@ mod scrub;
 mod state;
 mod writes;
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::sync::Arc;
 
 use bytes::Bytes;
 pub use state::IoState;
@@ -33,6 +33,7 @@ use super::{
 use crate::{
     block::{Blocks, Checksums, Extent, MAX_MESSAGE_BLOCKS},
     lost_blocks::LostBlocks,
+    message::OwnerRequest,
     message::SessionId,
     record::ScrubResult,
     replica::Write,
@@ -88,10 +89,6 @@ impl Io {
     /// Returns `None` while the record's value is still the previous owner's.
     pub fn summarize_lost_blocks(&self) -> Option<LostBlocks> {
         self.losses.build_summary()
-    }
-
-    pub fn list_lost_blocks(&self) -> BTreeMap<u64, Option<Bytes>> {
-        self.writes.list_lost_blocks()
     }
 
     pub fn submit_request(&mut self, volume: &mut OwnedVolume, id: RequestId, request: IoRequest) {
@@ -172,9 +169,32 @@ impl Io {
         self.inspections.discard_orphans(&self.requests);
     }
 
-    /// Rewrites `block` on all members, from any valid copy.
-    pub fn start_repair(&mut self, volume: &mut OwnedVolume, block: u64) {
-        self.writes.start_repair(volume, &mut self.reads, block, Vec::new());
+    /// Handles the report of the resync target at `index`. The record has the extents no later than
+    /// the generation that adds the target, so nothing takes that target for a valid copy of them.
+    pub fn handle_corrupt_source(
+        &mut self,
+        volume: &mut OwnedVolume,
+        index: usize,
+        extents: Vec<Extent>,
+        is_lost: bool,
+    ) -> Result<(), SessionFailure> {
+        let record = volume.record.get_stored();
+        if !extents.iter().all(|&extent| record.volume.contains_extent(extent)) {
+            return Err(SessionFailure::InvalidReply);
+        }
+        for &extent in &extents {
+            self.losses.mark_suspect(extent);
+            if is_lost {
+                self.losses.mark_lost(extent);
+            }
+        }
+        // A repair may be waiting for this target to join, and only this process holds its content.
+        let repairs = extents.iter().flat_map(|&extent| self.writes.list_known_blocks(extent));
+        let request =
+            OwnerRequest::InstallRepairs(repairs.take(MAX_MESSAGE_BLOCKS as usize).collect());
+        volume.context.send_request(&volume.sessions[index], request);
+        volume.context.request_control();
+        Ok(())
     }
 
     pub fn handle_read_reply(
@@ -194,7 +214,7 @@ impl Io {
         for block in findings.invalid_blocks {
             let node = volume.sessions[index].node.clone();
             volume.context.report_event(Event::CorruptionFound { node, block });
-            self.start_repair(volume, block);
+            self.writes.start_repair(volume, &mut self.reads, block, Vec::new());
         }
         Ok(())
     }

@@ -105,8 +105,7 @@ pub struct Writes {
     waiting: VecDeque<WaitingWrite>,
     pins: BTreeMap<u64, Pin>,
     repairs: BTreeSet<u64>,
-    /// Blocks that are corrupt on every member.
-    lost_blocks: BTreeSet<u64>,
+
     is_contended: bool,
 }
 
@@ -129,13 +128,10 @@ impl Writes {
         self.repairs.remove(&block);
     }
 
-    /// Returns the blocks that a resync must not wait for: those without a valid copy, and those
-    /// whose repair is ready. Such a repair may itself be waiting for the target to join.
-    /// So the target gets its content, which otherwise only this process would hold.
-    pub fn list_lost_blocks(&self) -> BTreeMap<u64, Option<Bytes>> {
-        let ready_repairs = self.repairs.iter().filter(|&&block| self.is_repair_ready(block));
-        let contents = ready_repairs.map(|&block| (block, self.get_pinned_block(block).cloned()));
-        self.lost_blocks.iter().map(|&block| (block, None)).chain(contents).collect()
+    /// Yields the pinned blocks of `extent` whose content is known.
+    pub fn list_known_blocks(&self, extent: Extent) -> impl Iterator<Item = (u64, Bytes)> {
+        let pins = self.pins.range(extent.to_range());
+        pins.filter_map(|(&block, _)| Some((block, self.get_pinned_block(block)?.clone())))
     }
 
     /// Returns whether a repair of `block` has its content, and waits only to be sequenced.
@@ -152,7 +148,6 @@ impl Writes {
                 reads.cancel_read(read_id);
             }
         }
-        self.lost_blocks.extract_if(write.extent.to_range(), |_| true).count();
     }
 
     pub fn set_fetched_block(&mut self, block: u64, content: Bytes) {
@@ -313,9 +308,8 @@ impl Writes {
         volume.context.request_io();
     }
 
-    /// Marks `block` as having no valid copy. Removes and returns the waiting writes that need it.
+    /// Removes and returns the waiting writes that need `block`, which has no valid copy.
     pub fn remove_writes_to(&mut self, block: u64, reads: &mut Reads) -> Vec<(Origin, Extent)> {
-        self.lost_blocks.insert(block);
         let needs_block = |write: &WaitingWrite| write.list_partial_blocks().any(|b| b == block);
         let removed = self.remove_waiting(reads, needs_block);
         removed.into_iter().map(|write| (write.origin, write.extent)).collect()

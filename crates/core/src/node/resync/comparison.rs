@@ -77,15 +77,10 @@ pub fn decode_region(region: &RegionChecksums, block_count: usize) -> Option<Che
     checksums.filter(|_| stored.next().is_none())
 }
 
-/// Checksums of different contents are this close with a probability below 2^-60.
-const MAX_CORRUPT_BIT_COUNT: u32 = 16;
-
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Difference {
     /// One side could not read its checksum.
     Unreadable,
-    /// The checksums are nearly equal, so they describe the same content, and one is corrupt.
-    FlippedBits,
     Content,
 }
 
@@ -95,11 +90,9 @@ pub fn find_differences(
     target: &Checksums,
 ) -> impl Iterator<Item = (u64, Difference)> {
     (0..).zip(source.iter().zip(target.iter())).filter_map(|(offset, (source, target))| {
-        let difference = match (source.0 ^ target.0).count_ones() {
-            _ if source == Checksum::LOST || target == Checksum::LOST => Difference::Unreadable,
-            0 => return None,
-            // `Checksum::ZERO` is no hash, so an entry near it may have lost any value.
-            1..=MAX_CORRUPT_BIT_COUNT if target != Checksum::ZERO => Difference::FlippedBits,
+        let difference = match (source, target) {
+            (Checksum::LOST, _) | (_, Checksum::LOST) => Difference::Unreadable,
+            _ if source == target => return None,
             _ => Difference::Content,
         };
         Some((offset, difference))
@@ -121,7 +114,7 @@ mod tests {
         assert_eq!(source.checksums, build_region(&[7, 9]));
         let target = build_region(&[u128::MAX, 6, 0, 0, 0, 0, 0, 0, 0]);
         let expected =
-            vec![(0, Difference::Content), (1, Difference::FlippedBits), (8, Difference::Content)];
+            vec![(0, Difference::Content), (1, Difference::Content), (8, Difference::Content)];
         let source = decode_region(&source, 9).unwrap();
         assert_eq!(find_differences(&source, &target).collect::<Vec<_>>(), expected);
     }

@@ -6,7 +6,9 @@ mod admission;
 mod comparison;
 mod target;
 
-use std::{collections::BTreeMap, time::Duration};
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
 
 pub use self::comparison::encode_differing_regions;
 use self::{
@@ -110,20 +112,34 @@ impl Resyncs {
         }
     }
 
-    pub fn handle_peer_reply(&mut self, node: &Name, reply: Reply, now: Duration) {
+    pub fn install_repairs(
+        &mut self,
+        context: &mut Context<impl Store>,
+        volume: VolumeId,
+        repairs: Vec<(u64, Bytes)>,
+    ) -> Result<(), NodeError> {
+        require(self.is_running(volume), "the replica must be in a resync")?;
+        self.running
+            .get_mut(&volume)
+            .expect("the resync is running")
+            .install_repairs(context, repairs)
+    }
+
+    pub fn handle_peer_reply(
+        &mut self,
+        context: &mut Context<impl Store>,
+        node: &Name,
+        reply: Reply,
+    ) {
         if let Reply::Peer { volume, id, sequence, body } = reply
             && let Some(resync) = self.running.get_mut(&volume)
         {
-            resync.queue_reply(node, id, sequence, body, now);
+            resync.handle_peer_reply(context, node, id, sequence, body);
         }
     }
 
-    /// Returns the volumes whose resyncs cannot continue.
-    pub fn handle_link_failure(&mut self, node: &Name) -> Vec<VolumeId> {
-        let resyncs = self.running.iter_mut();
-        resyncs
-            .filter_map(|(&volume, resync)| (!resync.handle_link_failure(node)).then_some(volume))
-            .collect()
+    pub fn handle_link_failure(&mut self, context: &mut Context<impl Store>, node: &Name) {
+        self.running.values_mut().for_each(|resync| resync.handle_link_failure(context, node));
     }
 
     /// Ignores the result of a read whose resync has ended.
@@ -139,11 +155,13 @@ impl Resyncs {
     }
 
     /// Returns the resyncs that have failed. The caller must end their sessions.
-    pub fn use_replies(&mut self, context: &mut Context<impl Store>) -> Vec<(VolumeId, NodeError)> {
+    pub fn advance_resyncs(
+        &mut self,
+        context: &mut Context<impl Store>,
+    ) -> Vec<(VolumeId, NodeError)> {
         let copying = self.running.iter_mut().filter(|(_, resync)| !resync.is_copied());
         let failures = copying.filter_map(|(&volume, resync)| {
-            let result = resync.use_replies(context).and_then(|()| resync.report_progress(context));
-            result.err().map(|error| (volume, error))
+            resync.advance(context).err().map(|error| (volume, error))
         });
         failures.collect()
     }

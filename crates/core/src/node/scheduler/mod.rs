@@ -23,6 +23,8 @@ use crate::{
 const OPERATION_COST: u64 = 8 << 10;
 /// A table is read sequentially, often from a hole. Its entries count in full only if they are sent.
 const TABLE_COST_DIVISOR: u64 = 32;
+/// The cost of reading one page of digests, which is usually in memory.
+pub const DIGEST_COST: u64 = BLOCK_BYTES as u64;
 /// The node is idle if it has seen no foreground request for this long.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(1);
 /// Unused rate accumulates for this long, which covers the resolution of timers.

@@ -1,38 +1,182 @@
-//! Pulls: the target requests differing blocks, verifies them, and logs them.
+//! Pulls: the target requests blocks in ascending batches, verifies them, and installs them.
+//!
+//! Invariant: the target's data is replaced only by a block that matches its checksum. For a block
+//! that no source can read, only the target's checksum changes, and the owner is told.
 
-use super::{Context, Operation, Resync, report_malformed_reply};
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+
+use super::{
+    scope::Scope,
+    sources::{SourceReply, Sources, report_malformed_reply},
+};
 use crate::{
-    block::{Blocks, Checksum, Extent, PLACEHOLDER_BLOCK, iterate_blocks},
-    message::{NodeError, PeerReply, PeerRequest},
+    bitmap::BlockSet,
+    block::{
+        BLOCK_BYTES, BlockHasher, Blocks, Checksum, Extent, MAX_MESSAGE_BLOCKS, iterate_blocks,
+    },
+    id::Name,
+    message::{NodeError, OwnerReply, PeerReply, PeerRequest},
     node::{
-        scheduler::{Direction, compute_cost},
+        Context, DurableAction, OwnerAddress, require,
+        scheduler::{Direction, Permit, compute_cost},
         space::poll_install_space,
     },
-    replica::ReplicaRecord,
+    replica::{ReplicaRecord, VolumeDescriptor},
     store::Store,
 };
 
-impl Resync {
-    pub(super) fn start_pull(&mut self, context: &mut Context<impl Store>, batch_blocks: u64) {
-        let blocks = std::iter::from_fn(|| self.unrequested_blocks.pop_first());
-        let extents = Extent::merge_blocks(blocks.take(batch_blocks as usize));
-        self.requested_blocks.extend(iterate_blocks(&extents));
-        let cost = compute_cost(&extents, false);
-        let permit = context.scheduler.take_permit(Direction::Incoming, cost);
-        let id = self.add_operation(context, Operation::Pull(extents.clone(), permit));
-        self.send_to_source(context, id, 0, PeerRequest::Pull { extents });
+/// No pull starts while this many reports of corrupt blocks are unanswered.
+const MAX_REPORT_COUNT: usize = 16;
+/// About 16 million scattered writes. The attempt then ends, and the next one resumes its work.
+const MAX_STREAMED_SET_BYTES: usize = 32 << 20;
+
+/// The blocks that a source could not read, each with its checksum if some source knew that.
+type CorruptBlocks = BTreeMap<u64, Option<Checksum>>;
+
+#[derive(Clone, Hash)]
+struct Pull {
+    extents: Vec<Extent>,
+    permit: Permit,
+    /// The sources on which all of `extents` are corrupt.
+    failed_nodes: Vec<Name>,
+    earlier_answers: CorruptBlocks,
+}
+
+#[derive(Clone, Hash)]
+pub struct Pulls {
+    owner: OwnerAddress,
+    hasher: BlockHasher,
+    streamed_blocks: BlockSet,
+    /// Disjoint from `streamed_blocks`.
+    unrequested_blocks: BlockSet,
+    /// By request id.
+    running: BTreeMap<u64, Pull>,
+    unanswered_report_count: usize,
+    /// An install was refused for lack of space. The attempt fails, but first copies the source's
+    /// zero blocks: they may free the space for the next attempt.
+    lacks_space: bool,
+    finished_block_count: u64,
+    copied_bytes: u64,
+}
+
+impl Pulls {
+    pub fn new(owner: OwnerAddress, volume: VolumeDescriptor) -> Self {
+        Self {
+            owner,
+            hasher: BlockHasher::new(volume.checksum_key),
+            streamed_blocks: BlockSet::default(),
+            unrequested_blocks: BlockSet::default(),
+            running: BTreeMap::new(),
+            unanswered_report_count: 0,
+            lacks_space: false,
+            finished_block_count: 0,
+            copied_bytes: 0,
+        }
     }
 
-    /// Returns whether the first of `replies` can be used without waiting for a reservation.
-    pub(super) fn poll_pull_space(
+    pub fn is_finished(&self) -> bool {
+        self.unrequested_blocks.is_empty()
+            && self.running.is_empty()
+            && self.unanswered_report_count == 0
+    }
+
+    pub fn is_waiting_for_owner(&self) -> bool {
+        self.unanswered_report_count >= MAX_REPORT_COUNT
+    }
+
+    pub fn count_unrequested_blocks(&self) -> u64 {
+        self.unrequested_blocks.get_count()
+    }
+
+    pub fn count_remaining_blocks(&self) -> u64 {
+        let requested = self.running.values().flat_map(|pull| &pull.extents);
+        self.count_unrequested_blocks() + requested.map(|extent| extent.block_count).sum::<u64>()
+    }
+
+    pub fn count_finished_blocks(&self) -> u64 {
+        self.finished_block_count
+    }
+
+    pub fn get_copied_bytes(&self) -> u64 {
+        self.copied_bytes
+    }
+
+    pub fn into_permits(self) -> impl Iterator<Item = Permit> {
+        self.running.into_values().map(|pull| pull.permit)
+    }
+
+    pub fn check_memory(&self) -> Result<(), NodeError> {
+        if self.streamed_blocks.get_encoded_bytes() > MAX_STREAMED_SET_BYTES {
+            return Err(NodeError::ResyncRestarted);
+        }
+        Ok(())
+    }
+
+    pub fn note_write(&mut self, extent: Extent) {
+        self.streamed_blocks.insert_range(extent.to_range());
+        self.unrequested_blocks.remove_range(extent.to_range());
+    }
+
+    /// Returns whether `block` will be pulled, which it is unless the stream has written it.
+    pub fn queue_block(&mut self, block: u64) -> bool {
+        let is_needed = !self.streamed_blocks.contains(block);
+        if is_needed {
+            self.unrequested_blocks.insert_range(block..block + 1);
+        }
+        is_needed
+    }
+
+    pub fn start_pull(
         &mut self,
         context: &mut Context<impl Store>,
+        batch_blocks: u64,
+        sources: &mut Sources,
+    ) {
+        let extents = Extent::merge_blocks(self.unrequested_blocks.pop_first(batch_blocks));
+        self.send_pull(context, sources, extents, Vec::new(), CorruptBlocks::new());
+    }
+
+    fn send_pull(
+        &mut self,
+        context: &mut Context<impl Store>,
+        sources: &mut Sources,
+        extents: Vec<Extent>,
+        failed_nodes: Vec<Name>,
+        earlier_answers: CorruptBlocks,
+    ) {
+        let permit =
+            context.scheduler.take_permit(Direction::Incoming, compute_cost(&extents, false));
+        let id = sources.send_request(
+            context,
+            PeerRequest::Pull { extents: extents.clone() },
+            &failed_nodes,
+        );
+        self.running.insert(id, Pull { extents, permit, failed_nodes, earlier_answers });
+    }
+
+    pub fn check_space(&self) -> Result<(), NodeError> {
+        if self.lacks_space { Err(NodeError::DiskFull) } else { Ok(()) }
+    }
+
+    /// Returns whether a block with `checksum` can still be installed.
+    pub fn can_install(&self, checksum: Checksum) -> bool {
+        !self.lacks_space || checksum == Checksum::ZERO
+    }
+
+    /// Returns whether `reply` can be used without waiting for a reservation.
+    pub fn poll_space(
+        &mut self,
+        context: &mut Context<impl Store>,
+        reply: &SourceReply,
     ) -> Result<bool, NodeError> {
-        let Some((id, _, PeerReply::Pulled { blocks, .. })) = self.replies.front() else {
+        let (PeerReply::Pulled { blocks, .. }, Some(pull), false) =
+            (&reply.body, self.running.get(&reply.id), self.lacks_space)
+        else {
             return Ok(true);
         };
-        let Some(Operation::Pull(extents, _)) = self.operations.get(id) else { return Ok(true) };
-        match poll_install_space(context, self.owner.volume, extents, blocks) {
+        match poll_install_space(context, self.owner.volume, &pull.extents, blocks) {
             Some(false) => {}
             is_granted => return Ok(is_granted.is_some()),
         }
@@ -40,58 +184,139 @@ impl Resync {
             return Err(NodeError::DiskFull);
         }
         self.lacks_space = true;
-        for (block, checksum) in iterate_blocks(extents).zip(blocks.checksums.iter()) {
-            if checksum != Checksum::ZERO {
-                self.requested_blocks.remove(&block);
-            }
-        }
         Ok(true)
     }
 
-    pub(super) fn install_blocks(
+    pub fn finish_pull(
+        &mut self,
+        context: &mut Context<impl Store>,
+        reply: SourceReply,
+        scope: &Scope,
+        sources: &mut Sources,
+    ) -> Result<(), NodeError> {
+        let PeerReply::Pulled { blocks, mut corrupt_blocks } = reply.body else {
+            return Err(report_malformed_reply());
+        };
+        let has_expected_size = |_: &u64, pull: &mut Pull| {
+            blocks.has_block_count(iterate_blocks(&pull.extents).count() as u64)
+        };
+        let pull = self.running.extract_if(reply.id..=reply.id, has_expected_size).next();
+        let (_, Pull { extents, permit, mut failed_nodes, earlier_answers }) =
+            pull.ok_or_else(report_malformed_reply)?;
+
+        corrupt_blocks.extend(blocks.find_mismatches(&self.hasher, iterate_blocks(&extents)));
+        let mut missing = self.install_valid_blocks(context, &extents, &blocks, &corrupt_blocks);
+        context.await_durability(DurableAction::ReturnPermit(permit));
+        if missing.is_empty() {
+            return Ok(());
+        }
+        for (block, checksum) in &mut missing {
+            *checksum = checksum.or(earlier_answers.get(block).copied().flatten());
+        }
+        failed_nodes.push(reply.node);
+        let extents = Extent::merge_blocks(missing.keys().copied());
+        let is_lost = !sources.has_source_except(&failed_nodes);
+        if is_lost {
+            self.keep_own_blocks(context, scope, missing);
+        } else {
+            self.send_pull(context, sources, extents.clone(), failed_nodes, missing);
+        }
+        self.unanswered_report_count += 1;
+        context.reply_to_owner(self.owner, OwnerReply::SourceCorrupt { extents, is_lost });
+        Ok(())
+    }
+
+    /// Returns the blocks that are still needed.
+    fn install_valid_blocks(
         &mut self,
         context: &mut Context<impl Store>,
         extents: &[Extent],
         pulled: &Blocks,
-        mut corrupt_blocks: Vec<u64>,
-    ) -> Result<(), NodeError> {
-        if !pulled.has_block_count(iterate_blocks(extents).count() as u64) {
-            return Err(report_malformed_reply());
-        }
-        let hasher = &self.hasher;
-        corrupt_blocks.extend(pulled.find_mismatches(hasher, iterate_blocks(extents)));
-        let mut installed = Vec::new();
-        for (block, content) in iterate_blocks(extents).zip(pulled.iter()) {
-            if !self.requested_blocks.remove(&block) {
+        corrupt_blocks: &[u64],
+    ) -> CorruptBlocks {
+        let (mut valid, mut missing) = (Vec::new(), CorruptBlocks::new());
+        for (block, (checksum, data)) in iterate_blocks(extents).zip(pulled.iter()) {
+            if self.streamed_blocks.contains(block) || !self.can_install(checksum) {
                 continue;
             }
-            if !corrupt_blocks.contains(&block) {
-                installed.push((block, content));
-            } else if let Some(Some(data)) = self.plan.lost_blocks.get(&block) {
-                installed.push((block, (hasher.compute_checksum(block, data), data)));
-            } else if self.plan.lost_blocks.contains_key(&block) {
-                // The source's checksum still identifies a valid copy, should a replica return
-                // with one. A zero checksum would store a valid block of zeros.
-                let checksum = if content.0 == Checksum::ZERO { Checksum::LOST } else { content.0 };
-                installed.push((block, (checksum, &PLACEHOLDER_BLOCK[..])));
-            } else if !self.rewritten_blocks.contains(&block) {
-                self.unavailable_blocks.push(block);
+            if corrupt_blocks.contains(&block) {
+                // A zero entry beside data is contradictory, and would make the block valid zeros.
+                let is_known = ![Checksum::ZERO, Checksum::LOST].contains(&checksum);
+                missing.insert(block, is_known.then_some(checksum));
+            } else {
+                valid.push((block, (checksum, data)));
             }
         }
-        if !installed.is_empty() {
-            let is_unchanged =
-                installed.len() == pulled.checksums.get_count() && corrupt_blocks.is_empty();
-            let blocks: Blocks = if is_unchanged {
-                pulled.clone()
-            } else {
-                installed.iter().map(|&(_, content)| content).collect()
-            };
-            self.progress.copied_bytes += blocks.data.len() as u64;
-            context.statistics.resync_copied_bytes += blocks.data.len() as u64;
-            let extents = Extent::merge_blocks(installed.iter().map(|&(block, _)| block));
-            context
-                .store
-                .append_record(self.owner.volume, ReplicaRecord::Install { extents, blocks });
+        self.finished_block_count += (pulled.checksums.get_count() - missing.len()) as u64;
+        if valid.len() == pulled.checksums.get_count() {
+            self.install_blocks(context, extents.to_vec(), pulled.clone());
+        } else if !valid.is_empty() {
+            let extents = Extent::merge_blocks(valid.iter().map(|&(block, _)| block));
+            self.install_blocks(context, extents, valid.into_iter().map(|entry| entry.1).collect());
+        }
+        missing
+    }
+
+    fn install_blocks(
+        &mut self,
+        context: &mut Context<impl Store>,
+        extents: Vec<Extent>,
+        blocks: Blocks,
+    ) {
+        self.copied_bytes += blocks.data.len() as u64;
+        context.statistics.resync_copied_bytes += blocks.data.len() as u64;
+        context.store.append_record(self.owner.volume, ReplicaRecord::Install { extents, blocks });
+    }
+
+    fn keep_own_blocks(
+        &mut self,
+        context: &mut Context<impl Store>,
+        scope: &Scope,
+        missing: CorruptBlocks,
+    ) {
+        self.finished_block_count += missing.len() as u64;
+        let entries = missing
+            .into_iter()
+            .filter_map(|(block, checksum)| Some((block, scope.choose_checksum(block, checksum)?)));
+        let (blocks, checksums): (Vec<_>, Vec<_>) = entries.unzip();
+        if !blocks.is_empty() {
+            let (extents, checksums) =
+                (Extent::merge_blocks(blocks), checksums.into_iter().collect());
+            context.store.append_record(
+                self.owner.volume,
+                ReplicaRecord::SetChecksums { extents, checksums },
+            );
+        }
+    }
+
+    /// Handles the owner's answer to a report: the present content of the reported blocks whose
+    /// repair waits to be sequenced. The owner's memory may hold their only valid copy.
+    pub fn install_repairs(
+        &mut self,
+        context: &mut Context<impl Store>,
+        repairs: Vec<(u64, Bytes)>,
+    ) -> Result<(), NodeError> {
+        let block_count = context.get_replica(self.owner.volume)?.volume.get_block_count();
+        require(
+            self.unanswered_report_count > 0
+                && repairs.len() as u64 <= MAX_MESSAGE_BLOCKS
+                && repairs.is_sorted_by(|left, right| left.0 < right.0)
+                && repairs
+                    .iter()
+                    .all(|(block, data)| *block < block_count && data.len() == BLOCK_BYTES),
+            "the repairs must answer a report, and be ascending blocks of the volume",
+        )?;
+        self.unanswered_report_count -= 1;
+        let extents = Extent::merge_blocks(repairs.iter().map(|&(block, _)| block));
+        let blocks = repairs
+            .iter()
+            .map(|(block, data)| (self.hasher.compute_checksum(*block, data), &data[..]))
+            .collect();
+        if !repairs.is_empty()
+            && poll_install_space(context, self.owner.volume, &extents, &blocks) == Some(true)
+        {
+            extents.iter().for_each(|&extent| self.note_write(extent));
+            self.install_blocks(context, extents, blocks);
         }
         Ok(())
     }

@@ -1,0 +1,113 @@
+//! Blocks without a valid copy on the members: their record, and their recovery.
+
+use mirrorvol_core::{
+    block::Extent,
+    message::{OwnerReply, Reply},
+    record::ReplicaState,
+};
+use mirrorvol_sim::{
+    cluster::Message,
+    content::Stamp,
+    simulation::{Corruption, Fault},
+};
+
+use crate::script::{A, B, BLOCKS, C, D, SECOND, Script};
+
+const BLOCK: u64 = BLOCKS[0];
+
+/// Writes `BLOCK`, waits until the bitmaps no longer include it, and corrupts it on C.
+fn start_with_corrupt_copy() -> (Script, Stamp) {
+    let mut script = Script::start_with(1, 2, 4);
+    let stamp = script.write_block(BLOCK);
+    script.run_for(3 * SECOND);
+    script.inject_fault(Fault::CorruptBlock {
+        node: C,
+        volume: 0,
+        block: BLOCK,
+        corruption: Corruption::DataBit,
+    });
+    (script, stamp)
+}
+
+fn wait_for_recovery(script: &mut Script) {
+    script
+        .wait_until("the recovery", |script| script.get_record().lost_blocks == Default::default());
+}
+
+#[test]
+fn lost_block_is_recorded_with_the_generation_that_adds_an_incomplete_replica() {
+    let (mut script, stamp) = start_with_corrupt_copy();
+    script.cut_power(&[A, B]);
+    script.assign_node(D);
+    script.wait_until("D is a member", |script| script.count_members() == 2);
+    let lost_blocks = script.get_record().lost_blocks.clone();
+    assert_eq!(
+        (lost_blocks.block_count, lost_blocks.extents),
+        (1, vec![Extent::from_block(BLOCK)])
+    );
+    script.write_block(BLOCK + 1);
+
+    script.crash_writer();
+    script.attach_writer();
+    script.wait_until_in_sync(&[C, D]);
+    assert_eq!(script.get_record().lost_blocks.block_count, 1);
+    script.start_nodes(&[A]);
+    wait_for_recovery(&mut script);
+    assert_eq!([A, C, D].map(|node| script.get_stored_stamp(node, BLOCK)), [stamp; 3]);
+}
+
+#[test]
+fn retiring_replica_is_resynced_to_recover_a_lost_block() {
+    let (mut script, stamp) = start_with_corrupt_copy();
+    script.cut_power(&[A]);
+    script.write_block(BLOCK + 1);
+    script.inject_fault(Fault::WipeDisk(B));
+    script.start_nodes(&[B]);
+    script.assign_node(D);
+    script.update_record(|record| record.assignments[A].is_retiring = true);
+    script.wait_until_in_sync(&[B, C, D]);
+    script.start_nodes(&[A]);
+    wait_for_recovery(&mut script);
+    script.wait_until_in_sync(&[B, C, D]);
+    assert_eq!(script.read_block(BLOCK), Some(stamp));
+}
+
+/// C is the only source and can read nothing, not even checksums. A has missed `BLOCK + 1`.
+#[test]
+fn target_of_an_unreadable_source_serves_only_the_blocks_that_the_bitmaps_prove_current() {
+    let mut script = Script::start(1);
+    let unchanged = script.write_block(BLOCK);
+    script.write_block(BLOCK + 1);
+    script.run_for(3 * SECOND);
+    script.cut_power(&[A]);
+    let missed = script.write_block(BLOCK + 1);
+    script.run_for(SECOND);
+    script.inject_fault(Fault::WipeDisk(B));
+    script.inject_fault(Fault::ShutDownNode(C));
+    script.start_nodes(&[C]);
+    script.inject_fault(Fault::SetReadErrorPercent(C, 100));
+    script.start_nodes(&[A]);
+    script.wait_until("A is in sync", |script| script.list_nodes(ReplicaState::InSync) == [A, C]);
+    script.cut_power(&[C]);
+    assert_eq!(script.read_block(BLOCK), Some(unchanged));
+    assert_eq!(script.read_block(BLOCK + 1), None);
+
+    script.inject_fault(Fault::SetReadErrorPercent(C, 0));
+    script.start_nodes(&[B, C]);
+    wait_for_recovery(&mut script);
+    script.assert_converged(&[(BLOCK, unchanged), (BLOCK + 1, missed)]);
+}
+
+#[test]
+fn write_does_not_wait_for_the_repair_of_another_block() {
+    let (mut script, _) = start_with_corrupt_copy();
+    script.hold_messages(|_, message| {
+        matches!(message, Message::Reply(Reply::Owner { body: OwnerReply::Read { .. }, .. }))
+    });
+    script.update_record(|record| record.scrub_request = 1);
+    script.wait_until("the repair", |script| script.get_count("corruption: found") > 0);
+    let sequence = script.get_summary(C).sequence;
+    script.submit_write(BLOCKS[1]);
+    script.run_for(SECOND / 50);
+    assert_eq!(script.get_summary(C).sequence, sequence + 1);
+}
