@@ -4,6 +4,7 @@
 //! a status of 400 or more has an [`ApiError`] body. Responses may gain fields; requests refuse
 //! unknown ones. Identifiers are hexadecimal strings, because JSON numbers lose precision.
 
+mod attachment;
 mod cluster;
 mod error;
 pub mod export;
@@ -13,4 +14,4 @@ mod node;
 pub mod routes;
 mod volume;
 
-pub use self::{cluster::*, error::*, graph::*, lineage::*, node::*, volume::*};
+pub use self::{attachment::*, cluster::*, error::*, graph::*, lineage::*, node::*, volume::*};

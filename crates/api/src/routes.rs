@@ -55,8 +55,14 @@ define_routes! {
     /// Returns when the volumes are usable. If any name is taken, it creates none.
     CREATE_VOLUMES = Post "/v1/volumes", CreateVolumes => CreatedVolumes;
     GET_VOLUME = Get "/v1/volumes/{volume}", Empty => VolumeStatus;
-    /// Refused while a client is connected.
-    DELETE_VOLUME = Delete "/v1/volumes/{volume}", Empty => Empty;
+    /// Refused while the volume is attached, unless it is forced.
+    DELETE_VOLUME = Delete "/v1/volumes/{volume}", DeleteVolume => Empty;
+    /// Returns when the attachment's socket accepts connections.
+    ATTACH_VOLUME = Post "/v1/volumes/{volume}/attachments", AttachVolume => AttachmentStatus;
+    /// Returns when the clients can neither read nor write.
+    DETACH_VOLUME = Delete "/v1/volumes/{volume}/attachments", DetachVolume => VolumeStatus;
+    UNFENCE_VOLUME = Delete "/v1/volumes/{volume}/fences", Empty => VolumeStatus;
+    SET_SHARING = Put "/v1/volumes/{volume}/sharing", SetEnabled => VolumeStatus;
     RESIZE_VOLUME = Put "/v1/volumes/{volume}/size", ResizeVolume => VolumeStatus;
     SET_LIMITS = Put "/v1/volumes/{volume}/limits", VolumeLimits => VolumeStatus;
     SET_MIGRATION = Put "/v1/volumes/{volume}/migration", MigrationPermit => VolumeStatus;

@@ -62,6 +62,12 @@ pub struct VolumeStatus {
     pub reserved_gateway: Option<Name>,
     #[schema(value_type = Vec<String>)]
     pub migration_gateways: Vec<Name>,
+    /// The clients that may use the volume, connected or not. Oldest first.
+    pub attachments: Vec<crate::AttachmentStatus>,
+    /// The clients that have lost the volume, and are refused.
+    pub fenced_clients: Vec<crate::AttachmentStatus>,
+    /// Several clients of one gateway may write.
+    pub is_shared: bool,
     pub is_scrub_pending: bool,
     pub last_scrub: Option<ScrubStatus>,
 }
@@ -157,7 +163,7 @@ pub struct VolumeLimits {
 #[serde(deny_unknown_fields)]
 pub struct MigrationPermit {
     /// The two gateways that may hold clients at once. One gateway stands for itself and the
-    /// present owner. An empty list revokes the permit.
+    /// gateway of the volume's attachments. An empty list revokes the permit.
     #[schema(value_type = Vec<String>)]
     pub gateways: Vec<Name>,
 }

@@ -96,7 +96,7 @@ pub fn rebuild_record(input: &RebuildInput) -> Result<VolumeRecord, RebuildRefus
             .map(|node| Assignment { node: node.clone(), is_retiring: false })
             .collect(),
         reserved_gateway: None,
-        migration_gateways: Vec::new(),
+
         handover_request: None,
         discards: Vec::new(),
         epoch: base.epoch.max(newest.fence.epoch) + 1,
@@ -115,6 +115,7 @@ pub fn rebuild_record(input: &RebuildInput) -> Result<VolumeRecord, RebuildRefus
     };
     let sizes = replicas.iter().map(|details| details.volume.size_bytes);
     rebuilt.volume.size_bytes = sizes.fold(rebuilt.volume.size_bytes, u64::max);
+    rebuilt.attachments.note_rebuild(rebuilt.epoch);
     Ok(rebuilt)
 }
 

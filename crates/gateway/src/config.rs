@@ -47,6 +47,7 @@ pub struct Config {
     #[serde(default = "get_default_busy_polling")]
     pub busy_polling: bool,
     /// The path of a Unix socket for NBD clients. Its owner and group can use every volume.
+    /// The sockets of `volume attach` are in the directory whose name adds ".d".
     pub nbd_socket: Option<PathBuf>,
     /// A TCP address for NBD clients.
     pub nbd_address: Option<SocketAddr>,
@@ -59,6 +60,10 @@ pub struct Config {
     // connection could then overwrite a newer one. See `journal/nbd-reconnect.md`.
     #[serde(default)]
     pub tcp_multi_conn: bool,
+    /// A TCP client whose host answers nothing for this long is disconnected.
+    #[serde(default = "get_default_tcp_timeout", with = "humantime_serde")]
+    #[schemars(with = "String")]
+    pub tcp_timeout: Duration,
     /// A request that has waited this long for replicas fails with EIO.
     #[serde(default = "get_default_io_timeout", with = "humantime_serde")]
     #[schemars(with = "String")]
@@ -74,6 +79,10 @@ pub struct Config {
 
 fn get_default_busy_polling() -> bool {
     true
+}
+
+fn get_default_tcp_timeout() -> Duration {
+    Duration::from_secs(30)
 }
 
 fn get_default_io_timeout() -> Duration {
@@ -94,6 +103,8 @@ impl Config {
         let valid_timeouts = Duration::from_millis(10)..=Duration::from_secs(7 * 24 * 3600);
         if self.nbd_socket.is_none() && self.nbd_address.is_none() {
             Some("set nbd_socket, nbd_address or both")
+        } else if !(3..=3600).contains(&self.tcp_timeout.as_secs()) {
+            Some("tcp_timeout must be between 3s and 1h")
         } else if !valid_timeouts.contains(&self.io_timeout) {
             Some("io_timeout must be between 10ms and 7days")
         } else if !valid_timeouts.contains(&self.eject_timeout) {

@@ -1,20 +1,26 @@
 //! One NBD connection, as the owner of its volume sees it.
 
 use std::{
+    io::ErrorKind,
     os::fd::OwnedFd,
     sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering},
+        Arc, OnceLock,
+        atomic::{AtomicBool, AtomicU64, Ordering},
     },
 };
 
-use mirrorvol_core::coordinator::{IoError, IoReply};
-use mirrorvol_nbd::ReplyQueue;
-use mirrorvol_owner::ClientConnection;
+use mirrorvol_core::{
+    attachment::{ClientConnection, ClientIdentity, CloseCause, ConnectionId},
+    coordinator::{IoError, IoReply},
+};
+use mirrorvol_nbd::{ConnectionError, ReplyQueue};
 use rustix::{
     event::{PollFd, PollFlags, Timespec, poll},
     io::retry_on_intr,
+    net::sockopt::socket_error,
 };
+
+static NEXT_ID: AtomicU64 = AtomicU64::new(0);
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Transport {
@@ -29,20 +35,79 @@ impl Transport {
 }
 
 pub struct Connection {
+    pub id: ConnectionId,
+    pub client: ClientIdentity,
     /// A duplicate of the descriptor that the NBD server uses.
     socket: Arc<OwnedFd>,
     transport: Transport,
     replies: Arc<ReplyQueue>,
     is_closed: AtomicBool,
+    /// The first cause counts: a client also closes a connection that the gateway has closed.
+    close_cause: OnceLock<CloseCause>,
+}
+
+/// Only an answer from the client's kernel shows that the client has given the connection up.
+fn classify_socket_error(kind: ErrorKind) -> CloseCause {
+    match kind {
+        ErrorKind::BrokenPipe
+        | ErrorKind::ConnectionReset
+        | ErrorKind::NotConnected
+        | ErrorKind::UnexpectedEof => CloseCause::Client,
+        _ => CloseCause::Timeout,
+    }
 }
 
 impl Connection {
-    pub fn new(socket: Arc<OwnedFd>, transport: Transport, replies: Arc<ReplyQueue>) -> Self {
-        Self { socket, transport, replies, is_closed: AtomicBool::new(false) }
+    pub fn new(
+        client: ClientIdentity,
+        socket: Arc<OwnedFd>,
+        transport: Transport,
+        replies: Arc<ReplyQueue>,
+    ) -> Self {
+        let id = ConnectionId(NEXT_ID.fetch_add(1, Ordering::Relaxed));
+        let (is_closed, close_cause) = Default::default();
+        Self { id, client, socket, transport, replies, is_closed, close_cause }
     }
 
     pub fn is_closed(&self) -> bool {
         self.is_closed.load(Ordering::SeqCst)
+    }
+
+    pub fn note_close_cause(&self, cause: CloseCause) {
+        self.close_cause.get_or_init(|| cause);
+    }
+
+    /// `result` is what the NBD server returned for this connection.
+    pub fn note_result(&self, result: &Result<(), ConnectionError>) {
+        self.note_close_cause(match result {
+            Err(ConnectionError::Io(error)) => classify_socket_error(error.kind()),
+            Ok(()) | Err(ConnectionError::InvalidMagic { .. }) => CloseCause::Client,
+            Err(_) => CloseCause::Gateway,
+        });
+    }
+
+    pub fn get_close_cause(&self) -> CloseCause {
+        self.poll_hangup();
+        *self.close_cause.get_or_init(|| CloseCause::Gateway)
+    }
+
+    fn poll_hangup(&self) -> bool {
+        // `poll` always reports `HUP` and `ERR`. A Unix socket's peer that has shut down only its
+        // writing side still waits for replies; TCP cannot tell that from a close.
+        let events = match self.transport {
+            Transport::Unix => PollFlags::empty(),
+            Transport::Tcp { .. } => PollFlags::RDHUP,
+        };
+        let mut descriptors = [PollFd::new(&self.socket, events)];
+        let has_hangup =
+            retry_on_intr(|| poll(&mut descriptors, Some(&Timespec::default()))) != Ok(0);
+        if has_hangup {
+            self.note_close_cause(match socket_error(&self.socket) {
+                Ok(Ok(())) => CloseCause::Client,
+                Ok(Err(error)) | Err(error) => classify_socket_error(error.kind()),
+            });
+        }
+        has_hangup
     }
 }
 
@@ -52,22 +117,15 @@ impl ClientConnection for Connection {
     }
 
     fn is_disconnected(&self) -> bool {
-        // `poll` always reports `HUP` and `ERR`. A Unix socket's peer that has shut down only its
-        // writing side still waits for replies; TCP cannot tell that from a close.
-        let events = match self.transport {
-            Transport::Unix => PollFlags::empty(),
-            Transport::Tcp { .. } => PollFlags::RDHUP,
-        };
-        let mut descriptors = [PollFd::new(&self.socket, events)];
-        self.is_closed()
-            || retry_on_intr(|| poll(&mut descriptors, Some(&Timespec::default()))) != Ok(0)
+        self.is_closed() || self.poll_hangup()
     }
 
-    fn is_exclusive(&self) -> bool {
-        !self.transport.can_multi_conn()
+    fn get_exclusive_client(&self) -> Option<&ClientIdentity> {
+        (!self.transport.can_multi_conn()).then_some(&self.client)
     }
 
     fn close_connection(&self, reason: &str) {
+        self.note_close_cause(CloseCause::Gateway);
         self.is_closed.store(true, Ordering::SeqCst);
         self.replies.close(reason.to_owned());
     }

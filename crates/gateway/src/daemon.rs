@@ -19,10 +19,12 @@ use tokio_util::{sync::CancellationToken, task::TaskTracker};
 
 use crate::{
     Config,
-    attachment::Attachments,
+    attachment_socket::SocketDirectory,
     connection::Transport,
-    listener::{Acceptor, build_tls_policy},
-    socket::{SocketError, SocketFile},
+    export::ExportScope,
+    listener::Acceptor,
+    socket::{GROUP_SOCKET_MODE, SocketError, SocketFile},
+    volume::{Volumes, follow_index},
 };
 
 const LOAD_REPORT_INTERVAL: Duration = Duration::from_secs(2);
@@ -50,12 +52,15 @@ pub enum Error {
 /// What all connections share.
 pub struct Gateway {
     pub name: Name,
-    pub io_timeout: Duration,
+
     pub metadata: Client,
     pub registration: Registration<GatewayRegistration>,
     pub owners: OwnerPool,
-    pub attachments: Attachments,
-    /// The connections and attachments. They end after `shutdown` is cancelled.
+    pub volumes: Volumes,
+    pub socket_directory: SocketDirectory,
+    /// Closed and empty once the sockets of the attachments that existed at the start are listening.
+    pub initial_reads: TaskTracker,
+    /// The connections and volumes. They end after `shutdown` is cancelled.
     pub tasks: TaskTracker,
     pub shutdown: CancellationToken,
 }
@@ -68,7 +73,7 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
     let io_thread = IoThread::start(config.busy_polling).map_err(Error::Thread)?;
     let (mut socket, mut tcp_listener, mut endpoint) = (None, None, None);
     if let Some(path) = &config.nbd_socket {
-        socket = Some(SocketFile::bind(path).await?);
+        socket = Some(SocketFile::bind(path, GROUP_SOCKET_MODE).await?);
         tracing::info!(?path, "listening for NBD clients");
     }
     if let Some(address) = config.nbd_address {
@@ -78,23 +83,30 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
         endpoint = Some(Endpoint::bind(address).await?);
     }
 
+    let (socket_directory, listeners) = SocketDirectory::open(config.nbd_socket.as_deref())?;
     let mut registry = Registry::default();
     let gateway = Arc::new(Gateway::start(
         &io_thread,
         &config,
         &credentials,
         &mut registry,
+        socket_directory,
         shutdown.clone(),
     )?);
     let acceptor = Arc::new(Acceptor::new(gateway.clone(), config.max_connections, &mut registry));
+    let scope = ExportScope::AllVolumes(Arc::default());
     let mut services = JoinSet::new();
+    services.spawn_on(follow_index(gateway.clone()), &io_thread.runtime);
+    services.spawn_on(acceptor.clone().accept_attached(listeners), &io_thread.runtime);
     if let Some(socket) = socket {
-        services.spawn_on(acceptor.clone().accept_unix(socket), &io_thread.runtime);
+        services.spawn_on(acceptor.clone().accept_unix(socket, scope.clone()), &io_thread.runtime);
     }
     if let Some((listener, address)) = tcp_listener {
-        let tls = config.nbd_tls.is_required(address).then(|| build_tls_policy(&credentials));
+        let build_acceptor = || Arc::new(credentials.build_server_config()).into();
+        let tls = config.nbd_tls.is_required(address).then(build_acceptor);
         let transport = Transport::Tcp { can_multi_conn: config.tcp_multi_conn };
-        services.spawn_on(acceptor.accept_tcp(listener, transport, tls), &io_thread.runtime);
+        let service = acceptor.accept_tcp(listener, transport, tls, scope, config.tcp_timeout);
+        services.spawn_on(service, &io_thread.runtime);
     }
     if let Some(endpoint) = endpoint {
         let gateway = gateway.clone();
@@ -107,7 +119,7 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
     gateway.tasks.close();
     if timeout(SHUTDOWN_TIMEOUT, gateway.tasks.wait()).await.is_err() {
         tracing::warn!(
-            volume_count = gateway.attachments.lock().len(),
+            volume_count = gateway.volumes.lock().len(),
             "not all volumes were released"
         );
     }
@@ -130,6 +142,7 @@ impl Gateway {
         config: &Config,
         credentials: &Credentials,
         registry: &mut Registry,
+        socket_directory: SocketDirectory,
         shutdown: CancellationToken,
     ) -> Result<Self, Error> {
         let Config { name, io_timeout, eject_timeout, .. } = config.clone();
@@ -151,8 +164,18 @@ impl Gateway {
                 registry,
             )
         });
-        let (attachments, tasks) = Default::default();
-        Ok(Self { name, io_timeout, metadata, registration, owners, attachments, tasks, shutdown })
+        let (volumes, initial_reads, tasks) = Default::default();
+        Ok(Self {
+            name,
+            metadata,
+            registration,
+            owners,
+            volumes,
+            socket_directory,
+            initial_reads,
+            tasks,
+            shutdown,
+        })
     }
 
     fn get_health(&self) -> Health {
@@ -160,6 +183,8 @@ impl Gateway {
             Err("etcd does not answer, so no volume can attach or fail over".into())
         } else if !self.registration.is_registered() {
             Err("the gateway is not registered in etcd".into())
+        } else if !self.initial_reads.is_closed() || !self.initial_reads.is_empty() {
+            Err("the gateway has not read its attachments yet".into())
         } else {
             Ok(())
         }

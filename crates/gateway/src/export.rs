@@ -2,166 +2,202 @@
 
 use std::{
     os::fd::{AsFd, OwnedFd},
-    sync::Arc,
+    sync::{Arc, OnceLock},
     time::{Duration, Instant},
 };
 
 use mirrorvol_core::{
+    attachment::{Access, ClientConnection, ClientIdentity, CloseCause},
     id::Name,
     record::{IoLimits, VolumeRecord},
 };
 use mirrorvol_nbd::{Export, ExportInfo, ExportProvider, Refusal, ReplyQueue, Submission};
-use mirrorvol_owner::{ClientConnection, OwnedVolume, SubmitError, VolumeClient, VolumeStatus};
+use mirrorvol_wire::{ConnectionSource, Identity, Role};
 use tokio::sync::watch;
 
 use crate::{
-    attachment::AttachedConnection,
+    attachment_socket::AttachedExport,
     connection::{Connection, Transport},
     daemon::Gateway,
+    process::identify_process,
     quota::ConnectionQuota,
-    takeover::{describe_missing_volume, describe_refusal},
+    refusal::{describe_missing_volume, describe_refusal},
+    volume::VolumeConnection,
     volume_list::VolumeList,
 };
 
 /// How soon a throttled connection notices new limits, or that its client is gone.
 const MAX_THROTTLE_SLEEP: Duration = Duration::from_millis(100);
 
+/// The exports that a listening socket offers.
+#[derive(Clone)]
+pub enum ExportScope {
+    AllVolumes(Arc<VolumeList>),
+    Attachment(Arc<AttachedExport>),
+}
+
 /// The exports of one connection.
 pub struct VolumeProvider {
     pub gateway: Arc<Gateway>,
     pub socket: Arc<OwnedFd>,
+    pub peer: ConnectionSource,
     pub transport: Transport,
     pub quota: ConnectionQuota,
-    pub volume_list: Arc<VolumeList>,
+    pub scope: ExportScope,
+    /// The name in the client's certificate.
+    pub certificate: OnceLock<Name>,
+    /// Outlives the export, so that the volume's task learns why the connection ended.
+    pub opened: OnceLock<Arc<VolumeConnection>>,
 }
 
-fn parse_name(name: &str) -> Result<Name, Refusal> {
-    name.parse().map_err(|error| Refusal::NotFound(format!("select a volume by name: {error}")))
+impl VolumeProvider {
+    /// Returns the volume that `export_name` selects, and the client that selects it.
+    async fn resolve_export(&self, export_name: &str) -> Result<(Name, ClientIdentity), Refusal> {
+        if let ExportScope::Attachment(export) = &self.scope {
+            let expected = export.format_name();
+            if export_name != expected {
+                return Err(Refusal::NotFound(format!(
+                    "this socket has only the export {expected}"
+                )));
+            }
+            return Ok((export.volume.clone(), export.attachment.client.clone()));
+        }
+        let name = export_name.parse();
+        let name =
+            name.map_err(|error| Refusal::NotFound(format!("select a volume by name: {error}")))?;
+        let client = match self.peer {
+            ConnectionSource::Address(address) => ClientIdentity::Network {
+                address: address.to_canonical(),
+                certificate: self.certificate.get().cloned(),
+            },
+            ConnectionSource::Process(pid) => {
+                let process = identify_process(pid.unwrap_or(0)).await.map_err(|cause| {
+                    let next_step = "use a socket of `mirrorvol volume attach`";
+                    describe_refusal(
+                        &name,
+                        format!("cannot identify the client: {cause}; {next_step}"),
+                    )
+                });
+                ClientIdentity::Process(process?)
+            }
+        };
+        Ok((name, client))
+    }
+
+    fn build_info(&self, size_bytes: u64, is_read_only: bool) -> ExportInfo {
+        ExportInfo { size_bytes, can_multi_conn: self.transport.can_multi_conn(), is_read_only }
+    }
 }
 
 impl ExportProvider for VolumeProvider {
     type Export = VolumeExport;
 
-    async fn list_exports(&self) -> Result<Arc<[String]>, Refusal> {
-        self.volume_list.list_names(&self.gateway.metadata).await
+    fn authorize_client(&self, connection: &rustls::ServerConnection) -> Result<(), Refusal> {
+        match Identity::from_peer(connection) {
+            Some(Identity { role: Role::NbdClient | Role::Operator, name, .. }) => {
+                self.certificate.get_or_init(|| name);
+                Ok(())
+            }
+            _ => {
+                Err(Refusal::Denied("the certificate's role must be nbd-client or operator".into()))
+            }
+        }
     }
 
-    async fn describe_export(&self, name: &str) -> Result<ExportInfo, Refusal> {
-        let name = parse_name(name)?;
+    async fn list_exports(&self) -> Result<Arc<[String]>, Refusal> {
+        match &self.scope {
+            ExportScope::AllVolumes(list) => list.list_names(&self.gateway.metadata).await,
+            ExportScope::Attachment(export) => Ok([export.format_name()].into()),
+        }
+    }
+
+    async fn describe_export(&self, export_name: &str) -> Result<ExportInfo, Refusal> {
+        let (name, client) = self.resolve_export(export_name).await?;
         let stored = self.gateway.metadata.read_record(&name).await;
         let stored = stored.map_err(|error| describe_refusal(&name, error))?;
-        let size_bytes =
-            stored.ok_or_else(|| describe_missing_volume(&name))?.record.volume.size_bytes;
-        Ok(ExportInfo { size_bytes, can_multi_conn: self.transport.can_multi_conn() })
+        let record = stored.ok_or_else(|| describe_missing_volume(&name))?.record;
+        let writer = record.attachments.find_exclusive_writer(&self.gateway.name);
+        let is_read_only = match &self.scope {
+            ExportScope::AllVolumes(_) => writer.is_some_and(|writer| writer.client != client),
+            ExportScope::Attachment(export) => export.attachment.access == Access::ReadOnly,
+        };
+        Ok(self.build_info(record.volume.size_bytes, is_read_only))
     }
 
     async fn open_export(
         &self,
-        name: &str,
+        export_name: &str,
         replies: Arc<ReplyQueue>,
     ) -> Result<(ExportInfo, VolumeExport), Refusal> {
-        let connection = Arc::new(Connection::new(self.socket.clone(), self.transport, replies));
-        let (attached, opened) =
-            AttachedConnection::open_volume(&self.gateway, parse_name(name)?, connection).await?;
-        self.quota.charge_volume(name, self.socket.as_fd())?;
-        let volume_name = name.to_owned();
-        let mut export =
-            VolumeExport { volume_name, ownership: None, attached, size_bytes: opened.size_bytes };
-        export.ownership = opened.ownership.map(|volume| export.join_ownership(&volume));
-        let can_multi_conn = self.transport.can_multi_conn();
-        Ok((ExportInfo { size_bytes: opened.size_bytes, can_multi_conn }, export))
+        let (name, client) = self.resolve_export(export_name).await?;
+        let connection = Connection::new(client, self.socket.clone(), self.transport, replies);
+        let (opened, volume) =
+            VolumeConnection::open_volume(&self.gateway, &name, connection.into()).await?;
+        // A refused client may or may not try again, like one whose connection has timed out.
+        (self.quota.charge_volume(name.as_str(), self.socket.as_fd()))
+            .inspect_err(|_| opened.connection.note_close_cause(CloseCause::Timeout))?;
+        let info = self.build_info(volume.size_bytes, volume.access == Access::ReadOnly);
+        let record = opened.volume.record.subscribe();
+        let opened = self.opened.get_or_init(|| opened.into()).clone();
+        Ok((info, VolumeExport { name, opened, record, size_bytes: volume.size_bytes }))
     }
 }
 
 pub struct VolumeExport {
-    volume_name: String,
-    /// `None` while the other gateway of a migration owns the volume. It is dropped first, so that
-    /// a release does not wait for this connection's requests.
-    ownership: Option<JoinedOwnership>,
-    attached: AttachedConnection,
+    name: Name,
+    opened: Arc<VolumeConnection>,
+    record: watch::Receiver<Option<Arc<VolumeRecord>>>,
     /// The size that the client was told.
     size_bytes: u64,
 }
 
-struct JoinedOwnership {
-    client: VolumeClient,
-    status: watch::Receiver<VolumeStatus>,
-    record: Arc<VolumeRecord>,
-}
-
-impl JoinedOwnership {
-    fn get_record(&mut self) -> &VolumeRecord {
-        if self.status.has_changed().unwrap_or(false) {
-            self.record = self.status.borrow_and_update().record.clone();
-        }
-        &self.record
-    }
-}
-
 impl VolumeExport {
-    fn join_ownership(&self, volume: &OwnedVolume) -> JoinedOwnership {
-        let mut status = volume.watch_status();
-        let record = status.borrow_and_update().record.clone();
-        JoinedOwnership {
-            client: volume.add_client(self.attached.connection.clone()),
-            status,
-            record,
-        }
-    }
-
     /// Submits a prefix of `batch`, or waits for what prevents that.
     async fn submit_prefix(&mut self, batch: &mut Vec<Submission>) {
-        let result = match &mut self.ownership {
-            None => Err(SubmitError::OwnershipEnded),
-            Some(ownership) => {
-                let VolumeRecord { limits, min_connection_bytes, .. } = *ownership.get_record();
-                if self.size_bytes < min_connection_bytes {
-                    // Not earlier: QEMU reconnects only for a request, and an idle guest would
-                    // leave its volume without an owner.
-                    let reason = "`volume resize --reconnect` asked its client to reconnect";
-                    return self.attached.connection.close_connection(reason);
-                }
-                let admission = if limits == IoLimits::default() {
-                    Ok(batch.len())
-                } else {
-                    self.attached.get_limiter().lock().admit_prefix(limits, batch, Instant::now())
-                };
-                match admission {
-                    Ok(count) => ownership.client.submit_batch(|| {
-                        batch.drain(..count).map(|submission| (submission.tag, submission.request))
-                    }),
-                    Err(ready_time) => {
-                        let deadline = ready_time.min(Instant::now() + MAX_THROTTLE_SLEEP);
-                        tokio::time::sleep_until(deadline.into()).await;
-                        return self.check_connection();
-                    }
+        let VolumeConnection { connection, volume } = &*self.opened;
+        let select_settings = |record: &VolumeRecord| (record.limits, record.min_connection_bytes);
+        let (limits, min_connection_bytes) =
+            self.record.borrow().as_deref().map(select_settings).unwrap_or_default();
+        if self.size_bytes < min_connection_bytes {
+            let reason = "`volume resize --reconnect` asked its client to reconnect";
+            return connection.close_connection(reason);
+        }
+        let admission = if limits == IoLimits::default() {
+            Ok(batch.len())
+        } else {
+            volume.limiter.lock().admit_prefix(limits, batch, Instant::now())
+        };
+        match admission {
+            Ok(count) => {
+                let requests = batch.drain(..count).map(|it| (it.tag, it.request));
+                if !volume.clients.submit_batch(connection.id, requests) {
+                    volume.waiting_requests.notify_one();
                 }
             }
-        };
-        // The previous client stays until the next ownership begins: it may still get results.
-        if result == Err(SubmitError::OwnershipEnded)
-            && let Some(volume) = self.attached.request_ownership().await
-        {
-            self.ownership = Some(self.join_ownership(&volume));
+            Err(ready_time) => {
+                let deadline = ready_time.min(Instant::now() + MAX_THROTTLE_SLEEP);
+                tokio::time::sleep_until(deadline.into()).await;
+                self.check_connection();
+            }
         }
     }
 }
 
 impl Export for VolumeExport {
     fn get_volume_name(&self) -> &str {
-        &self.volume_name
+        self.name.as_str()
     }
 
     async fn submit_batch(&mut self, batch: &mut Vec<Submission>) {
-        while !batch.is_empty() && !self.attached.connection.is_closed() {
+        while !batch.is_empty() && !self.opened.connection.is_closed() {
             self.submit_prefix(batch).await;
         }
         batch.clear();
     }
 
     fn check_connection(&self) {
-        if self.attached.connection.is_disconnected() {
-            self.attached.connection.close_connection("the client closed the connection");
+        if self.opened.connection.is_disconnected() {
+            self.opened.connection.close_connection("the client closed the connection");
         }
     }
 }

@@ -1,16 +1,17 @@
 //! The gateway daemon: it exports every volume over NBD, and owns one while a client uses it.
 
-mod admission;
-mod attachment;
+mod attachment_socket;
 mod config;
 mod connection;
 mod daemon;
 mod export;
 mod limiter;
 mod listener;
+mod process;
 mod quota;
+mod refusal;
 mod socket;
-mod takeover;
+mod volume;
 mod volume_list;
 
 pub use config::{Config, TlsMode};

@@ -2,8 +2,8 @@
 
 use std::{io, os::fd::AsFd, sync::Arc, time::Duration};
 
-use mirrorvol_nbd::{ConnectionError, Refusal, Server, TlsPolicy};
-use mirrorvol_wire::{ConnectionSource, Credentials, Identity, Role, run_pinned};
+use mirrorvol_nbd::{ConnectionError, Server, TlsAcceptor};
+use mirrorvol_wire::{ConnectionSource, run_pinned};
 use prometheus_client::{
     metrics::{counter::Counter, gauge::Gauge},
     registry::Registry,
@@ -11,11 +11,17 @@ use prometheus_client::{
 use tokio::{
     io::{AsyncRead, AsyncWrite},
     net::TcpListener,
+    sync::mpsc,
+    task::JoinSet,
 };
 
 use crate::{
-    connection::Transport, daemon::Gateway, export::VolumeProvider, quota::Quotas,
-    socket::SocketFile, volume_list::VolumeList,
+    attachment_socket::AttachmentListener,
+    connection::Transport,
+    daemon::Gateway,
+    export::{ExportScope, VolumeProvider},
+    quota::Quotas,
+    socket::SocketFile,
 };
 
 /// An accept fails for as long as the process has no free file descriptor.
@@ -25,21 +31,8 @@ pub struct Acceptor {
     gateway: Arc<Gateway>,
     server: Server,
     quotas: Arc<Quotas>,
-    volume_list: Arc<VolumeList>,
     open_connections: Gauge,
     failed_connections: Counter,
-}
-
-pub fn build_tls_policy(credentials: &Credentials) -> TlsPolicy {
-    let acceptor = Arc::new(credentials.build_server_config()).into();
-    TlsPolicy { acceptor, authorize_client }
-}
-
-fn authorize_client(connection: &rustls::ServerConnection) -> Result<(), Refusal> {
-    match Identity::from_peer(connection).map(|identity| identity.role) {
-        Some(Role::NbdClient | Role::Operator) => Ok(()),
-        _ => Err(Refusal::Denied("the certificate's role must be nbd-client or operator".into())),
-    }
 }
 
 impl Acceptor {
@@ -49,16 +42,42 @@ impl Acceptor {
         registry.register("connections", "Open NBD connections", open_connections.clone());
         let help = "NBD connections that the gateway ended because of an error";
         registry.register("connection_errors", help, failed_connections.clone());
-        let (quotas, (server, volume_list)) = (Quotas::new(max_connections), Default::default());
-        Self { gateway, server, quotas, volume_list, open_connections, failed_connections }
+        let (quotas, server) = (Quotas::new(max_connections), Server::default());
+        Self { gateway, server, quotas, open_connections, failed_connections }
     }
 
-    pub async fn accept_unix(self: Arc<Self>, socket: SocketFile) {
+    /// Accepts on each attachment's socket until the attachment ends.
+    pub async fn accept_attached(
+        self: Arc<Self>,
+        mut listeners: mpsc::UnboundedReceiver<AttachmentListener>,
+    ) {
+        let mut tasks = JoinSet::new();
+        while let Some(AttachmentListener { socket, export, removal }) = listeners.recv().await {
+            let service = self.clone().accept_unix(socket, ExportScope::Attachment(export));
+            tasks.spawn(removal.run_until_cancelled_owned(service));
+            while tasks.try_join_next().is_some() {}
+        }
+    }
+
+    pub async fn accept_unix(self: Arc<Self>, socket: SocketFile, scope: ExportScope) {
         loop {
             let result = async {
                 let (stream, _) = socket.listener.accept().await?;
-                let peer = ConnectionSource::Process(stream.peer_cred()?.pid());
-                self.start_connection(stream, peer, Transport::Unix, None).await
+                let credentials = stream.peer_cred()?;
+                let (peer, uid) = (ConnectionSource::Process(credentials.pid()), credentials.uid());
+                if let ExportScope::Attachment(export) = &scope
+                    && !export.is_user_allowed(uid)
+                {
+                    self.failed_connections.inc();
+                    tracing::warn!(
+                        ?peer,
+                        uid,
+                        "refused a user that does not own {}",
+                        export.attachment
+                    );
+                    return Ok(());
+                }
+                self.start_connection(stream, peer, Transport::Unix, None, scope.clone()).await
             };
             handle_accept_result(result.await).await;
         }
@@ -68,14 +87,16 @@ impl Acceptor {
         self: Arc<Self>,
         listener: TcpListener,
         transport: Transport,
-        tls: Option<TlsPolicy>,
+        tls: Option<TlsAcceptor>,
+        scope: ExportScope,
+        tcp_timeout: Duration,
     ) {
         loop {
             let result = async {
                 let (stream, address) = listener.accept().await?;
-                configure_tcp_stream(&stream)?;
+                configure_tcp_stream(&stream, tcp_timeout)?;
                 let peer = ConnectionSource::Address(address.ip());
-                self.start_connection(stream, peer, transport, tls.clone()).await
+                self.start_connection(stream, peer, transport, tls.clone(), scope.clone()).await
             };
             handle_accept_result(result.await).await;
         }
@@ -86,7 +107,8 @@ impl Acceptor {
         stream: impl AsyncRead + AsyncWrite + AsFd + Send + Unpin + 'static,
         peer: ConnectionSource,
         transport: Transport,
-        tls: Option<TlsPolicy>,
+        tls: Option<TlsAcceptor>,
+        scope: ExportScope,
     ) -> io::Result<()> {
         let Some(quota) = self.quotas.admit_connection(peer).await else {
             self.failed_connections.inc();
@@ -94,15 +116,19 @@ impl Acceptor {
             return Ok(());
         };
         let socket = Arc::new(stream.as_fd().try_clone_to_owned()?);
-        let (gateway, volume_list) = (self.gateway.clone(), self.volume_list.clone());
-        let provider = VolumeProvider { gateway, socket, transport, quota, volume_list };
+        let (gateway, (certificate, opened)) = (self.gateway.clone(), Default::default());
+        let provider =
+            VolumeProvider { gateway, socket, peer, transport, quota, scope, certificate, opened };
         let acceptor = self.clone();
         self.gateway.tasks.spawn(run_pinned(async move {
             acceptor.open_connections.inc();
             let service = acceptor.server.serve_connection(stream, tls.as_ref(), &provider);
             let service = provider.quota.slot.run_until_evicted(service);
-            let result = acceptor.gateway.shutdown.run_until_cancelled(service).await;
-            if let Some(Err(error)) = result.flatten() {
+            let result = acceptor.gateway.shutdown.run_until_cancelled(service).await.flatten();
+            if let (Some(opened), Some(result)) = (provider.opened.get(), &result) {
+                opened.connection.note_result(result);
+            }
+            if let Some(Err(error)) = result {
                 acceptor.report_error(peer, &error);
             }
             acceptor.open_connections.dec();
@@ -118,14 +144,16 @@ impl Acceptor {
     }
 }
 
-/// Keepalive ends the connection of a client whose host has died, and so releases its volume.
-fn configure_tcp_stream(stream: &tokio::net::TcpStream) -> io::Result<()> {
+/// Ends the connection of a client whose host has been silent for `timeout`. Keepalive probes cover
+/// only an idle connection. Without the user timeout, an unacknowledged reply would be retransmitted
+/// for 15 minutes.
+fn configure_tcp_stream(stream: &tokio::net::TcpStream, timeout: Duration) -> io::Result<()> {
     use rustix::net::sockopt;
     stream.set_nodelay(true)?;
     sockopt::set_socket_keepalive(stream, true)?;
-    sockopt::set_tcp_keepidle(stream, Duration::from_secs(15))?;
-    sockopt::set_tcp_keepintvl(stream, Duration::from_secs(5))?;
-    Ok(sockopt::set_tcp_keepcnt(stream, 6)?)
+    sockopt::set_tcp_keepidle(stream, timeout / 3)?;
+    sockopt::set_tcp_keepintvl(stream, timeout / 6)?;
+    Ok(sockopt::set_tcp_user_timeout(stream, timeout.as_millis() as u32)?)
 }
 
 async fn handle_accept_result(result: io::Result<()>) {

@@ -10,7 +10,7 @@ use std::{
 use tokio::net::{UnixListener, UnixSocket, UnixStream};
 
 /// The owner and its group can connect.
-const SOCKET_MODE: u32 = 0o660;
+pub const GROUP_SOCKET_MODE: u32 = 0o660;
 const LISTEN_BACKLOG: u32 = 4096;
 
 #[derive(Debug, thiserror::Error)]
@@ -31,7 +31,7 @@ pub struct SocketFile {
 
 impl SocketFile {
     /// Replaces a socket file on which nothing listens.
-    pub async fn bind(path: &Path) -> Result<Self, SocketError> {
+    pub async fn bind(path: &Path, mode: u32) -> Result<Self, SocketError> {
         let wrap_error = |cause| SocketError::Io(path.to_owned(), cause);
         if let Ok(metadata) = fs::symlink_metadata(path) {
             if !metadata.file_type().is_socket() {
@@ -48,7 +48,7 @@ impl SocketFile {
         let socket = UnixSocket::new_stream().map_err(wrap_error)?;
         socket.bind(path).map_err(wrap_error)?;
         // Nobody can connect before `listen`, so the mode that the umask gave is never usable.
-        fs::set_permissions(path, Permissions::from_mode(SOCKET_MODE)).map_err(wrap_error)?;
+        fs::set_permissions(path, Permissions::from_mode(mode)).map_err(wrap_error)?;
         let listener = socket.listen(LISTEN_BACKLOG).map_err(wrap_error)?;
         Ok(Self { listener, path: path.to_owned() })
     }
@@ -71,13 +71,13 @@ mod tests {
         let directory = tempfile::tempdir().unwrap();
         let path = directory.path().join("nbd.sock");
         fs::write(&path, "data").unwrap();
-        assert!(matches!(SocketFile::bind(&path).await, Err(SocketError::NotASocket(_))));
+        assert!(matches!(SocketFile::bind(&path, 0o660).await, Err(SocketError::NotASocket(_))));
         fs::remove_file(&path).unwrap();
 
         drop(UnixListener::bind(&path).unwrap());
-        let socket = SocketFile::bind(&path).await.unwrap();
+        let socket = SocketFile::bind(&path, 0o660).await.unwrap();
         assert_eq!(fs::metadata(&path).unwrap().permissions().mode() & 0o777, 0o660);
-        assert!(matches!(SocketFile::bind(&path).await, Err(SocketError::InUse(_))));
+        assert!(matches!(SocketFile::bind(&path, 0o660).await, Err(SocketError::InUse(_))));
         UnixStream::connect(&path).await.unwrap();
         drop(socket);
         assert!(!path.exists());

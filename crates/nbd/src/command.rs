@@ -66,6 +66,9 @@ pub fn validate_command(
     if flags & !(valid_flags | CMD_FLAG_FUA) != 0 {
         return fail(EINVAL, format!("invalid flags {flags:#x} for command {}", header.command));
     }
+    if parameters.is_read_only && matches!(command, Command::Write | Command::WriteZeros { .. }) {
+        return fail(EPERM, "the export is read-only".to_owned());
+    }
     if offset.checked_add(length.into()).is_none_or(|end| end > size_bytes) {
         let message = format!("offset {offset} + length {length} exceeds the size {size_bytes}");
         return fail(out_of_range_code, message);

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use mirrorvol_core::coordinator::IoRequest;
+use tokio_rustls::rustls::ServerConnection;
 
 use crate::ReplyQueue;
 
@@ -10,6 +11,7 @@ use crate::ReplyQueue;
 pub struct ExportInfo {
     pub size_bytes: u64,
     pub can_multi_conn: bool,
+    pub is_read_only: bool,
 }
 
 /// Why an export is not available. The client shows the message to its user.
@@ -34,6 +36,9 @@ pub struct Submission {
 /// The exports that one connection can select. Each future may be dropped before it completes.
 pub trait ExportProvider: Send + Sync {
     type Export: Export;
+
+    /// Decides after the TLS handshake whether the client may use the exports.
+    fn authorize_client(&self, connection: &ServerConnection) -> Result<(), Refusal>;
 
     fn list_exports(&self) -> impl Future<Output = Result<Arc<[String]>, Refusal>> + Send;
 

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use mirrorvol_core::block::BLOCK_BYTES;
 use tokio::io::{self, AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
-use tokio_rustls::{TlsAcceptor, rustls::ServerConnection};
+use tokio_rustls::TlsAcceptor;
 use zerocopy::{FromZeros, IntoBytes};
 
 use crate::{
@@ -26,18 +26,11 @@ pub trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}
 
 impl<T: AsyncRead + AsyncWrite + Send + Unpin> Stream for T {}
 
-/// Makes STARTTLS mandatory.
-#[derive(Clone)]
-pub struct TlsPolicy {
-    pub acceptor: TlsAcceptor,
-    /// Decides after the handshake whether the client may use the exports.
-    pub authorize_client: fn(&ServerConnection) -> Result<(), Refusal>,
-}
-
 /// What the negotiation has settled.
 #[derive(Clone, Copy, Debug)]
 pub struct SessionParameters {
     pub size_bytes: u64,
+    pub is_read_only: bool,
     pub has_structured_replies: bool,
     pub has_allocation_context: bool,
 }
@@ -66,7 +59,7 @@ enum TlsState {
 /// Returns `None` if the client aborts. With `tls`, the client must start TLS first.
 pub async fn negotiate_session<P: ExportProvider>(
     mut stream: Box<dyn Stream>,
-    tls: Option<&TlsPolicy>,
+    tls: Option<&TlsAcceptor>,
     provider: &P,
 ) -> Result<Option<(Box<dyn Stream>, Session<P::Export>)>, ConnectionError> {
     let client_flags = exchange_flags(&mut stream).await?;
@@ -91,11 +84,10 @@ pub async fn negotiate_session<P: ExportProvider>(
             NextStep::SendList(names) => negotiation.send_list(&mut stream, &names).await?,
             NextStep::Abort => return Ok(stream.shutdown().await.map(|()| None)?),
             NextStep::StartTls => {
-                let policy = tls.expect("TLS is required");
-                let handshake = policy.acceptor.accept(stream).await;
+                let handshake = tls.expect("TLS is required").accept(stream).await;
                 let tls_stream = handshake.map_err(ConnectionError::TlsHandshake)?;
                 // No option is accepted before this point, so there is no state to reset.
-                negotiation.tls_state = match (policy.authorize_client)(tls_stream.get_ref().1) {
+                negotiation.tls_state = match provider.authorize_client(tls_stream.get_ref().1) {
                     Ok(()) => TlsState::Active,
                     Err(refusal) => TlsState::Unauthorized(refusal),
                 };
@@ -272,6 +264,7 @@ impl<P: ExportProvider> Negotiation<'_, P> {
         let (info, export) = self.provider.open_export(name, replies.clone()).await?;
         let parameters = SessionParameters {
             size_bytes: info.size_bytes,
+            is_read_only: info.is_read_only,
             has_structured_replies: self.has_structured_replies,
             has_allocation_context: self.allocation_export.as_deref() == Some(name),
         };
@@ -279,12 +272,11 @@ impl<P: ExportProvider> Negotiation<'_, P> {
     }
 
     fn build_details(&self, info: ExportInfo) -> ExportDetails {
-        let mut flags = FLAG_HAS_FLAGS
-            | FLAG_SEND_FLUSH
-            | FLAG_SEND_FUA
-            | FLAG_SEND_TRIM
-            | FLAG_SEND_WRITE_ZEROES
-            | FLAG_SEND_FAST_ZERO;
+        let mut flags = FLAG_HAS_FLAGS | FLAG_SEND_FLUSH | FLAG_SEND_FUA;
+        flags |= match info.is_read_only {
+            true => FLAG_READ_ONLY,
+            false => FLAG_SEND_TRIM | FLAG_SEND_WRITE_ZEROES | FLAG_SEND_FAST_ZERO,
+        };
         if self.has_structured_replies {
             flags |= FLAG_SEND_DF;
         }

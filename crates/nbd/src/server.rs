@@ -6,10 +6,11 @@ use tokio::{
     io::{AsyncRead, AsyncWrite},
     time::timeout,
 };
+use tokio_rustls::TlsAcceptor;
 
 use crate::{
-    ConnectionError, Export, ExportProvider, TlsPolicy, memory::MemoryPool,
-    negotiation::negotiate_session, transmission::serve_commands,
+    ConnectionError, Export, ExportProvider, memory::MemoryPool, negotiation::negotiate_session,
+    transmission::serve_commands,
 };
 
 const NEGOTIATION_TIMEOUT: Duration = Duration::from_secs(30);
@@ -25,7 +26,7 @@ impl Server {
     pub async fn serve_connection(
         &self,
         stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
-        tls: Option<&TlsPolicy>,
+        tls: Option<&TlsAcceptor>,
         provider: &impl ExportProvider,
     ) -> Result<(), ConnectionError> {
         let negotiation = negotiate_session(Box::new(stream), tls, provider);

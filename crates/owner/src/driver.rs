@@ -25,7 +25,7 @@ use tokio::{
 };
 
 use crate::{
-    VolumeStatus, client::Clients, contention::ContentionDetector, metrics::RequestSample,
+    VolumeStatus, client::Requests, contention::ContentionDetector, metrics::RequestSample,
     pool::PoolState,
 };
 
@@ -47,9 +47,7 @@ pub struct Driver {
 
 pub struct DriverState {
     pub coordinator: Coordinator,
-    pub clients: Clients,
-    /// False once the release has begun, so that the drain ends.
-    pub is_accepting: bool,
+    pub requests: Requests,
     close_reason: Option<CloseReason>,
     /// Any task can make it earlier without waking the task that waits for it.
     timer: Pin<Box<Sleep>>,
@@ -64,8 +62,7 @@ impl Driver {
     pub fn new(pool: Arc<PoolState>, coordinator: Coordinator) -> Self {
         let state = DriverState {
             coordinator,
-            clients: Clients::default(),
-            is_accepting: true,
+            requests: Requests::default(),
             close_reason: None,
             timer: Box::pin(sleep(Duration::ZERO)),
             timer_deadline: Duration::ZERO,
@@ -141,7 +138,8 @@ impl Driver {
             match action {
                 Action::Send { node, request } => self.pool.links.send(&node, request),
                 Action::Complete { id, result } => {
-                    state.samples.push(state.clients.complete_request(id, result, now));
+                    let finished = state.requests.complete_request(id, result);
+                    state.samples.push(RequestSample::new(finished, now));
                 }
                 Action::SwapRecord { expected_revision, record } => {
                     tokio::spawn(self.clone().swap_record(expected_revision, record));
@@ -149,17 +147,14 @@ impl Driver {
                 Action::ReadRecord => _ = tokio::spawn(self.clone().read_record()),
                 Action::Report(event) => events.push(event),
                 Action::Close(reason) => {
-                    state.is_accepting = false;
-                    state
-                        .clients
-                        .close_waiting_clients(&mut state.coordinator, &reason.to_string());
+                    state.requests.stop_forwarding();
                     state.close_reason = Some(reason);
                     break;
                 }
             }
         }
         state.advance_timer(self.pool.start_time, now);
-        state.polling_policy.record_state(state.clients.is_busy(), now);
+        state.polling_policy.record_state(state.requests.is_busy(), now);
         state.contention.record_requests(&state.samples);
         self.pool.metrics.record_requests(&mut state.samples);
         let status_change = self.publish_status(state);
@@ -198,7 +193,9 @@ impl Driver {
 
     async fn swap_record(self: Arc<Self>, expected_revision: i64, record: Box<VolumeRecord>) {
         let known = self.status.borrow().record.clone();
-        let mut outcome = self.pool.metadata.swap_record(expected_revision, &record).await;
+        let previous = self.status.borrow().record.clone();
+        let mut outcome =
+            self.pool.metadata.replace_record(expected_revision, &previous, &record).await;
         if let SwapOutcome::Conflict(stored) = &outcome
             && self.is_record_lost(&known, stored.as_deref()).await
         {

@@ -1,7 +1,7 @@
 //! Runs [`mirrorvol_core::coordinator::Coordinator`]s against real nodes, etcd and time.
 //!
 //! An [`OwnerPool`] holds what a process's volumes share. It creates an [`OwnedVolume`] for each
-//! takeover, and a [`VolumeClient`] submits one connection's I/O to that.
+//! takeover, and [`VolumeClients`] gives the connections' requests to each in turn.
 
 mod client;
 mod contention;
@@ -11,7 +11,7 @@ mod metrics;
 mod pool;
 mod volume;
 
-pub use client::{ClientConnection, SubmitError, VolumeClient};
+pub use client::VolumeClients;
 pub use events::describe_availability;
 pub use pool::{OwnerIdentity, OwnerPool};
 pub use volume::{OwnedVolume, VolumeStatus};

@@ -2,7 +2,10 @@
 
 use std::time::{Duration, Instant};
 
-use mirrorvol_core::coordinator::{IoError, IoRequest};
+use mirrorvol_core::{
+    attachment::FinishedRequest,
+    coordinator::{IoError, IoRequest},
+};
 use mirrorvol_metadata::GatewayLoad;
 use parking_lot::Mutex;
 use prometheus_client::{
@@ -29,7 +32,7 @@ impl Operation {
     const LABELS: [&str; 4] = ["read", "write", "write_zeros", "block_status"];
 
     /// Returns the request's operation and length.
-    pub fn classify_request(request: &IoRequest) -> (Self, u64) {
+    fn classify_request(request: &IoRequest) -> (Self, u64) {
         match *request {
             IoRequest::Read { length_bytes, .. } => (Self::Read, length_bytes),
             IoRequest::Write { ref data, .. } => (Self::Write, data.len() as u64),
@@ -44,6 +47,13 @@ pub struct RequestSample {
     pub length_bytes: u64,
     pub latency: Duration,
     pub error: Option<IoError>,
+}
+
+impl RequestSample {
+    pub fn new(finished: FinishedRequest, now: Duration) -> Self {
+        let (operation, length_bytes) = Operation::classify_request(&finished.request);
+        Self { operation, length_bytes, latency: now - finished.start_time, error: finished.error }
+    }
 }
 
 struct OperationMetrics {

@@ -1,12 +1,16 @@
 //! What the volumes of one process share: links, the etcd client, the clock and metrics.
 
-use std::{collections::HashMap, sync::Arc, time::Instant};
+use std::{
+    collections::HashMap,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use mirrorvol_core::{
     coordinator::{Coordinator, CoordinatorConfig},
     id::{Incarnation, Name, OwnerId},
     message::Reply,
-    record::{Owner, OwnerKind, StoredRecord},
+    record::{Owner, OwnerKind, StoredRecord, VolumeRecord},
 };
 use mirrorvol_metadata::{Client, GatewayLoad};
 use mirrorvol_wire::{
@@ -16,8 +20,8 @@ use parking_lot::RwLock;
 use prometheus_client::registry::Registry;
 
 use crate::{
-    OwnedVolume, contention::SmallWriteCounters, driver::Driver, events::EventReporter,
-    metrics::Metrics,
+    OwnedVolume, VolumeClients, contention::SmallWriteCounters, driver::Driver,
+    events::EventReporter, metrics::Metrics,
 };
 
 /// The process, as it is registered in etcd.
@@ -33,7 +37,7 @@ type Drivers = RwLock<HashMap<OwnerId, Arc<Driver>>>;
 
 pub struct PoolState {
     identity: OwnerIdentity,
-    config: CoordinatorConfig,
+    pub config: CoordinatorConfig,
     drivers: Arc<Drivers>,
     pub links: LinkPool,
 
@@ -92,12 +96,25 @@ impl OwnerPool {
 
     /// Starts a takeover. The caller has decided that it may displace `stored.record.owner`.
     pub fn acquire(&self, stored: StoredRecord) -> OwnedVolume {
-        self.start_driver(stored, None)
+        self.start_driver(|config, owner, now| Coordinator::new(config, owner, stored, now))
+    }
+
+    /// Like `acquire`, and makes the changes of `record` in the same swap.
+    pub fn acquire_with_change(&self, stored: StoredRecord, record: VolumeRecord) -> OwnedVolume {
+        self.start_driver(|config, owner, now| {
+            Coordinator::new(config, owner, stored, now).with_record_change(record.into())
+        })
     }
 
     /// Like `acquire`, and makes the replica on `node` the head, whatever it lacks.
     pub fn promote(&self, stored: StoredRecord, node: Name) -> OwnedVolume {
-        self.start_driver(stored, Some(node))
+        self.start_driver(|config, owner, now| {
+            Coordinator::new_promotion(config, owner, stored, node, now)
+        })
+    }
+
+    pub fn create_clients(&self) -> VolumeClients {
+        VolumeClients::new(self.0.clone())
     }
 
     /// Describes the writes that completed since the previous call.
@@ -105,15 +122,15 @@ impl OwnerPool {
         self.0.metrics.take_recent_load()
     }
 
-    fn start_driver(&self, stored: StoredRecord, promotion: Option<Name>) -> OwnedVolume {
+    fn start_driver(
+        &self,
+        create_coordinator: impl FnOnce(CoordinatorConfig, Owner, Duration) -> Coordinator,
+    ) -> OwnedVolume {
         let OwnerIdentity { kind, name, incarnation } = self.0.identity.clone();
         let id = OwnerId(u64::from_le_bytes(generate_random_bytes()));
         let owner = Owner { kind, name, incarnation, id };
-        let (config, now) = (self.0.config.clone(), self.0.start_time.elapsed());
-        let coordinator = match promotion {
-            None => Coordinator::new(config, owner, stored, now),
-            Some(node) => Coordinator::new_promotion(config, owner, stored, node, now),
-        };
+        let coordinator =
+            create_coordinator(self.0.config.clone(), owner, self.0.start_time.elapsed());
         let driver = Arc::new(Driver::new(self.0.clone(), coordinator));
         self.0.drivers.write().insert(id, driver.clone());
         self.0.metrics.owned_volumes.inc();

@@ -8,7 +8,7 @@ use mirrorvol_core::{
 };
 use tokio::sync::watch;
 
-use crate::{ClientConnection, VolumeClient, driver::Driver};
+use crate::driver::Driver;
 
 #[derive(Clone, Debug)]
 pub struct VolumeStatus {
@@ -28,7 +28,7 @@ impl OwnedVolume {
     /// Stops accepting requests, answers the outstanding ones, and seals the record.
     pub fn release(&self) {
         self.0.apply_input(|state, now| {
-            state.is_accepting = false;
+            state.requests.stop_forwarding();
             state.coordinator.release(now);
         });
     }
@@ -36,14 +36,6 @@ impl OwnedVolume {
     /// Supplies a record that the caller has read, and that the watch may not have delivered yet.
     pub fn update_record(&self, stored: Option<StoredRecord>) {
         self.0.apply_input(|state, now| state.coordinator.handle_record_change(stored, now));
-    }
-
-    /// Withdraws the requests of connections that their clients have closed, then adds this one.
-    pub fn add_client(&self, connection: Arc<dyn ClientConnection>) -> VolumeClient {
-        let driver = self.0.clone();
-        let id = driver
-            .apply_input(|state, _| state.clients.add_client(connection, &mut state.coordinator));
-        VolumeClient { driver, id }
     }
 
     pub fn get_status(&self) -> VolumeStatus {

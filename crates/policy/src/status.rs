@@ -1,14 +1,16 @@
 //! A volume's status as the API reports it, with the reason for each replica's state.
 
 use mirrorvol_api::{
-    ReplicaState, ReplicaStatus, ResyncProgress, ScrubStatus, VolumeLimits, VolumeQuery,
-    VolumeState, VolumeStatus,
+    AttachmentStatus, ReplicaState, ReplicaStatus, ResyncProgress, ScrubStatus, VolumeLimits,
+    VolumeQuery, VolumeState, VolumeStatus,
 };
 use mirrorvol_core::{
+    attachment::{Access, Attachment, SocketState},
     id::Name,
     record::{self, Assignment},
 };
 use mirrorvol_storage::get_image_path;
+use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 
 use super::{
     assessment::{
@@ -40,6 +42,10 @@ pub fn describe_volume(view: &View, assessment: &Assessment) -> VolumeStatus {
     let replicas = assessment.iter_replicas();
     let replicas = replicas.map(|(entry, state)| describe_replica(view, assessment, entry, state));
     let scrub = record.last_scrub;
+    let list_attachments = |is_active| {
+        let attachments = record.attachments.iter_all().filter(|it| it.is_active() == is_active);
+        attachments.map(|attachment| describe_attachment(&record.name, attachment)).collect()
+    };
     let mut status = VolumeStatus {
         name: record.name.clone(),
         id: record.volume.id.to_string(),
@@ -59,6 +65,9 @@ pub fn describe_volume(view: &View, assessment: &Assessment) -> VolumeStatus {
         },
         reserved_gateway: record.reserved_gateway.clone(),
         migration_gateways: record.migration_gateways.clone(),
+        attachments: list_attachments(true),
+        fenced_clients: list_attachments(false),
+        is_shared: record.attachments.is_shared(),
         is_scrub_pending: is_scrub_pending(record),
         last_scrub: (scrub.replica_count > 0).then_some(ScrubStatus {
             request: scrub.request,
@@ -74,6 +83,27 @@ pub fn describe_volume(view: &View, assessment: &Assessment) -> VolumeStatus {
         explain_state(view, assessment, &mut status);
     }
     status
+}
+
+pub fn describe_attachment(volume: &Name, attachment: &Attachment) -> AttachmentStatus {
+    const ESCAPED: &AsciiSet =
+        &NON_ALPHANUMERIC.remove(b'/').remove(b'-').remove(b'_').remove(b'.');
+    let export = attachment.format_export_name(volume);
+    let socket = match &attachment.socket {
+        Some(SocketState::Listening { path }) => Some(path),
+        _ => None,
+    };
+    AttachmentStatus {
+        id: attachment.id.to_string(),
+        gateway: attachment.gateway.clone(),
+        client: attachment.client.to_string(),
+        is_read_only: attachment.access == Access::ReadOnly,
+        uri: socket.map(|path| {
+            format!("nbd+unix:///{export}?socket={}", utf8_percent_encode(path, ESCAPED))
+        }),
+        socket: socket.cloned(),
+        export: socket.and(Some(export)),
+    }
 }
 
 fn describe_replica(

@@ -4,13 +4,14 @@ use std::{sync::Arc, time::Duration};
 
 use axum::{
     Json,
-    extract::{Path, State},
+    extract::{Path, Query, State},
 };
 use mirrorvol_api::{
-    Empty, ErrorCode, ResizeVolume, VolumeStatus,
+    DeleteVolume, Empty, ErrorCode, ResizeVolume, VolumeStatus,
     routes::{DELETE_VOLUME, RESIZE_VOLUME},
 };
 use mirrorvol_core::{
+    attachment::Attachment,
     block::MAX_VOLUME_BYTES,
     id::Name,
     record::{Availability, OwnerKind, StoredRecord, VolumeRecord},
@@ -20,7 +21,7 @@ use mirrorvol_policy::placement::Placer;
 use tokio::time::{Instant, sleep};
 use utoipa_axum::routes;
 
-use super::{ApiRouter, Reply, volumes::read_status};
+use super::{ApiRouter, Reply, attachments::change_clients, volumes::read_status};
 use crate::{
     context::Context,
     failure::Failure,
@@ -30,7 +31,7 @@ use crate::{
 
 const SECTOR_BYTES: u64 = 512;
 /// A gateway releases a volume shortly after its last client has exited.
-const DETACH_TIMEOUT: Duration = Duration::from_secs(2);
+pub const DETACH_TIMEOUT: Duration = Duration::from_secs(2);
 const DETACH_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 pub fn build_routes() -> ApiRouter {
@@ -101,17 +102,26 @@ async fn resize_volume(
     read_status(&context, &name).await
 }
 
-/// Deletes a volume to which no client is connected. Its space is freed in the background.
-#[utoipa::path(delete, path = DELETE_VOLUME.path, params(("volume" = String, Path)), responses((status = OK, body = Empty)))]
+/// Deletes a volume. Its space is freed in the background.
+#[utoipa::path(delete, path = DELETE_VOLUME.path, params(("volume" = String, Path), DeleteVolume), responses((status = OK, body = Empty)))]
 async fn delete_volume(
     State(context): State<Arc<Context>>,
     Path(name): Path<Name>,
+    Query(request): Query<DeleteVolume>,
 ) -> Reply<Empty> {
     const MAX_ATTEMPTS: usize = 20;
     context.metadata.check_cluster().await?;
     let id = context.read_volume(&name).await?.record.volume.id;
     for _ in 0..MAX_ATTEMPTS {
-        let stored = read_detached_volume(&context, &name).await?;
+        let stored = if request.force {
+            let detach = |record: &mut VolumeRecord| {
+                if record.volume.id == id { record.detach_clients(None) } else { Ok(()) }
+            };
+            change_clients(&context, &name, detach).await?;
+            context.read_volume(&name).await?
+        } else {
+            read_detached_volume(&context, &name).await?
+        };
         if stored.record.volume.id != id || delete_record(&context, &stored).await? {
             return Ok(Json(Empty {}));
         }
@@ -132,7 +142,7 @@ pub async fn delete_record(context: &Context, stored: &StoredRecord) -> Result<b
     Ok(true)
 }
 
-/// Returns a record that no live gateway owns.
+/// Returns a record that has no attachment, and that no live gateway owns.
 pub async fn read_detached_volume(context: &Context, name: &Name) -> Result<StoredRecord, Failure> {
     let deadline = Instant::now() + DETACH_TIMEOUT;
     loop {
@@ -146,6 +156,15 @@ pub async fn read_detached_volume(context: &Context, name: &Name) -> Result<Stor
 }
 
 pub async fn check_detached(context: &Context, record: &VolumeRecord) -> Result<(), Failure> {
+    if let Some(attachment) = record.attachments.iter_active().next() {
+        let Attachment { id, gateway, client, .. } = attachment;
+        let message = format!(
+            "volume {name} has a client on {gateway} ({client}, attachment {id}); disconnect it \
+             first, or run `mirrorvol volume detach {name}`",
+            name = record.name
+        );
+        return Err(Failure::new(ErrorCode::Conflict, message));
+    }
     if let Some(owner) = record.owner.as_ref().filter(|owner| owner.kind == OwnerKind::Gateway)
         && read_owner_liveness(context, record).await? != OwnerLiveness::Absent
     {

@@ -1,5 +1,6 @@
 //! The HTTP server: its routes and authentication.
 
+mod attachments;
 mod choices;
 mod cluster;
 mod creation;
@@ -69,6 +70,7 @@ impl Server {
 fn build_api() -> (Router<Arc<Context>>, openapi::OpenApi) {
     let (router, mut description) = ApiRouter::with_openapi(ApiDescription::openapi())
         .merge(volumes::build_routes())
+        .merge(attachments::build_routes())
         .merge(creation::build_routes())
         .merge(lifecycle::build_routes())
         .merge(choices::build_routes())

@@ -1,26 +1,24 @@
 //! Queries about volumes, and changes to their settings.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::sync::Arc;
 
 use axum::{
     Json,
     extract::{Path, Query, State},
 };
 use mirrorvol_api::{
-    ErrorCode, LineageGraph, MigrationPermit, RECENT_GENERATION_COUNT, StartedScrub,
-    TakeOverVolume, VolumeEvent, VolumeLimits, VolumeLineage, VolumeQuery, VolumeState,
-    VolumeStatus,
+    ErrorCode, LineageGraph, RECENT_GENERATION_COUNT, StartedScrub, VolumeEvent, VolumeLimits,
+    VolumeLineage, VolumeQuery, VolumeState, VolumeStatus,
     routes::{
         GET_LINEAGE, GET_LINEAGE_GRAPH, GET_VOLUME, LIST_EVENTS, LIST_VOLUMES, SET_LIMITS,
-        SET_MIGRATION, START_SCRUB, TAKE_OVER_VOLUME,
+        START_SCRUB,
     },
 };
 use mirrorvol_core::{
-    coordinator::CloseReason,
-    id::{Name, join_names},
-    record::{Availability, IoLimits, VolumeRecord},
+    id::Name,
+    record::{IoLimits, VolumeRecord},
 };
-use mirrorvol_metadata::{GatewayRegistration, MAX_EVENTS_PER_SUBJECT, get_unix_time_ms};
+use mirrorvol_metadata::{MAX_EVENTS_PER_SUBJECT, get_unix_time_ms};
 use mirrorvol_policy::{
     assessment::Assessment,
     lineage::{Survey, describe_lineage},
@@ -29,7 +27,7 @@ use mirrorvol_policy::{
 use utoipa_axum::routes;
 
 use super::{ApiRouter, Reply};
-use crate::{context::Context, failure::Failure, ownership::Ownership, replicas::survey_volume};
+use crate::{context::Context, failure::Failure, replicas::survey_volume};
 
 pub fn build_routes() -> ApiRouter {
     ApiRouter::new()
@@ -39,9 +37,7 @@ pub fn build_routes() -> ApiRouter {
         .routes(routes!(get_lineage_graph))
         .routes(routes!(list_events))
         .routes(routes!(set_limits))
-        .routes(routes!(set_migration))
         .routes(routes!(start_scrub))
-        .routes(routes!(take_over_volume))
 }
 
 /// Lists the status of the volumes.
@@ -131,41 +127,6 @@ async fn set_limits(
     Ok(Json(context.describe_volume(&stored.record)))
 }
 
-/// Permits two gateways to hold clients at once, for a live migration, or revokes that.
-#[utoipa::path(put, path = SET_MIGRATION.path, params(("volume" = String, Path)), request_body = MigrationPermit, responses((status = OK, body = VolumeStatus)))]
-async fn set_migration(
-    State(context): State<Arc<Context>>,
-    Path(name): Path<Name>,
-    Json(permit): Json<MigrationPermit>,
-) -> Reply<VolumeStatus> {
-    let mut gateways: BTreeSet<_> = permit.gateways.into_iter().collect();
-    if gateways.len() == 1 {
-        gateways.extend(read_status(&context, &name).await?.0.owner);
-    }
-    if ![0, 2].contains(&gateways.len()) {
-        let message =
-            "a migration needs two different gateways; name the source and the destination";
-        return Err(Failure::new(ErrorCode::InvalidRequest, message));
-    }
-    for gateway in &gateways {
-        check_gateway(&context, gateway).await?;
-    }
-    context.metadata.check_cluster().await?;
-    let change = |record: &mut VolumeRecord| {
-        record.migration_gateways = gateways.iter().cloned().collect();
-        record.handover_request.take_if(|gateway| !gateways.contains(gateway));
-        record.reserved_gateway.take_if(|_| !gateways.is_empty());
-        Ok(())
-    };
-    let stored = context.update_volume(&name, change).await?;
-    let message = match join_names(&gateways).as_str() {
-        "" => "migration permit revoked".into(),
-        names => format!("migration permitted between {names}"),
-    };
-    context.publish_volume_event(&name, message);
-    Ok(Json(context.describe_volume(&stored.record)))
-}
-
 /// Requests a scrub. It has finished when `last_scrub.request` reaches the returned `request`.
 #[utoipa::path(post, path = START_SCRUB.path, params(("volume" = String, Path)), responses((status = OK, body = StartedScrub)))]
 async fn start_scrub(
@@ -186,44 +147,4 @@ async fn start_scrub(
     let request = context.update_volume(&name, change).await?.record.scrub_request;
     context.publish_volume_event(&name, "scrub requested".into());
     Ok(Json(StartedScrub { request }))
-}
-
-/// Fences the present owner, even a live one, and reserves the volume for a gateway.
-#[utoipa::path(post, path = TAKE_OVER_VOLUME.path, params(("volume" = String, Path)), request_body = TakeOverVolume, responses((status = OK, body = VolumeStatus)))]
-async fn take_over_volume(
-    State(context): State<Arc<Context>>,
-    Path(name): Path<Name>,
-    Json(request): Json<TakeOverVolume>,
-) -> Reply<VolumeStatus> {
-    let gateway = request.gateway;
-    check_gateway(&context, &gateway).await?;
-    context.metadata.check_cluster().await?;
-    let reserve = |record: &mut VolumeRecord| {
-        let is_owner = context.describe_volume(record).owner.as_ref() == Some(&gateway);
-        record.reserved_gateway = (!is_owner).then(|| gateway.clone());
-        (record.migration_gateways, record.handover_request) = (Vec::new(), None);
-        Ok(())
-    };
-    let stored = context.update_volume(&name, reserve).await?;
-    if stored.record.reserved_gateway.is_some() {
-        context.publish_volume_event(&name, format!("an operator reserved it for {gateway}"));
-        let ownership = Ownership::acquire(&context, stored);
-        let result = ownership
-            .wait_for_step("the takeover", |status| status.availability != Availability::Starting)
-            .await?;
-        ownership.release().await;
-        // Any later owner has fenced the former one too.
-        if let Err(reason @ (CloseReason::Deleted | CloseReason::MetadataOutdated)) = result {
-            return Err(reason.into());
-        }
-    }
-    read_status(&context, &name).await
-}
-
-async fn check_gateway(context: &Context, gateway: &Name) -> Result<(), Failure> {
-    let registration = context.metadata.get_entry::<GatewayRegistration>(gateway).await?;
-    registration.map(drop).ok_or_else(|| {
-        let message = format!("gateway {gateway} is not running; see `mirrorvol cluster status`");
-        Failure::new(ErrorCode::NotFound, message)
-    })
 }

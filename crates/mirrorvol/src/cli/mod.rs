@@ -2,6 +2,7 @@
 //!
 //! Results go to standard output, as text or JSON. Progress and errors go to standard error.
 
+mod attachment;
 mod choice;
 mod client;
 mod cluster;

@@ -9,7 +9,7 @@ use anyhow::{Context as _, Result, anyhow, bail, ensure};
 use bytes::Bytes;
 use clap::Args;
 use futures_util::{StreamExt, TryStreamExt, stream};
-use mirrorvol_api::{CreateVolumes, Empty, routes};
+use mirrorvol_api::{CreateVolumes, DeleteVolume, routes};
 use mirrorvol_bench::{
     client::{Address, Client, ClientError, NbdUri},
     sector::SECTOR_BYTES,
@@ -138,7 +138,11 @@ pub async fn import_volume(context: &Context, options: ImportOptions) -> Result<
     let data_bytes = match result.await {
         Ok(data_bytes) => data_bytes,
         Err(error) => {
-            match context.api.call_route(routes::DELETE_VOLUME, &[&name], &Empty {}).await {
+            match context
+                .api
+                .call_route(routes::DELETE_VOLUME, &[&name], &DeleteVolume::default())
+                .await
+            {
                 Ok(_) => bail!("{error:#}\nThe incomplete volume {name} was deleted."),
                 Err(_) => bail!(
                     "{error:#}\nThe volume is incomplete: run `mirrorvol volume delete {name} --yes`."
@@ -199,7 +203,9 @@ pub async fn export_volume(context: &Context, options: ExportOptions) -> Result<
 
 async fn wait_until_detached(context: &Context, name: &Name) -> Result<()> {
     let deadline = tokio::time::Instant::now() + RELEASE_TIMEOUT;
-    while let Some(owner) = context.api.fetch_value(routes::GET_VOLUME, &[name]).await?.owner {
+    while let mut status = context.api.fetch_value(routes::GET_VOLUME, &[name]).await?
+        && let Some(owner) = status.attachments.pop().map(|entry| entry.gateway).or(status.owner)
+    {
         ensure!(
             tokio::time::Instant::now() < deadline,
             "{name} is attached at {owner}, so an image could mix old and new writes: disconnect \

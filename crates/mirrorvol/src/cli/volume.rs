@@ -8,13 +8,14 @@ use std::{
 use anyhow::{Result, ensure};
 use clap::{ArgGroup, Subcommand};
 use mirrorvol_api::{
-    CreateVolumes, CreatedVolumes, DEFAULT_MIN_WRITE_REPLICAS, Empty, MigrationPermit,
+    CreateVolumes, CreatedVolumes, DEFAULT_MIN_WRITE_REPLICAS, DeleteVolume, MigrationPermit,
     ResizeVolume, TakeOverVolume, VolumeLimits, VolumeQuery, routes,
 };
 use mirrorvol_core::id::Name;
 
 use super::{
     Context,
+    attachment::{self, AttachmentCommand},
     choice::{self, ForcePromoteOptions, ResolveOptions},
     format::{build_row, format_bytes, format_count, format_list, render_table},
     lineage, parse_size,
@@ -45,7 +46,12 @@ pub enum VolumeCommand {
         /// Confirm the deletion
         #[arg(long)]
         yes: bool,
+        /// Delete it even while it is attached, and fence its clients
+        #[arg(long)]
+        force: bool,
     },
+    #[command(flatten)]
+    Attachment(AttachmentCommand),
     /// Grow a volume. Clients see the new size when they reconnect
     Resize {
         name: Name,
@@ -91,7 +97,7 @@ pub enum VolumeCommand {
     #[command(group(ArgGroup::new("permit").required(true)))]
     Migration {
         name: Name,
-        /// The destination, if the source is the present owner. Otherwise give both gateways
+        /// The destination, if the volume is attached at the source. Otherwise give both gateways
         #[arg(long = "gateway", group = "permit", value_name = "GATEWAY")]
         gateways: Vec<Name>,
         /// Revoke the permit
@@ -144,7 +150,10 @@ pub async fn run_command(context: &Context, command: VolumeCommand) -> Result<()
             let request = CreateVolumes { names, size_bytes: size, min_write_replicas };
             create_volumes(context, request, skip_existing).await
         }
-        VolumeCommand::Delete { name, yes } => delete_volume(context, &name, yes).await,
+        VolumeCommand::Delete { name, yes, force } => {
+            delete_volume(context, &name, yes, DeleteVolume { force }).await
+        }
+        VolumeCommand::Attachment(command) => attachment::run_command(context, command).await,
         VolumeCommand::Resize { name, size, reconnect } => {
             let request = ResizeVolume { size_bytes: size, reconnect };
             let status = api.call_route(routes::RESIZE_VOLUME, &[&name], &request).await?;
@@ -225,7 +234,12 @@ async fn create_volumes(
     })
 }
 
-async fn delete_volume(context: &Context, name: &Name, is_confirmed: bool) -> Result<()> {
+async fn delete_volume(
+    context: &Context,
+    name: &Name,
+    is_confirmed: bool,
+    request: DeleteVolume,
+) -> Result<()> {
     let status = context.api.fetch_value(routes::GET_VOLUME, &[name]).await?;
     let size = format_bytes(status.size_bytes);
     ensure!(
@@ -234,7 +248,7 @@ async fn delete_volume(context: &Context, name: &Name, is_confirmed: bool) -> Re
          confirm",
         format_list(status.replicas.iter().map(|replica| &replica.node))
     );
-    let response = context.api.call_route(routes::DELETE_VOLUME, &[name], &Empty {}).await?;
+    let response = context.api.call_route(routes::DELETE_VOLUME, &[name], &request).await?;
     context.print_result(&response, |_| format!("Deleted {name} ({size})."))
 }
 

@@ -26,7 +26,8 @@ use crate::{
 const SUBDIRECTORIES: [&str; 5] = ["config", "credentials", "data", "logs", "run"];
 const MAX_NODE_COUNT: u64 = 4096;
 /// The size of `sun_path`, less its terminator.
-const MAX_SOCKET_PATH_BYTES: usize = 107;
+/// It leaves room for the suffix of an attachment's socket.
+const MAX_SOCKET_PATH_BYTES: usize = 107 - ".d/0123456789abcdef.sock".len();
 /// The nodes divide these amounts, up to the production defaults.
 const TOTAL_LOG_BYTES: u64 = 8 << 30;
 const TOTAL_MEMORY_BYTES: u64 = 8 << 30;

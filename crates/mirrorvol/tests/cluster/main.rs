@@ -2,6 +2,8 @@
 
 mod access;
 mod advice;
+mod attachments;
+mod attachments_explicit;
 mod bad_input;
 mod clients;
 mod control_plane;

@@ -104,16 +104,19 @@ impl RawClient {
     }
 
     /// The cookie is `offset`.
-    pub fn send_request(&mut self, command: u16, flags: u16, offset: u64, length: u32) {
-        let header = RequestHeader {
+    pub fn build_request(command: u16, flags: u16, offset: u64, length: u32) -> RequestHeader {
+        RequestHeader {
             magic: REQUEST_MAGIC.into(),
             flags: flags.into(),
             command: command.into(),
             cookie: offset.into(),
             offset: offset.into(),
             length: length.into(),
-        };
-        self.send_bytes(header.as_bytes());
+        }
+    }
+
+    pub fn send_request(&mut self, command: u16, flags: u16, offset: u64, length: u32) {
+        self.send_bytes(Self::build_request(command, flags, offset, length).as_bytes());
     }
 
     /// Returns the error code of the reply. A write's payload consists of `0xee`.

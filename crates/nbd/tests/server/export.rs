@@ -82,13 +82,19 @@ pub struct MemoryExport {
 impl ExportProvider for Fixture {
     type Export = MemoryExport;
 
+    fn authorize_client(&self, _: &tokio_rustls::rustls::ServerConnection) -> Result<(), Refusal> {
+        Ok(())
+    }
+
     async fn list_exports(&self) -> Result<Arc<[String]>, Refusal> {
         Ok([DISK.to_owned(), STALLED.to_owned()].into())
     }
 
     async fn describe_export(&self, name: &str) -> Result<ExportInfo, Refusal> {
         match name.split('-').next().unwrap() {
-            DISK | STALLED => Ok(ExportInfo { size_bytes: SIZE_BYTES, can_multi_conn: true }),
+            DISK | STALLED => {
+                Ok(ExportInfo { size_bytes: SIZE_BYTES, can_multi_conn: true, is_read_only: false })
+            }
             BUSY => Err(Refusal::Denied("another gateway owns it".to_owned())),
             _ => Err(Refusal::NotFound(format!("no export {name}"))),
         }

@@ -7,6 +7,7 @@
 pub mod data_directory;
 mod disk;
 pub mod etcd;
+mod guest;
 mod load;
 pub mod rollback;
 pub mod scenario;
@@ -31,7 +32,7 @@ use mirrorvol_bench::{
 use rustix::process::Signal;
 use tempfile::TempDir;
 
-pub use self::disk::Disk;
+pub use self::{disk::Disk, guest::Guest};
 
 pub const BINARY: &str = env!("CARGO_BIN_EXE_mirrorvol");
 pub const MIB: u64 = 1 << 20;

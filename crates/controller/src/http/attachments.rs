@@ -1,0 +1,259 @@
+//! Which clients may use a volume: attachments, fences, sharing, migration and takeover.
+
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
+
+use axum::{
+    Json,
+    extract::{Path, Query, State},
+};
+use mirrorvol_api::{
+    AttachVolume, AttachmentStatus, DetachVolume, ErrorCode, MigrationPermit, SetEnabled,
+    TakeOverVolume, VolumeStatus,
+    routes::{
+        ATTACH_VOLUME, DETACH_VOLUME, SET_MIGRATION, SET_SHARING, TAKE_OVER_VOLUME, UNFENCE_VOLUME,
+    },
+};
+use mirrorvol_core::{
+    attachment::{Access, Attachment, ClientIdentity, CommandError, SocketState},
+    coordinator::CloseReason,
+    id::{AttachmentId, Name, join_names},
+    record::{Availability, StoredRecord, VolumeRecord},
+};
+use mirrorvol_metadata::GatewayRegistration;
+use mirrorvol_policy::status::describe_attachment;
+use mirrorvol_wire::credentials::generate_random_bytes;
+use tokio::time::timeout;
+use utoipa_axum::routes;
+
+use super::{ApiRouter, Reply, lifecycle::DETACH_TIMEOUT, volumes::read_status};
+use crate::{context::Context, failure::Failure, ownership::Ownership};
+
+/// How long a gateway gets to listen on a new attachment's socket.
+const SOCKET_TIMEOUT: Duration = Duration::from_secs(10);
+
+pub fn build_routes() -> ApiRouter {
+    ApiRouter::new()
+        .routes(routes!(attach_volume))
+        .routes(routes!(detach_volume))
+        .routes(routes!(unfence_volume))
+        .routes(routes!(set_sharing))
+        .routes(routes!(set_migration))
+        .routes(routes!(take_over_volume))
+}
+
+/// Creates an attachment with a socket of its own, and returns once the gateway listens on it.
+#[utoipa::path(post, path = ATTACH_VOLUME.path, params(("volume" = String, Path)), request_body = AttachVolume, responses((status = OK, body = AttachmentStatus)))]
+async fn attach_volume(
+    State(context): State<Arc<Context>>,
+    Path(name): Path<Name>,
+    Json(request): Json<AttachVolume>,
+) -> Reply<AttachmentStatus> {
+    let AttachVolume { gateway, is_read_only, owner_uid } = request;
+    check_gateway(&context, &gateway).await?;
+    let id = AttachmentId(u64::from_le_bytes(generate_random_bytes()));
+    let access = if is_read_only { Access::ReadOnly } else { Access::ReadWrite };
+    let client = ClientIdentity::Explicit { id, owner_uid };
+    let attachment = Attachment::new(id, gateway.clone(), client, access);
+    change_clients(&context, &name, |record| record.add_explicit_attachment(attachment.clone()))
+        .await?;
+
+    let find_reported = |record: &VolumeRecord| {
+        record.attachments.find_by_id(id).filter(|entry| entry.socket.is_some()).cloned()
+    };
+    let reason = match wait_for_record(&context, &name, SOCKET_TIMEOUT, find_reported).await {
+        None => format!("it did not answer within {SOCKET_TIMEOUT:?}"),
+        Some(Attachment { socket: Some(SocketState::Failed { reason }), .. }) => reason,
+        Some(attachment) => {
+            context.publish_volume_event(&name, format!("an operator added {attachment}"));
+            return Ok(Json(describe_attachment(&name, &attachment)));
+        }
+    };
+    let remove = |record: &mut VolumeRecord| {
+        record.attachments.remove_entries(|entry| entry.id == id);
+        Ok(())
+    };
+    context.update_volume(&name, remove).await?;
+    let message = format!("gateway {gateway} cannot attach volume {name}: {reason}; see its log");
+    Err(Failure::new(ErrorCode::Conflict, message))
+}
+
+/// Ends attachments. When it returns, their clients can neither read nor write.
+#[utoipa::path(delete, path = DETACH_VOLUME.path, params(("volume" = String, Path), DetachVolume), responses((status = OK, body = VolumeStatus)))]
+async fn detach_volume(
+    State(context): State<Arc<Context>>,
+    Path(name): Path<Name>,
+    Query(request): Query<DetachVolume>,
+) -> Reply<VolumeStatus> {
+    let parse_id = |text: String| {
+        u64::from_str_radix(&text, 16).map(AttachmentId).map_err(|_| {
+            let message =
+                format!("invalid attachment id {text:?}; see `mirrorvol volume status {name}`");
+            Failure::new(ErrorCode::InvalidRequest, message)
+        })
+    };
+    let id = request.attachment.map(parse_id).transpose()?;
+    change_clients(&context, &name, |record| record.detach_clients(id)).await?;
+    read_status(&context, &name).await
+}
+
+/// Lets fenced clients connect again. They may then resend old writes.
+#[utoipa::path(delete, path = UNFENCE_VOLUME.path, params(("volume" = String, Path)), responses((status = OK, body = VolumeStatus)))]
+async fn unfence_volume(
+    State(context): State<Arc<Context>>,
+    Path(name): Path<Name>,
+) -> Reply<VolumeStatus> {
+    let unfence = |record: &mut VolumeRecord| {
+        record.remove_client_fences();
+        Ok(())
+    };
+    change_clients(&context, &name, unfence).await?;
+    report_change(&context, &name, "an operator removed its client fences".into()).await
+}
+
+/// Lets several clients of one gateway write. Revoking that fences all writers but the oldest.
+#[utoipa::path(put, path = SET_SHARING.path, params(("volume" = String, Path)), request_body = SetEnabled, responses((status = OK, body = VolumeStatus)))]
+async fn set_sharing(
+    State(context): State<Arc<Context>>,
+    Path(name): Path<Name>,
+    Json(request): Json<SetEnabled>,
+) -> Reply<VolumeStatus> {
+    let share = |record: &mut VolumeRecord| {
+        record.set_shared(request.is_enabled);
+        Ok(())
+    };
+    change_clients(&context, &name, share).await?;
+    let message = if request.is_enabled { "sharing permitted" } else { "sharing revoked" };
+    report_change(&context, &name, message.into()).await
+}
+
+/// Permits two gateways to hold clients at once, for a live migration, or revokes that.
+#[utoipa::path(put, path = SET_MIGRATION.path, params(("volume" = String, Path)), request_body = MigrationPermit, responses((status = OK, body = VolumeStatus)))]
+async fn set_migration(
+    State(context): State<Arc<Context>>,
+    Path(name): Path<Name>,
+    Json(permit): Json<MigrationPermit>,
+) -> Reply<VolumeStatus> {
+    let mut gateways: BTreeSet<_> = permit.gateways.into_iter().collect();
+    let attachments = context.read_volume(&name).await?.record.attachments;
+    if gateways.len() == 1 {
+        gateways.extend(attachments.iter_active().map(|entry| entry.gateway.clone()));
+    }
+    if ![0, 2].contains(&gateways.len()) {
+        let message =
+            "a migration needs two different gateways; name the source and the destination";
+        return Err(Failure::new(ErrorCode::InvalidRequest, message));
+    }
+    for gateway in &gateways {
+        check_gateway(&context, gateway).await?;
+    }
+    // If the source has just exited, its gateway is still the owner, and the destination's client
+    // would be fenced. So its attachment first gets the time to end.
+    let gateways = Vec::from_iter(gateways);
+    let is_permitted =
+        |record: &VolumeRecord| record.find_unpermitted_gateways(&gateways).is_none().then_some(());
+    wait_for_record(&context, &name, DETACH_TIMEOUT, is_permitted).await;
+    change_clients(&context, &name, |record| record.set_migration_permit(gateways.clone())).await?;
+    let message = match join_names(&gateways).as_str() {
+        "" => "migration permit revoked".into(),
+        names => format!("migration permitted between {names}"),
+    };
+    report_change(&context, &name, message).await
+}
+
+/// Fences the present owner and its clients, even live ones, and reserves the volume for a gateway.
+#[utoipa::path(post, path = TAKE_OVER_VOLUME.path, params(("volume" = String, Path)), request_body = TakeOverVolume, responses((status = OK, body = VolumeStatus)))]
+async fn take_over_volume(
+    State(context): State<Arc<Context>>,
+    Path(name): Path<Name>,
+    Json(request): Json<TakeOverVolume>,
+) -> Reply<VolumeStatus> {
+    let gateway = request.gateway;
+    check_gateway(&context, &gateway).await?;
+    let reserve = |record: &mut VolumeRecord| {
+        let is_owner = context.describe_volume(record).owner.as_ref() == Some(&gateway);
+        record.reserve_for_gateway(&gateway, is_owner);
+        Ok(())
+    };
+    change_clients(&context, &name, reserve).await?;
+    report_change(&context, &name, format!("an operator reserved it for {gateway}")).await
+}
+
+async fn report_change(context: &Context, name: &Name, message: String) -> Reply<VolumeStatus> {
+    context.publish_volume_event(name, message);
+    read_status(context, name).await
+}
+
+/// Applies `command` to the record, and fences an owner that may not learn of the change in time.
+pub async fn change_clients(
+    context: &Arc<Context>,
+    name: &Name,
+    command: impl Fn(&mut VolumeRecord) -> Result<(), CommandError>,
+) -> Result<(), Failure> {
+    context.metadata.check_cluster().await?;
+    let mut needs_fence = false;
+    let change = |record: &mut VolumeRecord| {
+        let previous = record.attachments.clone();
+        command(record).map_err(|error| explain_error(name, &error))?;
+        needs_fence = record.needs_owner_fence(&previous);
+        Ok(())
+    };
+    let stored = context.update_volume(name, change).await?;
+    if needs_fence { fence_owner(context, stored).await } else { Ok(()) }
+}
+
+/// The gateway takes the volume back for the clients that it still has.
+async fn fence_owner(context: &Arc<Context>, stored: StoredRecord) -> Result<(), Failure> {
+    let ownership = Ownership::acquire(context, stored);
+    let result = ownership
+        .wait_for_step("the takeover", |status| status.availability != Availability::Starting)
+        .await?;
+    ownership.release().await;
+    match result {
+        Err(reason @ (CloseReason::Deleted | CloseReason::MetadataOutdated)) => Err(reason.into()),
+        // Any later owner has fenced the former one too.
+        _ => Ok(()),
+    }
+}
+
+fn explain_error(name: &Name, error: &CommandError) -> Failure {
+    let suggest_detach = |attachment: &Attachment, alternative| {
+        format!(
+            "run `mirrorvol volume detach {name} --attachment {}`, or see `mirrorvol volume \
+             {alternative} --help`",
+            attachment.id
+        )
+    };
+    let next_step = match error {
+        CommandError::AttachedElsewhere(attachment) => suggest_detach(attachment, "migration"),
+        CommandError::WriterExists(attachment) => suggest_detach(attachment, "share"),
+        CommandError::AmbiguousMigration(_) => {
+            format!("end one side with `mirrorvol volume detach {name} --attachment ID`")
+        }
+        _ => format!("see `mirrorvol volume status {name}`"),
+    };
+    let is_unknown = matches!(error, CommandError::UnknownAttachment(_));
+    let code = if is_unknown { ErrorCode::NotFound } else { ErrorCode::Conflict };
+    Failure::new(code, format!("cannot change the clients of volume {name}: {error}; {next_step}"))
+}
+
+/// Returns the first result of `find` for the view's record, or `None` after `time_limit`.
+async fn wait_for_record<T>(
+    context: &Context,
+    name: &Name,
+    time_limit: Duration,
+    find: impl Fn(&VolumeRecord) -> Option<T>,
+) -> Option<T> {
+    let mut changes = context.watcher.subscribe_to_changes();
+    let find_now = || find(&context.watcher.read_state().view.volumes.get(name)?.record);
+    let wait = async { while find_now().is_none() && changes.changed().await.is_ok() {} };
+    timeout(time_limit, wait).await.ok();
+    find_now()
+}
+
+async fn check_gateway(context: &Context, gateway: &Name) -> Result<(), Failure> {
+    let registration = context.metadata.get_entry::<GatewayRegistration>(gateway).await?;
+    registration.map(drop).ok_or_else(|| {
+        let message = format!("gateway {gateway} is not running; see `mirrorvol cluster status`");
+        Failure::new(ErrorCode::NotFound, message)
+    })
+}

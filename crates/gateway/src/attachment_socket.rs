@@ -1,0 +1,131 @@
+//! The sockets of explicit attachments, in a directory beside the shared socket.
+
+use std::{
+    collections::{BTreeMap, btree_map::Entry},
+    fs::{self, Permissions},
+    io,
+    os::unix::fs::{FileTypeExt, PermissionsExt},
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use mirrorvol_core::{
+    attachment::{Attachment, ClientIdentity, SocketState},
+    id::{AttachmentId, Name},
+};
+use tokio::sync::mpsc;
+use tokio_util::sync::{CancellationToken, DropGuard};
+
+use crate::socket::{GROUP_SOCKET_MODE, SocketError, SocketFile};
+
+/// Any user can reach a socket whose name it knows, but cannot list the others.
+const DIRECTORY_MODE: u32 = 0o711;
+/// An unprivileged gateway cannot give a file to another user, so it checks each peer's uid instead.
+const OWNED_SOCKET_MODE: u32 = 0o666;
+
+/// The one export of an attachment's socket.
+pub struct AttachedExport {
+    pub volume: Name,
+    pub attachment: Attachment,
+}
+
+impl AttachedExport {
+    pub fn format_name(&self) -> String {
+        self.attachment.format_export_name(&self.volume)
+    }
+
+    fn get_owner_uid(&self) -> Option<u32> {
+        match self.attachment.client {
+            ClientIdentity::Explicit { owner_uid, .. } => owner_uid,
+            ClientIdentity::Process(_) | ClientIdentity::Network { .. } => None,
+        }
+    }
+
+    /// File permissions do not apply to root either.
+    pub fn is_user_allowed(&self, uid: u32) -> bool {
+        uid == 0 || self.get_owner_uid().is_none_or(|owner_uid| owner_uid == uid)
+    }
+}
+
+pub struct AttachmentListener {
+    pub socket: SocketFile,
+    pub export: Arc<AttachedExport>,
+    /// Cancelled when the attachment ends.
+    pub removal: CancellationToken,
+}
+
+pub struct SocketDirectory {
+    /// `None` if the gateway has no `nbd_socket`.
+    path: Option<PathBuf>,
+    listeners: mpsc::UnboundedSender<AttachmentListener>,
+}
+
+impl SocketDirectory {
+    /// The caller listens on `nbd_socket`, so no other gateway uses the directory. It accepts the
+    /// connections of each listener that it receives.
+    pub fn open(
+        nbd_socket: Option<&Path>,
+    ) -> Result<(Self, mpsc::UnboundedReceiver<AttachmentListener>), SocketError> {
+        let path = nbd_socket.map(|socket| {
+            prepare_directory(socket).map_err(|cause| SocketError::Io(socket.to_owned(), cause))
+        });
+        let (listeners, receiver) = mpsc::unbounded_channel();
+        Ok((Self { path: path.transpose()?, listeners }, receiver))
+    }
+
+    async fn start_listener(&self, export: AttachedExport) -> Result<(String, DropGuard), String> {
+        let directory = self.path.as_ref().ok_or("the gateway has no nbd_socket")?;
+        let path = directory.join(format!("{}.sock", export.attachment.id));
+        let mode = export.get_owner_uid().map_or(GROUP_SOCKET_MODE, |_| OWNED_SOCKET_MODE);
+        let socket = SocketFile::bind(&path, mode).await.map_err(|error| error.to_string())?;
+        let removal = CancellationToken::new();
+        let listener =
+            AttachmentListener { socket, export: export.into(), removal: removal.clone() };
+        self.listeners.send(listener).ok();
+        Ok((path.to_string_lossy().into_owned(), removal.drop_guard()))
+    }
+}
+
+/// Creates `NBD_SOCKET.d`, and removes the sockets that a killed gateway left in it.
+fn prepare_directory(nbd_socket: &Path) -> io::Result<PathBuf> {
+    let directory = std::path::absolute(nbd_socket.with_added_extension("d"))?;
+    fs::create_dir_all(&directory)?;
+    fs::set_permissions(&directory, Permissions::from_mode(DIRECTORY_MODE))?;
+    for entry in fs::read_dir(&directory)? {
+        let entry = entry?;
+        if entry.file_type()?.is_socket() {
+            fs::remove_file(entry.path())?;
+        }
+    }
+    Ok(directory)
+}
+
+/// The listening sockets of one volume, with their paths. Dropping one removes its file.
+#[derive(Default)]
+pub struct VolumeSockets(BTreeMap<AttachmentId, (String, DropGuard)>);
+
+impl VolumeSockets {
+    /// Listens for `attachment`, unless that has happened already.
+    pub async fn bind_socket(
+        &mut self,
+        directory: &SocketDirectory,
+        volume: &Name,
+        attachment: &Attachment,
+    ) -> SocketState {
+        if let Entry::Vacant(entry) = self.0.entry(attachment.id) {
+            let export = AttachedExport { volume: volume.clone(), attachment: attachment.clone() };
+            match directory.start_listener(export).await {
+                Ok(socket) => entry.insert(socket),
+                Err(reason) => {
+                    tracing::error!(%volume, "cannot listen for {attachment}: {reason}");
+                    return SocketState::Failed { reason };
+                }
+            };
+        }
+        SocketState::Listening { path: self.0[&attachment.id].0.clone() }
+    }
+
+    pub fn retain_sockets(&mut self, is_kept: impl Fn(AttachmentId) -> bool) {
+        self.0.retain(|&id, _| is_kept(id));
+    }
+}

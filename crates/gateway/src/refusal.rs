@@ -1,0 +1,31 @@
+//! The messages that refused NBD clients show, each with the operator's next step.
+
+use std::fmt::Display;
+
+use mirrorvol_core::{attachment, id::Name};
+use mirrorvol_nbd::Refusal;
+use mirrorvol_owner::describe_availability;
+
+pub fn describe_refusal(name: &Name, reason: impl Display) -> Refusal {
+    Refusal::Denied(format!("cannot open volume {name}: {reason}"))
+}
+
+pub fn describe_missing_volume(name: &Name) -> Refusal {
+    Refusal::NotFound(format!("volume {name} does not exist; see `mirrorvol volume list`"))
+}
+
+pub fn explain_refusal(name: &Name, gateway: &Name, refusal: &attachment::Refusal) -> Refusal {
+    use attachment::Refusal::*;
+    let takeover = format!("run `mirrorvol volume takeover {name} --gateway {gateway}`");
+    let status = format!("see `mirrorvol volume status {name}`");
+    let reason = match refusal {
+        MissingVolume => return describe_missing_volume(name),
+        Unavailable(availability) => format!("{}; {status}", describe_availability(availability)),
+        Fenced => format!("{refusal}; restart it, or see `mirrorvol volume unfence {name}`"),
+        InUse(_) => format!("{refusal}; detach its clients, or {takeover}"),
+        Reserved(_) => format!("{refusal}; connect there, or {takeover}"),
+        Detached | TooManyAttachments => format!("{refusal}; {status}"),
+        _ => refusal.to_string(),
+    };
+    describe_refusal(name, reason)
+}

@@ -1,0 +1,99 @@
+//! The volumes that have a connection, an attachment or a fence on this gateway. Each has one task.
+
+mod observation;
+mod task;
+
+use std::{collections::HashMap, sync::Arc};
+
+use mirrorvol_core::{
+    attachment::{Access, ConnectionId},
+    id::Name,
+    record::VolumeRecord,
+};
+use mirrorvol_nbd::Refusal;
+use mirrorvol_owner::VolumeClients;
+use parking_lot::Mutex;
+use tokio::sync::{Notify, mpsc, oneshot, watch};
+use tokio_util::task::task_tracker::TaskTrackerToken;
+
+use self::task::VolumeTask;
+use crate::{
+    connection::Connection, daemon::Gateway, limiter::RateLimiter, refusal::describe_refusal,
+};
+
+pub type Volumes = Mutex<HashMap<Name, Arc<VolumeHandle>>>;
+
+/// What a volume's connections share with its task.
+pub struct VolumeHandle {
+    /// Holds at most two messages per connection, and one per new attachment.
+    messages: mpsc::UnboundedSender<Message>,
+    pub clients: VolumeClients,
+    /// Tells the task that requests wait for an ownership.
+    pub waiting_requests: Notify,
+    /// The newest record that the task knows.
+    pub record: watch::Sender<Option<Arc<VolumeRecord>>>,
+    pub limiter: Mutex<RateLimiter>,
+}
+
+type OpenReply = oneshot::Sender<Result<OpenedVolume, Refusal>>;
+
+enum Message {
+    Open(Arc<Connection>, OpenReply),
+    Close(ConnectionId),
+    /// The volume's key in this gateway's index has this revision. The token is dropped after the
+    /// next read of the volume, which starts its attachments' sockets.
+    Indexed(i64, Option<TaskTrackerToken>),
+}
+
+pub struct OpenedVolume {
+    pub size_bytes: u64,
+    pub access: Access,
+}
+
+fn send_message(gateway: &Arc<Gateway>, name: Name, message: Message) -> Arc<VolumeHandle> {
+    // A task ends only under this lock and with an empty queue, so it gets the message.
+    let mut volumes = gateway.volumes.lock();
+    let handle = volumes.entry(name).or_insert_with_key(|name| VolumeTask::start(gateway, name));
+    handle.messages.send(message).ok();
+    handle.clone()
+}
+
+/// Starts the task of each volume that has an attachment or a fence on this gateway.
+pub async fn follow_index(gateway: Arc<Gateway>) {
+    let mut watch = gateway.metadata.watch_gateway_volumes(&gateway.name);
+    let startup = &gateway.initial_reads;
+    while let Some(volumes) = watch.receive_volumes().await {
+        for volume in volumes {
+            let token = (!startup.is_closed()).then(|| startup.token());
+            send_message(&gateway, volume.value, Message::Indexed(volume.revision, token));
+        }
+        startup.close();
+    }
+}
+
+/// Dropping it tells the volume's task that the connection has ended.
+pub struct VolumeConnection {
+    pub connection: Arc<Connection>,
+    pub volume: Arc<VolumeHandle>,
+}
+
+impl VolumeConnection {
+    pub async fn open_volume(
+        gateway: &Arc<Gateway>,
+        name: &Name,
+        connection: Arc<Connection>,
+    ) -> Result<(Self, OpenedVolume), Refusal> {
+        let (sender, receiver) = oneshot::channel();
+        let volume = send_message(gateway, name.clone(), Message::Open(connection.clone(), sender));
+        let connection = Self { connection, volume };
+        let reply = receiver.await.map_err(|_| describe_refusal(name, "the client disconnected"));
+        Ok((connection, reply??))
+    }
+}
+
+impl Drop for VolumeConnection {
+    fn drop(&mut self) {
+        self.volume.clients.remove_connection(self.connection.id);
+        self.volume.messages.send(Message::Close(self.connection.id)).ok();
+    }
+}

@@ -1,0 +1,77 @@
+//! Reads what the attachment manager decides on: the record, registrations and clients' exits.
+
+use std::{sync::Arc, time::Duration};
+
+use mirrorvol_core::{
+    attachment::{Attachments, MetadataFailure, Observation, StoredVolume, list_competitors},
+    id::{AttachmentId, Name},
+    record::Owner,
+};
+use mirrorvol_metadata::{Error, GatewayRegistration, OrphanedFences, Stored, WriteOutcome};
+use tokio::time::timeout;
+
+use crate::{daemon::Gateway, process::list_exited};
+
+/// Just after a start, the registration completes sooner than the manager would read again.
+const REGISTRATION_TIMEOUT: Duration = Duration::from_millis(250);
+
+pub type ReadResult = Result<(StoredVolume, Observation), MetadataFailure>;
+
+/// `owner` is this gateway's present ownership of the volume, if it has one.
+pub async fn observe_volume(gateway: Arc<Gateway>, name: Name, owner: Option<Owner>) -> ReadResult {
+    read_volume(&gateway, &name, owner).await.map_err(|error| MetadataFailure {
+        is_transient: matches!(error, Error::Unavailable(_)),
+        message: error.to_string(),
+    })
+}
+
+async fn read_volume(
+    gateway: &Gateway,
+    name: &Name,
+    owner: Option<Owner>,
+) -> Result<(StoredVolume, Observation), Error> {
+    let Gateway { metadata, registration, .. } = gateway;
+    timeout(REGISTRATION_TIMEOUT, registration.wait_until_registered()).await.ok();
+    let stored = metadata.read_record(name).await?;
+    // A record that names the present ownership cannot lead to a takeover.
+    if owner.is_none() || stored.as_ref().is_none_or(|stored| stored.record.owner != owner) {
+        metadata.check_cluster().await?;
+    }
+    let mut observation = Observation::default();
+    let Some(stored) = stored else {
+        return Ok((
+            StoredVolume::Missing(prune_orphaned_fences(gateway, name).await?),
+            observation,
+        ));
+    };
+    for competitor in list_competitors(&stored.record, &gateway.name) {
+        let entry = metadata.get_entry::<GatewayRegistration>(competitor).await?;
+        observation.live_gateways.extend(entry.map(|it| (it.value.name, it.value.incarnation)));
+    }
+    observation.exited_ids = list_own_exited(gateway, &stored.record.attachments).await;
+    observation.is_registered = registration.is_registered();
+    Ok((StoredVolume::Present(stored.into()), observation))
+}
+
+async fn list_own_exited(gateway: &Gateway, attachments: &Attachments) -> Vec<AttachmentId> {
+    let own_attachments = attachments.iter_on_gateway(&gateway.name).cloned().collect();
+    list_exited(own_attachments).await
+}
+
+/// Removes this gateway's exited clients from a deleted volume's fences, and returns the rest.
+async fn prune_orphaned_fences(gateway: &Gateway, name: &Name) -> Result<Attachments, Error> {
+    let metadata = &gateway.metadata;
+    let Some(Stored { revision, value }) = metadata.get_entry::<OrphanedFences>(name).await? else {
+        return Ok(Attachments::default());
+    };
+    let (exited_ids, mut pruned) = (list_own_exited(gateway, &value.fences).await, value.clone());
+    pruned.fences.remove_entries(|entry| exited_ids.contains(&entry.id));
+    let outcome = match () {
+        () if exited_ids.is_empty() || !gateway.registration.is_registered() => {
+            return Ok(value.fences);
+        }
+        () if pruned.fences.is_empty() => metadata.delete_entry(name, revision).await?,
+        () => metadata.swap_entry(revision, &pruned).await?,
+    };
+    Ok(if let WriteOutcome::Written { .. } = outcome { pruned.fences } else { value.fences })
+}

@@ -1,0 +1,335 @@
+//! Drives one volume's `AttachmentManager` against etcd, its owner, its sockets and time.
+
+use std::{
+    collections::BTreeMap,
+    future::pending,
+    pin::Pin,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use mirrorvol_core::{
+    attachment::{
+        Action, Attachment, AttachmentManager, ClientConnection, ClientIdentity, ConnectionId,
+        StoredVolume,
+    },
+    id::{AttachmentId, Name},
+    record::{StoredRecord, SwapOutcome, VolumeRecord},
+};
+use mirrorvol_metadata::{EntryWatch, Stored};
+use mirrorvol_owner::{OwnedVolume, VolumeStatus};
+use mirrorvol_wire::credentials::generate_random_bytes;
+use tokio::{
+    sync::{mpsc, watch},
+    time::sleep_until,
+};
+use tokio_util::task::task_tracker::TaskTrackerToken;
+
+use super::{
+    Message, OpenReply, OpenedVolume, VolumeHandle,
+    observation::{ReadResult, observe_volume},
+};
+use crate::{
+    attachment_socket::VolumeSockets, connection::Connection, daemon::Gateway,
+    process::list_exited, refusal::explain_refusal,
+};
+
+/// How soon the exit of a client without a connection ends its attachment or fence.
+const EXIT_POLL_INTERVAL: Duration = Duration::from_millis(500);
+
+enum CallResult {
+    Read(ReadResult),
+    Swap(Box<VolumeRecord>, SwapOutcome),
+}
+
+/// The volume's key in the gateway's index. It is deleted only after a read that began when the key
+/// had `revision` already, since an earlier read may lack the attachment for which it was written.
+struct IndexKey {
+    revision: i64,
+    is_read_started: bool,
+    is_read_finished: bool,
+    startup_token: Option<TaskTrackerToken>,
+}
+
+pub struct VolumeTask {
+    gateway: Arc<Gateway>,
+    name: Name,
+    handle: Arc<VolumeHandle>,
+    messages: mpsc::UnboundedReceiver<Message>,
+    manager: AttachmentManager,
+    /// The origin of the manager's time.
+    start_time: Instant,
+    /// Each has its reply channel until it is accepted.
+    connections: BTreeMap<ConnectionId, (Arc<Connection>, Option<OpenReply>)>,
+    ownership: Option<(OwnedVolume, watch::Receiver<VolumeStatus>)>,
+    /// An ownership has its own watch, so this exists only without one.
+    record_watch: Option<EntryWatch<VolumeRecord>>,
+    call: Option<Pin<Box<dyn Future<Output = CallResult> + Send>>>,
+    sockets: VolumeSockets,
+    index_key: Option<IndexKey>,
+    exit_poll_time: Instant,
+}
+
+/// Waits forever if there is no `future`.
+async fn wait_if_present<F: Future>(future: Option<F>) -> F::Output {
+    match future {
+        Some(future) => future.await,
+        None => pending().await,
+    }
+}
+
+impl VolumeTask {
+    pub fn start(gateway: &Arc<Gateway>, name: &Name) -> Arc<VolumeHandle> {
+        let (sender, messages) = mpsc::unbounded_channel();
+        let handle = Arc::new(VolumeHandle {
+            messages: sender,
+            clients: gateway.owners.create_clients(),
+            waiting_requests: Default::default(),
+            record: Default::default(),
+            limiter: Default::default(),
+        });
+        let task = Self {
+            gateway: gateway.clone(),
+            name: name.clone(),
+            handle: handle.clone(),
+            messages,
+            manager: AttachmentManager::new(gateway.name.clone()),
+            start_time: Instant::now(),
+            connections: BTreeMap::new(),
+            ownership: None,
+            record_watch: None,
+            call: None,
+            sockets: VolumeSockets::default(),
+            index_key: None,
+            exit_poll_time: Instant::now() + EXIT_POLL_INTERVAL,
+        };
+        gateway.tasks.spawn(task.run_until_finished());
+        handle
+    }
+
+    async fn run_until_finished(mut self) {
+        loop {
+            let deadline = self.perform_actions();
+            let is_finished = self.manager.is_finished()
+                && self.index_key.as_ref().is_none_or(|key| key.is_read_finished);
+            let is_stopped = self.gateway.shutdown.is_cancelled() && self.manager.is_released();
+            if (is_finished || is_stopped) && self.remove_handle() {
+                if let Some(IndexKey { revision, .. }) = self.index_key.filter(|_| is_finished) {
+                    // After a failure, the gateway's next start deletes the key.
+                    let key = Stored { revision, value: self.name };
+                    self.gateway
+                        .metadata
+                        .delete_gateway_volume(&self.gateway.name, &key)
+                        .await
+                        .ok();
+                }
+                return;
+            }
+            self.handle_next_input(deadline).await;
+        }
+    }
+
+    /// Returns false if a message has arrived.
+    fn remove_handle(&self) -> bool {
+        let mut volumes = self.gateway.volumes.lock();
+        self.messages.is_empty() && volumes.remove(&self.name).is_some()
+    }
+
+    fn get_time(&self) -> Duration {
+        self.start_time.elapsed()
+    }
+
+    async fn handle_next_input(&mut self, deadline: Option<Instant>) {
+        let is_process = |entry: &&Attachment| matches!(entry.client, ClientIdentity::Process(_));
+        let unconnected: Vec<_> =
+            self.manager.iter_unconnected().filter(is_process).cloned().collect();
+        tokio::select! {
+            biased;
+            _ = wait_if_present(self.ownership.as_mut().map(|(_, status)| status.changed())) => {
+                self.handle_owner_status();
+            }
+            result = wait_if_present(self.call.as_mut()) => self.handle_call_result(result).await,
+            Some(message) = self.messages.recv() => self.handle_message(message),
+            Some(entry) = wait_if_present(self.record_watch.as_mut().map(EntryWatch::recv)) => {
+                let record = entry.map(|entry| entry.value);
+                self.manager.handle_record_change(record.as_ref(), self.get_time());
+            }
+            () = sleep_until(self.exit_poll_time.into()), if !unconnected.is_empty() => {
+                self.exit_poll_time = Instant::now() + EXIT_POLL_INTERVAL;
+                if !list_exited(unconnected).await.is_empty() {
+                    self.manager.schedule_read(self.get_time());
+                }
+            }
+            () = self.handle.waiting_requests.notified() => {}
+            () = wait_if_present(deadline.map(|time| sleep_until(time.into()))) => {}
+            () = self.gateway.shutdown.cancelled(), if self.manager.is_released() => {}
+        }
+    }
+
+    fn handle_message(&mut self, message: Message) {
+        match message {
+            Message::Open(connection, reply) => {
+                let new_id = AttachmentId(u64::from_le_bytes(generate_random_bytes()));
+                let (id, client) = (connection.id, connection.client.clone());
+                self.manager.open_connection(id, client, new_id, self.get_time());
+                self.connections.insert(id, (connection, Some(reply)));
+            }
+            Message::Close(id) => self.remove_connection(id),
+            Message::Indexed(revision, startup_token) => {
+                let (is_read_started, is_read_finished) = (false, false);
+                let startup_token = startup_token.filter(|_| self.ownership.is_none());
+                self.index_key =
+                    Some(IndexKey { revision, is_read_started, is_read_finished, startup_token });
+                // An owner follows the record, and its close starts a read.
+                if self.ownership.is_none() {
+                    self.manager.schedule_read(self.get_time());
+                }
+            }
+        }
+    }
+
+    fn remove_connection(&mut self, id: ConnectionId) {
+        if let Some((connection, _)) = self.connections.remove(&id) {
+            self.manager.close_connection(id, connection.get_close_cause(), self.get_time());
+            self.handle.clients.remove_connection(id);
+            connection.close_connection("the client closed the connection");
+        }
+    }
+
+    fn handle_owner_status(&mut self) {
+        let Some((_, receiver)) = &mut self.ownership else { return };
+        let VolumeStatus { record, availability, close_reason, .. } =
+            receiver.borrow_and_update().clone();
+        if let Some(reason) = close_reason {
+            self.ownership = None;
+            self.handle.clients.recall_requests();
+            self.manager.handle_owner_close(reason, self.get_time());
+        } else {
+            self.manager.handle_owner_status(record, availability, self.get_time());
+        }
+    }
+
+    /// The owner's watch may not have delivered `stored` yet, and a client must not be told a size
+    /// that the owner does not know.
+    fn update_owner(&self, stored: StoredRecord) {
+        if let Some((volume, _)) = &self.ownership {
+            volume.update_record(Some(stored));
+        }
+    }
+
+    async fn handle_call_result(&mut self, result: CallResult) {
+        self.call = None;
+        match result {
+            CallResult::Swap(record, outcome) => {
+                if let SwapOutcome::Written { revision } = outcome {
+                    self.update_owner(StoredRecord { revision, record: *record });
+                }
+                self.manager.handle_swap_outcome(outcome, self.get_time());
+            }
+            CallResult::Read(Err(failure)) => {
+                if let Some(key) = self.index_key.as_mut().filter(|_| !failure.is_transient) {
+                    key.startup_token = None;
+                }
+                self.manager.handle_read(Err(failure), self.get_time());
+            }
+            CallResult::Read(Ok((volume, mut observation))) => {
+                if let StoredVolume::Present(stored) = &volume {
+                    self.update_owner(StoredRecord::clone(stored));
+                }
+                let Gateway { name: gateway, socket_directory, .. } = &*self.gateway;
+                for entry in volume.get_attachments().iter_on_gateway(gateway) {
+                    if entry.is_explicit() {
+                        let state =
+                            self.sockets.bind_socket(socket_directory, &self.name, entry).await;
+                        observation.sockets.push((entry.id, state));
+                    }
+                }
+                if let Some(key) = self.index_key.as_mut().filter(|key| key.is_read_started) {
+                    (key.is_read_finished, key.startup_token) = (true, None);
+                }
+                self.remove_predecessors();
+                self.manager.handle_read(Ok((volume, observation)), self.get_time());
+            }
+        }
+    }
+
+    /// Removes the connections that their clients have closed, although their tasks have not read
+    /// to the end yet. Otherwise a new client would get a read-only export because of them.
+    fn remove_predecessors(&mut self) {
+        if self.connections.values().any(|(_, reply)| reply.is_some()) {
+            let connections = self.connections.values().map(|(connection, _)| connection);
+            let ids: Vec<_> =
+                connections.filter(|it| it.is_disconnected()).map(|it| it.id).collect();
+            ids.into_iter().for_each(|id| self.remove_connection(id));
+        }
+    }
+
+    /// Returns when the next call is due.
+    fn perform_actions(&mut self) -> Option<Instant> {
+        let (expiry_time, now) = (self.handle.clients.expire_requests(), self.get_time());
+        self.manager.set_requests_waiting(expiry_time.is_some(), now);
+        self.handle.record.send_replace(self.manager.get_record().cloned());
+        while let Some(action) = self.manager.poll_action(now) {
+            self.perform_action(action);
+        }
+        self.sockets
+            .retain_sockets(|id| self.manager.iter_attachments().any(|entry| entry.id == id));
+        if self.ownership.is_some() {
+            self.record_watch = None;
+        } else if self.call.is_none() && !self.manager.is_finished() {
+            self.record_watch.get_or_insert_with(|| self.gateway.metadata.watch_entry(&self.name));
+        }
+        let deadline = self.manager.get_deadline(now).map(|time| self.start_time + time);
+        deadline.into_iter().chain(expiry_time).min()
+    }
+
+    fn perform_action(&mut self, action: Action) {
+        let (gateway, name, handle) = (&self.gateway, &self.name, &self.handle);
+        let volume = self.ownership.as_ref().map(|(volume, _)| volume);
+        match action {
+            Action::ReadVolume => {
+                self.index_key.iter_mut().for_each(|key| key.is_read_started = true);
+                let owner = volume.and_then(|volume| volume.get_status().record.owner.clone());
+                let read = observe_volume(gateway.clone(), name.clone(), owner);
+                self.call = Some(Box::pin(async { CallResult::Read(read.await) }));
+            }
+            Action::SwapRecord { stored, record } => {
+                let metadata = gateway.metadata.clone();
+                self.call = Some(Box::pin(async move {
+                    let swap = metadata.replace_record(stored.revision, &stored.record, &record);
+                    let outcome = swap.await;
+                    CallResult::Swap(record, outcome)
+                }));
+            }
+            Action::Acquire { stored, record } => {
+                let volume = gateway.owners.acquire_with_change(*stored, *record);
+                let mut status = volume.watch_status();
+                status.mark_changed();
+                self.ownership = Some((volume, status));
+            }
+            Action::StartForwarding => {
+                handle.clients.start_forwarding(volume.expect("it is owned"))
+            }
+            Action::Release => volume.expect("it is owned").release(),
+            Action::Accept { connection: id, size_bytes, access } => {
+                let (connection, reply) = self.connections.get_mut(&id).expect("it is opening");
+                handle.clients.add_connection(id, connection.clone());
+                reply
+                    .take()
+                    .expect("it is opening")
+                    .send(Ok(OpenedVolume { size_bytes, access }))
+                    .ok();
+            }
+            Action::Close { connection: id, refusal } => {
+                let (connection, reply) = self.connections.remove(&id).expect("it is open");
+                connection.close_connection(&refusal.to_string());
+                handle.clients.remove_connection(id);
+                if let Some(reply) = reply {
+                    let refusal = explain_refusal(name, &gateway.name, &refusal);
+                    tracing::warn!(volume = %name, client = %connection.client, "refused a client: {refusal}");
+                    reply.send(Err(refusal)).ok();
+                }
+            }
+        }
+    }
+}

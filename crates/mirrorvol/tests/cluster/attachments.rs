@@ -1,0 +1,266 @@
+//! A volume belongs to the client that opened it by name, whatever happens to its connection.
+
+use std::{
+    fs,
+    io::{Read, Write},
+    net::TcpStream,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+};
+
+use mirrorvol_metadata::OrphanedFences;
+use mirrorvol_nbd::protocol::*;
+use socket2::{SockFilter, SockRef};
+use zerocopy::IntoBytes;
+
+use crate::{
+    harness::{Disk, Guest, MIB, TestCluster, Topology, wait_until},
+    raw_nbd::{LOOPBACK_TCP_OPTION, RawClient},
+};
+
+impl TestCluster {
+    /// Starts two gateways, and creates the volume `vm`.
+    pub fn start_for_guests() -> Self {
+        let cluster = Self::start(Topology { gateways: 2, ..Topology::default() });
+        cluster.create_volume("vm", 16 * MIB);
+        cluster
+    }
+
+    #[track_caller]
+    fn start_guest(&self, gateway: &str) -> Guest {
+        let uri = self.get_uri(gateway, "vm");
+        wait_until("the guest starts", || Guest::try_start(&uri, |command| command))
+    }
+
+    pub fn restart_gateway(&self, gateway: &str) {
+        self.stop(&[gateway]);
+        self.start_processes(&[gateway]);
+    }
+
+    /// Waits until `gateway-0` next refuses `guest` as fenced.
+    #[track_caller]
+    fn wait_for_refusal(&self, guest: &Guest) {
+        let count_refusals = || {
+            let log = fs::read_to_string(&self.get_process("gateway-0").log_file).unwrap();
+            let refusals = log.lines().filter(|line| line.contains("this client is fenced"));
+            refusals.filter(|line| line.contains(&guest.describe_client())).count()
+        };
+        let initial_count = count_refusals();
+        wait_until("the guest is refused", || {
+            guest.assert_request_waits();
+            (count_refusals() > initial_count).then_some(()).ok_or(initial_count)
+        });
+    }
+}
+
+#[test]
+fn displaced_guest_never_resends_its_write_over_that_of_its_successor() {
+    for uses_command in [true, false] {
+        let cluster = TestCluster::start_for_guests();
+        let former = cluster.start_guest("gateway-0");
+        former.write_block(1);
+        cluster.pause(&["gateway-0"]);
+        former.start_write(2);
+        if uses_command {
+            cluster.run(&["volume", "takeover", "vm", "--gateway", "gateway-1"]);
+        }
+        let successor = cluster.start_guest("gateway-1");
+        successor.write_block(3);
+        cluster.restart_gateway("gateway-1");
+        cluster.resume(&["gateway-0"]);
+        cluster.wait_for_refusal(&former);
+        successor.verify_block(3);
+
+        // The fence depends on neither the successor nor the memory of a gateway.
+        drop(successor);
+        cluster.wait_for_status("vm", "is detached", |status| status.attachments.is_empty());
+        cluster.restart_gateway("gateway-0");
+        cluster.wait_for_refusal(&former);
+        assert_eq!(cluster.get_status("vm").fenced_clients[0].client, former.describe_client());
+        cluster.start_guest("gateway-0").verify_block(3);
+        drop(former);
+        cluster.wait_for_status("vm", "has no fence", |status| status.fenced_clients.is_empty());
+    }
+}
+
+#[test]
+fn idle_guest_keeps_its_volume_across_a_restart_or_crash_of_its_gateway() {
+    let cluster = TestCluster::start_for_guests();
+    let guest = cluster.start_guest("gateway-0");
+    for (byte, stop_gateway) in [(1, TestCluster::stop as fn(&_, &[&str])), (2, TestCluster::kill)]
+    {
+        guest.write_block(byte);
+        stop_gateway(&cluster, &["gateway-0"]);
+        cluster.start_processes(&["gateway-0"]);
+        cluster.assert_refused(&["volume", "delete", "vm", "--yes"], &guest.describe_client());
+        Guest::assert_refused(
+            &cluster.get_uri("gateway-1", "vm"),
+            "in use through gateway gateway-0",
+        );
+        Guest::assert_read_only(&cluster.get_uri("gateway-0", "vm"));
+        cluster.run(&["volume", "migration", "vm", "--gateway", "gateway-1"]);
+        cluster.run(&["volume", "migration", "vm", "--revoke"]);
+        guest.verify_block(byte);
+    }
+}
+
+#[test]
+fn attachment_of_a_client_that_exited_while_its_gateway_was_down_ends_without_a_controller() {
+    let cluster = TestCluster::start_for_guests();
+    let guest = cluster.start_guest("gateway-0");
+    guest.write_block(1);
+    cluster.kill(&["gateway-0", "controller"]);
+    drop(guest);
+    cluster.start_processes(&["gateway-0"]);
+    cluster.start_guest("gateway-1").verify_block(1);
+}
+
+#[test]
+fn guest_of_a_deleted_volume_reaches_the_next_one_of_that_name_only_when_unfenced() {
+    let cluster = TestCluster::start_for_guests();
+    let guest = cluster.start_guest("gateway-0");
+    guest.write_block(1);
+    cluster.restart_gateway("gateway-0");
+    // The second volume passes the fence on without ever having had a client.
+    for _ in 0..2 {
+        cluster.run(&["volume", "delete", "vm", "--yes", "--force"]);
+        cluster.create_volume("vm", 16 * MIB);
+    }
+    guest.start_write(2);
+    cluster.wait_for_refusal(&guest);
+    cluster.start_guest("gateway-0").verify_block(0);
+
+    cluster.assert_refused(&["volume", "unfence", "vm"], "1 fenced client");
+    cluster.run(&["volume", "unfence", "vm", "--yes"]);
+    guest.finish_request();
+
+    cluster.run(&["volume", "delete", "vm", "--yes", "--force"]);
+    let etcd = cluster.connect_etcd();
+    let list_fences = || Disk::block_on(etcd.list_entries::<OrphanedFences>()).unwrap();
+    assert_eq!(list_fences().len(), 1);
+    drop(guest);
+    wait_until("the fence is dropped", || list_fences().pop().map_or(Ok(()), Err));
+    wait_until("the gateway's index is empty", || {
+        let gateway = "gateway-0".parse().unwrap();
+        let listing = async { etcd.watch_gateway_volumes(&gateway).receive_volumes().await };
+        Disk::block_on(listing).unwrap().pop().map_or(Ok(()), Err)
+    });
+}
+
+#[test]
+fn second_client_of_a_gateway_writes_only_while_the_volume_is_shared() {
+    let cluster = TestCluster::start_for_guests();
+    let uri = cluster.get_uri("gateway-0", "vm");
+    let first = Guest::start(&uri);
+    first.write_block(1);
+    Guest::assert_read_only(&uri);
+    let reader = Guest::try_start(&uri, |command| command.arg("--read-only")).unwrap();
+    let mut raw_client = RawClient::open_export(&cluster, "vm");
+    for command in [CMD_WRITE, CMD_TRIM, CMD_WRITE_ZEROES] {
+        assert_eq!(raw_client.call_command(command, 0, 0, 512), EPERM);
+    }
+    reader.verify_block(1);
+    let attachments = cluster.get_status("vm").attachments;
+    assert_eq!(
+        attachments.iter().map(|it| it.is_read_only).collect::<Vec<_>>(),
+        [false, true, true]
+    );
+
+    cluster.run(&["volume", "share", "vm"]);
+    let second = Guest::start(&uri);
+    second.write_block(2);
+    first.verify_block(2);
+    cluster.run(&["volume", "share", "vm", "--revoke"]);
+    second.start_write(3);
+    cluster.wait_for_refusal(&second);
+    // This client cannot reconnect, so its connection has outlasted the controller's takeover.
+    assert_eq!(raw_client.read_data(0, 512), [2; 512]);
+    first.write_block(4);
+}
+
+#[test]
+fn detach_stops_a_guest_whose_gateway_cannot_reach_etcd() {
+    let cluster = TestCluster::start_for_guests();
+    let is_reachable = Arc::new(AtomicBool::new(true));
+    let endpoint = cluster.start_etcd_proxy({
+        let is_reachable = is_reachable.clone();
+        move || is_reachable.load(Ordering::SeqCst)
+    });
+    cluster.redirect_etcd_endpoint("gateway-0", &endpoint);
+    let guest = cluster.start_guest("gateway-0");
+    guest.write_block(1);
+    let reader = cluster.attach("vm");
+    let id = cluster.get_status("vm").attachments[0].id.clone();
+
+    is_reachable.store(false, Ordering::SeqCst);
+    cluster.run(&["volume", "detach", "vm", "--attachment", &id]);
+    guest.start_write(2);
+    wait_until("the gateway is fenced", || {
+        guest.assert_request_waits();
+        let count = cluster.read_metric("gateway-0", "mirrorvol_owned_volumes");
+        (count == 0).then_some(()).ok_or(count)
+    });
+    is_reachable.store(true, Ordering::SeqCst);
+    cluster.wait_for_refusal(&guest);
+    assert_eq!(reader.read_range(0..4096), vec![1; 4096]);
+}
+
+#[test]
+fn gateway_takes_its_volume_back_from_the_controller_without_closing_connections() {
+    let cluster = TestCluster::start_for_guests();
+    let disk = cluster.attach("vm");
+    let (first_epoch, is_finished) = (cluster.get_status("vm").epoch, AtomicBool::new(false));
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            while !is_finished.load(Ordering::SeqCst) {
+                disk.write_blocks((0..64).map(|index| index % 16));
+                disk.verify_writes();
+            }
+        });
+        // Each detach of a read-only attachment makes the controller fence the gateway.
+        let commands = scope.spawn(|| {
+            for _ in 0..5 {
+                let (id, _) = cluster.create_attachment("vm", "gateway-0", &["--read-only"]);
+                cluster.run(&["volume", "detach", "vm", "--attachment", &id]);
+                disk.write(MIB..MIB + 512);
+            }
+        });
+        let result = commands.join();
+        is_finished.store(true, Ordering::SeqCst);
+        result.unwrap();
+    });
+    assert!(cluster.get_status("vm").epoch >= first_epoch + 10);
+    cluster.assert_images_converge(&["vm"]);
+}
+
+#[test]
+fn tcp_client_that_dies_with_an_unacknowledged_reply_loses_its_volume() {
+    /// The classic BPF instruction that returns a constant: here 0 bytes of each packet to keep.
+    const BPF_RETURN: u16 = 6;
+    let options = [LOOPBACK_TCP_OPTION, "--set=gateway.tcp_timeout=3s"];
+    let cluster = TestCluster::start_with_options(Topology::default(), &options);
+    cluster.create_volume("vm", 16 * MIB);
+    let address = cluster.get_tcp_address("gateway-0");
+    let mut stream = TcpStream::connect(address).unwrap();
+    let flags = u32::from(FLAG_FIXED_NEWSTYLE | FLAG_NO_ZEROES).to_be_bytes();
+    let option = OptionHeader {
+        magic: OPTION_MAGIC.into(),
+        option: OPT_EXPORT_NAME.into(),
+        length: 2.into(),
+    };
+    stream.write_all(&[&flags, option.as_bytes(), b"vm"].concat()).unwrap();
+    stream.read_exact(&mut [0; size_of::<Greeting>() + size_of::<ExportDetails>()]).unwrap();
+    assert_eq!(cluster.get_status("vm").attachments[0].client, "host 127.0.0.1");
+
+    // The client's socket drops every packet from now on, so it never acknowledges the reply.
+    SockRef::from(&stream).attach_filter(&[SockFilter::new(BPF_RETURN, 0, 0, 0)]).unwrap();
+    stream.write_all(RawClient::build_request(CMD_READ, 0, 0, 4096).as_bytes()).unwrap();
+    cluster
+        .wait_for_status("vm", "is released", |it| it.owner.is_none() && it.attachments.is_empty());
+    cluster.start_guest("gateway-0").write_block(1);
+    let uri = format!("nbd://{address}/vm").parse().unwrap();
+    let result = Disk::block_on(mirrorvol_bench::client::Client::connect(&uri, Default::default()));
+    assert!(result.err().unwrap().to_string().contains("this client is fenced"));
+}

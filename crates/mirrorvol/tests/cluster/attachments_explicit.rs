@@ -1,0 +1,170 @@
+//! `volume attach` gives a guest a socket that reaches one volume and nothing else.
+
+use std::{
+    fs::{self, Permissions},
+    os::unix::{fs::PermissionsExt, process::CommandExt},
+    path::Path,
+};
+
+use mirrorvol_api::AttachmentStatus;
+use mirrorvol_bench::client::{Address, NbdUri};
+use serde_json::Value;
+
+use crate::{
+    harness::{Guest, MIB, TestCluster, run_program, wait_until},
+    metadata_loss::{REBUILD, replace_etcd, wait_for_nodes},
+};
+
+impl TestCluster {
+    /// Returns the attachment's id and URI.
+    #[track_caller]
+    pub fn create_attachment(
+        &self,
+        volume: &str,
+        gateway: &str,
+        options: &[&str],
+    ) -> (String, NbdUri) {
+        let arguments = [&["volume", "attach", volume, "--gateway", gateway], options].concat();
+        let attachment: AttachmentStatus = self.query_json(&arguments).unwrap();
+        (attachment.id, attachment.uri.unwrap().parse().unwrap())
+    }
+}
+
+fn get_socket(uri: &NbdUri) -> &Path {
+    let Address::Unix(path) = &uri.address else { panic!("{uri} names no Unix socket") };
+    path
+}
+
+fn wait_for_removal(uri: &NbdUri) {
+    wait_until("the socket is removed", || (!get_socket(uri).exists()).then_some(()).ok_or(uri));
+}
+
+#[test]
+fn attachment_reaches_only_its_volume_and_only_until_it_is_detached() {
+    let cluster = TestCluster::start_for_guests();
+    cluster.create_volume("other", MIB);
+    let (id, uri) = cluster.create_attachment("vm", "gateway-0", &[]);
+    let (_, other_uri) = cluster.create_attachment("other", "gateway-0", &[]);
+    let list = run_program("nbdinfo", &["--json", "--list", &uri.to_string()]);
+    let exports = serde_json::from_str::<Value>(&list).unwrap()["exports"].take();
+    assert_eq!(
+        (exports.as_array().unwrap().len(), &exports[0]["export-size"]),
+        (1, &(16 * MIB).into())
+    );
+    for export in ["other", "vm", &other_uri.export] {
+        Guest::assert_refused(
+            &NbdUri::from_socket(get_socket(&uri), export),
+            "has only the export",
+        );
+    }
+    Guest::assert_refused(&cluster.get_uri("gateway-0", &uri.export), "does not exist");
+
+    let guest = Guest::start(&uri);
+    guest.write_block(1);
+    cluster.run(&["volume", "detach", "vm", "--attachment", &id]);
+    guest.start_write(2);
+    wait_for_removal(&uri);
+    Guest::start(&cluster.create_attachment("vm", "gateway-0", &[]).1).verify_block(1);
+    guest.assert_request_waits();
+}
+
+#[test]
+fn attachment_excludes_other_writers_and_deletion_even_while_its_gateway_is_down() {
+    let cluster = TestCluster::start_for_guests();
+    let (id, uri) = cluster.create_attachment("vm", "gateway-0", &[]);
+    cluster.assert_refused(&["volume", "attach", "vm", "--gateway=gateway-0"], "already writes");
+    cluster.assert_refused(&["volume", "detach", "vm", "--attachment=1"], "has no attachment");
+    cluster.assert_refused(&["volume", "detach", "vm", "--attachment="], "invalid attachment id");
+    let (_, read_only_uri) = cluster.create_attachment("vm", "gateway-0", &["--read-only"]);
+    for uri in [&read_only_uri, &cluster.get_uri("gateway-0", "vm")] {
+        Guest::assert_read_only(uri);
+    }
+    let guest = Guest::start(&uri);
+    guest.write_block(1);
+
+    cluster.stop(&["gateway-0"]);
+    guest.start_write(2);
+    cluster.assert_refused(&["volume", "attach", "vm", "--gateway=gateway-0"], "is not running");
+    cluster.assert_refused(&["volume", "attach", "vm", "--gateway=gateway-1"], &id);
+    cluster.assert_refused(&["volume", "delete", "vm", "--yes"], &id);
+    Guest::assert_refused(&cluster.get_uri("gateway-1", "vm"), "in use through gateway gateway-0");
+    cluster.stop(&["controller"]);
+    cluster.start_processes(&["gateway-0"]);
+    let reader = Guest::try_start(&read_only_uri, |command| command.arg("--read-only")).unwrap();
+    guest.finish_request();
+    reader.verify_block(2);
+}
+
+#[test]
+fn guest_restarts_on_its_attachment_while_etcd_is_down() {
+    let cluster = TestCluster::start_for_guests();
+    let (_, uri) = cluster.create_attachment("vm", "gateway-0", &[]);
+    let guest = Guest::start(&uri);
+    guest.write_block(1);
+    cluster.kill(&["etcd"]);
+    drop(guest);
+    let guest = Guest::start(&uri);
+    guest.verify_block(1);
+    guest.write_block(2);
+}
+
+#[test]
+fn live_migration_moves_a_volume_between_two_attachments() {
+    let cluster = TestCluster::start_for_guests();
+    let (source_id, source_uri) = cluster.create_attachment("vm", "gateway-0", &[]);
+    let source = Guest::start(&source_uri);
+    cluster.run(&["volume", "migration", "vm", "--gateway", "gateway-1"]);
+    let destination = Guest::start(&cluster.create_attachment("vm", "gateway-1", &[]).1);
+    // A failed migration returns to the source, so the volume moves in both directions.
+    source.write_block(1);
+    destination.verify_block(1);
+    source.write_block(2);
+
+    // The destination has sent no request yet, so the source's gateway is still the owner.
+    cluster.run(&["volume", "detach", "vm", "--attachment", &source_id]);
+    cluster.run(&["volume", "migration", "vm", "--revoke"]);
+    source.start_write(3);
+    wait_for_removal(&source_uri);
+    destination.verify_block(2);
+    destination.write_block(4);
+    source.assert_request_waits();
+}
+
+#[test]
+fn attachments_survive_the_loss_of_etcd() {
+    let cluster = TestCluster::start_for_guests();
+    cluster.create_volume("idle", MIB);
+    let [uri, idle_uri] =
+        ["vm", "idle"].map(|name| cluster.create_attachment(name, "gateway-0", &[]).1);
+    let guest = Guest::start(&uri);
+    guest.write_block(1);
+    replace_etcd(&cluster, None);
+    wait_for_nodes(&cluster, 3);
+    cluster.run(&REBUILD);
+    for name in ["vm", "idle"] {
+        cluster.wait_for_status(name, "is attached", |status| !status.attachments.is_empty());
+    }
+    guest.verify_block(1);
+    guest.write_block(2);
+    Guest::start(&idle_uri).write_block(3);
+    assert_eq!(cluster.get_status("vm").attachments[0].uri, Some(uri.to_string()));
+}
+
+#[test]
+fn only_its_owner_can_use_an_attachment() {
+    let cluster = TestCluster::start_for_guests();
+    // Root may use every socket, so it runs the guests as an unprivileged user.
+    let uid = Some(rustix::process::getuid().as_raw()).filter(|&uid| uid != 0).unwrap_or(60_000);
+    for (owner_uid, is_served) in [(uid, true), (uid + 1, false)] {
+        let (_, uri) =
+            cluster.create_attachment("vm", "gateway-0", &["--owner", &owner_uid.to_string()]);
+        let root = cluster.get_scratch_path("");
+        for directory in get_socket(&uri).ancestors().skip(2).take_while(|it| it.starts_with(&root))
+        {
+            fs::set_permissions(directory, Permissions::from_mode(0o711)).unwrap();
+        }
+        let result = Guest::try_start(&uri, |command| command.uid(uid)).map(|it| it.write_block(1));
+        assert_eq!(result.is_ok(), is_served, "owner_uid={owner_uid}: {result:?}");
+        cluster.run(&["volume", "detach", "vm"]);
+    }
+}
