@@ -1,5 +1,7 @@
 //! A block that fails its checksum is never returned, and is repaired by a read, scrub or resync.
 
+mod lost_writes;
+
 use std::time::{Duration, Instant};
 
 use mirrorvol_api::ScrubStatus;
