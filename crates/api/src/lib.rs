@@ -10,8 +10,11 @@ mod error;
 pub mod export;
 mod graph;
 mod lineage;
+mod load;
 mod node;
 pub mod routes;
 mod volume;
 
-pub use self::{attachment::*, cluster::*, error::*, graph::*, lineage::*, node::*, volume::*};
+pub use self::{
+    attachment::*, cluster::*, error::*, graph::*, lineage::*, load::*, node::*, volume::*,
+};

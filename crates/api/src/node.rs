@@ -2,7 +2,7 @@
 
 use mirrorvol_core::id::Name;
 use serde::{Deserialize, Serialize};
-use utoipa::ToSchema;
+use utoipa::{IntoParams, ToSchema};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
@@ -69,4 +69,14 @@ pub struct StopSafety {
     /// The nodes of those volumes that count as stopped, because their maintenance started earlier.
     #[schema(value_type = Vec<String>)]
     pub blocking_nodes: Vec<Name>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[serde(default)]
+#[into_params(parameter_in = Query)]
+pub struct NodeQuery {
+    /// Only nodes whose name sorts after this: the last name of the previous page.
+    pub after: String,
+    /// At most this many nodes.
+    pub limit: Option<usize>,
 }

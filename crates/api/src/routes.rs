@@ -50,7 +50,7 @@ macro_rules! define_routes {
 }
 
 define_routes! {
-    /// Sorted by name, or by urgency if `VolumeQuery::needs_attention` is set.
+    /// Sorted by name, or by urgency if `VolumeQuery::needs_attention` is set without `after`.
     LIST_VOLUMES = Get "/v1/volumes", VolumeQuery => Vec<VolumeStatus>;
     /// Returns when the volumes are usable. If any name is taken, it creates none.
     CREATE_VOLUMES = Post "/v1/volumes", CreateVolumes => CreatedVolumes;
@@ -81,7 +81,7 @@ define_routes! {
     /// The response is not JSON, but a stream of encoded frames.
     EXPORT_REPLICA = Get "/v1/volumes/{volume}/replicas/{node}/image", Empty => export::ExportFrame;
 
-    LIST_NODES = Get "/v1/nodes", Empty => Vec<NodeStatus>;
+    LIST_NODES = Get "/v1/nodes", NodeQuery => Vec<NodeStatus>;
     GET_NODE = Get "/v1/nodes/{node}", Empty => NodeStatus;
     /// Declares the node lost for good. Refused while it is up.
     REMOVE_NODE = Delete "/v1/nodes/{node}", Empty => RemovedNode;
@@ -93,6 +93,7 @@ define_routes! {
     SET_MAINTENANCE = Put "/v1/maintenance/{target}", SetEnabled => StopSafety;
     CHECK_STOP_SAFETY = Get "/v1/maintenance/{target}", Empty => StopSafety;
 
+    GET_LOAD = Get "/v1/load", LoadQuery => ClusterLoad;
     GET_CLUSTER = Get "/v1/cluster", Empty => ClusterStatus;
     REBUILD_CLUSTER = Post "/v1/cluster/rebuild", RebuildCluster => RebuildReport;
 }

@@ -119,6 +119,10 @@ pub struct VolumeQuery {
     /// Only volumes whose name contains this text.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub search: Option<String>,
+    /// Only volumes whose name sorts after this: the last name of the previous page, or empty for
+    /// the first page. With it, the order is always by name.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub after: Option<String>,
     /// At most this many volumes.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub limit: Option<usize>,
@@ -133,6 +137,8 @@ pub struct CreateVolumes {
     pub size_bytes: u64,
     /// 1 to 3. The default is 2.
     pub min_write_replicas: Option<usize>,
+    #[serde(default)]
+    pub limits: VolumeLimits,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]

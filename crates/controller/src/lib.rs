@@ -23,7 +23,7 @@ use mirrorvol_core::{coordinator::CoordinatorConfig, id::Incarnation, record::Ow
 use mirrorvol_metadata::{Client, ControllerRegistration};
 use mirrorvol_owner::{OwnerIdentity, OwnerPool};
 pub use mirrorvol_policy::settings::{Policy, PolicyError};
-use mirrorvol_telemetry::{Endpoint, EndpointError};
+use mirrorvol_telemetry::{Endpoint, EndpointError, notify_ready};
 use mirrorvol_wire::{
     Credentials, CredentialsError, Role,
     credentials::{OperatorToken, generate_random_bytes},
@@ -107,6 +107,7 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
     tasks.spawn(inventory::collect_garbage(context.clone()));
     tasks.spawn(context.metadata.clone().maintain_etcd(context.leadership.clone()));
     tasks.spawn(server.serve(context.clone(), token));
+    notify_ready();
     let result = tokio::select! {
         () = serve_metrics => Ok(()),
         result = registration.wait_for_shutdown(&shutdown) => result,

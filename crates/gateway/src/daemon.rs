@@ -9,7 +9,7 @@ use mirrorvol_core::{
 };
 use mirrorvol_metadata::{Client, GatewayLoad, GatewayRegistration, Registration};
 use mirrorvol_owner::{OwnerIdentity, OwnerPool};
-use mirrorvol_telemetry::{Endpoint, EndpointError, Health};
+use mirrorvol_telemetry::{Endpoint, EndpointError, Health, notify_ready};
 use mirrorvol_wire::{
     Credentials, CredentialsError, IoThread, Role, credentials::generate_random_bytes,
 };
@@ -27,6 +27,9 @@ use crate::{
     volume::{Volumes, follow_index},
 };
 
+/// Without etcd the gateway reports readiness after this long, so that the host finishes booting.
+const READINESS_TIMEOUT: Duration = Duration::from_secs(60);
+const READINESS_POLL_INTERVAL: Duration = Duration::from_millis(20);
 const LOAD_REPORT_INTERVAL: Duration = Duration::from_secs(2);
 /// A volume that is not released by then is recovered by its next owner, as after a crash.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(5);
@@ -96,6 +99,7 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
     let acceptor = Arc::new(Acceptor::new(gateway.clone(), config.max_connections, &mut registry));
     let scope = ExportScope::AllVolumes(Arc::default());
     let mut services = JoinSet::new();
+    services.spawn(gateway.owners.report_volume_loads(&mut registry));
     services.spawn_on(follow_index(gateway.clone()), &io_thread.runtime);
     services.spawn_on(acceptor.clone().accept_attached(listeners), &io_thread.runtime);
     if let Some(socket) = socket {
@@ -113,6 +117,7 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
         services.spawn(endpoint.serve(registry, move || gateway.get_health(), shutdown.clone()));
     }
     services.spawn(gateway.clone().report_load());
+    services.spawn(gateway.clone().report_readiness());
 
     let result = gateway.registration.wait_for_shutdown(&shutdown).await;
     services.shutdown().await;
@@ -188,6 +193,17 @@ impl Gateway {
         } else {
             Ok(())
         }
+    }
+
+    /// The attachments' sockets exist only once the gateway has read them from etcd.
+    async fn report_readiness(self: Arc<Self>) {
+        let wait_until_healthy = async {
+            while self.get_health().is_err() {
+                tokio::time::sleep(READINESS_POLL_INTERVAL).await;
+            }
+        };
+        timeout(READINESS_TIMEOUT, wait_until_healthy).await.ok();
+        notify_ready();
     }
 
     /// An idle gateway's load does not change, so it writes nothing.

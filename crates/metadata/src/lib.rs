@@ -11,6 +11,7 @@ mod entry;
 mod error;
 mod etcd;
 mod events;
+mod load_reports;
 mod maintenance;
 mod maintenance_queue;
 mod registration;

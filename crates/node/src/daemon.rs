@@ -13,7 +13,7 @@ use mirrorvol_core::{
 };
 use mirrorvol_metadata::{Client, NodeRegistration, Registration, Witness};
 use mirrorvol_storage::{DirectoryError, Engine, Fault, FileDisk, NodeIdentity, OpenError};
-use mirrorvol_telemetry::{Endpoint, EndpointError};
+use mirrorvol_telemetry::{Endpoint, EndpointError, notify_ready};
 use mirrorvol_wire::{
     Credentials, CredentialsError, IoThread, LinkConfig, LinkEvent, LinkPool, Listener,
     ListenerError, PollingPolicy, Role, credentials::generate_random_bytes, run_pinned,
@@ -129,6 +129,7 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
     let _listener_task =
         AbortOnDropHandle::new(io_thread.runtime.spawn(listener.serve(event_sender)));
     let registration = client.register_node(value, driver.witness.clone());
+    notify_ready();
     serve_until_shutdown(&io_thread, driver, registration, shutdown).await
 }
 

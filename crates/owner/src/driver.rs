@@ -25,8 +25,12 @@ use tokio::{
 };
 
 use crate::{
-    VolumeStatus, client::Requests, contention::ContentionDetector, metrics::RequestSample,
+    VolumeStatus,
+    client::Requests,
+    contention::ContentionDetector,
+    metrics::RequestSample,
     pool::PoolState,
+    volume_load::{VolumeMeter, VolumeSample},
 };
 
 /// Keeps the deadline of a closed coordinator, `Duration::MAX`, from overflowing an `Instant`.
@@ -54,6 +58,7 @@ pub struct DriverState {
     /// When `timer` fires.
     timer_deadline: Duration,
     samples: Vec<RequestSample>,
+    meter: VolumeMeter,
     polling_policy: PollingPolicy,
     contention: ContentionDetector,
 }
@@ -67,6 +72,7 @@ impl Driver {
             timer: Box::pin(sleep(Duration::ZERO)),
             timer_deadline: Duration::ZERO,
             samples: Vec::new(),
+            meter: VolumeMeter::default(),
             polling_policy: PollingPolicy::default(),
             contention: ContentionDetector::default(),
         };
@@ -156,6 +162,7 @@ impl Driver {
         state.advance_timer(self.pool.start_time, now);
         state.polling_policy.record_state(state.requests.is_busy(), now);
         state.contention.record_requests(&state.samples);
+        state.meter.record_requests(&state.samples);
         self.pool.metrics.record_requests(&mut state.samples);
         let status_change = self.publish_status(state);
         if let Some((_, current)) = &status_change {
@@ -170,6 +177,10 @@ impl Driver {
             self.pool.events.report_status_change(&previous, &current);
         }
         output
+    }
+
+    pub fn take_load_sample(&self, gateway: &Name, interval: Duration) -> Option<VolumeSample> {
+        self.state.lock().meter.take_sample(&self.name, gateway, interval)
     }
 
     /// Returns the previous and the new status if they differ.

@@ -10,6 +10,7 @@ mod events;
 mod metrics;
 mod pool;
 mod volume;
+mod volume_load;
 
 pub use client::VolumeClients;
 pub use events::describe_availability;

@@ -20,8 +20,12 @@ use parking_lot::RwLock;
 use prometheus_client::registry::Registry;
 
 use crate::{
-    OwnedVolume, VolumeClients, contention::SmallWriteCounters, driver::Driver,
-    events::EventReporter, metrics::Metrics,
+    OwnedVolume, VolumeClients,
+    contention::SmallWriteCounters,
+    driver::Driver,
+    events::EventReporter,
+    metrics::Metrics,
+    volume_load::{RecentSamples, SAMPLE_INTERVAL},
 };
 
 /// The process, as it is registered in etcd.
@@ -120,6 +124,34 @@ impl OwnerPool {
     /// Describes the writes that completed since the previous call.
     pub fn take_recent_load(&self) -> GatewayLoad {
         self.0.metrics.take_recent_load()
+    }
+
+    /// Registers the per-volume metrics. The returned task updates them, and answers controllers'
+    /// requests for the load.
+    pub fn report_volume_loads(&self, registry: &mut Registry) -> impl Future<Output = ()> + use<> {
+        let (pool, samples) = (self.0.clone(), RecentSamples::default());
+        registry
+            .sub_registry_with_prefix("mirrorvol")
+            .register_collector(Box::new(samples.clone()));
+        async move {
+            let name = &pool.identity.name;
+            let take_samples = async {
+                loop {
+                    let start_time = Instant::now();
+                    tokio::time::sleep(SAMPLE_INTERVAL).await;
+                    let drivers: Vec<_> = pool.drivers.read().values().cloned().collect();
+                    let interval = start_time.elapsed();
+                    *samples.0.lock() = drivers
+                        .iter()
+                        .filter_map(|driver| driver.take_load_sample(name, interval))
+                        .collect();
+                }
+            };
+            tokio::join!(
+                take_samples,
+                pool.metadata.answer_load_requests(name, || samples.list_loads())
+            );
+        }
     }
 
     fn start_driver(

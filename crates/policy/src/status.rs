@@ -23,17 +23,22 @@ use crate::view::{DiskState, View};
 
 pub fn list_volumes(view: &View, query: &VolumeQuery) -> Vec<VolumeStatus> {
     let records = view.volumes.values().map(|stored| &stored.record).filter(|record| {
-        query.node.as_ref().is_none_or(|node| record.find_assignment(node).is_some())
+        query.after.as_deref().is_none_or(|after| record.name.as_str() > after)
+            && query.node.as_ref().is_none_or(|node| record.find_assignment(node).is_some())
             && query.search.as_ref().is_none_or(|text| record.name.as_str().contains(text))
     });
-    let mut assessments: Vec<_> = records.map(|record| Assessment::new(view, record)).collect();
-    if query.needs_attention {
-        assessments.retain(|assessment| assessment.needs_attention(view));
+    let limit = query.limit.unwrap_or(usize::MAX);
+    let is_sorted_by_urgency = query.needs_attention && query.after.is_none();
+    let mut assessments: Vec<_> = (records.map(|record| Assessment::new(view, record)))
+        .filter(|assessment| !query.needs_attention || assessment.needs_attention(view))
+        .take(if is_sorted_by_urgency { usize::MAX } else { limit })
+        .collect();
+    if is_sorted_by_urgency {
         assessments.sort_by_key(|entry| {
             (entry.state != VolumeState::Unavailable, !entry.has_quarantined_replica(), entry.state)
         });
     }
-    assessments.truncate(query.limit.unwrap_or(usize::MAX));
+    assessments.truncate(limit);
     assessments.iter().map(|assessment| describe_volume(view, assessment)).collect()
 }
 

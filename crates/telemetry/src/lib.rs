@@ -3,7 +3,9 @@
 mod endpoint;
 mod http_server;
 mod logging;
+mod readiness;
 
 pub use endpoint::{Endpoint, EndpointError, Health};
 pub use http_server::serve_http;
 pub use logging::{LogFormat, LoggingError, initialize_logging};
+pub use readiness::notify_ready;

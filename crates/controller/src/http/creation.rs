@@ -26,6 +26,7 @@ use utoipa_axum::routes;
 use super::{
     ApiRouter, Reply,
     lifecycle::{check_size, delete_record},
+    volumes::validate_limits,
 };
 use crate::{
     context::Context,
@@ -47,7 +48,8 @@ async fn create_volumes(
     State(context): State<Arc<Context>>,
     Json(request): Json<CreateVolumes>,
 ) -> Reply<CreatedVolumes> {
-    let CreateVolumes { names, size_bytes, min_write_replicas } = request;
+    let CreateVolumes { names, size_bytes, min_write_replicas, limits } = request;
+    let limits = validate_limits(limits)?;
     let min_write_replicas = min_write_replicas.unwrap_or(DEFAULT_MIN_WRITE_REPLICAS);
     check_size(size_bytes)?;
     if !(1..=REPLICA_COUNT).contains(&min_write_replicas) {
@@ -65,7 +67,8 @@ async fn create_volumes(
     let allocation_guard = context.allocation_lock.lock().await;
     let records = place_volumes(&context, &names, size_bytes, min_write_replicas)?;
     let creation = Creation { context: &context, progress_time: Mutex::new(Instant::now()) };
-    let writes = stream::iter(records).map(|record| creation.write_record(record));
+    let writes = stream::iter(records)
+        .map(|record| creation.write_record(VolumeRecord { limits, ..record }));
     let written: Vec<_> = writes.buffer_unordered(MAX_CONCURRENT_WRITES).collect().await;
     while context.synchronize_view().await.is_err() && !creation.is_stalled() {
         sleep(RETRY_DELAY).await;

@@ -8,6 +8,7 @@ mod description;
 mod export;
 mod lifecycle;
 mod limits;
+mod load;
 mod maintenance;
 mod nodes;
 mod volumes;
@@ -75,6 +76,7 @@ fn build_api() -> (Router<Arc<Context>>, openapi::OpenApi) {
         .merge(lifecycle::build_routes())
         .merge(choices::build_routes())
         .merge(export::build_routes())
+        .merge(load::build_routes())
         .merge(maintenance::build_routes())
         .merge(nodes::build_routes())
         .merge(cluster::build_routes())

@@ -4,11 +4,11 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use axum::{
     Json,
-    extract::{Path, State},
+    extract::{Path, Query, State},
 };
 use futures_util::future::try_join_all;
 use mirrorvol_api::{
-    ErrorCode, NodeState, NodeStatus, RemovedNode, SetEnabled,
+    ErrorCode, NodeQuery, NodeState, NodeStatus, RemovedNode, SetEnabled,
     routes::{GET_NODE, GET_TARGET_DRAIN, LIST_NODES, REMOVE_NODE, SET_DRAIN, SET_TARGET_DRAIN},
 };
 use mirrorvol_core::{id::Name, record::VolumeRecord};
@@ -32,9 +32,13 @@ pub fn build_routes() -> ApiRouter {
 }
 
 /// Lists the status of the nodes.
-#[utoipa::path(get, path = LIST_NODES.path, responses((status = OK, body = Vec<NodeStatus>)))]
-async fn list_nodes(State(context): State<Arc<Context>>) -> Json<Vec<NodeStatus>> {
-    Json(describe_nodes(&context))
+#[utoipa::path(get, path = LIST_NODES.path, params(NodeQuery), responses((status = OK, body = Vec<NodeStatus>)))]
+async fn list_nodes(
+    State(context): State<Arc<Context>>,
+    Query(NodeQuery { after, limit }): Query<NodeQuery>,
+) -> Json<Vec<NodeStatus>> {
+    let nodes = describe_nodes(&context).into_iter().filter(|node| *node.name.as_str() > *after);
+    Json(nodes.take(limit.unwrap_or(usize::MAX)).collect())
 }
 
 fn describe_nodes(context: &Context) -> Vec<NodeStatus> {

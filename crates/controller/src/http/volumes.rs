@@ -5,6 +5,7 @@ use std::sync::Arc;
 use axum::{
     Json,
     extract::{Path, Query, State},
+    response::{IntoResponse, Response},
 };
 use mirrorvol_api::{
     ErrorCode, LineageGraph, RECENT_GENERATION_COUNT, StartedScrub, VolumeEvent, VolumeLimits,
@@ -24,10 +25,15 @@ use mirrorvol_policy::{
     lineage::{Survey, describe_lineage},
     status,
 };
+use tokio::{sync::Semaphore, task::block_in_place};
 use utoipa_axum::routes;
 
 use super::{ApiRouter, Reply};
 use crate::{context::Context, failure::Failure, replicas::survey_volume};
+
+/// A list of 6,000 volumes takes tens of milliseconds of CPU time. So few are built at a time, and
+/// not on the threads that renew the lease and serve other requests.
+static LIST_PERMITS: Semaphore = Semaphore::const_new(2);
 
 pub fn build_routes() -> ApiRouter {
     ApiRouter::new()
@@ -45,13 +51,18 @@ pub fn build_routes() -> ApiRouter {
 async fn list_volumes(
     State(context): State<Arc<Context>>,
     Query(query): Query<VolumeQuery>,
-) -> Reply<Vec<VolumeStatus>> {
+) -> Result<Response, Failure> {
+    let _permit = LIST_PERMITS.acquire().await;
+    block_in_place(|| Ok(Json(describe_volumes(&context, &query)?).into_response()))
+}
+
+fn describe_volumes(context: &Context, query: &VolumeQuery) -> Result<Vec<VolumeStatus>, Failure> {
     let view = &context.watcher.read_state().view;
     // An empty list would pass for the truth.
     if let Some(reason) = view.outdated_reason.as_ref().filter(|_| view.volumes.is_empty()) {
         return Err(Failure::new(ErrorCode::Conflict, reason));
     }
-    Ok(Json(status::list_volumes(view, &query)))
+    Ok(status::list_volumes(view, query))
 }
 
 /// Returns the status of one volume.
@@ -102,6 +113,15 @@ async fn list_events(
     Ok(Json(events.collect()))
 }
 
+pub fn validate_limits(limits: VolumeLimits) -> Result<IoLimits, Failure> {
+    let VolumeLimits { requests_per_second, bytes_per_second } = limits;
+    if [requests_per_second, bytes_per_second].contains(&Some(0)) {
+        let message = "a limit of 0 would block all I/O; give a positive limit, or none";
+        return Err(Failure::new(ErrorCode::InvalidRequest, message));
+    }
+    Ok(IoLimits { requests_per_second, bytes_per_second })
+}
+
 /// Replaces the volume's I/O limits.
 #[utoipa::path(put, path = SET_LIMITS.path, params(("volume" = String, Path)), request_body = VolumeLimits, responses((status = OK, body = VolumeStatus)))]
 async fn set_limits(
@@ -109,18 +129,14 @@ async fn set_limits(
     Path(name): Path<Name>,
     Json(limits): Json<VolumeLimits>,
 ) -> Reply<VolumeStatus> {
-    let VolumeLimits { requests_per_second, bytes_per_second } = limits;
-    if [requests_per_second, bytes_per_second].contains(&Some(0)) {
-        let message = "a limit of 0 would block all I/O; give a positive limit, or none";
-        return Err(Failure::new(ErrorCode::InvalidRequest, message));
-    }
+    let limits = validate_limits(limits)?;
     context.metadata.check_cluster().await?;
     let change = |record: &mut VolumeRecord| {
-        record.limits = IoLimits { requests_per_second, bytes_per_second };
+        record.limits = limits;
         Ok(())
     };
     let stored = context.update_volume(&name, change).await?;
-    let [requests, bytes] = [requests_per_second, bytes_per_second]
+    let [requests, bytes] = [limits.requests_per_second, limits.bytes_per_second]
         .map(|limit| limit.map_or("unlimited".into(), |limit| limit.to_string()));
     context
         .publish_volume_event(&name, format!("limits set: {requests} requests/s, {bytes} bytes/s"));

@@ -18,6 +18,7 @@ mod node;
 mod replica;
 mod scrub;
 mod size;
+mod top;
 mod transfer;
 mod volume;
 mod volume_view;

@@ -57,7 +57,8 @@ pub enum MaintenanceCommand {
 pub async fn run_command(context: &Context, command: NodeCommand) -> Result<()> {
     match command {
         NodeCommand::List => {
-            let nodes = context.api.fetch_value(routes::LIST_NODES, &[]).await?;
+            let nodes =
+                context.api.call_route(routes::LIST_NODES, &[], &Default::default()).await?;
             context.print_result(&nodes, |nodes| render_nodes(nodes))
         }
         NodeCommand::Drain(options) => drain_nodes(context, options).await,

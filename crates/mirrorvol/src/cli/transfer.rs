@@ -121,7 +121,12 @@ pub async fn import_volume(context: &Context, options: ImportOptions) -> Result<
     );
     let uris = gateway.list_uris(context, &name)?;
 
-    let request = CreateVolumes { names: vec![name.clone()], size_bytes, min_write_replicas };
+    let request = CreateVolumes {
+        names: vec![name.clone()],
+        size_bytes,
+        min_write_replicas,
+        limits: Default::default(),
+    };
     context.api.call_route(routes::CREATE_VOLUMES, &[], &request).await?;
     let result = run_until_signal(async {
         let client = connect_gateway(&uris).await?;

@@ -6,10 +6,10 @@ use std::{
 };
 
 use anyhow::{Result, ensure};
-use clap::{ArgGroup, Subcommand};
+use clap::{ArgGroup, Args, Subcommand};
 use mirrorvol_api::{
     CreateVolumes, CreatedVolumes, DEFAULT_MIN_WRITE_REPLICAS, DeleteVolume, MigrationPermit,
-    ResizeVolume, TakeOverVolume, VolumeLimits, VolumeQuery, routes,
+    ResizeVolume, TakeOverVolume, VolumeLimits, VolumeQuery, VolumeStatus, routes,
 };
 use mirrorvol_core::id::Name;
 
@@ -20,9 +20,12 @@ use super::{
     format::{build_row, format_bytes, format_count, format_list, render_table},
     lineage, parse_size,
     scrub::scrub_volume,
+    top::{TopOptions, print_top},
     transfer::{self, ExportOptions, ImportOptions},
     volume_view::{render_limits, render_list, render_status},
 };
+
+const PAGE_VOLUME_COUNT: usize = 250;
 
 #[derive(Subcommand)]
 pub enum VolumeCommand {
@@ -36,6 +39,8 @@ pub enum VolumeCommand {
         /// Writes wait while fewer replicas are in sync [default: 2]
         #[arg(long, value_name = "COUNT")]
         min_write_replicas: Option<usize>,
+        #[command(flatten)]
+        limits: LimitOptions,
         /// Accept volumes that exist with the same settings, to finish an interrupted creation
         #[arg(long)]
         skip_existing: bool,
@@ -75,6 +80,8 @@ pub enum VolumeCommand {
         #[arg(long, value_name = "TEXT")]
         search: Option<String>,
     },
+    /// Show the busiest volumes' rates and latencies over the last 2 s
+    Top(TopOptions),
     /// Show a volume's state and replicas, and what to do if it needs attention
     Status { name: Name },
     /// Draw every replica's history, and show why it got its verdict
@@ -107,12 +114,8 @@ pub enum VolumeCommand {
     /// Show or change a volume's I/O limits
     Limits {
         name: Name,
-        /// Requests per second, or "unlimited"
-        #[arg(long, value_name = "COUNT", value_parser = |text: &str| parse_limit(text, parse_count))]
-        iops: Option<Limit>,
-        /// Bytes per second, such as 100MiB, or "unlimited"
-        #[arg(long, value_name = "SIZE", value_parser = |text: &str| parse_limit(text, parse_size))]
-        bandwidth: Option<Limit>,
+        #[command(flatten)]
+        limits: LimitOptions,
     },
     /// Read and compare every replica, and repair bad blocks
     Scrub {
@@ -131,6 +134,26 @@ pub enum VolumeCommand {
     Export(ExportOptions),
 }
 
+#[derive(Args)]
+pub struct LimitOptions {
+    /// Requests per second, or "unlimited"
+    #[arg(long, value_name = "COUNT", value_parser = |text: &str| parse_limit(text, parse_count))]
+    iops: Option<Limit>,
+    /// Bytes per second, such as 100MiB, or "unlimited"
+    #[arg(long, value_name = "SIZE", value_parser = |text: &str| parse_limit(text, parse_size))]
+    bandwidth: Option<Limit>,
+}
+
+impl LimitOptions {
+    /// Keeps each of `limits` for which no option is given.
+    fn override_limits(&self, limits: VolumeLimits) -> VolumeLimits {
+        VolumeLimits {
+            requests_per_second: self.iops.map_or(limits.requests_per_second, |limit| limit.0),
+            bytes_per_second: self.bandwidth.map_or(limits.bytes_per_second, |limit| limit.0),
+        }
+    }
+}
+
 /// `None` is unlimited.
 #[derive(Clone, Copy)]
 pub struct Limit(Option<u64>);
@@ -146,8 +169,9 @@ fn parse_limit(text: &str, parse: fn(&str) -> Result<u64, String>) -> Result<Lim
 pub async fn run_command(context: &Context, command: VolumeCommand) -> Result<()> {
     let api = &context.api;
     match command {
-        VolumeCommand::Create { names, size, min_write_replicas, skip_existing } => {
-            let request = CreateVolumes { names, size_bytes: size, min_write_replicas };
+        VolumeCommand::Create { names, size, min_write_replicas, limits, skip_existing } => {
+            let limits = limits.override_limits(VolumeLimits::default());
+            let request = CreateVolumes { names, size_bytes: size, min_write_replicas, limits };
             create_volumes(context, request, skip_existing).await
         }
         VolumeCommand::Delete { name, yes, force } => {
@@ -165,8 +189,8 @@ pub async fn run_command(context: &Context, command: VolumeCommand) -> Result<()
             })
         }
         VolumeCommand::List { needs_attention, node, search } => {
-            let query = VolumeQuery { needs_attention, node, search, limit: None };
-            let volumes = api.call_route(routes::LIST_VOLUMES, &[], &query).await?;
+            let query = VolumeQuery { needs_attention, node, search, ..VolumeQuery::default() };
+            let volumes = list_volumes(context, query).await?;
             context.print_result(&volumes, |volumes| render_list(volumes))
         }
         VolumeCommand::Status { name } => {
@@ -197,14 +221,28 @@ pub async fn run_command(context: &Context, command: VolumeCommand) -> Result<()
                 ),
             })
         }
-        VolumeCommand::Limits { name, iops, bandwidth } => {
-            set_limits(context, &name, iops, bandwidth).await
-        }
+        VolumeCommand::Limits { name, limits } => set_limits(context, &name, limits).await,
+        VolumeCommand::Top(options) => print_top(context, options).await,
         VolumeCommand::Scrub { name, wait } => scrub_volume(context, &name, wait).await,
         VolumeCommand::ForcePromote(options) => choice::force_promote(context, options).await,
         VolumeCommand::Resolve(options) => choice::resolve_volume(context, options).await,
         VolumeCommand::Import(options) => transfer::import_volume(context, options).await,
         VolumeCommand::Export(options) => transfer::export_volume(context, options).await,
+    }
+}
+
+async fn list_volumes(context: &Context, mut query: VolumeQuery) -> Result<Vec<VolumeStatus>> {
+    // The order by urgency has no pages.
+    query.limit = (!query.needs_attention).then_some(PAGE_VOLUME_COUNT);
+    let mut volumes = Vec::new();
+    loop {
+        let page = context.api.call_route(routes::LIST_VOLUMES, &[], &query).await?;
+        let is_last_page = query.limit != Some(page.len());
+        query.after = page.last().map(|volume| volume.name.to_string());
+        volumes.extend(page);
+        if is_last_page {
+            return Ok(volumes);
+        }
     }
 }
 
@@ -215,10 +253,10 @@ async fn create_volumes(
 ) -> Result<()> {
     if skip_existing {
         let minimum = request.min_write_replicas.unwrap_or(DEFAULT_MIN_WRITE_REPLICAS);
-        let query = VolumeQuery::default();
-        let volumes = context.api.call_route(routes::LIST_VOLUMES, &[], &query).await?;
+        let volumes = list_volumes(context, VolumeQuery::default()).await?;
         let existing_names: HashSet<_> = (volumes.into_iter())
             .filter(|it| (it.size_bytes, it.min_write_replicas) == (request.size_bytes, minimum))
+            .filter(|volume| volume.limits == request.limits)
             .map(|volume| volume.name)
             .collect();
         request.names.retain(|name| !existing_names.contains(name));
@@ -263,19 +301,10 @@ async fn print_events(context: &Context, name: &Name) -> Result<()> {
     })
 }
 
-/// Keeps each limit that is not given.
-async fn set_limits(
-    context: &Context,
-    name: &Name,
-    iops: Option<Limit>,
-    bandwidth: Option<Limit>,
-) -> Result<()> {
+async fn set_limits(context: &Context, name: &Name, options: LimitOptions) -> Result<()> {
     let mut limits = context.api.fetch_value(routes::GET_VOLUME, &[name]).await?.limits;
-    if iops.is_some() || bandwidth.is_some() {
-        let request = VolumeLimits {
-            requests_per_second: iops.map_or(limits.requests_per_second, |limit| limit.0),
-            bytes_per_second: bandwidth.map_or(limits.bytes_per_second, |limit| limit.0),
-        };
+    if options.iops.is_some() || options.bandwidth.is_some() {
+        let request = options.override_limits(limits);
         limits = context.api.call_route(routes::SET_LIMITS, &[name], &request).await?.limits;
     }
     context.print_result(&limits, render_limits)
