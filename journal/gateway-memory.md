@@ -48,6 +48,9 @@ Connections had the same shape of fault, so one table serves all listeners: NBD,
 full table evicts an unauthenticated connection of the largest source. A separate, smaller limit on handshakes
 was rejected, because thousands of volumes reconnect at once after a gateway's restart.
 
+In one run with 6,000 volumes, 500 clients that left a 32 MiB read unread, each on its own volume, added 253 MiB to the gateway and
+242 MiB of socket buffers; the report for release 0.1.0 was 2.1 GiB. 200 concurrent listings took etcd from 154 to 166 MiB, instead of to 2 GiB.
+
 All seven tests of `tests/cluster/isolation.rs` fail on release 0.1.0.
 
 ## Copies

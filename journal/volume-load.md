@@ -21,6 +21,8 @@ These were compared by arithmetic, for 6,000 active volumes; only the last was b
 A first sketch put the request's revision into each answer. That was needless: an answer whose own revision is later than the
 request is new, so the controller polls keys only and reads the values once.
 
+In one run with 3,000 active volumes of 6,000, one `volume top` wrote 759 kB to etcd: 250 bytes per active volume.
+
 The metrics are counters, because a gauge over 2 s misses most of a 60 s scrape interval. They cover 30 volumes per gateway at most.
 A fleet with a few volumes on each of many gateways therefore has series for all active volumes, 8 each.
 

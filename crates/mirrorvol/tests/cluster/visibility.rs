@@ -36,7 +36,10 @@ fn top_and_the_metrics_name_the_busiest_volumes_of_all_gateways() {
     });
     wait_until("no volume is active", || match cluster.run(&["volume", "top"]) {
         text if text.contains("No volume") => Ok(()),
-        text => Err(assert_contains(&text, "WRITE P99")),
+        text => {
+            assert_contains(&text, "WRITE P99");
+            Err(text)
+        }
     });
 }
 
