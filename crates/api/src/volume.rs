@@ -40,6 +40,8 @@ pub struct VolumeStatus {
     pub name: Name,
     pub id: String,
     pub size_bytes: u64,
+    /// The space that each replica occupies, without writes that are only in a log.
+    pub used_bytes: u64,
     pub state: VolumeState,
     /// The gateway to which a client is connected.
     #[schema(value_type = Option<String>)]

@@ -124,6 +124,8 @@ impl Collector for FleetGauges {
             ),
             ("controller_elected", "1 on the elected controller", is_elected.into()),
             ("capacity_bytes", "The sum of the nodes' capacities", cluster.capacity_bytes),
+            ("used_bytes", "The used space of the nodes' file systems", cluster.used_bytes),
+            ("free_bytes", "Their free space", cluster.free_bytes),
             ("allocated_bytes", "The sum of the replicas' sizes", cluster.allocated_bytes),
         ] {
             encoder.encode_descriptor(name, help, None, MetricType::Gauge)?.encode_gauge(&value)?;

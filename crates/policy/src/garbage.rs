@@ -2,6 +2,7 @@
 //!
 //! It is deleted only if its lineage shows that it has not diverged and three other replicas
 //! confirm that they hold the head. The record alone proves nothing: it may be from a backup.
+//! A partial copy needs only two, since it may occupy the space for the third.
 
 use mirrorvol_api::VolumeState;
 use mirrorvol_core::{classification::Verdict, message::ReplicaDetails, record::REPLICA_COUNT};
@@ -43,6 +44,12 @@ pub fn decide_disposal(view: &View, survey: &Survey, surplus: &ReplicaDetails) -
         }
         Verdict::Blank | Verdict::Behind { .. }
             if survey.iter_current(&assessment).count() >= REPLICA_COUNT =>
+        {
+            Disposal::Delete
+        }
+        Verdict::Blank
+            if survey.iter_current(&assessment).count() >= REPLICA_COUNT - 1
+                && !record.lost_blocks.requires_all_replicas() =>
         {
             Disposal::Delete
         }
@@ -100,6 +107,15 @@ mod tests {
         let survey = Survey::new(fleet.get_record(), answers);
         let surplus = survey.answers[&old_node].get_details().unwrap();
         assert_eq!(decide_disposal(&fleet.view, &survey, surplus), Disposal::Reassign);
+    }
+
+    #[test]
+    fn partial_copy_is_deleted_beside_two_current_replicas() {
+        let disposal = decide_after(|surplus, member| {
+            surplus.edit_details().summary = Default::default();
+            *member = Answer::Missing;
+        });
+        assert_eq!(disposal, Disposal::Delete);
     }
 
     #[test]

@@ -18,6 +18,7 @@ use super::{
         is_quarantined, is_scrub_pending,
     },
     guidance::explain_state,
+    space::{get_volume_bytes, lacks_space},
 };
 use crate::view::{DiskState, View};
 
@@ -55,6 +56,7 @@ pub fn describe_volume(view: &View, assessment: &Assessment) -> VolumeStatus {
         name: record.name.clone(),
         id: record.volume.id.to_string(),
         size_bytes: record.volume.size_bytes,
+        used_bytes: get_volume_bytes(view, record),
         state: assessment.state,
         owner: assessment.get_attached_gateway().cloned(),
         generation: record.head.as_ref().map_or(0, |head| head.number),
@@ -156,6 +158,9 @@ fn explain_replica(
         (_, Some(DiskState::Failed)) => "its node's disk has failed",
         (ReplicaState::Quarantined, _) => reported.unwrap_or("its history has diverged"),
         (_, Some(DiskState::Full)) => "its node's file system is full",
+        (ReplicaState::Behind, _) if lacks_space(view, record, node) => {
+            "its node's file system is too full for its resync"
+        }
         (ReplicaState::Offline, _) => find_report(record, node)
             .and_then(|report| report.reason.as_deref())
             .unwrap_or("the volume's owner cannot reach its node"),

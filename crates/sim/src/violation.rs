@@ -23,6 +23,10 @@ pub enum Check {
     SilentDiscard,
     /// P5: replicas at one position differ, or a replica is wrongly reported in sync.
     ContentMismatch,
+    /// A client reached a volume that it had lost, or a second volume through one name.
+    ForeignAccess,
+    /// A node logged a write for which its checkpoint finds no space.
+    MissingSpace,
     /// A generation became the head before all its members had prepared it.
     UnpreparedCommit,
     /// A replica was quarantined although no promotion was forced.

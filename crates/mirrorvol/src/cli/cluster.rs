@@ -97,6 +97,7 @@ fn render_status(status: &ClusterStatus) -> String {
     });
     let (allocated, capacity) =
         (format_bytes(status.allocated_bytes), format_bytes(status.capacity_bytes));
+    let [used, free] = [status.used_bytes, status.free_bytes].map(format_bytes);
     let attached = format_count(status.volumes.attached, "volume");
     let mut fields = vec![
         build_row!["Volumes:", describe_volumes(status)],
@@ -105,7 +106,10 @@ fn render_status(status: &ClusterStatus) -> String {
         build_row!["Nodes:", format!("{up_node_count} of {node_count} up")],
         build_row!["Gateways:", format!("{} up, {attached} attached", status.gateways.len())],
         build_row!["Controllers:", format_list(controllers)],
-        build_row!["Space:", format!("{allocated} allocated, {capacity} capacity")],
+        build_row![
+            "Space:",
+            format!("{used} used, {free} free; {allocated} allocated, {capacity} capacity")
+        ],
     ];
     fields.extend(status.warnings.iter().map(|warning| build_row!["Warning:", warning]));
 

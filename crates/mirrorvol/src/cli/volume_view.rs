@@ -17,13 +17,14 @@ pub fn render_list(volumes: &[VolumeStatus]) -> String {
         build_row![
             &volume.name,
             format_bytes(volume.size_bytes),
+            format_bytes(volume.used_bytes),
             build_state_cell(volume.state),
             format_optional(volume.owner.as_ref()),
             volume.generation,
             format_list(replicas),
         ]
     });
-    render_table(&["NAME", "SIZE", "STATE", "OWNER", "GENERATION", "REPLICAS"], rows)
+    render_table(&["NAME", "SIZE", "USED", "STATE", "OWNER", "GENERATION", "REPLICAS"], rows)
 }
 
 pub fn render_status(volume: &VolumeStatus) -> String {
@@ -37,6 +38,7 @@ pub fn render_status(volume: &VolumeStatus) -> String {
         ("Reason:", volume.reason.clone()),
         ("Waiting for:", Some(format_list(&volume.waiting_for))),
         ("Size:", Some(size)),
+        ("Used:", Some(format_bytes(volume.used_bytes))),
         ("Owner:", Some(format_optional(volume.owner.as_ref()))),
         ("Reserved for:", volume.reserved_gateway.as_ref().map(ToString::to_string)),
         ("Migration:", Some(format_list(&volume.migration_gateways))),

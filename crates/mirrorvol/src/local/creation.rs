@@ -243,6 +243,8 @@ fn build_config(manifest: &Manifest, process: &Process, node_count: u64) -> Resu
         Role::Node => {
             config.insert("log_bytes".into(), divide_mib(TOTAL_LOG_BYTES, 4, 512));
             config.insert("memory_bytes".into(), divide_mib(TOTAL_MEMORY_BYTES, 4, 192));
+            // A workstation's disk may be 95% full and still have room for a test cluster.
+            config.insert("max_margin_bytes".into(), "1GiB".into());
         }
         // The nodes share one file system and each reports all of it, so the limit means little.
         Role::Controller => config.extend(toml! { policy.overcommit_ratio = 1000.0 }),
