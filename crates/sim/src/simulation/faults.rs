@@ -3,7 +3,7 @@
 use mirrorvol_core::store::{Store, StoreHealth};
 use mirrorvol_storage::{FileId, SimulatedDisk, simulated::SilentFaults};
 
-use super::{Corruption, Simulation};
+use super::{Corruption, NodeDelay, Simulation};
 use crate::{
     cluster::{Connection, Process},
     naming::{HostIndex, NodeIndex, VolumeIndex},
@@ -29,6 +29,7 @@ pub enum Fault {
     BlockLinks(Vec<(Process, Process)>),
     UnblockLinks(Vec<(Process, Process)>),
     BreakConnection(Connection),
+    SetNodeDelay(NodeIndex, NodeDelay),
     SetDiskHung(NodeIndex, bool),
     SetDiskFull(NodeIndex, bool),
     FailNextWrite(NodeIndex),
@@ -83,6 +84,7 @@ impl Simulation {
             Fault::BreakConnection(connection) => {
                 self.cluster.network.break_connection(connection, |count| self.rng.usize(..=count));
             }
+            Fault::SetNodeDelay(node, delay) => self.machines[node].delay = delay,
             Fault::SetDiskHung(node, is_hung) => self.machines[node].is_disk_hung = is_hung,
             Fault::SetDiskFull(node, is_full) => self.machines[node].disk.faults.is_full = is_full,
             Fault::FailNextWrite(node) => self.machines[node].disk.faults.fail_next_write = true,
@@ -149,7 +151,7 @@ impl Simulation {
         self.hold_messages(None);
         for node in 0..self.machines.len() {
             let machine = &mut self.machines[node];
-            (machine.is_disk_hung, machine.disk.faults) = Default::default();
+            (machine.is_disk_hung, machine.delay, machine.disk.faults) = Default::default();
             self.inject_fault(Fault::StartNode(node))?;
             if self.cluster.get_node(node).is_none() {
                 self.inject_fault(Fault::WipeDisk(node))?;

@@ -1,5 +1,7 @@
 //! A node's disk, and the driver that joins it to the storage engine.
 
+use std::time::Duration;
+
 use mirrorvol_core::{
     block::{BLOCK_BYTES, Extent, iterate_blocks},
     id::{ClusterId, VolumeId},
@@ -19,11 +21,31 @@ use crate::{
     violation::{CheckResult, ensure, fail},
 };
 
+/// What makes one node slower than the others.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct NodeDelay {
+    /// Added to each disk operation.
+    pub disk: Duration,
+    /// Added to each request that the node receives.
+    pub link: Duration,
+}
+
+impl NodeDelay {
+    pub fn from_disk(disk: Duration) -> Self {
+        Self { disk, ..Self::default() }
+    }
+
+    pub fn from_link(link: Duration) -> Self {
+        Self { link, ..Self::default() }
+    }
+}
+
 pub(super) struct Machine {
     pub disk: SimulatedDisk,
     /// An earlier copy of the disk.
     pub backup: Option<SimulatedDisk>,
     pub is_disk_hung: bool,
+    pub delay: NodeDelay,
     /// The storage engine may refuse to open this disk.
     pub has_file_damage: bool,
     /// The data loss that takes effect when the process ends.
@@ -40,6 +62,7 @@ impl Machine {
             disk: SimulatedDisk::new(seed),
             backup: None,
             is_disk_hung: false,
+            delay: NodeDelay::default(),
             has_file_damage: false,
             pending_loss: None,
             scheduled_operation_count: 0,
@@ -78,7 +101,7 @@ impl Simulation {
             && machine.scheduled_operation_count < machine.disk.get_pending_count()
         {
             machine.scheduled_operation_count += 1;
-            let time = now + self.timing.disk.sample_delay(&mut self.rng);
+            let time = now + machine.delay.disk + self.timing.disk.sample_delay(&mut self.rng);
             self.schedule_step(time, Step::CompleteDiskOperation(node));
         }
         let is_accepting = self.cluster.get_node(node).is_some_and(|node| node.can_accept());

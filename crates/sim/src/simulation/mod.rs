@@ -19,7 +19,10 @@ use fastrand::Rng;
 use mirrorvol_storage::{Engine, StorageConfig};
 
 use self::machine::Machine;
-pub use self::{commands::SCRIPT_CLIENT, coverage::Coverage, damage::Corruption, faults::Fault};
+pub use self::{
+    commands::SCRIPT_CLIENT, coverage::Coverage, damage::Corruption, faults::Fault,
+    machine::NodeDelay,
+};
 use crate::{
     cluster::{Call, Channel, Cluster, ClusterConfig, Message, Notification, Process},
     naming::{HostIndex, NodeIndex},
@@ -299,7 +302,10 @@ impl Simulation {
         for channel in std::mem::take(&mut self.cluster.network.enqueued) {
             let time = match channel {
                 Channel::Requests(_) | Channel::Replies(_) => {
-                    let time = now + self.timing.network.sample_delay(&mut self.rng);
+                    let mut time = now + self.timing.network.sample_delay(&mut self.rng);
+                    if let Channel::Requests(connection) = channel {
+                        time += self.machines[connection.node].delay.link;
+                    }
                     let last_time = self.last_delivery_times.entry(channel).or_default();
                     *last_time = time.max(*last_time);
                     *last_time

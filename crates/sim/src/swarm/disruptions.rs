@@ -6,7 +6,7 @@ use super::{Run, Timer};
 use crate::{
     cluster::Process,
     naming::{HostIndex, NodeIndex, VolumeIndex, get_node_index},
-    simulation::Fault,
+    simulation::{Fault, NodeDelay},
     violation::CheckResult,
 };
 
@@ -48,6 +48,8 @@ define_disruptions! {
     RestartMetadata,
     RestoreMetadata,
     LoseMetadata,
+    /// Its disk or its link.
+    SlowNode,
     HangDisk,
     FillDisk,
     FailDisk,
@@ -152,6 +154,18 @@ impl Run {
             }
             Disruption::RestoreMetadata => self.schedule_restore(volume),
             Disruption::LoseMetadata => self.lose_metadata(),
+            Disruption::SlowNode => {
+                let duration = self.sample_duration(self.profile.max_fault_duration) / 16;
+                let delay = if is_first_variant {
+                    NodeDelay::from_disk(duration)
+                } else {
+                    NodeDelay::from_link(duration)
+                };
+                self.inject_temporary_fault(
+                    Fault::SetNodeDelay(node, delay),
+                    Fault::SetNodeDelay(node, NodeDelay::default()),
+                )
+            }
             Disruption::HangDisk => self.inject_temporary_fault(
                 Fault::SetDiskHung(node, true),
                 Fault::SetDiskHung(node, false),
