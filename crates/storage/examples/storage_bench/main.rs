@@ -3,6 +3,7 @@
 //! `cargo run --release -p mirrorvol-storage --example storage_bench -- --directory DIR`
 
 mod target;
+mod usage;
 
 use std::{
     collections::VecDeque,
@@ -19,7 +20,10 @@ use mirrorvol_core::block::{BLOCK_BYTES, Extent, MAX_MESSAGE_BLOCKS};
 use mirrorvol_storage::{Backend, FileDisk, StorageConfig};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
-use crate::target::{EngineTarget, InPlaceTarget, Target};
+use crate::{
+    target::{EngineTarget, InPlaceTarget, Target},
+    usage::Usage,
+};
 
 type BenchResult<T> = Result<T, Box<dyn Error + Send + Sync>>;
 
@@ -64,6 +68,8 @@ struct Options {
     backend: Backend,
     #[arg(long, default_value_t = StorageConfig::default().overlay_bytes >> 20)]
     overlay_mib: u64,
+    #[arg(long, default_value_t = StorageConfig::default().table_backlog_bytes >> 10)]
+    table_backlog_kib: u64,
     #[arg(long, default_value_t = StorageConfig::default().commit_depth)]
     commit_depth: usize,
     #[arg(long, default_value_t = StorageConfig::default().apply_window_bytes >> 10)]
@@ -71,6 +77,9 @@ struct Options {
     /// Measures in-place writes behind a synchronous bitmap instead of the engine.
     #[arg(long)]
     in_place: bool,
+    /// Stores the blocks as the target of a resync does.
+    #[arg(long)]
+    install: bool,
 }
 
 impl Options {
@@ -168,8 +177,8 @@ fn run_node(options: &Options, barrier: &Barrier) -> BenchResult<Vec<Histogram<u
 
 fn main() -> BenchResult<()> {
     let options = Options::parse();
-    let barrier = Barrier::new(options.node_count);
-    let seconds: Vec<_> = std::thread::scope(|scope| {
+    let barrier = Barrier::new(options.node_count + 1);
+    let (seconds, [start, end]): (Vec<_>, _) = std::thread::scope(|scope| {
         // The other nodes would wait at the barrier forever.
         let run_or_exit = || {
             run_node(&options, &barrier).unwrap_or_else(|error| {
@@ -178,7 +187,19 @@ fn main() -> BenchResult<()> {
             })
         };
         let threads: Vec<_> = (0..options.node_count).map(|_| scope.spawn(run_or_exit)).collect();
-        threads.into_iter().flat_map(|thread| thread.join().expect("a node panicked")).collect()
+        barrier.wait();
+        let usages = [options.warmup_seconds, options.seconds].map(|seconds| {
+            std::thread::sleep(Duration::from_secs(seconds));
+            Usage::measure_usage(&options.directory)
+        });
+        barrier.wait();
+        (
+            threads
+                .into_iter()
+                .flat_map(|thread| thread.join().expect("a node panicked"))
+                .collect(),
+            usages,
+        )
     });
     let mut total = Histogram::<u64>::new(3)?;
     seconds.iter().try_for_each(|second| total.add(second))?;
@@ -193,5 +214,6 @@ fn main() -> BenchResult<()> {
         total.value_at_quantile(0.999),
         seconds.iter().map(|second| second.value_at_quantile(0.99)).max().unwrap_or(0),
     );
+    println!("per block: {}", end?.format_per_block(&start?, total.len() * options.write_blocks));
     Ok(())
 }

@@ -63,6 +63,7 @@ impl DataSource {
 pub struct EngineTarget {
     engine: Engine,
     origin: Instant,
+    is_resyncing: bool,
     hasher: BlockHasher,
     source: DataSource,
     /// The latest data of the blocks whose index is a multiple of `SAMPLE_INTERVAL`.
@@ -74,6 +75,7 @@ impl EngineTarget {
         let config = StorageConfig {
             log_bytes: options.overlay_mib << 21,
             overlay_bytes: options.overlay_mib << 20,
+            table_backlog_bytes: options.table_backlog_kib << 10,
             commit_depth: options.commit_depth,
             apply_window_bytes: options.apply_window_kib << 10,
             ..StorageConfig::default()
@@ -88,15 +90,29 @@ impl EngineTarget {
             };
             let label = VolumeLabel { name: "bench".parse()?, min_write_replicas: 2 };
             engine.create_replica(Replica::new(volume, label, InstanceId(1)));
+            if options.install {
+                engine.append_record(id, ReplicaRecord::BeginResync { stream_start: 0 });
+            }
         }
         let (hasher, source) = (BlockHasher::new(CHECKSUM_KEY), DataSource::new());
-        Ok(Self { engine, origin: Instant::now(), hasher, source, samples: BTreeMap::new() })
+        Ok(Self {
+            engine,
+            origin: Instant::now(),
+            is_resyncing: options.install,
+            hasher,
+            source,
+            samples: BTreeMap::new(),
+        })
     }
 }
 
 impl Target for EngineTarget {
     fn has_capacity(&self) -> bool {
-        self.engine.has_capacity()
+        if self.is_resyncing {
+            self.engine.has_background_capacity()
+        } else {
+            self.engine.has_capacity()
+        }
     }
 
     fn begin_write(&mut self, volume_index: u64, extent: Extent) -> u64 {
@@ -112,9 +128,15 @@ impl Target for EngineTarget {
         }
         let acked_sequence =
             self.engine.get_replica(volume).map_or(0, |replica| replica.stream_sequence);
-        let content = Content::Data(Blocks::from_data(&self.hasher, extent.first_block, data));
-        let write = Arc::new(Write { sequence: acked_sequence + 1, extent, content });
-        self.engine.append_record(volume, ReplicaRecord::Write { write, acked_sequence });
+        let blocks = Blocks::from_data(&self.hasher, extent.first_block, data);
+        let record = if self.is_resyncing {
+            ReplicaRecord::Install { extents: vec![extent], blocks }
+        } else {
+            let write =
+                Write { sequence: acked_sequence + 1, extent, content: Content::Data(blocks) };
+            ReplicaRecord::Write { write: Arc::new(write), acked_sequence }
+        };
+        self.engine.append_record(volume, record);
         self.engine.get_appended_index().0
     }
 
