@@ -1,0 +1,120 @@
+//! Plans what a checkpoint changes in one replica's files.
+
+use std::sync::Arc;
+
+use mirrorvol_core::block::BlockHasher;
+
+use super::{
+    Checkpoint, Stage, Task,
+    step::{MIN_OPERATION_COST_BYTES, Step, Work},
+};
+use crate::{
+    disk::{FileId, Operation},
+    format::{
+        checkpoint::FileState,
+        stamp::{FileStamp, build_stamp_write, get_file_length, locate_blocks},
+    },
+    overlay::Overlay,
+    replicas::{FrozenOverlay, ReplicaState, StampPolicy},
+    table::{MergeQuota, TableWork},
+};
+
+/// Longer zero ranges are split, because punching a hole locks the file against reads.
+const MAX_ZERO_BLOCKS: u64 = 1 << 18;
+
+impl Checkpoint {
+    /// Freezes the overlay of `state`, and plans the changes to its files.
+    pub fn add_replica(
+        &mut self,
+        state: &mut ReplicaState,
+        hasher: &BlockHasher,
+        quota: MergeQuota,
+    ) {
+        let (mut snapshot, table) = (state.stored.clone(), state.table.clone());
+        let (volume, block_count) = (table.volume, snapshot.replica.volume.get_block_count());
+        let overlay = Arc::new(std::mem::take(&mut state.active));
+        let merges = table.plan_merges(block_count, quota);
+        let updates = table.plan_updates(block_count, &overlay);
+        if !(overlay.is_empty() && merges.is_empty() && updates.is_empty())
+            || state.stamp_policy != StampPolicy::IfChanged
+        {
+            let get_merged_number = |old: FileState| {
+                if merges.is_empty() { old.merged_number } else { old.stamp.number }
+            };
+            let merged_number = snapshot.files.map_or(0, get_merged_number);
+            let files = FileState { stamp: self.header.stamp, block_count, merged_number };
+            for file in FileId::list_for_volume(volume) {
+                self.plan_file(file, state, hasher, files);
+            }
+            merges.into_iter().for_each(|work| self.add_table_work(Stage::MergeTables, work));
+            updates.into_iter().for_each(|work| self.add_table_work(Stage::UpdateTables, work));
+            self.add_table_work(Stage::WriteBlocks, table.plan_journal_write(block_count));
+            self.plan_overlay(FileId::Image(volume), &overlay);
+            snapshot.files = Some(files);
+            state.frozen = Some(FrozenOverlay { overlay, files });
+            state.stamp_policy = match state.stamp_policy {
+                StampPolicy::Defer => StampPolicy::Always,
+                _ => StampPolicy::IfChanged,
+            };
+        }
+        self.add_task(Stage::WriteStamps, Task::WriteReplica(Box::new(snapshot), table));
+    }
+
+    /// Many table pages are cached, adjacent or blank, so each costs a fraction of a seek.
+    fn add_table_work(&mut self, stage: Stage, work: TableWork) {
+        let cost_bytes = (work.page_count * self.seek_cost_bytes / 4).max(MIN_OPERATION_COST_BYTES);
+        self.add_task(stage, Task::Ready(Step { work: Work::Table(work), cost_bytes }));
+    }
+
+    fn plan_file(
+        &mut self,
+        file: FileId,
+        state: &ReplicaState,
+        hasher: &BlockHasher,
+        FileState { block_count, merged_number, .. }: FileState,
+    ) {
+        let (old_files, policy) = (state.stored.files, state.stamp_policy);
+        let is_resized = old_files.is_some_and(|old| old.block_count != block_count);
+        if old_files.is_none() || is_resized || policy != StampPolicy::IfChanged {
+            // A file that no checkpoint names is left from a crash or an earlier replica.
+            let (length, discard) = (get_file_length(file, block_count), old_files.is_none());
+            self.add_operation(Stage::SetLengths, Operation::SetLength { file, length, discard });
+            if self.stages[&Stage::SetLengths].len() == 1 {
+                self.add_operation(Stage::SyncFiles, Operation::SyncDirectory);
+            }
+        }
+        if policy != StampPolicy::Defer {
+            if let Some(old) = old_files.filter(|_| is_resized || matches!(file, FileId::Table(_)))
+            {
+                let stamp = FileStamp {
+                    applied: old.stamp,
+                    pending: Some(self.header.stamp),
+                    merged_number,
+                };
+                let write = build_stamp_write(hasher, file, block_count, stamp, true);
+                self.add_operation(Stage::PrepareStamps, write);
+            }
+            let stamp = FileStamp { applied: self.header.stamp, pending: None, merged_number };
+            let write = build_stamp_write(hasher, file, block_count, stamp, false);
+            self.add_operation(Stage::SyncBlocks, Operation::Sync(file));
+            self.add_operation(Stage::WriteStamps, write);
+        }
+        self.add_operation(Stage::SyncFiles, Operation::Sync(file));
+    }
+
+    fn plan_overlay(&mut self, file: FileId, overlay: &Arc<Overlay>) {
+        for (blocks, &keep_allocated) in overlay.zero_ranges.iter() {
+            for start in blocks.clone().step_by(MAX_ZERO_BLOCKS as usize) {
+                let range = locate_blocks(file, start..blocks.end.min(start + MAX_ZERO_BLOCKS));
+                self.add_operation(
+                    Stage::ZeroRanges,
+                    Operation::Zero { file, range, keep_allocated },
+                );
+            }
+        }
+        if overlay.blocks.values().any(|block| block.data.is_some()) {
+            let task = Task::WriteBlocks { file, overlay: overlay.clone(), next_block: 0 };
+            self.add_task(Stage::WriteBlocks, task);
+        }
+    }
+}

@@ -1,0 +1,115 @@
+//! The units of a checkpoint's work, and their costs.
+
+use std::fmt;
+
+use bytes::Bytes;
+use mirrorvol_core::id::VolumeId;
+
+use crate::{
+    buffer::PAGE_BYTES,
+    disk::{FileId, Operation, Segment},
+    format::stamp::locate_blocks,
+    overlay::Overlay,
+    table::TableWork,
+};
+
+/// The cost of a zero range, or another operation that transfers little or no data.
+pub const MIN_OPERATION_COST_BYTES: u64 = 32 << 10;
+/// A sync writes the file's metadata and flushes the device, which delays every commit on it.
+const SYNC_COST_BYTES: u64 = 128 << 10;
+
+#[derive(Clone)]
+pub enum Work {
+    Operation(Operation),
+    Table(TableWork),
+}
+
+/// Describes the work for an error message.
+impl fmt::Display for Work {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        match self {
+            Self::Operation(operation) => operation.fmt(formatter),
+            Self::Table(work) => {
+                write!(
+                    formatter,
+                    "write to {} or {}",
+                    FileId::Table(work.table.volume),
+                    FileId::Index
+                )
+            }
+        }
+    }
+}
+
+#[derive(Clone)]
+pub struct Step {
+    pub work: Work,
+    /// The size of a sequential write that occupies the disk for as long.
+    pub cost_bytes: u64,
+}
+
+impl Step {
+    pub fn get_volume(&self) -> Option<VolumeId> {
+        match &self.work {
+            Work::Operation(operation) => operation.get_file()?.get_volume(),
+            Work::Table(work) => Some(work.table.volume),
+        }
+    }
+
+    pub fn is_sync(&self) -> bool {
+        matches!(&self.work, Work::Operation(operation) if operation.is_sync())
+    }
+}
+
+impl From<Operation> for Step {
+    fn from(operation: Operation) -> Self {
+        let cost_bytes = match &operation {
+            Operation::Write { is_durable: true, .. } => SYNC_COST_BYTES,
+            Operation::Write { segments, .. } => segments.iter().map(Segment::get_length).sum(),
+            operation if operation.is_sync() => SYNC_COST_BYTES,
+            _ => 0,
+        };
+        Self {
+            work: Work::Operation(operation),
+            cost_bytes: cost_bytes.max(MIN_OPERATION_COST_BYTES),
+        }
+    }
+}
+
+/// Yields the blocks with data from `first_block` on, each with what it adds to the cost of a write.
+pub fn iterate_costs(
+    overlay: &Overlay,
+    first_block: u64,
+    seek_cost_bytes: u64,
+) -> impl Iterator<Item = (u64, &Bytes, u64)> {
+    let mut previous_block =
+        overlay.blocks.range(..first_block).next_back().map(|(&block, _)| block);
+    overlay.blocks.range(first_block..).filter_map(move |(&block, content)| {
+        let is_adjacent =
+            previous_block.replace(block).is_some_and(|previous| previous + 1 == block);
+        let cost_bytes = if is_adjacent { PAGE_BYTES as u64 } else { seek_cost_bytes };
+        Some((block, content.data.as_ref()?, cost_bytes))
+    })
+}
+
+/// Returns a write of the blocks from `first_block` on, and the first block that did not fit.
+pub fn build_block_write(
+    file: FileId,
+    overlay: &Overlay,
+    first_block: u64,
+    seek_cost_bytes: u64,
+    max_cost_bytes: u64,
+) -> (Step, Option<u64>) {
+    let mut segments = Vec::new();
+    let (mut cost_bytes, mut remainder) = (0, None);
+    for (block, data, added_bytes) in iterate_costs(overlay, first_block, seek_cost_bytes) {
+        if cost_bytes >= max_cost_bytes {
+            remainder = Some(block);
+            break;
+        }
+        cost_bytes += added_bytes;
+        Segment::append_page(&mut segments, locate_blocks(file, block..block).start, data.clone());
+    }
+    let work = Work::Operation(Operation::Write { file, segments, is_durable: false });
+    (Step { work, cost_bytes }, remainder)
+}
