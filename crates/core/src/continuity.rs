@@ -106,7 +106,8 @@ impl NodeHistory {
     /// `summary` is the answer of `node`, after `settle_prepared`.
     pub fn from_summary(record: &VolumeRecord, node: &Name, summary: &ReplicaSummary) -> Self {
         let has_expected_history = match &record.head {
-            None => true,
+            // A wiped member of generation 1 looks like a node that has never had a replica.
+            None => false,
             Some(head) if head.find_member(node).is_some() => summary.lineage.contains(head),
             Some(_) => summary.lineage.get_last().is_some(),
         };

@@ -1,7 +1,7 @@
 //! A metadata store that is unreachable, or restored from an old backup.
 
 use mirrorvol_core::record::Availability;
-use mirrorvol_sim::cluster::Process;
+use mirrorvol_sim::{cluster::Process, simulation::Fault};
 
 use crate::script::{A, B, BLOCKS, C, SECOND, Script};
 
@@ -100,4 +100,20 @@ fn lone_survivor_is_served_once_a_second_replica_has_confirmed_the_record() {
     script.cut_power(&[B]);
     script.attach_writer();
     assert_eq!(script.read_block(BLOCKS[0]), Some(stamp));
+}
+
+#[test]
+fn record_from_before_the_first_generation_needs_every_node() {
+    let mut script = Script::start_detached(1, 2, 3);
+    let backup = script.simulation.cluster.read_record(0);
+    script.cut_power(&[C]);
+    script.attach_writer();
+    script.write_block(BLOCKS[0]);
+    script.crash_writer();
+    script.cut_power(&[A]);
+    script.inject_fault(Fault::WipeDisk(B));
+    script.simulation.cluster.restore_record(0, backup);
+    script.start_nodes(&[B, C]);
+    script.attach_writer();
+    script.assert_unavailable();
 }
