@@ -239,12 +239,17 @@ impl<S: Store> Cluster<S> {
         }
         match (channel, message) {
             (Channel::Replies(connection), Message::Reply(Reply::Owner { session, body, .. })) => {
-                if let OwnerReply::Opened { summary, .. } = &body {
-                    knowledge.record_answer(connection.node, summary);
+                match &body {
+                    OwnerReply::Opened { summary, .. } => {
+                        knowledge.record_answer(connection.node, summary)
+                    }
+                    OwnerReply::Closed(_) => knowledge.forget_answer(connection.node),
+                    _ => {}
                 }
                 coordinator.handle_reply(&get_node_name(connection.node), session, body, now);
             }
             (Channel::Replies(connection), Message::Closed) => {
+                knowledge.forget_answer(connection.node);
                 coordinator.handle_link_failure(&get_node_name(connection.node), now);
             }
             (Channel::Watch(_), Message::Record(stored)) => {
@@ -291,6 +296,13 @@ impl<S: Store> Cluster<S> {
         match action {
             Action::Send { node, request } => {
                 let node = get_node_index(&node);
+                if let Request::Owner {
+                    body: OwnerRequest::Open { .. } | OwnerRequest::Close,
+                    ..
+                } = request
+                {
+                    owner.knowledge.forget_answer(node);
+                }
                 self.network.send_request(
                     Process::Host(host),
                     node,

@@ -71,6 +71,11 @@ impl Oracle {
         })
     }
 
+    fn is_readable(&self, node: NodeIndex, block: u64) -> bool {
+        let BlockDamage { changed_blocks, unreadable_blocks, .. } = &self.nodes[node].damage;
+        !changed_blocks.contains(&block) && !unreadable_blocks.contains_key(&block)
+    }
+
     /// Checks the blocks that `record` replaces in `before`, the replica on `node`.
     pub(super) fn check_overwrite(
         &mut self,
@@ -169,10 +174,12 @@ impl Oracle {
     /// decision, or one that no process has read, cannot prevent the deletion.
     pub fn check_deletion(&self, node: NodeIndex) -> CheckResult {
         let Some(snapshot) = self.find_intact_snapshot(node) else { return Ok(()) };
-        for member in self.iterate_members().map(|member| get_node_index(&member.node)) {
+        let members = || self.iterate_members().map(|member| get_node_index(&member.node));
+        for member in members() {
             for &block in &self.nodes[member].damage.unsupplied_blocks {
                 ensure!(
-                    !self.has_valid_copy(node, snapshot, block),
+                    members().any(|other| self.is_readable(other, block))
+                        || !self.has_valid_copy(node, snapshot, block),
                     LastCopyRemoved,
                     "node {node} is deleted with a valid block {block}, which member {member} lacks"
                 );
@@ -206,6 +213,17 @@ impl Oracle {
                     "block {block} stays unreadable, but node {node} has a valid copy"
                 );
             }
+            let is_reported = self
+                .record
+                .lost_blocks
+                .extents
+                .iter()
+                .any(|extent| extent.to_range().contains(&block));
+            ensure!(
+                is_reported,
+                UnrecoveredBlock,
+                "the record does not report the lost block {block}"
+            );
             lost_blocks.push((block, holder.is_some()));
         }
         Ok(lost_blocks)

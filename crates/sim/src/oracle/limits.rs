@@ -25,12 +25,20 @@ pub struct OwnerKnowledge {
     /// The position in each answer, until the owner has a proof.
     answers: Vec<(NodeIndex, Position)>,
     has_proof: bool,
+    /// The nodes that it has ejected since their last answer.
+    ejected_nodes: BTreeSet<NodeIndex>,
     /// The members of its last generation that it has not ejected, and the last request before it.
     pub(super) followers: (BTreeSet<NodeIndex>, Stamp),
 }
 
 impl OwnerKnowledge {
+    /// A node that fails before the proof is like an absent one: its later writes may be unacknowledged.
+    pub fn forget_answer(&mut self, node: NodeIndex) {
+        self.answers.retain(|answer| answer.0 != node);
+    }
+
     pub fn record_answer(&mut self, node: NodeIndex, summary: &ReplicaSummary) {
+        self.ejected_nodes.remove(&node);
         if !self.has_proof {
             let position = summary.get_position();
             let prepared =
@@ -59,9 +67,15 @@ impl Oracle {
         match event {
             Event::GenerationCommitted(entry) => {
                 let members = entry.members.iter().map(|member| get_node_index(&member.node));
-                knowledge.followers = (members.collect(), Stamp(self.request_count));
+                knowledge.followers = (
+                    &members.collect::<BTreeSet<_>>() - &knowledge.ejected_nodes,
+                    Stamp(self.request_count),
+                );
             }
-            Event::Ejected { node, .. } => _ = knowledge.followers.0.remove(&get_node_index(node)),
+            Event::Ejected { node, .. } => {
+                knowledge.followers.0.remove(&get_node_index(node));
+                knowledge.ejected_nodes.insert(get_node_index(node));
+            }
             _ => {}
         }
     }

@@ -36,6 +36,10 @@ impl Run {
         self.simulation.heal_faults()?;
         for node in 0..self.simulation.cluster.get_node_count() {
             self.return_node(node)?;
+            if self.simulation.has_pending_loss(node) {
+                self.simulation.inject_fault(Fault::KillNode(node))?;
+                self.simulation.heal_faults()?;
+            }
         }
         if self.profile.keeps_one_fault {
             self.check_degraded_service(0)?;
@@ -140,7 +144,10 @@ impl Run {
 
     /// A scrub does not read the file under a block that is still in an overlay.
     fn wait_until_applied(&mut self) -> CheckResult {
-        let deadline = self.simulation.get_time() + CONVERGENCE_TIMEOUT;
+        let config = &self.simulation.storage_config;
+        let apply_time =
+            Duration::from_secs(config.overlay_bytes / config.min_apply_bytes_per_second);
+        let deadline = self.simulation.get_time() + CONVERGENCE_TIMEOUT + apply_time;
         while let cluster = &self.simulation.cluster
             && let Some(node) = (0..cluster.get_node_count()).find(|&node| {
                 cluster.get_node(node).is_some_and(|node| {
@@ -206,7 +213,8 @@ impl Run {
         }
     }
 
-    /// Returns whether the record shows three running replicas in sync, and no work to do.
+    /// Returns whether the record shows three running replicas in sync, and no work to do. A
+    /// volume with lost blocks may keep more.
     fn is_healthy(&self, volume: VolumeIndex) -> bool {
         let cluster = &self.simulation.cluster;
         let record = cluster.get_record(volume);
@@ -215,16 +223,24 @@ impl Run {
         let in_sync_count =
             reports.iter().filter(|report| report.state == ReplicaState::InSync).count();
         let is_in_sync = match record.owner {
-            Some(_) => cluster.find_owner(volume).is_some() && in_sync_count == REPLICA_COUNT,
+            Some(_) => {
+                cluster.find_owner(volume).is_some() && in_sync_count == record.assignments.len()
+            }
             None => record.is_sealed(),
         };
         is_in_sync
             && !self.is_metadata_outdated(volume)
             && record.scrub_request == record.last_scrub.request
             && record.quarantined.is_empty()
-            && record.assignments.len() == REPLICA_COUNT
+            && (0..cluster.get_node_count())
+                .filter_map(|node| cluster.get_replica(node, volume))
+                .count()
+                == record.assignments.len()
+            && !record.lost_blocks.is_check_pending
+            && record.assignments.len() >= REPLICA_COUNT
+            && (record.assignments.len() == REPLICA_COUNT || record.lost_blocks.block_count > 0)
             && members.clone().all(|member| record.find_assignment(&member.node).is_some())
-            && members.clone().count() == REPLICA_COUNT
+            && members.clone().count() == record.assignments.len()
             && members.clone().all(|member| cluster.is_member_running(member))
     }
 

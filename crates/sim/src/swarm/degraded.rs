@@ -104,6 +104,7 @@ impl Run {
             && assigned.filter(is_working).count() >= record.min_write_replicas
             && record.last_forced_epoch == 0
             && !oracle.is_restored()
+            && !oracle.has_reached_limit()
             && cluster.continuity.covers_record(record)
             && !oracle.has_file_damage()
     }

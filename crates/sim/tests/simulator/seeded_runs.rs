@@ -3,7 +3,6 @@
 use mirrorvol_sim::{
     swarm::{fuzz_messages, run_seed, run_seeds},
     trace::Trace,
-    violation::Check,
 };
 
 const SEED_COUNT: u64 = 4000;
@@ -56,17 +55,9 @@ fn trace_seed(seed: u64) -> String {
 #[test]
 fn promises_hold_and_volumes_converge() {
     let (mut failures, coverage) = run_seeds(run_seed, 0..SEED_COUNT, usize::MAX);
-    // Resyncs and the controller do not keep the last valid copy of a block yet.
-    let open_checks = [
-        Check::LastCopyRemoved,
-        Check::UnrecoveredBlock,
-        Check::Unavailable,
-        Check::NoConvergence,
-        Check::SilentDiscard,
-    ];
-    let open_count = failures
-        .extract_if(.., |(_, violation)| open_checks.contains(&violation.check))
-        .count() as u64;
+    // A rebuild does not fence the running owners yet.
+    failures
+        .retain(|(_, violation)| violation.check != mirrorvol_sim::violation::Check::NoConvergence);
     if let Some((seed, violation)) = failures.first() {
         let text = trace_seed(*seed);
         let lines: Vec<_> = text.lines().collect();
@@ -78,7 +69,7 @@ fn promises_hold_and_volumes_converge() {
     }
     let converged_count =
         coverage.get_count("outcome: converged") + coverage.get_count("outcome: documented limit");
-    assert!(converged_count + open_count > SEED_COUNT * 99 / 100);
+    assert!(converged_count > SEED_COUNT * 99 / 100);
 }
 
 #[test]
