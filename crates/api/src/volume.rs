@@ -72,6 +72,16 @@ pub struct VolumeStatus {
     pub is_shared: bool,
     pub is_scrub_pending: bool,
     pub last_scrub: Option<ScrubStatus>,
+    /// The 4 KiB blocks that have no valid copy on a replica in sync. Reads of them fail.
+    pub lost_block_count: u64,
+    /// At most 32 ranges that cover the lost blocks. They may cover intact blocks too.
+    pub lost_ranges: Vec<ByteRange>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct ByteRange {
+    pub offset_bytes: u64,
+    pub length_bytes: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -112,7 +122,8 @@ pub struct ScrubStatus {
 #[serde(default, deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
 pub struct VolumeQuery {
-    /// Only volumes that are not healthy or have a quarantined replica, the most urgent first.
+    /// Only volumes that are not healthy, or have lost blocks or a quarantined replica, the most
+    /// urgent first.
     pub needs_attention: bool,
     /// Only volumes with a replica on this node.
     #[param(value_type = Option<String>)]

@@ -73,8 +73,13 @@ impl<'a> Assessment<'a> {
 
     pub fn needs_attention(&self, view: &View) -> bool {
         self.state != VolumeState::Healthy
+            || self.has_lost_blocks()
             || self.has_quarantined_replica()
             || self.lacks_rack_diversity(view)
+    }
+
+    pub fn has_lost_blocks(&self) -> bool {
+        self.record.lost_blocks.block_count > 0
     }
 
     pub fn is_moving(&self) -> bool {

@@ -51,6 +51,9 @@ pub fn explain_state(view: &View, assessment: &Assessment, status: &mut VolumeSt
                 nodes => format!("{summary}; the file system is full on {nodes}"),
             }
         }
+        VolumeState::Healthy if assessment.has_lost_blocks() => {
+            format!("{REPLICA_COUNT} replicas are in sync")
+        }
         VolumeState::Healthy if assessment.lacks_rack_diversity(view) => {
             let option = "Start or add a node in a third rack. A replica then moves there.";
             status.options.push(option.into());
@@ -58,6 +61,9 @@ pub fn explain_state(view: &View, assessment: &Assessment, status: &mut VolumeSt
         }
         VolumeState::Healthy => "a diverged replica is quarantined".into(),
     });
+    if assessment.has_lost_blocks() {
+        explain_lost_blocks(assessment, status);
+    }
     if assessment.has_quarantined_replica() {
         let nodes = record.assignments.iter().map(|assignment| &assignment.node);
         let (nodes, volume) =
@@ -86,6 +92,27 @@ pub fn explain_state(view: &View, assessment: &Assessment, status: &mut VolumeSt
 
 fn needs_space(view: &View, assessment: &Assessment, node: &Name) -> bool {
     is_node_full(view, node) || lacks_space(view, assessment.record, node)
+}
+
+fn explain_lost_blocks(assessment: &Assessment, status: &mut VolumeStatus) {
+    let (volume, block_count) = (&status.name, status.lost_block_count);
+    let reason = status.reason.take().unwrap_or_default();
+    status.reason =
+        Some(format!("{reason}; {block_count} block(s) have no valid copy on a replica in sync"));
+    let absent = list_nodes(assessment, |_, state| {
+        !matches!(state, ReplicaState::InSync | ReplicaState::Quarantined)
+    });
+    if !absent.is_empty() {
+        status.options.push(format!(
+            "Start {} and wait for the resync. A lost block is recovered if one of them has it.",
+            join_names(&absent)
+        ));
+    }
+    status.options.push(format!(
+        "Restore the files in the lost ranges from a backup: a write or trim of a whole block makes \
+         it readable. Until then no replica is deleted, and `mirrorvol replica export {volume} \
+         --node NODE --output FILE --skip-corrupt-blocks` saves the other blocks."
+));
 }
 
 fn list_nodes(

@@ -1,11 +1,12 @@
 //! A volume's status as the API reports it, with the reason for each replica's state.
 
 use mirrorvol_api::{
-    AttachmentStatus, ReplicaState, ReplicaStatus, ResyncProgress, ScrubStatus, VolumeLimits,
-    VolumeQuery, VolumeState, VolumeStatus,
+    AttachmentStatus, ByteRange, ReplicaState, ReplicaStatus, ResyncProgress, ScrubStatus,
+    VolumeLimits, VolumeQuery, VolumeState, VolumeStatus,
 };
 use mirrorvol_core::{
     attachment::{Access, Attachment, SocketState},
+    block::BLOCK_BYTES,
     id::Name,
     record::{self, Assignment},
 };
@@ -36,7 +37,12 @@ pub fn list_volumes(view: &View, query: &VolumeQuery) -> Vec<VolumeStatus> {
         .collect();
     if is_sorted_by_urgency {
         assessments.sort_by_key(|entry| {
-            (entry.state != VolumeState::Unavailable, !entry.has_quarantined_replica(), entry.state)
+            (
+                entry.state != VolumeState::Unavailable,
+                !entry.has_lost_blocks(),
+                !entry.has_quarantined_replica(),
+                entry.state,
+            )
         });
     }
     assessments.truncate(limit);
@@ -75,6 +81,8 @@ pub fn describe_volume(view: &View, assessment: &Assessment) -> VolumeStatus {
         attachments: list_attachments(true),
         fenced_clients: list_attachments(false),
         is_shared: record.attachments.is_shared(),
+        lost_block_count: record.lost_blocks.block_count,
+        lost_ranges: list_lost_ranges(assessment),
         is_scrub_pending: is_scrub_pending(record),
         last_scrub: (scrub.replica_count > 0).then_some(ScrubStatus {
             request: scrub.request,
@@ -111,6 +119,17 @@ pub fn describe_attachment(volume: &Name, attachment: &Attachment) -> Attachment
         socket: socket.cloned(),
         export: socket.and(Some(export)),
     }
+}
+
+fn list_lost_ranges(assessment: &Assessment) -> Vec<ByteRange> {
+    let record = assessment.record;
+    let extents = record.lost_blocks.extents.iter().filter(|_| assessment.has_lost_blocks());
+    let ranges = extents.map(|extent| {
+        let [offset_bytes, end_bytes] = [extent.first_block, extent.get_end()]
+            .map(|block| record.volume.size_bytes.min(block.saturating_mul(BLOCK_BYTES as u64)));
+        ByteRange { offset_bytes, length_bytes: end_bytes - offset_bytes }
+    });
+    ranges.collect()
 }
 
 fn describe_replica(

@@ -202,7 +202,7 @@ fn list_warnings<'a>(
         nodes.filter(|node| has_changed_disk(view, record, node))
     });
     let outdated = records.clone().filter(|record| is_marked_outdated(record));
-    let corrupt = records.filter(|record| record.last_scrub.lost_block_count > 0);
+    let corrupt = records.filter(|record| record.lost_blocks.block_count > 0);
     let nearly_full_nodes = view.nodes.iter().filter(|(_, node)| {
         node.is_writable() && !node.space.is_full() && node.space.is_below(SpaceThreshold::Warning)
     });
@@ -212,10 +212,7 @@ fn list_warnings<'a>(
             "Volumes whose record in etcd is missing or older than their replicas; run `mirrorvol \
              cluster rebuild`",
         ),
-        (
-            corrupt.map(|record| &record.name).collect(),
-            "Volumes whose last scrub found lost blocks",
-        ),
+        (corrupt.map(|record| &record.name).collect(), "Volumes with lost blocks"),
         (shared_rack_volumes, "Healthy volumes with two replicas in one rack"),
         (changed_nodes.collect(), "Nodes whose disk has changed; check that data_dir is mounted"),
         (find_nodes(NodeState::DiskFailed), "Nodes with a failed disk"),

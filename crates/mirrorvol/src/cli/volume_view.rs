@@ -37,6 +37,7 @@ pub fn render_status(volume: &VolumeStatus) -> String {
     let optional_fields = [
         ("Reason:", volume.reason.clone()),
         ("Waiting for:", Some(format_list(&volume.waiting_for))),
+        ("Lost blocks:", (volume.lost_block_count > 0).then(|| render_lost_blocks(volume))),
         ("Size:", Some(size)),
         ("Used:", Some(format_bytes(volume.used_bytes))),
         ("Owner:", Some(format_optional(volume.owner.as_ref()))),
@@ -71,6 +72,14 @@ pub fn render_status(volume: &VolumeStatus) -> String {
         sections.push(format!("Options, the safest first:{}", lines.collect::<String>()));
     }
     sections.join("\n\n")
+}
+
+fn render_lost_blocks(volume: &VolumeStatus) -> String {
+    let ranges = volume
+        .lost_ranges
+        .iter()
+        .map(|range| format!("\n{} bytes at offset {}", range.length_bytes, range.offset_bytes));
+    format!("{}, within{}", volume.lost_block_count, ranges.collect::<String>())
 }
 
 fn describe_replica(replica: &ReplicaStatus) -> String {
