@@ -3,7 +3,9 @@
 //! - `cluster` joins the production state machines, and `oracle` checks their every step.
 //! - `simulation` adds time, disks and faults, and `swarm` drives it from a seed.
 //! - `search` explores every interleaving within small bounds.
+//! - `attachments` runs the gateways' decisions on which client may use a volume.
 
+pub mod attachments;
 pub mod cluster;
 pub mod content;
 pub mod naming;

@@ -4,6 +4,7 @@ use std::process::ExitCode;
 
 use clap::{Args, Parser};
 use mirrorvol_sim::{
+    attachments::run_attachment_seed,
     search::{Bounds, run_search},
     swarm::{Outcome, Runner, fuzz_messages, run_seed, run_seeds},
     trace::Trace,
@@ -18,11 +19,20 @@ struct Mode {
     /// Mutates messages in transit, and fails only on a panic.
     #[arg(long)]
     fuzz: bool,
+    /// Simulates guests and their attachments instead of the replication.
+    #[arg(long, conflicts_with = "fuzz")]
+    attachments: bool,
 }
 
 impl Mode {
     fn get_runner(&self) -> Runner {
-        if self.fuzz { fuzz_messages } else { run_seed }
+        if self.fuzz {
+            fuzz_messages
+        } else if self.attachments {
+            run_attachment_seed
+        } else {
+            run_seed
+        }
     }
 }
 

@@ -1,5 +1,6 @@
 //! Scripted scenarios, seeded runs and the exhaustive search.
 
+mod attachment_scenarios;
 mod bitmap_scenarios;
 mod crash_scenarios;
 mod exhaustive_search;

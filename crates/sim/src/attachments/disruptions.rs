@@ -1,0 +1,231 @@
+//! Faults, operator commands, and guests that start and stop.
+
+use mirrorvol_core::{
+    attachment::{Access, Attachment, ClientIdentity, CommandError, ProcessIdentity},
+    id::{AttachmentId, VolumeId},
+    record::VolumeRecord,
+};
+
+use super::{GATEWAY_COUNT, Run, guest::Guest};
+
+const MAX_GUEST_COUNT: usize = 4;
+
+#[derive(Clone, Copy, Debug)]
+enum Disruption {
+    StartGuest,
+    AttachGuest,
+    StopGuest,
+    ToggleIdleGuest,
+    AbandonConnection,
+    KillGateway,
+    RestartGateway,
+    PauseGateway,
+    BlockMetadata,
+    HealGateway,
+    ExpireLease,
+    DeliverDelayedSwaps,
+    ControllerTakeover,
+    Takeover,
+    DetachAll,
+    DetachOne,
+    Unfence,
+    ToggleSharing,
+    ToggleMigration,
+    DeleteVolume,
+    CreateVolume,
+}
+
+const WEIGHTS: [(Disruption, u32); 21] = [
+    (Disruption::StartGuest, 20),
+    (Disruption::AttachGuest, 10),
+    (Disruption::StopGuest, 16),
+    (Disruption::ToggleIdleGuest, 8),
+    (Disruption::AbandonConnection, 20),
+    (Disruption::KillGateway, 4),
+    (Disruption::RestartGateway, 8),
+    (Disruption::PauseGateway, 6),
+    (Disruption::BlockMetadata, 10),
+    (Disruption::HealGateway, 50),
+    (Disruption::ExpireLease, 20),
+    (Disruption::DeliverDelayedSwaps, 10),
+    (Disruption::ControllerTakeover, 6),
+    (Disruption::Takeover, 4),
+    (Disruption::DetachAll, 2),
+    (Disruption::DetachOne, 3),
+    (Disruption::Unfence, 1),
+    (Disruption::ToggleSharing, 1),
+    (Disruption::ToggleMigration, 2),
+    (Disruption::DeleteVolume, 2),
+    (Disruption::CreateVolume, 30),
+];
+
+impl Run {
+    pub(super) fn heal_faults(&mut self) {
+        for index in 0..GATEWAY_COUNT {
+            self.apply_disruption(Disruption::HealGateway, index);
+        }
+        self.apply_disruption(Disruption::CreateVolume, 0);
+    }
+
+    pub(super) fn inject_disruption(&mut self) {
+        let (rng, mut weight_sum) = (&mut self.world.rng, 0);
+        let threshold = rng.u32(..WEIGHTS.iter().map(|(_, weight)| weight).sum::<u32>());
+        let is_selected = |(_, weight): &(Disruption, u32)| {
+            weight_sum += weight;
+            weight_sum > threshold
+        };
+        let (disruption, _) = WEIGHTS.into_iter().find(is_selected).expect("the sum is reached");
+        let gateway_index = rng.usize(..GATEWAY_COUNT);
+        self.world.record_line(format_args!("{disruption:?}, gateway{gateway_index}"));
+        self.apply_disruption(disruption, gateway_index);
+        let is_permitted = |record: &VolumeRecord| {
+            record.attachments.is_shared() || !record.migration_gateways.is_empty()
+        };
+        if self.world.metadata.get_record().is_some_and(is_permitted) {
+            self.world.oracle.permit_running_writers();
+        }
+    }
+
+    fn apply_disruption(&mut self, disruption: Disruption, gateway_index: usize) {
+        let next_name = self.gateways[(gateway_index + 1) % GATEWAY_COUNT].name.clone();
+        let Self { world, gateways, guests } = self;
+        let gateway = &mut gateways[gateway_index];
+        let (name, guest_index) = (gateway.name.clone(), world.rng.choice(0..guests.len()));
+        match disruption {
+            Disruption::StartGuest | Disruption::AttachGuest if guests.len() == MAX_GUEST_COUNT => {
+            }
+            Disruption::StartGuest => self.start_guest(gateway_index, None),
+            Disruption::AttachGuest => {
+                let id = world.generate_attachment_id();
+                let access =
+                    if world.rng.u8(..4) == 0 { Access::ReadOnly } else { Access::ReadWrite };
+                let client = ClientIdentity::Explicit { id, owner_uid: None };
+                let attachment = Attachment::new(id, name, client.clone(), access);
+                if self.run_command(|record| record.add_explicit_attachment(attachment)) {
+                    self.start_guest(gateway_index, Some(client));
+                }
+            }
+            Disruption::StopGuest => {
+                guest_index.into_iter().for_each(|index| self.stop_guest(index))
+            }
+            Disruption::ToggleIdleGuest => {
+                guest_index.into_iter().for_each(|index| guests[index].is_idle ^= true);
+            }
+            Disruption::AbandonConnection => guests.iter_mut().for_each(Guest::abandon_connection),
+            Disruption::KillGateway => gateway.kill_process(world),
+            Disruption::RestartGateway => {
+                gateway.kill_process(world);
+                gateway.start_process(world);
+            }
+            Disruption::PauseGateway => gateway.is_paused = true,
+            Disruption::BlockMetadata => gateway.is_metadata_blocked = true,
+            Disruption::HealGateway => {
+                (gateway.is_paused, gateway.is_metadata_blocked) = (false, false);
+                gateway.start_process(world);
+            }
+            Disruption::ExpireLease => _ = world.metadata.registrations.remove(&name),
+            Disruption::DeliverDelayedSwaps => {
+                for (revision, record) in std::mem::take(&mut world.metadata.delayed_swaps) {
+                    world.metadata.swap_record(revision, record);
+                }
+            }
+            Disruption::ControllerTakeover => self.fence_owner(),
+            Disruption::Takeover => {
+                world.has_had_takeover = true;
+                let incarnation = world.metadata.registrations.get(&name).copied();
+                self.run_command(|record| {
+                    let owner = record.owner.as_ref();
+                    let is_owner =
+                        owner.is_some_and(|owner| Some(owner.incarnation) == incarnation);
+                    record.reserve_for_gateway(&name, is_owner);
+                    Ok(())
+                });
+            }
+            Disruption::DetachAll => self.detach_clients(None),
+            Disruption::DetachOne => {
+                let ids: Vec<_> =
+                    world.metadata.get_attachments().iter_all().map(|it| it.id).collect();
+                let id = world.rng.choice(ids);
+                self.detach_clients(id);
+            }
+            Disruption::Unfence => {
+                world.oracle.note_unfence();
+                world.metadata.update_record(VolumeRecord::remove_client_fences);
+            }
+            Disruption::ToggleSharing => {
+                self.run_command(|record| {
+                    record.set_shared(!record.attachments.is_shared());
+                    Ok(())
+                });
+            }
+            Disruption::ToggleMigration => {
+                self.run_command(|record| {
+                    let is_revoked = !record.migration_gateways.is_empty();
+                    record.set_migration_permit(if is_revoked {
+                        vec![]
+                    } else {
+                        vec![name, next_name]
+                    })
+                });
+            }
+            Disruption::DeleteVolume => {
+                self.detach_clients(None);
+                self.world.metadata.delete_volume();
+            }
+            Disruption::CreateVolume => {
+                let id = VolumeId(world.generate_id());
+                world.metadata.create_volume(id);
+            }
+        }
+    }
+
+    fn start_guest(&mut self, gateway_index: usize, explicit_client: Option<ClientIdentity>) {
+        let pid = self.world.generate_id() as i32;
+        let process = ProcessIdentity { boot_id: String::new(), pid, start_ticks: 0 };
+        let identity = explicit_client.unwrap_or(match self.world.rng.u8(..3) {
+            0 => ClientIdentity::Network { address: pid.to_be_bytes().into(), certificate: None },
+            _ => ClientIdentity::Process(process),
+        });
+        self.world.record_line(format_args!("guest {pid} starts as {identity:?}"));
+        self.world.oracle.running_guests.insert(pid);
+        self.guests.push(Guest::new(pid, identity, gateway_index, &mut self.world));
+    }
+
+    pub(super) fn stop_guest(&mut self, index: usize) {
+        let mut guest = self.guests.swap_remove(index);
+        self.world.record_line(format_args!("guest {} exits", guest.id));
+        guest.close_sockets();
+        self.world.oracle.running_guests.remove(&guest.id);
+    }
+
+    pub(super) fn detach_clients(&mut self, id: Option<AttachmentId>) {
+        if self.run_command(|record| record.detach_clients(id)) && id.is_none() {
+            self.world.oracle.note_detach();
+        }
+    }
+
+    /// Runs a command as the controller does, and returns whether it succeeded.
+    fn run_command(
+        &mut self,
+        command: impl FnOnce(&mut VolumeRecord) -> Result<(), CommandError>,
+    ) -> bool {
+        let result = self.world.metadata.update_record(|record| {
+            let previous = record.attachments.clone();
+            command(record).map(|()| record.needs_owner_fence(&previous))
+        });
+        if result == Some(Ok(true)) {
+            self.fence_owner();
+        }
+        self.world
+            .record_line(format_args!("{result:?}: {:?}", self.world.metadata.get_attachments()));
+        matches!(result, Some(Ok(_)))
+    }
+
+    /// The controller acquires the volume, fences the replicas and releases it.
+    fn fence_owner(&mut self) {
+        self.world.metadata.update_record(|record| {
+            (record.epoch, record.owner, record.handover_request) = (record.epoch + 1, None, None);
+            self.world.oracle.raise_fence(record.volume.id, record.epoch);
+        });
+    }
+}

@@ -1,0 +1,192 @@
+//! A guest's NBD client. Like QEMU, it connects by name only when it has a request, and then resends
+//! everything that has no reply.
+
+use std::{
+    cell::{Cell, RefCell},
+    collections::{BTreeMap, VecDeque},
+    rc::Rc,
+    time::Duration,
+};
+
+use mirrorvol_core::{
+    attachment::{Access, ClientConnection, ClientIdentity, CloseCause},
+    coordinator::{IoError, IoReply, IoRequest},
+};
+
+use super::{
+    World,
+    gateway::Gateway,
+    oracle::{GuestId, WriteId},
+};
+use crate::violation::{CheckResult, ensure};
+
+const BLOCK_COUNT: u64 = 3;
+
+/// One connection. A request's tag is its block.
+pub struct Socket {
+    pub client: ClientIdentity,
+    pub unread_requests: RefCell<VecDeque<(u64, IoRequest)>>,
+    replies: RefCell<Vec<(u64, Result<IoReply, IoError>)>>,
+    /// `Some` once the gateway has accepted the connection.
+    pub access: Cell<Option<Access>>,
+    pub close_cause: Cell<Option<CloseCause>>,
+    pub is_abandoned: Cell<bool>,
+    /// The guest may abandon the connection without the gateway noticing, as over TCP.
+    can_be_lost: bool,
+}
+
+impl Socket {
+    pub fn close_socket(&self, cause: CloseCause) {
+        self.close_cause.set(self.close_cause.get().or(Some(cause)));
+    }
+}
+
+impl ClientConnection for Socket {
+    fn complete_request(&self, tag: u64, result: Result<IoReply, IoError>) {
+        self.replies.borrow_mut().push((tag, result));
+    }
+
+    fn is_disconnected(&self) -> bool {
+        self.close_cause.get().is_some()
+    }
+
+    fn get_exclusive_client(&self) -> Option<&ClientIdentity> {
+        self.can_be_lost.then_some(&self.client)
+    }
+
+    fn close_connection(&self, _: &str) {
+        self.close_socket(CloseCause::Gateway);
+    }
+}
+
+/// The offset tells the oracle who sent the request.
+fn encode_request(guest: GuestId, block: u64, write_number: Option<u64>) -> IoRequest {
+    let offset_bytes = guest as u64 * BLOCK_COUNT + block;
+    match write_number {
+        Some(number) => {
+            IoRequest::Write { offset_bytes, data: number.to_le_bytes().to_vec().into() }
+        }
+        None => IoRequest::Read { offset_bytes, length_bytes: 1 },
+    }
+}
+
+/// Returns the guest, the block and the write, if the request is one.
+pub fn decode_request(request: &IoRequest) -> (GuestId, u64, Option<WriteId>) {
+    let (offset_bytes, data) = match request {
+        IoRequest::Write { offset_bytes, data } => (offset_bytes, data.first_chunk()),
+        IoRequest::Read { offset_bytes, .. } => (offset_bytes, None),
+        other => unreachable!("no guest sends {other:?}"),
+    };
+    let guest = (offset_bytes / BLOCK_COUNT) as GuestId;
+    let write = data.map(|bytes| WriteId { guest, number: u64::from_le_bytes(*bytes) });
+    (guest, offset_bytes % BLOCK_COUNT, write)
+}
+
+pub struct Guest {
+    pub id: GuestId,
+    pub identity: ClientIdentity,
+    pub gateway_index: usize,
+    pub is_idle: bool,
+    pub last_reply_time: Duration,
+    /// The first carries the requests. A second is a spare, as the kernel's client may have.
+    sockets: VecDeque<Rc<Socket>>,
+    /// The unanswered request of each block, and whether the first socket has carried it.
+    unanswered: BTreeMap<u64, (IoRequest, bool)>,
+    can_lose_connection: bool,
+    connection_count: usize,
+}
+
+impl Guest {
+    pub fn new(
+        id: GuestId,
+        identity: ClientIdentity,
+        gateway_index: usize,
+        world: &mut World,
+    ) -> Self {
+        let can_lose_connection = matches!(identity, ClientIdentity::Network { .. });
+        Self {
+            id,
+            identity,
+            gateway_index,
+            is_idle: false,
+            last_reply_time: Duration::ZERO,
+            sockets: VecDeque::new(),
+            unanswered: BTreeMap::new(),
+            can_lose_connection,
+            connection_count: if can_lose_connection { 1 } else { world.rng.usize(1..=2) },
+        }
+    }
+
+    pub fn close_sockets(&mut self) {
+        self.sockets.drain(..).for_each(|socket| socket.close_socket(CloseCause::Client));
+    }
+
+    /// Gives the first connection up, as after a timeout. A process keeps its last one, because
+    /// closing that ends its attachment.
+    pub fn abandon_connection(&mut self) {
+        let is_open =
+            |socket: &Rc<Socket>| socket.access.get().is_some() && !socket.is_disconnected();
+        let is_process = matches!(self.identity, ClientIdentity::Process(_));
+        if (!is_process || self.sockets.get(1).is_some_and(is_open))
+            && let Some(socket) = self.remove_first_socket()
+            && !self.can_lose_connection
+        {
+            socket.close_socket(CloseCause::Client);
+        }
+    }
+
+    fn remove_first_socket(&mut self) -> Option<Rc<Socket>> {
+        self.unanswered.values_mut().for_each(|(_, is_sent)| *is_sent = false);
+        self.sockets.pop_front().inspect(|socket| socket.is_abandoned.set(true))
+    }
+
+    pub fn run_step(&mut self, gateway: &mut Gateway, world: &mut World) -> CheckResult {
+        while self.sockets.front().is_some_and(|socket| socket.is_disconnected()) {
+            if self.unanswered.values().any(|(_, is_sent)| *is_sent) {
+                world.coverage.count_state("guest: requests resent");
+            }
+            self.remove_first_socket();
+        }
+        if self.is_idle && self.unanswered.is_empty() {
+            return Ok(());
+        }
+        if self.sockets.len() < self.connection_count {
+            let (unread_requests, replies, access, close_cause, is_abandoned) = Default::default();
+            let (client, can_be_lost) = (self.identity.clone(), self.can_lose_connection);
+            let socket = Socket {
+                client,
+                unread_requests,
+                replies,
+                access,
+                close_cause,
+                is_abandoned,
+                can_be_lost,
+            };
+            self.sockets.extend(gateway.connect_socket(socket));
+        }
+        let Some(socket) = self.sockets.front().cloned() else { return Ok(()) };
+        let Some(access) = socket.access.get() else { return Ok(()) };
+        for (block, result) in socket.replies.take() {
+            let request = self.unanswered.remove(&block);
+            ensure!(request.is_some(), UnexpectedError, "guest {} got a second reply", self.id);
+            if result.is_ok() {
+                self.last_reply_time = world.now;
+            }
+        }
+        if !self.is_idle {
+            let (block, is_write) = (world.rng.u64(..BLOCK_COUNT), world.rng.u8(..4) > 0);
+            let request = encode_request(self.id, block, is_write.then(|| world.generate_id()));
+            self.unanswered.entry(block).or_insert((request, false));
+        }
+        if access == Access::ReadOnly {
+            world.coverage.count_state("guest: read-only");
+            self.unanswered.retain(|_, (request, _)| matches!(request, IoRequest::Read { .. }));
+        }
+        for (&block, (request, is_sent)) in &mut self.unanswered {
+            if !std::mem::replace(is_sent, true) {
+                socket.unread_requests.borrow_mut().push_back((block, request.clone()));
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,149 @@
+//! Seeded runs of guests that reconnect and resend as QEMU does, under faults and operator commands.
+//!
+//! Each gateway runs the production `AttachmentManager` and `RequestTable`, and the operator runs
+//! the production commands. The replication below them is a model, `owner::ModelOwner`, with the
+//! guarantees that `swarm` checks for the production coordinator.
+
+mod disruptions;
+mod gateway;
+mod guest;
+mod metadata;
+mod oracle;
+mod owner;
+
+use std::time::Duration;
+
+use fastrand::Rng;
+use mirrorvol_core::{attachment::ClientIdentity, id::AttachmentId, record::VolumeRecord};
+
+use self::{gateway::Gateway, guest::Guest, metadata::Metadata, oracle::Oracle};
+use crate::{
+    simulation::Coverage,
+    swarm::Outcome,
+    trace::Trace,
+    violation::{CheckResult, catch_panic, ensure},
+};
+
+const GATEWAY_COUNT: usize = 3;
+const DISRUPTED_STEP_COUNT: usize = 3000;
+const MAX_RECOVERY_STEP_COUNT: usize = 30_000;
+
+/// What all simulated processes share.
+struct World {
+    rng: Rng,
+    now: Duration,
+    trace: Trace,
+    coverage: Coverage,
+    metadata: Metadata,
+    oracle: Oracle,
+    /// A gateway may then see an attachment as suspended that is active again.
+    has_had_takeover: bool,
+    last_id: u64,
+}
+
+impl World {
+    fn generate_id(&mut self) -> u64 {
+        self.last_id += 1;
+        self.last_id
+    }
+
+    fn generate_attachment_id(&mut self) -> AttachmentId {
+        AttachmentId(self.generate_id())
+    }
+
+    fn record_line(&self, line: std::fmt::Arguments) {
+        self.trace.record_line(self.now, line);
+    }
+}
+
+struct Run {
+    world: World,
+    gateways: Vec<Gateway>,
+    guests: Vec<Guest>,
+}
+
+/// Runs `seed`, writing to `trace`. The result depends on nothing else.
+pub fn run_attachment_seed(seed: u64, trace: Trace) -> (Outcome, Coverage) {
+    let world = World {
+        rng: Rng::with_seed(seed).fork(),
+        now: Duration::ZERO,
+        trace,
+        coverage: Coverage::default(),
+        metadata: Metadata::default(),
+        oracle: Oracle::default(),
+        has_had_takeover: false,
+        last_id: 0,
+    };
+    let gateways = (0..GATEWAY_COUNT).map(Gateway::new).collect();
+    let mut run = Run { world, gateways, guests: Vec::new() };
+    let result = catch_panic(|| {
+        run.run_with_disruptions()?;
+        run.check_recovery()
+    });
+    (result.map_or_else(Outcome::Failed, |()| Outcome::Converged), run.world.coverage)
+}
+
+impl Run {
+    fn run_with_disruptions(&mut self) -> CheckResult {
+        self.heal_faults();
+        let disruption_interval = self.world.rng.u32(5..80);
+        for _ in 0..DISRUPTED_STEP_COUNT {
+            if self.world.rng.u32(..disruption_interval) == 0 {
+                self.inject_disruption();
+            }
+            self.run_step()?;
+        }
+        Ok(())
+    }
+
+    fn run_step(&mut self) -> CheckResult {
+        let Self { world, gateways, guests } = self;
+        world.now += Duration::from_millis(world.rng.u64(..20));
+        if guests.is_empty() || world.rng.u8(..4) > 0 {
+            let index = world.rng.usize(..GATEWAY_COUNT);
+            return gateways[index].run_step(world);
+        }
+        let index = world.rng.usize(..guests.len());
+        let guest = &mut guests[index];
+        guest.run_step(&mut gateways[guest.gateway_index], world)
+    }
+
+    /// Every guest that has not lost the volume is served again, and nothing outlasts the guests.
+    fn check_recovery(&mut self) -> CheckResult {
+        self.heal_faults();
+        self.guests.iter_mut().for_each(|guest| guest.is_idle = false);
+        let healing_time = self.world.now;
+        self.run_until("every attached guest is served", |run| {
+            let is_served = |guest: &Guest| guest.last_reply_time > healing_time;
+            run.guests.iter().all(|guest| is_served(guest) || !run.has_active_attachment(guest))
+        })?;
+        while !self.guests.is_empty() {
+            self.stop_guest(0);
+        }
+        self.run_until("all sockets are closed", |run| {
+            !run.gateways.iter().any(Gateway::has_sockets)
+        })?;
+        self.run_until("no exited process has an attachment or a fence", |run| {
+            let mut attachments = run.world.metadata.get_attachments().iter_all();
+            !attachments.any(|entry| matches!(entry.client, ClientIdentity::Process(_)))
+        })?;
+        self.detach_clients(None);
+        self.world.metadata.update_record(VolumeRecord::remove_client_fences);
+        self.run_until("no gateway has a task", |run| run.gateways.iter().all(Gateway::is_idle))
+    }
+
+    fn run_until(&mut self, description: &str, condition: impl Fn(&Self) -> bool) -> CheckResult {
+        let mut step_count = 0;
+        while !condition(self) {
+            step_count += 1;
+            ensure!(step_count < MAX_RECOVERY_STEP_COUNT, NoConvergence, "expected: {description}");
+            self.run_step()?;
+        }
+        Ok(())
+    }
+
+    fn has_active_attachment(&self, guest: &Guest) -> bool {
+        let mut attachments = self.world.metadata.get_attachments().iter_active();
+        attachments.any(|entry| entry.client == guest.identity)
+    }
+}

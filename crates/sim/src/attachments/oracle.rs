@@ -1,0 +1,89 @@
+//! The replicas' content, and the checks of every request that reaches it.
+//!
+//! It knows which guests ran and what the operator permitted, but reads no attachment.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use mirrorvol_core::id::VolumeId;
+
+use crate::violation::{CheckResult, ensure};
+
+/// The pid of a guest's process.
+pub type GuestId = i32;
+
+/// The data of a write. A guest numbers its writes in ascending order.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct WriteId {
+    pub guest: GuestId,
+    pub number: u64,
+}
+
+#[derive(Default)]
+pub struct Oracle {
+    /// The lowest epoch that each volume's replicas accept.
+    pub fence_epochs: BTreeMap<VolumeId, u64>,
+    pub running_guests: BTreeSet<GuestId>,
+    /// The volume that each guest has reached.
+    guest_volumes: BTreeMap<GuestId, VolumeId>,
+    writers: BTreeSet<GuestId>,
+    /// Guests after whom another has written without a permit, or whom the operator has detached.
+    displaced_guests: BTreeSet<GuestId>,
+    /// Guests for which the operator has run `volume unfence`, and so waived the checks.
+    unfenced_guests: BTreeSet<GuestId>,
+    /// The pairs of guests that both ran while `volume share` or a migration permit was in force.
+    permitted_pairs: BTreeSet<(GuestId, GuestId)>,
+    /// The last write that took effect, for each guest and block.
+    last_write_numbers: BTreeMap<(GuestId, u64), u64>,
+}
+
+impl Oracle {
+    pub fn raise_fence(&mut self, volume: VolumeId, epoch: u64) {
+        let fence_epoch = self.fence_epochs.entry(volume).or_default();
+        *fence_epoch = epoch.max(*fence_epoch);
+    }
+
+    pub fn permit_running_writers(&mut self) {
+        for &first in &self.running_guests {
+            self.permitted_pairs.extend(self.running_guests.iter().map(|&second| (first, second)));
+        }
+    }
+
+    /// `volume detach` has returned, so no guest that has used the volume may reach it again.
+    pub fn note_detach(&mut self) {
+        self.displaced_guests.extend(self.guest_volumes.keys());
+    }
+
+    pub fn note_unfence(&mut self) {
+        self.unfenced_guests.extend(&self.running_guests);
+    }
+
+    pub fn check_access(&mut self, guest: GuestId, volume: VolumeId) -> CheckResult {
+        let first_volume = *self.guest_volumes.entry(guest).or_insert(volume);
+        if !self.unfenced_guests.contains(&guest) {
+            ensure!(first_volume == volume, ForeignAccess, "guest {guest} reached a second volume");
+            let is_displaced = self.displaced_guests.contains(&guest);
+            ensure!(
+                !is_displaced,
+                ForeignAccess,
+                "guest {guest} reached a volume that it had lost"
+            );
+        }
+        Ok(())
+    }
+
+    /// A guest has one unanswered write per block at most, so its writes of a block are ordered.
+    pub fn check_write(&mut self, write: WriteId, block: u64) -> CheckResult {
+        let WriteId { guest, number } = write;
+        let last_number = self.last_write_numbers.insert((guest, block), number).unwrap_or(0);
+        ensure!(
+            last_number <= number,
+            LostWrite,
+            "{write:?} replaced write {last_number} of block {block}"
+        );
+        let is_exclusive =
+            |&&other: &&GuestId| other != guest && !self.permitted_pairs.contains(&(guest, other));
+        self.displaced_guests.extend(self.writers.iter().filter(is_exclusive));
+        self.writers.insert(guest);
+        Ok(())
+    }
+}
