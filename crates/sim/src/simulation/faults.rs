@@ -31,7 +31,10 @@ pub enum Fault {
     BreakConnection(Connection),
     SetNodeDelay(NodeIndex, NodeDelay),
     SetDiskHung(NodeIndex, bool),
+    /// Another program takes all free space, and every byte that the node frees.
     SetDiskFull(NodeIndex, bool),
+    /// Another program takes or returns space once, so that at most this much is left.
+    SetAvailableBytes(NodeIndex, u64),
     FailNextWrite(NodeIndex),
     FailNextSync(NodeIndex),
     SetReadErrorPercent(NodeIndex, u8),
@@ -86,7 +89,13 @@ impl Simulation {
             }
             Fault::SetNodeDelay(node, delay) => self.machines[node].delay = delay,
             Fault::SetDiskHung(node, is_hung) => self.machines[node].is_disk_hung = is_hung,
-            Fault::SetDiskFull(node, is_full) => self.machines[node].disk.faults.is_full = is_full,
+            Fault::SetDiskFull(node, is_full) => {
+                self.machines[node].disk.faults.is_full = is_full;
+                self.machines[node].has_lost_reserve = true;
+            }
+            Fault::SetAvailableBytes(node, available_bytes) => {
+                self.machines[node].disk.set_available_bytes(available_bytes);
+            }
             Fault::FailNextWrite(node) => self.machines[node].disk.faults.fail_next_write = true,
             Fault::FailNextSync(node) => self.machines[node].disk.faults.fail_next_sync = true,
             Fault::SetReadErrorPercent(node, percent) => {
@@ -135,7 +144,7 @@ impl Simulation {
             }
             Fault::WipeDisk(node) => {
                 self.lose_data(node, DataLoss::Detectable)?;
-                let disk = SimulatedDisk::new(self.rng.u64(..));
+                let disk = super::machine::create_disk(self.rng.u64(..));
                 self.replace_disk(node, disk);
             }
         }
@@ -152,6 +161,8 @@ impl Simulation {
         for node in 0..self.machines.len() {
             let machine = &mut self.machines[node];
             (machine.is_disk_hung, machine.delay, machine.disk.faults) = Default::default();
+            machine.disk.set_available_bytes(u64::MAX);
+            self.measure_space(node)?;
             self.inject_fault(Fault::StartNode(node))?;
             if self.cluster.get_node(node).is_none() {
                 self.inject_fault(Fault::WipeDisk(node))?;
@@ -192,6 +203,8 @@ impl Simulation {
 
     fn replace_disk(&mut self, node: NodeIndex, mut disk: SimulatedDisk) {
         disk.faults = Default::default();
+        disk.set_available_bytes(u64::MAX);
         self.machines[node].disk = disk;
+        self.machines[node].is_disk_new = true;
     }
 }

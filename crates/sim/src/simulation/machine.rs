@@ -40,11 +40,24 @@ impl NodeDelay {
     }
 }
 
+/// The size of each node's file system.
+pub const DISK_BYTES: u64 = 16 << 20;
+
+pub(super) fn create_disk(seed: u64) -> SimulatedDisk {
+    let mut disk = SimulatedDisk::new(seed);
+    disk.set_size(DISK_BYTES);
+    disk
+}
+
 pub(super) struct Machine {
     pub disk: SimulatedDisk,
     /// An earlier copy of the disk.
     pub backup: Option<SimulatedDisk>,
     pub is_disk_hung: bool,
+    /// A fault may have taken the space of the reserve file, or prevented its allocation.
+    pub has_lost_reserve: bool,
+    /// No node has started on this disk yet, so formatting it may need space.
+    pub is_disk_new: bool,
     pub delay: NodeDelay,
     /// The storage engine may refuse to open this disk.
     pub has_file_damage: bool,
@@ -59,9 +72,11 @@ pub(super) struct Machine {
 impl Machine {
     pub fn new(seed: u64) -> Self {
         Self {
-            disk: SimulatedDisk::new(seed),
+            disk: create_disk(seed),
             backup: None,
             is_disk_hung: false,
+            has_lost_reserve: false,
+            is_disk_new: true,
             delay: NodeDelay::default(),
             has_file_damage: false,
             pending_loss: None,
@@ -97,6 +112,7 @@ impl Simulation {
                 break;
             }
         }
+        self.check_reserved_space(node)?;
         while let machine = &mut self.machines[node]
             && machine.scheduled_operation_count < machine.disk.get_pending_count()
         {
@@ -121,13 +137,17 @@ impl Simulation {
         // Injected errors end with the process, so that the oracle can read what the disk holds.
         let is_full = std::mem::take(&mut machine.disk.faults).is_full;
         machine.disk.faults.is_full = is_full;
+        let lacks_space =
+            machine.is_disk_new && machine.disk.get_available_bytes() < DISK_BYTES / 8;
+        machine.has_lost_reserve |= lacks_space;
         let mut engine = match machine.open_engine(node, &self.storage_config, self.rng.u128(..)) {
             Ok((engine, report)) => {
+                machine.is_disk_new = false;
                 self.trace.record_line(self.cluster.now, format_args!("node {node}: {report:?}"));
                 engine
             }
             Err(error) => {
-                let is_explained = is_full || machine.has_file_damage;
+                let is_explained = is_full || lacks_space || machine.has_file_damage;
                 ensure!(is_explained, LostDurableState, "node {node} does not start: {error}");
                 self.trace.record_line(self.cluster.now, format_args!("node {node}: {error}"));
                 self.coverage.count_state("node: refused to start");

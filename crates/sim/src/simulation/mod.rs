@@ -8,6 +8,7 @@ mod damage;
 mod faults;
 mod machine;
 mod mutation;
+mod space;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -21,7 +22,7 @@ use mirrorvol_storage::{Engine, StorageConfig};
 use self::machine::Machine;
 pub use self::{
     commands::SCRIPT_CLIENT, coverage::Coverage, damage::Corruption, faults::Fault,
-    machine::NodeDelay,
+    machine::DISK_BYTES, machine::NodeDelay,
 };
 use crate::{
     cluster::{Call, Channel, Cluster, ClusterConfig, Message, Notification, Process},

@@ -6,7 +6,7 @@ use super::{Run, Timer};
 use crate::{
     cluster::Process,
     naming::{HostIndex, NodeIndex, VolumeIndex, get_node_index},
-    simulation::{Fault, NodeDelay},
+    simulation::{DISK_BYTES, Fault, NodeDelay},
     violation::CheckResult,
 };
 
@@ -170,6 +170,7 @@ impl Run {
                 Fault::SetDiskHung(node, true),
                 Fault::SetDiskHung(node, false),
             ),
+            Disruption::FillDisk if is_first_variant => self.take_free_space(node),
             Disruption::FillDisk => self.inject_temporary_fault(
                 Fault::SetDiskFull(node, true),
                 Fault::SetDiskFull(node, false),
@@ -260,6 +261,21 @@ impl Run {
 
     pub(super) fn stop_node(&mut self, fault: Fault, node: NodeIndex) -> CheckResult {
         self.inject_temporary_fault(fault, Fault::StartNode(node))
+    }
+
+    /// Leaves `first_node`, and some others, with no space or with a few blocks above the margin.
+    fn take_free_space(&mut self, first_node: NodeIndex) -> CheckResult {
+        for node in 0..self.simulation.cluster.get_node_count() {
+            let rng = &mut self.simulation.rng;
+            if node == first_node || rng.bool() {
+                let available_bytes = rng.u64(..2) * (DISK_BYTES / 20 + rng.u64(..64 << 10));
+                let [fault, end] =
+                    [available_bytes, u64::MAX].map(|bytes| Fault::SetAvailableBytes(node, bytes));
+                self.inject_temporary_fault(fault, end)?;
+                self.simulation.measure_space(node)?;
+            }
+        }
+        Ok(())
     }
 
     fn pause_process(&mut self, process: Process) -> CheckResult {

@@ -14,3 +14,4 @@ mod resync_scenarios;
 mod rollback_scenarios;
 mod script;
 mod seeded_runs;
+mod space_scenarios;

@@ -92,6 +92,17 @@ impl Script {
 
     /// Starts with running nodes, and a volume that has never had an owner.
     pub fn start_detached(seed: u64, min_write_replicas: usize, node_count: usize) -> Self {
+        let layout = Layout::new((0..LONG_RUN_BLOCKS).chain(BLOCKS).chain(FAR_BLOCKS));
+        Self::start_with_layout(seed, min_write_replicas, node_count, layout)
+    }
+
+    /// Like `start_detached`, with the tracked blocks in `layout`.
+    pub fn start_with_layout(
+        seed: u64,
+        min_write_replicas: usize,
+        node_count: usize,
+        layout: Layout,
+    ) -> Self {
         let record = create_record(
             0,
             4 * REGION_BLOCKS * BLOCK_BYTES as u64,
@@ -100,10 +111,7 @@ impl Script {
         );
         let config = ClusterConfig {
             node_count,
-            volumes: vec![(
-                record,
-                Layout::new((0..LONG_RUN_BLOCKS).chain(BLOCKS).chain(FAR_BLOCKS)),
-            )],
+            volumes: vec![(record, layout)],
             hosts: vec![(OwnerKind::Gateway, 0); HOST_COUNT],
             coordinator: CoordinatorConfig::default(),
             node: NodeConfig::default(),
