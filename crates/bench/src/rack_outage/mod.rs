@@ -73,6 +73,8 @@ pub struct ResyncSample {
     pub out_of_sync_replica_count: usize,
     /// By the returned rack: blocks, checksums and framing.
     pub received_bytes: u64,
+    /// The controller's estimate of the time to full redundancy.
+    pub remaining_seconds: Option<u64>,
 }
 
 #[derive(Debug, Serialize)]
@@ -83,6 +85,8 @@ pub struct Outcome {
     pub phases: Vec<Phase>,
     /// From the start of the nodes' processes. `None` if the resync timed out.
     pub redundancy_seconds: Option<f64>,
+    /// The outage's duration over `redundancy_seconds`.
+    pub catch_up_ratio: Option<f64>,
     /// Distinct blocks of the affected volumes that were written while the rack was away.
     pub changed_bytes: u64,
     pub copied_bytes: u64,
@@ -119,6 +123,14 @@ fn is_affected(volume: &VolumeStatus) -> bool {
         .replicas
         .iter()
         .any(|replica| replica.rack.as_ref().is_some_and(|rack| rack.as_str() == FAILED_RACK))
+}
+
+fn count_out_of_sync_replicas(status: &ClusterStatus) -> usize {
+    status
+        .racks
+        .iter()
+        .map(|rack| rack.replica_count.saturating_sub(rack.in_sync_replica_count))
+        .sum()
 }
 
 impl Runner<'_> {
@@ -219,6 +231,8 @@ impl Runner<'_> {
             affected_volume_count,
             phases: phases.into(),
             redundancy_seconds,
+            catch_up_ratio: redundancy_seconds
+                .map(|seconds| scenario.outage_duration.as_secs_f64() / seconds),
             changed_bytes,
             copied_bytes: last_sample.received_bytes,
             ejection_count,
@@ -273,13 +287,15 @@ impl Runner<'_> {
         let mut next_log_time = started_at;
         let mut samples = Vec::new();
         loop {
-            let out_of_sync_replica_count = self.count_out_of_sync_replicas()?;
+            let status = self.query_status()?;
+            let out_of_sync_replica_count = count_out_of_sync_replicas(&status);
             let received_bytes =
                 self.sum_metric(FAILED_RACK, RESYNC_BYTES_METRIC)?.saturating_sub(initial_bytes);
             samples.push(ResyncSample {
                 unix_ms: get_unix_ms(),
                 out_of_sync_replica_count,
                 received_bytes,
+                remaining_seconds: status.resync.remaining_seconds,
             });
             let is_finished = out_of_sync_replica_count == 0
                 || started_at.elapsed() > self.scenario.resync_timeout;
@@ -298,19 +314,14 @@ impl Runner<'_> {
         }
     }
 
-    fn count_out_of_sync_replicas(&self) -> Result<usize, ClusterError> {
-        let status: ClusterStatus = self.cluster.query_json(&["cluster", "status"])?;
-        Ok(status
-            .racks
-            .iter()
-            .map(|rack| rack.replica_count.saturating_sub(rack.in_sync_replica_count))
-            .sum())
+    fn query_status(&self) -> Result<ClusterStatus, ClusterError> {
+        self.cluster.query_json(&["cluster", "status"])
     }
 
     /// A replica that was ejected late in the run must catch up before the images are compared.
     fn wait_for_final_volumes(&self) -> Result<Vec<VolumeStatus>, ScenarioError> {
         let deadline = Instant::now() + self.scenario.resync_timeout;
-        while self.count_out_of_sync_replicas()? > 0 && Instant::now() < deadline {
+        while count_out_of_sync_replicas(&self.query_status()?) > 0 && Instant::now() < deadline {
             self.sleep_for(POLL_INTERVAL)?;
         }
         Ok(self.cluster.query_json(&["volume", "list"])?)

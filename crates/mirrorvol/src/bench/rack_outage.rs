@@ -200,9 +200,10 @@ fn format_outcome(outcome: &Outcome, directory: &Path) -> String {
         format!("\nThe {volume_count} volumes with a replica in the failed rack:"),
         format_summaries(rows.collect()),
         describe_verification(&outcome.report, &outcome.report.window_unix_ms),
-        match outcome.redundancy_seconds {
-            Some(seconds) => format!(
-                "Full redundancy {seconds:.1} s after the rack returned. Ejections: {}.",
+        match outcome.redundancy_seconds.zip(outcome.catch_up_ratio) {
+            Some((seconds, ratio)) => format!(
+                "Full redundancy {seconds:.1} s after the rack returned: a catch-up ratio of \
+                 {ratio:.1}. Ejections: {}.",
                 outcome.ejection_count
             ),
             None => "Full redundancy was not reached.".to_owned(),
