@@ -34,9 +34,26 @@ impl TestCluster {
         wait_until("the guest starts", || Guest::try_start(&uri, |command| command))
     }
 
-    pub fn restart_gateway(&self, gateway: &str) {
+    /// The test's own process outlives a simulated power loss, and so would keep its attachment.
+    pub fn forget_clients(&self, volume: &str) {
+        self.run(&["volume", "detach", volume]);
+        self.run(&["volume", "unfence", volume, "--yes"]);
+    }
+
+    fn restart_gateway(&self, gateway: &str) {
         self.stop(&[gateway]);
         self.start_processes(&[gateway]);
+    }
+
+    /// SIGSTOP is asynchronous, and a thread that still ran would serve the next request.
+    fn pause_gateway(&self, gateway: &str) {
+        self.pause(&[gateway]);
+        let directory = format!("/proc/{}/task", self.get_process(gateway).read_pid().unwrap());
+        wait_until("all threads have stopped", || {
+            let threads = fs::read_dir(&directory).unwrap().flatten();
+            let mut statuses = threads.flat_map(|it| fs::read_to_string(it.path().join("status")));
+            statuses.find(|status| !status.contains("T (stopped)")).map_or(Ok(()), Err)
+        });
     }
 
     /// Waits until `gateway-0` next refuses `guest` as fenced.
@@ -61,7 +78,7 @@ fn displaced_guest_never_resends_its_write_over_that_of_its_successor() {
         let cluster = TestCluster::start_for_guests();
         let former = cluster.start_guest("gateway-0");
         former.write_block(1);
-        cluster.pause(&["gateway-0"]);
+        cluster.pause_gateway("gateway-0");
         former.start_write(2);
         if uses_command {
             cluster.run(&["volume", "takeover", "vm", "--gateway", "gateway-1"]);
@@ -94,7 +111,12 @@ fn idle_guest_keeps_its_volume_across_a_restart_or_crash_of_its_gateway() {
         guest.write_block(byte);
         stop_gateway(&cluster, &["gateway-0"]);
         cluster.start_processes(&["gateway-0"]);
-        cluster.assert_refused(&["volume", "delete", "vm", "--yes"], &guest.describe_client());
+        for arguments in [
+            ["volume", "delete", "vm", "--yes"],
+            ["volume", "force-promote", "vm", "--node=node-0-0"],
+        ] {
+            cluster.assert_refused(&arguments, &guest.describe_client());
+        }
         Guest::assert_refused(
             &cluster.get_uri("gateway-1", "vm"),
             "in use through gateway gateway-0",

@@ -120,6 +120,7 @@ fn promotion_of_a_replica_that_missed_no_write_quarantines_nothing() {
     drop(disk);
     cluster.start_processes(&[NODE_C]);
     cluster.assert_unavailable();
+    cluster.forget_clients(VOLUME);
     cluster.run(&["volume", "force-promote", VOLUME, "--node", NODE_C, "--accept-data-loss"]);
     cluster.wait_for_state(VOLUME, VolumeState::ReadOnly);
     cluster.start_processes(&[NODE_A, NODE_B]);

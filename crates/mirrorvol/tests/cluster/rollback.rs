@@ -63,6 +63,7 @@ fn survivor_with_a_corrupt_watermark_is_not_overwritten_by_an_old_copy() {
     assert_contains(&cluster.wait_for_status_text("was rolled back"), "its files are damaged");
     assert_eq!(get_replica(&cluster.get_status(VOLUME), NODE_C).state, ReplicaState::Unproven);
 
+    cluster.forget_clients(VOLUME);
     cluster.run(&["volume", "force-promote", VOLUME, "--node", NODE_C, "--accept-data-loss"]);
     cluster.assert_volume_content(&expected);
     cluster.assert_images_converge(&[VOLUME]);

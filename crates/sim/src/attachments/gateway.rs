@@ -145,7 +145,7 @@ impl GatewayProcess {
         for (id, socket) in self.sockets.clone() {
             // The requests in an abandoned socket arrive late, after their resent copies.
             let is_abandoned = socket.is_abandoned.get();
-            if world.rng.u8(..if is_abandoned { 20 } else { 2 }) > 0 {
+            if world.rng.u8(..if is_abandoned { 40 } else { 2 }) > 0 {
                 continue;
             }
             let batch = socket.unread_requests.take();

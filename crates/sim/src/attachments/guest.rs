@@ -150,7 +150,8 @@ impl Guest {
         if self.is_idle && self.unanswered.is_empty() {
             return Ok(());
         }
-        if self.sockets.len() < self.connection_count {
+        let needs_spare = self.sockets.len() < self.connection_count && world.rng.u8(..50) == 0;
+        if self.sockets.is_empty() || needs_spare {
             let (unread_requests, replies, access, close_cause, is_abandoned) = Default::default();
             let (client, can_be_lost) = (self.identity.clone(), self.can_lose_connection);
             let socket = Socket {
