@@ -83,9 +83,10 @@ fn build_history() -> History {
     history.append_record(ReplicaRecord::MarkDamaged);
     history.append_record(ReplicaRecord::DiscardHistory);
     history.entries.push(LogEntry::Delete(VOLUME));
-    // Format 1 has no sets of changed blocks.
+    // Format 1 lacks these fields.
     for replica in &mut history.replicas {
         (replica.bitmap.older_blocks.0, replica.bitmap.newer_blocks.0) = (None, None);
+        replica.summary.stream_acked_sequence = 0;
     }
     history.entries.insert(0, LogEntry::Create(Box::new(history.replicas[0].clone())));
     history
