@@ -47,8 +47,9 @@ pub fn decide_disposal(view: &View, survey: &Survey, surplus: &ReplicaDetails) -
         {
             Disposal::Delete
         }
-        Verdict::Blank
-            if survey.iter_current(&assessment).count() >= REPLICA_COUNT - 1
+        Verdict::Blank | Verdict::Behind { .. }
+            if surplus.summary.lineage.get_last().is_none()
+                && survey.iter_current(&assessment).count() >= REPLICA_COUNT - 1
                 && !record.lost_blocks.requires_all_replicas() =>
         {
             Disposal::Delete
@@ -113,6 +114,7 @@ mod tests {
     fn partial_copy_is_deleted_beside_two_current_replicas() {
         let disposal = decide_after(|surplus, member| {
             surplus.edit_details().summary = Default::default();
+            surplus.edit_details().summary.resync_epoch = Some(1);
             *member = Answer::Missing;
         });
         assert_eq!(disposal, Disposal::Delete);

@@ -17,6 +17,7 @@ mod etcd_usage;
 mod field_scenarios;
 mod fleet;
 mod formats;
+mod full_disks;
 pub mod harness;
 mod inspection;
 mod interface;

@@ -1,0 +1,235 @@
+//! Full file systems: a request without space fails alone with ENOSPC, and repair fills no node.
+
+mod small_cluster;
+
+use mirrorvol_api::NodeState;
+
+use self::small_cluster::{FileSystem, SmallCluster, assert_no_space, fill_volume};
+use crate::{
+    fleet::{SLOW_RESYNC, list_nodes},
+    harness::{
+        Disk, MIB, NODES, ReplicaState, Topology, VolumeState, get_replica,
+        scenario::{NODE_A, NODE_C, VOLUME, assert_contains},
+        wait_until,
+    },
+};
+
+const DISK_BYTES: u64 = 100 * MIB;
+
+fn start_three_nodes(file_system: FileSystem) -> SmallCluster {
+    let cluster = SmallCluster::start(Topology::default(), file_system, DISK_BYTES, &[]);
+    cluster.create_volume(VOLUME, 150 * MIB);
+    cluster
+}
+
+fn start_with_spare_nodes(settings: &[&str]) -> SmallCluster {
+    let topology = Topology { nodes_per_rack: 2, ..Topology::default() };
+    SmallCluster::start(topology, FileSystem::Tmpfs, DISK_BYTES, settings)
+}
+
+fn trim_range(disk: &Disk, start_bytes: u64, end_bytes: u64) {
+    Disk::block_on(disk.volume.client.trim(start_bytes, (end_bytes - start_bytes) as u32)).unwrap();
+}
+
+fn check_full_nodes_keep_working(file_system: FileSystem) {
+    let cluster = start_three_nodes(file_system);
+    let disk = cluster.attach(VOLUME);
+    disk.write(0..16 * MIB);
+    let end_bytes = fill_volume(&disk, 16 * MIB);
+    cluster.wait_for_usage(NODE_A, 92..=96);
+
+    // Another program takes the margin too. The overwrites wrap the log several times.
+    NODES.into_iter().for_each(|node| cluster.set_available_bytes(node, 0));
+    disk.write(0..16 * MIB);
+    assert_no_space(&disk, end_bytes + MIB);
+    cluster.kill(&[NODE_C]);
+    disk.write(MIB + 512..3 * MIB);
+    cluster.start_processes(&[NODE_C]);
+    cluster.wait_for_replica_state(VOLUME, NODE_C, ReplicaState::InSync);
+    cluster.kill(&["node"]);
+    cluster.start_processes(&["node"]);
+    disk.write(4 * MIB..5 * MIB);
+    disk.verify_writes();
+
+    trim_range(&disk, 16 * MIB + 512, 150 * MIB - 512);
+    cluster.wait_for_state(VOLUME, VolumeState::Healthy);
+    disk.write(140 * MIB..150 * MIB);
+    cluster.detach(VOLUME, disk);
+    cluster.assert_recovery();
+}
+
+#[test]
+fn full_nodes_refuse_only_writes_that_allocate() {
+    check_full_nodes_keep_working(FileSystem::Tmpfs);
+}
+
+#[test]
+fn ext4_nodes_refuse_only_writes_that_allocate() {
+    check_full_nodes_keep_working(FileSystem::Ext4);
+}
+
+#[test]
+fn nodes_that_share_a_file_system_refuse_only_writes_that_allocate() {
+    check_full_nodes_keep_working(FileSystem::SharedTmpfs);
+}
+
+#[test]
+fn acknowledged_writes_reach_the_images_after_another_program_fills_the_disks() {
+    let cluster = start_three_nodes(FileSystem::SharedTmpfs);
+    let disk = cluster.attach(VOLUME);
+    disk.write(0..MIB);
+    cluster.set_available_bytes(NODE_A, 0);
+    let result = Disk::block_on(disk.spawn_write(MIB..64 * MIB)).unwrap();
+    assert_contains(&result.unwrap_err().to_string(), "No space left");
+    disk.write(0..MIB);
+    disk.verify_writes();
+    cluster.stop(&["node"]);
+    let logs = cluster.read_logs();
+    assert!(!logs.contains("the final checkpoint failed"), "{logs}");
+}
+
+#[test]
+fn allocating_zero_write_is_acknowledged_only_with_its_space() {
+    let cluster = start_three_nodes(FileSystem::Tmpfs);
+    assert_contains(&cluster.run_qemu_io("write -z 0 140M").unwrap_err(), "No space left");
+    // QEMU splits the command into requests of 32 MiB, of which the first two fit.
+    cluster.wait_for_usage(NODE_A, 74..=77);
+    cluster.run_qemu_io("discard 0 140M").unwrap();
+    cluster.run_qemu_io("write -z 100M 40M").unwrap();
+
+    let disk = cluster.attach(VOLUME);
+    assert!(fill_volume(&disk, 0) < 50 * MIB, "the zeros occupy no space");
+    disk.write(100 * MIB..140 * MIB);
+    disk.verify_writes();
+}
+
+#[test]
+fn allocating_zero_write_waits_for_the_volume_limit() {
+    let cluster = start_three_nodes(FileSystem::Tmpfs);
+    cluster.run(&["volume", "limits", VOLUME, "--bandwidth", "1MiB"]);
+    cluster.run_qemu_io("write -z -u 0 150M").unwrap();
+    let start_time = std::time::Instant::now();
+    cluster.run_qemu_io("write -z 0 3M").unwrap();
+    assert!(start_time.elapsed().as_secs() >= 2, "3 MiB took {:?}", start_time.elapsed());
+}
+
+#[test]
+fn full_cluster_is_reported_and_recovers_when_a_volume_is_deleted() {
+    let cluster = start_three_nodes(FileSystem::Tmpfs);
+    cluster.create_volume("other", 16 * MIB);
+    let (disk, other) = (cluster.attach(VOLUME), cluster.attach("other"));
+    disk.write(0..77 * MIB);
+    cluster.wait_for_warning("Nodes that are nearly full");
+    assert_eq!(cluster.get_status(VOLUME).state, VolumeState::Healthy);
+
+    let end_bytes = fill_volume(&disk, 77 * MIB);
+    assert_no_space(&other, 0);
+    let status = cluster.wait_for_status(VOLUME, "reports its space", |status| {
+        status.state == VolumeState::Degraded && status.used_bytes.abs_diff(end_bytes) < 2 * MIB
+    });
+    assert_contains(&status.reason.unwrap(), "full");
+    assert_contains(&status.options[0], "Free some space");
+    wait_until("all nodes are full", || {
+        let nodes = cluster.list_node_statuses();
+        nodes.iter().all(|node| node.state == NodeState::DiskFull).then_some(()).ok_or(nodes)
+    });
+    let node = &cluster.list_node_statuses()[0];
+    assert!(node.free_bytes.abs_diff(5 * MIB) <= MIB, "{node:?}");
+    assert_eq!(node.used_bytes + node.free_bytes, DISK_BYTES);
+    assert_contains(&cluster.run(&["node", "list"]), "FREE");
+    assert_eq!(cluster.read_metric(NODE_A, "mirrorvol_node_disk_full"), 1);
+    cluster.wait_for_warning("Nodes with a full file system");
+    let error = cluster.run_failing(&["volume", "create", "third", "--size", "1MiB"]);
+    assert_contains(&error, "enough free space");
+
+    cluster.detach(VOLUME, disk);
+    cluster.run(&["volume", "delete", VOLUME, "--yes"]);
+    cluster.wait_for_state("other", VolumeState::Healthy);
+    other.write(0..16 * MIB);
+    other.verify_writes();
+}
+
+#[test]
+fn only_full_member_is_ejected_and_frees_trimmed_blocks_to_rejoin() {
+    let cluster = start_three_nodes(FileSystem::Tmpfs);
+    let disk = cluster.attach(VOLUME);
+    disk.fill_range(100 * MIB..130 * MIB, 1);
+    cluster.set_available_bytes(NODE_C, 8 * MIB);
+    disk.write(0..16 * MIB);
+    cluster.wait_for_status(VOLUME, "has ejected the full member", |status| {
+        let replica = get_replica(status, NODE_C);
+        replica.state != ReplicaState::InSync
+            && replica.reason.as_ref().is_some_and(|reason| reason.contains("full"))
+    });
+    trim_range(&disk, 100 * MIB, 130 * MIB);
+    cluster.wait_for_state(VOLUME, VolumeState::Healthy);
+    cluster.detach(VOLUME, disk);
+    cluster.assert_recovery();
+}
+
+#[test]
+fn volume_that_fits_on_no_node_fills_no_other_node() {
+    let topology = Topology { nodes_per_rack: 3, ..Topology::default() };
+    let settings = ["controller.policy.node_replacement_delay=1s"];
+    let cluster = SmallCluster::start(topology, FileSystem::Tmpfs, DISK_BYTES, &settings);
+    let names: Vec<_> = (0..12).map(|index| format!("tenant-{index}")).collect();
+    names.iter().for_each(|name| cluster.create_volume(name, 24 * MIB));
+    let disks: Vec<_> = names.iter().map(|name| cluster.attach(name)).collect();
+    disks.iter().for_each(|disk| disk.write(0..12 * MIB));
+    cluster.create_volume(VOLUME, 100 * MIB);
+
+    // The volume takes the space that the moves of other volumes free on its nodes.
+    let greedy = cluster.attach(VOLUME);
+    let mut end_bytes = fill_volume(&greedy, 0);
+    wait_until("the volume exceeds the space that was free", || {
+        end_bytes = fill_volume(&greedy, end_bytes);
+        (end_bytes > 55 * MIB).then_some(()).ok_or(end_bytes)
+    });
+    cluster.wait_for_cluster("no volume moves", |status| status.volumes.moving == 0);
+    let greedy_nodes = list_nodes(&cluster.get_status(VOLUME));
+    assert_eq!(greedy_nodes.len(), 3, "{greedy_nodes:?}");
+    for node in cluster.list_node_statuses().iter().map(|node| node.name.to_string()) {
+        let max_percent = if greedy_nodes.contains(&node) { 96 } else { 90 };
+        cluster.wait_for_usage(&node, 0..=max_percent);
+    }
+    for disk in &disks {
+        disk.write(0..MIB);
+        disk.verify_writes();
+    }
+}
+
+#[test]
+fn volume_moves_off_its_nodes_when_all_are_full_and_new_volumes_avoid_them() {
+    let cluster = start_with_spare_nodes(&[]);
+    let nodes = cluster.create_filled_volume(8 * MIB);
+    let nodes: Vec<_> = nodes.iter().map(String::as_str).collect();
+    nodes.iter().for_each(|node| cluster.set_available_bytes(node, 0));
+    let spare_nodes = list_nodes(&cluster.wait_for_three_replicas(VOLUME, &nodes));
+    nodes.iter().for_each(|node| cluster.wait_until_images_are_deleted(node));
+    nodes.iter().for_each(|node| cluster.set_available_bytes(node, 0));
+    cluster.create_volume("other", MIB);
+    assert!(list_nodes(&cluster.get_status("other")).iter().all(|it| spare_nodes.contains(it)));
+    cluster.verify_volume();
+}
+
+#[test]
+fn copy_that_cannot_finish_is_deleted_and_waits_for_space() {
+    let cluster =
+        SmallCluster::start(Topology::default(), FileSystem::Tmpfs, DISK_BYTES, &[SLOW_RESYNC]);
+    cluster.create_filled_volume(40 * MIB);
+    cluster.stop(&[NODE_C]);
+    cluster.clear_data_dir(NODE_C);
+    cluster.start_processes(&[NODE_C]);
+    cluster.wait_for_metric(NODE_C, "mirrorvol_storage_applied_bytes_total", 1);
+    cluster.set_available_bytes(NODE_C, 20 * MIB);
+    cluster.wait_for_status(VOLUME, "has abandoned the copy", |status| status.replicas.len() == 2);
+    cluster.wait_until_images_are_deleted(NODE_C);
+    cluster.wait_for_status_text("free space");
+
+    cluster.stop(&["node"]);
+    cluster.edit_config("node", |config| drop(config.remove("resync_bytes_per_second")));
+    cluster.set_available_bytes(NODE_C, DISK_BYTES);
+    cluster.start_processes(&["node"]);
+    cluster.wait_for_three_replicas(VOLUME, &[]);
+    cluster.verify_volume();
+}
