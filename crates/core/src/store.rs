@@ -81,6 +81,9 @@ pub trait Store {
 
     fn cancel_reservation(&mut self, volume: VolumeId, purpose: ReservationPurpose);
 
+    /// Returns a number that grows while the disk completes operations, and so is not hung.
+    fn get_completion_count(&self) -> u64;
+
     fn get_replica(&self, volume: VolumeId) -> Option<&Replica>;
 
     fn list_replicas(&self) -> impl Iterator<Item = &Replica>;

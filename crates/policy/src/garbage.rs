@@ -49,8 +49,7 @@ pub fn decide_disposal(view: &View, survey: &Survey, surplus: &ReplicaDetails) -
         }
         Verdict::Blank | Verdict::Behind { .. }
             if surplus.summary.lineage.get_last().is_none()
-                && survey.iter_current(&assessment).count() >= REPLICA_COUNT - 1
-                && !record.lost_blocks.requires_all_replicas() =>
+                && survey.iter_current(&assessment).count() >= REPLICA_COUNT - 1 =>
         {
             Disposal::Delete
         }

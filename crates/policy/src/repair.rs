@@ -75,6 +75,7 @@ pub fn plan_repair(
         if view.nodes.get(node).is_some_and(|node| node.is_removed) {
             plan.unassign_node(node, "an operator removed the node");
         } else if assessment.state != VolumeState::Unavailable
+            && !record.lost_blocks.requires_all_replicas()
             && !is_quarantined(record, node)
             && find_pending_copy(view, record, node).is_some_and(|it| it.is_blank && it.lacks_space)
         {

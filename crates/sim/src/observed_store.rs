@@ -64,6 +64,10 @@ impl<S: Store> Store for ObservedStore<S> {
         self.inner.has_background_capacity()
     }
 
+    fn get_completion_count(&self) -> u64 {
+        self.inner.get_completion_count()
+    }
+
     fn has_log_space(&self) -> bool {
         self.inner.has_log_space()
     }

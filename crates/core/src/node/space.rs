@@ -14,6 +14,8 @@ use crate::{
     store::{Store, space::ReservationPurpose},
 };
 
+/// While the disk works on a reservation, its owner is told so this often.
+const PROGRESS_INTERVAL: Duration = Duration::from_millis(20);
 /// The time between two attempts to reserve the space of a refused write.
 const RETRY_INTERVAL: Duration = Duration::from_millis(500);
 /// The owner may have ejected the replica, and then never resends the refused write.
@@ -24,6 +26,8 @@ struct PendingReservation {
     owner: OwnerAddress,
     id: u64,
     extents: Vec<Extent>,
+    /// The time of the request or the last progress reply, and the store's completion count then.
+    last_progress: (Duration, u64),
 }
 
 #[derive(Clone, Hash)]
@@ -93,9 +97,9 @@ impl SpaceAdmission {
             return Ok(());
         }
         context.check_space()?;
-        let reservation = PendingReservation { owner, id, extents };
+        let last_progress = (context.get_time(), context.store.get_completion_count());
+        let mut reservation = PendingReservation { owner, id, extents, last_progress };
         if !reservation.send_answer(context) {
-            context.reply_to_owner(owner, OwnerReply::Reserved { id, grants: None });
             self.reservations.insert(owner.volume, reservation);
         }
         Ok(())
@@ -140,11 +144,18 @@ impl SpaceAdmission {
 
 impl PendingReservation {
     /// Returns whether the store has decided the reservation.
-    fn send_answer(&self, context: &mut Context<impl Store>) -> bool {
-        let Self { owner, id, extents } = self;
+    fn send_answer(&mut self, context: &mut Context<impl Store>) -> bool {
+        let Self { owner, id, extents, last_progress } = self;
         let grants =
             context.store.poll_reservation(owner.volume, ReservationPurpose::Write, extents);
-        let Some(grants) = grants else { return false };
+        let Some(grants) = grants else {
+            let (now, count) = (context.get_time(), context.store.get_completion_count());
+            if now >= last_progress.0 + PROGRESS_INTERVAL && count > last_progress.1 {
+                *last_progress = (now, count);
+                context.reply_to_owner(*owner, OwnerReply::Reserved { id: *id, grants: None });
+            }
+            return false;
+        };
         context.statistics.refused_write_count += grants.iter().filter(|it| !**it).count() as u64;
         context.reply_to_owner(*owner, OwnerReply::Reserved { id: *id, grants: Some(grants) });
         true

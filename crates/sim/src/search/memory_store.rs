@@ -89,6 +89,10 @@ impl Store for MemoryStore {
         true
     }
 
+    fn get_completion_count(&self) -> u64 {
+        0
+    }
+
     fn has_log_space(&self) -> bool {
         true
     }

@@ -13,7 +13,7 @@ use mirrorvol_sim::{
     content::{BLOCK_SECTORS, Layout},
     naming::NodeIndex,
     oracle::{Operation, OperationKind},
-    simulation::{DISK_BYTES, Fault},
+    simulation::{DISK_BYTES, Fault, Latency},
 };
 
 use crate::script::{A, B, C, D, SECOND, Script, get_owner_request};
@@ -105,6 +105,8 @@ fn only_requests_that_allocate_are_refused_while_disks_fill_and_nodes_restart() 
         }
         assert!(script.try_chunks(OperationKind::Read, 0..CHUNK_COUNT));
         script.run_for(2 * SECOND);
+        // A replica that missed allocating writes needs their space to rejoin.
+        script.set_available_bytes(&[A, B, C], DISK_BYTES);
         script.assert_converged(&[]);
     }
     assert!(refusal_count > 200 && overwrite_count > 200, "{refusal_count}, {overwrite_count}");
@@ -155,8 +157,23 @@ fn member_whose_disk_hangs_during_a_reservation_is_ejected() {
     script.set_available_bytes(&[C], MARGIN_BYTES);
     script.inject_fault(Fault::SetDiskHung(C, true));
     let id = script.submit_chunks(OperationKind::Write, 2..3);
-    script.wait_until_in_sync(&[A, B]);
+    script.run_for(SECOND);
+    assert_eq!(script.list_nodes(ReplicaState::InSync), [A, B]);
     assert!(script.wait_for_outcome(id));
+}
+
+#[test]
+fn member_that_runs_a_slow_checkpoint_for_a_reservation_is_not_ejected() {
+    let mut script = Script::start_tracking_all(7);
+    script.write_chunks(0..8);
+    script.set_available_bytes(&[C], MARGIN_BYTES);
+    script.simulation.timing.disk = Latency::from_micros(100_000..100_001);
+    let (generation, start_time) =
+        (script.get_record().get_head_id(), script.simulation.get_time());
+    script.submit_chunks(TRIM, 0..8);
+    assert!(script.try_chunks(OperationKind::Write, 8..9));
+    assert!(script.simulation.get_time() - start_time > SECOND, "the checkpoint was not slow");
+    assert_eq!(script.get_record().get_head_id(), generation);
 }
 
 #[test]

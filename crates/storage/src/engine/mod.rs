@@ -99,6 +99,7 @@ pub struct Engine {
     /// The running checkpoint's unfinished work on tables.
     table_jobs: Slab<(Job<Result<(), DiskError>>, Step)>,
     completions: Vec<Completion>,
+    completion_count: u64,
     /// `replicas.active_bytes` at the previous `drive`.
     observed_active_bytes: u64,
     idle_deadline: Option<Duration>,
@@ -140,6 +141,7 @@ impl Engine {
             operations: Operations::default(),
             table_jobs: Slab::new(),
             completions: Vec::new(),
+            completion_count: 0,
             observed_active_bytes: 0,
             idle_deadline: None,
             retry_deadline: None,
@@ -167,6 +169,7 @@ impl Engine {
         let mut completions = std::mem::take(&mut self.completions);
         disk.take_completions(&mut completions);
         let has_completions = !completions.is_empty();
+        self.completion_count += completions.len() as u64;
         completions.drain(..).for_each(|completion| self.handle_completion(completion, now));
         self.completions = completions;
 
@@ -369,6 +372,10 @@ impl Store for Engine {
 
     fn has_background_capacity(&self) -> bool {
         self.can_admit_install()
+    }
+
+    fn get_completion_count(&self) -> u64 {
+        self.completion_count
     }
 
     fn has_log_space(&self) -> bool {

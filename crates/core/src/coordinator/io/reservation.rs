@@ -19,8 +19,8 @@ use crate::{
     message::{MAX_RESERVED_BLOCKS, MAX_RESERVED_EXTENTS, NodeError, OwnerRequest, SessionId},
 };
 
-/// A node may run two checkpoints before it answers a reservation.
-const ANSWER_TIMEOUT: Duration = Duration::from_secs(10);
+/// Multiplies the ejection timeout, since one operation of a checkpoint takes longer than a commit.
+const TIMEOUT_MULTIPLE: u32 = 4;
 /// Bounds what one tick adds to a wait, so that a pause of this process ejects no member.
 const MAX_TICK_DURATION: Duration = Duration::from_millis(20);
 /// A node that has refused a sequenced write gets this long to find the space for it.
@@ -28,9 +28,10 @@ const FULL_MEMBER_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Hash)]
 enum Answer {
-    Missing,
-    /// The node has received the request, and is looking for the space.
-    Deferred,
+    /// `stalled` is for how long this node alone has held up the writes without reporting progress.
+    Missing {
+        stalled: Duration,
+    },
     Grants(Vec<bool>),
 }
 
@@ -43,7 +44,6 @@ struct Batch {
     has_preallocation: bool,
     answers: Vec<(SessionId, Answer)>,
     is_decided: bool,
-    waited: Duration,
     last_tick: Duration,
 }
 
@@ -75,7 +75,7 @@ impl Batch {
 
     fn is_awaited(&self, session: &Session) -> bool {
         must_ask(session, self.has_preallocation)
-            && matches!(self.find_answer(session), Some(Answer::Missing | Answer::Deferred))
+            && matches!(self.find_answer(session), Some(Answer::Missing { .. }))
     }
 
     fn has_refused(&self, session: &Session, part_index: usize) -> bool {
@@ -176,11 +176,10 @@ impl Reservations {
         for session in volume.sessions.iter().filter(|it| must_ask(it, has_preallocation)) {
             let extents = parts.iter().map(|&(_, extent)| extent).collect();
             volume.context.send_request(session, OwnerRequest::Reserve { id, extents });
-            answers.push((session.id, Answer::Missing));
+            answers.push((session.id, Answer::Missing { stalled: Duration::ZERO }));
         }
-        let (is_decided, waited, last_tick) = (false, Duration::ZERO, volume.context.get_time());
-        self.batch =
-            Some(Batch { id, parts, has_preallocation, answers, is_decided, waited, last_tick });
+        let (is_decided, last_tick) = (false, volume.context.get_time());
+        self.batch = Some(Batch { id, parts, has_preallocation, answers, is_decided, last_tick });
     }
 
     /// Lets the nodes free the space of the parts that will not be sequenced.
@@ -214,7 +213,7 @@ impl Reservations {
         let Some(Batch { parts, answers, .. }) = batch else { return Ok(()) };
         let entry = answers.iter_mut().find(|(asked, _)| *asked == session);
         entry.ok_or(SessionFailure::InvalidReply)?.1 = match grants {
-            None => Answer::Deferred,
+            None => Answer::Missing { stalled: Duration::ZERO },
             Some(grants) if grants.len() == parts.len() => Answer::Grants(grants),
             Some(_) => return Err(SessionFailure::InvalidReply),
         };
@@ -230,14 +229,16 @@ impl Reservations {
         if !volume.sessions.iter().any(is_ready) {
             return;
         }
-        batch.waited += elapsed;
-        for index in 0..volume.sessions.len() {
-            let timeout = match batch.find_answer(&volume.sessions[index]) {
-                Some(Answer::Missing) => 4 * volume.get_eject_timeout(),
-                _ => ANSWER_TIMEOUT,
-            };
-            if batch.waited >= timeout && batch.is_awaited(&volume.sessions[index]) {
-                volume.fail_session(index, SessionFailure::Lagged(timeout));
+        let timeout = TIMEOUT_MULTIPLE * volume.get_eject_timeout();
+        for (session, answer) in &mut batch.answers {
+            if let (Answer::Missing { stalled }, Some(index)) =
+                (answer, volume.find_session(*session))
+                && must_ask(&volume.sessions[index], batch.has_preallocation)
+            {
+                *stalled += elapsed;
+                if *stalled >= timeout {
+                    volume.fail_session(index, SessionFailure::Lagged(timeout));
+                }
             }
         }
     }
