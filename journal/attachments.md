@@ -1,0 +1,50 @@
+# Attachments
+
+## Problem
+
+In 0.1.0 a volume belonged to a connection. With `qemu-io` and `reconnect-delay` against that release:
+a guest displaced by `volume takeover` came back and replaced its successor's block; an idle guest
+wrote into a new volume that had its old volume's name; and two processes wrote one volume at once.
+
+## Where the state lives
+
+Attachments and fences are one list in the volume's record, so one swap both admits a client and
+fences its predecessor. The takeover's first swap carries the change. Attaching 600 volumes took
+3,603 etcd operations before and after, in each of three runs. They were batched into 435 to 596
+transactions before and 629 to 703 after, but that compares a release with a dev build on a loaded
+machine. Releasing them takes 2,400 operations instead of 1,200.
+
+A restarted gateway has to find its attachments, to listen on their sockets and to notice exits.
+
+1. **Read all records.** 900 gateways times 6,000 records after a power cut.
+2. **Let the controller tell it.** Guests could then not reconnect without a controller.
+3. **A local file.** `/run` is empty after a reboot, and the gateway would have state.
+4. **An index key per gateway and volume**, written in the transaction that adds an attachment. Chosen.
+   A swap that lands late writes the key again, so the gateway also cleans up after that.
+
+A deletion moves the fences to a key of their own, and a creation moves them back. The creation first
+assumes that there is no such key and checks that in its transaction, so it needs no extra read.
+
+## Decisions that were not obvious
+
+- **Suspended is not fenced.** A takeover and its reversal did no harm in 0.1.0, and a TCP client behind
+  a partition has lost nothing until someone else attaches. So both are fenced only then.
+- **The first cause of a close counts.** QEMU also closes a socket that the gateway has closed. Taking
+  that for the client's goodbye would end the attachment just before the resend.
+- **No new client while etcd is down.** Admitting it in memory was the first plan. A successor fences only
+  what the record names, so a crash of the gateway would bring the first fault back.
+- **A promotion is refused under an idle guest**, whose caches would describe the discarded history. Two
+  existing tests had to detach their own process after a simulated power loss.
+- **`--owner` checks the peer's uid** instead of calling `chown`, which would need `CAP_CHOWN`.
+- **Unanswered requests move to the next owner**, writes first and in order. Resubmitting each connection's
+  requests separately could show a reader a block that returns to an earlier write.
+- **The last owner restores the list after a rebuild.** Otherwise a loss of etcd would remove every guest's
+  socket. A model-labelled review then found the reverse fault: a restored snapshot revived a guest that had
+  been detached since. A rebuild now fences the entries of a record that has missed an owner.
+
+## Simulation
+
+The replication's simulator has one oracle per volume id, and this fault spans two volumes of one name. So
+attachments have their own runs over a modelled owner, at about 1,000 seeds per CPU second. All failures of
+the first runs were faults of the model. One of 11 planted bugs survived at first: simulated guests opened a
+spare connection at once, and the check at that moment hid the missing check before each batch.
