@@ -160,6 +160,10 @@ impl Attachments {
         fences
     }
 
+    pub fn fence_all(&mut self) {
+        self.fence_entries(|_| true);
+    }
+
     pub fn note_rebuild(&mut self, epoch: u64) {
         self.rebuild_epoch = Some(epoch);
     }
@@ -185,7 +189,7 @@ impl Attachments {
     }
 
     /// Two kinds of entries are removed instead. An explicit attachment needs no fence, because its
-    /// id is never valid again. A process that is attached through another gateway of its host has
+    /// id is never generated again. A process that is attached through another gateway of its host has
     /// not lost the volume.
     pub(super) fn fence_entries(&mut self, is_selected: impl Fn(&Attachment) -> bool) {
         let remaining_processes: Vec<_> = (self.iter_active())
