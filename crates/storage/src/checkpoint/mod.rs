@@ -3,6 +3,7 @@
 //! The work is a list of stages. A stage starts once all operations of the previous one have
 //! completed. Every operation can be repeated, after a full disk or by the replay after a crash.
 
+mod frames;
 mod plan;
 mod step;
 
@@ -15,15 +16,14 @@ use std::{
 use mirrorvol_core::id::VolumeId;
 
 use self::step::{MIN_OPERATION_COST_BYTES, build_block_write, iterate_costs};
-pub use self::step::{Step, Work};
+pub use self::{
+    frames::{FrameWriter, SlotLineages},
+    step::{Step, Work},
+};
 use crate::{
     disk::{FileId, Operation},
-    format::{
-        checkpoint::{CheckpointHeader, StoredReplica},
-        stamp::Watermark,
-    },
+    format::stamp::Watermark,
     overlay::Overlay,
-    table::Table,
 };
 
 /// Progress and fill levels are in millionths.
@@ -45,8 +45,7 @@ enum Stage {
     UpdateTables,
     ZeroRanges,
     WriteBlocks,
-    SyncBlocks,
-    /// After the blocks are durable, so that any copy of a file with the new stamp has them all.
+    /// After the blocks, so that a copy of a file that starts with the new stamp has them all.
     WriteStamps,
     SyncFiles,
     /// After the syncs, because the header allows the log to be overwritten.
@@ -62,14 +61,12 @@ enum Task {
         overlay: Arc<Overlay>,
         next_block: u64,
     },
-    /// Encoded late and one at a time, since a long lineage takes a millisecond.
-    WriteReplica(Box<StoredReplica>, Arc<Table>),
+    WriteFrames,
     WriteHeader,
 }
 
 pub struct Checkpoint {
-    header: CheckpointHeader,
-    file: FileId,
+    pub frames: FrameWriter,
     stages: BTreeMap<Stage, VecDeque<Task>>,
     seek_cost_bytes: u64,
     in_flight_bytes: u64,
@@ -78,17 +75,11 @@ pub struct Checkpoint {
 }
 
 impl Checkpoint {
-    /// `watermark` has this checkpoint's number, and a cursor at or after `header`'s.
-    pub fn new(
-        header: CheckpointHeader,
-        slot: u8,
-        watermark: &Watermark,
-        seek_cost_bytes: u64,
-    ) -> Self {
-        let file = FileId::Checkpoint(slot);
+    /// `watermark` has this checkpoint's number, and a cursor at or after its header's.
+    pub fn new(frames: FrameWriter, watermark: &Watermark, seek_cost_bytes: u64) -> Self {
+        let file = FileId::Checkpoint(frames.slot);
         let mut checkpoint = Self {
-            header,
-            file,
+            frames,
             stages: BTreeMap::new(),
             seek_cost_bytes,
             in_flight_bytes: 0,
@@ -100,10 +91,6 @@ impl Checkpoint {
         checkpoint.add_task(Stage::WriteHeader, Task::WriteHeader);
         checkpoint.add_operation(Stage::SyncCheckpoint, Operation::Sync(file));
         checkpoint
-    }
-
-    pub fn get_header(&self) -> &CheckpointHeader {
-        &self.header
     }
 
     /// Returns the completed fraction of the work, up to `FULL`.
@@ -170,7 +157,7 @@ impl Checkpoint {
                 let costs = iterate_costs(overlay, 0, self.seek_cost_bytes);
                 costs.map(|(_, _, cost_bytes)| cost_bytes).sum()
             }
-            Task::WriteReplica(..) | Task::WriteHeader => MIN_OPERATION_COST_BYTES,
+            Task::WriteFrames | Task::WriteHeader => MIN_OPERATION_COST_BYTES,
         };
         self.stages.entry(stage).or_default().push_back(task);
     }
@@ -197,14 +184,14 @@ impl Checkpoint {
                 }
                 step
             }
-            Task::WriteReplica(mut replica, table) => {
-                replica.journal = Some(table.list_segments());
-                let (offset, pages) = self.header.add_replica(&replica);
-                Operation::from_buffer(self.file, offset, pages, false).into()
+            Task::WriteFrames => {
+                let write = self.frames.build_frame_write();
+                if self.frames.has_unwritten_frames() {
+                    self.add_task(Stage::WriteStamps, Task::WriteFrames);
+                }
+                write.into()
             }
-            Task::WriteHeader => {
-                Operation::from_buffer(self.file, 0, self.header.encode_header(), false).into()
-            }
+            Task::WriteHeader => self.frames.build_header_write().into(),
         }
     }
 }

@@ -42,9 +42,25 @@ impl Checkpoint {
                 if merges.is_empty() { old.merged_number } else { old.stamp.number }
             };
             let merged_number = snapshot.files.map_or(0, get_merged_number);
-            let files = FileState { stamp: self.header.stamp, block_count, merged_number };
-            for file in FileId::list_for_volume(volume) {
-                self.plan_file(file, state, hasher, files);
+            // Only a merge changes the content of the table file.
+            let is_table_kept = |old: &FileState| {
+                merges.is_empty()
+                    && old.block_count == block_count
+                    && state.stamp_policy == StampPolicy::IfChanged
+            };
+            let table_stamp = snapshot
+                .files
+                .filter(is_table_kept)
+                .map(|old| old.get_stamp(FileId::Table(volume)));
+            let files = FileState {
+                stamp: self.frames.header.stamp,
+                block_count,
+                merged_number,
+                table_stamp,
+            };
+            self.plan_file(FileId::Image(volume), state, hasher, files);
+            if table_stamp.is_none() {
+                self.plan_file(FileId::Table(volume), state, hasher, files);
             }
             merges.into_iter().for_each(|work| self.add_table_work(Stage::MergeTables, work));
             updates.into_iter().for_each(|work| self.add_table_work(Stage::UpdateTables, work));
@@ -57,7 +73,10 @@ impl Checkpoint {
                 _ => StampPolicy::IfChanged,
             };
         }
-        self.add_task(Stage::WriteStamps, Task::WriteReplica(Box::new(snapshot), table));
+        if !self.frames.has_unwritten_frames() {
+            self.add_task(Stage::WriteStamps, Task::WriteFrames);
+        }
+        self.frames.add_replica(snapshot, table);
     }
 
     /// Many table pages are cached, adjacent or blank, so each costs a fraction of a seek.
@@ -71,7 +90,7 @@ impl Checkpoint {
         file: FileId,
         state: &ReplicaState,
         hasher: &BlockHasher,
-        FileState { block_count, merged_number, .. }: FileState,
+        FileState { stamp: new_stamp, block_count, merged_number, .. }: FileState,
     ) {
         let (old_files, policy) = (state.stored.files, state.stamp_policy);
         let is_resized = old_files.is_some_and(|old| old.block_count != block_count);
@@ -87,16 +106,15 @@ impl Checkpoint {
             if let Some(old) = old_files.filter(|_| is_resized || matches!(file, FileId::Table(_)))
             {
                 let stamp = FileStamp {
-                    applied: old.stamp,
-                    pending: Some(self.header.stamp),
+                    applied: old.get_stamp(file),
+                    pending: Some(new_stamp),
                     merged_number,
                 };
                 let write = build_stamp_write(hasher, file, block_count, stamp, true);
                 self.add_operation(Stage::PrepareStamps, write);
             }
-            let stamp = FileStamp { applied: self.header.stamp, pending: None, merged_number };
+            let stamp = FileStamp { applied: new_stamp, pending: None, merged_number };
             let write = build_stamp_write(hasher, file, block_count, stamp, false);
-            self.add_operation(Stage::SyncBlocks, Operation::Sync(file));
             self.add_operation(Stage::WriteStamps, write);
         }
         self.add_operation(Stage::SyncFiles, Operation::Sync(file));

@@ -28,7 +28,7 @@ use self::{
     scheduling::RunningCheckpoint,
 };
 use crate::{
-    checkpoint::Step,
+    checkpoint::{SlotLineages, Step},
     config::StorageConfig,
     disk::{Completion, Disk, DiskError, FileId, Operation},
     format::{DiskLabel, batch::LogEntry},
@@ -38,6 +38,9 @@ use crate::{
     recovery::RecoveredState,
     replicas::{ReplicaMap, StampPolicy},
 };
+
+/// A guest reads one extent. A read with more operations at once is background work.
+const MAX_FOREGROUND_OPERATIONS: usize = 8;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct StorageStatistics {
@@ -89,6 +92,7 @@ pub struct Engine {
     running: Option<RunningCheckpoint>,
     next_checkpoint_number: u64,
     next_checkpoint_slot: u8,
+    slot_lineages: [SlotLineages; 2],
     /// A read without a token serves a reservation.
     reads: BTreeMap<u64, (Option<ReadToken>, ReadJob)>,
     next_read_number: u64,
@@ -133,6 +137,7 @@ impl Engine {
             running: None,
             next_checkpoint_number: state.next_checkpoint_number,
             next_checkpoint_slot: state.next_checkpoint_slot,
+            slot_lineages: Default::default(),
             reads: BTreeMap::new(),
             next_read_number: 0,
             completed_reads: VecDeque::new(),
@@ -280,9 +285,13 @@ impl Engine {
 
     fn continue_read(&mut self, number: u64) {
         let (token, job) = self.reads.get_mut(&number).expect("the read is running");
-        let submit =
-            |key, next| self.operations.submit_operation(next, Purpose::Read { number, key });
-        if let (token, Some(result)) = (*token, job.poll_result(submit)) {
+        let mut operations = Vec::new();
+        let (token, result) = (*token, job.poll_result(|key, next| operations.push((key, next))));
+        let is_background = operations.len() > MAX_FOREGROUND_OPERATIONS;
+        for (key, operation) in operations {
+            self.submit_operation(operation, Purpose::Read { number, key, is_background });
+        }
+        if let Some(result) = result {
             self.reads.remove(&number);
             self.complete_read(number, token, result);
         }
@@ -294,7 +303,7 @@ impl Engine {
             return;
         }
         match (purpose, result) {
-            (Purpose::Read { number, key }, result) => {
+            (Purpose::Read { number, key, .. }, result) => {
                 self.statistics.read_error_count += u64::from(result.is_err());
                 let (_, job) = self.reads.get_mut(&number).expect("a read outlives its operations");
                 job.complete_operation(key, result);

@@ -1,6 +1,6 @@
 //! The engine's unfinished disk operations.
 
-use std::time::Duration;
+use std::{collections::VecDeque, time::Duration};
 
 use slab::Slab;
 
@@ -9,14 +9,23 @@ use crate::{
     disk::{Disk, FileId, Operation, OperationId},
 };
 
+/// Further background reads wait here, so that no commit or foreground read waits behind them.
+const MAX_BACKGROUND_READS: usize = 32;
+
 /// Why an operation was submitted. A `key` identifies it within its job.
 pub enum Purpose {
     Commit { end_position: u64 },
-    Read { number: u64, key: usize },
+    Read { number: u64, key: usize, is_background: bool },
     Checkpoint(Step),
     TableJob { job_key: usize, key: usize },
     Removal(FileId),
     Reserve,
+}
+
+impl Purpose {
+    fn is_background(&self) -> bool {
+        matches!(self, Self::Read { is_background: true, .. })
+    }
 }
 
 #[derive(Default)]
@@ -24,15 +33,23 @@ pub struct Operations {
     /// Each has the time at which the disk received it.
     unfinished: Slab<(Purpose, Option<Duration>)>,
     queued: Vec<(OperationId, Operation)>,
+    background_queue: VecDeque<(OperationId, Operation)>,
+    /// The background reads that the disk has received.
+    background_count: usize,
 }
 
 impl Operations {
-    /// The next `flush_queue` passes it to the disk.
+    /// The next `flush_queue` passes it to the disk, or a later one for a background read.
     pub fn submit_operation(&mut self, operation: Operation, purpose: Purpose) {
-        self.queued.push((OperationId(self.unfinished.insert((purpose, None))), operation));
+        let is_background = purpose.is_background();
+        let entry = (OperationId(self.unfinished.insert((purpose, None))), operation);
+        if is_background { self.background_queue.push_back(entry) } else { self.queued.push(entry) }
     }
 
     pub fn flush_queue(&mut self, disk: &mut impl Disk, now: Duration) {
+        let count = self.background_queue.len().min(MAX_BACKGROUND_READS - self.background_count);
+        self.queued.extend(self.background_queue.drain(..count));
+        self.background_count += count;
         self.queued.iter().for_each(|(id, _)| self.unfinished[id.0].1 = Some(now));
         disk.submit_operations(self.queued.drain(..));
     }
@@ -43,7 +60,9 @@ impl Operations {
     }
 
     pub fn finish_operation(&mut self, id: OperationId) -> Purpose {
-        self.unfinished.remove(id.0).0
+        let (purpose, _) = self.unfinished.remove(id.0);
+        self.background_count -= usize::from(purpose.is_background());
+        purpose
     }
 
     pub fn is_empty(&self) -> bool {

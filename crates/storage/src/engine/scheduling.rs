@@ -12,7 +12,7 @@ use mirrorvol_core::store::{LogIndex, StoreHealth};
 
 use super::{Engine, Purpose};
 use crate::{
-    checkpoint::{Checkpoint, FULL, Step, Work},
+    checkpoint::{Checkpoint, FULL, FrameWriter, Step, Work},
     config::StorageConfig,
     disk::{DiskError, FileId, Operation},
     format::{Stamp, checkpoint::CheckpointHeader, stamp::Watermark},
@@ -167,8 +167,13 @@ impl Engine {
         let watermark =
             Watermark { label: self.label.clone(), stamp: Stamp { cursor: anchor, ..stamp } };
         let header = CheckpointHeader::new(self.label.clone(), stamp);
-        let mut checkpoint =
-            Checkpoint::new(header, self.next_checkpoint_slot, &watermark, self.seek_cost_bytes);
+        let slot = self.next_checkpoint_slot;
+        let frames = FrameWriter::new(
+            header,
+            slot,
+            std::mem::take(&mut self.slot_lineages[usize::from(slot)]),
+        );
+        let mut checkpoint = Checkpoint::new(frames, &watermark, self.seek_cost_bytes);
         let quota = self.choose_merge_quota();
         for state in self.replicas.states.values_mut() {
             checkpoint.add_replica(state, &self.hasher, quota);
@@ -291,13 +296,14 @@ impl Engine {
 
     fn finish_checkpoint(&mut self) {
         let Some(running) = self.running.take() else { return };
-        let stamp = running.checkpoint.get_header().stamp;
+        let frames = running.checkpoint.frames;
+        self.slot_lineages[usize::from(frames.slot)] = frames.new_lineages;
         for state in self.replicas.states.values_mut() {
             if let Some(frozen) = state.frozen.take() {
                 state.stored.files = Some(frozen.files);
             }
         }
-        self.log.trim_log(stamp.cursor.position);
+        self.log.trim_log(frames.header.stamp.cursor.position);
         self.replicas.tables.index_file.free_expired_blobs();
         if self.replicas.active_bytes == 0 {
             self.replicas.arena.release_chunks();

@@ -1,18 +1,23 @@
-//! Checkpoint files: a header page, then one frame for each replica.
+//! Checkpoint files: a header page, a frame for each long lineage, and one for each replica.
+
+use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use mirrorvol_core::replica::Replica;
+use mirrorvol_core::{id::VolumeId, lineage::Lineage, replica::Replica};
 use serde::{Deserialize, Serialize};
 
 use super::{
     DiskLabel, Stamp,
     conversion::StoredForm,
     frame::{self, FRAME_HEADER_BYTES, FrameError, Magic, UNKEYED_HASHER},
-    stored::StoredState,
+    stored::{StoredLineage, StoredState},
 };
-use crate::{buffer::PAGE_BYTES, index::BlobAddress, space::preallocation::PreallocatedBlocks};
+use crate::{
+    buffer::PAGE_BYTES, disk::FileId, index::BlobAddress, space::preallocation::PreallocatedBlocks,
+};
 
 const HEADER_MAGIC: &Magic = b"MVOLCKPT";
+const LINEAGE_MAGIC: &Magic = b"MVOLLINE";
 const REPLICA_MAGIC: &Magic = b"MVOLREPL";
 
 /// A replica's image and checksum table, as of the checkpoint that last changed them.
@@ -23,6 +28,22 @@ pub struct FileState {
     /// The `merged_number` of their stamps.
     #[serde(default)]
     pub merged_number: u64,
+    /// Set if an earlier checkpoint than `stamp` last changed the table.
+    #[serde(default)]
+    pub table_stamp: Option<Stamp>,
+}
+
+impl FileState {
+    pub fn get_stamp(&self, file: FileId) -> Stamp {
+        self.table_stamp.filter(|_| matches!(file, FileId::Table(_))).unwrap_or(self.stamp)
+    }
+}
+
+#[derive(Clone, Copy)]
+pub struct FrameAddress {
+    pub offset: u64,
+    pub length: usize,
+    pub digest: u128,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -66,8 +87,8 @@ impl CheckpointHeader {
         Self { label, stamp, length: PAGE_BYTES as u64, replicas_digest: 0 }
     }
 
-    /// Returns the offset and the bytes of the next frame.
-    pub fn add_replica(&mut self, stored: &StoredReplica) -> (u64, Bytes) {
+    /// Returns the address and the bytes of the next frame.
+    pub fn add_replica(&mut self, stored: &StoredReplica) -> (FrameAddress, Bytes) {
         let value = ReplicaFrame {
             replica: StoredForm::from_domain(&stored.replica),
             files: stored.files,
@@ -75,6 +96,13 @@ impl CheckpointHeader {
             preallocated: stored.preallocated.clone(),
         };
         let (pages, digest) = frame::encode_value(&UNKEYED_HASHER, REPLICA_MAGIC, &value);
+        (self.add_frame(pages.len(), digest), pages)
+    }
+
+    /// Like `add_replica`, for a lineage that the replica's later frame omits.
+    pub fn add_lineage(&mut self, volume: VolumeId, lineage: &Lineage) -> (FrameAddress, Bytes) {
+        let value = (volume.0, StoredLineage::from_domain(lineage));
+        let (pages, digest) = frame::encode_value(&UNKEYED_HASHER, LINEAGE_MAGIC, &value);
         (self.add_frame(pages.len(), digest), pages)
     }
 
@@ -89,29 +117,41 @@ impl CheckpointHeader {
     /// `file` holds the first `self.length` bytes of the checkpoint.
     pub fn decode_replicas(&self, file: &[u8]) -> Result<Vec<StoredReplica>, FrameError> {
         let mut decoded = Self::new(self.label.clone(), self.stamp);
-        let mut payloads = Vec::new();
+        let (mut lineage_payloads, mut payloads) = (Vec::new(), Vec::new());
         while decoded.length < self.length {
             let bytes = file.get(decoded.length as usize..).ok_or(FrameError::Invalid)?;
-            let frame = frame::decode_frame(&UNKEYED_HASHER, REPLICA_MAGIC, bytes)?;
+            let (frame, payloads) = match frame::decode_frame(&UNKEYED_HASHER, LINEAGE_MAGIC, bytes)
+            {
+                Err(FrameError::Invalid) => {
+                    (frame::decode_frame(&UNKEYED_HASHER, REPLICA_MAGIC, bytes)?, &mut payloads)
+                }
+                result => (result?, &mut lineage_payloads),
+            };
             decoded.add_frame(FRAME_HEADER_BYTES + frame.payload.len(), frame.digest);
             payloads.push(frame.payload);
         }
         if decoded != *self {
             return Err(FrameError::Invalid);
         }
+        let lineages = lineage_payloads.iter_mut().map(frame::take_value::<(u64, StoredLineage)>);
+        let mut lineages = lineages.collect::<Result<BTreeMap<_, _>, _>>()?;
         let decode_replica = |payload| {
             let ReplicaFrame { replica, files, journal, preallocated } =
                 frame::take_value(payload)?;
-            Ok(StoredReplica { replica: replica.into_domain(), files, journal, preallocated })
+            let mut replica = replica.into_domain();
+            if let Some(lineage) = lineages.remove(&replica.volume.id.0) {
+                replica.summary.lineage = lineage.into_domain();
+            }
+            Ok(StoredReplica { replica, files, journal, preallocated })
         };
         payloads.iter_mut().map(decode_replica).collect()
     }
 
-    fn add_frame(&mut self, frame_bytes: usize, digest: u128) -> u64 {
+    pub fn add_frame(&mut self, length: usize, digest: u128) -> FrameAddress {
         let digests = [self.replicas_digest, digest].map(u128::to_le_bytes);
         self.replicas_digest = UNKEYED_HASHER.compute_digest(digests.as_flattened());
         let offset = self.length;
-        self.length += frame_bytes.next_multiple_of(PAGE_BYTES) as u64;
-        offset
+        self.length += length.next_multiple_of(PAGE_BYTES) as u64;
+        FrameAddress { offset, length, digest }
     }
 }

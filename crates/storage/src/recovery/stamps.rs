@@ -32,12 +32,13 @@ impl<D: Disk> Recovery<'_, D> {
             let Some(files) = &mut state.stored.files else { continue };
             let expected = *files;
             let later_counts = replay.block_counts.get(&volume).map_or(&[][..], Vec::as_slice);
-            let is_newer = |stamp: &Stamp| stamp.number > expected.stamp.number;
             let fault_count = self.report.faults.len();
             for file in FileId::list_for_volume(volume) {
+                let expected_stamp = expected.get_stamp(file);
+                let is_newer = |stamp: &Stamp| stamp.number > expected_stamp.number;
                 match self.read_stamp(hasher, file, expected, later_counts)? {
                     Some(FileStamp { applied, pending, merged_number })
-                        if applied == expected.stamp || is_newer(&applied) =>
+                        if applied == expected_stamp || is_newer(&applied) =>
                     {
                         if file == FileId::Table(volume) {
                             files.merged_number = files.merged_number.max(merged_number);

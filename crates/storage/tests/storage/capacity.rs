@@ -6,7 +6,7 @@ use mirrorvol_core::{
     id::{DiskId, Incarnation, InstanceId, MAX_NAME_LENGTH, OwnerId, VolumeId},
     lineage::{ChangeReason, Generation, Lineage, Member, RETAINED_GENERATION_COUNT},
     replica::{Content, Fence, ReplicaRecord},
-    store::{Store, StoreHealth},
+    store::{ReadToken, Store, StoreHealth},
 };
 use mirrorvol_storage::{
     Engine, FileId, MIN_LOG_BYTES, Operation, ShutdownError, SimulatedDisk, StorageConfig,
@@ -199,6 +199,64 @@ fn zero_write_of_one_gibibyte_is_one_log_page_and_frees_blocks() {
     store.run_checkpoint();
     // Only the stamp is left.
     assert_eq!(store.disk.get_allocated_bytes(FileId::Image(VOLUME)), BLOCK_BYTES as u64);
+}
+
+/// Runs a checkpoint, and returns its disk operations.
+fn record_checkpoint(store: &mut TestStore) -> Vec<Operation> {
+    store.complete_operations();
+    store.now += store.config.idle_timeout;
+    let mut operations = Vec::new();
+    loop {
+        store.drive();
+        operations.extend(store.disk.list_pending_operations().cloned());
+        if store.disk.get_pending_count() == 0 {
+            return operations;
+        }
+        store.disk.complete_all_operations();
+    }
+}
+
+#[test]
+fn checkpoint_of_one_write_rewrites_no_lineage_bitmap_or_table() {
+    let mut store = TestStore::open(SimulatedDisk::new(1), build_default_config(8 << 20), 1);
+    let block_count = MAX_VOLUME_BYTES / BLOCK_BYTES as u64;
+    store.create_replica(VOLUME, block_count);
+    for generation_count in [300, 1] {
+        for _ in 0..generation_count {
+            let parent = store.get_state()[&VOLUME].replica.summary.lineage.get_last();
+            let entry = Generation::new(parent, 0, 0, Vec::new(), ChangeReason::OwnerChanged, 0);
+            store.append_record(VOLUME, ReplicaRecord::Prepare(entry));
+            store.append_record(VOLUME, ReplicaRecord::Activate);
+        }
+        for index in 0..4 {
+            store.write_blocks(VOLUME, block_count - 1..block_count);
+            let mut slot_bytes = 0;
+            for operation in record_checkpoint(&mut store) {
+                assert!(index == 0 || operation.get_file() != Some(FileId::Table(VOLUME)));
+                if let Operation::Write { file: FileId::Checkpoint(_), segments, .. } = operation {
+                    slot_bytes += segments.iter().map(|segment| segment.get_length()).sum::<u64>();
+                }
+            }
+            // Each slot needs the lineage once, and then a header and a frame with the last write.
+            assert_eq!(slot_bytes == 3 * BLOCK_BYTES as u64, index >= 2, "slot_bytes={slot_bytes}");
+            store.recover_copy();
+        }
+    }
+}
+
+#[test]
+fn scattered_read_does_not_queue_ahead_of_a_guest_read() {
+    let mut store = TestStore::format(1);
+    store.create_replica(VOLUME, 1024);
+    store.write_blocks(VOLUME, 0..1);
+    store.run_checkpoint();
+    store.engine.read_blocks(ReadToken(0), VOLUME, &Extent::merge_blocks((0..512).step_by(2)));
+    store.engine.read_blocks(ReadToken(1), VOLUME, &[Extent::from_block(1000)]);
+    store.engine.drive(&mut store.disk, store.now);
+    assert_eq!(store.disk.get_pending_count(), 33);
+    store.disk.complete_operation(0);
+    store.engine.drive(&mut store.disk, store.now);
+    assert_eq!(store.engine.poll_read().map(|(token, _)| token), Some(ReadToken(1)));
 }
 
 #[test]

@@ -108,7 +108,7 @@ fn old_or_missing_file_never_gives_a_blended_replica() {
     assert!(detection_count > 500, "only {detection_count} faults were detected");
 }
 
-/// A block may fail its checksum, since only the table has a pending stamp. None may pass with
+/// A block may fail its checksum, since an image has no pending stamp. None may pass with
 /// content from another point in time.
 #[test]
 fn no_set_of_files_from_during_a_checkpoint_gives_a_wrong_block() {
