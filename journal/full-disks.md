@@ -1,0 +1,41 @@
+# Full disks
+
+## The problem
+
+Release 0.1.0 acknowledged a write from the log, and found out at the checkpoint whether it had space. By then the write was sequenced, so nothing behind it could
+proceed: not an overwrite, and not the trim that would have freed the space. The controller saw only sizes and capacities, so it answered a full node by copying the
+volume to the next one.
+
+The constraints: a sequenced write is never withdrawn, the healthy path must gain no round trip or system call, and other nodes or programs may share the file system.
+
+## Options for admission
+
+None of the rejected options was built. Their figures are calculations.
+
+| option | why not |
+| --- | --- |
+| `fallocate` before each acknowledgement | A system call, and a lock against reads, on every first write. |
+| Log the write, and let a member answer "no space" | The members can disagree, and the write cannot be withdrawn. |
+| Count against `statvfs` only | Two nodes on one file system promise the same bytes, and a foreign program can take them before the checkpoint. |
+| Credits for each session | A full window of 4 KiB writes may cost 4 MiB with its table pages. For 18,000 replicas on one test machine that is 70 GiB. Smaller credits add a round trip to a burst. |
+| **A reserve file for the node, and a flag that makes owners ask first** | Chosen. An idle node holds an eighth of its log size. |
+
+The price of the shared reserve: if a foreign program takes the whole margin between two measurements, the writes in flight can exceed it. They are then not acknowledged,
+and their volumes take no writes until space is free or replacements have joined. Credits would not have that case.
+
+To tell an overwrite from an allocation, the node reads the checksum table. `SEEK_HOLE` may report preallocated extents as holes, and tmpfs has no `FIEMAP`. The table does not show
+`NO_HOLE` zeros either, so each replica keeps a bounded set of those ranges.
+
+## One full member: eject or refuse?
+
+Always refusing lets one full node pause every guest that has a replica there. Always ejecting turns three equally full nodes into a degraded volume that still gets ENOSPC a moment later.
+So the owner ejects only if `min_write_replicas` other members report no shortage.
+
+## What went wrong
+
+- The first reserve was smaller than one write under the storage tests' configuration, so writers waited for ever. It now has a minimum.
+- No write is sequenced during a reservation, so a hung member did not lag. A fixed timeout of 10 s, chosen to outlast two checkpoints, stalled writes in the simulator. Nodes now report progress while their disk completes operations.
+- Table merges allocate pages long after their writes were charged. The backlog's limit now shrinks with the free space.
+- The rule for deleting partial copies matched the verdict `blank`, and its unit test passed. On real processes a partial copy is `behind`, and was never deleted.
+- A test expected `qemu-io -c 'write -z 0 140M'` to fail as a whole. QEMU splits it into requests of 32 MiB, and those that fit succeed.
+- When all members had refused one sequenced write, none was accepted as a resync source, so their replacements never started. The stream now pauses at the sources' position.
