@@ -7,6 +7,7 @@ use mirrorvol_sim::{
     cluster::Process,
     content::{BLOCK_SECTORS, Stamp},
     oracle::{Operation, OperationKind},
+    simulation::Fault,
 };
 
 use crate::script::{A, B, BLOCKS, C, FAR_BLOCKS, LONG_RUN_BLOCKS, SECOND, Script};
@@ -73,7 +74,12 @@ fn resync_skips_only_the_holes_that_both_replicas_have() {
         (streamed_block, streamed),
     ]);
     // One for all groups, and at most two for each block: its group and its region.
-    assert!((5..=7).contains(&script.get_count("resync: comparison")));
+    assert!(script.get_count("resync: comparison") <= 7);
+
+    // Without a bitmap, only the comparison finds the blocks.
+    script.inject_fault(Fault::WipeDisk(C));
+    script.start_nodes(&[C]);
+    script.assert_converged(&[(written_block, written), (streamed_block, streamed)]);
 }
 
 /// Fails the link to C 200 times, 300 ms apart. Every write must succeed meanwhile.

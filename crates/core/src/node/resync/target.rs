@@ -224,6 +224,9 @@ impl Resync {
             sources.send_request(context, PeerRequest::ReadBitmap, inexact_nodes);
         } else {
             scope.set_source_changes(changes);
+            if let Some(blocks) = scope.list_missed_blocks() {
+                pulls.queue_missed_blocks(&blocks);
+            }
             *phase = Phase::Copying;
         }
         Ok(())

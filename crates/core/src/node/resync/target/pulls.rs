@@ -29,6 +29,7 @@ use crate::{
 
 /// No pull starts while this many reports of corrupt blocks are unanswered.
 const MAX_REPORT_COUNT: usize = 16;
+const MIN_COMPARED_RUN_BLOCKS: u64 = 1024;
 /// About 16 million scattered writes. The attempt then ends, and the next one resumes its work.
 const MAX_STREAMED_SET_BYTES: usize = 32 << 20;
 
@@ -126,6 +127,18 @@ impl Pulls {
             self.unrequested_blocks.insert_range(block..block + 1);
         }
         is_needed
+    }
+
+    /// Queues `blocks`, except long runs. Those may be trims, which a comparison finds at less cost.
+    pub fn queue_missed_blocks(&mut self, blocks: &BlockSet) {
+        self.unrequested_blocks.insert_all(blocks);
+        for run in blocks
+            .iterate_ranges(0..u64::MAX)
+            .filter(|run| run.end - run.start >= MIN_COMPARED_RUN_BLOCKS)
+        {
+            self.unrequested_blocks.remove_range(run);
+        }
+        self.unrequested_blocks.remove_all(&self.streamed_blocks);
     }
 
     pub fn start_pull(

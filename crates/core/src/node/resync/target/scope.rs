@@ -1,6 +1,7 @@
 //! What the bitmaps of the target and a source prove about the target's blocks.
 
 use crate::{
+    bitmap::BlockSet,
     block::Checksum,
     message::{Changes, ResyncPlan},
     replica::Replica,
@@ -43,6 +44,15 @@ impl Scope {
     fn get_valid_changes(&self) -> Option<[&Changes; 2]> {
         let (source, target) = (self.source_changes.as_ref()?, &self.target_changes);
         (source.base.max(target.base) <= self.common_sequence?).then_some([source, target])
+    }
+
+    /// Returns the blocks that only the source has changed, if they are known. The target's own changes
+    /// include what an earlier attempt copied, and the last writes before it left.
+    pub fn list_missed_blocks(&self) -> Option<BlockSet> {
+        let [source, target] = self.get_valid_changes()?;
+        let mut blocks = source.blocks.clone()?;
+        blocks.remove_all(target.blocks.as_ref()?);
+        Some(blocks)
     }
 
     /// Returns whether neither replica has changed `block` since their common position.
