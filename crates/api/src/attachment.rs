@@ -29,6 +29,8 @@ pub struct AttachVolume {
     pub is_read_only: bool,
     /// The only user, besides root, that can connect. Null means the gateway's user and group.
     pub owner_uid: Option<u32>,
+    /// The id of an ended attachment, whose URI becomes valid again. Null means a new id.
+    pub id: Option<String>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]

@@ -48,9 +48,10 @@ async fn attach_volume(
     Path(name): Path<Name>,
     Json(request): Json<AttachVolume>,
 ) -> Reply<AttachmentStatus> {
-    let AttachVolume { gateway, is_read_only, owner_uid } = request;
+    let AttachVolume { gateway, is_read_only, owner_uid, id } = request;
     check_gateway(&context, &gateway).await?;
-    let id = AttachmentId(u64::from_le_bytes(generate_random_bytes()));
+    let generate_id = || AttachmentId(u64::from_le_bytes(generate_random_bytes()));
+    let id = parse_id(&name, id)?.unwrap_or_else(generate_id);
     let access = if is_read_only { Access::ReadOnly } else { Access::ReadWrite };
     let client = ClientIdentity::Explicit { id, owner_uid };
     let attachment = Attachment::new(id, gateway.clone(), client, access);
@@ -84,16 +85,15 @@ async fn detach_volume(
     Path(name): Path<Name>,
     Query(request): Query<DetachVolume>,
 ) -> Reply<VolumeStatus> {
-    let parse_id = |text: String| {
-        u64::from_str_radix(&text, 16).map(AttachmentId).map_err(|_| {
-            let message =
-                format!("invalid attachment id {text:?}; see `mirrorvol volume status {name}`");
-            Failure::new(ErrorCode::InvalidRequest, message)
-        })
-    };
-    let id = request.attachment.map(parse_id).transpose()?;
+    let id = parse_id(&name, request.attachment)?;
     change_clients(&context, &name, |record| record.detach_clients(id)).await?;
-    read_status(&context, &name).await
+    // An earlier call may have ended the attachments, and failed before it fenced their gateway.
+    let stored = context.read_volume(&name).await?;
+    if stored.record.has_unattached_owner() {
+        fence_owner(&context, stored).await?;
+    }
+    let subject = id.map_or("all attachments".into(), |id| format!("attachment {id}"));
+    report_change(&context, &name, format!("an operator ended {subject}")).await
 }
 
 /// Lets fenced clients connect again. They may then resend old writes.
@@ -176,6 +176,15 @@ async fn take_over_volume(
     };
     change_clients(&context, &name, reserve).await?;
     report_change(&context, &name, format!("an operator reserved it for {gateway}")).await
+}
+
+fn parse_id(name: &Name, text: Option<String>) -> Result<Option<AttachmentId>, Failure> {
+    let Some(text) = text else { return Ok(None) };
+    u64::from_str_radix(&text, 16).map(|id| Some(AttachmentId(id))).map_err(|_| {
+        let message =
+            format!("invalid attachment id {text:?}; see `mirrorvol volume status {name}`");
+        Failure::new(ErrorCode::InvalidRequest, message)
+    })
 }
 
 async fn report_change(context: &Context, name: &Name, message: String) -> Reply<VolumeStatus> {

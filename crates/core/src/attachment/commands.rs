@@ -19,6 +19,8 @@ pub enum CommandError {
     WriterExists(Box<Attachment>),
     #[error("it has {MAX_ATTACHMENT_COUNT} attachments and fenced clients, which is the limit")]
     TooManyAttachments,
+    #[error("it already has an attachment {0}")]
+    DuplicateAttachment(AttachmentId),
     #[error("it has no attachment {0}")]
     UnknownAttachment(AttachmentId),
     #[error("it has clients on {}, and neither gateway is its owner", join_names(.0))]
@@ -30,6 +32,9 @@ impl VolumeRecord {
     pub fn add_explicit_attachment(&mut self, attachment: Attachment) -> Result<(), CommandError> {
         assert!(attachment.is_explicit() && attachment.is_active(), "{attachment:?}");
         let Self { attachments, migration_gateways, .. } = &*self;
+        if attachments.find_by_id(attachment.id).is_some() {
+            return Err(CommandError::DuplicateAttachment(attachment.id));
+        }
         let is_foreign = |entry: &&Attachment| {
             !can_coexist(migration_gateways, &entry.gateway, &attachment.gateway)
         };
@@ -107,6 +112,12 @@ impl VolumeRecord {
         let has_ended = |id| !self.attachments.find_by_id(id).is_some_and(Attachment::is_active);
         self.reserved_gateway.as_ref().is_some_and(|reserved| reserved != owner)
             || previous.iter_active().any(|entry| entry.gateway == *owner && has_ended(entry.id))
+    }
+
+    pub fn has_unattached_owner(&self) -> bool {
+        get_owning_gateway(self).is_some_and(|owner| {
+            !self.attachments.iter_on_gateway(owner).any(Attachment::is_active)
+        })
     }
 
     /// Returns the gateways with active attachments, unless they can coexist under `permit`.

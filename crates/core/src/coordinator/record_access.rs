@@ -227,7 +227,13 @@ impl RecordAccess {
         context: &mut Context,
     ) -> Option<RecordUpdate> {
         let update = match stored.filter(|stored| self.is_same_volume(stored)) {
-            Some(stored) if stored.record.version <= self.stored.record.version => return None,
+            // A rebuilt record has a later epoch, and may have an earlier version.
+            Some(stored)
+                if stored.record.version <= self.stored.record.version
+                    && stored.record.epoch <= self.stored.record.epoch =>
+            {
+                return None;
+            }
             Some(stored) => self.adopt_record(stored, proposal, context).unwrap_or(None),
             None => {
                 self.is_read_needed = true;

@@ -73,6 +73,13 @@ impl Fault<'_> {
         for (arguments, is_expected) in steps {
             // A failed command has an unknown outcome, so the listing decides.
             wait_until("the command takes effect", RECOVERY_TIMEOUT, || {
+                // This process stays attached if a gateway's crash closed its last connection.
+                if run
+                    .get_status(name)
+                    .is_ok_and(|it| it.owner.is_none() && !it.attachments.is_empty())
+                {
+                    self.retry_command(&["volume", "detach", name])?;
+                }
                 let result = run.cluster.run_command(&arguments);
                 let is_listed =
                     run.list_volumes()?.iter().any(|volume| volume.name.as_str() == name);
@@ -80,6 +87,8 @@ impl Fault<'_> {
                 Ok(())
             })?;
         }
+        // The new volume's clients run in this process too, which the deletion may have fenced.
+        self.retry_command(&["volume", "unfence", name, "--yes"])?;
         *self.volume.volume.lock() = run.build_volume(name);
         self.volume.start_clients(&mut self.random);
         Ok(())

@@ -25,6 +25,9 @@ pub enum AttachmentCommand {
         /// and group]
         #[arg(long, value_name = "UID")]
         owner: Option<u32>,
+        /// Make the URI of an ended attachment valid again. Its guest may resend old writes
+        #[arg(long)]
+        id: Option<String>,
     },
     /// End attachments, and fence their clients
     Detach {
@@ -52,8 +55,8 @@ pub enum AttachmentCommand {
 pub async fn run_command(context: &Context, command: AttachmentCommand) -> Result<()> {
     let api = &context.api;
     match command {
-        AttachmentCommand::Attach { name, gateway, read_only, owner } => {
-            let request = AttachVolume { gateway, is_read_only: read_only, owner_uid: owner };
+        AttachmentCommand::Attach { name, gateway, read_only, owner, id } => {
+            let request = AttachVolume { gateway, is_read_only: read_only, owner_uid: owner, id };
             let attachment = api.call_route(routes::ATTACH_VOLUME, &[&name], &request).await?;
             context.print_result(&attachment, |attachment| {
                 let fields = [

@@ -196,6 +196,7 @@ impl Run {
         self.world.record_line(format_args!("guest {} exits", guest.id));
         guest.close_sockets();
         self.world.oracle.running_guests.remove(&guest.id);
+        self.world.oracle.exited_guests.insert(guest.id);
     }
 
     pub(super) fn detach_clients(&mut self, id: Option<AttachmentId>) {

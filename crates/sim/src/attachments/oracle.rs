@@ -23,6 +23,8 @@ pub struct Oracle {
     /// The lowest epoch that each volume's replicas accept.
     pub fence_epochs: BTreeMap<VolumeId, u64>,
     pub running_guests: BTreeSet<GuestId>,
+    /// The last requests of a guest that has exited may still be in transit.
+    pub exited_guests: BTreeSet<GuestId>,
     /// The volume that each guest has reached.
     guest_volumes: BTreeMap<GuestId, VolumeId>,
     writers: BTreeSet<GuestId>,
@@ -30,7 +32,7 @@ pub struct Oracle {
     displaced_guests: BTreeSet<GuestId>,
     /// Guests for which the operator has run `volume unfence`, and so waived the checks.
     unfenced_guests: BTreeSet<GuestId>,
-    /// The pairs of guests that both ran while `volume share` or a migration permit was in force.
+    /// The pairs of guests that `volume share` or a migration permit has allowed to write together.
     permitted_pairs: BTreeSet<(GuestId, GuestId)>,
     /// The last write that took effect, for each guest and block.
     last_write_numbers: BTreeMap<(GuestId, u64), u64>,
@@ -43,8 +45,10 @@ impl Oracle {
     }
 
     pub fn permit_running_writers(&mut self) {
-        for &first in &self.running_guests {
-            self.permitted_pairs.extend(self.running_guests.iter().map(|&second| (first, second)));
+        for &first in self.running_guests.union(&self.exited_guests) {
+            for &second in &self.running_guests {
+                self.permitted_pairs.extend([(first, second), (second, first)]);
+            }
         }
     }
 
