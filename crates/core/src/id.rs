@@ -41,6 +41,11 @@ define_random_ids! {
     AttachmentId,
 }
 
+impl OwnerId {
+    /// Stands in a fence that a rebuild has set.
+    pub const NONE: Self = Self(0);
+}
+
 pub const MAX_NAME_LENGTH: usize = 63;
 
 /// The name of a volume, node, rack, gateway or controller. It is safe in a path, URI or label.

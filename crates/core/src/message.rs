@@ -309,6 +309,11 @@ pub enum AdminRequest {
     QueryReplica {
         volume: VolumeId,
     },
+    /// Ends the session, and durably refuses every owner up to `epoch`.
+    FenceReplica {
+        volume: VolumeId,
+        epoch: u64,
+    },
     /// Refused if the replica has changed or has a session, since it may then be a member again.
     DeleteReplica {
         volume: VolumeId,

@@ -7,7 +7,7 @@
 use std::collections::BTreeSet;
 
 use crate::{
-    id::{Name, join_names},
+    id::{Name, OwnerId, join_names},
     lineage::{Generation, Lineage, Position},
     message::ReplicaDetails,
     record::{Assignment, Branch, Floor, OwnerReport, REPLICA_COUNT, VolumeRecord},
@@ -35,6 +35,14 @@ pub enum RebuildRefusal {
         "no replica that answered has a history; start its nodes and rebuild again, or delete it"
     )]
     NoHistory,
+    #[error(
+        "no node that answered holds a replica of it; start its nodes and rebuild again, or delete \
+         it if it was deleted after the backup"
+    )]
+    NoReplica,
+    /// The caller sends `AdminRequest::FenceReplica` with `epoch` to each replica, and asks again.
+    #[error("an owner was changing its generation; the rebuild fences that owner first")]
+    UnfencedOwner { epoch: u64 },
 }
 
 pub struct RebuildInput<'a> {
@@ -52,7 +60,7 @@ pub struct RebuildInput<'a> {
 
 pub fn rebuild_record(input: &RebuildInput) -> Result<VolumeRecord, RebuildRefusal> {
     let RebuildInput { record, replicas, answered_nodes, absent_nodes, lost_nodes } = *input;
-    let head = select_head(input)?;
+    let (head, is_committed) = select_head(input)?;
     let newest =
         replicas.iter().max_by_key(|details| details.fence.epoch).expect("a replica exists");
     let history = replicas
@@ -61,6 +69,10 @@ pub fn rebuild_record(input: &RebuildInput) -> Result<VolumeRecord, RebuildRefus
         .find(|lineage| lineage.contains(head) || lineage.can_append(head));
 
     check_absent_nodes(input, head, history)?;
+    // An owner that still runs could abandon or replace an entry that it has only prepared.
+    if !is_committed && replicas.iter().any(|details| details.fence.owner_id != OwnerId::NONE) {
+        return Err(RebuildRefusal::UnfencedOwner { epoch: newest.fence.epoch + 1 });
+    }
     let members: BTreeSet<_> = head.members.iter().map(|member| member.node.clone()).collect();
     let holders = replicas.iter().filter(|details| holds_generation(details, head));
     let acked_sequence =
@@ -138,6 +150,9 @@ fn check_absent_nodes(
     involved.extend(
         record.iter().flat_map(|record| &record.assignments).map(|entry| entry.node.clone()),
     );
+    let prepared = input.replicas.iter().filter_map(|details| details.summary.prepared.as_ref());
+    let siblings = prepared.filter(|entry| entry.parent_id == head.parent_id);
+    involved.extend(siblings.flat_map(|entry| &entry.members).map(|member| member.node.clone()));
     let absent = &(&involved - answered_nodes) - lost_nodes;
     if !absent.is_empty() {
         return Err(RebuildRefusal::AbsentNodes(absent));
@@ -145,8 +160,9 @@ fn check_absent_nodes(
     Ok(())
 }
 
-/// Returns whether the replica shows that `entry` was never committed: it is a member without the
-/// entry, or the owner that prepared the entry sent it later writes in the parent generation.
+/// Returns whether the replica shows that `entry` was never committed: it is a member that has every
+/// earlier write but not the entry, or the owner that prepared the entry sent it later writes in the
+/// parent generation. A member that lacks earlier writes may have been rolled back.
 fn disproves_commit(details: &ReplicaDetails, entry: &Generation) -> bool {
     let ReplicaDetails { member, summary, .. } = details;
     let is_member =
@@ -155,7 +171,10 @@ fn disproves_commit(details: &ReplicaDetails, entry: &Generation) -> bool {
         .lineage
         .get_last()
         .is_some_and(|last| (last.id, last.epoch) == (entry.parent_id, entry.epoch));
-    (is_member && !holds_generation(details, entry))
+    let has_parent = entry.number == 1 || summary.lineage.iter().any(|it| it.id == entry.parent_id);
+    let has_earlier_writes =
+        has_parent && summary.sequence >= entry.start_sequence && !summary.is_damaged;
+    (is_member && has_earlier_writes && !holds_generation(details, entry))
         || (is_in_parent && summary.sequence > entry.start_sequence)
 }
 
@@ -165,8 +184,9 @@ fn holds_generation(details: &ReplicaDetails, entry: &Generation) -> bool {
 
 /// A forced generation has a higher epoch than the history that it replaces, and within one epoch
 /// numbers ascend. A prepared entry counts unless a replica disproves it: it may have been
-/// committed, and writes may have been acknowledged because of that.
-fn select_head<'a>(input: &RebuildInput<'a>) -> Result<&'a Generation, RebuildRefusal> {
+/// committed, and writes may have been acknowledged because of that. Also returns whether the head
+/// is known to be committed.
+fn select_head<'a>(input: &RebuildInput<'a>) -> Result<(&'a Generation, bool), RebuildRefusal> {
     let replicas = input.replicas;
     let is_torn =
         |entry: &Generation| replicas.iter().any(|details| disproves_commit(details, entry));
@@ -181,10 +201,14 @@ fn select_head<'a>(input: &RebuildInput<'a>) -> Result<&'a Generation, RebuildRe
         |&(entry, is_committed): &(&Generation, bool)| (entry.epoch, entry.number, is_committed);
     let best = candidates
         .iter()
-        .max_by_key(|candidate| get_rank(candidate))
+        .max_by_key(|candidate| (get_rank(candidate), candidate.0.start_sequence))
         .ok_or(RebuildRefusal::NoHistory)?;
-    if candidates.iter().any(|other| get_rank(other) == get_rank(best) && other.0.id != best.0.id) {
+    // Prepared attempts of one owner hold no writes, and the later start includes the earlier.
+    let is_rival = |other: &Generation| {
+        if best.1 { other.id != best.0.id } else { other.parent_id != best.0.parent_id }
+    };
+    if candidates.iter().any(|other| get_rank(other) == get_rank(best) && is_rival(other.0)) {
         return Err(RebuildRefusal::AmbiguousHead);
     }
-    Ok(best.0)
+    Ok(*best)
 }

@@ -13,7 +13,8 @@ use crate::{
     Entry, Error, Event, NodeRecord, Stored,
     cluster::ClusterMonitor,
     entry::{
-        KEY_ROOT, decode_value, encode_value, format_entry_key, format_entry_prefix, format_key,
+        HEADER_BYTES, KEY_ROOT, decode_value, encode_value, format_entry_key, format_entry_prefix,
+        format_key,
     },
     etcd::{
         batch::Batcher,
@@ -124,8 +125,9 @@ impl Client {
         self.put_with_operations(&key, entry, 0, conditions, operations).await
     }
 
-    /// Like `swap_entry`, and also writes the index keys that `entry` needs beyond `previous`.
-    pub(crate) async fn replace_entry<T: Entry>(
+    /// Replaces the entry if it equals `previous`, and writes the index keys that it newly needs.
+    /// The condition is the value's hash, because a restored etcd uses the lost revisions again.
+    pub(crate) async fn replace_entry<T: Entry + PartialEq>(
         &self,
         expected_revision: i64,
         previous: &T,
@@ -133,9 +135,19 @@ impl Client {
     ) -> Result<WriteOutcome<T>, Error> {
         let key = format_entry_key::<T>(entry.get_name());
         let index_keys = entry.list_index_keys(previous);
-        let puts = index_keys.iter().map(|key| RequestOp::new_put(key, Bytes::new(), 0)).collect();
-        self.put_with_operations(&key, entry, 0, vec![Compare::new(&key, expected_revision)], puts)
-            .await
+        let put_entry = |conditions| {
+            let puts = index_keys.iter().map(|key| RequestOp::new_put(key, Bytes::new(), 0));
+            self.put_with_operations(&key, entry, 0, conditions, puts.collect())
+        };
+        match put_entry(Compare::for_value_prefix(&key, &encode_value(previous)[..HEADER_BYTES]))
+            .await?
+        {
+            // The stored value has an older format.
+            WriteOutcome::Conflict(Some(current)) if current.value == *previous => {
+                put_entry(vec![Compare::new(&key, expected_revision)]).await
+            }
+            outcome => Ok(outcome),
+        }
     }
 
     /// Replaces the entry if it was last changed at `expected_revision`.

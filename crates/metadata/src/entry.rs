@@ -1,11 +1,16 @@
 //! The mapping of typed entries to etcd keys and values.
 //!
-//! A value is one format version byte and then MessagePack with named fields. A reader drops the
+//! A value is a version byte, a hash of the rest, and MessagePack with named fields. A reader drops the
 //! fields that it does not know when it writes the value back, so a release that adds a field raises
 //! the version. Each added field has a default, which is its value in the older formats.
 
+use std::sync::LazyLock;
+
 use bytes::Bytes;
-use mirrorvol_core::id::Name;
+use mirrorvol_core::{
+    block::{BlockHasher, ChecksumKey},
+    id::Name,
+};
 use serde::{Serialize, de::DeserializeOwned};
 
 use crate::{Error, etcd::messages::KeyValue};
@@ -13,6 +18,8 @@ use crate::{Error, etcd::messages::KeyValue};
 pub const KEY_ROOT: &str = "/mirrorvol/";
 pub const ENTRY_ROOT: &str = "/mirrorvol/entries/";
 const FORMAT_VERSION: u8 = 2;
+/// The version byte and the hash. Format 1 has no hash.
+pub const HEADER_BYTES: usize = 17;
 
 /// A value that is stored under the key `/mirrorvol/entries/TABLE/NAME`.
 pub trait Entry: Clone + Serialize + DeserializeOwned + Send + Sync + 'static {
@@ -51,14 +58,19 @@ pub fn format_key(table: &str, name: impl std::fmt::Display) -> String {
 }
 
 pub fn encode_value(value: &impl Serialize) -> Bytes {
-    let mut bytes = vec![FORMAT_VERSION];
+    static HASHER: LazyLock<BlockHasher> = LazyLock::new(|| BlockHasher::new(ChecksumKey(0)));
+    let mut bytes = vec![FORMAT_VERSION; HEADER_BYTES];
     rmp_serde::encode::write_named(&mut bytes, value).expect("entries are serializable");
+    let hash = HASHER.compute_digest(&bytes[HEADER_BYTES..]);
+    bytes[1..HEADER_BYTES].copy_from_slice(&hash.to_le_bytes());
     bytes.into()
 }
 
 pub fn decode_value<T: DeserializeOwned>(pair: &KeyValue) -> Result<Stored<T>, Error> {
     let value = match pair.value.split_first() {
-        Some((1..=FORMAT_VERSION, bytes)) => {
+        Some((version @ 1..=FORMAT_VERSION, _)) => {
+            let bytes =
+                pair.value.get(if *version == 1 { 1 } else { HEADER_BYTES }..).unwrap_or_default();
             rmp_serde::from_slice(bytes).map_err(|error| error.to_string())
         }
         Some((version, _)) => Err(format!(

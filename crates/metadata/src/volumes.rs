@@ -30,26 +30,17 @@ impl Client {
 
     /// The caller has incremented `record.version`.
     pub async fn swap_record(&self, expected_revision: i64, record: &VolumeRecord) -> SwapOutcome {
-        self.replace_record(expected_revision, record, record).await
+        convert_outcome(record, self.swap_entry(expected_revision, record).await)
     }
 
-    /// Like `swap_record`, for a `record` that may have attachments which `previous` lacks.
+    /// Like `swap_record`, if the stored record equals `previous`. `record` may add attachments.
     pub async fn replace_record(
         &self,
         expected_revision: i64,
         previous: &VolumeRecord,
         record: &VolumeRecord,
     ) -> SwapOutcome {
-        match self.replace_entry(expected_revision, previous, record).await {
-            Ok(WriteOutcome::Written { revision }) => SwapOutcome::Written { revision },
-            Ok(WriteOutcome::Conflict(current)) => {
-                SwapOutcome::Conflict(current.map(|stored| Box::new(stored.into())))
-            }
-            Err(error) => {
-                tracing::warn!(volume = %record.name, %error, "cannot update the volume record");
-                SwapOutcome::Unknown
-            }
-        }
+        convert_outcome(record, self.replace_entry(expected_revision, previous, record).await)
     }
 
     /// Like `update_entry`, and increments the record's version if `change` modifies it.
@@ -80,5 +71,21 @@ impl Client {
     async fn is_registered<T: Registered>(&self, owner: &Owner) -> Result<bool, Error> {
         let registration = self.get_entry::<T>(&owner.name).await?;
         Ok(registration.is_some_and(|stored| stored.value.get_incarnation() == owner.incarnation))
+    }
+}
+
+fn convert_outcome(
+    record: &VolumeRecord,
+    result: Result<WriteOutcome<VolumeRecord>, Error>,
+) -> SwapOutcome {
+    match result {
+        Ok(WriteOutcome::Written { revision }) => SwapOutcome::Written { revision },
+        Ok(WriteOutcome::Conflict(current)) => {
+            SwapOutcome::Conflict(current.map(|stored| Box::new(stored.into())))
+        }
+        Err(error) => {
+            tracing::warn!(volume = %record.name, %error, "cannot update the volume record");
+            SwapOutcome::Unknown
+        }
     }
 }

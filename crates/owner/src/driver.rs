@@ -148,7 +148,11 @@ impl Driver {
                     state.samples.push(RequestSample::new(finished, now));
                 }
                 Action::SwapRecord { expected_revision, record } => {
-                    tokio::spawn(self.clone().swap_record(expected_revision, record));
+                    let known = StoredRecord {
+                        revision: expected_revision,
+                        record: state.coordinator.get_record().clone(),
+                    };
+                    tokio::spawn(self.clone().swap_record(known, record));
                 }
                 Action::ReadRecord => _ = tokio::spawn(self.clone().read_record()),
                 Action::Report(event) => events.push(event),
@@ -202,11 +206,9 @@ impl Driver {
         Some((self.status.send_replace(status.clone()), status))
     }
 
-    async fn swap_record(self: Arc<Self>, expected_revision: i64, record: Box<VolumeRecord>) {
-        let known = self.status.borrow().record.clone();
-        let previous = self.status.borrow().record.clone();
-        let mut outcome =
-            self.pool.metadata.replace_record(expected_revision, &previous, &record).await;
+    async fn swap_record(self: Arc<Self>, known: StoredRecord, record: Box<VolumeRecord>) {
+        let StoredRecord { revision, record: known } = known;
+        let mut outcome = self.pool.metadata.replace_record(revision, &known, &record).await;
         if let SwapOutcome::Conflict(stored) = &outcome
             && self.is_record_lost(&known, stored.as_deref()).await
         {

@@ -7,8 +7,8 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use mirrorvol_core::{
     id::{MAX_NAME_LENGTH, Name, VolumeId},
-    message::ReplicaDetails,
-    rebuild::{RebuildInput, rebuild_record},
+    message::{AdminRequest, ReplicaDetails},
+    rebuild::{RebuildInput, RebuildRefusal, rebuild_record},
     record::{Availability, OwnerReport, StoredRecord, VolumeRecord},
 };
 
@@ -29,6 +29,8 @@ pub struct RebuildStep {
     pub volume: Name,
     /// The record to write, with the revision of the one that it replaces.
     pub write: Option<(Option<i64>, VolumeRecord)>,
+    /// Requests to nodes that must succeed before another survey can rebuild the volume.
+    pub fences: Vec<(Name, AdminRequest)>,
     /// What is done, or why the volume is refused.
     pub result: Result<String, String>,
 }
@@ -57,7 +59,12 @@ pub fn plan_rebuild(survey: &FleetSurvey) -> (Vec<RebuildStep>, usize) {
             steps.push(if holder.is_some_and(|id| !survey.replicas.contains_key(id)) {
                 let cause = "its name belongs to another volume's record, of which no replica was \
                              found; if that one was deleted, delete it again and rebuild again";
-                RebuildStep { volume: name.clone(), write: None, result: Err(cause.into()) }
+                RebuildStep {
+                    volume: name.clone(),
+                    write: None,
+                    fences: Vec::new(),
+                    result: Err(cause.into()),
+                }
             } else if holder.is_some() || volumes.len() > 1 {
                 plan_orphan(survey, append_id(name, replicas[0].volume.id), replicas)
             } else {
@@ -79,10 +86,10 @@ fn derive_record(
     survey: &FleetSurvey,
     record: Option<&VolumeRecord>,
     replicas: &[ReplicaDetails],
-) -> Result<VolumeRecord, String> {
+) -> Result<VolumeRecord, RebuildRefusal> {
     let FleetSurvey { answered_nodes, absent_nodes, lost_nodes, .. } = survey;
     let input = RebuildInput { record, replicas, answered_nodes, absent_nodes, lost_nodes };
-    rebuild_record(&input).map_err(|refusal| refusal.to_string())
+    rebuild_record(&input)
 }
 
 fn plan_recorded(survey: &FleetSurvey, stored: &StoredRecord) -> Option<RebuildStep> {
@@ -93,11 +100,7 @@ fn plan_recorded(survey: &FleetSurvey, stored: &StoredRecord) -> Option<RebuildS
     }
     let replicas = survey.replicas.get(&record.volume.id).map_or(&[][..], Vec::as_slice);
     let result = match replicas {
-        [] => {
-            Err("no node that answered holds a replica of it; start its nodes and rebuild again, \
-                   or delete it if it was deleted after the backup"
-                .into())
-        }
+        [] => Err(RebuildRefusal::NoReplica),
         _ => derive_record(survey, Some(record), replicas),
     };
     // A running owner may know a later version of the record, and then cannot use this one.
@@ -109,23 +112,30 @@ fn plan_recorded(survey: &FleetSurvey, stored: &StoredRecord) -> Option<RebuildS
         return None;
     }
     let fallback = VolumeRecord { version: record.version + 1, ..record.clone() };
-    Some(build_step(Some(stored.revision), result, fallback))
+    Some(build_step(Some(stored.revision), result, fallback, replicas))
 }
 
 fn plan_orphan(survey: &FleetSurvey, name: Name, replicas: &[ReplicaDetails]) -> RebuildStep {
     let ReplicaDetails { volume, label, .. } = &replicas[0];
     let nodes = replicas.iter().map(|details| details.member.node.clone());
     let fallback = VolumeRecord::new(name, *volume, label.min_write_replicas, nodes);
-    build_step(None, derive_record(survey, Some(&fallback), replicas), fallback)
+    build_step(None, derive_record(survey, Some(&fallback), replicas), fallback, replicas)
 }
 
 fn build_step(
     expected_revision: Option<i64>,
-    result: Result<VolumeRecord, String>,
+    result: Result<VolumeRecord, RebuildRefusal>,
     mut fallback: VolumeRecord,
+    replicas: &[ReplicaDetails],
 ) -> RebuildStep {
+    let mut fences = Vec::new();
+    if let Err(RebuildRefusal::UnfencedOwner { epoch }) = result {
+        let request = AdminRequest::FenceReplica { volume: fallback.volume.id, epoch };
+        fences
+            .extend(replicas.iter().map(|details| (details.member.node.clone(), request.clone())));
+    }
     let volume = fallback.name.clone();
-    let (record, result) = match result {
+    let (record, result) = match result.map_err(|refusal| refusal.to_string()) {
         Ok(record) => {
             let (number, epoch) =
                 (record.head.as_ref().map_or(0, |head| head.number), record.epoch);
@@ -140,7 +150,7 @@ fn build_step(
             (Some(fallback), Err(cause))
         }
     };
-    RebuildStep { volume, write: record.map(|record| (expected_revision, record)), result }
+    RebuildStep { volume, write: record.map(|record| (expected_revision, record)), fences, result }
 }
 
 #[cfg(test)]

@@ -1,14 +1,14 @@
 //! The rebuild of a record from replicas that the fleet fixture describes.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, ops::Range};
 
 use mirrorvol_core::{
-    id::Name,
+    id::{Name, OwnerId},
     lineage::{ChangeReason, Generation},
     message::ReplicaDetails,
     rebuild::{RebuildInput, RebuildRefusal, rebuild_record},
     record::VolumeRecord,
-    replica::ReplicaSummary,
+    replica::{Fence, ReplicaSummary},
 };
 
 use crate::fixture::{Divergence, Fleet};
@@ -99,7 +99,50 @@ fn prepared_entry_is_the_head_only_if_all_its_members_have_it() {
     replicas[0].summary.prepared = Some(second.clone());
     assert_eq!(rebuild_from_replicas(&replicas, &[]).unwrap().head, Some(first));
     replicas[1].summary.prepared = Some(second.clone());
-    assert_eq!(rebuild_from_replicas(&replicas, &[]).unwrap().head, Some(second));
+    assert_eq!(rebuild_after_fence(&mut replicas, &[]).unwrap().head, Some(second));
+}
+
+/// Asserts that the rebuild asks for a fence, and repeats it with that fence.
+fn rebuild_after_fence(
+    replicas: &mut [ReplicaDetails],
+    lost_nodes: &[&str],
+) -> Result<VolumeRecord, RebuildRefusal> {
+    replicas[2].fence = Fence { epoch: 5, owner_id: OwnerId(1) };
+    assert_eq!(
+        rebuild_from_replicas(replicas, lost_nodes),
+        Err(RebuildRefusal::UnfencedOwner { epoch: 6 })
+    );
+    replicas
+        .iter_mut()
+        .for_each(|details| details.fence = Fence { epoch: 6, owner_id: OwnerId::NONE });
+    rebuild_from_replicas(replicas, lost_nodes)
+}
+
+fn build_child(
+    parent: &Generation,
+    start_sequence: u64,
+    members: Range<usize>,
+) -> Option<Generation> {
+    let (members, reason) = (parent.members[members].to_vec(), ChangeReason::MemberRemoved);
+    Some(Generation::new(Some(parent), start_sequence, parent.epoch, members, reason, 0))
+}
+
+#[test]
+fn rolled_back_member_does_not_disprove_a_prepared_entry() {
+    let (first, mut replicas) = build_replicas();
+    replicas[0].summary.prepared = build_child(&first, 7, 0..2);
+    (replicas[1].summary.sequence, replicas[1].summary.acked_sequence) = (3, 3);
+    let rebuilt = rebuild_after_fence(&mut replicas, &["node-1-0"]).unwrap();
+    assert_eq!(rebuilt.head, build_child(&first, 7, 0..2));
+}
+
+#[test]
+fn later_of_two_prepared_attempts_is_the_head() {
+    let (first, mut replicas) = build_replicas();
+    replicas[0].summary.prepared = build_child(&first, 6, 0..1);
+    replicas[1].summary.prepared = build_child(&first, 7, 1..2);
+    replicas[2].summary.prepared = build_child(&first, 7, 2..3);
+    assert_eq!(rebuild_after_fence(&mut replicas, &[]).unwrap().head.unwrap().start_sequence, 7);
 }
 
 #[test]

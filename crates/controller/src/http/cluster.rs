@@ -6,7 +6,7 @@ use std::{
 };
 
 use axum::{Json, extract::State};
-use futures_util::{StreamExt, TryStreamExt, stream};
+use futures_util::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use mirrorvol_api::{
     ClusterStatus, ErrorCode, RebuildCluster, RebuildOutcome, RebuildReport,
     routes::{GET_CLUSTER, REBUILD_CLUSTER},
@@ -30,7 +30,7 @@ use crate::{
     failure::Failure,
     inventory::Tombstone,
     reconciler::MAX_CONCURRENT_WRITES,
-    replicas::{MAX_CONCURRENT_NODES, list_replicas, query_replica},
+    replicas::{MAX_CONCURRENT_NODES, call_node, list_replicas, query_replica},
 };
 
 const MAX_REBUILD_ATTEMPTS: usize = 5;
@@ -171,8 +171,16 @@ async fn query_all_replicas(context: &Context, node: &Name) -> Option<Vec<Replic
     Some(replicas)
 }
 
-/// Returns false if the record has changed since the survey.
+/// Returns false if the volume needs another survey.
 async fn apply_step(context: &Context, step: &RebuildStep) -> Result<bool, Failure> {
+    if !step.fences.is_empty() {
+        let calls =
+            step.fences.iter().map(|(node, request)| call_node(context, node, request.clone()));
+        // After a failure, the volume is marked and refused like any other.
+        if try_join_all(calls).await.is_ok() {
+            return Ok(false);
+        }
+    }
     let Some((expected_revision, record)) = &step.write else { return Ok(true) };
     let outcome = match *expected_revision {
         Some(revision) => context.metadata.swap_entry(revision, record).await?,

@@ -6,9 +6,10 @@ use super::{
     require,
 };
 use crate::{
-    id::{InstanceId, VolumeId},
+    id::{InstanceId, OwnerId, VolumeId},
     lineage::Position,
     message::{AdminReply, AdminRequest, NodeError, Priority, ReplicaDetails, Reply},
+    replica::{Fence, ReplicaRecord},
     store::Store,
 };
 
@@ -55,6 +56,10 @@ impl<S: Store> Node<S> {
             AdminRequest::QueryReplica { volume } => {
                 AdminReply::Replica(Box::new(self.describe_replica(volume)?))
             }
+            AdminRequest::FenceReplica { volume, epoch } => {
+                self.fence_replica(volume, epoch)?;
+                AdminReply::Replica(Box::new(self.describe_replica(volume)?))
+            }
             AdminRequest::DeleteReplica { volume, instance, position } => {
                 self.delete_replica(volume, instance, position)?;
                 AdminReply::Deleted
@@ -81,6 +86,22 @@ impl<S: Store> Node<S> {
             fence: replica.fence,
             summary: replica.summary.clone(),
         })
+    }
+
+    fn fence_replica(&mut self, volume: VolumeId, epoch: u64) -> Result<(), NodeError> {
+        let present_epoch = self.context.get_replica(volume)?.fence.epoch;
+        require(
+            (present_epoch + 1..u64::MAX / 2).contains(&epoch),
+            "the epoch must exceed the fence",
+        )?;
+        if !self.context.store.has_log_space() {
+            return Err(NodeError::DiskFull);
+        }
+        self.close_session(volume, Some(NodeError::Fenced { epoch }));
+        self.context
+            .store
+            .append_record(volume, ReplicaRecord::Fence(Fence { epoch, owner_id: OwnerId::NONE }));
+        Ok(())
     }
 
     fn delete_replica(

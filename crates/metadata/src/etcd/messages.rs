@@ -111,21 +111,46 @@ pub struct DeleteRangeRequest {
     pub key: String,
 }
 
-/// Requires that `key` was last modified at `mod_revision`, which is 0 for an absent key.
 #[derive(Clone, Message)]
 pub struct Compare {
+    /// An enumeration in which 0 means equal.
+    #[prost(int32, tag = 1)]
+    result: i32,
     #[prost(int32, tag = 2)]
     target: i32,
     #[prost(string, tag = 3)]
     key: String,
     #[prost(int64, optional, tag = 6)]
     mod_revision: Option<i64>,
+    #[prost(bytes, optional, tag = 7)]
+    value: Option<Vec<u8>>,
 }
 
 impl Compare {
+    /// Requires that `key` was last modified at `mod_revision`, which is 0 for an absent key.
     pub fn new(key: &str, mod_revision: i64) -> Self {
         const TARGET_MOD_REVISION: i32 = 2;
-        Self { target: TARGET_MOD_REVISION, key: key.into(), mod_revision: Some(mod_revision) }
+        Self {
+            target: TARGET_MOD_REVISION,
+            key: key.into(),
+            mod_revision: Some(mod_revision),
+            ..Self::default()
+        }
+    }
+
+    /// Requires that the value of `key` starts with `prefix`, and continues with a byte below 255.
+    pub fn for_value_prefix(key: &str, prefix: &[u8]) -> Vec<Self> {
+        const TARGET_VALUE: i32 = 3;
+        const GREATER: i32 = 1;
+        const LESS: i32 = 2;
+        let build_bound = |result, value| Self {
+            result,
+            target: TARGET_VALUE,
+            key: key.into(),
+            mod_revision: None,
+            value: Some(value),
+        };
+        vec![build_bound(GREATER, prefix.into()), build_bound(LESS, [prefix, &[u8::MAX]].concat())]
     }
 }
 

@@ -1,6 +1,7 @@
 //! A restored etcd serves no old data, also if no process has seen its revision decrease.
 
 use mirrorvol_api::ClusterStatus;
+use mirrorvol_core::record::SwapOutcome;
 use mirrorvol_metadata::{Error, Event, EventLevel};
 
 use crate::{
@@ -176,4 +177,17 @@ fn controller_confirms_records_after_a_restart_of_etcd() {
     cluster.wait_for_status(VOLUME, "is confirmed", |status| status.generation > generation);
     cluster.kill(&[NODE_B, NODE_C]);
     cluster.attach(VOLUME).verify_writes();
+}
+
+#[test]
+fn swap_of_a_lost_record_fails_although_its_revision_is_in_use_again() {
+    let cluster = TestCluster::start_with_volume(&[]);
+    cluster.stop(&["controller"]);
+    let client = cluster.connect_etcd();
+    let stored = Disk::block_on(client.read_record(&VOLUME.parse().unwrap())).unwrap().unwrap();
+    let mut lost = stored.record.clone();
+    lost.epoch += 1;
+    let swap = |previous| Disk::block_on(client.replace_record(stored.revision, previous, &lost));
+    assert_eq!(swap(&lost), SwapOutcome::Conflict(Some(stored.clone().into())));
+    assert!(matches!(swap(&stored.record), SwapOutcome::Written { .. }));
 }
