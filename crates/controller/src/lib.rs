@@ -21,7 +21,7 @@ use std::{io, net::SocketAddr, sync::Arc, time::Duration};
 pub use config::Config;
 use mirrorvol_core::{coordinator::CoordinatorConfig, id::Incarnation, record::OwnerKind};
 use mirrorvol_metadata::{Client, ControllerRegistration};
-use mirrorvol_owner::{OwnerIdentity, OwnerPool};
+use mirrorvol_owner::{OwnerIdentity, OwnerProcess};
 pub use mirrorvol_policy::settings::{Policy, PolicyError};
 use mirrorvol_telemetry::{Endpoint, EndpointError, notify_ready};
 use mirrorvol_wire::{
@@ -69,8 +69,8 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
     let incarnation = Incarnation(u64::from_le_bytes(generate_random_bytes()));
     let identity = OwnerIdentity { kind: OwnerKind::Controller, name: name.clone(), incarnation };
     let coordinator_config = CoordinatorConfig::default();
-    let owners =
-        OwnerPool::new(identity, coordinator_config, metadata.clone(), &credentials, &mut registry);
+    let owners = OwnerProcess::new(identity, coordinator_config, metadata.clone(), &mut registry)
+        .create_pool(&credentials);
     let own_registry = registry.sub_registry_with_prefix("mirrorvol");
     metadata.register_metrics(own_registry);
     let url = server.get_url();

@@ -40,8 +40,10 @@ pub struct Config {
     pub credentials_dir: PathBuf,
     /// Where to serve /metrics and /health.
     pub metrics_address: Option<SocketAddr>,
-    /// The threads of the control plane, and of TLS links while the I/O thread is saturated.
+    /// The threads of the control plane and of TLS handshakes.
     pub worker_threads: Option<usize>,
+    /// The threads of the data path. Defaults to half of the cores, and at most 8.
+    pub shard_count: Option<usize>,
     /// Poll instead of sleeping while a client sends one request at a time, without pauses. It
     /// takes one core for that long, and applies only on machines with at least 8.
     #[serde(default = "get_default_busy_polling")]

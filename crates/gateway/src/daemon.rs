@@ -8,10 +8,10 @@ use mirrorvol_core::{
     record::OwnerKind,
 };
 use mirrorvol_metadata::{Client, GatewayLoad, GatewayRegistration, Registration};
-use mirrorvol_owner::{OwnerIdentity, OwnerPool};
+use mirrorvol_owner::{OwnerIdentity, OwnerPool, OwnerProcess};
 use mirrorvol_telemetry::{Endpoint, EndpointError, Health, notify_ready};
 use mirrorvol_wire::{
-    Credentials, CredentialsError, IoThread, Role, credentials::generate_random_bytes,
+    Credentials, CredentialsError, Role, ShardError, ShardSet, credentials::generate_random_bytes,
 };
 use prometheus_client::registry::Registry;
 use tokio::{net::TcpListener, task::JoinSet, time::timeout};
@@ -40,8 +40,8 @@ pub enum Error {
     InvalidConfig(&'static str),
     #[error("cannot listen on nbd_address {address} ({cause}): choose a free local address")]
     Listen { address: SocketAddr, cause: io::Error },
-    #[error("cannot start the I/O thread: {0}")]
-    Thread(io::Error),
+    #[error(transparent)]
+    Shard(#[from] ShardError),
     #[error(transparent)]
     Socket(#[from] SocketError),
     #[error(transparent)]
@@ -58,7 +58,8 @@ pub struct Gateway {
 
     pub metadata: Client,
     pub registration: Registration<GatewayRegistration>,
-    pub owners: OwnerPool,
+    pub owners: Arc<OwnerProcess>,
+    pub shards: ShardSet<OwnerPool>,
     pub volumes: Volumes,
     pub socket_directory: SocketDirectory,
     /// Closed and empty once the sockets of the attachments that existed at the start are listening.
@@ -73,7 +74,6 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
     config.find_problem().map_or(Ok(()), |problem| Err(Error::InvalidConfig(problem)))?;
     let credentials = Credentials::load_for(&config.credentials_dir, Role::Gateway, &config.name)?;
     // Binding comes first: a second process must fail before it replaces the first's registration.
-    let io_thread = IoThread::start(config.busy_polling).map_err(Error::Thread)?;
     let (mut socket, mut tcp_listener, mut endpoint) = (None, None, None);
     if let Some(path) = &config.nbd_socket {
         socket = Some(SocketFile::bind(path, GROUP_SOCKET_MODE).await?);
@@ -89,7 +89,6 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
     let (socket_directory, listeners) = SocketDirectory::open(config.nbd_socket.as_deref())?;
     let mut registry = Registry::default();
     let gateway = Arc::new(Gateway::start(
-        &io_thread,
         &config,
         &credentials,
         &mut registry,
@@ -100,17 +99,17 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
     let scope = ExportScope::AllVolumes(Arc::default());
     let mut services = JoinSet::new();
     services.spawn(gateway.owners.report_volume_loads(&mut registry));
-    services.spawn_on(follow_index(gateway.clone()), &io_thread.runtime);
-    services.spawn_on(acceptor.clone().accept_attached(listeners), &io_thread.runtime);
+    services.spawn(follow_index(gateway.clone()));
+    services.spawn(acceptor.clone().accept_attached(listeners));
     if let Some(socket) = socket {
-        services.spawn_on(acceptor.clone().accept_unix(socket, scope.clone()), &io_thread.runtime);
+        services.spawn(acceptor.clone().accept_unix(socket, scope.clone()));
     }
     if let Some((listener, address)) = tcp_listener {
         let build_acceptor = || Arc::new(credentials.build_server_config()).into();
         let tls = config.nbd_tls.is_required(address).then(build_acceptor);
         let transport = Transport::Tcp { can_multi_conn: config.tcp_multi_conn };
         let service = acceptor.accept_tcp(listener, transport, tls, scope, config.tcp_timeout);
-        services.spawn_on(service, &io_thread.runtime);
+        services.spawn(service);
     }
     if let Some(endpoint) = endpoint {
         let gateway = gateway.clone();
@@ -143,7 +142,6 @@ async fn bind_tcp(address: SocketAddr) -> Result<(TcpListener, SocketAddr), Erro
 
 impl Gateway {
     fn start(
-        io_thread: &IoThread,
         config: &Config,
         credentials: &Credentials,
         registry: &mut Registry,
@@ -154,20 +152,19 @@ impl Gateway {
         let metadata = Client::new(&config.etcd_endpoints, credentials)?;
         metadata.register_metrics(registry.sub_registry_with_prefix("mirrorvol"));
         let incarnation = Incarnation(u64::from_le_bytes(generate_random_bytes()));
+        let owners = OwnerProcess::new(
+            OwnerIdentity { kind: OwnerKind::Gateway, name: name.clone(), incarnation },
+            CoordinatorConfig { io_timeout, eject_timeout, ..CoordinatorConfig::default() },
+            metadata.clone(),
+            registry,
+        );
+        let create_pool = || Ok(owners.create_pool(credentials));
+        let shards = ShardSet::start(config.shard_count, config.busy_polling, create_pool)?;
         let load = GatewayLoad::default();
         let registration = metadata.register_process(GatewayRegistration {
             name: name.clone(),
             incarnation,
             load,
-        });
-        let owners = io_thread.register(|| {
-            OwnerPool::new(
-                OwnerIdentity { kind: OwnerKind::Gateway, name: name.clone(), incarnation },
-                CoordinatorConfig { io_timeout, eject_timeout, ..CoordinatorConfig::default() },
-                metadata.clone(),
-                credentials,
-                registry,
-            )
         });
         let (volumes, initial_reads, tasks) = Default::default();
         Ok(Self {
@@ -175,6 +172,7 @@ impl Gateway {
             metadata,
             registration,
             owners,
+            shards,
             volumes,
             socket_directory,
             initial_reads,

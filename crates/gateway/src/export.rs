@@ -13,7 +13,7 @@ use mirrorvol_core::{
 };
 use mirrorvol_nbd::{Export, ExportInfo, ExportProvider, Refusal, ReplyQueue, Submission};
 use mirrorvol_wire::{ConnectionSource, Identity, Role};
-use tokio::sync::watch;
+use tokio::{runtime::Handle, sync::watch};
 
 use crate::{
     attachment_socket::AttachedExport,
@@ -152,6 +152,11 @@ pub struct VolumeExport {
 }
 
 impl VolumeExport {
+    /// Returns the runtime of the volume's shard.
+    pub fn get_runtime(&self) -> &Handle {
+        &self.opened.volume.shard.runtime
+    }
+
     /// Submits a prefix of `batch`, or waits for what prevents that.
     async fn submit_prefix(&mut self, batch: &mut Vec<Submission>) {
         let VolumeConnection { connection, volume } = &*self.opened;

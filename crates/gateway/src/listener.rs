@@ -1,19 +1,24 @@
-//! Accepts NBD connections and runs one task for each.
+//! Accepts NBD connections. Each negotiates on a worker thread, and then moves to its volume's shard.
 
-use std::{io, os::fd::AsFd, sync::Arc, time::Duration};
+use std::{
+    io,
+    os::fd::{AsFd, OwnedFd},
+    sync::Arc,
+    time::Duration,
+};
 
-use mirrorvol_nbd::{ConnectionError, Server, TlsAcceptor};
-use mirrorvol_wire::{ConnectionSource, run_pinned};
+use mirrorvol_nbd::{ConnectionError, Server, Stream, TlsAcceptor};
+use mirrorvol_wire::ConnectionSource;
 use prometheus_client::{
     metrics::{counter::Counter, gauge::Gauge},
     registry::Registry,
 };
 use tokio::{
-    io::{AsyncRead, AsyncWrite},
-    net::TcpListener,
+    net::{TcpListener, TcpStream, UnixStream},
     sync::mpsc,
     task::JoinSet,
 };
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
     attachment_socket::AttachmentListener,
@@ -26,6 +31,23 @@ use crate::{
 
 /// An accept fails for as long as the process has no free file descriptor.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+
+trait ClientSocket: Stream + AsFd + Sized + 'static {
+    /// Adds `descriptor` to the epoll set of the calling runtime.
+    fn register_descriptor(descriptor: OwnedFd) -> io::Result<Self>;
+}
+
+impl ClientSocket for UnixStream {
+    fn register_descriptor(descriptor: OwnedFd) -> io::Result<Self> {
+        Self::from_std(descriptor.into())
+    }
+}
+
+impl ClientSocket for TcpStream {
+    fn register_descriptor(descriptor: OwnedFd) -> io::Result<Self> {
+        Self::from_std(descriptor.into())
+    }
+}
 
 pub struct Acceptor {
     gateway: Arc<Gateway>,
@@ -104,7 +126,7 @@ impl Acceptor {
 
     async fn start_connection(
         self: &Arc<Self>,
-        stream: impl AsyncRead + AsyncWrite + AsFd + Send + Unpin + 'static,
+        stream: impl ClientSocket,
         peer: ConnectionSource,
         transport: Transport,
         tls: Option<TlsAcceptor>,
@@ -120,9 +142,9 @@ impl Acceptor {
         let provider =
             VolumeProvider { gateway, socket, peer, transport, quota, scope, certificate, opened };
         let acceptor = self.clone();
-        self.gateway.tasks.spawn(run_pinned(async move {
+        self.gateway.tasks.spawn(async move {
             acceptor.open_connections.inc();
-            let service = acceptor.server.serve_connection(stream, tls.as_ref(), &provider);
+            let service = acceptor.clone().serve_connection(stream, tls.as_ref(), &provider);
             let service = provider.quota.slot.run_until_evicted(service);
             let result = acceptor.gateway.shutdown.run_until_cancelled(service).await.flatten();
             if let (Some(opened), Some(result)) = (provider.opened.get(), &result) {
@@ -132,8 +154,26 @@ impl Acceptor {
                 acceptor.report_error(peer, &error);
             }
             acceptor.open_connections.dec();
-        }));
+        });
         Ok(())
+    }
+
+    async fn serve_connection<S: ClientSocket>(
+        self: Arc<Self>,
+        socket: S,
+        tls: Option<&TlsAcceptor>,
+        provider: &VolumeProvider,
+    ) -> Result<(), ConnectionError> {
+        let Some(mut connection) = Server::negotiate_export(socket, tls, provider).await? else {
+            return Ok(());
+        };
+        let runtime = connection.get_export().get_runtime().clone();
+        let transmission = runtime.spawn(async move {
+            let socket = connection.get_socket_mut();
+            *socket = S::register_descriptor(socket.as_fd().try_clone_to_owned()?)?;
+            self.server.serve_connection(connection).await
+        });
+        AbortOnDropHandle::new(transmission).await.map_err(io::Error::from)?
     }
 
     fn report_error(&self, peer: ConnectionSource, error: &ConnectionError) {
@@ -147,7 +187,7 @@ impl Acceptor {
 /// Ends the connection of a client whose host has been silent for `timeout`. Keepalive probes cover
 /// only an idle connection. Without the user timeout, an unacknowledged reply would be retransmitted
 /// for 15 minutes.
-fn configure_tcp_stream(stream: &tokio::net::TcpStream, timeout: Duration) -> io::Result<()> {
+fn configure_tcp_stream(stream: &TcpStream, timeout: Duration) -> io::Result<()> {
     use rustix::net::sockopt;
     stream.set_nodelay(true)?;
     sockopt::set_socket_keepalive(stream, true)?;

@@ -1,4 +1,4 @@
-//! The answer to `NBD_OPT_LIST`, at a bounded cost to etcd and to the I/O thread.
+//! The answer to `NBD_OPT_LIST`, at a bounded cost to etcd and to the gateway.
 
 use std::{sync::Arc, time::Duration};
 
@@ -11,7 +11,7 @@ use tokio::{
 
 /// The least time from the end of one listing in etcd to the start of the next.
 const FETCH_INTERVAL: Duration = Duration::from_millis(500);
-/// The least time between two answers. The I/O thread encodes each.
+/// The least time between two answers. A worker thread encodes each.
 const ANSWER_INTERVAL: Duration = Duration::from_millis(5);
 
 type Listing = Result<Arc<[String]>, Refusal>;

@@ -16,6 +16,7 @@ mod transmission;
 
 pub use error::ConnectionError;
 pub use export::{Export, ExportInfo, ExportProvider, Refusal, Submission};
+pub use negotiation::{NegotiatedConnection, Stream};
 pub use reply::ReplyQueue;
 pub use server::Server;
 pub use tokio_rustls::TlsAcceptor;

@@ -6,7 +6,8 @@ use std::sync::Arc;
 
 use mirrorvol_core::block::BLOCK_BYTES;
 use tokio::io::{self, AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
-use tokio_rustls::TlsAcceptor;
+use tokio_rustls::{TlsAcceptor, server::TlsStream};
+use tokio_util::either::Either;
 use zerocopy::{FromZeros, IntoBytes};
 
 use crate::{
@@ -41,6 +42,26 @@ pub struct Session<E> {
     pub parameters: SessionParameters,
 }
 
+/// A connection whose client has selected an export.
+pub struct NegotiatedConnection<S, E> {
+    pub(crate) stream: Either<S, Box<TlsStream<S>>>,
+    pub(crate) session: Session<E>,
+}
+
+impl<S, E> NegotiatedConnection<S, E> {
+    /// Returns the socket below any TLS layer.
+    pub fn get_socket_mut(&mut self) -> &mut S {
+        match &mut self.stream {
+            Either::Left(socket) => socket,
+            Either::Right(stream) => stream.get_mut().0,
+        }
+    }
+
+    pub fn get_export(&self) -> &E {
+        &self.session.export
+    }
+}
+
 enum NextStep<E> {
     ReadOption,
     SendList(Arc<[String]>),
@@ -57,11 +78,12 @@ enum TlsState {
 }
 
 /// Returns `None` if the client aborts. With `tls`, the client must start TLS first.
-pub async fn negotiate_session<P: ExportProvider>(
-    mut stream: Box<dyn Stream>,
+pub async fn negotiate_session<S: Stream, P: ExportProvider>(
+    socket: S,
     tls: Option<&TlsAcceptor>,
     provider: &P,
-) -> Result<Option<(Box<dyn Stream>, Session<P::Export>)>, ConnectionError> {
+) -> Result<Option<NegotiatedConnection<S, P::Export>>, ConnectionError> {
+    let mut stream = Either::Left(socket);
     let client_flags = exchange_flags(&mut stream).await?;
     // The specification forbids TLS without fixed newstyle negotiation.
     if tls.is_some() && client_flags & u32::from(FLAG_FIXED_NEWSTYLE) == 0 {
@@ -84,16 +106,19 @@ pub async fn negotiate_session<P: ExportProvider>(
             NextStep::SendList(names) => negotiation.send_list(&mut stream, &names).await?,
             NextStep::Abort => return Ok(stream.shutdown().await.map(|()| None)?),
             NextStep::StartTls => {
-                let handshake = tls.expect("TLS is required").accept(stream).await;
+                let Either::Left(socket) = stream else { unreachable!("TLS starts only once") };
+                let handshake = tls.expect("TLS is required").accept(socket).await;
                 let tls_stream = handshake.map_err(ConnectionError::TlsHandshake)?;
                 // No option is accepted before this point, so there is no state to reset.
                 negotiation.tls_state = match provider.authorize_client(tls_stream.get_ref().1) {
                     Ok(()) => TlsState::Active,
                     Err(refusal) => TlsState::Unauthorized(refusal),
                 };
-                stream = Box::new(tls_stream);
+                stream = Either::Right(Box::new(tls_stream));
             }
-            NextStep::Transmit(session) => return Ok(Some((stream, session))),
+            NextStep::Transmit(session) => {
+                return Ok(Some(NegotiatedConnection { stream, session }));
+            }
         }
     }
 }

@@ -2,15 +2,12 @@
 
 use std::time::Duration;
 
-use tokio::{
-    io::{AsyncRead, AsyncWrite},
-    time::timeout,
-};
+use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
 
 use crate::{
-    ConnectionError, Export, ExportProvider, memory::MemoryPool, negotiation::negotiate_session,
-    transmission::serve_commands,
+    ConnectionError, Export, ExportProvider, NegotiatedConnection, Stream, memory::MemoryPool,
+    negotiation::negotiate_session, transmission::serve_commands,
 };
 
 const NEGOTIATION_TIMEOUT: Duration = Duration::from_secs(30);
@@ -22,20 +19,25 @@ pub struct Server {
 }
 
 impl Server {
-    /// Returns when the connection has ended. With `tls`, the client must use STARTTLS.
+    /// Returns `None` if the client aborts. With `tls`, the client must use STARTTLS.
+    pub async fn negotiate_export<S: Stream, P: ExportProvider>(
+        socket: S,
+        tls: Option<&TlsAcceptor>,
+        provider: &P,
+    ) -> Result<Option<NegotiatedConnection<S, P::Export>>, ConnectionError> {
+        timeout(NEGOTIATION_TIMEOUT, negotiate_session(socket, tls, provider))
+            .await
+            .map_err(|_| ConnectionError::NegotiationTimeout(NEGOTIATION_TIMEOUT))?
+    }
+
+    /// Returns when the connection has ended. It may run on another thread than the negotiation.
     pub async fn serve_connection(
         &self,
-        stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
-        tls: Option<&TlsAcceptor>,
-        provider: &impl ExportProvider,
+        connection: NegotiatedConnection<impl Stream + 'static, impl Export>,
     ) -> Result<(), ConnectionError> {
-        let negotiation = negotiate_session(Box::new(stream), tls, provider);
-        let outcome = timeout(NEGOTIATION_TIMEOUT, negotiation)
-            .await
-            .map_err(|_| ConnectionError::NegotiationTimeout(NEGOTIATION_TIMEOUT))??;
-        let Some((stream, session)) = outcome else { return Ok(()) };
+        let NegotiatedConnection { stream, session } = connection;
         let window = self.memory.open_window(session.export.get_volume_name());
-        serve_commands(stream, session, &window).await
+        serve_commands(Box::new(stream), session, &window).await
     }
 
     /// Returns the memory that is reserved for outstanding commands.

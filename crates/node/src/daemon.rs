@@ -3,35 +3,34 @@
 //! The node listens only after recovery, so that a connect is refused instead of left waiting.
 //! Nothing here waits for etcd, except for a bounded time at shutdown.
 
-use std::{io, os::fd::OwnedFd, path::PathBuf, sync::Arc, time::Duration};
+use std::{io, path::PathBuf, sync::Arc, time::Duration};
 
-use futures_util::future::try_join;
+use futures_util::future::{try_join, try_join_all};
 use mirrorvol_core::{
     id::{Incarnation, Name},
     node::Node,
     store::Store,
 };
-use mirrorvol_metadata::{Client, NodeRegistration, Registration, Witness};
-use mirrorvol_storage::{DirectoryError, Engine, Fault, FileDisk, NodeIdentity, OpenError};
+use mirrorvol_metadata::{Client, NodeRegistration, Witness};
+use mirrorvol_storage::{
+    DirectoryError, Disk, DiskBatch, Engine, Fault, FileDisk, NodeIdentity, OpenError,
+};
 use mirrorvol_telemetry::{Endpoint, EndpointError, notify_ready};
 use mirrorvol_wire::{
-    Credentials, CredentialsError, IoThread, LinkConfig, LinkEvent, LinkPool, Listener,
-    ListenerError, PollingPolicy, Role, credentials::generate_random_bytes, run_pinned,
+    Credentials, CredentialsError, LinkConfig, LinkEvent, LinkPool, Listener, ListenerError, Role,
+    ShardError, ShardSet, credentials::generate_random_bytes,
 };
+use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use tokio::{
-    io::{Interest, unix::AsyncFd},
     sync::mpsc,
     task::{JoinError, spawn_blocking},
 };
 use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
 
 use crate::{
-    Config, ConfigError,
-    driver::{Driver, Schedule},
-    metrics::build_registry,
-    requests::RequestSource,
-    status::Status,
+    Config, ConfigError, driver::Driver, metrics::build_registry, requests::RequestSource,
+    shared_node::SharedNode, status::Status,
 };
 
 /// In batches, each from one socket read of at most 256 KiB.
@@ -58,8 +57,8 @@ pub enum Error {
     DataDirectory { path: PathBuf, cause: io::Error },
     #[error("the final checkpoint failed ({0}): the next start recovers from the log")]
     Checkpoint(String),
-    #[error("cannot start the I/O thread: {0}")]
-    Thread(io::Error),
+    #[error(transparent)]
+    Shard(#[from] ShardError),
     #[error("a task failed: {0}")]
     Task(#[from] JoinError),
 }
@@ -82,9 +81,8 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
         tokio::spawn(Endpoint::bind(address).await?.serve(registry, get_health, shutdown.clone()));
     }
 
-    let (engine, disk) = recover_engine(&config, &credentials, disk).await?;
-    let io_thread = IoThread::start(config.busy_polling).map_err(Error::Thread)?;
-    let listener = io_thread.register(|| Listener::bind(config.listen_address, &credentials))?;
+    let (engine, mut disk) = recover_engine(&config, &credentials, disk).await?;
+    let listener = Listener::bind(config.listen_address, &credentials)?;
     let bound_address = listener.get_address().to_string();
     let incarnation = Incarnation(u64::from_le_bytes(generate_random_bytes()));
     let space = engine.build_space_report();
@@ -110,27 +108,38 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
 
     let witness =
         Arc::new(Witness::start(&client, config.name.clone(), config.rack.clone(), &data_dir));
-    let (event_sender, events) = mpsc::channel(EVENT_CHANNEL_CAPACITY);
-    let (links, link_events) =
-        io_thread.register(|| create_links(&credentials, &client, resync_received_bytes.clone()));
-    let driver = Driver {
-        node: Node::new(config.build_node_config()?, config.name.clone(), incarnation, engine),
-        disk_notifier: io_thread.register(|| register_notifier(&disk)).map_err(wrap_error)?,
-        disk,
-        requests: RequestSource::new(events, witness.clone(), resync_received_bytes, data_dir),
-        links,
-        link_events,
-        witness,
-        status,
-        schedule: io_thread.register(Schedule::new),
-        polling_policy: PollingPolicy::default(),
-    };
-    driver.publish_status();
-    let _listener_task =
-        AbortOnDropHandle::new(io_thread.runtime.spawn(listener.serve(event_sender)));
-    let registration = client.register_node(value, driver.witness.clone());
+    let mut drivers = Vec::new();
+    let shards = Arc::new(ShardSet::start(config.shard_count, config.busy_polling, || {
+        let (event_sender, events) = mpsc::channel(EVENT_CHANNEL_CAPACITY);
+        let requests = RequestSource::new(events, witness.clone(), resync_received_bytes.clone());
+        drivers.push(Driver::new(drivers.len(), disk.create_handle()?, requests)?);
+        Ok(event_sender)
+    })?);
+    // Connections go to the first of several equally used shards, so the last has the fewest.
+    let link_driver = drivers.last_mut().expect("there is a shard");
+    let links = create_links(link_driver, &credentials, &client, resync_received_bytes);
+    let node = Node::new(config.build_node_config()?, config.name.clone(), incarnation, engine);
+    let node = SharedNode::new(node, links, witness.clone(), status.clone(), data_dir);
+    let registration = client.register_node(value, witness.clone());
+    // Ending the listener closes all connections, so owners do not wait for the final checkpoint.
+    let service = shutdown.clone().run_until_cancelled_owned(listener.serve(shards.clone()));
+    let _listener_task = AbortOnDropHandle::new(tokio::spawn(service));
     notify_ready();
-    serve_until_shutdown(&io_thread, driver, registration, shutdown).await
+
+    let wait_for_shutdown = async { Ok(registration.wait_for_shutdown(&shutdown).await) };
+    let ((engine, shard_disks), outcome) = tokio::select! {
+        result = try_join(run_drivers(node, drivers, &shutdown), wait_for_shutdown) => result?,
+        () = status.maintain_registration(&registration) => unreachable!("it never returns"),
+    };
+    let checkpoint =
+        spawn_blocking(move || (complete_images(engine, shard_disks, &mut disk), disk));
+    let witness_update = tokio::time::timeout(WITNESS_SHUTDOWN_TIMEOUT, witness.advance_counter());
+    let (checkpoint, _, ()) = tokio::join!(checkpoint, witness_update, registration.deregister());
+    // The disk holds the directory's lock until the witness has written its file.
+    let (result, _disk) = checkpoint?;
+    result?;
+    tracing::info!("node stopped");
+    Ok(outcome?)
 }
 
 async fn recover_engine(
@@ -164,18 +173,15 @@ fn log_faults(faults: &[Fault]) {
     }
 }
 
-#[expect(unsafe_code, reason = "tokio has no safe way to register a file descriptor")]
-fn register_notifier(disk: &FileDisk) -> io::Result<AsyncFd<Arc<OwnedFd>>> {
-    // SAFETY: the `AsyncFd` owns the `Arc`, which keeps the descriptor open and unchanged.
-    Ok(unsafe { AsyncFd::register_with_interest(disk.get_notifier(), Interest::READABLE) }?)
-}
-
+/// The links run on the shard of `driver`, which receives their events.
 fn create_links(
+    driver: &mut Driver,
     credentials: &Credentials,
     client: &Client,
     resync_received_bytes: Counter,
-) -> (LinkPool, mpsc::UnboundedReceiver<(Name, LinkEvent)>) {
+) -> LinkPool {
     let (sender, receiver) = mpsc::unbounded_channel();
+    driver.link_events = Some(receiver);
     let client = client.clone();
     let resolve_address = move |node| client.clone().resolve_node_address(node);
     let handle_event = move |node: &Name, event| {
@@ -184,36 +190,33 @@ fn create_links(
         }
         let _ = sender.send((node.clone(), event));
     };
-    (LinkPool::new(credentials, LinkConfig::default(), resolve_address, handle_event), receiver)
+    let _guard = driver.runtime.enter();
+    LinkPool::new(credentials, LinkConfig::default(), resolve_address, handle_event)
 }
 
-async fn serve_until_shutdown(
-    io_thread: &IoThread,
-    mut driver: Driver,
-    registration: Registration<NodeRegistration>,
-    shutdown: CancellationToken,
+/// Returns after `shutdown`, with each shard's handle of the disk.
+async fn run_drivers(
+    node: SharedNode,
+    drivers: Vec<Driver>,
+    shutdown: &CancellationToken,
+) -> Result<(Engine, Vec<FileDisk>), JoinError> {
+    let node = Arc::new(Mutex::new(node));
+    let spawn_task = |driver: Driver| driver.spawn_task(node.clone(), shutdown.clone());
+    let disks = try_join_all(drivers.into_iter().map(spawn_task)).await?;
+    let node = Arc::into_inner(node).expect("all drivers have ended");
+    Ok((node.into_inner().into_engine(), disks))
+}
+
+fn complete_images(
+    mut engine: Engine,
+    shard_disks: Vec<FileDisk>,
+    disk: &mut FileDisk,
 ) -> Result<(), Error> {
-    let (status, witness) = (driver.status.clone(), driver.witness.clone());
-    let driver_shutdown = shutdown.clone();
-    let driver_task = io_thread.runtime.spawn(async move {
-        driver_shutdown.run_until_cancelled(run_pinned(driver.run_steps())).await;
-        // Dropping the rest closes all connections, so owners do not wait for the checkpoint.
-        let Driver { node, disk, .. } = { driver };
-        (node.into_store(), disk)
-    });
-    let wait_for_shutdown = async { Ok(registration.wait_for_shutdown(&shutdown).await) };
-    let ((mut engine, mut disk), outcome) = tokio::select! {
-        result = try_join(driver_task, wait_for_shutdown) => result?,
-        () = status.maintain_registration(&registration) => unreachable!("it never returns"),
-    };
-    let checkpoint = spawn_blocking(move || (engine.shut_down(&mut disk), disk));
-    let witness_update = tokio::time::timeout(WITNESS_SHUTDOWN_TIMEOUT, witness.advance_counter());
-    let (checkpoint, _, ()) = tokio::join!(checkpoint, witness_update, registration.deregister());
-    // The disk holds the directory's lock until the witness has written its file.
-    let (result, _disk) = checkpoint?;
-    result.map_err(|error| Error::Checkpoint(error.to_string()))?;
-    tracing::info!("node stopped");
-    Ok(outcome?)
+    let mut batch = DiskBatch::default();
+    shard_disks.into_iter().for_each(|mut disk| disk.finish_operations(&mut batch.completions));
+    engine.drive_batch(&mut batch, Duration::ZERO);
+    disk.submit_operations(batch.operations.into_iter());
+    engine.shut_down(disk).map_err(|error| Error::Checkpoint(error.to_string()))
 }
 
 #[cfg(test)]

@@ -6,6 +6,7 @@ mod discarded_writes;
 mod driver;
 mod metrics;
 mod requests;
+mod shared_node;
 mod space_reports;
 mod status;
 

@@ -75,12 +75,14 @@ impl VolumeClients {
     /// Fails the requests that have waited for an ownership for the I/O timeout. Returns when the
     /// next one expires, or `None` if no request waits.
     pub fn expire_requests(&self) -> Option<Instant> {
-        let timeout = self.pool.config.io_timeout;
+        let timeout = self.pool.process.config.io_timeout;
         self.edit_requests(|requests, _, now| {
             let expired = requests.expire_requests(timeout, now).into_iter();
             let mut samples = expired.map(|request| RequestSample::new(request, now)).collect();
             self.pool.metrics.record_requests(&mut samples);
-            requests.find_first_waiting_time().map(|time| self.pool.start_time + time + timeout)
+            requests
+                .find_first_waiting_time()
+                .map(|time| self.pool.process.start_time + time + timeout)
         })
     }
 
@@ -89,7 +91,9 @@ impl VolumeClients {
         edit: impl FnOnce(&mut Requests, &mut dyn RequestSink, std::time::Duration) -> T,
     ) -> T {
         match &mut *self.location.lock() {
-            Location::Unowned(requests) => edit(requests, &mut (), self.pool.start_time.elapsed()),
+            Location::Unowned(requests) => {
+                edit(requests, &mut (), self.pool.process.start_time.elapsed())
+            }
             Location::Owned(driver) => driver
                 .apply_input(|state, now| edit(&mut state.requests, &mut state.coordinator, now)),
         }

@@ -1,6 +1,6 @@
 //! Runs [`mirrorvol_core::coordinator::Coordinator`]s against real nodes, etcd and time.
 //!
-//! An [`OwnerPool`] holds what a process's volumes share. It creates an [`OwnedVolume`] for each
+//! An [`OwnerPool`] holds what a shard's volumes share. It creates an [`OwnedVolume`] for each
 //! takeover, and [`VolumeClients`] gives the connections' requests to each in turn.
 
 mod client;
@@ -9,10 +9,12 @@ mod driver;
 mod events;
 mod metrics;
 mod pool;
+mod process;
 mod volume;
 mod volume_load;
 
 pub use client::VolumeClients;
 pub use events::describe_availability;
-pub use pool::{OwnerIdentity, OwnerPool};
+pub use pool::OwnerPool;
+pub use process::{OwnerIdentity, OwnerProcess};
 pub use volume::{OwnedVolume, VolumeStatus};

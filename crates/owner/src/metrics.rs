@@ -1,7 +1,14 @@
 //! Request metrics. They have no volume label, so their number is fixed.
+//!
+//! Each shard counts in a `RequestMeter` of its own, and a scrape adds those up.
 
-use std::time::{Duration, Instant};
+use std::{
+    fmt,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
+use hdrhistogram::Histogram;
 use mirrorvol_core::{
     attachment::FinishedRequest,
     coordinator::{IoError, IoRequest},
@@ -9,15 +16,31 @@ use mirrorvol_core::{
 use mirrorvol_metadata::GatewayLoad;
 use parking_lot::Mutex;
 use prometheus_client::{
-    metrics::{counter::Counter, family::Family, gauge::Gauge, histogram::Histogram},
+    collector::Collector,
+    encoding::{DescriptorEncoder, MetricEncoder, NoLabelSet},
+    metrics::{MetricType, gauge::Gauge},
     registry::Registry,
 };
 
-const LATENCY_BOUNDS_SECONDS: [f64; 15] =
-    [1e-4, 25e-5, 5e-4, 1e-3, 2e-3, 5e-3, 0.01, 0.025, 0.05, 0.1, 0.3, 1.0, 3.0, 10.0, 30.0];
+const LATENCY_BOUNDS_SECONDS: [f64; 16] = [
+    1e-4,
+    25e-5,
+    5e-4,
+    1e-3,
+    2e-3,
+    5e-3,
+    0.01,
+    0.025,
+    0.05,
+    0.1,
+    0.3,
+    1.0,
+    3.0,
+    10.0,
+    30.0,
+    f64::MAX,
+];
 const MAX_RECORDED_MICROS: u64 = 3_600_000_000;
-
-type Label = [(&'static str, &'static str); 1];
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Operation {
@@ -56,76 +79,140 @@ impl RequestSample {
     }
 }
 
-struct OperationMetrics {
-    duration: Histogram,
-    bytes: Counter,
-    errors: Counter,
+#[derive(Clone, Copy, Debug, Default)]
+struct OperationTotals {
+    /// One for each of `LATENCY_BOUNDS_SECONDS`.
+    request_counts: [u64; 16],
+    latency_seconds: f64,
+    covered_bytes: u64,
+    error_count: u64,
 }
 
-struct RecentWrites {
-    latency_micros: hdrhistogram::Histogram<u64>,
-    start_time: Instant,
+#[derive(Debug)]
+struct MeterState {
+    operations: [OperationTotals; 4],
+    /// Since the last `take_recent_load`.
+    write_latency_micros: Histogram<u64>,
 }
 
-pub struct Metrics {
-    operations: [OperationMetrics; 4],
-    recent_writes: Mutex<RecentWrites>,
-    pub owned_volumes: Gauge,
-}
+#[derive(Debug)]
+pub struct RequestMeter(Mutex<MeterState>);
 
-impl Metrics {
-    pub fn register(registry: &mut Registry) -> Self {
-        let durations = Family::<Label, Histogram, fn() -> Histogram>::new_with_constructor(|| {
-            Histogram::new(LATENCY_BOUNDS_SECONDS)
-        });
-        let [bytes, errors]: [Family<Label, Counter>; 2] = Default::default();
-        let owned_volumes = Gauge::default();
-        let operations = Operation::LABELS.map(|label| {
-            let label = [("operation", label)];
-            OperationMetrics {
-                duration: durations.get_or_create_owned(&label),
-                bytes: bytes.get_or_create_owned(&label),
-                errors: errors.get_or_create_owned(&label),
-            }
-        });
-        let help = "Time from the submission of a request to its result";
-        registry.register("request_duration_seconds", help, durations);
-        registry.register("request_bytes", "Bytes that successful requests covered", bytes);
-        registry.register("request_errors", "Requests that failed", errors);
-        registry.register("owned_volumes", "Volumes that this process owns", owned_volumes.clone());
-        let latency_micros = hdrhistogram::Histogram::new_with_max(MAX_RECORDED_MICROS, 2)
-            .expect("the bound and the precision are valid");
-        let recent_writes = Mutex::new(RecentWrites { latency_micros, start_time: Instant::now() });
-        Self { operations, recent_writes, owned_volumes }
-    }
-
+impl RequestMeter {
     /// Leaves `samples` empty.
     pub fn record_requests(&self, samples: &mut Vec<RequestSample>) {
         if samples.is_empty() {
             return;
         }
-        let mut recent_writes = self.recent_writes.lock();
+        let state = &mut *self.0.lock();
         for RequestSample { operation, length_bytes, latency, error } in samples.drain(..) {
-            let metrics = &self.operations[operation as usize];
-            metrics.duration.observe(latency.as_secs_f64());
+            let (totals, seconds) =
+                (&mut state.operations[operation as usize], latency.as_secs_f64());
+            totals.request_counts[LATENCY_BOUNDS_SECONDS.partition_point(|&it| it < seconds)] += 1;
+            totals.latency_seconds += seconds;
             match error {
-                None => metrics.bytes.inc_by(length_bytes),
-                Some(_) => metrics.errors.inc(),
-            };
+                None => totals.covered_bytes = totals.covered_bytes.wrapping_add(length_bytes),
+                Some(_) => totals.error_count += 1,
+            }
             if operation == Operation::Write {
-                recent_writes.latency_micros.saturating_record(latency.as_micros() as u64);
+                state.write_latency_micros.saturating_record(latency.as_micros() as u64);
             }
         }
     }
+}
+
+#[derive(Clone, Debug, Default)]
+struct MeterList(Arc<Mutex<Vec<Arc<RequestMeter>>>>);
+
+impl MeterList {
+    fn sum_totals(&self) -> [OperationTotals; 4] {
+        let mut sums = [OperationTotals::default(); 4];
+        for meter in self.0.lock().iter() {
+            for (sum, totals) in sums.iter_mut().zip(meter.0.lock().operations) {
+                for (sum, count) in sum.request_counts.iter_mut().zip(totals.request_counts) {
+                    *sum += count;
+                }
+                sum.latency_seconds += totals.latency_seconds;
+                sum.covered_bytes = sum.covered_bytes.wrapping_add(totals.covered_bytes);
+                sum.error_count += totals.error_count;
+            }
+        }
+        sums
+    }
+}
+
+impl Collector for MeterList {
+    fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
+        type EncodeSeries = fn(MetricEncoder, &OperationTotals) -> fmt::Result;
+        let sums = self.sum_totals();
+        let mut encode_family = |name, help, kind, encode_series: EncodeSeries| {
+            let mut family = encoder.encode_descriptor(name, help, None, kind)?;
+            Operation::LABELS.into_iter().zip(&sums).try_for_each(|(label, totals)| {
+                encode_series(family.encode_family(&[("operation", label)])?, totals)
+            })
+        };
+        let help = "Time from the submission of a request to its result.";
+        encode_family(
+            "request_duration_seconds",
+            help,
+            MetricType::Histogram,
+            |mut series, it| {
+                let buckets: Vec<_> =
+                    LATENCY_BOUNDS_SECONDS.into_iter().zip(it.request_counts).collect();
+                let count = it.request_counts.iter().sum();
+                series.encode_histogram::<NoLabelSet>(it.latency_seconds, count, &buckets, None)
+            },
+        )?;
+        let help = "Bytes that successful requests covered.";
+        encode_family("request_bytes", help, MetricType::Counter, |mut series, it| {
+            series.encode_counter::<NoLabelSet, _, f64>(&it.covered_bytes, None)
+        })?;
+        encode_family(
+            "request_errors",
+            "Requests that failed.",
+            MetricType::Counter,
+            |mut series, it| series.encode_counter::<NoLabelSet, _, f64>(&it.error_count, None),
+        )
+    }
+}
+
+pub struct Metrics {
+    meters: MeterList,
+    last_load_time: Mutex<Instant>,
+    pub owned_volumes: Gauge,
+}
+
+fn create_latency_histogram() -> Histogram<u64> {
+    Histogram::new_with_max(MAX_RECORDED_MICROS, 2).expect("the bound and the precision are valid")
+}
+
+impl Metrics {
+    pub fn register(registry: &mut Registry) -> Self {
+        let (meters, owned_volumes) = (MeterList::default(), Gauge::default());
+        registry.register_collector(Box::new(meters.clone()));
+        registry.register("owned_volumes", "Volumes that this process owns", owned_volumes.clone());
+        Self { meters, last_load_time: Instant::now().into(), owned_volumes }
+    }
+
+    pub fn create_meter(&self) -> Arc<RequestMeter> {
+        let (operations, write_latency_micros) = (Default::default(), create_latency_histogram());
+        let meter = Arc::new(RequestMeter(MeterState { operations, write_latency_micros }.into()));
+        self.meters.0.lock().push(meter.clone());
+        meter
+    }
 
     pub fn take_recent_load(&self) -> GatewayLoad {
-        let RecentWrites { latency_micros, start_time } = &mut *self.recent_writes.lock();
-        let interval = std::mem::replace(start_time, Instant::now()).elapsed();
-        let load = GatewayLoad {
+        let mut latency_micros = create_latency_histogram();
+        for meter in self.meters.0.lock().iter() {
+            let recent = &mut meter.0.lock().write_latency_micros;
+            latency_micros += &*recent;
+            recent.reset();
+        }
+        let interval =
+            std::mem::replace(&mut *self.last_load_time.lock(), Instant::now()).elapsed();
+        GatewayLoad {
             write_p99_us: latency_micros.value_at_quantile(0.99),
             writes_per_second: (latency_micros.len() as f64 / interval.as_secs_f64()).ceil() as u64,
-        };
-        latency_micros.reset();
-        load
+        }
     }
 }

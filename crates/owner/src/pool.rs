@@ -1,72 +1,48 @@
-//! What the volumes of one process share: links, the etcd client, the clock and metrics.
+//! What the volumes of one shard share: links and request counters.
 
-use std::{
-    collections::HashMap,
-    sync::Arc,
-    time::{Duration, Instant},
-};
+use std::{sync::Arc, time::Duration};
 
 use mirrorvol_core::{
     coordinator::{Coordinator, CoordinatorConfig},
-    id::{Incarnation, Name, OwnerId},
+    id::{Name, OwnerId},
     message::Reply,
-    record::{Owner, OwnerKind, StoredRecord, VolumeRecord},
+    record::{Owner, StoredRecord, VolumeRecord},
 };
-use mirrorvol_metadata::{Client, GatewayLoad};
 use mirrorvol_wire::{
     Credentials, LinkConfig, LinkEvent, LinkPool, credentials::generate_random_bytes,
 };
-use parking_lot::RwLock;
-use prometheus_client::registry::Registry;
 
 use crate::{
-    OwnedVolume, VolumeClients,
-    contention::SmallWriteCounters,
-    driver::Driver,
-    events::EventReporter,
-    metrics::Metrics,
-    volume_load::{RecentSamples, SAMPLE_INTERVAL},
+    OwnedVolume, OwnerIdentity, OwnerProcess, VolumeClients, driver::Driver, metrics::RequestMeter,
 };
 
-/// The process, as it is registered in etcd.
-#[derive(Clone, Debug)]
-pub struct OwnerIdentity {
-    pub kind: OwnerKind,
-    pub name: Name,
-    pub incarnation: Incarnation,
+pub struct PoolState {
+    pub process: Arc<OwnerProcess>,
+    drivers: Arc<Drivers>,
+    pub links: LinkPool,
+    pub metrics: Arc<RequestMeter>,
 }
 
 /// Keyed by ownership, not by volume: a late reply must not reach a later coordinator.
-type Drivers = RwLock<HashMap<OwnerId, Arc<Driver>>>;
+pub type Drivers = parking_lot::RwLock<std::collections::HashMap<OwnerId, Arc<Driver>>>;
 
-pub struct PoolState {
-    identity: OwnerIdentity,
-    pub config: CoordinatorConfig,
-    drivers: Arc<Drivers>,
-    pub links: LinkPool,
+impl std::ops::Deref for PoolState {
+    type Target = OwnerProcess;
 
-    pub small_writes: SmallWriteCounters,
-    pub metadata: Client,
-    pub metrics: Metrics,
-    pub events: EventReporter,
-    /// The origin of the coordinators' time.
-    pub start_time: Instant,
+    fn deref(&self) -> &OwnerProcess {
+        &self.process
+    }
 }
 
 #[derive(Clone)]
 pub struct OwnerPool(Arc<PoolState>);
 
-impl OwnerPool {
-    /// Must be called in a tokio runtime. It adds the prefix `mirrorvol` to its metrics itself.
-    pub fn new(
-        identity: OwnerIdentity,
-        config: CoordinatorConfig,
-        metadata: Client,
-        credentials: &Credentials,
-        registry: &mut Registry,
-    ) -> Self {
+impl OwnerProcess {
+    /// Must be called in a tokio runtime, which then runs the pool's links.
+    pub fn create_pool(self: &Arc<Self>, credentials: &Credentials) -> OwnerPool {
         let drivers = Arc::<Drivers>::default();
-        let (resolver, recipients) = (metadata.clone(), drivers.clone());
+        self.drivers.lock().push(Arc::downgrade(&drivers));
+        let (resolver, recipients) = (self.metadata.clone(), drivers.clone());
         let links = LinkPool::new(
             credentials,
             LinkConfig::default(),
@@ -76,24 +52,12 @@ impl OwnerPool {
                 LinkEvent::Failed(_) => deliver_link_failure(&recipients, node),
             },
         );
-        let registry = registry.sub_registry_with_prefix("mirrorvol");
-        let metrics = Metrics::register(registry);
-        let events = EventReporter::new(identity.name.clone(), metadata.clone(), registry);
-        let start_time = Instant::now();
-        let state = PoolState {
-            identity,
-            config,
-            drivers,
-            links,
-            small_writes: SmallWriteCounters::default(),
-            metadata,
-            metrics,
-            events,
-            start_time,
-        };
-        Self(Arc::new(state))
+        let meter = self.metrics.create_meter();
+        OwnerPool(Arc::new(PoolState { process: self.clone(), drivers, links, metrics: meter }))
     }
+}
 
+impl OwnerPool {
     pub fn get_links(&self) -> &LinkPool {
         &self.0.links
     }
@@ -121,57 +85,27 @@ impl OwnerPool {
         VolumeClients::new(self.0.clone())
     }
 
-    /// Describes the writes that completed since the previous call.
-    pub fn take_recent_load(&self) -> GatewayLoad {
-        self.0.metrics.take_recent_load()
-    }
-
-    /// Registers the per-volume metrics. The returned task updates them, and answers controllers'
-    /// requests for the load.
-    pub fn report_volume_loads(&self, registry: &mut Registry) -> impl Future<Output = ()> + use<> {
-        let (pool, samples) = (self.0.clone(), RecentSamples::default());
-        registry
-            .sub_registry_with_prefix("mirrorvol")
-            .register_collector(Box::new(samples.clone()));
-        async move {
-            let name = &pool.identity.name;
-            let take_samples = async {
-                loop {
-                    let start_time = Instant::now();
-                    tokio::time::sleep(SAMPLE_INTERVAL).await;
-                    let drivers: Vec<_> = pool.drivers.read().values().cloned().collect();
-                    let interval = start_time.elapsed();
-                    *samples.0.lock() = drivers
-                        .iter()
-                        .filter_map(|driver| driver.take_load_sample(name, interval))
-                        .collect();
-                }
-            };
-            tokio::join!(
-                take_samples,
-                pool.metadata.answer_load_requests(name, || samples.list_loads())
-            );
-        }
-    }
-
     fn start_driver(
         &self,
         create_coordinator: impl FnOnce(CoordinatorConfig, Owner, Duration) -> Coordinator,
     ) -> OwnedVolume {
-        let OwnerIdentity { kind, name, incarnation } = self.0.identity.clone();
+        let OwnerIdentity { kind, name, incarnation } = self.0.process.identity.clone();
         let id = OwnerId(u64::from_le_bytes(generate_random_bytes()));
         let owner = Owner { kind, name, incarnation, id };
-        let coordinator =
-            create_coordinator(self.0.config.clone(), owner, self.0.start_time.elapsed());
+        let coordinator = create_coordinator(
+            self.0.process.config.clone(),
+            owner,
+            self.0.process.start_time.elapsed(),
+        );
         let driver = Arc::new(Driver::new(self.0.clone(), coordinator));
         self.0.drivers.write().insert(id, driver.clone());
-        self.0.metrics.owned_volumes.inc();
+        self.0.process.metrics.owned_volumes.inc();
         driver.apply_input(|_, _| {});
         let (pool, volume) = (self.0.clone(), OwnedVolume(driver.clone()));
         tokio::spawn(async move {
             driver.run_until_closed().await;
             pool.drivers.write().remove(&id);
-            pool.metrics.owned_volumes.dec();
+            pool.process.metrics.owned_volumes.dec();
         });
         volume
     }

@@ -222,6 +222,13 @@ pub struct Completion {
     pub result: Result<Bytes, DiskError>,
 }
 
+/// What passes between the engine and a disk in one step.
+#[derive(Default)]
+pub struct DiskBatch {
+    pub completions: Vec<Completion>,
+    pub operations: Vec<(OperationId, Operation)>,
+}
+
 /// The `Disk::get_seek_cost_bytes` of a solid-state disk.
 pub const DEVICE_SEEK_COST_BYTES: u64 = 32 << 10;
 

@@ -26,7 +26,7 @@ mod table;
 
 pub use backend::{Backend, DirectoryError, FileDisk, get_image_path};
 pub use config::{ConfigError, MIN_LOG_BYTES, MIN_OVERLAY_BYTES, StorageConfig};
-pub use disk::{Completion, Disk, DiskError, FileId, Operation, OperationId, Segment};
+pub use disk::{Completion, Disk, DiskBatch, DiskError, FileId, Operation, OperationId, Segment};
 pub use engine::{Engine, ShutdownError, StorageStatistics};
 pub use format::NodeIdentity;
 pub use recovery::{Fault, OpenError, RecoveryReport};

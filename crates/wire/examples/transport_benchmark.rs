@@ -20,6 +20,7 @@ use mirrorvol_core::{
 };
 use mirrorvol_wire::{
     Authority, Credentials, LinkConfig, LinkEvent, LinkPool, Listener, ListenerEvent, Role,
+    ShardSet,
 };
 use rustix::time::{ClockId, clock_gettime};
 use tokio::{runtime::Runtime, sync::mpsc};
@@ -76,7 +77,8 @@ fn build_runtime(worker_count: usize) -> std::io::Result<Runtime> {
 
 async fn acknowledge_writes(listener: Listener) {
     let (sender, mut events) = mpsc::channel(8);
-    tokio::spawn(listener.serve(sender));
+    let shards = ShardSet::start(Some(1), false, || Ok(sender.clone())).unwrap();
+    tokio::spawn(listener.serve(shards.into()));
     let mut reply_senders = HashMap::new();
     while let Some(event) = events.recv().await {
         match event {

@@ -1,7 +1,7 @@
 //! One established TLS connection, as both ends use it.
 //!
 //! Each poll moves at most one batch in its direction, and wakes its own task if more is left.
-//! That yields to the consumer, and lets an idle worker thread take over the connection.
+//! That yields to the consumer and to the shard's other connections.
 //! Scratch buffers belong to the thread, so an idle connection holds only its TLS state.
 
 use std::{

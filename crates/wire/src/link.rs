@@ -25,9 +25,9 @@ use crate::{
     AdminError, LinkError, LinkEvent, Role,
     connection::{Connection, configure_socket},
     frame::Batch,
-    io_thread::run_offloaded,
     pool::{AdminCalls, LinkContext},
     queue::QueueReceiver,
+    shard::run_on_worker,
 };
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
@@ -138,7 +138,7 @@ impl Link {
         let socket = socket.map_err(|cause| LinkError::Connect { address, cause })?;
         configure_socket(&socket)?;
         let handshake = self.context.connector.connect(Role::Node.get_server_name(), socket);
-        let stream = run_offloaded(limit_duration(HANDSHAKE_TIMEOUT, handshake)).await;
+        let stream = run_on_worker(limit_duration(HANDSHAKE_TIMEOUT, handshake)).await;
         let (socket, tls) = stream.map_err(LinkError::from_handshake)?.into_inner();
         let (connection, actual) = Connection::from_handshake(socket, tls.into())?;
         if (actual.role, &actual.name) != (Role::Node, &self.node) {

@@ -1,4 +1,4 @@
-//! A node's listener, with one task per accepted connection.
+//! A node's listener, with one task per accepted connection, on the shard that has the fewest.
 //!
 //! A connection stops reading while the event channel is full or many of its replies are unsent,
 //! and keeps sending meanwhile. An error closes only the connection that it occurred on.
@@ -8,7 +8,7 @@ use std::{
     io,
     net::SocketAddr,
     sync::Arc,
-    task::{Context, Poll},
+    task::{Context, Poll, Waker},
     time::Duration,
 };
 
@@ -26,13 +26,12 @@ use tokio_util::sync::PollSender;
 
 use crate::{
     ConnectionSlot, ConnectionSource, ConnectionTable, Credentials, Identity, LinkError,
-    PROTOCOL_NAME, Role,
+    PROTOCOL_NAME, Role, Shard, ShardSet,
     connection::{Connection, configure_socket},
     frame::Batch,
-    io_thread::run_offloaded,
     link::limit_duration,
     queue::{QueueReceiver, QueueSender, create_queue},
-    run_offloadable,
+    shard::run_on_worker,
 };
 
 const MAX_CONNECTION_COUNT: usize = 8192;
@@ -69,12 +68,21 @@ pub enum ListenerEvent {
     },
 }
 
+pub type EventSender = mpsc::Sender<ListenerEvent>;
+
 pub struct ReplySender(QueueSender<Reply>);
 
 impl ReplySender {
     /// Never blocks. A reply to a closed connection is dropped.
     pub fn send(&self, reply: Reply) {
         self.0.push_message(reply);
+    }
+
+    /// Like `send`, for a caller that holds a lock: it wakes the result after unlocking, because
+    /// waking another shard is a system call.
+    #[must_use]
+    pub fn send_without_waking(&self, reply: Reply) -> Option<Waker> {
+        self.0.push_without_waking(reply)
     }
 }
 
@@ -103,16 +111,16 @@ impl Listener {
         self.address
     }
 
-    /// Serves until the receiver of `events` or this future is dropped, which closes all
-    /// connections.
-    pub async fn serve(self, events: mpsc::Sender<ListenerEvent>) {
+    /// Serves until the receivers of the events or this future are dropped, which closes all
+    /// connections. Each connection sends its events to the channel of its shard.
+    pub async fn serve(self, shards: Arc<ShardSet<EventSender>>) {
         let mut tasks = JoinSet::new();
         let table = ConnectionTable::new(MAX_CONNECTION_COUNT);
         for id in (0..).map(ConnectionId) {
             let accepted = tokio::select! {
                 accepted = self.socket.accept() => accepted,
                 Some(_) = tasks.join_next() => continue,
-                () = events.closed() => return,
+                () = shards.get_first_state().closed() => return,
             };
             match accepted {
                 Ok((socket, address)) => {
@@ -121,9 +129,10 @@ impl Listener {
                         tracing::warn!(%address, MAX_CONNECTION_COUNT, "too many connections");
                         continue;
                     };
-                    let (acceptor, events) = (self.acceptor.clone(), events.clone());
-                    let service = serve_connection(id, slot, socket, address, acceptor, events);
-                    tasks.spawn(run_offloadable(service));
+                    let (acceptor, shard) = (self.acceptor.clone(), shards.assign_shard());
+                    let service =
+                        serve_connection(id, slot, socket, address, acceptor, shard.clone());
+                    tasks.spawn_on(service, &shard.runtime);
                 }
                 Err(error) => {
                     tracing::warn!(%error, "accept failed");
@@ -138,8 +147,10 @@ async fn accept_connection(
     socket: TcpStream,
     acceptor: TlsAcceptor,
 ) -> Result<(Box<Connection>, Identity), LinkError> {
+    // This moves the socket from the listener's epoll set to that of the calling shard.
+    let socket = TcpStream::from_std(socket.into_std()?)?;
     configure_socket(&socket)?;
-    let stream = limit_duration(HANDSHAKE_TIMEOUT, acceptor.accept(socket)).await;
+    let stream = run_on_worker(limit_duration(HANDSHAKE_TIMEOUT, acceptor.accept(socket))).await;
     let (socket, tls) = stream.map_err(LinkError::from_handshake)?.into_inner();
     let (connection, peer) = Connection::from_handshake(socket, tls.into())?;
     match peer.role {
@@ -154,10 +165,11 @@ async fn serve_connection(
     socket: TcpStream,
     address: SocketAddr,
     acceptor: TlsAcceptor,
-    events: mpsc::Sender<ListenerEvent>,
+    shard: Arc<Shard<EventSender>>,
 ) {
+    let events = &shard.state;
     // Boxed, so that the handshake's state is not a permanent part of this task.
-    let handshake = run_offloaded(Box::pin(accept_connection(socket, acceptor)));
+    let handshake = Box::pin(accept_connection(socket, acceptor));
     let (connection, peer) = match slot.run_until_evicted(handshake).await {
         Some(Ok(accepted)) => accepted,
         Some(Err(error)) => return tracing::warn!(%address, %error, "connection refused"),

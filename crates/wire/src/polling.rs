@@ -1,15 +1,12 @@
 //! Busy polling for synchronous clients, such as a database's log.
 //!
 //! Such a client sends each request as soon as the previous one is answered, so every wake-up of a
-//! sleeping thread adds to its latency. For it alone, the I/O thread polls instead of sleeping.
+//! sleeping thread adds to its latency. For it alone, the shard polls instead of sleeping.
 //! Sparse, concurrent and slow requests never cause polling.
 
-use std::{
-    num::NonZeroUsize,
-    time::{Duration, Instant},
-};
+use std::time::{Duration, Instant};
 
-use crate::io_thread::access_current;
+use crate::shard::{access_current, count_cores};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
@@ -31,7 +28,7 @@ pub struct PollingPolicy {
 }
 
 impl PollingPolicy {
-    /// Notes whether requests are outstanding, and makes the calling I/O thread poll if that helps.
+    /// Notes whether requests are outstanding, and makes the calling shard poll if that helps.
     pub fn record_state(&mut self, is_busy: bool, now: Duration) {
         if let Some(duration) = self.update_state(is_busy, now) {
             access_current(|thread| thread.poller.poll_for(duration));
@@ -70,7 +67,7 @@ impl BusyPoller {
 
     /// Returns at once on a machine with few cores.
     pub async fn run_polls(&self) {
-        let core_count = std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
+        let core_count = count_cores();
         if core_count < MIN_CORE_COUNT {
             return;
         }

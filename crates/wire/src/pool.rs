@@ -27,7 +27,6 @@ use crate::{
     Credentials, LinkError, PROTOCOL_NAME,
     link::Link,
     queue::{QueueSender, create_queue},
-    run_offloadable,
 };
 
 #[derive(Clone, Debug)]
@@ -164,7 +163,7 @@ impl LinkPool {
         let (queue, receiver) = create_queue(context.config.queue_limit_bytes);
         let admin_calls = Arc::<AdminCalls>::default();
         let link = Link::new(node.clone(), context, receiver, admin_calls.clone());
-        let task = AbortOnDropHandle::new(self.0.runtime.spawn(run_offloadable(link.run_link())));
+        let task = AbortOnDropHandle::new(self.0.runtime.spawn(link.run_link()));
         LinkHandle { queue, admin_calls, _task: task }
     }
 }

@@ -81,9 +81,11 @@ async fn wait_if_present<F: Future>(future: Option<F>) -> F::Output {
 impl VolumeTask {
     pub fn start(gateway: &Arc<Gateway>, name: &Name) -> Arc<VolumeHandle> {
         let (sender, messages) = mpsc::unbounded_channel();
+        let shard = gateway.shards.assign_shard();
         let handle = Arc::new(VolumeHandle {
             messages: sender,
-            clients: gateway.owners.create_clients(),
+            clients: shard.state.create_clients(),
+            shard,
             waiting_requests: Default::default(),
             record: Default::default(),
             limiter: Default::default(),
@@ -103,7 +105,7 @@ impl VolumeTask {
             index_key: None,
             exit_poll_time: Instant::now() + EXIT_POLL_INTERVAL,
         };
-        gateway.tasks.spawn(task.run_until_finished());
+        gateway.tasks.spawn_on(task.run_until_finished(), &handle.shard.runtime);
         handle
     }
 
@@ -302,7 +304,7 @@ impl VolumeTask {
                 }));
             }
             Action::Acquire { stored, record } => {
-                let volume = gateway.owners.acquire_with_change(*stored, *record);
+                let volume = handle.shard.state.acquire_with_change(*stored, *record);
                 let mut status = volume.watch_status();
                 status.mark_changed();
                 self.ownership = Some((volume, status));

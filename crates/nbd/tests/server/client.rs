@@ -67,7 +67,10 @@ impl RawClient {
         let (stream, server_stream) = duplex(50_000);
         let fixture = fixture.clone();
         let server_task = tokio::spawn(async move {
-            fixture.server.serve_connection(server_stream, None, &*fixture).await
+            match mirrorvol_nbd::Server::negotiate_export(server_stream, None, &*fixture).await? {
+                Some(connection) => fixture.server.serve_connection(connection).await,
+                None => Ok(()),
+            }
         });
         let mut client = Self { stream, server_task };
         assert_eq!(client.read_bytes(18).await, b"NBDMAGICIHAVEOPT\x00\x03");

@@ -12,6 +12,7 @@ mod ring;
 use std::{
     cell::RefCell,
     collections::{BTreeMap, VecDeque},
+    io,
     os::fd::OwnedFd,
     path::{Path, PathBuf},
     str::FromStr,
@@ -73,7 +74,7 @@ impl FromStr for Backend {
 
 /// What the worker threads share with the submitting thread.
 struct Shared {
-    directory: Directory,
+    directory: Arc<Directory>,
     notifier: Arc<OwnedFd>,
     completions: Mutex<Vec<Completion>>,
     /// False for the thread-pool backend, and on tmpfs, where io_uring would wake a kernel thread
@@ -81,7 +82,18 @@ struct Shared {
     has_worker_rings: bool,
 }
 
+/// Releases the directory's lock when the last handle has waited for its operations.
+struct DirectoryLock(Arc<Directory>);
+
+impl Drop for DirectoryLock {
+    fn drop(&mut self) {
+        self.0.release_lock();
+    }
+}
+
+/// One thread's handle of a data directory.
 pub struct FileDisk {
+    lock: Arc<DirectoryLock>,
     shared: Arc<Shared>,
     ring: Option<Ring>,
     worker_count: usize,
@@ -92,9 +104,9 @@ pub struct FileDisk {
 impl FileDisk {
     /// Creates the directory if it is missing, and locks it until the disk is dropped.
     pub fn open(path: &Path, backend: Backend) -> Result<Self, DirectoryError> {
-        let directory = Directory::open(path)?;
-        let notifier = eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)
-            .map_err(|error| DirectoryError::Open { path: path.into(), error: error.into() })?;
+        let lock = Arc::new(DirectoryLock(Directory::open(path)?.into()));
+        let notifier =
+            create_notifier().map_err(|error| DirectoryError::Open { path: path.into(), error })?;
         let ring = match backend {
             Backend::Auto => Ring::with_notifier(&notifier).ok(),
             Backend::IoUring => {
@@ -102,6 +114,20 @@ impl FileDisk {
             }
             Backend::ThreadPool => None,
         };
+        Ok(Self::build_handle(lock, notifier, ring))
+    }
+
+    /// Returns a handle for another thread. Each handle has its own ring and notifier, and gets
+    /// the completions of its own operations.
+    pub fn create_handle(&self) -> io::Result<Self> {
+        let notifier = create_notifier()?;
+        // Past the user's locked memory limit, the handle uses the worker threads.
+        let ring = self.ring.as_ref().and_then(|_| Ring::with_notifier(&notifier).ok());
+        Ok(Self::build_handle(self.lock.clone(), notifier, ring))
+    }
+
+    fn build_handle(lock: Arc<DirectoryLock>, notifier: OwnedFd, ring: Option<Ring>) -> Self {
+        let directory = lock.0.clone();
         let has_worker_rings = ring.is_some() && !directory.is_in_memory();
         let shared = Shared {
             directory,
@@ -110,13 +136,26 @@ impl FileDisk {
             has_worker_rings,
         };
         let (worker_count, queued_operations) = Default::default();
-        Ok(Self {
+        Self {
+            lock,
             shared: Arc::new(shared),
             ring,
             worker_count,
             queued_operations,
             remaining_pause: MAX_TOTAL_PAUSE,
-        })
+        }
+    }
+
+    /// Blocks until every submitted operation has its result in `completions`.
+    pub fn finish_operations(&mut self, completions: &mut Vec<Completion>) {
+        loop {
+            self.take_completions(completions);
+            self.submit_operations(std::iter::empty());
+            if self.worker_count == 0 && self.ring.as_ref().is_none_or(Ring::is_idle) {
+                return;
+            }
+            self.wait_for_completion();
+        }
     }
 
     /// Returns the backend in use, which is never `Backend::Auto`.
@@ -124,7 +163,7 @@ impl FileDisk {
         if self.ring.is_some() { Backend::IoUring } else { Backend::ThreadPool }
     }
 
-    /// Returns an eventfd that is readable while completions wait. `take_completions` resets it.
+    /// Returns an eventfd that signals each completion to an edge-triggered epoll set.
     pub fn get_notifier(&self) -> Arc<OwnedFd> {
         self.shared.notifier.clone()
     }
@@ -144,6 +183,10 @@ impl FileDisk {
             .detach();
         }
     }
+}
+
+fn create_notifier() -> io::Result<OwnedFd> {
+    Ok(eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?)
 }
 
 impl Shared {
@@ -223,8 +266,6 @@ impl Disk for FileDisk {
     }
 
     fn take_completions(&mut self, completions: &mut Vec<Completion>) {
-        // The counter is reset first, so that a later completion makes it readable again.
-        let _ = rustix::io::read(&self.shared.notifier, &mut [0; 8]);
         let old_count = completions.len();
         completions.append(&mut self.shared.completions.lock());
         self.worker_count -= completions.len() - old_count;
@@ -236,22 +277,14 @@ impl Disk for FileDisk {
     fn wait_for_completion(&mut self) {
         // An interrupted wait is a spurious wake-up, which the caller handles.
         let _ = poll(&mut [PollFd::new(&self.shared.notifier, PollFlags::IN)], None);
+        let _ = rustix::io::read(&self.shared.notifier, &mut [0; 8]);
     }
 }
 
 impl Drop for FileDisk {
     /// Waits for running operations, so that none changes a file after the lock is released.
     fn drop(&mut self) {
-        let mut completions = Vec::new();
-        loop {
-            self.take_completions(&mut completions);
-            if let Some(ring) = &mut self.ring {
-                ring.submit_entries(0);
-            }
-            if self.worker_count == 0 && self.ring.as_ref().is_none_or(Ring::is_idle) {
-                return self.shared.directory.release_lock();
-            }
-            self.wait_for_completion();
-        }
+        self.queued_operations.clear();
+        self.finish_operations(&mut Vec::new());
     }
 }

@@ -30,7 +30,7 @@ use self::{
 use crate::{
     checkpoint::{SlotLineages, Step},
     config::StorageConfig,
-    disk::{Completion, Disk, DiskError, FileId, Operation},
+    disk::{Completion, Disk, DiskBatch, DiskError, FileId, Operation},
     format::{DiskLabel, batch::LogEntry},
     job::Job,
     log::LogWriter,
@@ -102,7 +102,6 @@ pub struct Engine {
     operations: Operations,
     /// The running checkpoint's unfinished work on tables.
     table_jobs: Slab<(Job<Result<(), DiskError>>, Step)>,
-    completions: Vec<Completion>,
     completion_count: u64,
     /// `replicas.active_bytes` at the previous `drive`.
     observed_active_bytes: u64,
@@ -145,7 +144,6 @@ impl Engine {
             removal_count: 0,
             operations: Operations::default(),
             table_jobs: Slab::new(),
-            completions: Vec::new(),
             completion_count: 0,
             observed_active_bytes: 0,
             idle_deadline: None,
@@ -170,13 +168,23 @@ impl Engine {
     ///
     /// Returns whether the durable index, the reads, the capacity or the health may have changed.
     pub fn drive(&mut self, disk: &mut impl Disk, now: Duration) -> bool {
+        let mut batch = DiskBatch::default();
+        disk.take_completions(&mut batch.completions);
+        let has_progressed = self.drive_batch(&mut batch, now);
+        if !self.is_failed() {
+            disk.submit_operations(batch.operations.into_iter());
+        }
+        has_progressed
+    }
+
+    /// Like `drive`, without system calls: it takes the completions of `batch`, and adds the
+    /// operations that the caller must submit.
+    pub fn drive_batch(&mut self, batch: &mut DiskBatch, now: Duration) -> bool {
         let had_capacity = self.has_capacity();
-        let mut completions = std::mem::take(&mut self.completions);
-        disk.take_completions(&mut completions);
+        let completions = &mut batch.completions;
         let has_completions = !completions.is_empty();
         self.completion_count += completions.len() as u64;
         completions.drain(..).for_each(|completion| self.handle_completion(completion, now));
-        self.completions = completions;
 
         let was_failed = self.is_failed();
         if !was_failed {
@@ -192,7 +200,7 @@ impl Engine {
         }
         self.remove_deleted_files();
         self.continue_checkpoint(now);
-        self.operations.flush_queue(disk, now);
+        self.operations.flush_queue(batch, now);
         has_completions || self.has_capacity() != had_capacity
     }
 

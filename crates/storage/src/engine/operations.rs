@@ -6,7 +6,7 @@ use slab::Slab;
 
 use crate::{
     checkpoint::Step,
-    disk::{Disk, FileId, Operation, OperationId},
+    disk::{DiskBatch, FileId, Operation, OperationId},
 };
 
 /// Further background reads wait here, so that no commit or foreground read waits behind them.
@@ -46,12 +46,12 @@ impl Operations {
         if is_background { self.background_queue.push_back(entry) } else { self.queued.push(entry) }
     }
 
-    pub fn flush_queue(&mut self, disk: &mut impl Disk, now: Duration) {
+    pub fn flush_queue(&mut self, batch: &mut DiskBatch, now: Duration) {
         let count = self.background_queue.len().min(MAX_BACKGROUND_READS - self.background_count);
         self.queued.extend(self.background_queue.drain(..count));
         self.background_count += count;
         self.queued.iter().for_each(|(id, _)| self.unfinished[id.0].1 = Some(now));
-        disk.submit_operations(self.queued.drain(..));
+        batch.operations.append(&mut self.queued);
     }
 
     /// The dropped operations never finish.

@@ -1,0 +1,110 @@
+//! What all pools of one process share: its identity, the etcd client, the clock and the reports.
+
+use std::{
+    sync::{Arc, Weak},
+    time::Instant,
+};
+
+use mirrorvol_core::{
+    coordinator::CoordinatorConfig,
+    id::{Incarnation, Name},
+    record::OwnerKind,
+};
+use mirrorvol_metadata::{Client, GatewayLoad};
+use parking_lot::Mutex;
+use prometheus_client::registry::Registry;
+
+use crate::{
+    contention::SmallWriteCounters,
+    driver::Driver,
+    events::EventReporter,
+    metrics::Metrics,
+    pool::Drivers,
+    volume_load::{RecentSamples, SAMPLE_INTERVAL},
+};
+
+/// The process, as it is registered in etcd.
+#[derive(Clone, Debug)]
+pub struct OwnerIdentity {
+    pub kind: OwnerKind,
+    pub name: Name,
+    pub incarnation: Incarnation,
+}
+
+pub struct OwnerProcess {
+    pub(crate) identity: OwnerIdentity,
+    pub(crate) config: CoordinatorConfig,
+    /// One entry for each pool.
+    pub(crate) drivers: Mutex<Vec<Weak<Drivers>>>,
+    pub(crate) small_writes: SmallWriteCounters,
+    pub(crate) metadata: Client,
+    pub(crate) metrics: Metrics,
+    pub(crate) events: EventReporter,
+    /// The origin of the coordinators' time.
+    pub(crate) start_time: Instant,
+}
+
+impl OwnerProcess {
+    /// Must be called in a tokio runtime. It adds the prefix `mirrorvol` to its metrics itself.
+    pub fn new(
+        identity: OwnerIdentity,
+        config: CoordinatorConfig,
+        metadata: Client,
+        registry: &mut Registry,
+    ) -> Arc<Self> {
+        let registry = registry.sub_registry_with_prefix("mirrorvol");
+        Arc::new(Self {
+            metrics: Metrics::register(registry),
+            events: EventReporter::new(identity.name.clone(), metadata.clone(), registry),
+            identity,
+            config,
+            drivers: Mutex::default(),
+            small_writes: SmallWriteCounters::default(),
+            metadata,
+            start_time: Instant::now(),
+        })
+    }
+
+    /// Describes the writes that completed since the previous call.
+    pub fn take_recent_load(&self) -> GatewayLoad {
+        self.metrics.take_recent_load()
+    }
+
+    /// Registers the per-volume metrics. The returned task updates them, and answers controllers'
+    /// requests for the load.
+    pub fn report_volume_loads(
+        self: &Arc<Self>,
+        registry: &mut Registry,
+    ) -> impl Future<Output = ()> + use<> {
+        let (process, samples) = (self.clone(), RecentSamples::default());
+        registry
+            .sub_registry_with_prefix("mirrorvol")
+            .register_collector(Box::new(samples.clone()));
+        async move {
+            let name = &process.identity.name;
+            let take_samples = async {
+                loop {
+                    let start_time = Instant::now();
+                    tokio::time::sleep(SAMPLE_INTERVAL).await;
+                    let (drivers, interval) = (process.list_drivers(), start_time.elapsed());
+                    *samples.0.lock() = drivers
+                        .iter()
+                        .filter_map(|driver| driver.take_load_sample(name, interval))
+                        .collect();
+                }
+            };
+            tokio::join!(
+                take_samples,
+                process.metadata.answer_load_requests(name, || samples.list_loads())
+            );
+        }
+    }
+
+    fn list_drivers(&self) -> Vec<Arc<Driver>> {
+        let mut all_drivers = Vec::new();
+        for drivers in self.drivers.lock().iter().filter_map(Weak::upgrade) {
+            all_drivers.extend(drivers.read().values().cloned());
+        }
+        all_drivers
+    }
+}
