@@ -127,6 +127,10 @@ pub fn rebuild_record(input: &RebuildInput) -> Result<VolumeRecord, RebuildRefus
     };
     let sizes = replicas.iter().map(|details| details.volume.size_bytes);
     rebuilt.volume.size_bytes = sizes.fold(rebuilt.volume.size_bytes, u64::max);
+    // A restored record that has missed an owner may name clients that were displaced since.
+    if record.is_some_and(|record| record.epoch < newest.fence.epoch) {
+        rebuilt.attachments.fence_all();
+    }
     rebuilt.attachments.note_rebuild(rebuilt.epoch);
     Ok(rebuilt)
 }

@@ -10,6 +10,7 @@ use std::{
     },
 };
 
+use mirrorvol_core::record::VolumeRecord;
 use mirrorvol_metadata::OrphanedFences;
 use mirrorvol_nbd::protocol::*;
 use socket2::{SockFilter, SockRef};
@@ -202,8 +203,8 @@ fn second_client_of_a_gateway_writes_only_while_the_volume_is_shared() {
     first.write_block(4);
 }
 
-#[test]
-fn detach_stops_a_guest_whose_gateway_cannot_reach_etcd() {
+/// Returns a cluster, and the switch of the link from `gateway-0` to etcd.
+fn start_with_etcd_proxy() -> (TestCluster, Arc<AtomicBool>) {
     let cluster = TestCluster::start_for_guests();
     let is_reachable = Arc::new(AtomicBool::new(true));
     let endpoint = cluster.start_etcd_proxy({
@@ -211,6 +212,25 @@ fn detach_stops_a_guest_whose_gateway_cannot_reach_etcd() {
         move || is_reachable.load(Ordering::SeqCst)
     });
     cluster.redirect_etcd_endpoint("gateway-0", &endpoint);
+    (cluster, is_reachable)
+}
+
+#[test]
+fn repeated_detach_fences_the_gateway_if_the_first_was_interrupted() {
+    let (cluster, is_reachable) = start_with_etcd_proxy();
+    let _guest = cluster.start_guest("gateway-0");
+    let epoch = cluster.get_status("vm").epoch;
+    is_reachable.store(false, Ordering::SeqCst);
+    let detach =
+        |record: &mut VolumeRecord| record.detach_clients(None).map_err(anyhow::Error::from);
+    Disk::block_on(cluster.connect_etcd().update_record(&"vm".parse().unwrap(), detach)).unwrap();
+    cluster.run(&["volume", "detach", "vm"]);
+    assert!(cluster.get_status("vm").epoch > epoch);
+}
+
+#[test]
+fn detach_stops_a_guest_whose_gateway_cannot_reach_etcd() {
+    let (cluster, is_reachable) = start_with_etcd_proxy();
     let guest = cluster.start_guest("gateway-0");
     guest.write_block(1);
     let reader = cluster.attach("vm");

@@ -12,7 +12,7 @@ use serde_json::Value;
 
 use crate::{
     harness::{Guest, MIB, TestCluster, run_program, wait_until},
-    metadata_loss::{REBUILD, replace_etcd, wait_for_nodes},
+    metadata_loss::{REBUILD, back_up_etcd, replace_etcd, wait_for_nodes},
 };
 
 impl TestCluster {
@@ -130,24 +130,50 @@ fn live_migration_moves_a_volume_between_two_attachments() {
     source.assert_request_waits();
 }
 
+fn rebuild_metadata(cluster: &TestCluster, backup: Option<&str>) {
+    replace_etcd(cluster, backup);
+    wait_for_nodes(cluster, 3);
+    cluster.run(&[&REBUILD[..], backup.map(|_| "--restored").as_slice()].concat());
+}
+
 #[test]
-fn attachments_survive_the_loss_of_etcd() {
-    let cluster = TestCluster::start_for_guests();
-    cluster.create_volume("idle", MIB);
-    let [uri, idle_uri] =
-        ["vm", "idle"].map(|name| cluster.create_attachment(name, "gateway-0", &[]).1);
-    let guest = Guest::start(&uri);
-    guest.write_block(1);
-    replace_etcd(&cluster, None);
-    wait_for_nodes(&cluster, 3);
-    cluster.run(&REBUILD);
-    for name in ["vm", "idle"] {
-        cluster.wait_for_status(name, "is attached", |status| !status.attachments.is_empty());
+fn running_gateway_restores_the_attachments_that_etcd_has_lost() {
+    for has_backup in [false, true] {
+        let cluster = TestCluster::start_for_guests();
+        cluster.create_volume("idle", MIB);
+        let backup = has_backup.then(|| back_up_etcd(&cluster, "etcd-0"));
+        let [uri, idle_uri] =
+            ["vm", "idle"].map(|name| cluster.create_attachment(name, "gateway-0", &[]).1);
+        let guest = Guest::start(&uri);
+        guest.write_block(1);
+        rebuild_metadata(&cluster, backup.as_deref());
+        for name in ["vm", "idle"] {
+            cluster.wait_for_status(name, "is attached", |status| !status.attachments.is_empty());
+        }
+        guest.verify_block(1);
+        guest.write_block(2);
+        Guest::start(&idle_uri).write_block(3);
     }
-    guest.verify_block(1);
-    guest.write_block(2);
-    Guest::start(&idle_uri).write_block(3);
-    assert_eq!(cluster.get_status("vm").attachments[0].uri, Some(uri.to_string()));
+}
+
+#[test]
+fn backup_of_etcd_does_not_revive_an_attachment_that_was_detached_since() {
+    let cluster = TestCluster::start_for_guests();
+    let former = Guest::start(&cluster.create_attachment("vm", "gateway-0", &[]).1);
+    let backup = back_up_etcd(&cluster, "etcd-0");
+    cluster.run(&["volume", "detach", "vm"]);
+    former.start_write(1);
+    let (id, uri) = cluster.create_attachment("vm", "gateway-1", &[]);
+    let successor = Guest::start(&uri);
+    successor.write_block(2);
+    cluster.kill(&["gateway"]);
+    rebuild_metadata(&cluster, Some(&backup));
+    cluster.start_processes(&["gateway"]);
+    assert_eq!(cluster.get_status("vm").attachments, []);
+
+    assert_eq!(cluster.create_attachment("vm", "gateway-1", &["--id", &id]).1, uri);
+    successor.verify_block(2);
+    former.assert_request_waits();
 }
 
 #[test]

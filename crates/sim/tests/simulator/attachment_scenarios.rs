@@ -1,5 +1,17 @@
 //! Guests that reconnect and resend, under random faults and operator commands.
 
+use std::time::Duration;
+
+use mirrorvol_core::{
+    attachment::{
+        Action, AttachmentManager, ClientIdentity, CloseCause, ConnectionId, Observation,
+        StoredVolume,
+    },
+    block::ChecksumKey,
+    id::{AttachmentId, Incarnation, Name, OwnerId, VolumeId},
+    record::{Availability, Owner, OwnerKind, StoredRecord, SwapOutcome, VolumeRecord},
+    replica::VolumeDescriptor,
+};
 use mirrorvol_sim::{attachments::run_attachment_seed, swarm::run_seeds};
 
 const SEED_COUNT: u64 = 4000;
@@ -20,4 +32,47 @@ fn no_guest_reaches_a_volume_that_it_has_lost() {
     ] {
         assert!(coverage.get_count(state) > SEED_COUNT / 10, "too few seeds reached {state:?}");
     }
+}
+
+/// Answers the manager's next read with `record`, and returns the action that follows.
+#[track_caller]
+fn answer_read(
+    manager: &mut AttachmentManager,
+    record: &VolumeRecord,
+    now: Duration,
+) -> Option<Action> {
+    assert!(matches!(manager.poll_action(now), Some(Action::ReadVolume)));
+    let stored = StoredRecord { revision: record.version as i64, record: record.clone() };
+    let observation = Observation { is_registered: true, ..Observation::default() };
+    manager.handle_read(Ok((StoredVolume::Present(stored.into()), observation)), now);
+    manager.poll_action(now)
+}
+
+#[test]
+fn client_is_not_accepted_while_a_delayed_swap_can_end_its_attachment() {
+    let (name, now): (Name, _) = ("gateway".parse().unwrap(), Duration::ZERO);
+    let volume =
+        VolumeDescriptor { id: VolumeId(1), size_bytes: 4096, checksum_key: ChecksumKey(1) };
+    let client = ClientIdentity::Network { address: [127, 0, 0, 1].into(), certificate: None };
+    let mut manager = AttachmentManager::new(name.clone());
+    manager.open_connection(ConnectionId(1), client.clone(), AttachmentId(1), now);
+    let action = answer_read(&mut manager, &VolumeRecord::new(name.clone(), volume, 2, []), now);
+    let Some(Action::Acquire { record, .. }) = action else { panic!("{action:?}") };
+    let owner =
+        Owner { kind: OwnerKind::Gateway, name, incarnation: Incarnation(1), id: OwnerId(1) };
+    let record = VolumeRecord { version: 2, epoch: 1, owner: Some(owner), ..*record };
+    manager.handle_owner_status(record.clone().into(), Availability::Writable, now);
+    assert!(matches!(manager.poll_action(now), Some(Action::StartForwarding)));
+    assert!(matches!(manager.poll_action(now), Some(Action::Accept { .. })));
+
+    manager.close_connection(ConnectionId(1), CloseCause::Client, now);
+    assert!(matches!(answer_read(&mut manager, &record, now), Some(Action::SwapRecord { .. })));
+    manager.handle_swap_outcome(SwapOutcome::Unknown, now);
+    manager.open_connection(ConnectionId(2), client, AttachmentId(2), now);
+    // The read shows the attachment, but only a write keeps the delayed swap from succeeding.
+    assert!(matches!(answer_read(&mut manager, &record, now), Some(Action::SwapRecord { .. })));
+    let now = Duration::from_secs(5);
+    assert!(manager.poll_action(now).is_none());
+    manager.handle_swap_outcome(SwapOutcome::Written { revision: 3 }, now);
+    assert!(matches!(manager.poll_action(now), Some(Action::Accept { .. })));
 }
