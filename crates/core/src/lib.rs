@@ -16,6 +16,7 @@ pub mod lineage;
 pub mod lost_blocks;
 pub mod message;
 pub mod node;
+pub mod node_monitor;
 pub mod proof;
 pub mod rebuild;
 pub mod record;

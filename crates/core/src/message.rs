@@ -115,6 +115,12 @@ pub enum OwnerRequest {
     },
     Prepare(Box<Generation>),
     Activate(GenerationId),
+    /// Gives a committed generation to a replica that follows the writes without being a member.
+    AppendGeneration(Box<Generation>),
+    /// Makes the node commit its log, and changes nothing.
+    Probe {
+        id: u64,
+    },
     LoadRetainedWrites,
     /// Saves the retained writes past `fork_sequence` in a file, before a resync discards them.
     SaveRetainedWrites {
@@ -199,6 +205,9 @@ pub enum OwnerReply {
         grants: Option<Vec<bool>>,
     },
     Prepared(GenerationId),
+    Probed {
+        id: u64,
+    },
     RetainedWrites(Vec<Arc<Write>>),
     /// The file at `path` is durable. There is none if an earlier resync has replaced the writes.
     RetainedWritesSaved {

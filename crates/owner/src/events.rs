@@ -104,6 +104,10 @@ fn describe_event(event: Event) -> Report {
             let message = format!("finished the resync of the replica on {node}");
             ("resync_finished", Some(Info), message, Some(node))
         }
+        Event::ReplayFinished { node } => {
+            let message = format!("the replica on {node} has caught up and rejoined");
+            ("replay_finished", Some(Info), message, Some(node))
+        }
         Event::WritesDiscarded { node, path } => {
             let message = format!(
                 "the replica on {node} holds writes that the other members lack after their \

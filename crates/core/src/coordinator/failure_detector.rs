@@ -1,4 +1,8 @@
-//! Ejection of a replica that lags behind the others. A stall that all share ejects nobody.
+//! Detects a replica that makes no progress while others do. A stall that all share counts for none.
+//!
+//! After the ejection timeout it is stalled: the next generation omits it, but it keeps its session
+//! and is sent every write, so it rejoins as soon as it has caught up. Only a much longer stall or a
+//! full backlog ends the session, which costs a resync.
 
 use std::time::Duration;
 
@@ -6,12 +10,13 @@ use super::{
     interface::SessionFailure,
     membership::Membership,
     session::{OpenSession, Role, Session},
-    stall_timer::LagTimers,
-    volume::{MAX_EJECT_TIMEOUT, OwnedVolume},
+    volume::{MAX_FAILURE_TIMEOUT, OwnedVolume},
 };
 
-/// Multiplies the timeout when the ejection would not let writes continue.
-const READ_ONLY_MULTIPLE: u32 = 4;
+/// Multiplies the failure timeout for a replica without which writes cannot continue.
+const REQUIRED_REPLICA_MULTIPLE: u32 = 4;
+/// For how long a follower that nothing waits for may make no progress.
+const TRAILING_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub fn detect_lagging_sessions(
     volume: &mut OwnedVolume,
@@ -25,7 +30,7 @@ pub fn detect_lagging_sessions(
     }
 }
 
-/// Returns the timeout that the session has exceeded, if any.
+/// Marks the session as stalled if that is due. Returns the failure timeout if it has exceeded it.
 fn measure_lag(
     volume: &mut OwnedVolume,
     membership: &Membership,
@@ -47,21 +52,25 @@ fn measure_lag(
     let confirmation_leader_count = followers()
         .filter(|other| is_confirming && other.confirmed_round > open.confirmed_round)
         .count();
+    let leader_counts = [commit_leader_count, confirmation_leader_count];
 
-    let timeout = match &open.role {
-        Role::Resyncing(stream) if !stream.is_full() => MAX_EJECT_TIMEOUT,
-        _ if commit_leader_count.max(confirmation_leader_count)
-            >= volume.record.get_stored().min_write_replicas =>
-        {
-            volume.get_eject_timeout()
-        }
-        _ => volume.get_eject_timeout() * READ_ONLY_MULTIPLE,
+    let timeout = match open.role {
+        Role::Resyncing(_) if !open.backlog.is_full() => MAX_FAILURE_TIMEOUT,
+        Role::Resyncing(_) if volume.can_acknowledge() => volume.get_failure_timeout(),
+        _ if volume.is_awaited(session) => volume.get_failure_timeout() * REQUIRED_REPLICA_MULTIPLE,
+        _ => TRAILING_TIMEOUT + volume.get_failure_timeout(),
     };
-    let progress = (open.durable_sequence, is_prepared(open));
+    let (eject_timeout, min_count) = (session.eject_timeout, volume.get_min_member_count());
+    let (progress, round) = ((open.durable_sequence, is_prepared(open)), open.confirmed_round);
     let open = volume.sessions[index].get_open_mut()?;
-    let LagTimers { commit, confirmation } = &mut open.lag;
-    let stalled = commit
-        .update(progress, commit_leader_count > 0, elapsed)
-        .max(confirmation.update(open.confirmed_round, confirmation_leader_count > 0, elapsed));
-    (stalled >= timeout).then_some(timeout)
+    let is_outvoted = leader_counts.map(|count| count >= min_count);
+    if open.lag_behind_enough.update_timers(progress, round, is_outvoted, elapsed) >= eject_timeout
+        && matches!(open.role, Role::Following)
+        && !std::mem::replace(&mut open.is_stalled, true)
+    {
+        volume.context.request_control();
+    }
+    let is_lagging = leader_counts.map(|count| count > 0);
+    (open.lag_behind_any.update_timers(progress, round, is_lagging, elapsed) >= timeout)
+        .then_some(timeout)
 }

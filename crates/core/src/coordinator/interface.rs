@@ -31,7 +31,7 @@ impl Default for CoordinatorConfig {
     fn default() -> Self {
         Self {
             io_timeout: Duration::from_secs(30),
-            eject_timeout: Duration::from_millis(150),
+            eject_timeout: Duration::from_millis(20),
             takeover_timeout: Duration::from_millis(500),
             floor_interval: Duration::from_secs(10),
         }
@@ -128,6 +128,7 @@ pub enum Event {
     ResyncStarted { node: Name, sources: String },
     ResyncFailed { node: Name, cause: SessionFailure },
     ResyncFinished { node: Name },
+    ReplayFinished { node: Name },
     WritesDiscarded { node: Name, path: String },
     HistoryDiscarded { node: Name },
     CorruptionFound { node: Name, block: u64 },
@@ -141,6 +142,10 @@ pub enum SessionFailure {
     LinkFailed,
     #[error("it lagged behind the other replicas for {0:?}")]
     Lagged(Duration),
+    #[error("its node is slow")]
+    SlowNode,
+    #[error("it did not keep up with the writes")]
+    BacklogFull,
     #[error("its resync source is no longer current")]
     SourceLost,
     #[error("it sent an invalid reply")]

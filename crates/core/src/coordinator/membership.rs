@@ -5,8 +5,9 @@
 use std::{sync::Arc, time::Duration};
 
 use super::{
-    interface::Event,
+    interface::{Event, SessionFailure},
     resync::finish_resync,
+    selection::{list_candidates, select_members},
     session::{OpenSession, Role, Session},
     volume::OwnedVolume,
 };
@@ -162,19 +163,14 @@ impl Membership {
 
     /// Starts a change if the replicas that can be members are not the head's members.
     pub fn propose_members(&mut self, volume: &mut OwnedVolume) {
-        let indexes: Vec<usize> = (0..volume.sessions.len())
-            .filter(|&index| {
-                let session = &volume.sessions[index];
-                session.can_be_member() && !volume.is_surplus(session)
-            })
-            .collect();
+        let indexes = select_members(volume);
         let mut members: Vec<Member> = (indexes.iter())
             .filter_map(|&index| Some(volume.sessions[index].get_open()?.member.clone()))
             .collect();
         members.sort();
         let head = volume.record.get_stored().head.as_ref();
         if volume.owns_head() && head.is_some_and(|head| head.members == members) {
-            return self.finish_resyncs(volume, &indexes);
+            return self.finish_resyncs(volume);
         }
         // A commit that the metadata store does not answer blocks writes until it does. Without
         // one, an absent member can still return, and a working head keeps working.
@@ -183,7 +179,7 @@ impl Membership {
         {
             return;
         }
-        self.finish_resyncs(volume, &indexes);
+        self.finish_resyncs(volume);
         if members.len() < volume.record.get_stored().min_write_replicas {
             return;
         }
@@ -201,9 +197,11 @@ impl Membership {
         self.start_change(volume, head.as_ref(), start_sequence, &indexes, reason);
     }
 
-    fn finish_resyncs(&self, volume: &mut OwnedVolume, indexes: &[usize]) {
+    fn finish_resyncs(&self, volume: &mut OwnedVolume) {
         let ancestry = self.ancestry.as_ref().expect("a proof requires the ancestry");
-        indexes.iter().for_each(|&index| finish_resync(volume, index, ancestry));
+        list_candidates(volume)
+            .into_iter()
+            .for_each(|index| finish_resync(volume, index, ancestry));
     }
 
     /// Starts the forced generation, whose parent is the last one of the replica on `node`.
@@ -245,8 +243,9 @@ impl Membership {
         self.state = State::Preparing(Change { entry: Arc::new(entry), sessions, start_time });
     }
 
-    /// Abandons an uncommitted change that has lost a session, or that is slow while a member of
-    /// the head has returned. All its own members may be silent, and then none of them lags.
+    /// Abandons an uncommitted change that has lost a session, that waits for a replica that it can do
+    /// without, or that is slow while a member of the head has returned.
+    /// All its own members may be silent, and then none of them lags.
     pub fn abort_broken_change(&mut self, volume: &mut OwnedVolume) {
         let State::Preparing(change) = &self.state else { return };
         let is_open = |&id: &SessionId| {
@@ -257,8 +256,17 @@ impl Membership {
                 && session.get_open().is_some_and(|open| open.verdict == Verdict::Pending)
         };
         let has_alternative = !change.entry.is_forced() && volume.sessions.iter().any(has_returned);
-        let deadline = change.start_time + volume.get_eject_timeout();
+        let deadline = change.start_time + volume.get_failure_timeout();
+        let selected = select_members(volume);
+        let is_blocking = |(index, session): (usize, &Session)| {
+            self.is_proposed_to(session)
+                && !selected.contains(&index)
+                && session
+                    .get_open()
+                    .is_some_and(|open| open.is_stalled && !self.is_prepared_on(open))
+        };
         if !change.sessions.iter().all(is_open)
+            || volume.sessions.iter().enumerate().any(is_blocking)
             || (has_alternative && volume.context.poll_deadline(deadline))
         {
             self.state = State::Stable;
@@ -273,13 +281,35 @@ impl Membership {
             panic!("a generation was committed without a proposal");
         };
         let Change { entry, sessions, .. } = change;
+        let parent = self.ancestry.as_ref().and_then(Lineage::get_last);
+        let candidates = list_candidates(volume);
         for index in 0..volume.sessions.len() {
             let session = &mut volume.sessions[index];
             let is_prepared = sessions.contains(&session.id);
             let Some(open) = session.get_open_mut() else { continue };
             match open.role {
                 Role::Following if is_prepared => {
+                    if std::mem::take(&mut open.is_trailing) {
+                        volume
+                            .context
+                            .report_event(Event::ReplayFinished { node: session.node.clone() });
+                    }
                     volume.context.send_request(session, OwnerRequest::Activate(entry.id));
+                }
+                Role::Following if candidates.contains(&index) => {
+                    if parent.is_some_and(|parent| parent.members.contains(&open.member)) {
+                        open.is_trailing = true;
+                        let cause = if session.is_node_slow {
+                            SessionFailure::SlowNode
+                        } else {
+                            SessionFailure::Lagged(session.eject_timeout)
+                        };
+                        volume
+                            .context
+                            .report_event(Event::Ejected { node: session.node.clone(), cause });
+                    }
+                    let entry = Box::new(Generation::clone(&entry));
+                    volume.context.send_request(session, OwnerRequest::AppendGeneration(entry));
                 }
                 Role::Following => volume.restart_session(index),
                 // The promoted replica, which classification activates.

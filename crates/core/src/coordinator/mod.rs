@@ -12,15 +12,19 @@
 //! `Coordinator` only routes inputs and orders the steps. `RecordAccess`, `Takeover`, `Membership`
 //! and `Io` each own one state machine, and no module imports one that imports it.
 
+mod backlog;
 mod context;
 mod failure_detector;
 mod interface;
 mod io;
+mod latency;
 mod membership;
 mod record_access;
 mod report;
+mod request_timers;
 mod resync;
 mod roles;
+mod selection;
 mod session;
 mod stall_timer;
 mod stream;
@@ -38,7 +42,7 @@ use self::{
     membership::Membership,
     record_access::RecordUpdate,
     report::Reporter,
-    session::{Role, Session, SessionState},
+    session::{Pace, Role, Session, SessionState},
     takeover::Takeover,
     volume::OwnedVolume,
 };
@@ -46,11 +50,14 @@ use crate::{
     continuity::Continuity,
     id::Name,
     message::{NodeError, OwnerReply, OwnerRequest, SessionId},
+    node_monitor::NodeMonitor,
     record::{Availability, Owner, StoredRecord, SwapOutcome, VolumeRecord},
 };
 
 /// The resolution of the failure detector and of request timeouts.
-const TICK_INTERVAL: Duration = Duration::from_millis(10);
+const TICK_INTERVAL: Duration = Duration::from_millis(5);
+/// A pause of this process must not count against replicas whose replies it has not read.
+const MAX_TICK_DURATION: Duration = Duration::from_millis(10);
 
 #[derive(Clone, Hash)]
 pub struct Coordinator {
@@ -171,11 +178,19 @@ impl Coordinator {
         self.volume.context.request_control();
     }
 
+    /// Gives `monitor` this volume's latency samples, and adopts its assessment of the nodes. The
+    /// caller does this before each `handle_tick`, with one monitor for all its volumes.
+    pub fn exchange_latencies(&mut self, monitor: &mut NodeMonitor, now: Duration) {
+        self.note_input(now);
+        if self.volume.record.is_serving() {
+            latency::exchange_latencies(&mut self.volume, monitor, self.io.get_last_read_block());
+        }
+    }
+
     pub fn handle_tick(&mut self, now: Duration) {
         self.note_input(now);
         let now = self.volume.context.get_time();
-        // A pause of this process must not count against replicas whose replies it has not read.
-        let elapsed = (now - self.last_tick).min(2 * TICK_INTERVAL);
+        let elapsed = (now - self.last_tick).min(MAX_TICK_DURATION);
         self.last_tick = now;
         self.io.expire_requests(&mut self.volume);
         failure_detector::detect_lagging_sessions(&mut self.volume, &self.membership, elapsed);
@@ -224,8 +239,10 @@ impl Coordinator {
         if self.volume.sessions[index].node != *node || !self.volume.record.is_serving() {
             return;
         }
-        if let Err(failure) = self.dispatch_reply(index, reply) {
-            self.volume.fail_session(index, failure);
+        let timed_reply = latency::identify_reply(&reply);
+        match self.dispatch_reply(index, reply) {
+            Ok(()) => latency::note_reply(&mut self.volume, index, timed_reply),
+            Err(failure) => self.volume.fail_session(index, failure),
         }
     }
 
@@ -268,9 +285,7 @@ impl Coordinator {
         match reply {
             OwnerReply::Durable { sequence } if sequence <= open.sent_sequence => {
                 open.durable_sequence = open.durable_sequence.max(sequence);
-                if let Role::Resyncing(stream) = &mut open.role {
-                    stream.confirm_writes(sequence);
-                }
+                open.backlog.confirm_writes(sequence);
             }
             OwnerReply::Confirmed { round } if round <= open.sent_round => {
                 open.confirmed_round = open.confirmed_round.max(round);
@@ -294,6 +309,7 @@ impl Coordinator {
             OwnerReply::SourceCorrupt { extents, is_lost } => {
                 self.io.handle_corrupt_source(&mut self.volume, index, extents, is_lost)?;
             }
+            OwnerReply::Probed { .. } => {}
             OwnerReply::Prepared(id) => {
                 open.prepared_id = Some(id);
                 self.volume.context.request_control();
@@ -347,6 +363,7 @@ impl Coordinator {
     fn run_control(&mut self) {
         if self.volume.record.is_serving() {
             self.volume.update_sessions();
+            latency::schedule_probes(&mut self.volume);
             self.membership.abort_broken_change(&mut self.volume);
             if !self.membership.is_changing() {
                 self.membership.classify_sessions(&mut self.volume);
@@ -457,6 +474,9 @@ impl Coordinator {
             None => !session.is_answer_expected(volume.context.get_time()),
             Some(Role::Idle) => {
                 !self.takeover.is_adopted() || !resync::is_resync_possible(volume, session)
+            }
+            Some(Role::Following) if session.get_pace() == Pace::Slow => {
+                !session.has_unconfirmed_writes()
             }
             Some(Role::Following) => {
                 !session.has_unconfirmed_writes()

@@ -123,7 +123,7 @@ impl Reporter<'_> {
         let replicas = self.volume.sessions.iter().map(|session| {
             let open = session.get_open();
             let (state, reason) = match open {
-                Some(open) => self.describe_replica(open),
+                Some(open) => self.describe_replica(open, session.is_node_slow),
                 None => {
                     let failure = session.failure.as_ref().map(ToString::to_string);
                     let state = if session.is_answer_expected(self.volume.context.get_time()) {
@@ -169,7 +169,11 @@ impl Reporter<'_> {
                 .all(is_progress)
     }
 
-    fn describe_replica(&self, open: &OpenSession) -> (ReplicaState, Option<String>) {
+    fn describe_replica(
+        &self,
+        open: &OpenSession,
+        is_node_slow: bool,
+    ) -> (ReplicaState, Option<String>) {
         let head = self.membership.get_committable_entry(self.volume).or(self
             .volume
             .record
@@ -182,6 +186,12 @@ impl Reporter<'_> {
             (Role::Idle, Verdict::Diverged(_)) => (ReplicaState::Quarantined, verdict.to_string()),
             _ if open.is_full => (ReplicaState::Offline, NodeError::DiskFull.to_string()),
             (Role::Following, _) if is_member => return (ReplicaState::InSync, None),
+            (Role::Following, _) if is_node_slow => {
+                (ReplicaState::Behind, "its node is slow, so writes do not wait for it".into())
+            }
+            (Role::Following, _) if open.is_stalled => {
+                (ReplicaState::Behind, "it has stalled, so writes do not wait for it".into())
+            }
             (Role::Following, _) => (
                 ReplicaState::Behind,
                 "it is current, and waits for a generation that names it".into(),

@@ -2,7 +2,10 @@
 
 use std::time::Duration;
 
-use super::{interface::SessionFailure, stall_timer::LagTimers, stream::Stream};
+use super::{
+    backlog::Backlog, interface::SessionFailure, request_timers::RequestTimers,
+    stall_timer::LagTimers, stream::Stream,
+};
 use crate::{
     classification::Verdict,
     id::Name,
@@ -25,6 +28,9 @@ pub struct Session {
     pub rejoin: RejoinBackoff,
     /// What the node last reported in this session.
     pub is_space_low: bool,
+    /// This and `eject_timeout` are the `NodeMonitor`'s last assessment.
+    pub is_node_slow: bool,
+    pub eject_timeout: Duration,
 }
 
 #[derive(Clone, Hash)]
@@ -59,7 +65,15 @@ pub struct OpenSession {
     pub slow_until: Duration,
     /// When the node last reported that a scrub waits for its scheduler.
     pub deferral_time: Duration,
-    pub lag: LagTimers,
+    pub backlog: Backlog,
+    pub timers: RequestTimers,
+    pub lag_behind_any: LagTimers,
+    /// Runs while the replicas that are ahead suffice for a generation.
+    pub lag_behind_enough: LagTimers,
+    /// It made no progress for its ejection timeout, and has not caught up since.
+    pub is_stalled: bool,
+    /// It was ejected, and has followed the writes since.
+    pub is_trailing: bool,
 }
 
 impl OpenSession {
@@ -81,8 +95,17 @@ impl OpenSession {
             confirmed_round: 0,
             slow_until: Duration::ZERO,
             deferral_time: Duration::ZERO,
-            lag: LagTimers::default(),
+            backlog: Backlog::default(),
+            timers: RequestTimers::default(),
+            lag_behind_any: LagTimers::default(),
+            lag_behind_enough: LagTimers::default(),
+            is_stalled: false,
+            is_trailing: false,
         }
+    }
+
+    pub fn has_unanswered_requests(&self) -> bool {
+        self.sent_sequence > self.durable_sequence || self.expected_round > self.confirmed_round
     }
 
     pub fn get_answer(&self) -> Answer<'_> {
@@ -99,8 +122,16 @@ pub enum Role {
     Queued,
     Admitted,
     Resyncing(Stream),
-    /// It holds a prefix of this owner's writes that includes all acknowledged ones.
+    /// It has been sent a prefix of this owner's writes that includes all acknowledged ones.
     Following,
+}
+
+/// Ordered by how much waiting for the replica would cost.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Pace {
+    Normal,
+    Slow,
+    Stalled,
 }
 
 /// Delays the rejoin of a replica that was ejected soon after its last one.
@@ -119,8 +150,8 @@ impl RejoinBackoff {
         self.last_join = Some(now);
     }
 
-    /// Each attempt compares checksums again, and is in vain until the node has more space.
-    pub fn note_full_disk(&mut self, now: Duration, failure_count: u32) {
+    /// Each attempt compares checksums again, and is in vain while the node is full or slow.
+    pub fn note_futile_attempt(&mut self, now: Duration, failure_count: u32) {
         self.not_before = now + Self::MIN_DELAY * (1 << failure_count.min(5));
     }
 
@@ -135,7 +166,7 @@ impl RejoinBackoff {
 }
 
 impl Session {
-    pub fn new(node: Name, now: Duration) -> Self {
+    pub fn new(node: Name, eject_timeout: Duration, now: Duration) -> Self {
         Self {
             node,
             id: SessionId::default(),
@@ -145,6 +176,8 @@ impl Session {
 
             rejoin: RejoinBackoff::default(),
             is_space_low: false,
+            is_node_slow: false,
+            eject_timeout,
         }
     }
 
@@ -177,6 +210,16 @@ impl Session {
     pub fn can_be_member(&self) -> bool {
         self.get_writable_follower().is_some()
             || matches!(self.get_role(), Some(Role::Resyncing(stream)) if stream.is_copied)
+    }
+
+    pub fn get_pace(&self) -> Pace {
+        if self.get_open().is_some_and(|open| open.is_stalled) {
+            Pace::Stalled
+        } else if self.is_node_slow {
+            Pace::Slow
+        } else {
+            Pace::Normal
+        }
     }
 
     pub fn has_unconfirmed_writes(&self) -> bool {

@@ -6,7 +6,7 @@ use super::{
     context::Context,
     interface::{Event, SessionFailure},
     record_access::RecordAccess,
-    session::{OpenSession, Role, Session, SessionState},
+    session::{OpenSession, Pace, Role, Session, SessionState},
     window::Window,
 };
 use crate::{
@@ -22,7 +22,10 @@ const MIN_REOPEN_DELAY: Duration = Duration::from_millis(10);
 const MAX_RECONNECT_DELAY: Duration = Duration::from_millis(200);
 /// Applies after the node itself refused, which reconnecting does not cure.
 const MAX_REFUSAL_DELAY: Duration = Duration::from_secs(2);
-pub const MAX_EJECT_TIMEOUT: Duration = Duration::from_secs(2);
+/// The failure timeout is at least this long, unless `FAILURE_MULTIPLE` ejection timeouts are shorter.
+const MIN_FAILURE_TIMEOUT: Duration = Duration::from_millis(150);
+const FAILURE_MULTIPLE: u32 = 8;
+pub const MAX_FAILURE_TIMEOUT: Duration = Duration::from_secs(2);
 /// The timeout is at least this multiple of the mean write latency, so that overload alone does
 /// not eject the slowest member.
 const LATENCY_MULTIPLE: u32 = 4;
@@ -101,7 +104,10 @@ impl OwnedVolume {
         let staying = self.sessions.iter().filter(|other| !is_retiring(other));
         is_retiring(session)
             && !self.record.get_stored().lost_blocks.requires_all_replicas()
-            && staying.filter(|other| other.can_be_member()).count() >= REPLICA_COUNT
+            && staying
+                .filter(|other| other.can_be_member() && other.get_pace() == Pace::Normal)
+                .count()
+                >= REPLICA_COUNT
     }
 
     /// Returns whether the replica can become current only through a resync.
@@ -119,9 +125,40 @@ impl OwnedVolume {
         session.get_open().is_some_and(|open| self.is_outdated(open))
     }
 
-    pub fn get_eject_timeout(&self) -> Duration {
-        let adaptive = (self.window.get_mean_latency() * LATENCY_MULTIPLE).min(MAX_EJECT_TIMEOUT);
-        adaptive.max(self.context.config.eject_timeout)
+    /// Returns the fewest members that slowness may leave. It never leaves a single copy.
+    pub fn get_min_member_count(&self) -> usize {
+        self.record.get_stored().min_write_replicas.max(2)
+    }
+
+    /// Returns whether new writes may have to wait for the session.
+    pub fn is_awaited(&self, session: &Session) -> bool {
+        session.get_pace() == Pace::Normal
+            || self.is_head_member(session)
+            || !self.can_acknowledge()
+    }
+
+    /// Returns whether a full backlog holds new writes back, and ends the sessions for which it must
+    /// not. Ending every such session would let a bulk writer prevent a resync for ever.
+    pub fn poll_full_backlogs(&mut self) -> bool {
+        let mut must_wait = false;
+        for index in 0..self.sessions.len() {
+            if !self.sessions[index].get_open().is_some_and(|open| open.backlog.is_full()) {
+                continue;
+            }
+            if self.is_awaited(&self.sessions[index]) {
+                must_wait = true;
+            } else {
+                self.fail_session(index, SessionFailure::BacklogFull);
+            }
+        }
+        must_wait
+    }
+
+    /// Returns for how long a replica that requests wait for may stay silent.
+    pub fn get_failure_timeout(&self) -> Duration {
+        let adaptive = (self.window.get_mean_latency() * LATENCY_MULTIPLE).min(MAX_FAILURE_TIMEOUT);
+        let eject_timeout = self.context.config.eject_timeout;
+        adaptive.max((eject_timeout * FAILURE_MULTIPLE).min(MIN_FAILURE_TIMEOUT)).max(eject_timeout)
     }
 
     pub fn find_session(&self, id: SessionId) -> Option<usize> {
@@ -169,8 +206,9 @@ impl OwnedVolume {
             }
             _ => {}
         }
-        if cause == SessionFailure::Node(NodeError::DiskFull) {
-            session.rejoin.note_full_disk(self.context.get_time(), session.failure_count);
+        if matches!(cause, SessionFailure::Node(NodeError::DiskFull) | SessionFailure::BacklogFull)
+        {
+            session.rejoin.note_futile_attempt(self.context.get_time(), session.failure_count);
         }
         let max_delay = match cause {
             SessionFailure::Node(_) | SessionFailure::InvalidReply => MAX_REFUSAL_DELAY,
@@ -234,7 +272,11 @@ impl OwnedVolume {
         }
         for assignment in &self.record.get_stored().assignments {
             if self.sessions.iter().all(|session| session.node != assignment.node) {
-                self.sessions.push(Session::new(assignment.node.clone(), self.context.get_time()));
+                self.sessions.push(Session::new(
+                    assignment.node.clone(),
+                    self.context.config.eject_timeout,
+                    self.context.get_time(),
+                ));
             }
         }
         for index in 0..self.sessions.len() {

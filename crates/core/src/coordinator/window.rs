@@ -4,6 +4,7 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use super::{
     context::Context,
+    request_timers::TimedRequest,
     session::{Role, Session},
 };
 use crate::{
@@ -116,8 +117,12 @@ impl Window {
         }
         let first_index = (open.sent_sequence - self.acked_sequence) as usize;
         open.sent_sequence = self.get_issued_sequence();
-        if let Role::Resyncing(stream) = &mut open.role {
-            self.entries.range(first_index..).for_each(|entry| stream.add_write(&entry.write));
+        for Entry { write, .. } in self.entries.range(first_index..) {
+            open.backlog.add_write(write);
+            if matches!(open.role, Role::Following) {
+                let request = TimedRequest::Write { sequence: write.sequence };
+                open.timers.note_request(request, write.get_data_bytes(), context.get_time());
+            }
         }
         let latency_micros = self.reported_latency.as_micros().try_into().unwrap_or(u32::MAX);
         for Entry { write, .. } in self.entries.range(first_index..) {
@@ -175,8 +180,8 @@ impl Window {
         Some((entry.write.extent, entry.origin))
     }
 
-    /// Records the latency of the oldest write, unless it is later than `durable_sequence`.
-    pub fn record_latency(&mut self, durable_sequence: u64, now: Duration) {
+    /// If `durable_sequence` acknowledges a write, records its latency and schedules its announcement.
+    pub fn note_acknowledgement(&mut self, durable_sequence: u64, now: Duration) {
         let oldest = self.entries.front().filter(|entry| entry.write.sequence <= durable_sequence);
         let Some(latency) = oldest.map(|entry| now - entry.issue_time) else { return };
         self.mean_latency = (self.mean_latency * 7 + latency.min(Duration::from_secs(1))) / 8;

@@ -12,7 +12,7 @@ use crate::{
     block::{BLOCK_BYTES, Extent},
     lineage::Generation,
     message::{NodeError, OwnerReply, OwnerRequest, Priority},
-    replica::{Content, MAX_WINDOW_WRITES, ReplicaRecord, Write},
+    replica::{Content, MAX_WINDOW_WRITES, Replica, ReplicaRecord, Write},
     store::Store,
 };
 
@@ -26,6 +26,12 @@ fn may_append_record(request: &OwnerRequest) -> bool {
             | OwnerRequest::Heartbeat
             | OwnerRequest::LoadRetainedWrites
     )
+}
+
+fn continues_replica(entry: &Generation, replica: &Replica) -> bool {
+    replica.summary.lineage.can_append(entry)
+        && entry.start_sequence == replica.summary.sequence
+        && entry.epoch == replica.fence.epoch
 }
 
 impl<S: Store> Node<S> {
@@ -113,6 +119,21 @@ impl<S: Store> Node<S> {
                 let prepared_id = replica.summary.prepared.as_ref().map(|entry| entry.id);
                 require(prepared_id == Some(id), "the generation must be prepared")?;
                 self.context.store.append_record(volume, ReplicaRecord::Activate);
+            }
+            OwnerRequest::AppendGeneration(entry) => {
+                require(
+                    replica.summary.is_intact()
+                        && !entry.is_forced()
+                        && continues_replica(&entry, replica),
+                    "the generation must start at the position of the intact replica",
+                )?;
+                self.context.store.append_record(volume, ReplicaRecord::Prepare(*entry));
+                self.context.store.append_record(volume, ReplicaRecord::Activate);
+            }
+            OwnerRequest::Probe { id } => {
+                let fence = replica.fence;
+                self.context.store.append_record(volume, ReplicaRecord::Fence(fence));
+                self.context.reply_when_durable(owner, OwnerReply::Probed { id });
             }
             OwnerRequest::LoadRetainedWrites => {
                 let writes = replica.retained_writes.iter().cloned().collect();
@@ -226,9 +247,7 @@ impl<S: Store> Node<S> {
         let replica = self.context.get_replica(owner.volume)?;
         let summary = &replica.summary;
         require(
-            summary.lineage.can_append(&entry)
-                && entry.start_sequence == summary.sequence
-                && entry.epoch == replica.fence.epoch
+            continues_replica(&entry, replica)
                 && entry.members.contains(&self.context.get_member(replica))
                 && (summary.is_intact() || entry.is_forced()),
             "the generation must name the replica and start at its position",

@@ -9,6 +9,7 @@ use mirrorvol_core::{
     coordinator::{Action, CloseReason, Coordinator, IoError, RequestId},
     id::{Incarnation, OwnerId},
     message::{OwnerReply, OwnerRequest, Reply, Request},
+    node_monitor::NodeMonitor,
     record::{Availability, Owner, OwnerKind, SwapOutcome},
     store::Store,
 };
@@ -219,6 +220,19 @@ impl<S: Store> Cluster<S> {
             None => {}
         }
         self.flush_host(call.host)
+    }
+
+    pub fn exchange_latencies(
+        &mut self,
+        host: HostIndex,
+        monitors: &mut BTreeMap<HostIndex, NodeMonitor>,
+    ) {
+        if let Some(owner) = &mut self.hosts[host].owner {
+            let create_monitor = || NodeMonitor::new(self.coordinator_config.eject_timeout);
+            owner
+                .coordinator
+                .exchange_latencies(monitors.entry(host).or_insert_with(create_monitor), self.now);
+        }
     }
 
     pub(super) fn tick_host(&mut self, host: HostIndex) {

@@ -77,6 +77,7 @@ impl Simulation {
                 self.start_node(node)?;
             }
             Fault::CrashHost(host) => {
+                self.monitors.remove(&host);
                 self.paused_processes.remove(&Process::Host(host));
                 self.cluster.crash_host(host, |count| self.rng.usize(..=count));
             }

@@ -17,6 +17,7 @@ use std::{
 };
 
 use fastrand::Rng;
+use mirrorvol_core::node_monitor::NodeMonitor;
 use mirrorvol_storage::{Engine, StorageConfig};
 
 use self::machine::Machine;
@@ -97,6 +98,8 @@ pub struct Simulation {
     pub is_in_transition: bool,
     /// The share of messages that are changed in transit. That is outside the fault model.
     pub mutation_percent: u8,
+    /// One for each running host process.
+    pub monitors: BTreeMap<HostIndex, NodeMonitor>,
     machines: Vec<Machine>,
     /// Keyed by time, then by the order of insertion.
     steps: BTreeMap<(Duration, u64), Step>,
@@ -124,6 +127,7 @@ impl Simulation {
             notifications: Vec::new(),
             is_in_transition: false,
             mutation_percent: 0,
+            monitors: BTreeMap::new(),
             steps: BTreeMap::new(),
             step_count: 0,
             parked_steps: Vec::new(),
@@ -176,7 +180,12 @@ impl Simulation {
         }
         match timer {
             Some((_, Process::Node(node))) => self.drive_node(node)?,
-            Some((_, process)) => self.cluster.tick_process(process)?,
+            Some((_, process)) => {
+                if let Process::Host(host) = process {
+                    self.cluster.exchange_latencies(host, &mut self.monitors);
+                }
+                self.cluster.tick_process(process)?;
+            }
             None => {
                 let (_, step) = self.steps.pop_first().expect("a step is due");
                 self.execute_step(step)?;

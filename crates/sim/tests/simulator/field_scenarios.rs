@@ -300,7 +300,11 @@ fn f9_write_waits_until_the_exclusion_is_durable() {
         let older = script.write_block(BLOCKS[0]);
         let first_host = script.host;
         script.cut_off_host(first_host, &[Process::Node(C)]);
-        script.hold_messages(move |channel, _| match channel {
+        let head = script.get_record().head.clone();
+        script.hold_messages(move |channel, message| match channel {
+            // The read that precedes the commit is answered.
+            _ if matches!(message, Message::ReadRecord) => false,
+            _ if matches!(message, Message::Record(Some(it)) if it.record.head == head) => false,
             Channel::MetadataRequest(call) => call.host == first_host && !is_commit_applied,
             Channel::MetadataReply(call) => call.host == first_host,
             _ => channel == Channel::Watch(first_host),

@@ -82,6 +82,10 @@ impl Io {
         self.reads.get_round()
     }
 
+    pub fn get_last_read_block(&self) -> Option<u64> {
+        self.reads.get_last_block()
+    }
+
     pub fn get_scrub_result(&self) -> Option<ScrubResult> {
         self.scrubber.get_result()
     }
@@ -267,7 +271,10 @@ impl Io {
 
     fn sequence_writes(&mut self, volume: &mut OwnedVolume) {
         let mut refused = Vec::new();
-        while matches!(self.state, IoState::Writable) && self.writes.is_next_ready(volume) {
+        while matches!(self.state, IoState::Writable)
+            && self.writes.is_next_ready(volume)
+            && !volume.poll_full_backlogs()
+        {
             match self.reservations.admit_first(volume, self.writes.list_allocations()) {
                 Admission::Granted => {}
                 Admission::Pending => break,
@@ -334,7 +341,7 @@ impl Io {
             follower.map_or(0, |follower| follower.durable_sequence)
         });
         let sequence = durable_sequences.min().unwrap_or(0);
-        volume.window.record_latency(sequence, volume.context.get_time());
+        volume.window.note_acknowledgement(sequence, volume.context.get_time());
         self.complete_writes(volume, sequence);
     }
 

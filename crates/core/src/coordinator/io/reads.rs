@@ -18,10 +18,11 @@ use super::{
 };
 use crate::{
     bitmap::BlockSet,
-    block::{Blocks, Extent},
+    block::{BLOCK_BYTES, Blocks, Extent},
     coordinator::{
         interface::{IoReply, SessionFailure},
-        session::Session,
+        request_timers::TimedRequest,
+        session::{Pace, Session},
         volume::OwnedVolume,
         window::Serial,
     },
@@ -31,9 +32,6 @@ use crate::{
 
 /// Bounds the replies that one volume can have queued on its nodes.
 const MAX_SENT_BLOCKS: u64 = 2048;
-/// A read is repeated after this fraction of the ejection timeout. The ejection of a silent replica
-/// only starts then, so a longer wait would add to the stall.
-const READ_RETRY_DIVISOR: u32 = 5;
 /// For how long reads avoid a replica after it was slow to answer one.
 const SLOW_REPLICA_DELAY: Duration = Duration::from_secs(2);
 
@@ -90,6 +88,7 @@ pub struct Reads {
     /// Client reads with their data, waiting for their round and barrier.
     answered: Vec<(Read, Bytes)>,
     round: u64,
+    last_block: Option<u64>,
 }
 
 impl Reads {
@@ -99,6 +98,11 @@ impl Reads {
 
     pub fn get_round(&self) -> u64 {
         self.round
+    }
+
+    /// Returns the first block of the last read that was sent.
+    pub fn get_last_block(&self) -> Option<u64> {
+        self.last_block
     }
 
     pub fn queue_client_read(&mut self, serial: Serial, part_index: usize, bytes: Range<u64>) {
@@ -180,9 +184,10 @@ impl Reads {
                 >= min_sequence.max(volume.window.get_inherited_sequence())
                 && !read.attempts.contains(&session.id)
                 && !read.excluded_nodes.contains(&session.node);
-            is_eligible.then_some((index, open.slow_until > volume.context.get_time()))
+            let was_late = open.slow_until > volume.context.get_time();
+            is_eligible.then_some((index, (session.get_pace(), was_late)))
         });
-        eligible.min_by_key(|&(_, is_slow)| is_slow).map(|(index, _)| index)
+        eligible.min_by_key(|&(_, cost)| cost).map(|(index, _)| index)
     }
 
     /// Sends the unsent reads as one round. Returns the ids of those that no member can serve now.
@@ -204,7 +209,7 @@ impl Reads {
                 unserved_ids.push(id);
                 continue;
             };
-            let (read, session) = (self.pending.get_mut(&id), &volume.sessions[index]);
+            let (read, session) = (self.pending.get_mut(&id), &mut volume.sessions[index]);
             let read = read.expect("the read is pending");
             if read.round == 0 {
                 read.round = round;
@@ -212,6 +217,13 @@ impl Reads {
             }
             (read.barrier, read.sent_time) = (read.barrier.max(barrier), volume.context.get_time());
             read.attempts.push(session.id);
+            self.last_block = Some(read.extent.first_block);
+            let timers = &mut session.get_open_mut().expect("a reader's session is open").timers;
+            timers.note_request(
+                TimedRequest::Read { id },
+                read.extent.block_count as usize * BLOCK_BYTES,
+                read.sent_time,
+            );
             volume.context.send_request(session, OwnerRequest::Read { id, extent: read.extent });
             if let Purpose::Client { .. } = read.purpose {
                 readers |= 1 << index.min(63);
@@ -285,6 +297,11 @@ impl Reads {
             let session = &mut volume.sessions[index];
             if let Some(open) = session.get_open_mut().filter(|_| is_needed) {
                 (open.sent_round, open.expected_round) = (round, round);
+                open.timers.note_request(
+                    TimedRequest::Confirmation { round },
+                    0,
+                    volume.context.get_time(),
+                );
                 volume.context.send_request(session, OwnerRequest::Confirm { round });
             }
         }
@@ -339,17 +356,18 @@ impl Reads {
 
     /// Also asks another member for each read that has waited too long. The first answer counts.
     pub fn retry_slow_reads(&mut self, volume: &mut OwnedVolume) {
-        let Some(threshold) =
-            volume.context.get_time().checked_sub(volume.get_eject_timeout() / READ_RETRY_DIVISOR)
-        else {
-            return;
-        };
+        let now = volume.context.get_time();
         for (&id, read) in &mut self.pending {
-            if read.sent_time <= threshold && read.schedule_retry() {
+            let readers = volume.sessions.iter().filter(|it| read.attempts.contains(&it.id));
+            let Some(timeout) = readers.map(|session| session.eject_timeout).max() else {
+                continue;
+            };
+            if now.saturating_sub(read.sent_time) >= timeout && read.schedule_retry() {
                 self.unsent.push_front(id);
-                let slow = volume.sessions.iter_mut().filter(|s| read.attempts.contains(&s.id));
-                for open in slow.filter_map(Session::get_open_mut) {
-                    open.slow_until = volume.context.get_time() + SLOW_REPLICA_DELAY;
+                let readers =
+                    volume.sessions.iter_mut().filter(|it| read.attempts.contains(&it.id));
+                for open in readers.filter_map(Session::get_open_mut) {
+                    open.slow_until = now + SLOW_REPLICA_DELAY;
                 }
             }
         }
@@ -401,7 +419,11 @@ impl Reads {
         }
         let is_unconfirmed = answered.iter().any(|(read, _)| read.round > confirmed_round);
         self.answered = answered;
-        if is_unconfirmed && round_confirmed_by_members.is_none() {
+        let is_stalled =
+            |session: &Session| session.get_pace() == Pace::Stalled && volume.is_awaited(session);
+        if is_unconfirmed
+            && (round_confirmed_by_members.is_none() || volume.sessions.iter().any(is_stalled))
+        {
             volume.record.start_read(self.round, &mut volume.context);
         }
     }

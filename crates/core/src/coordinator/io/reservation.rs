@@ -64,7 +64,7 @@ pub struct Reservations {
 
 fn must_ask(session: &Session, has_preallocation: bool) -> bool {
     (session.is_space_low || has_preallocation)
-        && (session.get_writable_follower().is_some()
+        && (session.get_writable_follower().is_some_and(|open| !open.is_trailing)
             || matches!(session.get_role(), Some(Role::Resyncing(_))))
 }
 
@@ -229,7 +229,7 @@ impl Reservations {
         if !volume.sessions.iter().any(is_ready) {
             return;
         }
-        let timeout = TIMEOUT_MULTIPLE * volume.get_eject_timeout();
+        let timeout = TIMEOUT_MULTIPLE * volume.get_failure_timeout();
         for (session, answer) in &mut batch.answers {
             if let (Answer::Missing { stalled }, Some(index)) =
                 (answer, volume.find_session(*session))

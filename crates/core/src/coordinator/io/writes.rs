@@ -19,7 +19,6 @@ use crate::{
     block::{BLOCK_BYTES, Blocks, Extent, MAX_MESSAGE_BLOCKS, ZERO_BLOCK},
     coordinator::{
         interface::BULK_WRITE_BYTES,
-        session::{Role, Session},
         volume::OwnedVolume,
         window::{Origin, Serial},
     },
@@ -332,12 +331,10 @@ impl Writes {
     /// Returns whether the first waiting write has its blocks, and the window has room for it.
     pub fn is_next_ready(&self, volume: &OwnedVolume) -> bool {
         let Some(next) = self.waiting.front() else { return false };
-        let is_stream_full = |session: &Session| matches!(session.get_role(), Some(Role::Resyncing(stream)) if stream.is_full());
         let must_wait =
             next.list_partial_blocks().any(|block| self.get_pinned_block(block).is_none())
                 || volume.window.is_full()
-                || (next.is_yielding && !volume.window.is_empty())
-                || volume.sessions.iter().any(is_stream_full);
+                || (next.is_yielding && !volume.window.is_empty());
         !must_wait
     }
 

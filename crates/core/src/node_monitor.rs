@@ -1,0 +1,269 @@
+//! One owner process's judgement of its nodes' speed, from the requests of all its volumes.
+//!
+//! A node's peers are the nodes with which it shares a volume. A request is late if it took much
+//! longer on the node than on its fastest peer, so a slow gateway or a slow fleet makes none late.
+//! A node is slow while it is late far more often than its peers are.
+//!
+//! Invariant: a node's ejection timeout depends only on the latency of its peers.
+
+mod history;
+#[cfg(test)]
+mod tests;
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use serde::{Deserialize, Serialize};
+
+use self::history::{LagHistogram, LateSlots, SLOT_DURATION, Severity, get_slot};
+use crate::id::Name;
+
+/// A request is late from this fraction of the least ejection timeout on.
+const LATE_DIVISOR: u32 = 3;
+/// The ejection timeout is this multiple of the peers' p99.9 lag, within the next limit.
+const LAG_MULTIPLE: u32 = 3;
+const MAX_TIMEOUT_MULTIPLE: u32 = 5;
+/// It is also this multiple of the peers' mean latency, so that overload ejects nobody.
+const LATENCY_MULTIPLE: u32 = 4;
+const PERSISTENT_LATE_COUNT: u8 = 3;
+/// A node stays slow for this long after its last late request. Each relapse doubles that.
+const MIN_HOLD_TIME: Duration = Duration::from_secs(2);
+const MAX_RELAPSE_COUNT: u32 = 5;
+/// Relapses, and nodes without samples, are forgotten after this long.
+const RETENTION_TIME: Duration = Duration::from_secs(60);
+/// At most one node in this many is slow. More would mean that the cause is not in the nodes.
+const NODES_PER_SLOW_NODE: usize = 3;
+
+/// Measured apart, because a node with a slow disk still confirms reads at once.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RequestKind {
+    Commit,
+    Confirmation,
+    Read,
+}
+
+impl RequestKind {
+    pub const COUNT: usize = 3;
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct LatencySample {
+    pub kind: RequestKind,
+    pub start_time: Duration,
+    pub latency: Duration,
+    /// The latency of the fastest replica, which is at most `latency`.
+    pub peer_latency: Duration,
+}
+
+impl LatencySample {
+    pub fn get_lag(&self) -> Duration {
+        self.latency - self.peer_latency
+    }
+}
+
+/// The latencies are those of the node's last late request.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SlowNode {
+    pub node: Name,
+    pub latency_micros: u64,
+    pub peer_latency_micros: u64,
+}
+
+#[derive(Debug, PartialEq)]
+pub enum MonitorEvent {
+    BecameSlow(SlowNode),
+    Recovered(Name),
+}
+
+pub struct NodeAssessment {
+    pub is_slow: bool,
+    /// For how long the node may make no progress while its peers are ahead.
+    pub eject_timeout: Duration,
+    /// The node is slow and lacks recent samples. No other volume is asked to probe it meanwhile.
+    pub needs_probe: bool,
+}
+
+struct Slowness {
+    last_late_sample: LatencySample,
+    hold_until: Duration,
+}
+
+#[derive(Default)]
+struct NodeState {
+    peers: BTreeSet<Name>,
+    slowness: Option<Slowness>,
+    late_slots: LateSlots,
+    /// For each kind, the number of consecutive late requests, and when the last one ended.
+    late_runs: [(u8, Duration); RequestKind::COUNT],
+    commit_lags: LagHistogram,
+    mean_peer_latency: Duration,
+    lag_timeout: Duration,
+    /// The nominal service time of the requests sent in the present and in the previous slot.
+    loads: [Duration; 2],
+    relapse_count: u32,
+    recovery_time: Duration,
+    last_sample_time: Duration,
+    last_probe_time: Duration,
+}
+
+pub struct NodeMonitor {
+    min_eject_timeout: Duration,
+    nodes: BTreeMap<Name, NodeState>,
+    slot: u64,
+    events: Vec<MonitorEvent>,
+}
+
+impl NodeMonitor {
+    pub fn new(min_eject_timeout: Duration) -> Self {
+        Self { min_eject_timeout, nodes: BTreeMap::new(), slot: 0, events: Vec::new() }
+    }
+
+    pub fn take_events(&mut self) -> Vec<MonitorEvent> {
+        std::mem::take(&mut self.events)
+    }
+
+    pub fn list_slow_nodes(&mut self, now: Duration) -> Vec<SlowNode> {
+        self.advance_time(now);
+        self.nodes.keys().filter_map(|node| self.describe_slowness(node)).collect()
+    }
+
+    /// Takes what one volume on `volume_nodes` has measured of `node` since its previous call.
+    /// `load` is the nominal service time of the requests that it sent meanwhile.
+    pub fn assess_node<'a>(
+        &mut self,
+        node: &Name,
+        volume_nodes: impl Iterator<Item = &'a Name>,
+        samples: &[LatencySample],
+        load: Duration,
+        now: Duration,
+    ) -> NodeAssessment {
+        self.advance_time(now);
+        let state = self
+            .nodes
+            .entry(node.clone())
+            .or_insert_with(|| NodeState { last_sample_time: now, ..NodeState::default() });
+        state.peers.extend(volume_nodes.filter(|&peer| peer != node).cloned());
+        state.loads[0] += load;
+        for &sample in samples {
+            self.record_sample(node, sample, now);
+        }
+        let state = self.nodes.get_mut(node).expect("the node was inserted");
+        let is_slow = state.slowness.is_some();
+        let needs_probe =
+            is_slow && now >= state.last_sample_time.max(state.last_probe_time) + SLOT_DURATION;
+        if needs_probe {
+            state.last_probe_time = now;
+        }
+        let adaptive_timeout = state.lag_timeout.max(state.mean_peer_latency * LATENCY_MULTIPLE);
+        NodeAssessment {
+            is_slow,
+            eject_timeout: adaptive_timeout.max(self.min_eject_timeout),
+            needs_probe,
+        }
+    }
+
+    fn advance_time(&mut self, now: Duration) {
+        let Some(slot_count @ 1..) = get_slot(now).checked_sub(self.slot) else { return };
+        self.slot += slot_count;
+        self.nodes.retain(|_, state| now < state.last_sample_time + RETENTION_TIME);
+        let timeouts: Vec<_> =
+            self.nodes.values().map(|state| self.compute_lag_timeout(state)).collect();
+        for (state, lag_timeout) in self.nodes.values_mut().zip(timeouts) {
+            state.late_slots.advance_slots(slot_count);
+            state.loads =
+                [Duration::ZERO, if slot_count == 1 { state.loads[0] } else { Duration::ZERO }];
+            state.lag_timeout = lag_timeout;
+            if state.slowness.is_none() && now >= state.recovery_time + RETENTION_TIME {
+                state.relapse_count = 0;
+            }
+        }
+    }
+
+    fn list_peers<'a>(&'a self, state: &'a NodeState) -> impl Iterator<Item = &'a NodeState> {
+        state.peers.iter().filter_map(|peer| self.nodes.get(peer))
+    }
+
+    fn compute_lag_timeout(&self, state: &NodeState) -> Duration {
+        let mut lags: Vec<_> =
+            self.list_peers(state).map(|peer| peer.commit_lags.compute_p999()).collect();
+        lags.sort_unstable();
+        let median_lag = lags.get(lags.len().saturating_sub(1) / 2).copied().unwrap_or_default();
+        (median_lag * LAG_MULTIPLE).min(self.min_eject_timeout * MAX_TIMEOUT_MULTIPLE)
+    }
+
+    fn record_sample(&mut self, node: &Name, sample: LatencySample, now: Duration) {
+        let state = self.nodes.get_mut(node).expect("the node was inserted");
+        if sample.kind == RequestKind::Commit {
+            state.commit_lags.record_lag(sample.get_lag());
+        }
+        if sample.kind != RequestKind::Confirmation {
+            state.mean_peer_latency = (state.mean_peer_latency * 7 + sample.peer_latency) / 8;
+        }
+        state.last_sample_time = now;
+        if state.record_lateness(sample, self.min_eject_timeout) {
+            if self.is_outlier(&self.nodes[node]) {
+                self.mark_slow(node, sample, now);
+            }
+        } else if state.slowness.take_if(|slowness| now >= slowness.hold_until).is_some() {
+            (state.late_slots, state.recovery_time) = (LateSlots::default(), now);
+            state.relapse_count = MAX_RELAPSE_COUNT.min(state.relapse_count + 1);
+            self.events.push(MonitorEvent::Recovered(node.clone()));
+        }
+    }
+
+    fn is_outlier(&self, state: &NodeState) -> bool {
+        let peer_slots: Vec<_> = self.list_peers(state).map(|peer| &peer.late_slots).collect();
+        let slow_count = self.nodes.values().filter(|other| other.slowness.is_some()).count();
+        (state.slowness.is_some() || slow_count < self.nodes.len().div_ceil(NODES_PER_SLOW_NODE))
+            && state.late_slots.exceeds_peers(&peer_slots, state.relapse_count > 0)
+    }
+
+    fn mark_slow(&mut self, node: &Name, sample: LatencySample, now: Duration) {
+        let state = self.nodes.get_mut(node).expect("the node was inserted");
+
+        // The next request may take as long as this one, and only its end shows that it was late.
+        let hold_until = now + MIN_HOLD_TIME * (1 << state.relapse_count) + sample.latency;
+        if state.slowness.replace(Slowness { last_late_sample: sample, hold_until }).is_none() {
+            self.events.extend(self.describe_slowness(node).map(MonitorEvent::BecameSlow));
+        }
+    }
+
+    fn describe_slowness(&self, node: &Name) -> Option<SlowNode> {
+        let sample = self.nodes[node].slowness.as_ref()?.last_late_sample;
+        Some(SlowNode {
+            node: node.clone(),
+            latency_micros: sample.latency.as_micros() as u64,
+            peer_latency_micros: sample.peer_latency.as_micros() as u64,
+        })
+    }
+}
+
+impl NodeState {
+    /// Returns whether `sample` is late. Requests that overlap an earlier late one share its cause,
+    /// so one pause counts once however many volumes it delays.
+    fn record_lateness(&mut self, sample: LatencySample, min_eject_timeout: Duration) -> bool {
+        // Under saturation the whole queue forms at whichever node is marginally the slowest.
+        let is_saturated =
+            self.slowness.is_none() && self.loads.iter().any(|&load| load >= SLOT_DURATION);
+        let (late_count, last_end_time) = &mut self.late_runs[sample.kind as usize];
+        let lag = sample.get_lag();
+        if is_saturated || lag < sample.peer_latency.max(min_eject_timeout / LATE_DIVISOR) {
+            *late_count = 0;
+            return false;
+        }
+        if sample.start_time >= *last_end_time {
+            (*late_count, *last_end_time) =
+                (late_count.saturating_add(1), sample.start_time + sample.latency);
+            self.late_slots.mark_slots(Severity::Any, lag);
+            if lag >= min_eject_timeout {
+                self.late_slots.mark_slots(Severity::Long, lag);
+            }
+            if *late_count >= PERSISTENT_LATE_COUNT {
+                self.late_slots.mark_slots(Severity::Persistent, lag);
+            }
+        }
+        true
+    }
+}
