@@ -8,8 +8,10 @@ use utoipa::ToSchema;
 pub enum ErrorCode {
     /// 400: a parameter is malformed or out of range.
     InvalidRequest,
-    /// 401: the bearer token is missing or wrong.
+    /// 401: the bearer token is missing, wrong, expired or revoked.
     Unauthorized,
+    /// 403: a viewer's token was used for a change, or to read a volume's data.
+    Forbidden,
     /// 404: no such volume, node, rack, gateway or route.
     NotFound,
     /// 409: the cluster's present state does not permit the request.
@@ -34,6 +36,7 @@ impl ErrorCode {
         match self {
             Self::InvalidRequest => 400,
             Self::Unauthorized => 401,
+            Self::Forbidden => 403,
             Self::NotFound => 404,
             Self::Conflict => 409,
             Self::TooLarge => 413,

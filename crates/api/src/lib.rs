@@ -4,6 +4,7 @@
 //! a status of 400 or more has an [`ApiError`] body. Responses may gain fields; requests refuse
 //! unknown ones. Identifiers are hexadecimal strings, because JSON numbers lose precision.
 
+mod access;
 mod attachment;
 mod cluster;
 mod error;
@@ -16,5 +17,6 @@ pub mod routes;
 mod volume;
 
 pub use self::{
-    attachment::*, cluster::*, error::*, graph::*, lineage::*, load::*, node::*, volume::*,
+    access::*, attachment::*, cluster::*, error::*, graph::*, lineage::*, load::*, node::*,
+    volume::*,
 };

@@ -95,6 +95,10 @@ define_routes! {
 
     GET_LOAD = Get "/v1/load", LoadQuery => ClusterLoad;
     GET_CLUSTER = Get "/v1/cluster", Empty => ClusterStatus;
+    /// Oldest first.
+    LIST_CLUSTER_EVENTS = Get "/v1/cluster/events", EventQuery => Vec<ClusterEvent>;
+    GET_REVOCATIONS = Get "/v1/cluster/revocations", Empty => Revocations;
+    SET_REVOCATIONS = Put "/v1/cluster/revocations", SetRevocations => Empty;
     REBUILD_CLUSTER = Post "/v1/cluster/rebuild", RebuildCluster => RebuildReport;
 }
 

@@ -203,5 +203,8 @@ pub struct StartedScrub {
 pub struct VolumeEvent {
     /// A Unix time in milliseconds.
     pub time_millis: u64,
+    /// The operator whose request caused the event.
+    #[schema(value_type = Option<String>)]
+    pub actor: Option<Name>,
     pub message: String,
 }

@@ -15,7 +15,9 @@ use mirrorvol_telemetry::Health;
 use parking_lot::Mutex;
 use tokio_util::task::TaskTracker;
 
-use crate::{Policy, failure::Failure, metrics::Counters, watcher::Watcher};
+use crate::{
+    Policy, actor::attribute_event, failure::Failure, metrics::Counters, watcher::Watcher,
+};
 
 pub struct Context {
     pub name: Name,
@@ -101,16 +103,29 @@ impl Context {
 
     /// Logs `message`, and adds it to the volume's history.
     pub fn publish_volume_event(&self, volume: &Name, message: String) {
-        tracing::info!(%volume, "{message}");
-        let event = Event::new(EventLevel::Info, self.name.clone(), message);
-        self.metadata.publish_event(Event { volume: Some(volume.clone()), ..event });
+        self.publish_event(Some(volume), None, message);
     }
 
     /// Logs `message`, and adds it to the node's history.
     pub fn publish_node_event(&self, node: &Name, message: String) {
-        tracing::info!(%node, "{message}");
+        self.publish_event(None, Some(node), message);
+    }
+
+    pub fn publish_event(&self, volume: Option<&Name>, node: Option<&Name>, message: String) {
+        let actor = attribute_event();
+        tracing::info!(
+            volume = volume.map(display),
+            node = node.map(display),
+            actor = actor.as_ref().map(display),
+            "{message}"
+        );
         let event = Event::new(EventLevel::Info, self.name.clone(), message);
-        self.metadata.publish_event(Event { node: Some(node.clone()), ..event });
+        self.metadata.publish_event(Event {
+            volume: volume.cloned(),
+            node: node.cloned(),
+            actor,
+            ..event
+        });
     }
 
     fn explain_missing_volume(&self, name: &Name) -> Failure {

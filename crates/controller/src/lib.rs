@@ -4,6 +4,8 @@
 //! background work. Election only avoids duplicate work: each change is a compare-and-swap, so a
 //! paused former leader can do no harm. `policy` makes the decisions; the rest performs the I/O.
 
+mod actor;
+mod certificates;
 mod config;
 mod context;
 mod failure;
@@ -26,7 +28,7 @@ pub use mirrorvol_policy::settings::{Policy, PolicyError};
 use mirrorvol_telemetry::{Endpoint, EndpointError, notify_ready};
 use mirrorvol_wire::{
     Credentials, CredentialsError, Role,
-    credentials::{OperatorToken, generate_random_bytes},
+    credentials::{TokenVerifier, generate_random_bytes},
 };
 use prometheus_client::registry::Registry;
 use tokio_util::{sync::CancellationToken, task::TaskTracker};
@@ -54,7 +56,7 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
     let Config { name, etcd_endpoints, credentials_dir, listen_address, policy, .. } = config;
     policy.validate_values()?;
     let credentials = Credentials::load_for(&credentials_dir, Role::Controller, &name)?;
-    let token = OperatorToken::load(&credentials_dir)?;
+    let verifier = TokenVerifier::new(&credentials)?;
     let wrap_error = |cause| Error::Listen { address: listen_address, cause };
     let server = Server::bind(listen_address, config.loopback_https, &credentials)
         .await
@@ -103,10 +105,11 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
     let mut tasks = tokio::task::JoinSet::new();
     tasks.spawn(watcher::follow_metadata(context.clone()));
     tasks.spawn(watcher::follow_etcd_health(context.clone()));
+    tasks.spawn(certificates::follow_expiries(context.clone()));
     tasks.spawn(reconciler::reconcile_volumes(context.clone()));
     tasks.spawn(inventory::collect_garbage(context.clone()));
     tasks.spawn(context.metadata.clone().maintain_etcd(context.leadership.clone()));
-    tasks.spawn(server.serve(context.clone(), token));
+    tasks.spawn(server.serve(context.clone(), verifier));
     notify_ready();
     let result = tokio::select! {
         () = serve_metrics => Ok(()),

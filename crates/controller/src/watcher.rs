@@ -39,6 +39,7 @@ pub struct WatchedState {
     /// Whether the last synchronization with etcd succeeded.
     pub is_etcd_available: bool,
     pub etcd_health: EtcdHealth,
+    pub certificate_warning: Option<String>,
     /// 0 until the view is loaded.
     revision: i64,
     /// How often the view was loaded.

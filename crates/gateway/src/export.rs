@@ -12,8 +12,11 @@ use mirrorvol_core::{
     record::{IoLimits, VolumeRecord},
 };
 use mirrorvol_nbd::{Export, ExportInfo, ExportProvider, Refusal, ReplyQueue, Submission};
-use mirrorvol_wire::{ConnectionSource, Identity, Role};
-use tokio::{runtime::Handle, sync::watch};
+use mirrorvol_wire::{ConnectionSource, Identity, Role, credentials::Serial};
+use tokio::{
+    runtime::Handle,
+    sync::{SetOnce, watch},
+};
 
 use crate::{
     attachment_socket::AttachedExport,
@@ -46,6 +49,7 @@ pub struct VolumeProvider {
     pub scope: ExportScope,
     /// The name in the client's certificate.
     pub certificate: OnceLock<Name>,
+    pub certificate_serial: SetOnce<Serial>,
     /// Outlives the export, so that the volume's task learns why the connection ended.
     pub opened: OnceLock<Arc<VolumeConnection>>,
 }
@@ -89,10 +93,26 @@ impl VolumeProvider {
     }
 }
 
+impl VolumeProvider {
+    /// Ends the connection once its client's certificate is revoked. It never returns.
+    pub async fn close_on_revocation<T>(&self) -> T {
+        let serial = self.certificate_serial.wait().await.clone();
+        self.gateway.metadata.get_credentials().get_revocations().wait_for_revocation(serial).await;
+        tracing::warn!(peer = ?self.peer, "closed an NBD connection: its certificate was revoked");
+        let _ = rustix::net::shutdown(&self.socket, rustix::net::Shutdown::Both);
+        std::future::pending().await
+    }
+}
+
 impl ExportProvider for VolumeProvider {
     type Export = VolumeExport;
 
     fn authorize_client(&self, connection: &rustls::ServerConnection) -> Result<(), Refusal> {
+        let serial = Serial::from_peer(connection).expect("the handshake verified a certificate");
+        if self.gateway.metadata.get_credentials().get_revocations().is_revoked(&serial) {
+            return Err(Refusal::Denied(format!("the certificate {serial} was revoked")));
+        }
+        let _ = self.certificate_serial.set(serial);
         match Identity::from_peer(connection) {
             Some(Identity { role: Role::NbdClient | Role::Operator, name, .. }) => {
                 self.certificate.get_or_init(|| name);

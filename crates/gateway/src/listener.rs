@@ -138,13 +138,30 @@ impl Acceptor {
             return Ok(());
         };
         let socket = Arc::new(stream.as_fd().try_clone_to_owned()?);
-        let (gateway, (certificate, opened)) = (self.gateway.clone(), Default::default());
-        let provider =
-            VolumeProvider { gateway, socket, peer, transport, quota, scope, certificate, opened };
+        let (gateway, (certificate, certificate_serial, opened)) =
+            (self.gateway.clone(), Default::default());
+        let provider = VolumeProvider {
+            gateway,
+            socket,
+            peer,
+            transport,
+            quota,
+            scope,
+            certificate,
+            certificate_serial,
+            opened,
+        };
         let acceptor = self.clone();
         self.gateway.tasks.spawn(async move {
             acceptor.open_connections.inc();
             let service = acceptor.clone().serve_connection(stream, tls.as_ref(), &provider);
+            let service = async {
+                tokio::select! {
+                    biased;
+                    result = service => result,
+                    never = provider.close_on_revocation() => never,
+                }
+            };
             let service = provider.quota.slot.run_until_evicted(service);
             let result = acceptor.gateway.shutdown.run_until_cancelled(service).await.flatten();
             if let (Some(opened), Some(result)) = (provider.opened.get(), &result) {

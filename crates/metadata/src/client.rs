@@ -83,9 +83,13 @@ impl Client {
         Self { reads: start_batcher(), writes: start_batcher(), priority, ..self.clone() }
     }
 
-    /// Adds counters whose names start with `etcd_`.
+    /// Adds counters whose names start with `etcd_`, and the certificate's expiry.
     pub fn register_metrics(&self, registry: &mut Registry) {
         self.transport.metrics.register(registry);
+    }
+
+    pub fn get_credentials(&self) -> &Credentials {
+        &self.credentials
     }
 
     pub async fn get_entry<T: Entry>(&self, name: &Name) -> Result<Option<Stored<T>>, Error> {

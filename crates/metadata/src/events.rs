@@ -51,11 +51,22 @@ pub struct Event {
     pub volume: Option<Name>,
     pub node: Option<Name>,
     pub message: String,
+    /// The holder of the API token whose request caused the event.
+    #[serde(default)]
+    pub actor: Option<Name>,
 }
 
 impl Event {
     pub fn new(level: EventLevel, source: Name, message: String) -> Self {
-        Self { time_ms: get_unix_time_ms(), level, source, volume: None, node: None, message }
+        Self {
+            time_ms: get_unix_time_ms(),
+            level,
+            source,
+            volume: None,
+            node: None,
+            message,
+            actor: None,
+        }
     }
 
     fn format_subject(&self) -> String {

@@ -4,6 +4,7 @@
 //! therefore be sent to several etcd members at once, and a delayed copy of it has no effect.
 
 mod attachments;
+mod certificates;
 mod client;
 mod cluster;
 mod election;
@@ -21,6 +22,7 @@ mod watch;
 mod witness;
 
 pub use attachments::OrphanedFences;
+pub use certificates::DaemonCertificate;
 pub use client::{Client, WriteOutcome};
 pub use election::Leadership;
 pub use entry::{Entry, Stored};

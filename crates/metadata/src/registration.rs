@@ -138,6 +138,8 @@ impl Client {
             let error = tokio::select! {
                 error = registrar.run_until_refused() => error,
                 () = keep_lease_alive(&client.transport, &client.lease) => unreachable!("it never returns"),
+                () = client.follow_revocations() => unreachable!("it never returns"),
+                () = client.reload_certificates() => unreachable!("it never returns"),
                 () = client.report_observations() => unreachable!("it never returns"),
             };
             let message =

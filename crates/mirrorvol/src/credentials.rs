@@ -1,19 +1,25 @@
 //! `mirrorvol credentials`: a cluster's certificate authority and the credentials that it issues.
-//!
-//! A credentials tree holds `authority/` and one `ROLE/NAME/` directory per process or person.
 
 use std::{
     collections::BTreeSet,
     fs::File,
     io::{self, Write, stdout},
     path::{self, Path, PathBuf},
+    time::Duration,
 };
 
 use anyhow::{Context, Result, ensure};
 use mirrorvol_core::id::Name;
-use mirrorvol_wire::{Authority, Role};
+use mirrorvol_wire::{
+    Role,
+    credentials::{CredentialsTree, DEFAULT_VALIDITY},
+};
 
-const AUTHORITY_DIRECTORY: &str = "authority";
+use crate::cli::{
+    GlobalOptions, parse_duration,
+    revocation::{RevokeOptions, parse_role_and_name, revoke_credentials},
+};
+
 pub const DEFAULT_OPERATOR: &str = "admin";
 
 #[derive(clap::Subcommand)]
@@ -34,6 +40,38 @@ pub enum Command {
         #[command(flatten)]
         subjects: Subjects,
     },
+    /// Replace keys, certificates and tokens. Running daemons load the new files within seconds
+    Renew {
+        /// The directory that `credentials create` wrote
+        #[arg(long)]
+        dir: PathBuf,
+        /// Whose credentials to replace. The default is all that are not revoked
+        #[arg(value_name = "ROLE/NAME", value_parser = parse_role_and_name)]
+        subjects: Vec<(Role, Name)>,
+        #[command(flatten)]
+        validity: Validity,
+    },
+    /// Make the cluster refuse certificates and tokens, and close their open connections
+    Revoke {
+        /// The directory that `credentials create` wrote
+        #[arg(long)]
+        dir: PathBuf,
+        #[command(flatten)]
+        options: RevokeOptions,
+    },
+}
+
+#[derive(clap::Args)]
+pub struct Validity {
+    /// How long the certificates and tokens are valid [default: 730d]
+    #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
+    valid_for: Option<Duration>,
+}
+
+impl Validity {
+    fn get_duration(&self) -> Duration {
+        self.valid_for.unwrap_or(DEFAULT_VALIDITY)
+    }
 }
 
 #[derive(clap::Args)]
@@ -58,9 +96,14 @@ pub struct Subjects {
     /// Users of the CLI and the HTTP API
     #[arg(long, num_args = 1.., value_name = "NAME", value_parser = parse_subject)]
     operator: Vec<Subject>,
+    /// Users who may only query: dashboards and the web page
+    #[arg(long, num_args = 1.., value_name = "NAME", value_parser = parse_subject)]
+    viewer: Vec<Subject>,
     /// NBD clients that connect over TLS
     #[arg(long, num_args = 1.., value_name = "NAME", value_parser = parse_subject)]
     nbd_client: Vec<Subject>,
+    #[command(flatten)]
+    validity: Validity,
 }
 
 #[derive(Clone)]
@@ -86,6 +129,7 @@ impl Subjects {
             (Role::Controller, self.controller),
             (Role::Etcd, self.etcd),
             (Role::Operator, self.operator),
+            (Role::Viewer, self.viewer),
             (Role::NbdClient, self.nbd_client),
         ];
         let pair_with_role =
@@ -94,32 +138,68 @@ impl Subjects {
     }
 }
 
-pub fn run_command(command: Command) -> Result<()> {
-    let (Command::Create { dir, .. } | Command::Issue { dir, .. }) = &command;
-    let tree = path::absolute(dir)?;
-    let existing_ancestor = tree.ancestors().find(|path| path.exists()).unwrap_or(&tree);
-    let (dir, directories) = match command {
-        Command::Create { dir, subjects } => (dir, create_tree(&tree, subjects.into_list()?)?),
-        Command::Issue { dir, subjects } => {
-            let subjects = subjects.into_list()?;
+pub async fn run_command(global: GlobalOptions, command: Command) -> Result<()> {
+    let (Command::Create { dir, .. }
+    | Command::Issue { dir, .. }
+    | Command::Renew { dir, .. }
+    | Command::Revoke { dir, .. }) = &command;
+    let (root, dir) = (path::absolute(dir)?, dir.display().to_string());
+    let existing_ancestor = root.ancestors().find(|path| path.exists()).unwrap_or(&root);
+    let is_revocation = matches!(command, Command::Revoke { .. });
+    let directories = match command {
+        Command::Create { subjects, .. } => {
+            let validity = subjects.validity.get_duration();
+            create_tree(&root, subjects.into_list()?, validity)?
+        }
+        Command::Issue { subjects, .. } => {
+            let (validity, subjects) = (subjects.validity.get_duration(), subjects.into_list()?);
             ensure!(!subjects.is_empty(), "nothing to issue: add an option such as --node NAME");
-            let authority = Authority::load(&tree.join(AUTHORITY_DIRECTORY))?;
-            (dir, issue_credentials(&authority, &tree, &subjects)?)
+            issue_credentials(&CredentialsTree::open(&root)?, &subjects, validity)?
+        }
+        Command::Renew { subjects, validity, .. } => {
+            renew_credentials(&CredentialsTree::open(&root)?, subjects, validity.get_duration())?
+        }
+        Command::Revoke { options, .. } => {
+            revoke_credentials(global, &CredentialsTree::open(&root)?, options).await?
         }
     };
     let count = directories.len();
     // Nothing can replace the authority's key once its certificates are in use.
-    let directories = [directories, vec![tree.join(AUTHORITY_DIRECTORY)]].concat();
+    let directories =
+        [directories, vec![CredentialsTree::open(&root)?.get_authority_directory()]].concat();
     for path in list_paths_to_sync(&directories, existing_ancestor)? {
         let result = File::open(&path).and_then(|file| file.sync_all());
         result.with_context(|| format!("cannot sync {path:?}"))?;
     }
-    Ok(writeln!(
-        stdout(),
-        "Issued {count} credentials directories as {0}/ROLE/NAME. Copy each one to its machine, \
-         and keep {0}/{AUTHORITY_DIRECTORY} secret.",
-        dir.display()
-    )?)
+    if !is_revocation {
+        writeln!(
+            stdout(),
+            "Issued {count} credentials directories as {dir}/ROLE/NAME. Copy each one to its \
+             machine, and keep {dir}/authority secret."
+        )?;
+    }
+    Ok(())
+}
+
+fn renew_credentials(
+    tree: &CredentialsTree,
+    mut subjects: Vec<(Role, Name)>,
+    validity: Duration,
+) -> Result<Vec<PathBuf>> {
+    if subjects.is_empty() {
+        let revoked = tree.read_revocation_list()?;
+        subjects = tree.list_subjects();
+        subjects.retain(|(role, name)| {
+            !tree
+                .read_serial(*role, name)
+                .is_ok_and(|serial| revoked.get_serials().contains(&serial))
+        });
+    }
+    let renew = |(role, name): &(Role, Name)| {
+        tree.renew_credentials(*role, name, validity)
+            .with_context(|| format!("stopped at {role}/{name}"))
+    };
+    subjects.iter().map(renew).collect()
 }
 
 /// Returns `directories`, their files, and their ancestors up to `existing_ancestor`.
@@ -138,32 +218,28 @@ fn list_paths_to_sync(
     Ok(paths)
 }
 
-pub fn get_credentials_dir(tree: &Path, role: Role, name: &str) -> PathBuf {
-    tree.join(role.as_str()).join(name)
-}
-
 /// Returns the credentials directories.
-pub fn create_tree(tree: &Path, mut subjects: Vec<(Role, Subject)>) -> Result<Vec<PathBuf>> {
+pub fn create_tree(
+    root: &Path,
+    mut subjects: Vec<(Role, Subject)>,
+    validity: Duration,
+) -> Result<Vec<PathBuf>> {
     let name: Name = DEFAULT_OPERATOR.parse()?;
     if !subjects.iter().any(|(role, subject)| *role == Role::Operator && subject.name == name) {
         subjects.push((Role::Operator, Subject { name, hosts: Vec::new() }));
     }
-    let authority = Authority::generate()?;
-    authority.save(&tree.join(AUTHORITY_DIRECTORY))?;
-    issue_credentials(&authority, tree, &subjects)
+    issue_credentials(&CredentialsTree::create(root)?, &subjects, validity)
 }
 
 fn issue_credentials(
-    authority: &Authority,
-    tree: &Path,
+    tree: &CredentialsTree,
     subjects: &[(Role, Subject)],
+    validity: Duration,
 ) -> Result<Vec<PathBuf>> {
     let issue = |(role, Subject { name, hosts }): &(Role, Subject)| {
-        let directory = get_credentials_dir(tree, *role, name.as_str());
-        authority.issue_credentials(*role, name, hosts, &directory).with_context(|| {
+        tree.issue_credentials(*role, name, hosts, validity).with_context(|| {
             format!("stopped at {role} {name} (`mirrorvol credentials issue` can add the rest)")
-        })?;
-        Ok(directory)
+        })
     };
     subjects.iter().map(issue).collect()
 }
@@ -175,7 +251,8 @@ mod tests {
     #[test]
     fn each_new_file_and_each_directory_with_a_new_entry_is_synced() {
         let parent = tempfile::tempdir().unwrap();
-        let directories = create_tree(&parent.path().join("tree"), Vec::new()).unwrap();
+        let directories =
+            create_tree(&parent.path().join("tree"), Vec::new(), DEFAULT_VALIDITY).unwrap();
         let paths = list_paths_to_sync(&directories, parent.path()).unwrap();
         let actual: Vec<_> = paths.iter().map(|it| it.strip_prefix(&parent).unwrap()).collect();
         let files = ["", "api-token", "ca-cert.pem", "cert.pem", "key.pem"];

@@ -45,7 +45,7 @@ enum Command {
     #[command(subcommand)]
     Local(local::Command),
     Bench(Box<bench::Options>),
-    /// Create a cluster's certificates and keys
+    /// Create, renew and revoke a cluster's certificates and tokens
     #[command(subcommand)]
     Credentials(credentials::Command),
     /// Initialize a new cluster's empty etcd
@@ -89,7 +89,9 @@ fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         Command::Serve(command) => serve::run_command(command),
         Command::Local(command) => run_future(local::run_command(command)),
         Command::Bench(options) => run_future(bench::run_command(*options, arguments.options.json)),
-        Command::Credentials(command) => credentials::run_command(command),
+        Command::Credentials(command) => {
+            run_future(credentials::run_command(arguments.options, command))
+        }
         Command::Init(options) => run_future(init::run_command(options)),
         Command::Completions { shell } => manual::print_completions(shell),
         Command::ManPages { output_directory } => manual::write_man_pages(&output_directory),

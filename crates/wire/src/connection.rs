@@ -22,6 +22,7 @@ use tokio::{
 
 use crate::{
     Identity,
+    credentials::Serial,
     frame::{Batch, FrameDecoder, FrameError, encode_frame},
     queue::{QueueReceiver, QueuedMessage},
 };
@@ -62,6 +63,8 @@ pub enum LinkError {
     WrongPeer { expected: Name, actual: Identity },
     #[error("the role of {0} does not permit this request")]
     Forbidden(Identity),
+    #[error("the peer's certificate was revoked")]
+    Revoked,
     #[error("the send queue exceeded {limit_bytes} bytes: the peer reads too slowly")]
     QueueFull { limit_bytes: usize },
     #[error("the connection was closed")]
@@ -121,6 +124,10 @@ impl Connection {
         tls.set_buffer_limit(None);
         let decoder = FrameDecoder::default();
         Ok((Self { socket, tls, decoder, has_handshake_remainder: true }, peer))
+    }
+
+    pub fn get_peer_serial(&self) -> Serial {
+        Serial::from_peer(&self.tls).expect("the handshake verified a certificate")
     }
 
     /// Reads once. The batch may be empty. The task is woken when there is more to read.

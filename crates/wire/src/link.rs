@@ -83,7 +83,11 @@ impl Link {
             let result = match Box::pin(self.connect_node()).await {
                 Ok(connection) => {
                     last_logged_error.clear();
-                    self.exchange_messages(connection).await
+                    let (revocations, serial) =
+                        (self.context.revocations.clone(), connection.get_peer_serial());
+                    let exchange =
+                        revocations.run_until_revoked(serial, self.exchange_messages(connection));
+                    exchange.await.unwrap_or(Err(LinkError::Revoked))
                 }
                 Err(error) => Err(error),
             };

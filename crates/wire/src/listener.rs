@@ -28,6 +28,7 @@ use crate::{
     ConnectionSlot, ConnectionSource, ConnectionTable, Credentials, Identity, LinkError,
     PROTOCOL_NAME, Role, Shard, ShardSet,
     connection::{Connection, configure_socket},
+    credentials::Revocations,
     frame::Batch,
     link::limit_duration,
     queue::{QueueReceiver, QueueSender, create_queue},
@@ -90,6 +91,7 @@ pub struct Listener {
     socket: TcpListener,
     address: SocketAddr,
     acceptor: TlsAcceptor,
+    revocations: Arc<Revocations>,
 }
 
 impl Listener {
@@ -104,7 +106,8 @@ impl Listener {
             Ok((socket.local_addr()?, socket.listen(ACCEPT_BACKLOG)?))
         };
         let (address, socket) = bind_socket().map_err(|cause| ListenerError { address, cause })?;
-        Ok(Self { socket, address, acceptor: Arc::new(config).into() })
+        let revocations = credentials.get_revocations().clone();
+        Ok(Self { socket, address, acceptor: Arc::new(config).into(), revocations })
     }
 
     pub fn get_address(&self) -> SocketAddr {
@@ -130,8 +133,15 @@ impl Listener {
                         continue;
                     };
                     let (acceptor, shard) = (self.acceptor.clone(), shards.assign_shard());
-                    let service =
-                        serve_connection(id, slot, socket, address, acceptor, shard.clone());
+                    let service = serve_connection(
+                        id,
+                        slot,
+                        socket,
+                        address,
+                        acceptor,
+                        self.revocations.clone(),
+                        shard.clone(),
+                    );
                     tasks.spawn_on(service, &shard.runtime);
                 }
                 Err(error) => {
@@ -155,7 +165,9 @@ async fn accept_connection(
     let (connection, peer) = Connection::from_handshake(socket, tls.into())?;
     match peer.role {
         Role::Node | Role::Gateway | Role::Controller => Ok((Box::new(connection), peer)),
-        Role::Operator | Role::Etcd | Role::NbdClient => Err(LinkError::Forbidden(peer)),
+        Role::Operator | Role::Viewer | Role::Etcd | Role::NbdClient => {
+            Err(LinkError::Forbidden(peer))
+        }
     }
 }
 
@@ -165,6 +177,7 @@ async fn serve_connection(
     socket: TcpStream,
     address: SocketAddr,
     acceptor: TlsAcceptor,
+    revocations: Arc<Revocations>,
     shard: Arc<Shard<EventSender>>,
 ) {
     let events = &shard.state;
@@ -182,6 +195,7 @@ async fn serve_connection(
     if events.send(opened).await.is_err() {
         return;
     }
+    let serial = connection.get_peer_serial();
     let mut accepted = AcceptedConnection {
         id,
         peer,
@@ -190,11 +204,11 @@ async fn serve_connection(
         events: PollSender::new(events.clone()),
         undelivered_event: None,
     };
-    let error = poll_fn(|context| match accepted.exchange_batches(context) {
+    let exchange = poll_fn(|context| match accepted.exchange_batches(context) {
         Ok(()) => Poll::Pending,
         Err(error) => Poll::Ready(error),
-    })
-    .await;
+    });
+    let error = revocations.run_until_revoked(serial, exchange).await.unwrap_or(LinkError::Revoked);
     match error {
         LinkError::Closed => tracing::debug!(%address, peer = %accepted.peer, "connection closed"),
         _ => tracing::warn!(%address, peer = %accepted.peer, %error, "connection failed"),

@@ -25,6 +25,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
     Credentials, LinkError, PROTOCOL_NAME,
+    credentials::Revocations,
     link::Link,
     queue::{QueueSender, create_queue},
 };
@@ -74,6 +75,7 @@ pub(crate) type AdminCalls = Mutex<HashMap<u64, oneshot::Sender<Result<AdminRepl
 pub(crate) struct LinkContext {
     pub config: LinkConfig,
     pub connector: TlsConnector,
+    pub revocations: Arc<Revocations>,
     pub resolve_address: Box<AddressResolver>,
     pub handle_event: Box<EventHandler>,
 }
@@ -112,6 +114,7 @@ impl LinkPool {
         let context = LinkContext {
             config,
             connector: Arc::new(tls_config).into(),
+            revocations: credentials.get_revocations().clone(),
             resolve_address: Box::new(move |node| resolve_address(node).boxed()),
             handle_event: Box::new(handle_event),
         };

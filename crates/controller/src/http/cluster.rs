@@ -47,6 +47,7 @@ async fn get_cluster(State(context): State<Arc<Context>>) -> Json<ClusterStatus>
     let rates = state.resync_meter.get_rates(context.watcher.get_time());
     let mut status = summarize_cluster(&state.view, rates);
     status.warnings.splice(..0, state.etcd_health.list_warnings());
+    status.warnings.extend(state.certificate_warning.clone());
     Json(ClusterStatus { elected_controller, ..status })
 }
 

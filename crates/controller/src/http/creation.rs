@@ -77,6 +77,7 @@ async fn create_volumes(
 
     let attempts = stream::iter(written).map(|result| async {
         let (stored, _claim) = result?;
+        context.publish_volume_event(&stored.record.name, "created".into());
         Ok(creation.initialize_volume(stored).await)
     });
     let attempted: Vec<Result<_, Failure>> =

@@ -39,7 +39,8 @@ fn add_responses(path: &str, operation: &mut Operation) {
     let has_input = has_body || operation.parameters.is_some();
     let errors = [
         (ErrorCode::InvalidRequest, has_input, "A parameter or the body is invalid."),
-        (ErrorCode::Unauthorized, true, "The bearer token is missing or wrong."),
+        (ErrorCode::Unauthorized, true, "The bearer token is missing, wrong, expired or revoked."),
+        (ErrorCode::Forbidden, true, "The token's role does not permit the request."),
         (
             ErrorCode::NotFound,
             path.contains('{'),

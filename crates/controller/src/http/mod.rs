@@ -1,5 +1,6 @@
 //! The HTTP server: its routes and authentication.
 
+mod access;
 mod attachments;
 mod choices;
 mod cluster;
@@ -26,7 +27,7 @@ use axum::{
 };
 use mirrorvol_api::{ErrorCode, routes::MAX_BODY_BYTES};
 use mirrorvol_telemetry::serve_http;
-use mirrorvol_wire::{Credentials, credentials::OperatorToken};
+use mirrorvol_wire::{Credentials, credentials::TokenVerifier};
 use tokio::net::TcpListener;
 use tokio_rustls::TlsAcceptor;
 use utoipa::{OpenApi, openapi};
@@ -63,8 +64,8 @@ impl Server {
         format!("{}://{}", if self.tls.is_some() { "https" } else { "http" }, self.address)
     }
 
-    pub async fn serve(self, context: Arc<Context>, token: OperatorToken) {
-        serve_http(self.listener, self.tls, build_router(context, token), MAX_CONNECTIONS).await
+    pub async fn serve(self, context: Arc<Context>, verifier: TokenVerifier) {
+        serve_http(self.listener, self.tls, build_router(context, verifier), MAX_CONNECTIONS).await
     }
 }
 
@@ -79,18 +80,22 @@ fn build_api() -> (Router<Arc<Context>>, openapi::OpenApi) {
         .merge(load::build_routes())
         .merge(maintenance::build_routes())
         .merge(nodes::build_routes())
+        .merge(access::build_routes())
         .merge(cluster::build_routes())
         .split_for_parts();
     complete_description(&mut description);
     (router, description)
 }
 
-fn build_router(context: Arc<Context>, token: OperatorToken) -> Router {
+fn build_router(context: Arc<Context>, verifier: TokenVerifier) -> Router {
     let (api, description) = build_api();
     // A request passes the last layer first.
     api.route_layer(middleware::from_fn_with_state(context.clone(), refresh_view))
         .route_layer(middleware::from_fn_with_state(Arc::default(), apply_limits))
-        .route_layer(middleware::from_fn_with_state(token, authorize_request))
+        .route_layer(middleware::from_fn_with_state(
+            (context.clone(), Arc::new(verifier)),
+            access::authorize_request,
+        ))
         .route("/openapi.json", get(async move || Json(description)))
         .route("/health", get(get_health))
         .with_state(context)
@@ -102,24 +107,6 @@ fn build_router(context: Arc<Context>, token: OperatorToken) -> Router {
 async fn get_health(State(context): State<Arc<Context>>) -> Result<&'static str, Failure> {
     context.check_health().map_err(|reason| Failure::new(ErrorCode::Unavailable, reason))?;
     Ok("ok\n")
-}
-
-async fn authorize_request(
-    State(token): State<OperatorToken>,
-    request: Request,
-    next: Next,
-) -> Result<Response, Failure> {
-    let header = request.headers().get(header::AUTHORIZATION).and_then(|value| value.to_str().ok());
-    let is_authorized =
-        header.and_then(|value| value.split_once(' ')).is_some_and(|(scheme, presented)| {
-            scheme.eq_ignore_ascii_case("Bearer") && token.matches_token(presented)
-        });
-    if !is_authorized {
-        let message = "the bearer token is missing or wrong; use the file api-token of this \
-                       cluster's operator credentials";
-        return Err(Failure::new(ErrorCode::Unauthorized, message));
-    }
-    Ok(next.run(request).await)
 }
 
 async fn refresh_view(

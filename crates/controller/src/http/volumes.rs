@@ -108,6 +108,7 @@ async fn list_events(
     }
     let events = events.into_iter().map(|event| VolumeEvent {
         time_millis: event.time_ms,
+        actor: event.actor,
         message: format!("{}: {}", event.source, event.message),
     });
     Ok(Json(events.collect()))

@@ -20,7 +20,7 @@ use futures_util::{StreamExt, stream::FuturesUnordered};
 use hyper_util::rt::TokioIo;
 use mirrorvol_wire::Role;
 use prometheus_client::{
-    metrics::{counter::Counter, family::Family},
+    metrics::{counter::Counter, family::Family, gauge::Gauge},
     registry::Registry,
 };
 use rustls::ClientConfig;
@@ -85,12 +85,19 @@ pub struct Metrics {
     pub watch_events: Counter,
     pub watch_failures: Counter,
     pub expired_leases: Counter,
+    pub certificate_expiry: Gauge,
 }
 
 impl Metrics {
     pub fn register(&self, registry: &mut Registry) {
         let help = "Requests sent to etcd, repetitions included";
         registry.register("etcd_requests", help, self.requests.clone());
+        let help = "The Unix time at which this process's certificate expires";
+        registry.register(
+            "certificate_expiry_timestamp_seconds",
+            help,
+            self.certificate_expiry.clone(),
+        );
         for (name, help, counter) in [
             ("etcd_failed_calls", "Calls that no etcd member answered", &self.failed_calls),
             ("etcd_operations", "Reads and swaps sent in batches", &self.batched_operations),

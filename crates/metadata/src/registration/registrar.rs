@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use mirrorvol_wire::credentials::CertificateSummary;
 use serde::{Deserialize, Serialize};
 use tokio::{sync::watch, time::sleep};
 
@@ -24,10 +25,12 @@ const POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 /// The stored value. Other readers decode it as `T`.
 #[derive(PartialEq, Serialize, Deserialize)]
-struct LockedEntry<T> {
+struct ProcessEntry<T> {
     #[serde(flatten)]
     value: T,
     lock_id: Option<LockId>,
+    /// `None` in format 1.
+    certificate: Option<CertificateSummary>,
 }
 
 pub struct Registrar<T, P> {
@@ -83,14 +86,22 @@ where
             self.name_lock = NameLock::try_acquire(self.client.credentials.get_directory()).ok();
         }
         let lock_id = self.name_lock.as_ref().map(|lock| lock.id.clone());
-        let mut entry = LockedEntry { value: self.value.borrow_and_update().clone(), lock_id };
+        if !self.has_registered {
+            self.client.load_revocations().await?;
+        }
+        let certificate = self.client.credentials.get_certificate();
+        let mut entry = ProcessEntry {
+            value: self.value.borrow_and_update().clone(),
+            lock_id,
+            certificate: Some(certificate.clone()),
+        };
         let key = format_entry_key::<T>(entry.value.get_name());
         let (current, read_revision) = self.client.read_key(&key).await?;
         let (mut revision, holder_lease) =
             current.as_ref().map_or((0, 0), |pair| (pair.mod_revision, pair.lease));
         let holder = current
             .as_ref()
-            .map(decode_value::<LockedEntry<T>>)
+            .map(decode_value::<ProcessEntry<T>>)
             .transpose()?
             .map(|stored| stored.value);
         if let Some(holder) = &holder
@@ -131,6 +142,7 @@ where
             };
             tokio::select! {
                 () = wait_for_change => return Ok(()),
+                () = self.client.credentials.wait_for_renewal(&certificate.serial) => return Ok(()),
                 _ = states.wait_for(|state| state.id != Some(lease)) => return Ok(()),
                 Ok(()) = self.value.changed() => {}
             }

@@ -12,7 +12,7 @@ use mirrorvol_api::{
     routes::{self, Method, Route},
 };
 use mirrorvol_core::id::Name;
-use mirrorvol_wire::{Credentials, credentials::OperatorToken};
+use mirrorvol_wire::{Credentials, credentials::ApiToken};
 use reqwest::{RequestBuilder, Response, Url, redirect::Policy};
 use serde::{Serialize, de::DeserializeOwned};
 
@@ -29,7 +29,7 @@ const FAILOVER_DELAY: Duration = Duration::from_millis(300);
 pub struct ApiClient {
     http: reqwest::Client,
     controller_urls: Vec<Url>,
-    token: OperatorToken,
+    token: ApiToken,
 }
 
 impl ApiClient {
@@ -47,7 +47,7 @@ impl ApiClient {
             url.with_context(|| format!("controller_urls has {text:?}; use https://HOST:PORT"))
         });
         let controller_urls = urls.collect::<Result<_>>()?;
-        Ok(Self { http, controller_urls, token: OperatorToken::load(directory)? })
+        Ok(Self { http, controller_urls, token: ApiToken::load(directory)? })
     }
 
     pub async fn fetch_value<T: DeserializeOwned>(

@@ -5,7 +5,9 @@ use std::time::{Duration, SystemTime};
 use anyhow::{Result, ensure};
 use clap::Subcommand;
 use console::Term;
-use mirrorvol_api::{ClusterStatus, RebuildCluster, RebuildReport, ResyncSummary, routes};
+use mirrorvol_api::{
+    ClusterEvent, ClusterStatus, EventQuery, RebuildCluster, RebuildReport, ResyncSummary, routes,
+};
 use mirrorvol_core::id::Name;
 
 use super::{
@@ -13,7 +15,7 @@ use super::{
     client::is_transient,
     format::{
         build_row, format_bytes, format_count, format_list, format_optional, format_percent,
-        format_seconds, print_line, render_table,
+        format_seconds, format_time, print_line, render_table,
     },
 };
 
@@ -27,6 +29,12 @@ pub enum ClusterCommand {
         /// Refresh every second until interrupted. With --json, print one object per line
         #[arg(long)]
         watch: bool,
+    },
+    /// Show the newest events of the whole cluster, and which operator caused each
+    Events {
+        /// How many events to show
+        #[arg(long, default_value_t = EventQuery::default().limit)]
+        limit: usize,
     },
     /// Rebuild the volume records from the replicas, after etcd was lost or restored from a backup
     Rebuild {
@@ -48,6 +56,13 @@ pub async fn run_command(context: &Context, command: ClusterCommand) -> Result<(
         ClusterCommand::Status { watch: false } => {
             let status = context.api.fetch_value(routes::GET_CLUSTER, &[]).await?;
             context.print_result(&status, render_status)
+        }
+        ClusterCommand::Events { limit } => {
+            let events = context
+                .api
+                .call_route(routes::LIST_CLUSTER_EVENTS, &[], &EventQuery { limit })
+                .await?;
+            context.print_result(&events, |events| render_events(events))
         }
         ClusterCommand::Rebuild { yes, restored, lost_nodes } => {
             let request = RebuildCluster { is_dry_run: !yes, is_restored: restored, lost_nodes };
@@ -169,6 +184,19 @@ fn describe_load(status: &ClusterStatus) -> String {
     let write_rate: u64 = status.gateways.iter().map(|gateway| gateway.writes_per_second).sum();
     let p99 = status.write_p99_micros.map(|micros| format!("{:.2} ms", micros as f64 / 1000.0));
     format!("{write_rate} writes/s, write p99 {}", format_optional(p99))
+}
+
+fn render_events(events: &[ClusterEvent]) -> String {
+    let rows = events.iter().map(|event| {
+        let subject = event.volume.as_ref().or(event.node.as_ref()).unwrap_or(&event.source);
+        build_row![
+            format_time(event.time_millis),
+            subject,
+            format_optional(event.actor.as_ref()),
+            &event.message
+        ]
+    });
+    render_table(&["TIME", "SUBJECT", "ACTOR", "EVENT"], rows)
 }
 
 fn render_rebuild(report: &RebuildReport, is_applied: bool) -> String {

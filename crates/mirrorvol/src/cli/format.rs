@@ -57,6 +57,11 @@ pub fn format_bytes(bytes: u64) -> String {
     HumanBytes(bytes).to_string()
 }
 
+pub fn format_time(unix_millis: u64) -> String {
+    humantime::format_rfc3339_millis(std::time::UNIX_EPOCH + Duration::from_millis(unix_millis))
+        .to_string()
+}
+
 pub fn format_seconds(seconds: u64) -> String {
     humantime::format_duration(Duration::from_secs(seconds)).to_string()
 }

@@ -16,6 +16,7 @@ mod interruption;
 mod lineage;
 mod node;
 mod replica;
+pub mod revocation;
 mod scrub;
 mod size;
 mod top;

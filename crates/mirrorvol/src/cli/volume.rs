@@ -1,9 +1,6 @@
 //! `mirrorvol volume`: the options of its commands, and the commands that are one API call.
 
-use std::{
-    collections::HashSet,
-    time::{Duration, UNIX_EPOCH},
-};
+use std::collections::HashSet;
 
 use anyhow::{Result, ensure};
 use clap::{ArgGroup, Args, Subcommand};
@@ -17,7 +14,10 @@ use super::{
     Context,
     attachment::{self, AttachmentCommand},
     choice::{self, ForcePromoteOptions, ResolveOptions},
-    format::{build_row, format_bytes, format_count, format_list, render_table},
+    format::{
+        build_row, format_bytes, format_count, format_list, format_optional, format_time,
+        render_table,
+    },
     lineage, parse_size,
     scrub::scrub_volume,
     top::{TopOptions, print_top},
@@ -294,10 +294,13 @@ async fn print_events(context: &Context, name: &Name) -> Result<()> {
     let events = context.api.fetch_value(routes::LIST_EVENTS, &[name]).await?;
     context.print_result(&events, |events| {
         let rows = events.iter().map(|event| {
-            let time = UNIX_EPOCH + Duration::from_millis(event.time_millis);
-            build_row![humantime::format_rfc3339_millis(time), &event.message]
+            build_row![
+                format_time(event.time_millis),
+                format_optional(event.actor.as_ref()),
+                &event.message
+            ]
         });
-        render_table(&["TIME", "EVENT"], rows)
+        render_table(&["TIME", "ACTOR", "EVENT"], rows)
     })
 }
 

@@ -10,7 +10,10 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use clap::value_parser;
-use mirrorvol_wire::{Role, compute_default_shard_count, count_cores};
+use mirrorvol_wire::{
+    Role, compute_default_shard_count, count_cores,
+    credentials::{CredentialsTree, DEFAULT_VALIDITY},
+};
 use toml::{Table, Value, toml};
 
 use super::{
@@ -19,7 +22,7 @@ use super::{
     ports::{open_state_directory, reserve_ports},
 };
 use crate::{
-    credentials::{self, DEFAULT_OPERATOR, Subject, get_credentials_dir},
+    credentials::{self, DEFAULT_OPERATOR, Subject},
     serve,
 };
 
@@ -144,7 +147,7 @@ fn create_cluster(directory: &Path, options: &Options) -> Result<Manifest> {
         let hosts = vec!["127.0.0.1".into(), "localhost".into()];
         (process.role, Subject { name: process.name.clone(), hosts })
     });
-    credentials::create_tree(&directory.join("credentials"), subjects.collect())?;
+    credentials::create_tree(&directory.join("credentials"), subjects.collect(), DEFAULT_VALIDITY)?;
     etcd::request_initialization(directory)?;
     manifest.save()?;
     Ok(manifest)
@@ -177,7 +180,7 @@ fn plan_cluster(directory: &Path, topology: Topology) -> Result<Manifest> {
             rack: rack.map(|rack| rack.parse()).transpose()?,
             pid_file: directory.join(format!("run/{name}.pid")),
             log_file: directory.join(format!("logs/{name}.log")),
-            credentials_dir: get_credentials_dir(&credentials_tree, role, &name),
+            credentials_dir: CredentialsTree::get_directory(&credentials_tree, role, &name),
             config_file: (role != Role::Etcd)
                 .then(|| directory.join(format!("config/{name}.toml"))),
             data_dir: matches!(role, Role::Node | Role::Etcd)
@@ -198,7 +201,11 @@ fn plan_cluster(directory: &Path, topology: Topology) -> Result<Manifest> {
         directory: directory.into(),
         topology,
         controller_urls: processes.iter().filter_map(|process| process.url.clone()).collect(),
-        credentials_dir: get_credentials_dir(&credentials_tree, Role::Operator, DEFAULT_OPERATOR),
+        credentials_dir: CredentialsTree::get_directory(
+            &credentials_tree,
+            Role::Operator,
+            DEFAULT_OPERATOR,
+        ),
         etcd_endpoints: etcd_members.map(etcd::format_client_url).collect(),
         processes,
     })

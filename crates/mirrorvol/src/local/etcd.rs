@@ -12,7 +12,9 @@ use anyhow::{Context, Result};
 use mirrorvol_metadata::{Client, Error};
 use mirrorvol_wire::{
     Credentials, Role,
-    credentials::{CA_CERTIFICATE_FILE, CERTIFICATE_FILE, KEY_FILE, METADATA_CLIENT_HOST_NAME},
+    credentials::{
+        CA_CERTIFICATE_FILE, CERTIFICATE_FILE, KEY_FILE, METADATA_CLIENT_HOST_NAME, REVOCATION_FILE,
+    },
 };
 
 use super::manifest::{Manifest, Process};
@@ -87,6 +89,15 @@ pub fn build_command(manifest: &Manifest, member: &Process) -> Result<Command> {
     ] {
         let path = member.credentials_dir.join(file);
         command.arg(format!("--{option}")).arg(&path).arg(format!("--peer-{option}")).arg(&path);
+    }
+    // Version 0.1.0 issued no list, and etcd refuses every client if the file is missing.
+    let revocation_list = member.credentials_dir.join(REVOCATION_FILE);
+    if revocation_list.exists() {
+        command
+            .arg("--client-crl-file")
+            .arg(&revocation_list)
+            .arg("--peer-crl-file")
+            .arg(&revocation_list);
     }
     Ok(command)
 }

@@ -60,3 +60,21 @@ fn state_of_version_0_1_0_is_recovered_read_and_resynced() {
     });
     cluster.assert_images_converge(&["vm"]);
 }
+
+#[test]
+fn credentials_of_version_0_1_0_can_be_renewed_and_revoked() {
+    let cluster = TestCluster::start(Topology::default());
+    // The fixture has no authority, so this gives a new tree the two differences of an old one.
+    let shared_token = "5".repeat(64);
+    fs::write(cluster.get_credentials_dir("controller/controller-0/api-token"), &shared_token)
+        .unwrap();
+    fs::remove_file(cluster.get_credentials_dir("authority/issued.txt")).unwrap();
+    cluster.stop(&["controller"]);
+    cluster.start_processes(&["controller"]);
+    let tokens = [shared_token, cluster.read_token("operator/admin")];
+    let get_statuses = || tokens.each_ref().map(|it| cluster.call_with_token(it, "GET /v1/nodes"));
+    assert_eq!(get_statuses(), [200; 2]);
+    cluster.run_credentials_command(&["renew", "operator/admin"]).unwrap();
+    cluster.run_credentials_command(&["revoke", "--replaced", "--shared-token", "--yes"]).unwrap();
+    assert_eq!(get_statuses(), [401; 2]);
+}

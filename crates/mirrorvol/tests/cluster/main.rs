@@ -37,6 +37,7 @@ mod repair;
 mod replacement;
 mod rollback;
 mod rolling_restart;
+mod rotation;
 mod status;
 mod takeover;
 mod visibility;

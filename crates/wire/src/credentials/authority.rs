@@ -1,28 +1,42 @@
 //! A cluster's certificate authority. Keys are ECDSA P-256, which Go, GnuTLS and OpenSSL accept.
 
-use std::path::Path;
+use std::{
+    collections::BTreeSet,
+    path::Path,
+    time::{Duration, SystemTime},
+};
 
 use mirrorvol_core::id::{ClusterId, Name};
 use rcgen::{
-    BasicConstraints, CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, IsCa,
-    Issuer, KeyPair, KeyUsagePurpose, SanType,
+    BasicConstraints, CertificateParams, CertificateRevocationListParams, DistinguishedName,
+    DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyIdMethod, KeyPair, KeyUsagePurpose,
+    RevokedCertParams, SanType,
 };
 
 use super::{
-    CredentialsError, Identity, METADATA_CLIENT_HOST_NAME, OperatorToken, Role,
-    files::{self, parse_file, read_file, write_files},
+    ApiToken, CertificateSummary, CredentialsError, Identity, METADATA_CLIENT_HOST_NAME,
+    RevocationList, Role, Serial,
+    certificate::{AuthorityKey, RESERVED_DOMAIN},
+    files::{self, create_files, parse_file, read_file},
     generate_random_bytes,
 };
+
+pub const DEFAULT_VALIDITY: Duration = Duration::from_hours(2 * 365 * 24);
+const AUTHORITY_VALIDITY: Duration = Duration::from_hours(30 * 365 * 24);
+/// Certificates are valid from this long before their issue, for machines whose clocks are behind.
+const MAX_CLOCK_SKEW: Duration = Duration::from_hours(7 * 24);
+
+/// The name and the content of each file of a credentials directory.
+type DirectoryContents = Vec<(&'static str, String)>;
 
 pub struct Authority {
     cluster_id: ClusterId,
     certificate_pem: String,
     issuer: Issuer<'static, KeyPair>,
-    token: OperatorToken,
 }
 
 impl Authority {
-    /// Creates a new cluster: a random id, a CA and an operator token.
+    /// Creates a new cluster: a random id and a CA.
     pub fn generate() -> Result<Self, CredentialsError> {
         let cluster_id = ClusterId(u64::from_le_bytes(generate_random_bytes()));
         let (parameters, key) = (build_ca_parameters(cluster_id), generate_key()?);
@@ -30,18 +44,16 @@ impl Authority {
             cluster_id,
             certificate_pem: parameters.self_signed(&key)?.pem(),
             issuer: Issuer::new(parameters, key),
-            token: OperatorToken::generate(),
         })
     }
 
     pub fn save(&self, directory: &Path) -> Result<(), CredentialsError> {
-        write_files(
+        create_files(
             directory,
             &[
                 (files::CA_KEY_FILE, &self.issuer.key().serialize_pem()),
                 (files::CA_CERTIFICATE_FILE, &self.certificate_pem),
                 (files::CLUSTER_ID_FILE, &self.cluster_id.to_string()),
-                (files::TOKEN_FILE, self.token.as_str()),
             ],
         )
     }
@@ -54,7 +66,6 @@ impl Authority {
             cluster_id,
             certificate_pem: read_file(directory, files::CA_CERTIFICATE_FILE)?,
             issuer: Issuer::new(build_ca_parameters(cluster_id), key),
-            token: OperatorToken::load(directory)?,
         })
     }
 
@@ -63,7 +74,6 @@ impl Authority {
     }
 
     /// Writes a new credentials directory. `hosts` are additional DNS names and IP addresses.
-    /// Controllers and operators also get the operator token.
     pub fn issue_credentials(
         &self,
         role: Role,
@@ -71,26 +81,65 @@ impl Authority {
         hosts: &[String],
         directory: &Path,
     ) -> Result<(), CredentialsError> {
+        create_files(directory, &self.build_credentials(role, name, hosts, DEFAULT_VALIDITY)?)
+    }
+
+    pub(super) fn build_credentials(
+        &self,
+        role: Role,
+        name: &Name,
+        hosts: &[String],
+        validity: Duration,
+    ) -> Result<DirectoryContents, CredentialsError> {
         let identity = Identity { cluster_id: self.cluster_id, role, name: name.clone() };
-        let key = generate_key()?;
-        let certificate = build_leaf_parameters(&identity, hosts)?.signed_by(&key, &self.issuer)?;
-        let (certificate_pem, key_pem) = (certificate.pem(), key.serialize_pem());
+        let (mut parameters, key) = (build_leaf_parameters(&identity, hosts)?, generate_key()?);
+        set_validity(&mut parameters, validity);
+        let certificate = parameters.signed_by(&key, &self.issuer)?;
         let mut contents = vec![
-            (files::CA_CERTIFICATE_FILE, self.certificate_pem.as_str()),
-            (files::CERTIFICATE_FILE, &certificate_pem),
-            (files::KEY_FILE, &key_pem),
+            (files::CA_CERTIFICATE_FILE, self.certificate_pem.clone()),
+            (files::CERTIFICATE_FILE, certificate.pem()),
+            (files::KEY_FILE, key.serialize_pem()),
         ];
         match role {
-            Role::Controller | Role::Operator => {
-                contents.push((files::TOKEN_FILE, self.token.as_str()));
+            Role::Operator | Role::Viewer => {
+                let summary =
+                    CertificateSummary::parse(certificate.der()).expect("it was just encoded");
+                let token = ApiToken::sign(&identity, &summary, self.issuer.key())?;
+                contents.push((files::TOKEN_FILE, token.as_str().into()));
             }
             Role::NbdClient => contents.extend([
-                (files::NBD_CERTIFICATE_FILE, certificate_pem.as_str()),
-                (files::NBD_KEY_FILE, &key_pem),
+                (files::NBD_CERTIFICATE_FILE, certificate.pem()),
+                (files::NBD_KEY_FILE, key.serialize_pem()),
             ]),
-            Role::Node | Role::Gateway | Role::Etcd => {}
+            Role::Node | Role::Gateway | Role::Controller | Role::Etcd => {}
         }
-        write_files(directory, &contents)
+        Ok(contents)
+    }
+
+    pub fn sign_revocation_list(
+        &self,
+        serials: &BTreeSet<Serial>,
+    ) -> Result<RevocationList, CredentialsError> {
+        let now = SystemTime::now();
+        let build_entry = |serial: &Serial| RevokedCertParams {
+            serial_number: serial.to_number(),
+            revocation_time: now.into(),
+            reason_code: None,
+            invalidity_date: None,
+        };
+        let parameters = CertificateRevocationListParams {
+            this_update: now.into(),
+            next_update: (now + AUTHORITY_VALIDITY).into(),
+            crl_number: (serials.len() as u64).into(),
+            issuing_distribution_point: None,
+            revoked_certs: serials.iter().map(build_entry).collect(),
+            key_identifier_method: KeyIdMethod::Sha256,
+        };
+        self.verify_revocation_list(parameters.signed_by(&self.issuer)?.der().to_vec())
+    }
+
+    pub fn verify_revocation_list(&self, der: Vec<u8>) -> Result<RevocationList, CredentialsError> {
+        RevocationList::parse(der, &AuthorityKey(self.issuer.key().public_key_raw().into()))
     }
 }
 
@@ -102,28 +151,34 @@ fn build_subject(cluster_id: ClusterId, unit: &str, common_name: &str) -> Distin
     subject
 }
 
-/// Depends only on `cluster_id`, so that a loaded authority issues under the same subject.
 /// The library's default is P-384, whose handshakes take milliseconds.
 fn generate_key() -> Result<KeyPair, rcgen::Error> {
     KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)
 }
 
+fn set_validity(parameters: &mut CertificateParams, validity: Duration) {
+    let now = SystemTime::now();
+    parameters.not_before = (now - MAX_CLOCK_SKEW).into();
+    parameters.not_after = (now + validity.min(AUTHORITY_VALIDITY)).into();
+}
+
+/// The subject depends only on `cluster_id`, so that a loaded authority issues under the same one.
 fn build_ca_parameters(cluster_id: ClusterId) -> CertificateParams {
     let mut parameters = CertificateParams::default();
     parameters.distinguished_name = build_subject(cluster_id, "authority", "mirrorvol CA");
     parameters.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
     parameters.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
+    set_validity(&mut parameters, AUTHORITY_VALIDITY);
     parameters
 }
 
-/// Keeps rcgen's validity period (1975 to 4096): expiry or a wrong clock must not stop disk I/O.
 fn build_leaf_parameters(
     identity: &Identity,
     hosts: &[String],
 ) -> Result<CertificateParams, CredentialsError> {
     // A host name in the reserved domain would let this certificate pass for another role.
     let is_invalid = |host: &&String| {
-        host.to_ascii_lowercase().trim_end_matches('.').ends_with(".mirrorvol.internal")
+        host.to_ascii_lowercase().trim_end_matches('.').ends_with(RESERVED_DOMAIN)
             || rustls::pki_types::ServerName::try_from(host.as_str()).is_err()
     };
     if let Some(host) = hosts.iter().find(is_invalid) {
@@ -131,17 +186,18 @@ fn build_leaf_parameters(
     }
     let role = identity.role;
     let mut host_names = [hosts, &[role.get_host_name()]].concat();
-    if role != Role::NbdClient {
+    if !matches!(role, Role::NbdClient | Role::Viewer) {
         host_names.push(METADATA_CLIENT_HOST_NAME.into());
     }
     let mut parameters = CertificateParams::new(host_names)?;
     parameters.subject_alt_names.push(SanType::URI(identity.to_uri().try_into()?));
     parameters.distinguished_name =
         build_subject(identity.cluster_id, role.as_str(), identity.name.as_str());
+    parameters.serial_number = Some(Serial::generate().to_number());
     parameters.is_ca = IsCa::ExplicitNoCa;
     parameters.use_authority_key_identifier_extension = true;
     parameters.extended_key_usages = vec![ExtendedKeyUsagePurpose::ClientAuth];
-    if !matches!(role, Role::Operator | Role::NbdClient) {
+    if !matches!(role, Role::Operator | Role::Viewer | Role::NbdClient) {
         parameters.extended_key_usages.push(ExtendedKeyUsagePurpose::ServerAuth);
     }
     Ok(parameters)

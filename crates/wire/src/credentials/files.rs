@@ -1,11 +1,13 @@
-//! The files of a credentials directory. Only their owner can read them, and none is overwritten.
+//! The files of a credentials directory. Only their owner can read them.
 
 use std::{
-    fs::{DirBuilder, File},
+    fs::DirBuilder,
     io::{self, Write},
-    os::unix::fs::{DirBuilderExt, OpenOptionsExt},
+    os::unix::fs::DirBuilderExt,
     path::Path,
 };
+
+use tempfile::NamedTempFile;
 
 use super::CredentialsError;
 
@@ -13,6 +15,8 @@ pub const CA_CERTIFICATE_FILE: &str = "ca-cert.pem";
 pub const CERTIFICATE_FILE: &str = "cert.pem";
 pub const KEY_FILE: &str = "key.pem";
 pub const TOKEN_FILE: &str = "api-token";
+/// In DER, which every release of etcd reads.
+pub const REVOCATION_FILE: &str = "revoked.crl";
 pub(super) const CA_KEY_FILE: &str = "ca-key.pem";
 pub(super) const CLUSTER_ID_FILE: &str = "cluster-id";
 /// QEMU and libnbd look for these two names.
@@ -37,21 +41,27 @@ pub(super) fn parse_file<T, E: ToString>(
 }
 
 /// Creates `directory` and the given `(name, content)` files, unless one of them exists.
-pub(super) fn write_files(
+pub(super) fn create_files(
     directory: &Path,
-    files: &[(&str, &str)],
+    files: &[(&str, impl AsRef<[u8]>)],
 ) -> Result<(), CredentialsError> {
-    let mut paths = files.iter().map(|(name, _)| directory.join(name));
-    if let Some(path) = paths.find(|path| path.exists()) {
-        return Err(CredentialsError::AlreadyExists { path });
+    match files.iter().map(|(name, _)| directory.join(name)).find(|path| path.exists()) {
+        Some(path) => Err(CredentialsError::AlreadyExists { path }),
+        None => replace_files(directory, files),
     }
+}
+
+/// A running daemon sees each file either whole or not at all.
+pub(super) fn replace_files(
+    directory: &Path,
+    files: &[(&str, impl AsRef<[u8]>)],
+) -> Result<(), CredentialsError> {
     let write_all = || -> io::Result<()> {
         DirBuilder::new().recursive(true).mode(0o700).create(directory)?;
         files.iter().try_for_each(|(name, content)| {
-            let mut options = File::options();
-            let mut file =
-                options.write(true).create_new(true).mode(0o600).open(directory.join(name))?;
-            file.write_all(content.as_bytes())
+            let mut file = NamedTempFile::new_in(directory)?;
+            file.write_all(content.as_ref())?;
+            Ok(file.persist(directory.join(name)).map(drop)?)
         })
     };
     write_all().map_err(|cause| CredentialsError::Write { path: directory.into(), cause })

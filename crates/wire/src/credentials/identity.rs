@@ -14,7 +14,7 @@ use super::CredentialsError;
 const URI_PREFIX: &str = "mirrorvol://";
 
 /// A DNS name in the certificate of every role that may use etcd, for etcd's
-/// `--client-cert-allowed-hostname`. NBD clients lack it.
+/// `--client-cert-allowed-hostname`. Viewers and NBD clients lack it.
 pub const METADATA_CLIENT_HOST_NAME: &str = "metadata-client.mirrorvol.internal";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -24,13 +24,22 @@ pub enum Role {
     Gateway,
     Controller,
     Operator,
+    /// May only query the HTTP API, and read no volume's data.
+    Viewer,
     Etcd,
     NbdClient,
 }
 
 impl Role {
-    pub const ALL: [Self; 6] =
-        [Self::Node, Self::Gateway, Self::Controller, Self::Operator, Self::Etcd, Self::NbdClient];
+    pub const ALL: [Self; 7] = [
+        Self::Node,
+        Self::Gateway,
+        Self::Controller,
+        Self::Operator,
+        Self::Viewer,
+        Self::Etcd,
+        Self::NbdClient,
+    ];
 
     pub fn as_str(self) -> &'static str {
         match self {
@@ -38,6 +47,7 @@ impl Role {
             Self::Gateway => "gateway",
             Self::Controller => "controller",
             Self::Operator => "operator",
+            Self::Viewer => "viewer",
             Self::Etcd => "etcd",
             Self::NbdClient => "nbd-client",
         }

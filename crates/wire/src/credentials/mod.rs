@@ -4,9 +4,13 @@
 //! configurations verify only that: a server must then check `Identity::from_peer` for the role.
 
 mod authority;
+mod certificate;
 mod files;
 mod identity;
+mod own_key;
+mod revocation;
 mod token;
+mod tree;
 
 use std::{
     io,
@@ -14,20 +18,27 @@ use std::{
     sync::Arc,
 };
 
-pub use authority::Authority;
+pub use authority::{Authority, DEFAULT_VALIDITY};
+use certificate::AuthorityKey;
+pub use certificate::{CertificateSummary, Serial};
 use files::parse_file;
-pub use files::{CA_CERTIFICATE_FILE, CERTIFICATE_FILE, KEY_FILE, TOKEN_FILE};
+pub use files::{CA_CERTIFICATE_FILE, CERTIFICATE_FILE, KEY_FILE, REVOCATION_FILE, TOKEN_FILE};
 pub use identity::{Identity, METADATA_CLIENT_HOST_NAME, Role};
 use mirrorvol_core::id::{ClusterId, Name};
+use own_key::{KeyResolver, OwnKey};
+pub use revocation::{RevocationList, Revocations};
 use rustls::{
     ClientConfig, RootCertStore, ServerConfig,
     client::Resumption,
     crypto::{CryptoProvider, ring},
-    pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject},
+    pki_types::{CertificateDer, pem::PemObject},
     server::{WebPkiClientVerifier, danger::ClientCertVerifier},
-    sign::{CertifiedKey, SingleCertAndKey},
 };
-pub use token::OperatorToken;
+pub use token::{ApiToken, TokenError, TokenVerifier};
+use tokio::sync::watch;
+pub use tree::CredentialsTree;
+
+type ParseError = Box<dyn std::error::Error>;
 
 const REISSUE_HINT: &str = "issue the directory with `mirrorvol credentials`";
 
@@ -43,49 +54,81 @@ pub enum CredentialsError {
     Invalid { path: PathBuf, reason: String },
     #[error("the credentials are those of {actual}, not of {role} {name}: {REISSUE_HINT}")]
     WrongIdentity { actual: Identity, role: Role, name: Name },
-    #[error("unknown role {0:?}: use node, gateway, controller, operator, etcd or nbd-client")]
+    #[error(
+        "unknown role {0:?}: use node, gateway, controller, operator, viewer, etcd or nbd-client"
+    )]
     UnknownRole(String),
     #[error("invalid host {0:?}: use an IP address, or a DNS name outside mirrorvol.internal")]
     InvalidHost(String),
+    #[error("the revocation list is malformed, or this cluster's authority has not signed it")]
+    InvalidRevocationList,
+    #[error("the authority has issued no credentials to {role}/{name}")]
+    NotIssued { role: Role, name: Name },
     #[error("cannot generate a certificate: {0}")]
     Generate(#[from] rcgen::Error),
 }
 
+/// Clones share the key and the revocations.
 #[derive(Clone, Debug)]
 pub struct Credentials {
     directory: PathBuf,
     identity: Identity,
     provider: Arc<CryptoProvider>,
     roots: Arc<RootCertStore>,
-    key: Arc<SingleCertAndKey>,
+    authority_key: AuthorityKey,
+    key: Arc<KeyResolver>,
+    revocations: Arc<Revocations>,
 }
 
 impl Credentials {
     /// Loads a directory that `Authority::issue_credentials` wrote.
     pub fn load(directory: &Path) -> Result<Self, CredentialsError> {
-        type ParseError = Box<dyn std::error::Error>;
         let provider = Arc::new(build_provider());
         let roots = parse_file(directory, CA_CERTIFICATE_FILE, |text| {
             let mut roots = RootCertStore::empty();
             roots.add(CertificateDer::from_pem_slice(text.as_bytes())?)?;
             Ok::<_, ParseError>(Arc::new(roots))
         })?;
-        let (identity, certificate) = parse_file(directory, CERTIFICATE_FILE, |text| {
-            let certificate = CertificateDer::from_pem_slice(text.as_bytes())?;
-            let identity = Identity::from_certificate(&certificate);
-            Ok::<_, ParseError>((identity.ok_or("it has no mirrorvol identity")?, certificate))
-        })?;
-        let key = parse_file(directory, KEY_FILE, |text| {
-            let key = PrivateKeyDer::from_pem_slice(text.as_bytes())?;
-            Ok::<_, ParseError>(CertifiedKey::from_der(vec![certificate], key, &provider)?)
-        })?;
+        let key = OwnKey::load(directory, &provider)?;
         Ok(Self {
             directory: directory.into(),
-            identity,
+            identity: key.identity.clone(),
             provider,
             roots,
-            key: Arc::new(key.into()),
+            authority_key: AuthorityKey::load(directory)?,
+            key: Arc::new(KeyResolver(watch::Sender::new(key))),
+            revocations: Arc::default(),
         })
+    }
+
+    /// Makes new connections use the directory's present certificate. Returns whether it is new.
+    pub fn reload_certificate(&self) -> Result<bool, CredentialsError> {
+        let key = OwnKey::load(&self.directory, &self.provider)?;
+        if key.identity != self.identity {
+            let Identity { role, name, .. } = self.identity.clone();
+            return Err(CredentialsError::WrongIdentity { actual: key.identity, role, name });
+        }
+        Ok(self
+            .key
+            .0
+            .send_if_modified(|current| std::mem::replace(current, key).summary != current.summary))
+    }
+
+    pub fn get_certificate(&self) -> CertificateSummary {
+        self.key.0.borrow().summary.clone()
+    }
+
+    /// Waits until a reload has replaced the certificate with this serial number.
+    pub async fn wait_for_renewal(&self, serial: &Serial) {
+        let _ = self.key.0.subscribe().wait_for(|key| key.summary.serial != *serial).await;
+    }
+
+    pub fn get_revocations(&self) -> &Arc<Revocations> {
+        &self.revocations
+    }
+
+    pub fn verify_revocation_list(&self, der: Vec<u8>) -> Result<RevocationList, CredentialsError> {
+        RevocationList::parse(der, &self.authority_key)
     }
 
     /// Loads a daemon's credentials, and checks that they were issued for `role` and `name`.

@@ -1,10 +1,12 @@
 //! Issuing and loading credentials.
 
-use std::{fs, os::unix::fs::PermissionsExt};
+use std::{fs, os::unix::fs::PermissionsExt, time::SystemTime};
 
 use mirrorvol_wire::{
     Authority, Credentials, CredentialsError, Identity, Role,
-    credentials::{KEY_FILE, OperatorToken},
+    credentials::{
+        ApiToken, CredentialsTree, DEFAULT_VALIDITY, KEY_FILE, TokenError, TokenVerifier,
+    },
 };
 
 use crate::fixture::{TestCluster, parse_name};
@@ -17,8 +19,8 @@ fn every_role_keeps_its_identity_in_private_files() {
         let path = cluster.issue_directory(role, name.as_str());
         let credentials = Credentials::load_for(&path, role, &name).unwrap();
         assert_eq!(credentials.get_identity(), &Identity { cluster_id, role, name: name.clone() });
-        let expects_token = matches!(role, Role::Controller | Role::Operator);
-        assert_eq!(OperatorToken::load(&path).is_ok(), expects_token, "{role}");
+        let expects_token = matches!(role, Role::Operator | Role::Viewer);
+        assert_eq!(ApiToken::load(&path).is_ok(), expects_token, "{role}");
         assert_eq!(fs::metadata(&path).unwrap().permissions().mode() & 0o777, 0o700);
         for entry in fs::read_dir(&path).unwrap() {
             assert_eq!(entry.unwrap().metadata().unwrap().permissions().mode() & 0o777, 0o600);
@@ -35,15 +37,56 @@ fn keys_are_p256() {
 }
 
 #[test]
-fn token_matches_only_its_cluster() {
-    let load_token = |cluster: &TestCluster, role| {
-        OperatorToken::load(&cluster.issue_directory(role, "name")).unwrap()
+fn token_is_valid_only_unchanged_in_its_cluster_and_until_it_expires() {
+    let load_token = |cluster: &TestCluster| {
+        ApiToken::load(&cluster.issue_directory(Role::Viewer, "a.b")).unwrap().as_str().to_owned()
     };
     let cluster = TestCluster::new();
-    let token = load_token(&cluster, Role::Controller);
-    assert!(token.matches_token(load_token(&cluster, Role::Operator).as_str()));
-    assert!(!token.matches_token(load_token(&TestCluster::new(), Role::Operator).as_str()));
-    assert!(!token.matches_token(""));
+    let verifier = TokenVerifier::new(&cluster.issue_credentials(Role::Controller, "c")).unwrap();
+    let (token, name, now) = (load_token(&cluster), parse_name("a.b"), SystemTime::now());
+    assert_eq!(verifier.verify_token(&token, now), Ok((Role::Viewer, name.clone())));
+    assert_eq!(
+        verifier.verify_token(&token, now + 2 * DEFAULT_VALIDITY),
+        Err(TokenError::Expired(name))
+    );
+    for token in
+        [load_token(&TestCluster::new()), token.replace("viewer", "operator"), String::new()]
+    {
+        assert_eq!(verifier.verify_token(&token, now), Err(TokenError::Invalid), "{token}");
+    }
+}
+
+#[test]
+fn only_a_longer_list_of_the_own_authority_changes_the_revocations() {
+    let cluster = TestCluster::new();
+    let credentials = cluster.issue_credentials(Role::Node, "a");
+    let serials = [credentials.get_certificate().serial].into();
+    let foreign = TestCluster::new().authority.sign_revocation_list(&serials).unwrap();
+    assert!(credentials.verify_revocation_list(foreign.get_der().into()).is_err());
+    let extend_list = |serials| {
+        let der = cluster.authority.sign_revocation_list(&serials).unwrap().get_der().into();
+        credentials.get_revocations().extend_list(credentials.verify_revocation_list(der).unwrap())
+    };
+    assert!(extend_list(serials) && !extend_list([].into()));
+    assert!(credentials.get_revocations().is_revoked(&credentials.get_certificate().serial));
+}
+
+#[test]
+fn renewal_is_reloaded_and_both_issues_outlive_the_directory() {
+    let (root, name) = (tempfile::tempdir().unwrap(), parse_name("a"));
+    let tree = CredentialsTree::create(root.path()).unwrap();
+    let directory = tree.issue_credentials(Role::Node, &name, &[], DEFAULT_VALIDITY).unwrap();
+    let credentials = Credentials::load(&directory).unwrap();
+    let first = credentials.get_certificate();
+    tree.renew_credentials(Role::Node, &name, 2 * DEFAULT_VALIDITY).unwrap();
+    assert!(
+        credentials.reload_certificate().unwrap() && !credentials.reload_certificate().unwrap()
+    );
+    let second = credentials.get_certificate();
+    assert!(second.expiry_seconds > first.expiry_seconds);
+    fs::remove_dir_all(directory).unwrap();
+    assert!(credentials.reload_certificate().is_err());
+    assert_eq!(tree.list_serials(Role::Node, &name).unwrap(), [first.serial, second.serial].into());
 }
 
 #[test]

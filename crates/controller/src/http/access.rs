@@ -1,0 +1,128 @@
+//! Authentication, the audit trail, and the revocation of credentials.
+
+use std::{sync::Arc, time::SystemTime};
+
+use axum::{
+    Json,
+    extract::{
+        MatchedPath, Query, RawPathParams, Request, State, rejection::RawPathParamsRejection,
+    },
+    http::header,
+    middleware::Next,
+    response::Response,
+};
+use mirrorvol_api::{
+    ClusterEvent, Empty, ErrorCode, EventQuery, MAX_EVENT_LIMIT, Revocations, SetRevocations,
+    routes::{EXPORT_REPLICA, GET_REVOCATIONS, LIST_CLUSTER_EVENTS, SET_REVOCATIONS},
+};
+use mirrorvol_core::id::Name;
+use mirrorvol_metadata::Event;
+use mirrorvol_wire::{Role, credentials::TokenVerifier};
+use utoipa_axum::routes;
+
+use super::{ApiRouter, Reply};
+use crate::{actor::run_as_actor, context::Context, failure::Failure};
+
+pub fn build_routes() -> ApiRouter {
+    ApiRouter::new()
+        .routes(routes!(get_revocations, set_revocations))
+        .routes(routes!(list_cluster_events))
+}
+
+/// Checks the token and its role, and makes sure that each change leaves an event with its actor.
+pub async fn authorize_request(
+    State((context, verifier)): State<(Arc<Context>, Arc<TokenVerifier>)>,
+    route: MatchedPath,
+    parameters: Result<RawPathParams, RawPathParamsRejection>,
+    request: Request,
+    next: Next,
+) -> Result<Response, Failure> {
+    let header = request.headers().get(header::AUTHORIZATION).and_then(|value| value.to_str().ok());
+    let bearer = header
+        .and_then(|value| value.split_once(' '))
+        .filter(|(scheme, _)| scheme.eq_ignore_ascii_case("Bearer"));
+    let (role, actor) = verifier
+        .verify_token(bearer.map_or("", |(_, token)| token), SystemTime::now())
+        .map_err(|error| Failure::new(ErrorCode::Unauthorized, error.to_string()))?;
+    let (is_query, description) =
+        (request.method().is_safe(), format!("{} {}", request.method(), request.uri().path()));
+    if is_query && route.as_str() != EXPORT_REPLICA.path {
+        return Ok(next.run(request).await);
+    }
+    if role != Role::Operator {
+        let message = format!(
+            "{role} {actor} may not change the cluster or read a volume's data; use an operator's credentials"
+        );
+        return Err(Failure::new(ErrorCode::Forbidden, message));
+    }
+    let (response, has_event) = run_as_actor(actor.clone(), next.run(request)).await;
+    if response.status().is_success() && !has_event {
+        let volume = parameters.iter().flatten().find(|(key, _)| *key == "volume");
+        let volume = volume.and_then(|(_, value)| value.parse::<Name>().ok());
+        run_as_actor(actor, async { context.publish_event(volume.as_ref(), None, description) })
+            .await;
+    }
+    Ok(response)
+}
+
+/// Returns the newest events of all volumes and nodes and of the cluster, oldest first.
+#[utoipa::path(get, path = LIST_CLUSTER_EVENTS.path, params(EventQuery), responses((status = OK, body = Vec<ClusterEvent>)))]
+async fn list_cluster_events(
+    State(context): State<Arc<Context>>,
+    Query(EventQuery { limit }): Query<EventQuery>,
+) -> Reply<Vec<ClusterEvent>> {
+    if !(1..=MAX_EVENT_LIMIT).contains(&limit) {
+        let message = format!("limit is {limit}: choose 1 to {MAX_EVENT_LIMIT}");
+        return Err(Failure::new(ErrorCode::InvalidRequest, message));
+    }
+    let describe_event = |Event { time_ms, source, volume, node, actor, message, .. }| {
+        ClusterEvent { time_millis: time_ms, source, volume, node, actor, message }
+    };
+    Ok(Json(
+        context.metadata.list_events(None, limit).await?.into_iter().map(describe_event).collect(),
+    ))
+}
+
+/// Returns the list of revoked certificates and tokens.
+#[utoipa::path(get, path = GET_REVOCATIONS.path, responses((status = OK, body = Revocations)))]
+async fn get_revocations(State(context): State<Arc<Context>>) -> Json<Revocations> {
+    let list = context.metadata.get_credentials().get_revocations().get_list();
+    let serials: Vec<_> = list.get_serials().iter().map(ToString::to_string).collect();
+    Json(Revocations { crl: (!serials.is_empty()).then(|| list.get_der().into()), serials })
+}
+
+/// Replaces the revocation list with a longer one, and closes the connections that it revokes.
+#[utoipa::path(put, path = SET_REVOCATIONS.path, request_body = SetRevocations, responses((status = OK, body = Empty)))]
+async fn set_revocations(
+    State(context): State<Arc<Context>>,
+    Json(request): Json<SetRevocations>,
+) -> Reply<Empty> {
+    let credentials = context.metadata.get_credentials();
+    let list = credentials
+        .verify_revocation_list(request.crl)
+        .map_err(|error| Failure::new(ErrorCode::InvalidRequest, error.to_string()))?;
+    let added_serials = list.get_serials() - credentials.get_revocations().get_list().get_serials();
+    let daemons = context.metadata.list_daemon_certificates().await?;
+    if !request.is_forced
+        && let Some(daemon) =
+            daemons.iter().find(|it| added_serials.contains(&it.certificate.serial))
+    {
+        let message = format!(
+            "{} is running with a certificate that this would revoke; stop it, install its renewed \
+             credentials, or add --force to disconnect it",
+            daemon.subject
+        );
+        return Err(Failure::new(ErrorCode::Conflict, message));
+    }
+    if !credentials.get_revocations().extend_list(list) {
+        let message = "the list lacks an earlier revocation; repeat the command";
+        return Err(Failure::new(ErrorCode::Conflict, message));
+    }
+    context.metadata.store_revocations().await?;
+    context.publish_event(
+        None,
+        None,
+        format!("revoked {} certificates and their tokens", added_serials.len()),
+    );
+    Ok(Json(Empty {}))
+}

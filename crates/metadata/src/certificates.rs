@@ -1,0 +1,113 @@
+//! Distributes the revocation list, and keeps a daemon's own certificate up to date.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use mirrorvol_core::id::Name;
+use mirrorvol_wire::{Role, credentials::CertificateSummary};
+use serde::Deserialize;
+use tokio::time::sleep;
+
+use crate::{
+    Client, ControllerRegistration, Error, GatewayRegistration, NodeRegistration, Stored,
+    WriteOutcome,
+    client::{MAX_UPDATE_ATTEMPTS, create_contention_error},
+    entry::{decode_value, format_entry_prefix},
+};
+
+const REVOCATIONS_KEY: &str = "/mirrorvol/revocations";
+const RELOAD_INTERVAL: Duration = Duration::from_secs(5);
+
+/// The certificate that a registered daemon presents on new connections.
+#[derive(Clone, Debug, PartialEq)]
+pub struct DaemonCertificate {
+    /// `ROLE/NAME`.
+    pub subject: String,
+    pub certificate: CertificateSummary,
+}
+
+impl Client {
+    pub async fn list_daemon_certificates(&self) -> Result<Vec<DaemonCertificate>, Error> {
+        #[derive(Deserialize)]
+        struct Registration {
+            name: Name,
+            certificate: Option<CertificateSummary>,
+        }
+
+        let mut certificates = Vec::new();
+        for (role, prefix) in [
+            (Role::Node, format_entry_prefix::<NodeRegistration>()),
+            (Role::Gateway, format_entry_prefix::<GatewayRegistration>()),
+            (Role::Controller, format_entry_prefix::<ControllerRegistration>()),
+        ] {
+            for pair in self.list_prefix(&prefix, false).await?.0 {
+                let Registration { name, certificate } = decode_value(&pair)?.value;
+                let subject = format!("{role}/{name}");
+                certificates.extend(
+                    certificate.map(|certificate| DaemonCertificate { subject, certificate }),
+                );
+            }
+        }
+        Ok(certificates)
+    }
+
+    /// Writes this process's revocation list to etcd, unless etcd has all of it.
+    pub async fn store_revocations(&self) -> Result<(), Error> {
+        for _ in 0..MAX_UPDATE_ATTEMPTS {
+            let stored = self.read_value(REVOCATIONS_KEY).await?;
+            if self.adopt_revocations(stored.as_ref()) {
+                return Ok(());
+            }
+            let der =
+                Bytes::copy_from_slice(self.credentials.get_revocations().get_list().get_der());
+            let revision = stored.map_or(0, |stored| stored.revision);
+            if let WriteOutcome::Written { .. } =
+                self.swap_value(REVOCATIONS_KEY, revision, &der).await?
+            {
+                return Ok(());
+            }
+        }
+        Err(create_contention_error(REVOCATIONS_KEY))
+    }
+
+    /// Returns false if `stored` lacks a revocation that this process knows.
+    fn adopt_revocations(&self, stored: Option<&Stored<Bytes>>) -> bool {
+        let list = stored
+            .and_then(|stored| self.credentials.verify_revocation_list(stored.value.to_vec()).ok());
+        self.credentials.get_revocations().extend_list(list.unwrap_or_default())
+    }
+
+    /// Reads the list once, so that a daemon knows it by the time that it is registered.
+    pub(crate) async fn load_revocations(&self) -> Result<(), Error> {
+        self.adopt_revocations(self.read_value(REVOCATIONS_KEY).await?.as_ref());
+        Ok(())
+    }
+
+    /// Never returns. It also writes the list back to an etcd that has lost it.
+    pub(crate) async fn follow_revocations(&self) {
+        let mut lists = self.watch_value(REVOCATIONS_KEY.into());
+        while let Some(stored) = lists.recv().await {
+            while !self.adopt_revocations(stored.as_ref())
+                && self.store_revocations().await.is_err()
+            {
+                self.wait_for_renewal().await;
+            }
+        }
+    }
+
+    /// Never returns.
+    pub(crate) async fn reload_certificates(&self) {
+        loop {
+            self.transport
+                .metrics
+                .certificate_expiry
+                .set(self.credentials.get_certificate().expiry_seconds);
+            sleep(RELOAD_INTERVAL).await;
+            match self.credentials.reload_certificate() {
+                Ok(true) => tracing::info!("loaded a renewed certificate"),
+                Ok(false) => {}
+                Err(error) => tracing::warn!(%error, "keeping the present certificate"),
+            }
+        }
+    }
+}

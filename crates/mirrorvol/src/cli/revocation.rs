@@ -1,0 +1,92 @@
+//! `mirrorvol credentials revoke`, which needs both the authority and a controller.
+
+use std::{collections::BTreeSet, path::PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use mirrorvol_api::{SetRevocations, routes};
+use mirrorvol_core::id::Name;
+use mirrorvol_wire::{
+    Role,
+    credentials::{CredentialsTree, REVOCATION_FILE, Serial},
+};
+
+use super::{
+    GlobalOptions,
+    client::ApiClient,
+    cluster_file::ClusterFile,
+    format::{format_count, print_line},
+};
+
+#[derive(clap::Args)]
+pub struct RevokeOptions {
+    /// Whose certificates and tokens to revoke, such as operator/alice
+    #[arg(value_name = "ROLE/NAME", value_parser = parse_role_and_name)]
+    subjects: Vec<(Role, Name)>,
+    /// Revoke only what `credentials renew` has replaced. Without ROLE/NAME, for the whole tree
+    #[arg(long)]
+    replaced: bool,
+    /// Revoke the certificate with this hexadecimal serial number. May be repeated
+    #[arg(long, value_parser = parse_serial)]
+    serial: Vec<Serial>,
+    /// Revoke the API token that version 0.1.0 gave to all operators
+    #[arg(long)]
+    shared_token: bool,
+    /// Also revoke certificates that running daemons use, which disconnects those daemons
+    #[arg(long)]
+    force: bool,
+    /// Confirm. A revocation cannot be undone
+    #[arg(long)]
+    yes: bool,
+}
+
+pub fn parse_role_and_name(text: &str) -> Result<(Role, Name)> {
+    let (role, name) = text.split_once('/').context("use ROLE/NAME, such as operator/admin")?;
+    Ok((role.parse()?, name.parse()?))
+}
+
+fn parse_serial(text: &str) -> Result<Serial> {
+    let serial = Serial::from_hex(text).filter(|_| (16..=40).contains(&text.len()));
+    serial.context("use the digits that `openssl x509 -serial` prints")
+}
+
+/// Returns the directories that it has changed.
+pub async fn revoke_credentials(
+    global: GlobalOptions,
+    tree: &CredentialsTree,
+    options: RevokeOptions,
+) -> Result<Vec<PathBuf>> {
+    let mut serials = select_serials(tree, &options)?;
+    let amount = format_count(serials.len(), "credential");
+    ensure!(!serials.is_empty(), "nothing to revoke: name a ROLE/NAME, or renew before --replaced");
+    ensure!(options.yes, "nothing was changed: add --yes to revoke {amount}");
+    let api = ApiClient::new(&ClusterFile::load(global.cluster.as_deref())?)?;
+    // Either the tree or the cluster may have been restored from an older copy.
+    serials.extend(tree.read_revocation_list()?.get_serials().clone());
+    if let Some(der) = api.fetch_value(routes::GET_REVOCATIONS, &[]).await?.crl {
+        serials.extend(tree.get_authority().verify_revocation_list(der)?.get_serials().clone());
+    }
+    let list = tree.get_authority().sign_revocation_list(&serials)?;
+    let request = SetRevocations { crl: list.get_der().into(), is_forced: options.force };
+    api.call_route(routes::SET_REVOCATIONS, &[], &request).await?;
+    let directories = tree.save_revocation_list(&list)?;
+    print_line(&format!(
+        "Revoked {amount}. etcd reads the list from a file: copy etcd/NAME/{REVOCATION_FILE} to each \
+         member, and restart one member at a time to close its open connections."
+    ))?;
+    Ok(directories)
+}
+
+fn select_serials(tree: &CredentialsTree, options: &RevokeOptions) -> Result<BTreeSet<Serial>> {
+    let is_whole_tree = options.replaced && options.subjects.is_empty();
+    let subjects = if is_whole_tree { tree.list_subjects() } else { options.subjects.clone() };
+    let mut selected = BTreeSet::from_iter(options.serial.iter().cloned());
+    selected.extend(options.shared_token.then(Serial::for_shared_token));
+    for (role, name) in subjects {
+        let mut serials = tree.list_serials(role, &name)?;
+        if options.replaced {
+            serials.remove(&tree.read_serial(role, &name)?);
+        }
+        selected.extend(serials);
+    }
+    Ok(selected)
+}

@@ -1,0 +1,181 @@
+//! Credentials are renewed without downtime, revoked on open connections, and named in events.
+
+use std::{fs, time::Duration};
+
+use mirrorvol_api::ClusterEvent;
+use mirrorvol_bench::client::Client;
+
+use crate::{
+    access::{exchange_bytes, load_tls_config},
+    harness::{
+        Disk, ReplicaState, TestCluster, VolumeState,
+        scenario::{NODE_A, NODE_C, VOLUME, assert_contains, get_region},
+        wait_until,
+    },
+    metadata_loss::{REBUILD, replace_etcd, wait_for_detection},
+};
+
+impl TestCluster {
+    /// Runs `mirrorvol credentials` on this cluster's tree.
+    pub fn run_credentials_command(&self, arguments: &[&str]) -> Result<String, String> {
+        let tree = self.get_credentials_dir("");
+        let arguments = [&["credentials"], arguments, &["--dir", tree.to_str().unwrap()]].concat();
+        self.run_command(&arguments).map_err(|error| error.to_string())
+    }
+
+    pub fn read_token(&self, subject: &str) -> String {
+        fs::read_to_string(self.get_credentials_dir(subject).join("api-token")).unwrap()
+    }
+
+    /// Returns the HTTP status of a request without a body.
+    pub fn call_with_token(&self, token: &str, method_and_path: &str) -> u16 {
+        let request =
+            format!("{method_and_path} HTTP/1.0\r\nAuthorization: Bearer {token}\r\n\r\n");
+        let response = exchange_bytes(self, "controller-0", None, request.as_bytes());
+        response.split(' ').nth(1).unwrap().parse().unwrap()
+    }
+}
+
+#[test]
+fn rotation_of_all_credentials_under_load_ends_only_the_old_ones() {
+    let cluster = TestCluster::start_with_volume(&[]);
+    let old_token = cluster.read_token("operator/admin");
+    let old_config = load_tls_config(&cluster.get_credentials_dir("operator/admin"));
+    let is_served_by_etcd = || {
+        let request = b"GET /version HTTP/1.0\r\n\r\n";
+        exchange_bytes(&cluster, "etcd-0", Some(old_config.clone()), request).contains("etcdserver")
+    };
+    let disk = cluster.attach(VOLUME);
+    cluster.run_credentials_command(&["renew", "--valid-for", "30d"]).unwrap();
+    assert_eq!(
+        (cluster.call_with_token(&old_token, "GET /v1/nodes"), is_served_by_etcd()),
+        (200, true)
+    );
+    wait_until("every daemon has loaded its new certificate", || {
+        disk.write(get_region(0));
+        cluster.run_credentials_command(&["revoke", "--replaced", "--yes"])
+    });
+    wait_until("the old connections are closed", || {
+        disk.write(get_region(0));
+        cluster.read_logs().contains("certificate was revoked").then_some(()).ok_or(())
+    });
+    disk.write(get_region(1));
+    assert_eq!(
+        (cluster.call_with_token(&old_token, "GET /v1/nodes"), is_served_by_etcd()),
+        (401, false)
+    );
+    // `etcdctl` verifies the address in the member's renewed certificate.
+    cluster.run_etcdctl("etcd-0", &["endpoint", "health"]);
+    cluster.wait_for_cluster("warns of the expiry", |status| {
+        status.warnings.iter().any(|warning| warning.contains("expires in 29 days"))
+    });
+    cluster.detach(VOLUME, disk);
+    cluster.assert_recovery();
+}
+
+#[test]
+fn revocation_closes_the_connections_of_a_client_and_a_node() {
+    let cluster = TestCluster::start_with_volume(&[
+        "--set=gateway.nbd_address=127.0.0.1:0",
+        "--set=gateway.nbd_tls=required",
+    ]);
+    cluster.run_credentials_command(&["issue", "--nbd-client", "backup"]).unwrap();
+    let (address, directory) =
+        (cluster.get_tcp_address("gateway-0"), cluster.get_credentials_dir("nbd-client/backup"));
+    let uri = format!("nbds://{address}/{VOLUME}?tls-certificates={}", directory.display())
+        .parse()
+        .unwrap();
+    let client = Disk::block_on(Client::connect(&uri, Duration::ZERO)).unwrap();
+
+    let revoke_node = ["revoke", &format!("node/{NODE_C}"), "--yes", "--force"];
+    assert_contains(&cluster.run_credentials_command(&revoke_node[..2]).unwrap_err(), "add --yes");
+    assert_contains(&cluster.run_credentials_command(&revoke_node[..3]).unwrap_err(), "is running");
+    cluster.run_credentials_command(&revoke_node).unwrap();
+    cluster.wait_for_replica_state(VOLUME, NODE_C, ReplicaState::Offline);
+    Disk::block_on(client.read(0, 4096)).unwrap();
+
+    cluster.run_credentials_command(&["revoke", "nbd-client/backup", "--yes"]).unwrap();
+    wait_until("the client is disconnected", || {
+        Disk::block_on(client.read(0, 4096)).err().ok_or(())
+    });
+    assert!(Disk::block_on(Client::connect(&uri, Duration::ZERO)).is_err());
+
+    cluster.run_credentials_command(&["renew", revoke_node[1]]).unwrap();
+    cluster.wait_for_state(VOLUME, VolumeState::Healthy);
+}
+
+#[test]
+fn revocation_survives_a_loss_of_etcd_and_of_the_controller() {
+    let cluster = TestCluster::start_with_volume(&[]);
+    cluster.run_credentials_command(&["issue", "--operator", "alice"]).unwrap();
+    cluster.run_credentials_command(&["revoke", "operator/alice", "--yes"]).unwrap();
+    cluster.write_detached(get_region(0));
+    cluster.kill(&["controller"]);
+    replace_etcd(&cluster, None);
+    cluster.start_processes(&["controller"]);
+    wait_for_detection(&cluster, 3);
+    cluster.run(&REBUILD);
+    // A renewal of the whole tree must not admit her again.
+    cluster.run_credentials_command(&["renew"]).unwrap();
+    wait_until("the token is refused", || {
+        let status =
+            cluster.call_with_token(&cluster.read_token("operator/alice"), "GET /v1/nodes");
+        (status == 401).then_some(()).ok_or(status)
+    });
+}
+
+#[test]
+fn viewer_can_only_query() {
+    let cluster = TestCluster::start_with_volume(&[]);
+    cluster.run_credentials_command(&["issue", "--viewer", "dashboard"]).unwrap();
+    let token = cluster.read_token("viewer/dashboard");
+    let response =
+        exchange_bytes(&cluster, "controller-0", None, b"GET /openapi.json HTTP/1.0\r\n\r\n");
+    let description: serde_json::Value =
+        serde_json::from_str(response.split_once("\r\n\r\n").unwrap().1).unwrap();
+    for (route, operations) in description["paths"].as_object().unwrap() {
+        let path = route.replace("{volume}", VOLUME).replace(['{', '}'], "");
+        for method in operations.as_object().unwrap().keys() {
+            let status =
+                cluster.call_with_token(&token, &format!("{} {path}", method.to_uppercase()));
+            assert_eq!(
+                status == 403,
+                method != "get" || path.ends_with("/image"),
+                "{method} {path}"
+            );
+        }
+    }
+    assert_eq!(cluster.call_with_token(&token, "GET /v1/volumes/vm"), 200);
+    let config = load_tls_config(&cluster.get_credentials_dir("viewer/dashboard"));
+    assert_eq!(
+        exchange_bytes(&cluster, "etcd-0", Some(config), b"GET /version HTTP/1.0\r\n\r\n"),
+        ""
+    );
+}
+
+#[test]
+fn each_change_leaves_one_event_that_names_its_actor() {
+    let cluster = TestCluster::start_with_volume(&[]);
+    cluster.run(&["node", "drain", NODE_A]);
+    cluster.run(&REBUILD);
+    cluster.run_credentials_command(&["issue", "--operator", "alice"]).unwrap();
+    assert_eq!(
+        cluster.call_with_token(&cluster.read_token("operator/alice"), "DELETE /v1/volumes/vm"),
+        200
+    );
+    let expected = [
+        "admin: created",
+        "admin: drain started",
+        "admin: POST /v1/cluster/rebuild",
+        "alice: deleted",
+    ];
+    wait_until("the events are stored", || {
+        let events: Vec<ClusterEvent> = cluster.query_json(&["cluster", "events"]).unwrap();
+        let actual: Vec<_> = events
+            .into_iter()
+            .filter_map(|it| Some(format!("{}: {}", it.actor?, it.message)))
+            .collect();
+        (actual == expected).then_some(()).ok_or(actual)
+    });
+    assert_contains(&cluster.run(&["volume", "events", VOLUME]), "alice");
+}
