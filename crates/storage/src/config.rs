@@ -27,6 +27,8 @@ pub struct StorageConfig {
     pub max_append_bytes: u64,
     /// A log batch is closed once it has this size.
     pub batch_bytes: u64,
+    /// A record whose extents have this mean size is written to holes directly, past the log.
+    pub min_direct_write_bytes: u64,
     /// The most log batches that are written concurrently.
     pub commit_depth: usize,
     /// The most checkpoint I/O in flight. It bounds the delay that a checkpoint adds to a commit.
@@ -58,6 +60,7 @@ impl Default for StorageConfig {
             table_cache_bytes: 32 << 20,
             max_append_bytes: 3584 << 10,
             batch_bytes: 1 << 20,
+            min_direct_write_bytes: 192 << 10,
             commit_depth: 2,
             apply_window_bytes: 2 << 20,
             min_apply_bytes_per_second: 8 << 20,
@@ -78,6 +81,7 @@ impl StorageConfig {
             table_cache_bytes: 16 << 10,
             max_append_bytes: 384 << 10,
             batch_bytes: 16 << 10,
+            min_direct_write_bytes: 4 << 10,
             apply_window_bytes: 256 << 10,
             min_apply_bytes_per_second: 64 << 20,
             idle_timeout: Duration::from_millis(500),
@@ -106,6 +110,12 @@ impl StorageConfig {
     /// while the file grows, and the other half is for metadata.
     pub fn get_min_reserve_bytes(&self) -> u64 {
         (self.log_bytes / 8).max(2 * self.max_append_bytes).max(MIN_RESERVE_BYTES)
+    }
+
+    /// Returns how much a replica writes into holes before a checkpoint starts early, to allow
+    /// direct writes.
+    pub(crate) fn get_early_checkpoint_bytes(&self) -> u64 {
+        self.overlay_bytes / 48
     }
 
     /// Returns the most log space that concurrent commits cover.

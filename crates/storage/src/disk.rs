@@ -75,13 +75,11 @@ impl Segment {
         Self { offset, buffers: vec![buffer] }
     }
 
-    /// Adds `page` to the last of `segments` if that ends at `offset`, and else as a new one. Each
-    /// buffer of `segments` is one page.
-    pub fn append_page(segments: &mut Vec<Self>, offset: u64, page: Bytes) {
-        let get_end = |segment: &Self| segment.offset + (segment.buffers.len() * page.len()) as u64;
-        match segments.last_mut().filter(|last| get_end(last) == offset) {
-            Some(last) => last.buffers.push(page),
-            None => segments.push(Self::from_buffer(offset, page)),
+    /// Adds `buffer` to the last of `segments` if that ends at `offset`, and else as a new one.
+    pub fn append_buffer(segments: &mut Vec<Self>, offset: u64, buffer: Bytes) {
+        match segments.last_mut().filter(|last| last.get_end() == offset) {
+            Some(last) => last.buffers.push(buffer),
+            None => segments.push(Self::from_buffer(offset, buffer)),
         }
     }
 

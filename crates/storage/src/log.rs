@@ -21,6 +21,7 @@ use crate::{
 /// Each commit flushes the device, which delays the commits of foreground writes.
 const MAX_DEFERRAL: Duration = Duration::from_millis(10);
 const MAX_DEFERRED_BYTES: u64 = 128 << 10;
+const MAX_DEFERRED_DIRECT_BYTES: u64 = 4 << 20;
 
 /// A commit starts beside running ones only if they are smaller than this. Large ones keep the
 /// device busy, and a further commit would only add a flush.
@@ -42,6 +43,8 @@ pub struct LogWriter {
     open_batch: BatchBuilder,
     /// When `open_batch` must be committed. `poll_commit` sets it if all entries are deferrable.
     commit_deadline: Option<Duration>,
+    /// The data of the direct writes in `open_batch`.
+    deferred_direct_bytes: u64,
     closed_batches: VecDeque<ClosedBatch>,
     /// The number of `closed_batches`, from the front, that have been submitted.
     submitted_count: usize,
@@ -68,6 +71,7 @@ impl LogWriter {
             nonce,
             open_batch: BatchBuilder::default(),
             commit_deadline: None,
+            deferred_direct_bytes: 0,
             closed_batches: VecDeque::new(),
             submitted_count: 0,
             head,
@@ -100,15 +104,20 @@ impl LogWriter {
         self.get_end_position() - self.tail_position
     }
 
-    /// `data` is an aligned copy of the entry's data.
+    /// `data` is an aligned copy of the entry's data, or empty after a direct write.
     pub fn append_entry(&mut self, entry: &LogEntry, data: Bytes) {
+        let direct_bytes = (entry.get_data().len() - data.len()) as u64;
         self.open_batch.add_entry(&self.hasher, entry, data);
-        self.appended_index.0 += 1;
+        self.appended_index.0 += u64::from(!matches!(entry, LogEntry::RetainedWrite(..)));
+        self.deferred_direct_bytes += direct_bytes;
         let is_deferrable = matches!(
             entry,
             LogEntry::Record(_, ReplicaRecord::Advance { .. } | ReplicaRecord::Install { .. })
         );
-        if !is_deferrable || self.open_batch.get_length() >= MAX_DEFERRED_BYTES {
+        if !is_deferrable
+            || self.open_batch.get_length() >= MAX_DEFERRED_BYTES
+            || self.deferred_direct_bytes >= MAX_DEFERRED_DIRECT_BYTES
+        {
             self.commit_deadline = Some(Duration::ZERO);
         }
         if self.open_batch.get_length() >= self.config.batch_bytes {
@@ -188,7 +197,7 @@ impl LogWriter {
             write: Some(Operation::Write { file: FileId::Log, segments, is_durable: true }),
             is_written: false,
         });
-        (self.head, self.commit_deadline) = (end, None);
+        (self.head, self.commit_deadline, self.deferred_direct_bytes) = (end, None, 0);
     }
 }
 

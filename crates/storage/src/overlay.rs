@@ -27,7 +27,12 @@ impl Overlay {
         self.blocks.is_empty() && self.zero_ranges.is_empty()
     }
 
-    /// `data` has one block for each checksum other than `Checksum::ZERO`.
+    pub fn has_changes(&self, blocks: Range<u64>) -> bool {
+        self.zero_ranges.overlaps(&blocks) || self.blocks.range(blocks).next().is_some()
+    }
+
+    /// `data` has one block for each checksum other than `Checksum::ZERO`, or is empty if the image
+    /// already has the blocks.
     pub fn insert_blocks(
         &mut self,
         blocks: impl Iterator<Item = u64>,
@@ -37,6 +42,10 @@ impl Overlay {
         for (block, checksum) in blocks.zip(checksums.iter()) {
             if checksum == Checksum::ZERO {
                 self.insert_zeros(block..block + 1, false);
+            } else if data.is_empty() {
+                // Recovery may replay a trim that an earlier checkpoint has applied.
+                self.zero_ranges.remove(block..block + 1);
+                self.blocks.insert(block, OverlayBlock { checksum, data: None });
             } else {
                 let data = Some(data.split_to(BLOCK_BYTES));
                 self.blocks.insert(block, OverlayBlock { checksum, data });

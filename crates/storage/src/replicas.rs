@@ -1,21 +1,24 @@
 //! The state of all replicas in memory, as a function of a checkpoint and the log after it.
 //!
-//! `apply_entry` is the only transition, for new entries and for replayed ones.
+//! `apply_aligned_entry` is the only transition, for new entries and for replayed ones.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+};
 
 use bytes::Bytes;
 use mirrorvol_core::{
-    block::{BLOCK_BYTES, Checksums, iterate_blocks},
+    block::{BLOCK_BYTES, Checksums, Extent, iterate_blocks},
     id::VolumeId,
-    replica::{Content, ReplicaRecord},
+    replica::{Content, ReplicaRecord, Write},
 };
 
 use crate::{
     arena::BlockArena,
     config::StorageConfig,
     format::{
-        batch::LogEntry,
+        batch::{LogEntry, lacks_data},
         checkpoint::{FileState, StoredReplica},
     },
     overlay::Overlay,
@@ -24,6 +27,9 @@ use crate::{
 
 /// The memory of an overlay's block without its data.
 const CHECKSUM_MEMORY_BYTES: u64 = 128;
+
+/// What a directly written block adds to `active_bytes`. It bounds a checkpoint's work on tables.
+pub const DIRECT_BLOCK_COST_BYTES: u64 = 1024;
 
 /// What the next checkpoint does with a replica's stamps.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -52,6 +58,16 @@ pub struct ReplicaState {
     pub frozen: Option<FrozenOverlay>,
     pub stamp_policy: StampPolicy,
     pub table: Arc<Table>,
+    /// The data since the newest checkpoint began that suited direct writes.
+    pub hole_write_bytes: u64,
+    /// The next checkpoint allows direct writes.
+    pub needs_direct_writes: bool,
+    /// The direct writes that may be retained, and whose data is only in the image.
+    pub direct_writes: VecDeque<Arc<Write>>,
+    /// Recovery checks that the image has these.
+    pub replayed_direct_extents: Vec<Extent>,
+    /// The size before any replayed record.
+    initial_block_count: u64,
 }
 
 impl ReplicaState {
@@ -90,22 +106,59 @@ impl ReplicaMap {
         self.states.values().map(|state| state.table.get_backlog_bytes()).sum()
     }
 
-    /// Returns an aligned copy of the entry's data.
-    pub fn apply_entry(&mut self, entry: &LogEntry) -> Bytes {
+    pub fn replay_entry(&mut self, entry: &LogEntry) {
+        if let Some((volume, extents)) = entry.get_extents()
+            && entry.get_blocks().is_some_and(lacks_data)
+            && let Some(state) = self.states.get_mut(&volume)
+        {
+            // If the checkpoint that created the files is lost, the next one must not truncate them.
+            let block_count = state.initial_block_count;
+            state
+                .stored
+                .files
+                .get_or_insert(FileState { block_count, ..FileState::default() })
+                .allows_direct_writes = true;
+            state.replayed_direct_extents.extend(extents);
+            self.active_bytes += iterate_blocks(extents).count() as u64 * DIRECT_BLOCK_COST_BYTES;
+        }
         let data = self.arena.copy_blocks(entry.get_data());
+        self.apply_aligned_entry(entry, data);
+    }
+
+    /// `data` is an aligned copy of the entry's data.
+    pub fn apply_aligned_entry(&mut self, entry: &LogEntry, data: Bytes) {
         match entry {
             LogEntry::Create(replica) => self.insert_replica((**replica).clone().into()),
             LogEntry::Delete(volume) => drop(self.states.remove(volume)),
-            LogEntry::Record(volume, record) => self.apply_record(*volume, record, data.clone()),
+            LogEntry::Record(volume, record) => self.apply_record(*volume, record, data),
+            LogEntry::RetainedWrite(volume, write) => {
+                let replica =
+                    &mut self.states.get_mut(volume).expect("a write has a replica").stored.replica;
+                let retained = replica.retained_writes.iter_mut();
+                retained
+                    .filter(|it| it.sequence == write.sequence)
+                    .for_each(|it| *it = write.clone());
+            }
         }
-        data
     }
 
     fn insert_replica(&mut self, stored: StoredReplica) {
         let volume = stored.replica.volume.id;
-        let (active, stamp_policy) = Default::default();
+        let (active, stamp_policy, hole_write_bytes, needs_direct_writes, direct_writes) =
+            Default::default();
         let table = Arc::new(Table::new(&stored.replica.volume, self.tables.clone()));
-        let state = ReplicaState { stored, active, frozen: None, stamp_policy, table };
+        let state = ReplicaState {
+            initial_block_count: stored.replica.volume.get_block_count(),
+            stored,
+            active,
+            frozen: None,
+            stamp_policy,
+            table,
+            hole_write_bytes,
+            needs_direct_writes,
+            direct_writes,
+            replayed_direct_extents: Vec::new(),
+        };
         assert!(self.states.insert(volume, state).is_none(), "replica {volume} already exists");
     }
 
@@ -117,6 +170,8 @@ impl ReplicaMap {
         let old_block_count = replica.volume.get_block_count();
         replica.apply_record(record);
         state.stored.preallocated.apply_record(record);
+        let first_retained = replica.retained_writes.front().map_or(u64::MAX, |it| it.sequence);
+        while state.direct_writes.pop_front_if(|write| write.sequence < first_retained).is_some() {}
 
         let (old_zero_count, data_bytes) = (overlay.zero_ranges.len(), data.len());
         let mut insert_blocks = |extents, checksums: &Checksums| {

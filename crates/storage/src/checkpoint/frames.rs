@@ -61,15 +61,12 @@ impl FrameWriter {
 
     /// Returns a write of the next frames. The journals of all tables must have been written.
     pub fn build_frame_write(&mut self) -> Operation {
-        let (mut segments, mut length_bytes) = (Vec::<Segment>::new(), 0);
+        let (mut segments, mut length_bytes) = (Vec::new(), 0);
         while length_bytes < WRITE_BYTES && self.has_unwritten_frames() {
             let offset = self.header.length;
             let Some(pages) = self.encode_next_frame() else { continue };
             length_bytes += pages.len() as u64;
-            match segments.last_mut().filter(|last| last.get_end() == offset) {
-                Some(last) => last.buffers.push(pages),
-                None => segments.push(Segment::from_buffer(offset, pages)),
-            }
+            Segment::append_buffer(&mut segments, offset, pages);
         }
         Operation::Write { file: FileId::Checkpoint(self.slot), segments, is_durable: false }
     }

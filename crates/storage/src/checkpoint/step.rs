@@ -108,7 +108,11 @@ pub fn build_block_write(
             break;
         }
         cost_bytes += added_bytes;
-        Segment::append_page(&mut segments, locate_blocks(file, block..block).start, data.clone());
+        Segment::append_buffer(
+            &mut segments,
+            locate_blocks(file, block..block).start,
+            data.clone(),
+        );
     }
     let work = Work::Operation(Operation::Write { file, segments, is_durable: false });
     (Step { work, cost_bytes }, remainder)

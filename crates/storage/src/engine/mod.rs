@@ -3,7 +3,9 @@
 //! Invariants: no file changes for an entry that is not durable in the log; and no file changes
 //! or is removed under a read that expects its earlier content.
 
+mod direct;
 mod operations;
+mod reads;
 mod scheduling;
 mod space;
 
@@ -24,7 +26,9 @@ use slab::Slab;
 
 pub(crate) use self::space::Space;
 use self::{
+    direct::DirectWrites,
     operations::{Operations, Purpose},
+    reads::RunningRead,
     scheduling::RunningCheckpoint,
 };
 use crate::{
@@ -34,13 +38,10 @@ use crate::{
     format::{DiskLabel, batch::LogEntry},
     job::Job,
     log::LogWriter,
-    read::{ReadJob, start_block_read, start_checksum_read, start_digest_read, start_search},
+    read::{start_block_read, start_checksum_read, start_digest_read, start_search},
     recovery::RecoveredState,
     replicas::{ReplicaMap, StampPolicy},
 };
-
-/// A guest reads one extent. A read with more operations at once is background work.
-const MAX_FOREGROUND_OPERATIONS: usize = 8;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct StorageStatistics {
@@ -53,6 +54,8 @@ pub struct StorageStatistics {
     pub checkpoint_count: u64,
     /// The bytes written to images.
     pub applied_bytes: u64,
+    /// The part of `applied_bytes` that was not written to the log.
+    pub direct_bytes: u64,
     pub read_error_count: u64,
     /// How often a page of checksums or digests was unreadable or did not have its digest.
     pub invalid_page_count: u64,
@@ -87,14 +90,14 @@ pub struct Engine {
     replicas: ReplicaMap,
     space: Space,
     log: LogWriter,
+    direct: DirectWrites,
     /// The log position at which the active overlays begin.
     active_position: u64,
     running: Option<RunningCheckpoint>,
     next_checkpoint_number: u64,
     next_checkpoint_slot: u8,
     slot_lineages: [SlotLineages; 2],
-    /// A read without a token serves a reservation.
-    reads: BTreeMap<u64, (Option<ReadToken>, ReadJob)>,
+    reads: BTreeMap<u64, RunningRead>,
     next_read_number: u64,
     completed_reads: VecDeque<(ReadToken, ReadResult)>,
     deletions: VecDeque<Deletion>,
@@ -109,6 +112,7 @@ pub struct Engine {
     retry_deadline: Option<Duration>,
     /// The checkpoints that must finish before the stamps that recovery deferred are valid again.
     restamp_checkpoint_count: u8,
+    is_checkpoint_requested: bool,
     is_shutting_down: bool,
     has_merged_for_shutdown: bool,
     statistics: StorageStatistics,
@@ -125,6 +129,7 @@ impl Engine {
         let hasher = BlockHasher::new(label.digest_key);
         let mut engine = Self {
             log: LogWriter::new(config.clone(), hasher.clone(), nonce, tail_position, head),
+            direct: DirectWrites::new(&config),
             config,
             label,
             hasher,
@@ -149,6 +154,7 @@ impl Engine {
             idle_deadline: None,
             retry_deadline: None,
             restamp_checkpoint_count: if state.damaged_volumes.is_empty() { 0 } else { 2 },
+            is_checkpoint_requested: false,
             is_shutting_down: false,
             has_merged_for_shutdown: false,
             statistics: StorageStatistics::default(),
@@ -198,6 +204,7 @@ impl Engine {
         while let Some((end_position, write)) = self.log.poll_commit(now) {
             self.submit_operation(write, Purpose::Commit { end_position });
         }
+        self.submit_direct_writes();
         self.remove_deleted_files();
         self.continue_checkpoint(now);
         self.operations.flush_queue(batch, now);
@@ -230,6 +237,7 @@ impl Engine {
     /// Makes `drive` apply everything, until `is_shut_down`. Nothing may be appended afterwards.
     pub fn begin_shutdown(&mut self) {
         self.is_shutting_down = true;
+        self.log_waiting_entries();
         self.log.close_entries();
         self.retry_deadline = None;
         if self.health == StoreHealth::Full {
@@ -237,7 +245,7 @@ impl Engine {
         }
         // This creates the missing images, and outdates every copy taken while the node ran.
         for state in self.replicas.states.values_mut() {
-            state.stamp_policy = StampPolicy::Always;
+            (state.stamp_policy, state.needs_direct_writes) = (StampPolicy::Always, false);
         }
     }
 
@@ -272,37 +280,8 @@ impl Engine {
         states.any(|state| !state.active.is_empty() || state.stamp_policy != StampPolicy::IfChanged)
     }
 
-    fn has_reads_before(&self, read_number: u64) -> bool {
-        self.reads.first_key_value().is_some_and(|(&number, _)| number < read_number)
-    }
-
     fn submit_operation(&mut self, operation: Operation, purpose: Purpose) {
         self.operations.submit_operation(operation, purpose);
-    }
-
-    fn append_entry(&mut self, entry: &LogEntry) {
-        let data = self.replicas.apply_entry(entry);
-        self.log.append_entry(entry, data);
-    }
-
-    fn begin_read(&mut self, token: Option<ReadToken>, job: ReadJob) {
-        self.reads.insert(self.next_read_number, (token, job));
-        self.next_read_number += 1;
-        self.continue_read(self.next_read_number - 1);
-    }
-
-    fn continue_read(&mut self, number: u64) {
-        let (token, job) = self.reads.get_mut(&number).expect("the read is running");
-        let mut operations = Vec::new();
-        let (token, result) = (*token, job.poll_result(|key, next| operations.push((key, next))));
-        let is_background = operations.len() > MAX_FOREGROUND_OPERATIONS;
-        for (key, operation) in operations {
-            self.submit_operation(operation, Purpose::Read { number, key, is_background });
-        }
-        if let Some(result) = result {
-            self.reads.remove(&number);
-            self.complete_read(number, token, result);
-        }
     }
 
     fn handle_completion(&mut self, Completion { id, result }: Completion, now: Duration) {
@@ -311,11 +290,9 @@ impl Engine {
             return;
         }
         match (purpose, result) {
-            (Purpose::Read { number, key, .. }, result) => {
-                self.statistics.read_error_count += u64::from(result.is_err());
-                let (_, job) = self.reads.get_mut(&number).expect("a read outlives its operations");
-                job.complete_operation(key, result);
-                self.continue_read(number);
+            (Purpose::Read { number, key, .. }, result) => self.handle_read(number, key, result),
+            (Purpose::DirectWrite { file, numbers }, result) => {
+                self.handle_direct_write(file, &numbers, result.err())
             }
             (Purpose::TableJob { job_key, key }, result) => {
                 self.table_jobs[job_key].0.complete_operation(key, result);
@@ -347,7 +324,10 @@ impl Engine {
     /// Does not wait for a checkpoint, so that a deletion frees space on a full file system.
     fn remove_deleted_files(&mut self) {
         while let Some(&Deletion { volume, index, first_read_number }) = self.deletions.front() {
-            if self.log.get_durable_index() < index || self.has_reads_before(first_read_number) {
+            if self.log.get_durable_index() < index
+                || self.has_reads_before(first_read_number)
+                || self.direct.has_abandoned_writes()
+            {
                 return;
             }
             // A checkpoint that began after the deletion has only a later replica of the volume.
@@ -429,11 +409,11 @@ impl Store for Engine {
     }
 
     fn create_replica(&mut self, replica: Replica) {
-        self.append_entry(&LogEntry::Create(Box::new(replica)));
+        self.append_entry(LogEntry::Create(Box::new(replica)));
     }
 
     fn delete_replica(&mut self, volume: VolumeId) {
-        self.append_entry(&LogEntry::Delete(volume));
+        self.append_entry(LogEntry::Delete(volume));
         self.space.remove_replica(volume);
         let (index, first_read_number) = (self.log.get_appended_index(), self.next_read_number);
         self.deletions.push_back(Deletion { volume, index, first_read_number });
@@ -441,11 +421,11 @@ impl Store for Engine {
 
     fn append_record(&mut self, volume: VolumeId, record: ReplicaRecord) {
         self.space.charge_record(volume, &record);
-        self.append_entry(&LogEntry::Record(volume, record));
+        self.append_entry(LogEntry::Record(volume, record));
     }
 
     fn get_appended_index(&self) -> LogIndex {
-        self.log.get_appended_index()
+        LogIndex(self.log.get_appended_index().0 + self.direct.get_waiting_count())
     }
 
     fn get_durable_index(&self) -> LogIndex {
@@ -453,11 +433,22 @@ impl Store for Engine {
     }
 
     fn read_blocks(&mut self, token: ReadToken, volume: VolumeId, extents: &[Extent]) {
-        self.begin_read(Some(token), start_block_read(&self.replicas.states[&volume], extents));
+        let bounds = extents.first().zip(extents.last());
+        let span = bounds
+            .map(|(first, last)| (volume, Extent::from_range(first.first_block..last.get_end())));
+        self.begin_read(
+            Some(token),
+            span,
+            start_block_read(&self.replicas.states[&volume], extents),
+        );
     }
 
     fn read_checksums(&mut self, token: ReadToken, volume: VolumeId, extents: &[Extent]) {
-        self.begin_read(Some(token), start_checksum_read(&self.replicas.states[&volume], extents));
+        self.begin_read(
+            Some(token),
+            None,
+            start_checksum_read(&self.replicas.states[&volume], extents),
+        );
     }
 
     fn read_digests(
@@ -469,12 +460,17 @@ impl Store for Engine {
     ) {
         self.begin_read(
             Some(token),
+            None,
             start_digest_read(&self.replicas.states[&volume], level, indexes),
         );
     }
 
     fn find_data(&mut self, token: ReadToken, volume: VolumeId, first_block: u64) {
-        self.begin_read(Some(token), start_search(&self.replicas.states[&volume], first_block));
+        self.begin_read(
+            Some(token),
+            None,
+            start_search(&self.replicas.states[&volume], first_block),
+        );
     }
 
     fn poll_read(&mut self) -> Option<(ReadToken, ReadResult)> {

@@ -17,6 +17,7 @@ pub enum Purpose {
     Commit { end_position: u64 },
     Read { number: u64, key: usize, is_background: bool },
     Checkpoint(Step),
+    DirectWrite { file: FileId, numbers: Vec<u64> },
     TableJob { job_key: usize, key: usize },
     Removal(FileId),
     Reserve,

@@ -59,8 +59,15 @@ impl Engine {
         match (&self.health, &self.running) {
             (StoreHealth::Failed(_), _) => false,
             // No checkpoint frees the log, so only what fits in it now can become durable.
-            (StoreHealth::Full, _) => self.log.get_used_bytes() < self.config.log_bytes,
+            (StoreHealth::Full, _) => {
+                self.log.get_used_bytes() + self.direct.waiting_bytes < self.config.log_bytes
+            }
             (StoreHealth::Ready, _) if self.space.ledger.must_writers_wait() => false,
+            (StoreHealth::Ready, _)
+                if self.direct.waiting_bytes > 8 * self.config.apply_window_bytes =>
+            {
+                false
+            }
             (StoreHealth::Ready, None) => self.get_fill_level() < FULL,
             (StoreHealth::Ready, Some(running)) => self.get_lag(running) < MAX_LAG,
         }
@@ -80,6 +87,7 @@ impl Engine {
         let are_stamps_valid = self.restamp_checkpoint_count == 0;
         self.health == StoreHealth::Ready
             && self.can_admit_record()
+            && self.direct.waiting_bytes <= 2 * self.config.apply_window_bytes
             && is_on_schedule
             && are_stamps_valid
     }
@@ -91,7 +99,7 @@ impl Engine {
     }
 
     fn get_active_log_bytes(&self) -> u64 {
-        self.log.get_end_position() - self.active_position
+        self.log.get_end_position() + self.direct.waiting_bytes - self.active_position
     }
 
     /// Returns how much of one checkpoint's memory or log space the active overlays use.
@@ -141,6 +149,7 @@ impl Engine {
         if self.running.as_ref().is_some_and(|running| running.checkpoint.is_complete()) {
             self.finish_checkpoint();
         }
+        let is_idle = self.idle_deadline.is_some_and(|deadline| deadline <= now);
         let active_log_bytes = self.get_active_log_bytes();
         if active_log_bytes > self.config.log_bytes {
             self.health = StoreHealth::Failed(format!(
@@ -150,18 +159,28 @@ impl Engine {
         } else if self.running.is_none()
             && (self.get_fill_level() >= FULL
                 || self.replicas.new_replica_bytes >= MAX_NEW_REPLICA_BYTES
-                || self.idle_deadline.is_some_and(|deadline| deadline <= now)
+                || is_idle
+                || self.is_checkpoint_requested
                 || self.restamp_checkpoint_count > 0
                 || self.space.ledger.is_checkpoint_due()
                 || self.is_shutting_down && self.has_shutdown_work())
         {
             self.begin_checkpoint();
+            if is_idle {
+                self.replicas.tables.cache.release_pages();
+            }
         }
     }
 
     pub(super) fn begin_checkpoint(&mut self) {
+        self.log_waiting_entries();
         // After a crash one checkpoint covers the log of two, which leaves less room.
         let target_fill = MAX_TOTAL_FILL.saturating_sub(self.get_fill_level()).min(FULL);
+        // Writes take twice the bandwidth until a checkpoint allows direct writes.
+        let target_fill = match std::mem::take(&mut self.is_checkpoint_requested) {
+            true => target_fill.min(MAX_LAG + 2 * self.get_fill_level()),
+            false => target_fill,
+        };
         let stamp = Stamp { number: self.next_checkpoint_number, cursor: self.log.close_entries() };
         let anchor = self.log.append_anchor();
         let watermark =
@@ -273,6 +292,7 @@ impl Engine {
             && !self.has_reads_before(running.first_read_number)
             && self.deletions.front().is_none_or(|deletion| deletion.index > running.last_index)
             && self.removal_count == 0
+            && !self.direct.has_abandoned_writes()
     }
 
     /// Returns the cost that may be in flight. Any window but 0 admits one step.
@@ -307,7 +327,7 @@ impl Engine {
         self.replicas.tables.index_file.free_expired_blobs();
         if self.replicas.active_bytes == 0 {
             self.replicas.arena.release_chunks();
-            self.replicas.tables.cache.release_pages();
+            self.direct.arena.release_chunks();
         }
         self.restamp_checkpoint_count = self.restamp_checkpoint_count.saturating_sub(1);
         self.statistics.checkpoint_count += 1;

@@ -184,7 +184,11 @@ impl Engine {
             };
             let number = self.next_read_number;
             if reservations.insert_reservation(key, extents, min_free_bytes, number, ledger) {
-                self.begin_read(None, start_checksum_read(&self.replicas.states[&volume], extents));
+                self.begin_read(
+                    None,
+                    None,
+                    start_checksum_read(&self.replicas.states[&volume], extents),
+                );
             }
         }
         self.space.reservations.poll_grants(key, &mut self.space.ledger)

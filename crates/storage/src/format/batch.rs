@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use mirrorvol_core::{
-    block::{BlockHasher, Blocks},
+    block::{BlockHasher, Blocks, Extent},
     id::VolumeId,
     replica::{Content, Replica, ReplicaRecord, Write},
 };
@@ -28,37 +28,65 @@ const ENTRIES_OFFSET: usize = 160;
 pub enum LogEntry {
     Create(Box<Replica>),
     Delete(VolumeId),
+    /// The blocks of a direct write have no data in the log.
     Record(VolumeId, ReplicaRecord),
+    /// Repeats an earlier direct write with its data. It has no `LogIndex`.
+    RetainedWrite(VolumeId, Arc<Write>),
+}
+
+/// Returns whether `blocks` are those of a replayed direct write.
+pub fn lacks_data(blocks: &Blocks) -> bool {
+    blocks.data.is_empty() && !blocks.checksums.is_all_zero()
 }
 
 impl LogEntry {
-    pub fn get_data(&self) -> &[u8] {
+    pub fn get_blocks(&self) -> Option<&Blocks> {
         match self {
-            Self::Record(_, ReplicaRecord::Install { blocks, .. }) => &blocks.data,
-            Self::Record(_, ReplicaRecord::Write { write, .. }) => match &write.content {
-                Content::Data(blocks) => &blocks.data,
-                Content::Zeros { .. } => &[],
-            },
-            _ => &[],
+            Self::Record(_, ReplicaRecord::Install { blocks, .. }) => Some(blocks),
+            Self::Record(_, ReplicaRecord::Write { write, .. }) | Self::RetainedWrite(_, write) => {
+                let Content::Data(blocks) = &write.content else { return None };
+                Some(blocks)
+            }
+            _ => None,
+        }
+    }
+
+    pub fn get_data(&self) -> &[u8] {
+        self.get_blocks().map_or(&[], |blocks| &blocks.data)
+    }
+
+    /// Returns the blocks that this entry changes.
+    pub fn get_extents(&self) -> Option<(VolumeId, &[Extent])> {
+        let Self::Record(volume, record) = self else { return None };
+        match record {
+            ReplicaRecord::Write { write, .. } => {
+                Some((*volume, std::slice::from_ref(&write.extent)))
+            }
+            ReplicaRecord::Install { extents, .. }
+            | ReplicaRecord::SetChecksums { extents, .. } => Some((*volume, extents)),
+            _ => None,
         }
     }
 
     /// Returns a copy with `data` as its blocks' data, or `None` if this entry has no blocks.
     fn replace_data(&self, data: Bytes) -> Option<Self> {
-        let Self::Record(volume, record) = self else { return None };
-        let replace = |blocks: &Blocks| Blocks { checksums: blocks.checksums.clone(), data };
-        let record = match record {
-            ReplicaRecord::Install { extents, blocks } => {
-                ReplicaRecord::Install { extents: extents.clone(), blocks: replace(blocks) }
+        let blocks = Blocks { checksums: self.get_blocks()?.checksums.clone(), data };
+        let build_write =
+            |write: &Write, blocks| Arc::new(Write { content: Content::Data(blocks), ..*write });
+        match *self {
+            Self::Record(volume, ReplicaRecord::Install { ref extents, .. }) => Some(Self::Record(
+                volume,
+                ReplicaRecord::Install { extents: extents.clone(), blocks },
+            )),
+            Self::Record(volume, ReplicaRecord::Write { ref write, acked_sequence }) => {
+                let write = build_write(write, blocks);
+                Some(Self::Record(volume, ReplicaRecord::Write { write, acked_sequence }))
             }
-            ReplicaRecord::Write { write, acked_sequence } => {
-                let Content::Data(blocks) = &write.content else { return None };
-                let write = Arc::new(Write { content: Content::Data(replace(blocks)), ..**write });
-                ReplicaRecord::Write { write, acked_sequence: *acked_sequence }
+            Self::RetainedWrite(volume, ref write) => {
+                Some(Self::RetainedWrite(volume, build_write(write, blocks)))
             }
-            _ => return None,
-        };
-        Some(Self::Record(*volume, record))
+            _ => None,
+        }
     }
 }
 

@@ -21,7 +21,7 @@ const LINEAGE_MAGIC: &Magic = b"MVOLLINE";
 const REPLICA_MAGIC: &Magic = b"MVOLREPL";
 
 /// A replica's image and checksum table, as of the checkpoint that last changed them.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FileState {
     pub stamp: Stamp,
     pub block_count: u64,
@@ -31,6 +31,9 @@ pub struct FileState {
     /// Set if an earlier checkpoint than `stamp` last changed the table.
     #[serde(default)]
     pub table_stamp: Option<Stamp>,
+    /// The image may hold data in regions that the table says are zero.
+    #[serde(default)]
+    pub allows_direct_writes: bool,
 }
 
 impl FileState {
@@ -58,7 +61,12 @@ pub struct StoredReplica {
 
 impl From<Replica> for StoredReplica {
     fn from(replica: Replica) -> Self {
-        Self { replica, files: None, journal: None, preallocated: PreallocatedBlocks::default() }
+        Self {
+            replica,
+            files: None,
+            journal: Some(Vec::new()),
+            preallocated: PreallocatedBlocks::default(),
+        }
     }
 }
 

@@ -28,6 +28,7 @@ define_stored_enum!(StoredEntry for LogEntry {
     Create(replica: Box<StoredState>),
     Delete(volume: u64),
     Record(volume: u64, record: StoredRecord),
+    RetainedWrite(volume: u64, write: Pointee<StoredWrite>),
 });
 
 define_stored_enum!(StoredRecord for ReplicaRecord {

@@ -17,6 +17,7 @@
 //!
 //! Invariant: the evidence of a fault stays on disk until the damage mark is durable.
 
+mod direct;
 mod headers;
 mod replay;
 mod stamps;
@@ -296,6 +297,7 @@ impl<D: Disk> Recovery<'_, D> {
         let replay = self.replay_log(&hasher, &config, start.cursor, &mut replicas)?;
         let mut survey = self.check_stamps(&hasher, &replay, &mut replicas)?;
         self.open_tables(&config, &mut replicas, &mut survey)?;
+        self.load_direct_writes(&mut replicas, &mut survey)?;
         let end_position = replay.end.position;
         self.report.replayed_bytes = end_position - start.cursor.position;
 
@@ -346,6 +348,15 @@ impl<D: Disk> Recovery<'_, D> {
                 // An owner resends the same writes, whose blocks could complete the rejected batch.
                 self.erase_header(FileId::Log, end_position % state.label.log_bytes)?;
             }
+            // The image of a damaged replica may hold the last copy of writes that its log lost.
+            for (volume, replica) in &mut state.replicas.states {
+                if !state.damaged_volumes.contains(volume)
+                    && !replica.stored.replica.summary.is_damaged
+                {
+                    state.needs_checkpoint |=
+                        self.undo_direct_writes(replica, last_number > start.number)? > 0;
+                }
+            }
             state.needs_checkpoint |= !state.damaged_volumes.is_empty();
             self.report.damaged_volumes.clone_from(&state.damaged_volumes);
         }
@@ -390,7 +401,7 @@ impl<D: Disk> Recovery<'_, D> {
         state.damaged_volumes.clear();
         self.report.damaged_volumes = state.replicas.states.keys().copied().collect();
         for &volume in &self.report.damaged_volumes {
-            state.replicas.apply_entry(&LogEntry::Record(volume, ReplicaRecord::MarkDamaged));
+            state.replicas.replay_entry(&LogEntry::Record(volume, ReplicaRecord::MarkDamaged));
         }
         for replica in state.replicas.states.values_mut() {
             replica.stamp_policy = StampPolicy::Always;

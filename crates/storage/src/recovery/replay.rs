@@ -136,7 +136,7 @@ impl<D: Disk> Recovery<'_, D> {
         let mut block_counts: BTreeMap<_, Vec<_>> = BTreeMap::new();
         while let Some((entries, batch_end)) = reader.read_batch(hasher, end)? {
             for entry in entries {
-                replicas.apply_entry(&entry);
+                replicas.replay_entry(&entry);
                 if let LogEntry::Record(volume, ReplicaRecord::Resize { .. }) = entry {
                     let descriptor = replicas.states[&volume].stored.replica.volume;
                     block_counts.entry(volume).or_default().push(descriptor.get_block_count());

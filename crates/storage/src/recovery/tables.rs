@@ -78,7 +78,7 @@ impl<D: Disk> Recovery<'_, D> {
             .map(drop)
     }
 
-    fn run_job<T>(&mut self, mut job: Job<T>) -> Result<T, OpenError> {
+    pub(super) fn run_job<T>(&mut self, mut job: Job<T>) -> Result<T, OpenError> {
         loop {
             let mut operations = Vec::new();
             if let Some(result) = job.poll_result(|key, next| operations.push((key, next))) {

@@ -88,7 +88,7 @@ impl GroupReader<'_> {
                 continue;
             }
             let offset = locate_blocks(file, self.get_blocks(&[region])).start;
-            Segment::append_page(&mut segments, offset, Bytes::copy_from_slice(page.as_bytes()));
+            Segment::append_buffer(&mut segments, offset, Bytes::copy_from_slice(page.as_bytes()));
         }
         let punches =
             split_runs(&zero_regions).map(|run| self.access.build_punch(self.get_blocks(run)));

@@ -10,7 +10,7 @@ use mirrorvol_core::{
 };
 
 use super::{
-    TableAccess, get_group_blocks,
+    Table, TableAccess, get_group_blocks,
     group::Group,
     reader::MAX_BATCH_PAGES,
     update::{GroupEdits, PagePart, split_blocks},
@@ -149,7 +149,36 @@ impl TableView {
     }
 }
 
+impl Table {
+    /// Returns true only if every region that `blocks` touch is known to be zero without a read.
+    pub fn are_regions_zero(&self, blocks: Range<u64>) -> bool {
+        let state = self.state.lock();
+        split_blocks(blocks).all(|PagePart { group, region, .. }| {
+            let Some(group) = state.groups.get(&group) else { return true };
+            let digest = match (group.find_region(region), &group.digest_page) {
+                (Some(found), _) => Some(found.get_digest()),
+                (None, None) => Some(Checksum::ZERO),
+                (None, Some(blob)) => self
+                    .shared
+                    .cache
+                    .find_page(blob.address.digest)
+                    .map(|page| page.get_entry(region.into())),
+            };
+            digest == Some(Checksum::ZERO)
+        })
+    }
+}
+
 impl TableAccess {
+    /// Returns the blocks of each region of group `index` whose digest is zero.
+    pub async fn list_zero_regions(&self, index: u64) -> Vec<Range<u64>> {
+        let group = self.table.get_group(index);
+        let reader = self.build_reader(index, &group);
+        let digests = group.get_region_digests(&reader.load_merged_digests().await.page);
+        let regions = (0..=u8::MAX).filter(|&it| digests.get_entry(it.into()) == Checksum::ZERO);
+        regions.map(|region| reader.get_blocks(&[region])).collect()
+    }
+
     /// Returns the first block from `first_block` on that may not be in a hole of `file`.
     pub async fn find_allocated_block(&self, file: FileId, first_block: u64) -> u64 {
         let entry = locate_blocks(file, first_block..first_block + 1);

@@ -4,6 +4,7 @@ mod backends;
 mod capacity;
 mod crashes;
 mod damage;
+mod direct;
 mod migration;
 mod model;
 mod space;

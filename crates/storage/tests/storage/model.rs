@@ -48,6 +48,8 @@ pub struct TestStore<D = SimulatedDisk> {
     pub report: RecoveryReport,
     pub random: Rng,
     pub now: Duration,
+    /// The earlier writes that `append_write` leaves unacknowledged, and so retained.
+    pub unacknowledged_count: u64,
     /// Reads may then report corrupt blocks and lost checksums, but still no wrong ones.
     pub may_lose_blocks: bool,
     /// The state after each `LogIndex`.
@@ -166,7 +168,7 @@ impl<D: Disk> TestStore<D> {
         let (engine, report) =
             Engine::open(&mut disk, config.clone(), &build_identity(), random.u128(..)).unwrap();
         let history = vec![ModelState::new(); engine.get_appended_index().0 as usize + 1];
-        let (now, may_lose_blocks, reads, next_token) = Default::default();
+        let (now, unacknowledged_count, may_lose_blocks, reads, next_token) = Default::default();
         Self {
             disk,
             engine,
@@ -174,6 +176,7 @@ impl<D: Disk> TestStore<D> {
             report,
             random,
             now,
+            unacknowledged_count,
             may_lose_blocks,
             history,
             reads,
@@ -255,8 +258,9 @@ impl<D: Disk> TestStore<D> {
     }
 
     pub fn append_write(&mut self, volume: VolumeId, extent: Extent, content: Content) {
-        let acked_sequence = self.get_state()[&volume].replica.stream_sequence;
-        let write = Arc::new(Write { sequence: acked_sequence + 1, extent, content });
+        let last_sequence = self.get_state()[&volume].replica.stream_sequence;
+        let acked_sequence = last_sequence.saturating_sub(self.unacknowledged_count);
+        let write = Arc::new(Write { sequence: last_sequence + 1, extent, content });
         self.append_record(volume, ReplicaRecord::Write { write, acked_sequence });
     }
 
@@ -337,6 +341,14 @@ impl<D: Disk> TestStore<D> {
     pub fn read_checksums(&mut self, volume: VolumeId, extent: Extent) -> ReadResult {
         self.engine.read_checksums(ReadToken(u64::MAX), volume, &[extent]);
         self.wait_for_read()
+    }
+
+    pub fn list_corrupt_blocks(&mut self, volume: VolumeId, extents: &[Extent]) -> Vec<u64> {
+        self.engine.read_blocks(ReadToken(u64::MAX), volume, extents);
+        let ReadResult::Blocks { corrupt_blocks, .. } = self.wait_for_read() else {
+            panic!("a read of blocks returned checksums");
+        };
+        corrupt_blocks
     }
 
     pub fn list_lost_checksums(&mut self, volume: VolumeId, extent: Extent) -> Vec<u64> {

@@ -1,0 +1,54 @@
+//! Runs the jobs of `read.rs`. Reads are numbered in the order of their start.
+
+use mirrorvol_core::{block::Extent, id::VolumeId, store::ReadToken};
+
+use super::{Engine, Purpose};
+use crate::{job::OperationResult, read::ReadJob};
+
+/// A guest reads one extent. A read with more operations at once is background work.
+const MAX_FOREGROUND_OPERATIONS: usize = 8;
+
+pub(super) struct RunningRead {
+    /// A read without a token serves a reservation.
+    token: Option<ReadToken>,
+    /// Covers the blocks that it reads from an image.
+    pub image_span: Option<(VolumeId, Extent)>,
+    job: ReadJob,
+}
+
+impl Engine {
+    pub(super) fn begin_read(
+        &mut self,
+        token: Option<ReadToken>,
+        image_span: Option<(VolumeId, Extent)>,
+        job: ReadJob,
+    ) {
+        self.reads.insert(self.next_read_number, RunningRead { token, image_span, job });
+        self.next_read_number += 1;
+        self.continue_read(self.next_read_number - 1);
+    }
+
+    pub(super) fn has_reads_before(&self, read_number: u64) -> bool {
+        self.reads.first_key_value().is_some_and(|(&number, _)| number < read_number)
+    }
+
+    pub(super) fn handle_read(&mut self, number: u64, key: usize, result: OperationResult) {
+        self.statistics.read_error_count += u64::from(result.is_err());
+        let read = self.reads.get_mut(&number).expect("a read outlives its operations");
+        read.job.complete_operation(key, result);
+        self.continue_read(number);
+    }
+
+    fn continue_read(&mut self, number: u64) {
+        let read = self.reads.get_mut(&number).expect("the read is running");
+        let (token, mut operations) = (read.token, Vec::new());
+        if let Some(result) = read.job.poll_result(|key, next| operations.push((key, next))) {
+            self.reads.remove(&number);
+            self.complete_read(number, token, result);
+        }
+        let is_background = operations.len() > MAX_FOREGROUND_OPERATIONS;
+        for (key, operation) in operations {
+            self.submit_operation(operation, Purpose::Read { number, key, is_background });
+        }
+    }
+}
