@@ -91,6 +91,18 @@ tests:
               summary: "etcd is older than the replicas. Run `mirrorvol cluster rebuild`."
   - interval: 1m
     input_series:
+      - series: mirrorvol_certificate_expiry_timestamp_seconds
+        values: 5185170x120
+    alert_rule_test:
+      - { alertname: MirrorvolCertificateExpiring, eval_time: 29m }
+      - alertname: MirrorvolCertificateExpiring
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: { severity: warning }
+            exp_annotations:
+              summary: "1 certificate(s) expire within 60 days. Run `mirrorvol credentials renew`."
+  - interval: 1m
+    input_series:
       - series: mirrorvol_etcd_alarms
         values: 0x29 1x90
     alert_rule_test:

@@ -41,6 +41,12 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "etcd is older than the replicas. Run `mirrorvol cluster rebuild`."
+      - alert: MirrorvolCertificateExpiring
+        expr: count(mirrorvol_certificate_expiry_timestamp_seconds < time() + 60 * 86400)
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $value }} certificate(s) expire within 60 days. Run `mirrorvol credentials renew`."
       - alert: MirrorvolEtcdAlarm
         expr: max(mirrorvol_etcd_alarms) > 0
         labels: { severity: critical }
