@@ -22,8 +22,14 @@ fn fetch_url(url: &str) -> (u16, String) {
 fn alert_rules_and_manual_name_only_exported_series() {
     let cluster = TestCluster::start(Topology::default());
     cluster.create_volume("vm", MIB);
-    cluster.attach("vm").write(0..MIB);
-    let metrics = DAEMONS.map(|name| cluster.get_process(name).scrape_metrics().unwrap()).concat();
+    // A gateway exports the series of a volume only after a periodic sample has found it busy.
+    let disk = cluster.attach("vm");
+    let metrics = wait_until("the gateway has sampled the volume", || {
+        disk.write(0..MIB);
+        let metrics =
+            DAEMONS.map(|name| cluster.get_process(name).scrape_metrics().unwrap()).concat();
+        if metrics.contains("mirrorvol_volume_requests_total{") { Ok(metrics) } else { Err(()) }
+    });
     let selector_pattern = Regex::new(r"(mirrorvol_\w+)(\{[^}]*\})?").unwrap();
     // Prometheus adds the label `job`.
     let label_pattern = Regex::new(r#"(state|operation)="\w+""#).unwrap();
