@@ -15,10 +15,8 @@ use std::{
     time::Duration,
 };
 
-use serde::{Deserialize, Serialize};
-
 use self::history::{LagHistogram, LateSlots, SLOT_DURATION, Severity, get_slot};
-use crate::id::Name;
+use crate::{id::Name, record::Slowness};
 
 /// A request is late from this fraction of the least ejection timeout on.
 const LATE_DIVISOR: u32 = 3;
@@ -33,6 +31,8 @@ const MIN_HOLD_TIME: Duration = Duration::from_secs(2);
 const MAX_RELAPSE_COUNT: u32 = 5;
 /// Relapses, and nodes without samples, are forgotten after this long.
 const RETENTION_TIME: Duration = Duration::from_secs(60);
+/// The reported latencies change this rarely, because each volume writes them to its record.
+const REPORT_INTERVAL: Duration = Duration::from_secs(10);
 /// At most one node in this many is slow. More would mean that the cause is not in the nodes.
 const NODES_PER_SLOW_NODE: usize = 3;
 
@@ -63,37 +63,30 @@ impl LatencySample {
     }
 }
 
-/// The latencies are those of the node's last late request.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct SlowNode {
-    pub node: Name,
-    pub latency_micros: u64,
-    pub peer_latency_micros: u64,
-}
-
 #[derive(Debug, PartialEq)]
 pub enum MonitorEvent {
-    BecameSlow(SlowNode),
+    BecameSlow(Name, Slowness),
     Recovered(Name),
 }
 
 pub struct NodeAssessment {
-    pub is_slow: bool,
+    pub slowness: Option<Slowness>,
     /// For how long the node may make no progress while its peers are ahead.
     pub eject_timeout: Duration,
     /// The node is slow and lacks recent samples. No other volume is asked to probe it meanwhile.
     pub needs_probe: bool,
 }
 
-struct Slowness {
-    last_late_sample: LatencySample,
+struct SlowPeriod {
+    report: Slowness,
+    report_time: Duration,
     hold_until: Duration,
 }
 
 #[derive(Default)]
 struct NodeState {
     peers: BTreeSet<Name>,
-    slowness: Option<Slowness>,
+    slow_period: Option<SlowPeriod>,
     late_slots: LateSlots,
     /// For each kind, the number of consecutive late requests, and when the last one ended.
     late_runs: [(u8, Duration); RequestKind::COUNT],
@@ -124,9 +117,8 @@ impl NodeMonitor {
         std::mem::take(&mut self.events)
     }
 
-    pub fn list_slow_nodes(&mut self, now: Duration) -> Vec<SlowNode> {
-        self.advance_time(now);
-        self.nodes.keys().filter_map(|node| self.describe_slowness(node)).collect()
+    pub fn list_slow_nodes(&self) -> impl Iterator<Item = &Name> {
+        self.nodes.iter().filter(|(_, state)| state.slow_period.is_some()).map(|(node, _)| node)
     }
 
     /// Takes what one volume on `volume_nodes` has measured of `node` since its previous call.
@@ -150,15 +142,15 @@ impl NodeMonitor {
             self.record_sample(node, sample, now);
         }
         let state = self.nodes.get_mut(node).expect("the node was inserted");
-        let is_slow = state.slowness.is_some();
-        let needs_probe =
-            is_slow && now >= state.last_sample_time.max(state.last_probe_time) + SLOT_DURATION;
+        let slowness = state.slow_period.as_ref().map(|period| period.report);
+        let needs_probe = slowness.is_some()
+            && now >= state.last_sample_time.max(state.last_probe_time) + SLOT_DURATION;
         if needs_probe {
             state.last_probe_time = now;
         }
         let adaptive_timeout = state.lag_timeout.max(state.mean_peer_latency * LATENCY_MULTIPLE);
         NodeAssessment {
-            is_slow,
+            slowness,
             eject_timeout: adaptive_timeout.max(self.min_eject_timeout),
             needs_probe,
         }
@@ -175,7 +167,7 @@ impl NodeMonitor {
             state.loads =
                 [Duration::ZERO, if slot_count == 1 { state.loads[0] } else { Duration::ZERO }];
             state.lag_timeout = lag_timeout;
-            if state.slowness.is_none() && now >= state.recovery_time + RETENTION_TIME {
+            if state.slow_period.is_none() && now >= state.recovery_time + RETENTION_TIME {
                 state.relapse_count = 0;
             }
         }
@@ -206,7 +198,7 @@ impl NodeMonitor {
             if self.is_outlier(&self.nodes[node]) {
                 self.mark_slow(node, sample, now);
             }
-        } else if state.slowness.take_if(|slowness| now >= slowness.hold_until).is_some() {
+        } else if state.slow_period.take_if(|period| now >= period.hold_until).is_some() {
             (state.late_slots, state.recovery_time) = (LateSlots::default(), now);
             state.relapse_count = MAX_RELAPSE_COUNT.min(state.relapse_count + 1);
             self.events.push(MonitorEvent::Recovered(node.clone()));
@@ -215,8 +207,8 @@ impl NodeMonitor {
 
     fn is_outlier(&self, state: &NodeState) -> bool {
         let peer_slots: Vec<_> = self.list_peers(state).map(|peer| &peer.late_slots).collect();
-        let slow_count = self.nodes.values().filter(|other| other.slowness.is_some()).count();
-        (state.slowness.is_some() || slow_count < self.nodes.len().div_ceil(NODES_PER_SLOW_NODE))
+        let slow_count = self.nodes.values().filter(|other| other.slow_period.is_some()).count();
+        (state.slow_period.is_some() || slow_count < self.nodes.len().div_ceil(NODES_PER_SLOW_NODE))
             && state.late_slots.exceeds_peers(&peer_slots, state.relapse_count > 0)
     }
 
@@ -225,18 +217,18 @@ impl NodeMonitor {
 
         // The next request may take as long as this one, and only its end shows that it was late.
         let hold_until = now + MIN_HOLD_TIME * (1 << state.relapse_count) + sample.latency;
-        if state.slowness.replace(Slowness { last_late_sample: sample, hold_until }).is_none() {
-            self.events.extend(self.describe_slowness(node).map(MonitorEvent::BecameSlow));
-        }
-    }
-
-    fn describe_slowness(&self, node: &Name) -> Option<SlowNode> {
-        let sample = self.nodes[node].slowness.as_ref()?.last_late_sample;
-        Some(SlowNode {
-            node: node.clone(),
+        let report = Slowness {
             latency_micros: sample.latency.as_micros() as u64,
             peer_latency_micros: sample.peer_latency.as_micros() as u64,
-        })
+        };
+        let period = state.slow_period.get_or_insert_with(|| {
+            self.events.push(MonitorEvent::BecameSlow(node.clone(), report));
+            SlowPeriod { report, report_time: now, hold_until }
+        });
+        period.hold_until = period.hold_until.max(hold_until);
+        if now >= period.report_time + REPORT_INTERVAL {
+            (period.report, period.report_time) = (report, now);
+        }
     }
 }
 
@@ -246,7 +238,7 @@ impl NodeState {
     fn record_lateness(&mut self, sample: LatencySample, min_eject_timeout: Duration) -> bool {
         // Under saturation the whole queue forms at whichever node is marginally the slowest.
         let is_saturated =
-            self.slowness.is_none() && self.loads.iter().any(|&load| load >= SLOT_DURATION);
+            self.slow_period.is_none() && self.loads.iter().any(|&load| load >= SLOT_DURATION);
         let (late_count, last_end_time) = &mut self.late_runs[sample.kind as usize];
         let lag = sample.get_lag();
         if is_saturated || lag < sample.peer_latency.max(min_eject_timeout / LATE_DIVISOR) {

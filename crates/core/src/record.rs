@@ -101,6 +101,24 @@ pub struct ReplicaReport {
     /// The replica's last generation, if it has one and neither follows the owner nor is resynced.
     #[serde(default)]
     pub last_generation_number: Option<u64>,
+    /// Set while the owner finds the node slow.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub slowness: Option<Slowness>,
+}
+
+/// The latency of one recent request on a slow node, and on the fastest other replica.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Slowness {
+    pub latency_micros: u64,
+    pub peer_latency_micros: u64,
+}
+
+impl std::fmt::Display for Slowness {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        let [own_millis, peer_millis] =
+            [self.latency_micros, self.peer_latency_micros].map(|micros| micros as f64 / 1000.0);
+        write!(formatter, "{own_millis:.1} ms where its peers take {peer_millis:.1} ms")
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -136,6 +136,7 @@ impl Driver {
             return output;
         }
         if state.coordinator.get_deadline() <= now {
+            self.pool.slow_nodes.exchange_latencies(&mut state.coordinator, &self.pool.events, now);
             state.coordinator.handle_tick(now);
         }
 
@@ -167,6 +168,7 @@ impl Driver {
         state.polling_policy.record_state(state.requests.is_busy(), now);
         state.contention.record_requests(&state.samples);
         state.meter.record_requests(&state.samples);
+        self.pool.slow_nodes.count_degraded_writes(state.coordinator.get_record(), &state.samples);
         self.pool.metrics.record_requests(&mut state.samples);
         let status_change = self.publish_status(state);
         if let Some((_, current)) = &status_change {

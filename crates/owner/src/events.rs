@@ -6,6 +6,7 @@ use mirrorvol_core::{
     coordinator::{CloseReason, Event},
     id::Name,
     lineage::Generation,
+    node_monitor::MonitorEvent,
     record::Availability,
 };
 use mirrorvol_metadata::{Client, EventLevel};
@@ -49,27 +50,40 @@ impl EventReporter {
                 tokio::spawn(async move { metadata.request_witness_advance().await });
             }
         }
-        self.publish_report(volume, describe_event(event));
+        self.publish_report(Some(volume), describe_event(event));
     }
 
     pub fn report_status_change(&self, previous: &VolumeStatus, current: &VolumeStatus) {
         if let Some(report) = describe_status_change(previous, current) {
-            self.publish_report(&current.record.name, report);
+            self.publish_report(Some(&current.record.name), report);
         }
     }
 
-    fn publish_report(&self, volume: &Name, report: Report) {
+    pub fn report_node_event(&self, event: MonitorEvent) {
+        let (kind, level, message, node) = match event {
+            MonitorEvent::BecameSlow(node, slowness) => {
+                ("node_slow", EventLevel::Warning, format!("{node} is slow: {slowness}"), node)
+            }
+            MonitorEvent::Recovered(node) => {
+                ("node_recovered", EventLevel::Info, format!("{node} is no longer slow"), node)
+            }
+        };
+        self.publish_report(None, Report { kind, level: Some(level), node: Some(node), message });
+    }
+
+    fn publish_report(&self, name: Option<&Name>, report: Report) {
+        let volume = name.map(tracing::field::display);
         let Report { kind, level, node, message } = report;
         self.events.get_or_create(&[("kind", kind)]).inc();
         match level {
-            None | Some(EventLevel::Info) => tracing::info!(%volume, kind, "{message}"),
-            Some(EventLevel::Warning) => tracing::warn!(%volume, kind, "{message}"),
-            Some(EventLevel::Error) => tracing::error!(%volume, kind, "{message}"),
+            None | Some(EventLevel::Info) => tracing::info!(volume, kind, "{message}"),
+            Some(EventLevel::Warning) => tracing::warn!(volume, kind, "{message}"),
+            Some(EventLevel::Error) => tracing::error!(volume, kind, "{message}"),
         }
         let Some(level) = level else { return };
 
         let mut event = mirrorvol_metadata::Event::new(level, self.source.clone(), message);
-        (event.volume, event.node) = (Some(volume.clone()), node);
+        (event.volume, event.node) = (name.cloned(), node);
         self.metadata.publish_event(event);
     }
 }

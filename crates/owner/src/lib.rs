@@ -10,6 +10,7 @@ mod events;
 mod metrics;
 mod pool;
 mod process;
+mod slow_nodes;
 mod volume;
 mod volume_load;
 

@@ -20,6 +20,7 @@ use crate::{
     events::EventReporter,
     metrics::Metrics,
     pool::Drivers,
+    slow_nodes::SlowNodes,
     volume_load::{RecentSamples, SAMPLE_INTERVAL},
 };
 
@@ -40,6 +41,7 @@ pub struct OwnerProcess {
     pub(crate) metadata: Client,
     pub(crate) metrics: Metrics,
     pub(crate) events: EventReporter,
+    pub(crate) slow_nodes: SlowNodes,
     /// The origin of the coordinators' time.
     pub(crate) start_time: Instant,
 }
@@ -54,6 +56,7 @@ impl OwnerProcess {
     ) -> Arc<Self> {
         let registry = registry.sub_registry_with_prefix("mirrorvol");
         Arc::new(Self {
+            slow_nodes: SlowNodes::new(config.eject_timeout, registry),
             metrics: Metrics::register(registry),
             events: EventReporter::new(identity.name.clone(), metadata.clone(), registry),
             identity,

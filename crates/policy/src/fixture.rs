@@ -215,6 +215,7 @@ fn settle_record(view: &View, record: &mut VolumeRecord) {
 
 fn seal_record(record: &mut VolumeRecord, head: Generation) {
     let replicas = head.members.iter().map(|member| ReplicaReport {
+        slowness: None,
         node: member.node.clone(),
         state: ReplicaState::InSync,
         incarnation: Some(member.incarnation),

@@ -32,7 +32,7 @@ pub fn exchange_latencies(
             monitor.assess_node(&volume.sessions[index].node, nodes, &samples, load, now);
         let session = &mut volume.sessions[index];
         session.eject_timeout = assessment.eject_timeout;
-        if std::mem::replace(&mut session.is_node_slow, assessment.is_slow) != assessment.is_slow {
+        if std::mem::replace(&mut session.slowness, assessment.slowness) != assessment.slowness {
             volume.context.request_control();
         }
         let can_read = session.get_writable_follower().is_some() && volume.owns_head();
@@ -50,7 +50,11 @@ pub fn exchange_latencies(
 }
 
 pub fn schedule_probes(volume: &mut OwnedVolume) {
-    if volume.sessions.iter().any(|session| session.is_node_slow && session.get_open().is_some()) {
+    if volume
+        .sessions
+        .iter()
+        .any(|session| session.slowness.is_some() && session.get_open().is_some())
+    {
         volume.context.schedule_control(volume.context.get_time() + SLOW_NODE_POLL_INTERVAL);
     }
 }

@@ -299,7 +299,7 @@ impl Membership {
                 Role::Following if candidates.contains(&index) => {
                     if parent.is_some_and(|parent| parent.members.contains(&open.member)) {
                         open.is_trailing = true;
-                        let cause = if session.is_node_slow {
+                        let cause = if session.slowness.is_some() {
                             SessionFailure::SlowNode
                         } else {
                             SessionFailure::Lagged(session.eject_timeout)

@@ -123,7 +123,7 @@ impl Reporter<'_> {
         let replicas = self.volume.sessions.iter().map(|session| {
             let open = session.get_open();
             let (state, reason) = match open {
-                Some(open) => self.describe_replica(open, session.is_node_slow),
+                Some(open) => self.describe_replica(open, session.slowness.is_some()),
                 None => {
                     let failure = session.failure.as_ref().map(ToString::to_string);
                     let state = if session.is_answer_expected(self.volume.context.get_time()) {
@@ -143,7 +143,15 @@ impl Reporter<'_> {
             let last_generation_number =
                 idle.and_then(|open| Some(open.summary.lineage.get_last()?.number));
             let node = session.node.clone();
-            ReplicaReport { node, state, incarnation, reason, progress, last_generation_number }
+            ReplicaReport {
+                slowness: session.slowness,
+                node,
+                state,
+                incarnation,
+                reason,
+                progress,
+                last_generation_number,
+            }
         });
         OwnerReport { availability, replicas: replicas.collect() }
     }

@@ -12,6 +12,7 @@ use crate::{
     lineage::{GenerationId, Member},
     message::{NodeError, SessionId},
     proof::Answer,
+    record::Slowness,
     replica::ReplicaSummary,
 };
 
@@ -29,7 +30,7 @@ pub struct Session {
     /// What the node last reported in this session.
     pub is_space_low: bool,
     /// This and `eject_timeout` are the `NodeMonitor`'s last assessment.
-    pub is_node_slow: bool,
+    pub slowness: Option<Slowness>,
     pub eject_timeout: Duration,
 }
 
@@ -176,7 +177,7 @@ impl Session {
 
             rejoin: RejoinBackoff::default(),
             is_space_low: false,
-            is_node_slow: false,
+            slowness: None,
             eject_timeout,
         }
     }
@@ -215,7 +216,7 @@ impl Session {
     pub fn get_pace(&self) -> Pace {
         if self.get_open().is_some_and(|open| open.is_stalled) {
             Pace::Stalled
-        } else if self.is_node_slow {
+        } else if self.slowness.is_some() {
             Pace::Slow
         } else {
             Pace::Normal

@@ -50,9 +50,8 @@ impl Fleet {
         self.monitor.assess_node(&self.names[index], self.names.iter(), samples, self.load, now)
     }
 
-    fn list_slow_indexes(&mut self) -> Vec<usize> {
-        let slow_nodes = self.monitor.list_slow_nodes(Duration::from_millis(self.now_millis));
-        slow_nodes.iter().map(|slow| slow.node.as_str().parse().unwrap()).collect()
+    fn list_slow_indexes(&self) -> Vec<usize> {
+        self.monitor.list_slow_nodes().map(|node| node.as_str().parse().unwrap()).collect()
     }
 }
 

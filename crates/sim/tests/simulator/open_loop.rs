@@ -47,9 +47,7 @@ impl Script {
         latencies
     }
 
-    pub fn list_slow_nodes(&mut self) -> Vec<NodeIndex> {
-        let now = self.simulation.get_time();
-        let monitor = self.simulation.monitors.get_mut(&self.host).expect("the owner has ticked");
-        monitor.list_slow_nodes(now).iter().map(|slow| get_node_index(&slow.node)).collect()
+    pub fn list_slow_nodes(&self) -> Vec<NodeIndex> {
+        self.simulation.monitors[&self.host].list_slow_nodes().map(get_node_index).collect()
     }
 }

@@ -65,7 +65,9 @@ impl Scrubber {
     pub fn start_verifications(&mut self, io: &mut InspectionIo, inspections: &mut Inspections) {
         let is_joining = |session: &Session| {
             session.get_role().is_some_and(|role| !matches!(role, Role::Idle | Role::Following))
-                || session.get_open().is_some_and(|open| open.is_stalled && !session.is_node_slow)
+                || session
+                    .get_open()
+                    .is_some_and(|open| open.is_stalled && session.slowness.is_none())
         };
         if matches!(io.state, IoState::ReadOnly) {
             // Nothing can be repaired. The scrub starts again when the volume is writable.
