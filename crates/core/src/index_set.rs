@@ -31,7 +31,11 @@ impl IndexSet {
     }
 
     pub fn insert_range(&mut self, indexes: Range<u64>) {
-        self.0.insert_range(clamp_range(indexes));
+        // Most writes have one block, and a range takes three searches.
+        match clamp_range(indexes) {
+            indexes if indexes.len() == 1 => _ = self.0.insert(indexes.start),
+            indexes => _ = self.0.insert_range(indexes),
+        }
     }
 
     pub fn remove_range(&mut self, indexes: Range<u64>) {
