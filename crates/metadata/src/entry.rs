@@ -81,3 +81,6 @@ pub fn decode_value<T: DeserializeOwned>(pair: &KeyValue) -> Result<Stored<T>, E
     let value = value.map_err(|reason| Error::InvalidValue { key: pair.key.clone(), reason })?;
     Ok(Stored { revision: pair.mod_revision, value })
 }
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,78 @@
+//! Stored bytes of each format, so that a change of a type cannot silently change the format.
+//!
+//! Each line of a fixture is a key and its value. Never regenerate the fixture of a released format.
+
+use mirrorvol_core::record::VolumeRecord;
+use rmpv::{Value, decode::read_value};
+
+use super::*;
+use crate::{
+    ControllerRegistration, Event, GatewayRegistration, NodeRecord, cluster::ClusterRecord,
+};
+
+/// Decodes the value as the type of its key, and encodes it again.
+fn rewrite_value(key: &str, value: &[u8]) -> Result<Bytes, Error> {
+    fn rewrite_as<T: Serialize + DeserializeOwned>(pair: &KeyValue) -> Result<Bytes, Error> {
+        Ok(encode_value(&decode_value::<T>(pair)?.value))
+    }
+
+    let pair =
+        &KeyValue { key: key.into(), value: Bytes::copy_from_slice(value), ..Default::default() };
+    match key.trim_start_matches("entries/").split('/').next().unwrap() {
+        "cluster" => rewrite_as::<ClusterRecord>(pair),
+        "events" => rewrite_as::<Event>(pair),
+        "live-controllers" => rewrite_as::<ControllerRegistration>(pair),
+        "live-gateways" => rewrite_as::<GatewayRegistration>(pair),
+        "nodes" => rewrite_as::<NodeRecord>(pair),
+        "volumes" => rewrite_as::<VolumeRecord>(pair),
+        table => panic!("table {table} has no type"),
+    }
+}
+
+/// Asserts that `actual` differs from `expected` only by added fields. A missing field is nil.
+fn assert_fields_kept(path: &str, actual: &Value, expected: &Value) {
+    match (actual, expected) {
+        (Value::Map(_), Value::Map(fields)) => {
+            for (name, expected) in fields {
+                assert_fields_kept(
+                    &format!("{path}.{name}"),
+                    &actual[name.as_str().unwrap()],
+                    expected,
+                );
+            }
+        }
+        (Value::Array(actual), Value::Array(expected)) if actual.len() == expected.len() => {
+            actual
+                .iter()
+                .zip(expected)
+                .for_each(|(actual, expected)| assert_fields_kept(path, actual, expected));
+        }
+        _ => assert_eq!(actual, expected, "{path}"),
+    }
+}
+
+#[test]
+fn values_of_every_format_keep_all_their_fields() {
+    let fixtures = [(include_str!("format-1.hex"), 1), (include_str!("format-2.hex"), 17)];
+    for (fixture, header_bytes) in fixtures {
+        assert!(fixture.contains("entries/volumes/"));
+        for (key, text) in fixture.lines().map(|line| line.split_once(' ').unwrap()) {
+            let stored = hex::decode(text).unwrap();
+            let rewritten = rewrite_value(key, &stored).unwrap();
+            assert_eq!(rewritten[0], 2, "version 0.1.0 must refuse {key}");
+            let actual = read_value(&mut &rewritten[HEADER_BYTES..]).unwrap();
+            assert_fields_kept(key, &actual, &read_value(&mut &stored[header_bytes..]).unwrap());
+        }
+    }
+}
+
+#[test]
+fn later_format_and_truncated_value_are_refused() {
+    let mut value = encode_value(&ClusterRecord::default()).to_vec();
+    for length in 0..value.len() {
+        assert!(rewrite_value("cluster", &value[..length]).is_err(), "length={length}");
+    }
+    value[0] = 3;
+    let message = rewrite_value("cluster", &value).unwrap_err().to_string();
+    assert!(message.contains("format version is 3"), "{message}");
+}
