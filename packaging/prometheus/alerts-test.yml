@@ -275,3 +275,15 @@ tests:
           - exp_labels: { severity: warning, instance: g1 }
             exp_annotations:
               summary: "The write p99 of g1 exceeds 50 ms."
+  - interval: 1m
+    input_series:
+      - series: mirrorvol_nodes{state="slow"}
+        values: 0x29 1x90
+    alert_rule_test:
+      - { alertname: MirrorvolNodesSlow, eval_time: 34m }
+      - alertname: MirrorvolNodesSlow
+        eval_time: 35m
+        exp_alerts:
+          - exp_labels: { severity: warning }
+            exp_annotations:
+              summary: "1 node(s) are much slower than their peers. Run `mirrorvol node list`."

@@ -99,6 +99,12 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "{{ $labels.instance }} refuses writes for lack of space. Guests may be paused."
+      - alert: MirrorvolNodesSlow
+        expr: max(max_over_time(mirrorvol_nodes{state="slow"}[2m])) > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $value }} node(s) are much slower than their peers. Run `mirrorvol node list`."
       - alert: MirrorvolCorruptBlocks
         expr: increase(mirrorvol_corrupt_blocks_total[1h]) > 0
         labels: { severity: warning }

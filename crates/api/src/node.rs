@@ -8,6 +8,8 @@ use utoipa::{IntoParams, ToSchema};
 #[serde(rename_all = "snake_case")]
 pub enum NodeState {
     Up,
+    /// It answers much later than its peers, and writes do not wait for it where they can do without.
+    Slow,
     /// It refuses writes that allocate blocks.
     DiskFull,
     DiskFailed,
@@ -23,6 +25,8 @@ pub struct NodeStatus {
     #[schema(value_type = String)]
     pub rack: Name,
     pub state: NodeState,
+    /// Null unless an owner of one of its volumes finds it slow.
+    pub slowness: Option<NodeSlowness>,
     pub address: Option<String>,
     pub capacity_bytes: u64,
     /// The used space of its file system, as of its last report. It includes foreign files.
@@ -79,4 +83,11 @@ pub struct NodeQuery {
     pub after: String,
     /// At most this many nodes.
     pub limit: Option<usize>,
+}
+
+/// The latency of one recent request on a slow node, and on the fastest other replica.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct NodeSlowness {
+    pub latency_micros: u64,
+    pub peer_latency_micros: u64,
 }

@@ -5,6 +5,7 @@ use std::{fmt, sync::Arc};
 use mirrorvol_api::{NodeState, ReplicaState};
 use mirrorvol_policy::{
     assessment::{Assessment, is_marked_outdated},
+    slowness::find_slow_nodes,
     summary::{ResyncRates, get_node_state, summarize_cluster},
 };
 use prometheus_client::{
@@ -82,15 +83,21 @@ impl Collector for FleetGauges {
         .map(|(label, state)| (label, assessments.iter().map(|it| it.count_replicas(state)).sum()));
         encode_states(&mut encoder, "replicas", "Replicas by state", &replica_counts)?;
 
+        let slow_nodes = find_slow_nodes(view);
+        let node_states = view
+            .nodes
+            .iter()
+            .map(|(name, node)| get_node_state(node, slow_nodes.contains_key(name)));
         let node_counts = [
             ("up", NodeState::Up),
+            ("slow", NodeState::Slow),
             ("disk_full", NodeState::DiskFull),
             ("disk_failed", NodeState::DiskFailed),
             ("down", NodeState::Down),
             ("removed", NodeState::Removed),
         ]
         .map(|(label, state)| {
-            (label, view.nodes.values().filter(|node| get_node_state(node) == state).count())
+            (label, node_states.clone().filter(|&actual| actual == state).count())
         });
         encode_states(&mut encoder, "nodes", "Nodes by state", &node_counts)?;
 

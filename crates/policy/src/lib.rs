@@ -23,6 +23,7 @@ pub mod repair;
 #[cfg(test)]
 mod scale_tests;
 pub mod settings;
+pub mod slowness;
 pub mod space;
 #[cfg(test)]
 mod space_tests;

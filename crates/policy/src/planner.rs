@@ -20,6 +20,7 @@ use super::{
     placement::Placer,
     rebalance::plan_moves,
     repair::{Outage, Reassignment, plan_repair},
+    slowness::SlowReplicas,
     space::lacks_space,
 };
 use crate::{
@@ -61,6 +62,7 @@ pub struct Planner {
     start_time: Duration,
     /// Since when each replica has been unable to take writes.
     unusable_since: HashMap<(VolumeId, Name), Duration>,
+    slow_replicas: SlowReplicas,
     /// When each rack last had most of its nodes down.
     rack_outage_times: HashMap<Name, Duration>,
     /// The nodes that accept replicas, and when that set last changed.
@@ -75,6 +77,7 @@ impl Planner {
             policy,
             start_time: now,
             unusable_since: HashMap::new(),
+            slow_replicas: SlowReplicas::default(),
             rack_outage_times: HashMap::new(),
             candidates: (BTreeSet::new(), now),
             random: fastrand::Rng::with_seed(seed),
@@ -130,6 +133,9 @@ impl Planner {
         let node_count = placer.get_candidates().len();
         if now >= self.candidates.1 + self.policy.rebalance_delay {
             let move_count = node_count.div_ceil(NODES_PER_MOVE).saturating_sub(busy_count);
+            busy_nodes.extend(
+                self.slow_replicas.iter_avoided_nodes(self.policy.node_replacement_delay).cloned(),
+            );
             moves.extend(plan_moves(view, &idle_volumes, busy_nodes, move_count, &mut placer));
             remove_moved_volumes(&mut idle_volumes, &moves);
         }
@@ -177,6 +183,7 @@ impl Planner {
             }
         }
         self.unusable_since = unusable_since;
+        self.slow_replicas.update_periods(view, now);
 
         let mut down_excess: HashMap<&Name, isize> = HashMap::new();
         for node in view.nodes.values().filter(|node| !node.is_removed) {
@@ -201,6 +208,15 @@ impl Planner {
         now: Duration,
     ) -> Outage {
         let key = (assessment.record.volume.id, node.clone());
+        if self.slow_replicas.is_replacement_due(
+            key.0,
+            node,
+            self.policy.node_replacement_delay,
+            now,
+        ) && !view.nodes[node].is_in_maintenance
+        {
+            return Outage::Expired;
+        }
         let Some(&since) = self.unusable_since.get(&key) else { return Outage::None };
         // A full node does not recover by waiting, unlike one that is down.
         let is_full = view.get_disk_state(node) == Some(DiskState::Full)

@@ -1,7 +1,7 @@
 use std::sync::Arc;
 
 use mirrorvol_api::VolumeQuery;
-use mirrorvol_core::record::{Branch, StoredRecord};
+use mirrorvol_core::record::{self, Branch, StoredRecord};
 
 use super::*;
 use crate::{
@@ -251,4 +251,19 @@ fn periodic_scrubs_run_one_at_a_time_in_a_small_cluster() {
     let record = scenario.fleet.edit_record();
     record.last_scrub.request = record.scrub_request;
     assert_eq!(scenario.advance_time(SECOND), 1);
+}
+
+#[test]
+fn replica_that_stays_slow_is_replaced_unless_many_nodes_are_slow() {
+    for (slow_count, expected_change_count) in [(1, 1), (2, 0)] {
+        let mut scenario = Scenario::new(3, 2, 1);
+        scenario.fleet.attach_gateway();
+        for report in &mut scenario.fleet.edit_record().report.replicas[..slow_count] {
+            report.state = record::ReplicaState::Behind;
+            report.slowness =
+                Some(record::Slowness { latency_micros: 60_000, peer_latency_micros: 500 });
+        }
+        assert!((0..30).all(|_| scenario.advance_time(MINUTE) == 0));
+        assert_eq!(scenario.advance_time(MINUTE), expected_change_count);
+    }
 }

@@ -6,12 +6,12 @@ use std::{
 };
 
 use mirrorvol_api::{
-    ClusterStatus, GatewayStatus, NodeState, NodeStatus, RackStatus, ReplicaState, ResyncSummary,
-    VolumeCounts, VolumeState,
+    ClusterStatus, GatewayStatus, NodeSlowness, NodeState, NodeStatus, RackStatus, ReplicaState,
+    ResyncSummary, VolumeCounts, VolumeState,
 };
 use mirrorvol_core::{
     id::{Name, join_names},
-    record::{self, REPLICA_COUNT, VolumeRecord},
+    record::{self, REPLICA_COUNT, Slowness, VolumeRecord},
     store::space::SpaceThreshold,
 };
 
@@ -19,6 +19,7 @@ use super::{
     assessment::{Assessment, find_report, has_changed_disk, is_marked_outdated},
     placement::Placer,
     repair::find_drain_blocker,
+    slowness::find_slow_nodes,
     space::sum_space,
 };
 use crate::view::{DiskState, NodeView, View};
@@ -27,8 +28,12 @@ const MAX_NAMES_PER_WARNING: usize = 5;
 
 /// Returns the status of each node, sorted by name.
 pub fn list_nodes(view: &View, overcommit_ratio: f64, now: Duration) -> Vec<NodeStatus> {
-    let mut nodes: HashMap<_, _> =
-        view.nodes.iter().map(|(name, node)| (name, describe_node(name, node, now))).collect();
+    let slow_nodes = find_slow_nodes(view);
+    let mut nodes: HashMap<_, _> = view
+        .nodes
+        .iter()
+        .map(|(name, node)| (name, describe_node(name, node, slow_nodes.get(name), now)))
+        .collect();
     let is_any_draining = view.nodes.values().any(|node| node.is_draining);
     let placer = is_any_draining.then(|| Placer::new(view, overcommit_ratio, 0));
     for stored in view.volumes.values() {
@@ -53,11 +58,20 @@ pub fn list_nodes(view: &View, overcommit_ratio: f64, now: Duration) -> Vec<Node
     nodes
 }
 
-fn describe_node(name: &Name, node: &NodeView, now: Duration) -> NodeStatus {
+fn describe_node(
+    name: &Name,
+    node: &NodeView,
+    slowness: Option<&Slowness>,
+    now: Duration,
+) -> NodeStatus {
     NodeStatus {
         name: name.clone(),
         rack: node.rack.clone(),
-        state: get_node_state(node),
+        state: get_node_state(node, slowness.is_some()),
+        slowness: slowness.map(|&Slowness { latency_micros, peer_latency_micros }| NodeSlowness {
+            latency_micros,
+            peer_latency_micros,
+        }),
         address: node.process.as_ref().map(|process| process.address.clone()),
         capacity_bytes: node.capacity_bytes,
         used_bytes: node.space.get_used_bytes(),
@@ -73,11 +87,12 @@ fn describe_node(name: &Name, node: &NodeView, now: Duration) -> NodeStatus {
     }
 }
 
-pub fn get_node_state(node: &NodeView) -> NodeState {
+pub fn get_node_state(node: &NodeView, is_slow: bool) -> NodeState {
     match node.process.as_ref().map(|process| process.disk_state) {
         _ if node.is_removed => NodeState::Removed,
         None => NodeState::Down,
         Some(DiskState::Working) if node.space.is_full() => NodeState::DiskFull,
+        Some(DiskState::Working) if is_slow => NodeState::Slow,
         Some(DiskState::Working) => NodeState::Up,
         Some(DiskState::Full) => NodeState::DiskFull,
         Some(DiskState::Failed) => NodeState::DiskFailed,
@@ -193,7 +208,7 @@ fn list_warnings<'a>(
     shared_rack_volumes: BTreeSet<&'a Name>,
 ) -> Vec<String> {
     let find_nodes = |state| {
-        let nodes = view.nodes.iter().filter(|(_, node)| get_node_state(node) == state);
+        let nodes = view.nodes.iter().filter(|(_, node)| get_node_state(node, false) == state);
         nodes.map(|(name, _)| name).collect()
     };
     let records = view.volumes.values().map(|stored| &stored.record);
@@ -229,6 +244,12 @@ fn list_warnings<'a>(
             }
         })
         .collect();
+    let slow_nodes = find_slow_nodes(view);
+    let listed_nodes = slow_nodes.iter().take(MAX_NAMES_PER_WARNING);
+    warnings.extend(listed_nodes.map(|(node, slowness)| format!("{node} is slow: {slowness}.")));
+    if slow_nodes.len() > MAX_NAMES_PER_WARNING {
+        warnings.push(format!("{} nodes are slow; see `mirrorvol node list`.", slow_nodes.len()));
+    }
     warnings.splice(..0, view.outdated_reason.clone());
     let rack_count = racks.iter().filter(|rack| rack.up_node_count > 0).count();
     if rack_count < REPLICA_COUNT {

@@ -109,7 +109,7 @@ async fn remove_node(
     let node = describe_node(&context, &name)?;
     // A registration outlasts a killed process by some seconds.
     if node.replica_count > 0
-        && matches!(node.state, NodeState::Up | NodeState::DiskFull)
+        && matches!(node.state, NodeState::Up | NodeState::Slow | NodeState::DiskFull)
         && let Ok(Ok(_)) = timeout(PROBE_TIMEOUT, list_replicas(&context, &name)).await
     {
         let message = format!(

@@ -2,8 +2,8 @@
 
 use anyhow::{Result, bail, ensure};
 use clap::Subcommand;
-use mirrorvol_api::{Empty, NodeStatus, SetEnabled, StopSafety, routes};
-use mirrorvol_core::id::Name;
+use mirrorvol_api::{Empty, NodeSlowness, NodeStatus, SetEnabled, StopSafety, routes};
+use mirrorvol_core::{id::Name, record::Slowness};
 
 use super::{
     Context, POLL_INTERVAL,
@@ -71,6 +71,9 @@ fn render_nodes(nodes: &[NodeStatus]) -> String {
     let rows = nodes.iter().map(|node| {
         let notes = [
             node.down_seconds.map(|seconds| format!("for {}", format_seconds(seconds))),
+            node.slowness.map(|NodeSlowness { latency_micros, peer_latency_micros }| {
+                Slowness { latency_micros, peer_latency_micros }.to_string()
+            }),
             node.is_in_maintenance.then(|| "in maintenance".into()),
             node.is_draining.then(|| "draining".into()),
             node.drain_blocked_reason.clone(),

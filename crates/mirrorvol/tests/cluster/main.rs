@@ -38,6 +38,7 @@ mod replacement;
 mod rollback;
 mod rolling_restart;
 mod rotation;
+mod slow_nodes;
 mod status;
 mod takeover;
 mod visibility;
