@@ -125,7 +125,11 @@ impl Sessions {
         }
         let fence = Fence { epoch, owner_id: id.owner_id };
         let is_same_owner = fence == replica.fence;
-        if !is_same_owner && epoch <= replica.fence.epoch {
+        // Volumes only grow, so a new owner with a smaller size has a restored record. Its resyncs
+        // would omit the blocks beyond that size.
+        let is_outdated =
+            epoch <= replica.fence.epoch || descriptor.size_bytes < replica.volume.size_bytes;
+        if !is_same_owner && is_outdated {
             return Err(NodeError::Fenced { epoch: replica.fence.epoch });
         }
         let newest = self.newest_sessions.get(&volume);

@@ -1,6 +1,7 @@
 //! A metadata store that is unreachable, or restored from an old backup.
 
 use mirrorvol_core::record::Availability;
+use mirrorvol_policy::assessment::is_marked_outdated;
 use mirrorvol_sim::{cluster::Process, simulation::Fault};
 
 use crate::script::{A, B, BLOCKS, C, SECOND, Script};
@@ -116,4 +117,17 @@ fn record_from_before_the_first_generation_needs_every_node() {
     script.start_nodes(&[B, C]);
     script.attach_writer();
     script.assert_unavailable();
+}
+
+#[test]
+fn takeover_from_a_record_without_the_last_resize_is_refused() {
+    let mut script = Script::start(1);
+    let backup = script.simulation.cluster.read_record(0);
+    script.update_record(|record| record.volume.size_bytes *= 2);
+    script.run_for(SECOND);
+    script.crash_writer();
+    script.simulation.cluster.restore_record(0, backup);
+    script.attach_writer();
+    assert_eq!(script.read_block(BLOCKS[0]), None);
+    assert!(is_marked_outdated(script.get_record()));
 }
