@@ -5,6 +5,7 @@ use std::{collections::HashMap, sync::Arc, time::Duration};
 use futures_util::{StreamExt, stream};
 use mirrorvol_core::{
     id::{Name, VolumeId},
+    message::AdminReply,
     record::VolumeRecord,
 };
 use mirrorvol_metadata::{Entry, get_unix_time_ms};
@@ -213,7 +214,17 @@ async fn collect_replica(
             tracing::warn!(volume = %name, %node, %id, "a replica has no volume record");
             inventory.orphans.push(name.clone());
         }
-        Decision::Delete { request, is_surplus } => {
+        Decision::Delete { request, is_surplus, save_request } => {
+            if let Some(request) = save_request
+                && let AdminReply::RetainedWritesSaved { path: Some(path) } =
+                    call_node(context, node, request).await?
+            {
+                let message = format!(
+                    "the surplus replica on {node} holds writes that the members lack after their \
+                     restart, and {path} on that node keeps a copy"
+                );
+                context.publish_volume_event(name, message);
+            }
             context.metadata.check_cluster().await?;
             call_node(context, node, request).await?;
             context.counters.deleted_replicas.inc();

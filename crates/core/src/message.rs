@@ -323,6 +323,11 @@ pub enum AdminRequest {
         volume: VolumeId,
         epoch: u64,
     },
+    /// Like `OwnerRequest::SaveRetainedWrites`, before a deletion.
+    SaveRetainedWrites {
+        volume: VolumeId,
+        fork_sequence: u64,
+    },
     /// Refused if the replica has changed or has a session, since it may then be a member again.
     DeleteReplica {
         volume: VolumeId,
@@ -346,6 +351,9 @@ pub enum AdminReply {
     Replicas(Vec<(VolumeId, InstanceId)>),
     Replica(Box<ReplicaDetails>),
     Heartbeat(Option<OwnerId>),
+    RetainedWritesSaved {
+        path: Option<String>,
+    },
     Deleted,
     Blocks {
         blocks: Blocks,

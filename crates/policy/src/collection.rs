@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use mirrorvol_core::{
     id::Name,
     message::{AdminRequest, ReplicaDetails},
+    proof::find_unproven_fork,
     record::{Assignment, Branch, StoredRecord, VolumeRecord},
 };
 
@@ -29,6 +30,8 @@ pub enum Decision {
     Delete {
         request: AdminRequest,
         is_surplus: bool,
+        /// Saves the writes that only this replica holds. `request` is sent only if this succeeds.
+        save_request: Option<AdminRequest>,
     },
     /// Assigns the replica again.
     Update(Box<RecordUpdate>),
@@ -55,7 +58,11 @@ pub fn start_collection(
     Collection::Decided(match record.filter(|record| record.volume.id == details.volume.id) {
         Some(record) if record.find_assignment(&details.member.node).is_some() => Decision::Keep,
         Some(record) => return Collection::NeedsSurvey(SurplusReplica { details, record }.into()),
-        None if has_tombstone => build_deletion(&details, false),
+        None if has_tombstone => Decision::Delete {
+            request: build_deletion(&details),
+            is_surplus: false,
+            save_request: None,
+        },
         None if details.summary.lineage.get_last().is_none() => Decision::Keep,
         None => Decision::ReportOrphan,
     })
@@ -82,7 +89,21 @@ impl SurplusReplica {
         let disposal = decide_disposal(view, &survey, settled);
         let reason = match disposal {
             Disposal::Postpone => return Decision::Postpone,
-            Disposal::Delete => return build_deletion(&self.details, true),
+            Disposal::Delete => {
+                let volume = record.volume.id;
+                let fork_sequence = survey
+                    .ancestry
+                    .as_ref()
+                    .and_then(|ancestry| find_unproven_fork(ancestry, &settled.summary));
+                let save_request = fork_sequence.map(|fork_sequence| {
+                    AdminRequest::SaveRetainedWrites { volume, fork_sequence }
+                });
+                return Decision::Delete {
+                    request: build_deletion(&self.details),
+                    is_surplus: true,
+                    save_request,
+                };
+            }
             Disposal::Quarantine => {
                 let branch = Branch::from_summary(node.clone(), &settled.summary);
                 record.quarantined.push(branch);
@@ -99,8 +120,7 @@ impl SurplusReplica {
 }
 
 /// The node refuses the request if the replica has changed since `details`.
-fn build_deletion(details: &ReplicaDetails, is_surplus: bool) -> Decision {
+fn build_deletion(details: &ReplicaDetails) -> AdminRequest {
     let (instance, position) = (details.summary.instance, details.summary.get_position());
-    let request = AdminRequest::DeleteReplica { volume: details.volume.id, instance, position };
-    Decision::Delete { request, is_surplus }
+    AdminRequest::DeleteReplica { volume: details.volume.id, instance, position }
 }

@@ -2,6 +2,7 @@
 
 use super::{
     ConnectionId, DurableAction, Node,
+    interface::SaveRequester,
     read_job::{ReadJob, Requester},
     require,
 };
@@ -59,6 +60,11 @@ impl<S: Store> Node<S> {
             AdminRequest::FenceReplica { volume, epoch } => {
                 self.fence_replica(volume, epoch)?;
                 AdminReply::Replica(Box::new(self.describe_replica(volume)?))
+            }
+            AdminRequest::SaveRetainedWrites { volume, fork_sequence } => {
+                let requester = SaveRequester::Admin { id };
+                self.context.save_retained_writes(connection, requester, volume, fork_sequence)?;
+                return Ok(None);
             }
             AdminRequest::DeleteReplica { volume, instance, position } => {
                 self.delete_replica(volume, instance, position)?;

@@ -6,6 +6,7 @@ use std::{collections::VecDeque, time::Duration};
 
 use super::{
     ConnectionId, DiscardedWrites, NodeAction, NodeStatistics,
+    interface::SaveRequester,
     scheduler::{Permit, Scheduler},
 };
 use crate::{
@@ -149,20 +150,21 @@ impl<S: Store> Context<S> {
     /// Has the retained writes past `fork_sequence` saved, if they still end at the replica's position.
     pub fn save_retained_writes(
         &mut self,
-        owner: OwnerAddress,
+        connection: ConnectionId,
+        requester: SaveRequester,
+        volume: VolumeId,
         fork_sequence: u64,
     ) -> Result<(), NodeError> {
-        let OwnerAddress { volume, session, connection } = owner;
         let replica = self.get_replica(volume)?;
         let position = replica.summary.get_position();
         let retained = replica.retained_writes.iter();
         let writes: Vec<_> =
             retained.filter(|write| write.sequence > fork_sequence).cloned().collect();
         if writes.last().is_some_and(|last| last.sequence == position.sequence) {
-            let writes = DiscardedWrites { connection, volume, session, position, writes };
+            let writes = DiscardedWrites { connection, volume, requester, position, writes };
             self.discarded_writes.push_back(writes);
         } else {
-            self.reply_to_owner(owner, OwnerReply::RetainedWritesSaved { path: None });
+            self.send_reply(connection, requester.build_reply(volume, Ok(None)));
         }
         Ok(())
     }

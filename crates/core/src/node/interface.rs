@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use crate::{
     id::{Name, VolumeId},
     lineage::Position,
-    message::{NodeError, OwnerReply, Reply, Request, SessionId},
+    message::{AdminReply, NodeError, OwnerReply, Reply, Request, SessionId},
     replica::Write,
 };
 
@@ -46,12 +46,18 @@ pub enum NodeAction {
     Send { node: Name, request: Request },
 }
 
+#[derive(Clone, Copy, Debug, Hash)]
+pub enum SaveRequester {
+    Owner(SessionId),
+    Admin { id: u64 },
+}
+
 /// The writes that a replica holds beyond the volume's history.
 #[derive(Clone, Debug, Hash)]
 pub struct DiscardedWrites {
     pub connection: ConnectionId,
     pub volume: VolumeId,
-    pub session: SessionId,
+    pub requester: SaveRequester,
     /// The position of the last write.
     pub position: Position,
     pub writes: Vec<Arc<Write>>,
@@ -60,11 +66,28 @@ pub struct DiscardedWrites {
 impl DiscardedWrites {
     /// `result` is the path of the durable file, or the cause of the failure.
     pub fn build_reply(&self, result: Result<String, String>) -> Reply {
-        let body = match result {
-            Ok(path) => OwnerReply::RetainedWritesSaved { path: Some(path) },
-            Err(cause) => OwnerReply::Closed(NodeError::SaveFailed(cause)),
-        };
-        Reply::Owner { volume: self.volume, session: self.session, body }
+        self.requester.build_reply(self.volume, result.map(Some).map_err(NodeError::SaveFailed))
+    }
+}
+
+impl SaveRequester {
+    pub(super) fn build_reply(
+        self,
+        volume: VolumeId,
+        path: Result<Option<String>, NodeError>,
+    ) -> Reply {
+        match self {
+            Self::Owner(session) => {
+                let body = path.map_or_else(OwnerReply::Closed, |path| {
+                    OwnerReply::RetainedWritesSaved { path }
+                });
+                Reply::Owner { volume, session, body }
+            }
+            Self::Admin { id } => Reply::Admin {
+                id,
+                result: path.map(|path| AdminReply::RetainedWritesSaved { path }),
+            },
+        }
     }
 }
 

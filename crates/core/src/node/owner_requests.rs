@@ -4,6 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use super::{
     DurableAction, Node, OwnerAddress,
+    interface::SaveRequester,
     read_job::{ReadJob, Requester},
     require,
     sessions::check_size,
@@ -140,7 +141,13 @@ impl<S: Store> Node<S> {
                 self.context.reply_to_owner(owner, OwnerReply::RetainedWrites(writes));
             }
             OwnerRequest::SaveRetainedWrites { fork_sequence } => {
-                self.context.save_retained_writes(owner, fork_sequence)?;
+                let requester = SaveRequester::Owner(owner.session);
+                self.context.save_retained_writes(
+                    owner.connection,
+                    requester,
+                    volume,
+                    fork_sequence,
+                )?;
             }
             OwnerRequest::Resize { size_bytes } => {
                 check_size(size_bytes)?;

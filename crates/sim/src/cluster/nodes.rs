@@ -6,7 +6,7 @@ use mirrorvol_core::{
     id::{Incarnation, VolumeId},
     lineage::Member,
     message::{AdminReply, AdminRequest, NodeError, OwnerReply, PeerReply, Reply, Request},
-    node::{Node, NodeAction},
+    node::{ConnectionId, Node, NodeAction},
     replica::Replica,
     store::Store,
 };
@@ -159,16 +159,12 @@ impl<S: Store> Cluster<S> {
         {
             self.volumes[saved.volume.0 as usize].oracle.record_saved_writes(&saved.writes);
             let reply = saved.build_reply(Ok(format!("a file of {} writes", saved.writes.len())));
-            self.network.send_reply(Connection::from_id(saved.connection, index), reply);
+            self.send_reply(index, saved.connection, reply)?;
         }
         while let Some(action) = self.nodes[index].node.as_mut().and_then(Node::poll_action) {
             match action {
-                NodeAction::Reply { reply: Reply::Admin { id, result }, .. } => {
-                    self.nodes[index].admin_replies.insert(id, result);
-                }
                 NodeAction::Reply { connection, reply } => {
-                    self.check_reply(index, &reply)?;
-                    self.network.send_reply(Connection::from_id(connection, index), reply);
+                    self.send_reply(index, connection, reply)?
                 }
                 NodeAction::Send { node, request } => {
                     let peer = get_node_index(&node);
@@ -176,6 +172,20 @@ impl<S: Store> Cluster<S> {
                     self.network.send_request(Process::Node(index), peer, is_running, request);
                 }
             }
+        }
+        Ok(())
+    }
+
+    fn send_reply(
+        &mut self,
+        node: NodeIndex,
+        connection: ConnectionId,
+        reply: Reply,
+    ) -> CheckResult {
+        self.check_reply(node, &reply)?;
+        match reply {
+            Reply::Admin { id, result } => _ = self.nodes[node].admin_replies.insert(id, result),
+            _ => self.network.send_reply(Connection::from_id(connection, node), reply),
         }
         Ok(())
     }

@@ -23,17 +23,17 @@ use crate::{
 const QUERY_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// `AdminRequest::QueryReplica` requests to several nodes.
-struct Queries {
+pub(super) struct Queries {
     /// Each node, and the id of the request to it.
     outstanding: Vec<(NodeIndex, u64)>,
     answers: BTreeMap<Name, Answer>,
     deadline: Duration,
 }
 
-pub(super) struct CollectionState {
-    /// To the replica's node while `surplus` is `None`, and then to the assigned nodes.
-    queries: Queries,
-    surplus: Option<Box<SurplusReplica>>,
+pub(super) enum CollectionState {
+    QueryingReplica(Queries),
+    QueryingMembers(Queries, Box<SurplusReplica>),
+    SavingWrites { id: u64, deadline: Duration, deletion: AdminRequest },
 }
 
 impl Run {
@@ -65,7 +65,7 @@ impl Run {
         cluster.get_replica(node, volume)?;
         let is_assigned = cluster.get_record(volume).find_assignment(&name).is_some();
         (cluster.is_deleted(volume) || !is_assigned)
-            .then(|| CollectionState { queries: self.send_queries(volume, &[name]), surplus: None })
+            .then(|| CollectionState::QueryingReplica(self.send_queries(volume, &[name])))
     }
 
     /// Returns `None` once the collection has ended.
@@ -73,39 +73,62 @@ impl Run {
         &mut self,
         volume: VolumeIndex,
         node: NodeIndex,
-        mut state: CollectionState,
+        state: CollectionState,
         controller: &mut Controller,
         view: &View,
     ) -> CheckResult<Option<CollectionState>> {
-        let Some(answers) = self.poll_queries(volume, &mut state.queries) else {
-            return Ok(Some(state));
-        };
-        let cluster = &self.simulation.cluster;
-        let stored = cluster.read_by_name(volume).map(|stored| *stored);
-        let decision = match state.surplus.take() {
-            Some(surplus) => surplus.finish_collection(view, answers, stored),
-            None => {
+        let stored = self.simulation.cluster.read_by_name(volume).map(|stored| *stored);
+        let (host, now) = (self.get_controller(volume), self.simulation.get_time());
+        let decision = match state {
+            CollectionState::QueryingReplica(mut queries) => {
+                let Some(answers) = self.poll_queries(volume, &mut queries) else {
+                    return Ok(Some(CollectionState::QueryingReplica(queries)));
+                };
                 let Some(Answer::Replica(details)) = answers.into_values().next() else {
                     return Ok(None);
                 };
                 let record = stored.map(|stored| stored.record);
-                match start_collection(*details, record, cluster.is_deleted(volume)) {
+                match start_collection(*details, record, self.simulation.cluster.is_deleted(volume))
+                {
                     Collection::Decided(decision) => decision,
                     Collection::NeedsSurvey(surplus) => {
-                        state.queries = self.send_queries(volume, &surplus.list_nodes());
-                        state.surplus = Some(surplus);
-                        return Ok(Some(state));
+                        let queries = self.send_queries(volume, &surplus.list_nodes());
+                        return Ok(Some(CollectionState::QueryingMembers(queries, surplus)));
                     }
+                }
+            }
+            CollectionState::QueryingMembers(mut queries, surplus) => {
+                match self.poll_queries(volume, &mut queries) {
+                    Some(answers) => surplus.finish_collection(view, answers, stored),
+                    None => return Ok(Some(CollectionState::QueryingMembers(queries, surplus))),
+                }
+            }
+            CollectionState::SavingWrites { id, deadline, ref deletion } => {
+                match self.simulation.cluster.take_admin_reply(node, id) {
+                    Some(Ok(_)) => Decision::Delete {
+                        request: deletion.clone(),
+                        is_surplus: true,
+                        save_request: None,
+                    },
+                    _ => return Ok((now < deadline).then_some(state)),
                 }
             }
         };
         match decision {
-            Decision::Delete { request, is_surplus } => {
+            Decision::Delete { request: deletion, save_request: Some(request), .. } => {
+                self.simulation.coverage.count_state("controller: writes saved before a deletion");
+                let id = self.simulation.cluster.send_admin_request(host, node, request);
+                return Ok(Some(CollectionState::SavingWrites {
+                    id,
+                    deadline: now + QUERY_TIMEOUT,
+                    deletion,
+                }));
+            }
+            Decision::Delete { request, is_surplus, save_request: None } => {
                 if is_surplus {
                     self.simulation.cluster.get_oracle(volume).check_deletion(node)?;
                     self.simulation.coverage.count_state("controller: surplus replica deleted");
                 }
-                let host = self.get_controller(volume);
                 self.simulation.cluster.send_admin_request(host, node, request);
             }
             Decision::Update(update) => controller.planned_update = Some(*update),
