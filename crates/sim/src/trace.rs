@@ -94,8 +94,8 @@ fn describe_message(message: &Message) -> String {
             };
             format!("v{} #{id} at sequence {sequence}: {body}", volume.0)
         }
-        Message::SwapRecord { expected_revision, record } => {
-            format!("Swap revision {expected_revision} for {}", describe_record(record))
+        Message::SwapRecord { expected, record } => {
+            format!("Swap version {} for {}", expected.version, describe_record(record))
         }
         Message::SwapOutcome(SwapOutcome::Conflict(Some(stored))) => {
             format!("Conflict with revision {}", stored.revision)

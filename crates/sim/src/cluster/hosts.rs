@@ -324,12 +324,9 @@ impl<S: Store> Cluster<S> {
                     request,
                 );
             }
-            Action::SwapRecord { expected_revision, record } => {
-                self.start_call(
-                    host,
-                    CallKind::Swap,
-                    Message::SwapRecord { expected_revision, record },
-                );
+            Action::SwapRecord { record, .. } => {
+                let expected = Box::new(owner.coordinator.get_record().clone());
+                self.start_call(host, CallKind::Swap, Message::SwapRecord { expected, record });
             }
             Action::ReadRecord => self.start_call(host, CallKind::Read, Message::ReadRecord),
             Action::Complete { id, .. } if owner.departed_clients.contains(&id.client) => {}

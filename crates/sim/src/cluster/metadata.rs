@@ -20,7 +20,7 @@ impl<S: Store> Cluster<S> {
         outdated_record.as_ref().unwrap_or(oracle.get_record())
     }
 
-    /// Restores a backup of the metadata store, with a bumped revision. The connections to the store
+    /// Restores a backup of the metadata store. The connections to the store
     /// end, and the oracle keeps checking against a lost head.
     pub fn restore_record(&mut self, volume: VolumeIndex, backup: StoredRecord) {
         let state = &mut self.volumes[volume];
@@ -33,11 +33,6 @@ impl<S: Store> Cluster<S> {
         }
         self.restart_metadata();
         self.notify_watchers(volume);
-    }
-
-    /// Makes the last restore one without a bumped revision.
-    pub fn reuse_revisions(&mut self, volume: VolumeIndex) {
-        self.volumes[volume].next_revision = self.volumes[volume].revision + 1;
     }
 
     /// Starts a term after a gap. The witness counters are too old to have noticed any restore.
@@ -91,7 +86,7 @@ impl<S: Store> Cluster<S> {
         self.witness_request_count +=
             u64::from(record.head.as_ref().filter(is_new).is_some_and(needs_witnesses));
         let state = &mut self.volumes[volume];
-        (state.revision, state.next_revision) = (state.next_revision, state.next_revision + 1);
+        state.revision += 1;
         let is_outdated = state.oracle.is_restored() && state.oracle.is_outdated(record);
         state.outdated_record = is_outdated.then(|| record.clone());
         if !is_outdated {
@@ -110,13 +105,13 @@ impl<S: Store> Cluster<S> {
         }
     }
 
-    /// A call takes effect even if its caller has timed out or crashed.
+    /// A call takes effect even if its caller has timed out or crashed. A swap compares values,
+    /// because a restored store reuses revisions.
     pub(super) fn execute_call(&mut self, call: Call, message: Message) -> CheckResult {
         let volume = self.get_host_volume(call.host);
         let reply = match message {
-            Message::SwapRecord { expected_revision, record }
-                if expected_revision == self.volumes[volume].revision
-                    && !self.is_deleted(volume) =>
+            Message::SwapRecord { expected, record }
+                if *expected == *self.get_record(volume) && !self.is_deleted(volume) =>
             {
                 self.write_record(volume, &record)?;
                 Message::SwapOutcome(SwapOutcome::Written {

@@ -78,7 +78,6 @@ struct Volume {
     /// Replaces the oracle's record while a restored metadata store names an earlier head.
     outdated_record: Option<VolumeRecord>,
     revision: i64,
-    next_revision: i64,
     is_deleted: bool,
     /// The volume that was created under the same name after the deletion.
     successor: Option<VolumeIndex>,
@@ -115,7 +114,6 @@ impl<S: Store> Cluster<S> {
             oracle: Oracle::new(layout, record, node_count),
             outdated_record: None,
             revision: 1,
-            next_revision: 2,
             is_deleted: false,
             successor: None,
         };

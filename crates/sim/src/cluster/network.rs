@@ -81,7 +81,7 @@ pub enum Message {
     /// The last message in each direction of a broken connection.
     Closed,
     SwapRecord {
-        expected_revision: i64,
+        expected: Box<VolumeRecord>,
         record: Box<VolumeRecord>,
     },
     ReadRecord,

@@ -145,10 +145,6 @@ impl Oracle {
         })
     }
 
-    pub fn iterate_nodes_with_data_loss(&self) -> impl Iterator<Item = NodeIndex> {
-        (0..self.nodes.len()).filter(|&node| self.nodes[node].lost_incarnation > 0)
-    }
-
     pub fn record_restore(&mut self) {
         self.is_restored = true;
     }
@@ -202,6 +198,12 @@ impl Oracle {
     }
 
     fn check_record_change(&mut self, record: &VolumeRecord) -> CheckResult {
+        if let Some(head) = &record.head
+            && record.owner.is_none()
+            && record.head != self.record.head
+        {
+            self.record_rebuilt_head(head);
+        }
         let previous = std::mem::replace(&mut self.record, record.clone());
         let is_new = |branch: &&Branch| !previous.discards.contains(branch);
         self.discards.extend(record.discards.iter().filter(is_new).cloned());
@@ -222,6 +224,18 @@ impl Oracle {
             self.check_report()?;
         }
         Ok(())
+    }
+
+    /// A rebuild may choose an entry that only some of its members have prepared. It cannot find a
+    /// head of which no member is intact.
+    fn record_rebuilt_head(&mut self, head: &Generation) {
+        self.has_reached_limit |=
+            self.record.head.is_some() && self.iterate_intact_members().next().is_none();
+        for node in head.members.iter().map(|member| get_node_index(&member.node)) {
+            if !self.nodes[node].replica.has_durable_generation(head) {
+                self.record_data_loss(node, DataLoss::Detectable);
+            }
+        }
     }
 
     fn check_commit(&mut self, head: &Generation, previous: &VolumeRecord) -> CheckResult {

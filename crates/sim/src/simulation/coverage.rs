@@ -40,9 +40,9 @@ impl Coverage {
         message: &Message,
     ) -> bool {
         let state = match (channel, message) {
-            (Channel::MetadataRequest(call), Message::SwapRecord { expected_revision, record }) => {
+            (Channel::MetadataRequest(call), Message::SwapRecord { expected, record }) => {
                 let stored = cluster.read_record(cluster.get_host_volume(call.host));
-                if stored.revision != *expected_revision || record.head == stored.record.head {
+                if stored.record != **expected || record.head == stored.record.head {
                     return false;
                 }
                 (!cluster.is_call_awaited(call))

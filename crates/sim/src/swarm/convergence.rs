@@ -15,7 +15,7 @@ use super::{Outcome, Run};
 use crate::{
     cluster::Process,
     content::{BLOCK_SECTORS, SECTOR_BYTES},
-    naming::{VolumeIndex, get_node_index, get_node_name},
+    naming::{VolumeIndex, get_node_index},
     oracle::{Operation, OperationKind},
     simulation::{Fault, Timing},
     trace::describe_record,
@@ -190,7 +190,7 @@ impl Run {
                 describe_record(record)
             );
             if self.is_metadata_outdated(volume) {
-                if !self.rebuild_without_lost_nodes(volume)? && now > operator_time {
+                if !self.try_rebuild(volume)? && now > operator_time {
                     return Ok(false);
                 }
             } else if record.quarantined.iter().any(|branch| !record.discards.contains(branch)) {
@@ -262,11 +262,9 @@ impl Run {
             && cluster.get_coordinator(owner).is_some_and(|coordinator| coordinator.is_settled()))
     }
 
-    /// Gives up the data of the nodes that have lost some. Returns `false` if the rebuild is refused,
-    /// and no member of the head is intact.
-    fn rebuild_without_lost_nodes(&mut self, volume: VolumeIndex) -> CheckResult<bool> {
-        let lost_nodes = self.simulation.cluster.get_oracle(volume).iterate_nodes_with_data_loss();
-        self.rebuild_metadata(lost_nodes.map(get_node_name).collect())?;
+    /// Returns `false` if the rebuild is refused, and no member of the head is intact.
+    fn try_rebuild(&mut self, volume: VolumeIndex) -> CheckResult<bool> {
+        self.rebuild_metadata(true)?;
         let mut members = self.simulation.cluster.get_oracle(volume).iterate_intact_members();
         Ok(!self.is_metadata_outdated(volume) || members.next().is_some())
     }

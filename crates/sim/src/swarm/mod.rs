@@ -239,7 +239,7 @@ impl Run {
             Timer::DestroyData(node, fault) => self.destroy_data(node, fault),
             Timer::ReturnNode(node) => self.return_node(node),
             Timer::RestoreMetadata(backup) => self.restore_metadata(backup),
-            Timer::RebuildMetadata => self.rebuild_metadata(Default::default()),
+            Timer::RebuildMetadata => self.rebuild_metadata(false),
             Timer::RollBackMembers(volume) => self.roll_back_members(volume),
         }
     }

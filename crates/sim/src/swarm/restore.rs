@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use mirrorvol_core::{
     continuity::{Term, is_record_rolled_back},
-    id::{Name, VolumeId},
+    id::VolumeId,
     record::StoredRecord,
     store::Store,
 };
@@ -16,7 +16,7 @@ use mirrorvol_policy::{
 use super::{Run, Timer};
 use crate::{
     cluster::Process,
-    naming::{NodeIndex, VolumeIndex, get_node_name},
+    naming::{NodeIndex, VolumeIndex, get_node_index, get_node_name},
     simulation::Fault,
     violation::CheckResult,
 };
@@ -73,9 +73,6 @@ impl Run {
         }
         for (volume, stored) in backup.records.into_iter().enumerate() {
             self.simulation.cluster.restore_record(volume, stored);
-            if !bumps_revision {
-                self.simulation.cluster.reuse_revisions(volume);
-            }
         }
         self.controllers.fill_with(|| None);
         if is_detected {
@@ -116,7 +113,7 @@ impl Run {
 
     /// Rebuilds into an empty store, unless a volume would have no record afterwards.
     pub(super) fn lose_metadata(&mut self) -> CheckResult {
-        let survey = FleetSurvey { records: Vec::new(), ..self.survey_fleet(BTreeSet::new()) };
+        let survey = FleetSurvey { records: Vec::new(), ..self.survey_fleet() };
         let (steps, _) = plan_rebuild(&survey);
         let volumes = self.simulation.cluster.list_existing_volumes();
         if steps.iter().filter(|step| step.write.is_some()).count() < volumes.len() {
@@ -137,13 +134,19 @@ impl Run {
             || is_marked_outdated(self.simulation.cluster.get_record(volume))
     }
 
-    pub(super) fn rebuild_metadata(&mut self, lost_nodes: BTreeSet<Name>) -> CheckResult {
-        let (steps, _) = plan_rebuild(&self.survey_fleet(lost_nodes));
+    /// With `accepts_blank_members`, the operator gives up whatever the running nodes have lost.
+    pub(super) fn rebuild_metadata(&mut self, accepts_blank_members: bool) -> CheckResult {
+        let mut survey = self.survey_fleet();
+        if accepts_blank_members {
+            survey.lost_nodes.extend(survey.answered_nodes.clone());
+        }
+        let (steps, _) = plan_rebuild(&survey);
         self.apply_rebuild(steps)
     }
 
     /// A node answers only with durable state, so one that is syncing counts as absent.
-    fn survey_fleet(&mut self, mut lost_nodes: BTreeSet<Name>) -> FleetSurvey {
+    fn survey_fleet(&mut self) -> FleetSurvey {
+        let mut lost_nodes = BTreeSet::new();
         let view = self.registry.read_view(&self.simulation);
         let cluster = &self.simulation.cluster;
         let (mut answered_nodes, mut absent_nodes) = (BTreeSet::new(), BTreeSet::new());
@@ -181,7 +184,14 @@ impl Run {
         if std::mem::take(&mut self.registry.is_marked_outdated) {
             self.simulation.cluster.continuity.terms.first = Term::default();
         }
-        for RebuildStep { write, result, .. } in steps {
+        for RebuildStep { write, result, fences, .. } in steps {
+            // The record stays marked until a later rebuild finds these fences in place.
+            for (node, request) in fences {
+                self.simulation.coverage.count_state("metadata: replica fenced by a rebuild");
+                let host = self.get_controller(0);
+                self.simulation.cluster.send_admin_request(host, get_node_index(&node), request);
+                self.set_timer(self.profile.max_disruption_gap / 4, Timer::RebuildMetadata);
+            }
             self.simulation.coverage.count_state(match result {
                 Ok(_) => "metadata: rebuilt",
                 Err(_) => "metadata: rebuild refused",

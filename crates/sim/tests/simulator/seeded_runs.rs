@@ -54,10 +54,7 @@ fn trace_seed(seed: u64) -> String {
 
 #[test]
 fn promises_hold_and_volumes_converge() {
-    let (mut failures, coverage) = run_seeds(run_seed, 0..SEED_COUNT, usize::MAX);
-    // A rebuild does not fence the running owners yet.
-    failures
-        .retain(|(_, violation)| violation.check != mirrorvol_sim::violation::Check::NoConvergence);
+    let (failures, coverage) = run_seeds(run_seed, 0..SEED_COUNT, 1);
     if let Some((seed, violation)) = failures.first() {
         let text = trace_seed(*seed);
         let lines: Vec<_> = text.lines().collect();
