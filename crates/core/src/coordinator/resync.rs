@@ -19,15 +19,18 @@ const UNIQUE_WRITES_POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// A working target reports its progress far more often than this.
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(30);
 
+/// A full replica gets no writes, so it is a source only while no other member has more of them.
 fn list_sources(volume: &OwnedVolume) -> impl Iterator<Item = &Session> {
-    volume.sessions.iter().filter(|session| {
+    let get_sequence = |session: &Session| {
         let has_head = volume.record.get_stored().head.is_some();
-        // A full replica gets no writes, so it is a source only while it lacks none.
-        session.get_follower().is_some_and(|open| {
-            open.sent_sequence == volume.window.get_issued_sequence()
-                && (!has_head || volume.is_head_member(session))
-        })
-    })
+        let member = session.get_follower().filter(|_| !has_head || volume.is_head_member(session));
+        member.map(|open| open.sent_sequence)
+    };
+    let max_sequence = volume.sessions.iter().filter_map(get_sequence).max();
+    volume
+        .sessions
+        .iter()
+        .filter(move |it| max_sequence.is_some() && get_sequence(it) == max_sequence)
 }
 
 pub fn count_sources(volume: &OwnedVolume) -> usize {
@@ -139,7 +142,10 @@ fn begin_resync(volume: &mut OwnedVolume, index: usize) {
         stream_start: volume.window.get_acked_sequence(),
         common_sequence: get_common_sequence(volume, open),
     };
-    let stream = Stream::new(plan.sources.clone(), plan.priority, volume.context.get_time());
+    let mut stream = Stream::new(plan.sources.clone(), plan.priority, volume.context.get_time());
+    let source = list_sources(volume).find_map(Session::get_open).expect("there is a source");
+    stream.source_sequence =
+        Some(source.sent_sequence).filter(|&it| it < volume.window.get_issued_sequence());
     let session = &mut volume.sessions[index];
     let event =
         Event::ResyncStarted { node: session.node.clone(), sources: stream.describe_sources() };
@@ -168,7 +174,10 @@ pub fn handle_resync_reply(
         (Role::Resyncing(stream), OwnerReply::ResyncProgress(progress)) => {
             (stream.progress, stream.last_report) = (Some(progress), volume.context.get_time());
         }
-        (Role::Resyncing(stream), OwnerReply::ResyncCopied) => stream.is_copied = true,
+        (Role::Resyncing(stream), OwnerReply::ResyncCopied) => {
+            stream.is_copied = true;
+            volume.window.send_writes(&mut volume.sessions[index], &mut volume.context);
+        }
         (_, OwnerReply::InspectionDeferred) => open.deferral_time = volume.context.get_time(),
         _ => return Err(SessionFailure::InvalidReply),
     }

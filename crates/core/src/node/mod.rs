@@ -99,6 +99,7 @@ impl<S: Store> Node<S> {
                 self.handle_owner_request(OwnerAddress { volume, session, connection }, body);
             }
             Request::Peer { volume, session, id, min_sequence, priority, body } => {
+                self.space.note_peer_request(volume, self.context.get_time());
                 let job = ReadJob::from_peer_request(connection, volume, session, id, body);
                 self.reads.queue_background(&mut self.context, job, priority, min_sequence);
             }

@@ -77,6 +77,13 @@ impl SpaceAdmission {
         Err(NodeError::DiskFull)
     }
 
+    /// Keeps the session of a full resync source open, since its end would fail the resync.
+    pub fn note_peer_request(&mut self, volume: VolumeId, now: Duration) {
+        if let Some(refused) = self.refused_writes.get_mut(&volume) {
+            refused.deadline = now + REFUSAL_TIMEOUT;
+        }
+    }
+
     pub fn start_reservation(
         &mut self,
         context: &mut Context<impl Store>,

@@ -7,7 +7,7 @@ use mirrorvol_core::{
     block::BLOCK_BYTES,
     coordinator::{IoError, RequestId},
     message::OwnerRequest,
-    record::ReplicaState,
+    record::{Availability, ReplicaState},
 };
 use mirrorvol_sim::{
     content::{BLOCK_SECTORS, Layout},
@@ -29,7 +29,7 @@ const PREALLOCATE: OperationKind = OperationKind::WriteZeros { keep_allocated: t
 
 impl Script {
     fn start_tracking_all(seed: u64) -> Self {
-        let mut script = Self::start_with_layout(seed, 2, 4, Layout::new(0..BLOCK_COUNT));
+        let mut script = Self::start_with_layout(seed, 2, 5, Layout::new(0..BLOCK_COUNT));
         script.attach_writer();
         script.wait_until_in_sync(&[A, B, C]);
         script
@@ -60,6 +60,15 @@ impl Script {
     fn try_chunks(&mut self, kind: OperationKind, chunks: Range<u64>) -> bool {
         let id = self.submit_chunks(kind, chunks);
         self.wait_for_outcome(id)
+    }
+
+    /// Fills the disks while more writes are in flight than their reserve files hold.
+    fn exceed_reserves(&mut self) {
+        [A, B, C].into_iter().for_each(|node| self.inject_fault(Fault::SetAvailableBytes(node, 0)));
+        let submit_write = |chunk| self.submit_chunks(OperationKind::Write, chunk..chunk + 1);
+        let ids: Vec<_> = (2..CHUNK_COUNT).map(submit_write).collect();
+        assert!(self.wait_for_outcome(ids[0]) && !self.wait_for_outcome(ids[ids.len() - 1]));
+        assert_eq!(self.get_record().report.availability, Availability::ReadOnly);
     }
 
     fn write_chunks(&mut self, chunks: Range<u64>) {
@@ -115,13 +124,25 @@ fn only_requests_that_allocate_are_refused_while_disks_fill_and_nodes_restart() 
 #[test]
 fn writes_in_flight_when_the_disks_fill_are_acknowledged_only_if_they_can_be_applied() {
     let mut script = Script::start_tracking_all(1);
-    [A, B, C].into_iter().for_each(|node| script.inject_fault(Fault::SetAvailableBytes(node, 0)));
-    assert!(!script.try_chunks(OperationKind::Write, 0..CHUNK_COUNT));
+    script.exceed_reserves();
     script.run_for(2 * SECOND);
     script.set_available_bytes(&[A, B, C], DISK_BYTES);
     script.wait_until_in_sync(&[A, B, C]);
     script.write_chunks(0..CHUNK_COUNT);
     script.assert_converged(&[]);
+}
+
+#[test]
+fn members_that_all_refuse_a_sequenced_write_are_sources_for_their_replacements() {
+    let mut script = Script::start_tracking_all(8);
+    script.write_chunks(0..2);
+    script.exceed_reserves();
+    let spare_nodes = [D, D + 1];
+    spare_nodes.into_iter().for_each(|node| script.assign_node(node));
+    script.run_for(2 * SECOND);
+    assert_eq!(script.list_nodes(ReplicaState::InSync), spare_nodes);
+    assert!(script.try_chunks(OperationKind::Read, 0..CHUNK_COUNT));
+    script.write_chunks(0..CHUNK_COUNT);
 }
 
 #[test]
@@ -137,6 +158,17 @@ fn write_without_space_does_not_hold_up_the_requests_behind_it() {
         assert_eq!(ids.map(|id| script.wait_for_outcome(id)), [false, true, true], "{kind:?}");
         assert_eq!(script.get_record().get_head_id(), generation);
     }
+}
+
+#[test]
+fn write_behind_a_trim_of_its_blocks_is_no_overwrite() {
+    let mut script = Script::start_tracking_all(9);
+    script.write_chunks(0..2);
+    script.set_available_bytes(&[A, B, C], 0);
+    let write = OperationKind::Write;
+    let requests = [(write, 0..1), (write, 0..1), (TRIM, 1..2), (write, 1..2)];
+    let ids = requests.map(|(kind, chunks)| script.submit_chunks(kind, chunks));
+    assert_eq!(ids.map(|id| script.wait_for_outcome(id)), [true, true, true, false]);
 }
 
 #[test]

@@ -62,9 +62,12 @@ pub struct Reservations {
     full_since: Option<Duration>,
 }
 
+/// A trailing replica that is short of space is asked too, or its writes would use up its margin.
 fn must_ask(session: &Session, has_preallocation: bool) -> bool {
     (session.is_space_low || has_preallocation)
-        && (session.get_writable_follower().is_some_and(|open| !open.is_trailing)
+        && (session
+            .get_writable_follower()
+            .is_some_and(|open| session.is_space_low || !open.is_trailing)
             || matches!(session.get_role(), Some(Role::Resyncing(_))))
 }
 
