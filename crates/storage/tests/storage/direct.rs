@@ -7,7 +7,7 @@ use mirrorvol_core::{
     replica::{Content, ReplicaRecord},
     store::Store,
 };
-use mirrorvol_storage::{Engine, FileId, SimulatedDisk, StorageConfig};
+use mirrorvol_storage::{Engine, FileId, Operation, SimulatedDisk, StorageConfig};
 
 use crate::model::{TestStore, build_default_config, build_small_config};
 
@@ -110,6 +110,33 @@ fn old_copy_of_any_file_hides_no_direct_write() {
         }
     }
     assert!(old_image_count > 100, "old_image_count={old_image_count}");
+}
+
+#[test]
+fn slow_direct_write_does_not_replace_a_later_write() {
+    let mut store = create_store(1);
+    for region in 0..3 {
+        store.write_blocks(VOLUME, region * REGION_BLOCKS..region * REGION_BLOCKS + 2);
+        if region < 2 {
+            store.complete_operations();
+        }
+    }
+    store.drive();
+    let is_direct = |operation: &Operation| {
+        matches!(operation, Operation::Write { file: FileId::Image(_), is_durable: true, .. })
+    };
+    assert!(store.disk.list_pending_operations().any(is_direct));
+    store.write_blocks(VOLUME, 2 * REGION_BLOCKS..2 * REGION_BLOCKS + 1);
+    for _ in 0..100 {
+        store.now += store.config.idle_timeout;
+        store.drive();
+        let index =
+            store.disk.list_pending_operations().position(|operation| !is_direct(operation));
+        index.inspect(|&index| store.disk.complete_operation(index));
+    }
+    assert_eq!(store.engine.get_durable_index(), store.engine.get_appended_index());
+    store.run_checkpoint();
+    store.recover_copy();
 }
 
 #[test]
