@@ -38,8 +38,11 @@ const FILE_NAME: &str = "etcd-witness.json";
 const REQUEST_KEY: &str = "/mirrorvol/witness-request";
 const FORMAT_VERSION: u32 = 1;
 const ADVANCE_INTERVAL: Duration = Duration::from_secs(60);
-/// The pause after an advance doubles while failures or requests continue. Every node of the fleet
-/// has both at the same time: when etcd is down, and when thousands of volumes are created.
+/// After one advance for a new replica, the next waits until none has been created for this long.
+/// Otherwise every node would keep writing throughout a mass creation, which lasts longer in a larger fleet.
+const CREATION_QUIET_PERIOD: Duration = Duration::from_secs(8);
+/// The pause after an advance doubles while failures or requests continue, since every node of the
+/// fleet has them at the same time.
 const MIN_PAUSE: Duration = Duration::from_secs(1);
 const MAX_PAUSE: Duration = Duration::from_secs(8);
 
@@ -75,6 +78,7 @@ struct SharedState {
     path: PathBuf,
     state: Mutex<CounterState>,
     advance_request: Notify,
+    replica_creation: Notify,
     /// Set once etcd has answered a check of the counter.
     first_check: SetOnce<()>,
 }
@@ -102,18 +106,25 @@ impl Witness {
             path,
             state,
             advance_request: Notify::new(),
+            replica_creation: Notify::new(),
             first_check: SetOnce::new(),
         });
         let task = tokio::spawn({
             let shared = shared.clone();
-            async move { _ = tokio::join!(shared.run_advances(), shared.follow_requests()) }
+            async move {
+                _ = tokio::join!(
+                    shared.run_advances(),
+                    shared.follow_requests(),
+                    shared.follow_creations()
+                )
+            }
         });
         Self { shared, _task: AbortOnDropHandle::new(task) }
     }
 
     /// Call this when a replica is created, so that an etcd without its volume is detected.
     pub fn request_advance(&self) {
-        self.shared.advance_request.notify_one();
+        self.shared.replica_creation.notify_one();
     }
 
     /// Compares the counter with etcd's, unless that has been done since the start.
@@ -165,6 +176,21 @@ impl SharedState {
                 _ = continuity.changed() => continuity.borrow().is_some_and(|it| it.needs_attestation()),
             };
             if is_requested {
+                self.advance_request.notify_one();
+            }
+        }
+    }
+
+    /// Requests one advance at the start of a series of creations, and one at its end.
+    async fn follow_creations(&self) {
+        loop {
+            self.replica_creation.notified().await;
+            self.advance_request.notify_one();
+            let mut has_later_replicas = false;
+            while timeout(CREATION_QUIET_PERIOD, self.replica_creation.notified()).await.is_ok() {
+                has_later_replicas = true;
+            }
+            if has_later_replicas {
                 self.advance_request.notify_one();
             }
         }

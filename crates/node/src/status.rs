@@ -17,7 +17,7 @@ use mirrorvol_telemetry::Health;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
-use crate::space_reports::is_report_due;
+use crate::space_reports::{have_same_replicas, is_report_due};
 
 /// A disk with an operation that has been running for this long is reported as hung.
 const HUNG_DISK_TIMEOUT: Duration = Duration::from_secs(5);
@@ -109,12 +109,17 @@ impl Status {
     }
 
     async fn report_space(&self, registration: &Registration<NodeRegistration>) {
-        let mut report_time = Instant::now();
+        let (mut report_time, mut change_time) = (Instant::now(), Instant::now());
+        let mut previous = SpaceReport::default();
         loop {
             tokio::time::sleep(SPACE_CHECK_INTERVAL).await;
             let space = self.snapshot.lock().space.clone();
+            if !have_same_replicas(&previous, &space) {
+                (previous, change_time) = (space.clone(), Instant::now());
+            }
             registration.update_value(|value| {
-                if is_report_due(&value.space, &space, report_time.elapsed()) {
+                if is_report_due(&value.space, &space, report_time.elapsed(), change_time.elapsed())
+                {
                     if space.is_full() && !value.space.is_full() {
                         tracing::warn!(
                             space.free_bytes,

@@ -32,10 +32,13 @@ async fn read_volume(
 ) -> Result<(StoredVolume, Observation), Error> {
     let Gateway { metadata, registration, .. } = gateway;
     timeout(REGISTRATION_TIMEOUT, registration.wait_until_registered()).await.ok();
-    let stored = metadata.read_record(name).await?;
+    // The two reads share a transaction.
+    let (stored, cluster_check) =
+        tokio::join!(metadata.read_record(name), metadata.check_cluster());
+    let stored = stored?;
     // A record that names the present ownership cannot lead to a takeover.
     if owner.is_none() || stored.as_ref().is_none_or(|stored| stored.record.owner != owner) {
-        metadata.check_cluster().await?;
+        cluster_check?;
     }
     let mut observation = Observation::default();
     let Some(stored) = stored else {
