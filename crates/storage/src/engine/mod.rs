@@ -101,7 +101,8 @@ pub struct Engine {
     next_read_number: u64,
     completed_reads: VecDeque<(ReadToken, ReadResult)>,
     deletions: VecDeque<Deletion>,
-    removal_count: usize,
+    /// The files whose removal is running. It takes a minute for a fragmented image.
+    removed_files: Vec<FileId>,
     operations: Operations,
     /// The running checkpoint's unfinished work on tables.
     table_jobs: Slab<(Job<Result<(), DiskError>>, Step)>,
@@ -146,7 +147,7 @@ impl Engine {
             next_read_number: 0,
             completed_reads: VecDeque::new(),
             deletions: VecDeque::new(),
-            removal_count: 0,
+            removed_files: Vec::new(),
             operations: Operations::default(),
             table_jobs: Slab::new(),
             completion_count: 0,
@@ -311,8 +312,9 @@ impl Engine {
             }
             (Purpose::Checkpoint(step), result) => self.handle_step(step, result.err(), now),
             (Purpose::Reserve, result) => self.handle_measurement(result),
-            (Purpose::Removal(_), Ok(_)) => {
-                self.removal_count -= 1;
+            (Purpose::Removal(file), Ok(_)) => {
+                let index = self.removed_files.iter().position(|&removed| removed == file);
+                self.removed_files.swap_remove(index.expect("the removal was running"));
                 self.request_space_measurement();
             }
             (Purpose::Removal(file), Err(error)) => {
@@ -347,7 +349,7 @@ impl Engine {
             }
             self.deletions.pop_front();
             for file in FileId::list_for_volume(volume) {
-                self.removal_count += 1;
+                self.removed_files.push(file);
                 self.submit_operation(Operation::Remove(file), Purpose::Removal(file));
             }
         }

@@ -41,7 +41,7 @@ const MAX_EXCESS_BACKLOG_BYTES: u64 = 32 << 20;
 pub(super) struct RunningCheckpoint {
     pub checkpoint: Checkpoint,
     /// It starts once the log is durable up to here, the reads before `first_read_number` have
-    /// completed, and the files of the replicas deleted up to `last_index` are gone.
+    /// completed, and the files of the replicas deleted up to `last_index` are being removed.
     required_position: u64,
     first_read_number: u64,
     pub last_index: LogIndex,
@@ -286,12 +286,18 @@ impl Engine {
     }
 
     fn can_continue(&self, running: &RunningCheckpoint) -> bool {
+        let is_recreated = |file: &FileId| {
+            file.get_volume().is_some_and(|it| {
+                self.replicas.states.contains_key(&it)
+                    || self.deletions.iter().any(|later| later.volume == it)
+            })
+        };
         self.retry_deadline.is_none()
             && !self.space.ledger.is_releasing()
             && self.log.get_durable_position() >= running.required_position
             && !self.has_reads_before(running.first_read_number)
             && self.deletions.front().is_none_or(|deletion| deletion.index > running.last_index)
-            && self.removal_count == 0
+            && !self.removed_files.iter().any(is_recreated)
             && !self.direct.has_abandoned_writes()
     }
 

@@ -63,7 +63,12 @@ impl GroupReader<'_> {
         let mut change = GroupChange::default();
         let is_cleared =
             |region: &u8| edits.0[region].iter().any(|(indexes, _)| indexes.len() == PAGE_ENTRIES);
-        let regions: Vec<_> = edits.0.keys().copied().collect();
+        // A trim of the whole volume covers mostly regions that are zero already.
+        let may_change = |&region: &u8| {
+            digests.get_entry(region.into()) != Checksum::ZERO
+                || edits.0[&region].iter().any(|&(_, checksum)| checksum != Checksum::ZERO)
+        };
+        let regions: Vec<_> = edits.0.keys().copied().filter(may_change).collect();
         for batch in regions.chunks(MAX_BATCH_PAGES) {
             let kept: Vec<_> = batch.iter().copied().filter(|it| !is_cleared(it)).collect();
             let mut pages = self.load_pages(&merged.page, &kept, false).await.into_iter();

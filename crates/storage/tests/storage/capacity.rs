@@ -264,6 +264,26 @@ fn scattered_read_does_not_queue_ahead_of_a_guest_read() {
 }
 
 #[test]
+fn slow_removal_of_an_image_does_not_delay_a_checkpoint() {
+    let mut store = TestStore::format(1);
+    store.create_replica(VOLUME, 16);
+    store.create_replica(VolumeId(1), 16);
+    store.delete_replica(VolumeId(1));
+    store.write_blocks(VOLUME, 0..1);
+    for _ in 0..100 {
+        store.now += store.config.idle_timeout;
+        store.drive();
+        let index =
+            store.disk.list_pending_operations().position(|it| !matches!(it, Operation::Remove(_)));
+        index.inspect(|&index| store.disk.complete_operation(index));
+    }
+    assert_eq!(
+        (store.engine.get_statistics().checkpoint_count, store.disk.get_pending_count()),
+        (1, 2)
+    );
+}
+
+#[test]
 fn log_that_is_too_small_is_refused() {
     let config = StorageConfig { log_bytes: 1 << 20, ..StorageConfig::default() };
     let mut disk = SimulatedDisk::new(1);
