@@ -17,6 +17,9 @@ use crate::{
     replica::{Fence, ReplicaSummary, VolumeDescriptor, VolumeLabel, Write},
 };
 
+/// The size of a paced bulk write's parts. One of them ahead of a small write adds less than that
+/// write's own latency.
+pub const PACED_PART_BYTES: usize = 64 << 10;
 /// The most extents in one `OwnerRequest::Reserve`.
 pub const MAX_RESERVED_EXTENTS: usize = 128;
 /// The most blocks in those extents. The longest zero write has this many.
@@ -232,6 +235,8 @@ pub enum OwnerReply {
     },
     /// Only the stream remains: the target's content is that of its stream position.
     ResyncCopied,
+    /// The session's bulk writes delay the small writes of other volumes, and should be paced.
+    Contended,
     /// The session has ended.
     Closed(NodeError),
 }

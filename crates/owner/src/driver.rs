@@ -5,6 +5,7 @@
 //! are locked after the driver, never before.
 
 use std::{
+    collections::HashMap,
     future::poll_fn,
     pin::Pin,
     sync::{Arc, Once},
@@ -14,11 +15,11 @@ use std::{
 use mirrorvol_core::{
     continuity::is_record_rolled_back,
     coordinator::{Action, CloseReason, Coordinator},
-    id::Name,
+    id::{Name, OwnerId},
     record::{StoredRecord, SwapOutcome, VolumeRecord},
 };
 use mirrorvol_wire::PollingPolicy;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 use tokio::{
     sync::watch,
     time::{Sleep, sleep},
@@ -27,7 +28,6 @@ use tokio::{
 use crate::{
     VolumeStatus,
     client::Requests,
-    contention::ContentionDetector,
     metrics::RequestSample,
     pool::PoolState,
     volume_load::{VolumeMeter, VolumeSample},
@@ -39,6 +39,9 @@ const MAX_TIMER_DURATION: Duration = Duration::from_secs(3600);
 const TIMER_ALIGNMENT: Duration = Duration::from_millis(100);
 const MIN_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(500);
 const LOST_RECORD_RETRY_DELAY: Duration = Duration::from_secs(1);
+
+/// Keyed by ownership, not by volume: a late reply must not reach a later coordinator.
+pub type Drivers = RwLock<HashMap<OwnerId, Arc<Driver>>>;
 
 pub struct Driver {
     pool: Arc<PoolState>,
@@ -60,7 +63,6 @@ pub struct DriverState {
     samples: Vec<RequestSample>,
     meter: VolumeMeter,
     polling_policy: PollingPolicy,
-    contention: ContentionDetector,
 }
 
 impl Driver {
@@ -74,7 +76,6 @@ impl Driver {
             samples: Vec::new(),
             meter: VolumeMeter::default(),
             polling_policy: PollingPolicy::default(),
-            contention: ContentionDetector::default(),
         };
         let record = Arc::new(state.coordinator.get_record().clone());
         Self {
@@ -96,7 +97,7 @@ impl Driver {
                     state.timer_deadline = Duration::MAX;
                     if now >= next_heartbeat_time {
                         next_heartbeat_time = now + MIN_HEARTBEAT_INTERVAL;
-                        if self.pool.metadata.is_registration_at_risk() {
+                        if self.pool.process.metadata.is_registration_at_risk() {
                             state.coordinator.send_heartbeats();
                         }
                     }
@@ -107,7 +108,7 @@ impl Driver {
             }
         };
         let supply_changes = async {
-            let mut watch = self.pool.metadata.watch_entry::<VolumeRecord>(&self.name);
+            let mut watch = self.pool.process.metadata.watch_entry::<VolumeRecord>(&self.name);
             while let Some(entry) = watch.recv().await {
                 let stored = entry.map(StoredRecord::from);
                 self.apply_answer(|coordinator, now| coordinator.handle_record_change(stored, now));
@@ -129,14 +130,17 @@ impl Driver {
     ) -> T {
         let mut guard = self.state.lock();
         let state = &mut *guard;
-        let now = self.pool.start_time.elapsed();
-        state.coordinator.set_contended(state.contention.check_contention(now));
+        let now = self.pool.process.start_time.elapsed();
         let output = input(state, now);
         if state.close_reason.is_some() {
             return output;
         }
         if state.coordinator.get_deadline() <= now {
-            self.pool.slow_nodes.exchange_latencies(&mut state.coordinator, &self.pool.events, now);
+            self.pool.process.slow_nodes.exchange_latencies(
+                &mut state.coordinator,
+                &self.pool.process.events,
+                now,
+            );
             state.coordinator.handle_tick(now);
         }
 
@@ -164,23 +168,21 @@ impl Driver {
                 }
             }
         }
-        state.advance_timer(self.pool.start_time, now);
+        state.advance_timer(self.pool.process.start_time, now);
         state.polling_policy.record_state(state.requests.is_busy(), now);
-        state.contention.record_requests(&state.samples);
         state.meter.record_requests(&state.samples);
-        self.pool.slow_nodes.count_degraded_writes(state.coordinator.get_record(), &state.samples);
-        self.pool.metrics.record_requests(&mut state.samples);
+        self.pool
+            .process
+            .slow_nodes
+            .count_degraded_writes(state.coordinator.get_record(), &state.samples);
+        self.pool.meter.record_requests(&mut state.samples);
         let status_change = self.publish_status(state);
-        if let Some((_, current)) = &status_change {
-            let nodes = current.record.assignments.iter().map(|entry| entry.node.clone());
-            state.contention.set_nodes(&self.pool.small_writes, nodes);
-        }
         drop(guard);
         for event in events {
-            self.pool.events.report_event(&self.name, event);
+            self.pool.process.events.report_event(&self.name, event);
         }
         if let Some((previous, current)) = status_change {
-            self.pool.events.report_status_change(&previous, &current);
+            self.pool.process.events.report_status_change(&previous, &current);
         }
         output
     }
@@ -210,7 +212,8 @@ impl Driver {
 
     async fn swap_record(self: Arc<Self>, known: StoredRecord, record: Box<VolumeRecord>) {
         let StoredRecord { revision, record: known } = known;
-        let mut outcome = self.pool.metadata.replace_record(revision, &known, &record).await;
+        let mut outcome =
+            self.pool.process.metadata.replace_record(revision, &known, &record).await;
         if let SwapOutcome::Conflict(stored) = &outcome
             && self.is_record_lost(&known, stored.as_deref()).await
         {
@@ -218,16 +221,17 @@ impl Driver {
         }
         // No write waits for the swap that acquires the record.
         if record.epoch > known.epoch && outcome != SwapOutcome::Unknown {
-            self.pool.metadata.refresh_continuity(&record).await;
+            self.pool.process.metadata.refresh_continuity(&record).await;
         }
         self.apply_answer(|coordinator, now| coordinator.handle_swap_outcome(outcome, now));
     }
 
     async fn read_record(self: Arc<Self>) {
         let known = self.status.borrow().record.clone();
-        let mut result = self.pool.metadata.read_record(&self.name).await.map_err(|error| {
-            tracing::debug!(volume = %self.name, %error, "cannot read the volume record");
-        });
+        let mut result =
+            self.pool.process.metadata.read_record(&self.name).await.map_err(|error| {
+                tracing::debug!(volume = %self.name, %error, "cannot read the volume record");
+            });
         if let Ok(stored) = &result
             && self.is_record_lost(&known, stored.as_ref()).await
         {
@@ -239,7 +243,7 @@ impl Driver {
     /// Gives the coordinator an answer from etcd, after what is known of that etcd's history.
     fn apply_answer(self: &Arc<Self>, input: impl FnOnce(&mut Coordinator, Duration)) {
         self.apply_input(|state, now| {
-            state.coordinator.set_continuity(self.pool.metadata.get_continuity());
+            state.coordinator.set_continuity(self.pool.process.metadata.get_continuity());
             input(&mut state.coordinator, now);
         });
     }
@@ -248,11 +252,12 @@ impl Driver {
     /// serving as during an outage of etcd, and this delays the coordinator's next attempt.
     async fn is_record_lost(&self, known: &VolumeRecord, stored: Option<&StoredRecord>) -> bool {
         if stored.is_some_and(|stored| is_record_rolled_back(known, &stored.record)) {
-            self.rollback_report.call_once(|| self.pool.metadata.report_rolled_back_record(known));
+            self.rollback_report
+                .call_once(|| self.pool.process.metadata.report_rolled_back_record(known));
         }
         let id = known.volume.id;
         let is_lost = stored.is_none_or(|stored| stored.record.volume.id != id)
-            && self.pool.metadata.check_cluster().await.is_err();
+            && self.pool.process.metadata.check_cluster().await.is_err();
         if is_lost {
             sleep(LOST_RECORD_RETRY_DELAY).await;
         }

@@ -4,7 +4,6 @@
 //! takeover, and [`VolumeClients`] gives the connections' requests to each in turn.
 
 mod client;
-mod contention;
 mod driver;
 mod events;
 mod metrics;

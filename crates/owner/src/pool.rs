@@ -13,25 +13,16 @@ use mirrorvol_wire::{
 };
 
 use crate::{
-    OwnedVolume, OwnerIdentity, OwnerProcess, VolumeClients, driver::Driver, metrics::RequestMeter,
+    OwnedVolume, OwnerIdentity, OwnerProcess, VolumeClients,
+    driver::{Driver, Drivers},
+    metrics::RequestMeter,
 };
 
 pub struct PoolState {
     pub process: Arc<OwnerProcess>,
     drivers: Arc<Drivers>,
     pub links: LinkPool,
-    pub metrics: Arc<RequestMeter>,
-}
-
-/// Keyed by ownership, not by volume: a late reply must not reach a later coordinator.
-pub type Drivers = parking_lot::RwLock<std::collections::HashMap<OwnerId, Arc<Driver>>>;
-
-impl std::ops::Deref for PoolState {
-    type Target = OwnerProcess;
-
-    fn deref(&self) -> &OwnerProcess {
-        &self.process
-    }
+    pub meter: Arc<RequestMeter>,
 }
 
 #[derive(Clone)]
@@ -53,7 +44,7 @@ impl OwnerProcess {
             },
         );
         let meter = self.metrics.create_meter();
-        OwnerPool(Arc::new(PoolState { process: self.clone(), drivers, links, metrics: meter }))
+        OwnerPool(Arc::new(PoolState { process: self.clone(), drivers, links, meter }))
     }
 }
 

@@ -15,11 +15,9 @@ use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
 
 use crate::{
-    contention::SmallWriteCounters,
-    driver::Driver,
+    driver::{Driver, Drivers},
     events::EventReporter,
     metrics::Metrics,
-    pool::Drivers,
     slow_nodes::SlowNodes,
     volume_load::{RecentSamples, SAMPLE_INTERVAL},
 };
@@ -37,7 +35,6 @@ pub struct OwnerProcess {
     pub(crate) config: CoordinatorConfig,
     /// One entry for each pool.
     pub(crate) drivers: Mutex<Vec<Weak<Drivers>>>,
-    pub(crate) small_writes: SmallWriteCounters,
     pub(crate) metadata: Client,
     pub(crate) metrics: Metrics,
     pub(crate) events: EventReporter,
@@ -62,7 +59,6 @@ impl OwnerProcess {
             identity,
             config,
             drivers: Mutex::default(),
-            small_writes: SmallWriteCounters::default(),
             metadata,
             start_time: Instant::now(),
         })

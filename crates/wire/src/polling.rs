@@ -2,9 +2,13 @@
 //!
 //! Such a client sends each request as soon as the previous one is answered, so every wake-up of a
 //! sleeping thread adds to its latency. For it alone, the shard polls instead of sleeping.
-//! Sparse, concurrent and slow requests never cause polling.
+//! Sparse, concurrent and slow requests never cause polling, and it uses only cores that no other
+//! thread wants. See `journal/shards.md`.
 
-use std::time::{Duration, Instant};
+use std::{
+    fs,
+    time::{Duration, Instant},
+};
 
 use crate::shard::{access_current, count_cores};
 use parking_lot::Mutex;
@@ -18,6 +22,8 @@ const MAX_BUSY_TIME: Duration = Duration::from_micros(1500);
 const MIN_PERIOD_COUNT: u32 = 16;
 /// With fewer cores, polling would take one from other work.
 const MIN_CORE_COUNT: usize = 8;
+/// How often a shard that wants to poll counts the machine's runnable threads.
+const LOAD_CHECK_INTERVAL: Duration = Duration::from_millis(5);
 
 /// Recognizes a synchronous client by the periods with and without outstanding requests.
 #[derive(Default)]
@@ -71,9 +77,18 @@ impl BusyPoller {
         if core_count < MIN_CORE_COUNT {
             return;
         }
+        let (mut may_poll, mut next_check_time) = (false, Instant::now());
         loop {
             self.extended.notified().await;
             while Instant::now() < *self.deadline.lock() {
+                if Instant::now() >= next_check_time {
+                    next_check_time = Instant::now() + LOAD_CHECK_INTERVAL;
+                    let load = fs::read_to_string("/proc/loadavg");
+                    may_poll = load.is_ok_and(|load| has_idle_cores(&load, core_count));
+                }
+                if !may_poll {
+                    break;
+                }
                 // The first lets other threads use this core. The second makes the runtime check
                 // its sockets without blocking.
                 std::thread::yield_now();
@@ -81,6 +96,13 @@ impl BusyPoller {
             }
         }
     }
+}
+
+/// Returns whether at least half of the cores are idle, given the content of `/proc/loadavg`.
+fn has_idle_cores(load: &str, core_count: usize) -> bool {
+    let runnable_count =
+        load.split([' ', '/']).nth(3).and_then(|field| field.parse::<usize>().ok());
+    runnable_count.is_some_and(|count| count <= core_count / 2)
 }
 
 #[cfg(test)]
@@ -98,6 +120,13 @@ mod tests {
             policy.update_state(false, now);
         }
         duration.is_some()
+    }
+
+    #[test]
+    fn busy_machine_has_no_cores_for_polling() {
+        assert!(has_idle_cores("20.10 9.00 3.00 4/911 5120\n", 8));
+        assert!(!has_idle_cores("0.10 0.20 0.30 5/911 5120\n", 8));
+        assert!(!has_idle_cores("", 8));
     }
 
     #[test]

@@ -141,9 +141,9 @@ impl Coordinator {
         if is_busy { deadline.min(self.last_tick + TICK_INTERVAL) } else { deadline }
     }
 
-    /// While other volumes take small writes, new bulk writes are sent in short parts, one at a time.
+    /// Starts or ends a period in which new bulk writes are paced.
     pub fn set_contended(&mut self, is_contended: bool) {
-        self.io.set_contended(is_contended);
+        self.io.set_contended(is_contended, self.volume.context.get_time());
     }
 
     /// Tells the nodes that this owner works, so that the controller does not fence it.
@@ -310,6 +310,7 @@ impl Coordinator {
                 self.io.handle_corrupt_source(&mut self.volume, index, extents, is_lost)?;
             }
             OwnerReply::Probed { .. } => {}
+            OwnerReply::Contended => self.set_contended(true),
             OwnerReply::Prepared(id) => {
                 open.prepared_id = Some(id);
                 self.volume.context.request_control();

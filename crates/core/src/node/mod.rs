@@ -6,6 +6,7 @@
 //! - A replica marked as resyncing serves no reads and is no resync source.
 
 mod admin;
+mod contention;
 mod context;
 mod interface;
 mod owner_requests;
@@ -21,6 +22,7 @@ use std::{collections::BTreeMap, time::Duration};
 pub use interface::*;
 
 use self::{
+    contention::ContentionDetector,
     context::{Context, DurableAction, OwnerAddress},
     read_job::ReadJob,
     reads::Reads,
@@ -43,6 +45,7 @@ pub struct Node<S> {
     reads: Reads,
     resyncs: Resyncs,
     space: SpaceAdmission,
+    contention: ContentionDetector,
     /// The store's health when the sessions were last checked against it.
     health: StoreHealth,
 }
@@ -55,6 +58,7 @@ impl<S: Store> Node<S> {
             reads: Reads::default(),
             resyncs: Resyncs::new(config.resync_slot_count),
             space: SpaceAdmission::default(),
+            contention: ContentionDetector::default(),
             health: StoreHealth::Ready,
         }
     }

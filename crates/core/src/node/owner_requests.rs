@@ -238,11 +238,17 @@ impl<S: Store> Node<S> {
         self.space.admit_write(&mut self.context, volume, &write)?;
         self.resyncs.note_write(volume, write.extent);
         self.context.scheduler.record_foreground_request(write.get_data_bytes() as u64);
+        let is_contended =
+            self.contention.record_write(volume, write.get_data_bytes(), self.context.get_time());
         self.context.statistics.write_count += 1;
         self.context.statistics.written_bytes += write.get_data_bytes() as u64;
         self.context.store.append_record(volume, ReplicaRecord::Write { write, acked_sequence });
         let start_time = self.context.get_time();
         self.context.await_durability(DurableAction::ConfirmWrite { owner, sequence, start_time });
+        if is_contended {
+            // It then shares a packet with the write's confirmation.
+            self.context.reply_when_durable(owner, OwnerReply::Contended);
+        }
         Ok(())
     }
 

@@ -1,5 +1,6 @@
 //! Client I/O: the queues of requests, reads, writes and inspections, and the calls between them.
 
+mod bulk_pacer;
 mod inspection;
 mod loss_tracker;
 mod read_assembly;
@@ -56,8 +57,8 @@ impl Io {
         self.state = state;
     }
 
-    pub fn set_contended(&mut self, is_contended: bool) {
-        self.writes.set_contended(is_contended);
+    pub fn set_contended(&mut self, is_contended: bool, now: std::time::Duration) {
+        self.writes.pacer.set_contended(is_contended, now);
     }
 
     pub fn is_suspended(&self) -> bool {

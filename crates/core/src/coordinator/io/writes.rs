@@ -12,6 +12,7 @@ use std::{
 use bytes::Bytes;
 
 use super::{
+    bulk_pacer::BulkPacer,
     reads::Reads,
     requests::{BLOCK_LENGTH, Requests, cover_bytes, split_bytes},
 };
@@ -23,14 +24,12 @@ use crate::{
         window::{Origin, Serial},
     },
     id::Name,
-    message::MAX_RESERVED_BLOCKS,
+    message::{MAX_RESERVED_BLOCKS, PACED_PART_BYTES},
     replica::{Content, Write},
 };
 
 /// Bounds the work of one log record.
 const MAX_ZERO_BLOCKS: u64 = MAX_RESERVED_BLOCKS;
-/// One such part ahead of a small write adds less than that write's own latency.
-const YIELDING_PART_BLOCKS: u64 = 16;
 /// Further corrupt blocks are repaired when they are found again.
 pub const MAX_REPAIR_COUNT: usize = 1024;
 
@@ -39,8 +38,8 @@ struct WaitingWrite {
     origin: Origin,
     extent: Extent,
     payload: Payload,
-    /// It is a part of a bulk write under contention, and waits for the earlier writes.
-    is_yielding: bool,
+    /// It is a part of a bulk write under contention, and waits for `BulkPacer`.
+    is_paced: bool,
 }
 
 #[derive(Clone, Hash)]
@@ -104,8 +103,7 @@ pub struct Writes {
     waiting: VecDeque<WaitingWrite>,
     pins: BTreeMap<u64, Pin>,
     repairs: BTreeSet<u64>,
-
-    is_contended: bool,
+    pub pacer: BulkPacer,
 }
 
 fn extract_block(write: &Write, block: u64) -> Bytes {
@@ -208,10 +206,6 @@ impl Writes {
         merged.into()
     }
 
-    pub fn set_contended(&mut self, is_contended: bool) {
-        self.is_contended = is_contended;
-    }
-
     /// Returns the number of parts.
     pub fn queue_write(
         &mut self,
@@ -221,8 +215,10 @@ impl Writes {
         offset_bytes: u64,
         data: Bytes,
     ) -> usize {
-        let is_yielding = self.is_contended && data.len() >= BULK_WRITE_BYTES;
-        let part_blocks = if is_yielding { YIELDING_PART_BLOCKS } else { MAX_MESSAGE_BLOCKS };
+        let is_paced =
+            self.pacer.is_contended(volume.context.get_time()) && data.len() >= BULK_WRITE_BYTES;
+        let part_blocks =
+            if is_paced { (PACED_PART_BYTES / BLOCK_BYTES) as u64 } else { MAX_MESSAGE_BLOCKS };
         let parts = split_bytes(offset_bytes..offset_bytes + data.len() as u64, part_blocks);
         parts
             .map(|part| {
@@ -231,7 +227,7 @@ impl Writes {
                 let offset_bytes = (part.start % BLOCK_LENGTH) as usize;
                 let payload = Payload::Data { offset_bytes, data: data.slice(indexes) };
                 let (origin, extent) = (Origin::Client(serial), cover_bytes(&part));
-                let write = WaitingWrite { origin, extent, payload, is_yielding };
+                let write = WaitingWrite { origin, extent, payload, is_paced };
                 self.push_waiting(volume, reads, write, &[]);
             })
             .count()
@@ -256,7 +252,7 @@ impl Writes {
         for part in split_bytes(start..end, MAX_ZERO_BLOCKS) {
             let (origin, extent) = (Origin::Client(serial), cover_bytes(&part));
             let payload = Payload::Zeros { keep_allocated };
-            let write = WaitingWrite { origin, extent, payload, is_yielding: false };
+            let write = WaitingWrite { origin, extent, payload, is_paced: false };
             self.push_waiting(volume, reads, write, &[]);
             part_count += 1;
         }
@@ -277,8 +273,7 @@ impl Writes {
             && self.repairs.insert(block)
         {
             let payload = Payload::Data { offset_bytes: 0, data: Bytes::new() };
-            let write =
-                WaitingWrite { origin: Origin::Repair, extent, payload, is_yielding: false };
+            let write = WaitingWrite { origin: Origin::Repair, extent, payload, is_paced: false };
             self.push_waiting(volume, reads, write, &excluded_nodes);
         }
     }
@@ -334,13 +329,18 @@ impl Writes {
         let must_wait =
             next.list_partial_blocks().any(|block| self.get_pinned_block(block).is_none())
                 || volume.window.is_full()
-                || (next.is_yielding && !volume.window.is_empty());
+                || (next.is_paced
+                    && !volume.window.is_empty()
+                    && !self.pacer.is_part_due(volume.context.get_time()));
         !must_wait
     }
 
     /// Gives the first waiting write the next sequence. Requires `is_next_ready`.
     pub fn sequence_next(&mut self, volume: &OwnedVolume, reads: &mut Reads) -> (Write, Origin) {
         let next = self.waiting.pop_front().expect("the queue has a first write");
+        if next.is_paced {
+            self.pacer.record_part(volume.context.get_time());
+        }
         let content = match &next.payload {
             Payload::Data { offset_bytes, data } => {
                 let data = self.merge_blocks(&next, *offset_bytes, data);
