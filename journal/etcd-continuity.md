@@ -28,3 +28,13 @@ needs a log entry. Comparing the log index with the revision therefore detects i
   the terms, which would have recorded a gap for most elections. The record keeps eight earlier ranges, so a later report closes the gap.
 - Counters in two racks cannot be required when two of three racks were wiped. Then all nodes must have checked, instead.
 - A rebuild tolerated blank members up to `min_write_replicas - 1`. One member and one replacement form a generation, so none is tolerated now.
+
+## What review and the simulator found afterwards
+
+- A wiped member whose resync had begun counted as an intact history, and confirmed a stale replica.
+- A rebuild adopted a prepared entry while its owner still ran, and that owner then replaced the entry. The rebuild now fences the replicas and surveys again.
+- A blank or rolled-back member "disproved" a commit.
+- A restore without a bump uses the lost revisions again, so an old owner's swap could match a rebuilt record. Comparing the whole old value would double each request.
+  A value now starts with its hash, and two ordered comparisons match that prefix.
+- A rolling restart of etcd within 1.5 s left a gap, since no daemon had connected to two members in time. A new connection now inherits the terms of any member that answers after it.
+  A restart that is faster than the controller's 1 s poll can still count as a gap, which costs only a confirmation.

@@ -93,3 +93,21 @@ The total of a mass operation is a third to two thirds of what it was, but on on
 grows faster than the fleet: about 6 times for a creation, and 9 times for the gateways' transactions of an attachment. The likely reason for the
 latter is that a saturated machine spreads the operations out, so that fewer share a batch. A longer pause of the witness during a creation
 was rejected, because it would widen the window in which a rollback goes unnoticed.
+
+## A second attempt
+
+Counts without lease renewals, from 90 and 270 nodes with 600 and 1,800 volumes, on one machine at a load average of 40 to 90. Each figure is
+a single run. A creation includes the following 12 s (the first two rows) or 20 s.
+
+| | creation: 90, 270 | attachment, the gateways' transactions: 90, 270 |
+| --- | --- | --- |
+| before | 729, 6,013 | 304, 2,158 |
+| the witness advances at the start and the end of a series; the record and the cluster record are read together | 875, 5,385 | 204, 1,494 |
+| space reports also wait for 2 s without a new replica | 664, 2,239; and 651, 1,694 | 269, 1,772 |
+
+The witness alone gained little, which was a wrong guess: the new space reports cost three requests per node and second for as long as the creation lasted.
+Its longer pause is acceptable now, because a lone replica no longer relies on the counters (`etcd-continuity.md`). A creation now grows 2.6 to 3.4 times.
+
+An attachment still grows faster than the fleet. Its operations grow 3.1 times, about nine per volume, but fewer share a transaction: the one load generator opens a fixed number of
+volumes at a time, spread over three times the gateways. A gateway could only restore the batches by delaying each attachment, which was rejected. With one load generator per
+gateway, 90 nodes took 128 transactions. The run at 270 overloaded the shared machine, refused five attachments and gave no figure, so that explanation is unconfirmed.
