@@ -8,12 +8,13 @@ use super::{
     read_job::{ReadJob, Requester},
     require,
     sessions::check_size,
+    verifier::has_valid_blocks,
 };
 use crate::{
-    block::{BLOCK_BYTES, Extent},
+    block::{BLOCK_BYTES, ChecksumKey, Extent},
     lineage::Generation,
     message::{NodeError, OwnerReply, OwnerRequest, Priority},
-    replica::{Content, MAX_WINDOW_WRITES, Replica, ReplicaRecord, Write},
+    replica::{MAX_WINDOW_WRITES, Replica, ReplicaRecord, Write},
     store::Store,
 };
 
@@ -36,7 +37,12 @@ fn continues_replica(entry: &Generation, replica: &Replica) -> bool {
 }
 
 impl<S: Store> Node<S> {
-    pub(super) fn handle_owner_request(&mut self, owner: OwnerAddress, request: OwnerRequest) {
+    pub(super) fn handle_owner_request(
+        &mut self,
+        owner: OwnerAddress,
+        request: OwnerRequest,
+        verified_key: Option<ChecksumKey>,
+    ) {
         let (context, is_open) = (&mut self.context, self.sessions.is_open(owner));
         let refusal = match request {
             OwnerRequest::Open { volume, label, epoch } => {
@@ -49,7 +55,9 @@ impl<S: Store> Node<S> {
             OwnerRequest::Close if !is_open => Ok(()),
             _ if !is_open => Err(self.sessions.explain_closed_session(context, owner)),
             request => {
-                let result = context.check_disk().and_then(|()| self.run_request(owner, request));
+                let result = context
+                    .check_disk()
+                    .and_then(|()| self.run_request(owner, request, verified_key));
                 if let Err(error) = result {
                     self.close_session(owner.volume, Some(error));
                 }
@@ -62,7 +70,12 @@ impl<S: Store> Node<S> {
     }
 
     /// Runs a request of the open session. An error ends the session.
-    fn run_request(&mut self, owner: OwnerAddress, request: OwnerRequest) -> Result<(), NodeError> {
+    fn run_request(
+        &mut self,
+        owner: OwnerAddress,
+        request: OwnerRequest,
+        verified_key: Option<ChecksumKey>,
+    ) -> Result<(), NodeError> {
         let volume = owner.volume;
         let replica = self.context.get_replica(volume)?;
         match request {
@@ -81,7 +94,7 @@ impl<S: Store> Node<S> {
                 self.space.start_reservation(&mut self.context, owner, id, extents)?;
             }
             OwnerRequest::Write { write, acked_sequence, latency_micros } => {
-                self.store_write(owner, write, acked_sequence)?;
+                self.store_write(owner, write, acked_sequence, verified_key)?;
                 if latency_micros > 0 {
                     self.context.scheduler.record_latency(
                         Duration::from_micros(latency_micros.into()),
@@ -214,6 +227,7 @@ impl<S: Store> Node<S> {
         owner: OwnerAddress,
         write: Arc<Write>,
         acked_sequence: u64,
+        verified_key: Option<ChecksumKey>,
     ) -> Result<(), NodeError> {
         let (volume, sequence) = (owner.volume, write.sequence);
         let replica = self.context.get_replica(volume)?;
@@ -230,11 +244,11 @@ impl<S: Store> Node<S> {
             replica.summary.is_intact() || self.resyncs.is_running(volume),
             "the replica must be intact or in a resync",
         )?;
-        if let Content::Data(blocks) = &write.content {
-            let hasher = self.sessions.get_hasher(volume);
-            let mismatches = blocks.find_mismatches(hasher, write.extent.to_range());
-            require(mismatches.is_empty(), "the blocks must match their checksums")?;
-        }
+        require(
+            verified_key == Some(replica.volume.checksum_key)
+                || has_valid_blocks(&write, self.sessions.get_hasher(volume)),
+            "the blocks must match their checksums",
+        )?;
         self.space.admit_write(&mut self.context, volume, &write)?;
         self.resyncs.note_write(volume, write.extent);
         self.context.scheduler.record_foreground_request(write.get_data_bytes() as u64);
