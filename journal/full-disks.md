@@ -38,4 +38,6 @@ So the owner ejects only if `min_write_replicas` other members report no shortag
 - Table merges allocate pages long after their writes were charged. The backlog's limit now shrinks with the free space.
 - The rule for deleting partial copies matched the verdict `blank`, and its unit test passed. On real processes a partial copy is `behind`, and was never deleted.
 - A test expected `qemu-io -c 'write -z 0 140M'` to fail as a whole. QEMU splits it into requests of 32 MiB, and those that fit succeed.
+- With twelve concurrent writers, a volume got ENOSPC although its nodes ended at 84% to 92%. A batch reserved up to 32 MiB that it might never use, and writes that arrived during the one settling
+  checkpoint were estimates again. Batches now have 2 MiB, and a doubtful refusal waits for up to four measurements.
 - When all members had refused one sequenced write, none was accepted as a resync source, so their replacements never started. The stream now pauses at the sources' position.

@@ -89,7 +89,7 @@ impl Status {
     pub fn get_health(&self) -> Health {
         match self.find_disk_error() {
             Some(error) => Err(error),
-            None if self.snapshot.lock().is_full() => Err("the file system is full".into()),
+            None if self.is_disk_full() => Err("the file system is full".into()),
             None if self.has_registered.load(Ordering::Relaxed) => Ok(()),
             None => Err("the node is serving, but has not registered in etcd yet".into()),
         }

@@ -89,6 +89,27 @@ fn acknowledged_writes_reach_the_images_after_another_program_fills_the_disks() 
 }
 
 #[test]
+fn concurrent_writers_are_refused_only_when_the_nodes_are_full() {
+    let settings = ["node.log_bytes=32MiB"];
+    let cluster = SmallCluster::start(Topology::default(), FileSystem::Tmpfs, 200 * MIB, &settings);
+    let names: Vec<_> = (0..4).map(|index| format!("tenant-{index}")).collect();
+    names.iter().for_each(|name| cluster.create_volume(name, 100 * MIB));
+    let disks: Vec<_> = names.iter().map(|name| cluster.attach(name)).collect();
+    disks.iter().for_each(|disk| disk.write(0..24 * MIB));
+    // The overwrites are charged as allocations until a checkpoint shows that they are none.
+    std::thread::scope(|scope| {
+        for disk in &disks[1..] {
+            scope.spawn(|| (0..3).for_each(|_| disk.write(0..24 * MIB)));
+        }
+        disks[0].fill_range(24 * MIB..56 * MIB, 1);
+        let write = disks[0].volume.client.write(56 * MIB, vec![1; 32 * MIB as usize].into());
+        assert_contains(&Disk::block_on(write).unwrap_err().to_string(), "No space left");
+    });
+    cluster.stop(&["node"]);
+    NODES.into_iter().for_each(|node| cluster.wait_for_usage(node, 90..=96));
+}
+
+#[test]
 fn allocating_zero_write_is_acknowledged_only_with_its_space() {
     let cluster = start_three_nodes(FileSystem::Tmpfs);
     assert_contains(&cluster.run_qemu_io("write -z 0 140M").unwrap_err(), "No space left");
@@ -143,6 +164,8 @@ fn full_cluster_is_reported_and_recovers_when_a_volume_is_deleted() {
     assert_contains(&error, "enough free space");
 
     cluster.detach(VOLUME, disk);
+    cluster.stop(&["node"]);
+    cluster.control_processes("up", &[]).unwrap();
     cluster.run(&["volume", "delete", VOLUME, "--yes"]);
     cluster.wait_for_state("other", VolumeState::Healthy);
     other.write(0..16 * MIB);

@@ -61,6 +61,8 @@ pub struct Ledger {
     unmeasured_bytes: u64,
     /// The cost of the granted reservations that no record has used yet.
     pub granted_bytes: u64,
+    /// The cost of the reservations that are not decided yet.
+    pub waiting_bytes: u64,
     /// The finished checkpoints and the started measurements.
     progress: Progress,
     measured_progress: Progress,
@@ -95,6 +97,7 @@ impl Ledger {
             frozen: None,
             unmeasured_bytes: 0,
             granted_bytes: 0,
+            waiting_bytes: 0,
             progress: Progress::default(),
             measured_progress: Progress::default(),
             awaited_progress: Progress::default(),
@@ -136,7 +139,7 @@ impl Ledger {
     /// Returns whether owners must reserve space before they sequence a write. Claims count twice,
     /// because a checkpoint allocates their space while the reserve file still holds it.
     pub fn is_low(&self) -> bool {
-        self.get_unclaimed_bytes()
+        self.get_unclaimed_bytes().saturating_sub(self.waiting_bytes)
             < self.get_margin_bytes() + self.get_claimed_bytes() + self.min_reserve_bytes
     }
 

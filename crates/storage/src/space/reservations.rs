@@ -15,6 +15,9 @@ use super::{
 /// Bounds the reserve file while a client preallocates a whole volume.
 const MAX_UNAPPLIED_BYTES: u64 = 1 << 30;
 
+/// Bounds the wait of a request whose space other volumes keep freeing and allocating.
+const MAX_MEASUREMENT_COUNT: u8 = 4;
+
 pub type ReservationKey = (VolumeId, ReservationPurpose);
 
 struct Reservation {
@@ -28,10 +31,16 @@ struct Reservation {
 enum State {
     /// The checksums are being read, to find the blocks that are allocated already.
     Reading { read_number: u64 },
-    /// `progress` is set once an exact measurement has been requested.
-    Waiting { costs: Vec<u64>, progress: Option<Progress> },
+    /// `progress` is that of the last of `measurement_count` requests for an exact measurement.
+    Waiting { costs: Vec<u64>, progress: Progress, measurement_count: u8 },
     /// An entry is the extent's cost, or `None` if it was refused or has been used.
     Decided { grants: Vec<Option<u64>> },
+}
+
+impl State {
+    fn from_costs(costs: Vec<u64>) -> Self {
+        Self::Waiting { costs, progress: Progress::default(), measurement_count: 0 }
+    }
 }
 
 #[derive(Default)]
@@ -49,18 +58,27 @@ fn fits_without_checkpoint(ledger: &Ledger, cost_bytes: u64, min_free_bytes: u64
 impl Reservation {
     /// Decides the reservation if possible. Returns the bytes for which the reserve file must grow.
     fn decide_grants(&mut self, ledger: &mut Ledger) -> u64 {
-        let State::Waiting { costs, progress } = &mut self.state else { return 0 };
+        let State::Waiting { costs, progress, measurement_count } = &mut self.state else {
+            return 0;
+        };
         let total_bytes = costs.iter().sum();
         let is_certain = total_bytes == 0
             || (fits_without_checkpoint(ledger, total_bytes, self.min_free_bytes)
                 && (ledger.can_charge(total_bytes) || ledger.can_grow()));
+        let room_bytes = ledger.get_unclaimed_bytes().saturating_sub(self.min_free_bytes);
         if !is_certain {
-            let progress = *progress.get_or_insert_with(|| ledger.request_exact_measurement());
-            if !ledger.has_reached(progress) {
+            // The writes that arrived during the last checkpoint are estimates again.
+            let is_doubtful = total_bytes > room_bytes
+                && total_bytes + self.min_free_bytes <= ledger.get_free_bytes()
+                && *measurement_count < MAX_MEASUREMENT_COUNT;
+            if ledger.has_reached(*progress) && (*measurement_count == 0 || is_doubtful) {
+                *progress = ledger.request_exact_measurement();
+                *measurement_count += 1;
+            }
+            if !ledger.has_reached(*progress) {
                 return 0;
             }
         }
-        let room_bytes = ledger.get_unclaimed_bytes().saturating_sub(self.min_free_bytes);
         let mut granted_bytes = 0;
         let grant_cost = |&cost_bytes: &u64| {
             let sum_bytes = granted_bytes + cost_bytes;
@@ -107,7 +125,7 @@ impl Reservations {
             || !fits_without_checkpoint(ledger, 2 * costs.iter().sum::<u64>(), min_free_bytes);
         let state = match needs_read {
             true => State::Reading { read_number },
-            false => State::Waiting { costs, progress: None },
+            false => State::from_costs(costs),
         };
         self.entries.insert(key, Reservation { extents: extents.to_vec(), min_free_bytes, state });
         needs_read
@@ -124,12 +142,18 @@ impl Reservations {
 
     pub fn set_costs(&mut self, key: ReservationKey, costs: Vec<u64>) {
         let entry = self.entries.get_mut(&key).expect("the key is from `find_reader`");
-        entry.state = State::Waiting { costs, progress: None };
+        entry.state = State::from_costs(costs);
     }
 
     /// Decides what can be decided. Returns the bytes for which the reserve file must grow.
     pub fn decide_all(&mut self, ledger: &mut Ledger) -> u64 {
-        self.entries.values_mut().map(|entry| entry.decide_grants(ledger)).max().unwrap_or(0)
+        let growth_bytes = self.entries.values_mut().map(|entry| entry.decide_grants(ledger)).max();
+        let waiting_costs = self.entries.values().flat_map(|entry| match &entry.state {
+            State::Waiting { costs, .. } => &costs[..],
+            _ => &[],
+        });
+        ledger.waiting_bytes = waiting_costs.sum();
+        growth_bytes.unwrap_or(0)
     }
 
     /// Returns whether each extent is granted, once that is decided.

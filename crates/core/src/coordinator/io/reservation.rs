@@ -9,16 +9,19 @@ use std::time::Duration;
 
 use super::{requests::Requests, writes::Allocation};
 use crate::{
-    block::Extent,
+    block::{BLOCK_BYTES, Extent},
     coordinator::{
         interface::SessionFailure,
         session::{Role, Session},
         volume::OwnedVolume,
         window::Serial,
     },
-    message::{MAX_RESERVED_BLOCKS, MAX_RESERVED_EXTENTS, NodeError, OwnerRequest, SessionId},
+    message::{MAX_RESERVED_EXTENTS, NodeError, OwnerRequest, SessionId},
+    replica::MAX_WINDOW_BYTES,
 };
 
+/// A grant is unavailable to other volumes while the batch waits for its other nodes.
+const MAX_BATCH_BLOCKS: u64 = (MAX_WINDOW_BYTES / BLOCK_BYTES) as u64;
 /// Multiplies the ejection timeout, since one operation of a checkpoint takes longer than a commit.
 const TIMEOUT_MULTIPLE: u32 = 4;
 /// Bounds what one tick adds to a wait, so that a pause of this process ejects no member.
@@ -164,7 +167,7 @@ impl Reservations {
         let (mut has_preallocation, mut block_count) = (false, 0);
         for (extent, allocation) in waiting.take(MAX_RESERVED_EXTENTS) {
             block_count += allocation.map_or(0, |_| extent.block_count);
-            if block_count > MAX_RESERVED_BLOCKS
+            if (block_count > MAX_BATCH_BLOCKS && !parts.is_empty())
                 || earlier_extents.iter().any(|&earlier| extent.overlaps(earlier))
             {
                 break;
