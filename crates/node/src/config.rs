@@ -3,7 +3,7 @@
 use std::{
     net::{Ipv4Addr, SocketAddr},
     path::PathBuf,
-    time::Duration,
+    time::{Duration, UNIX_EPOCH},
 };
 
 use mirrorvol_core::{
@@ -135,7 +135,8 @@ impl Config {
             (None, Some(rate)) => return Err(ConfigError::InvalidResyncRate(rate)),
             (Some(_), Some(_)) => return Err(ConfigError::ConflictingPacing),
         };
-        Ok(NodeConfig { pacing, ..defaults })
+        let unix_time_origin = UNIX_EPOCH.elapsed().unwrap_or_default();
+        Ok(NodeConfig { pacing, unix_time_origin, ..defaults })
     }
 
     pub(crate) fn build_storage_config(&self) -> StorageConfig {

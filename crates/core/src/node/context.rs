@@ -34,7 +34,12 @@ impl OwnerAddress {
 /// What to do once the records appended so far are durable.
 #[derive(Clone, Hash)]
 pub enum DurableAction {
-    ConfirmWrite { owner: OwnerAddress, sequence: u64, start_time: Duration },
+    /// `start_time` is `None` if the write carried its owner's latency, which includes this node's.
+    ConfirmWrite {
+        owner: OwnerAddress,
+        sequence: u64,
+        start_time: Option<Duration>,
+    },
     SendReply(ConnectionId, Box<Reply>),
     ReturnPermit(Permit),
 }

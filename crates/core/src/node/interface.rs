@@ -29,12 +29,14 @@ pub struct NodeConfig {
     pub pacing: Pacing,
     /// The most resyncs that this node receives at once, urgent ones aside.
     pub resync_slot_count: usize,
+    /// The Unix time at which the node's clock is zero. Only the timing of pauses depends on it.
+    pub unix_time_origin: Duration,
 }
 
 impl Default for NodeConfig {
     fn default() -> Self {
         let pacing = Pacing::Feedback { latency_target: DEFAULT_LATENCY_TARGET };
-        Self { pacing, resync_slot_count: 4 }
+        Self { pacing, resync_slot_count: 4, unix_time_origin: Duration::ZERO }
     }
 }
 

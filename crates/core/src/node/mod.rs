@@ -55,7 +55,7 @@ pub struct Node<S> {
 impl<S: Store> Node<S> {
     pub fn new(config: NodeConfig, name: Name, incarnation: Incarnation, store: S) -> Self {
         Self {
-            context: Context::new(name, incarnation, store, Scheduler::new(config.pacing)),
+            context: Context::new(name, incarnation, store, Scheduler::new(&config)),
             sessions: Sessions::default(),
             reads: Reads::default(),
             resyncs: Resyncs::new(config.resync_slot_count),
@@ -234,7 +234,7 @@ impl<S: Store> Node<S> {
             match action {
                 DurableAction::ConfirmWrite { owner, sequence, start_time } => {
                     durable_sequences.insert(owner.volume, (owner, sequence));
-                    oldest_start_time.get_or_insert(start_time);
+                    oldest_start_time = oldest_start_time.or(start_time);
                 }
                 DurableAction::SendReply(connection, reply) => {
                     self.context.send_reply(connection, *reply)

@@ -94,7 +94,8 @@ impl<S: Store> Node<S> {
                 self.space.start_reservation(&mut self.context, owner, id, extents)?;
             }
             OwnerRequest::Write { write, acked_sequence, latency_micros } => {
-                self.store_write(owner, write, acked_sequence, verified_key)?;
+                let start_time = (latency_micros == 0).then(|| self.context.get_time());
+                self.store_write(owner, write, acked_sequence, start_time, verified_key)?;
                 if latency_micros > 0 {
                     self.context.scheduler.record_latency(
                         Duration::from_micros(latency_micros.into()),
@@ -227,6 +228,7 @@ impl<S: Store> Node<S> {
         owner: OwnerAddress,
         write: Arc<Write>,
         acked_sequence: u64,
+        start_time: Option<Duration>,
         verified_key: Option<ChecksumKey>,
     ) -> Result<(), NodeError> {
         let (volume, sequence) = (owner.volume, write.sequence);
@@ -257,7 +259,6 @@ impl<S: Store> Node<S> {
         self.context.statistics.write_count += 1;
         self.context.statistics.written_bytes += write.get_data_bytes() as u64;
         self.context.store.append_record(volume, ReplicaRecord::Write { write, acked_sequence });
-        let start_time = self.context.get_time();
         self.context.await_durability(DurableAction::ConfirmWrite { owner, sequence, start_time });
         if is_contended {
             // It then shares a packet with the write's confirmation.

@@ -228,6 +228,7 @@ pub fn answer_job(
             compare_checksums(id, &[Extent::from_range(indexes)], &digests, &own)
         }
         (Requester::Pull { id }, ReadResult::Blocks { blocks, corrupt_blocks }) => {
+            context.scheduler.refund_zero_blocks(&blocks);
             Reply::Peer { volume, id, sequence, body: PeerReply::Pulled { blocks, corrupt_blocks } }
         }
         (Requester::Admin { id, .. }, ReadResult::Blocks { blocks, corrupt_blocks }) => {

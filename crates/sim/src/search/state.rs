@@ -80,6 +80,7 @@ impl State {
             node: NodeConfig {
                 pacing: Pacing::FixedRate { bytes_per_second: u64::MAX },
                 resync_slot_count: 1,
+                ..NodeConfig::default()
             },
         });
         let mut state = Self { cluster, budget: bounds, newest_host: 0 };

@@ -162,6 +162,7 @@ pub fn generate_cluster(rng: &mut Rng) -> ClusterConfig {
                 NodeConfig::default().pacing
             },
             resync_slot_count: rng.usize(1..=2),
+            ..NodeConfig::default()
         },
     }
 }

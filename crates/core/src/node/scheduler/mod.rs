@@ -3,8 +3,10 @@
 //! The rate bounds the mean load, and the bytes in flight bound the queue that a foreground request
 //! can find ahead of it. Without foreground load only a large bound on the bytes in flight applies.
 
+mod baseline;
 mod feedback;
 mod queue;
+mod slow_share;
 
 use std::{
     hash::{Hash, Hasher},
@@ -13,14 +15,14 @@ use std::{
 
 use self::feedback::Feedback;
 pub use self::queue::PriorityQueue;
-use super::{DEFAULT_LATENCY_TARGET, Pacing};
+use super::{DEFAULT_LATENCY_TARGET, NodeConfig, Pacing};
 use crate::{
-    block::{BLOCK_BYTES, CHECKSUM_BYTES, Extent, MAX_MESSAGE_BLOCKS},
+    block::{BLOCK_BYTES, Blocks, CHECKSUM_BYTES, Extent, MAX_MESSAGE_BLOCKS},
     message::{Priority, RegionChecksums},
 };
 
 /// The cost of one more disk operation, in bytes.
-const OPERATION_COST: u64 = 8 << 10;
+pub const OPERATION_COST: u64 = 8 << 10;
 /// A table is read sequentially, often from a hole. Its entries count in full only if they are sent.
 const TABLE_COST_DIVISOR: u64 = 32;
 /// The cost of reading one page of digests, which is usually in memory.
@@ -31,7 +33,7 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(1);
 const BURST_SECONDS: f64 = 0.002;
 /// The work in flight takes this long at the present rate.
 const IN_FLIGHT_SECONDS: f64 = 0.02;
-const MAX_IN_FLIGHT_COST: u64 = 8 << 20;
+const MAX_IN_FLIGHT_COST: u64 = 16 << 20;
 /// One request takes this long at the present rate.
 const BATCH_SECONDS: f64 = 0.001;
 const MIN_BATCH_BLOCKS: u64 = 16;
@@ -89,15 +91,15 @@ impl Hash for Scheduler {
 }
 
 impl Scheduler {
-    pub fn new(pacing: Pacing) -> Self {
-        let (latency_target, fixed_rate) = match pacing {
+    pub fn new(config: &NodeConfig) -> Self {
+        let (latency_target, fixed_rate) = match config.pacing {
             Pacing::Feedback { latency_target } => (latency_target, None),
             Pacing::FixedRate { bytes_per_second } => {
                 (DEFAULT_LATENCY_TARGET, Some(bytes_per_second.max(1) as f64))
             }
         };
         Self {
-            feedback: Feedback::new(latency_target),
+            feedback: Feedback::new(latency_target, config.unix_time_origin),
             fixed_rate,
             credit: 0.0,
             last_refill: Duration::ZERO,
@@ -170,6 +172,10 @@ impl Scheduler {
         if priority == Priority::Urgent || !has_room {
             return has_room;
         }
+        if let Some(end) = self.feedback.find_pause_end(now).filter(|_| self.fixed_rate.is_none()) {
+            self.deadline = Some(end);
+            return false;
+        }
         if self.credit < 0.0 {
             let delay = Duration::from_secs_f64(-self.credit / rate);
             self.deadline = Some(now + delay + Duration::from_micros(1));
@@ -193,6 +199,11 @@ impl Scheduler {
     fn charge_cost(&mut self, cost: u64) {
         self.credit = (self.credit - cost as f64).max(-(MAX_IN_FLIGHT_COST as f64));
         self.feedback.record_background_cost(cost);
+    }
+
+    /// Gives back the rate that was charged for the data of the zero blocks in `blocks`.
+    pub fn refund_zero_blocks(&mut self, blocks: &Blocks) {
+        self.credit += (blocks.checksums.get_count() * BLOCK_BYTES - blocks.data.len()) as f64;
     }
 
     pub fn return_permit(&mut self, permit: Permit) {

@@ -217,6 +217,7 @@ impl Pulls {
         let (_, Pull { extents, permit, mut failed_nodes, earlier_answers }) =
             pull.ok_or_else(report_malformed_reply)?;
 
+        context.scheduler.refund_zero_blocks(&blocks);
         corrupt_blocks.extend(blocks.find_mismatches(&self.hasher, iterate_blocks(&extents)));
         let mut missing = self.install_valid_blocks(context, &extents, &blocks, &corrupt_blocks);
         context.await_durability(DurableAction::ReturnPermit(permit));
