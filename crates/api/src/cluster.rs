@@ -49,12 +49,14 @@ pub struct ResyncSummary {
     /// Replicas on live nodes that are behind.
     pub waiting_count: usize,
     /// The sums over the running resyncs.
+    pub total_bytes: u64,
+    pub finished_bytes: u64,
     pub region_count: u64,
     pub finished_region_count: u64,
     pub copied_bytes: u64,
     /// Over the last few seconds, from the owners' progress reports.
     pub bytes_per_second: u64,
-    /// An estimate for the running and waiting resyncs, or null without recent progress.
+    /// An estimate for the node that will finish last, or null without recent progress.
     pub remaining_seconds: Option<u64>,
 }
 

@@ -102,6 +102,10 @@ pub struct ReplicaStatus {
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct ResyncProgress {
+    /// The size of the blocks that differ. It is an estimate until the resync ends.
+    pub total_bytes: u64,
+    pub finished_bytes: u64,
+    /// `total_bytes` and `finished_bytes` in MiB, rounded up and down.
     pub region_count: u64,
     pub finished_region_count: u64,
     pub copied_bytes: u64,

@@ -5,8 +5,9 @@ use std::{fmt, sync::Arc};
 use mirrorvol_api::{NodeState, ReplicaState};
 use mirrorvol_policy::{
     assessment::{Assessment, is_marked_outdated},
+    resync_meter::ResyncRates,
     slowness::find_slow_nodes,
-    summary::{ResyncRates, get_node_state, summarize_cluster},
+    summary::{get_node_state, summarize_cluster},
 };
 use prometheus_client::{
     collector::Collector,

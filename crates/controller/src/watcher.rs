@@ -17,7 +17,7 @@ use mirrorvol_metadata::{
     NodeRegistration, StoreUpdate, Stored,
 };
 use mirrorvol_policy::{
-    summary::ResyncMeter,
+    resync_meter::ResyncMeter,
     view::{DiskState, GatewayView, NodeProcess, NodeView, View},
 };
 use parking_lot::{RwLock, RwLockReadGuard};

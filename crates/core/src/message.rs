@@ -37,6 +37,8 @@ pub struct SessionId {
 pub enum Priority {
     /// A resync that the volume's writes wait for. No rate limits it.
     Urgent,
+    /// A request of a target that is below its minimum rate. The source's feedback does not delay it.
+    Overdue,
     /// A resync that restores redundancy, or an export.
     Normal,
     /// A resync of a volume that already has full redundancy: a drain or rebalancing.
@@ -138,12 +140,6 @@ pub enum OwnerRequest {
         extent: Extent,
         verify: bool,
     },
-    /// Waits for a resync slot. Lower values of either field go first.
-    RequestResync {
-        current_replica_count: usize,
-        missed_write_count: u64,
-        is_urgent: bool,
-    },
     BeginResync(Box<ResyncPlan>),
     SetResyncPriority(Priority),
     /// Answers one `SourceCorrupt`, with the present content of those blocks that the owner holds.
@@ -172,6 +168,8 @@ pub struct ResyncPlan {
     /// Every current replica.
     pub sources: Vec<ResyncSource>,
     pub priority: Priority,
+    /// The replicas that can take writes. A lower count goes first.
+    pub current_replica_count: usize,
     pub stream_start: u64,
     /// The last write that both hold. `None` makes all regions dirty.
     pub common_sequence: Option<u64>,
@@ -226,7 +224,7 @@ pub enum OwnerReply {
     },
     /// A scrub's `Inspect` waits for the scheduler, and the node's disk is working.
     InspectionDeferred,
-    ResyncAdmitted,
+
     ResyncProgress(ResyncProgress),
     /// A source of the resync cannot read `extents`. If `is_lost`, no source can.
     SourceCorrupt {
@@ -288,6 +286,8 @@ impl Changes {
 pub enum PeerReply {
     Bitmap {
         changes: Changes,
+        /// The space that the source's replica occupies.
+        used_bytes: u64,
         /// The source's foreground p99 without background I/O. A restarted target has not measured one.
         baseline_micros: u32,
     },

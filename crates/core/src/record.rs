@@ -83,10 +83,20 @@ pub enum ReplicaState {
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(default)]
 pub struct ResyncProgress {
-    pub region_count: u64,
-    pub finished_region_count: u64,
+    /// The size of the blocks that differ. It is an estimate until the comparison has ended.
+    pub total_bytes: u64,
+    /// The part of `total_bytes` that no longer differs.
+    pub finished_bytes: u64,
+    /// The data received from sources. Zero blocks have none.
     pub copied_bytes: u64,
+}
+
+impl ResyncProgress {
+    pub fn get_remaining_bytes(&self) -> u64 {
+        self.total_bytes.saturating_sub(self.finished_bytes)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

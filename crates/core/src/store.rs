@@ -86,6 +86,9 @@ pub trait Store {
 
     fn get_replica(&self, volume: VolumeId) -> Option<&Replica>;
 
+    /// Returns the space that the replica's files occupied when they were last measured.
+    fn get_used_bytes(&self, volume: VolumeId) -> u64;
+
     fn list_replicas(&self) -> impl Iterator<Item = &Replica>;
 
     /// Adds a replica whose blocks are all zero.

@@ -20,6 +20,7 @@ pub mod rebuild_plan;
 #[cfg(test)]
 mod rebuild_tests;
 pub mod repair;
+pub mod resync_meter;
 #[cfg(test)]
 mod scale_tests;
 pub mod settings;

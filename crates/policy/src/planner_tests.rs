@@ -6,8 +6,9 @@ use mirrorvol_core::record::{self, Branch, StoredRecord};
 use super::*;
 use crate::{
     fixture::Fleet,
+    resync_meter::ResyncRates,
     status::list_volumes,
-    summary::{ResyncRates, list_nodes, summarize_cluster},
+    summary::{list_nodes, summarize_cluster},
 };
 
 const SECOND: Duration = Duration::from_secs(1);

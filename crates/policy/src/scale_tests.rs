@@ -12,8 +12,9 @@ use super::{
     fixture::Fleet,
     ownership::OwnershipScheduler,
     planner::Planner,
+    resync_meter::ResyncRates,
     status::list_volumes,
-    summary::{ResyncRates, list_nodes, summarize_cluster},
+    summary::{list_nodes, summarize_cluster},
 };
 use crate::settings::Policy;
 

@@ -150,13 +150,20 @@ fn describe_replica(
         image_path: image_path.map(|path| path.to_string_lossy().into_owned()),
         is_retiring: assignment.is_retiring,
         reason: explain_replica(view, assessment, &assignment.node, state),
-        progress: progress.filter(|_| state == ReplicaState::Resyncing).map(|progress| {
-            ResyncProgress {
-                region_count: progress.region_count,
-                finished_region_count: progress.finished_region_count,
-                copied_bytes: progress.copied_bytes,
-            }
-        }),
+        progress: progress.filter(|_| state == ReplicaState::Resyncing).map(describe_progress),
+    }
+}
+
+pub fn describe_progress(progress: record::ResyncProgress) -> ResyncProgress {
+    let record::ResyncProgress { total_bytes, finished_bytes, copied_bytes } = progress;
+    let (region_count, finished_region_count) =
+        (total_bytes.div_ceil(1 << 20), finished_bytes >> 20);
+    ResyncProgress {
+        total_bytes,
+        finished_bytes,
+        region_count,
+        finished_region_count,
+        copied_bytes,
     }
 }
 

@@ -1,7 +1,7 @@
 //! The status of nodes, racks and the whole cluster.
 
 use std::{
-    collections::{BTreeMap, BTreeSet, HashMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, HashMap},
     time::Duration,
 };
 
@@ -19,8 +19,10 @@ use super::{
     assessment::{Assessment, find_report, has_changed_disk, is_marked_outdated},
     placement::Placer,
     repair::find_drain_blocker,
+    resync_meter::ResyncRates,
     slowness::find_slow_nodes,
     space::sum_space,
+    status::describe_progress,
 };
 use crate::view::{DiskState, NodeView, View};
 
@@ -105,8 +107,7 @@ pub fn summarize_cluster(view: &View, rates: ResyncRates) -> ClusterStatus {
     let (mut volumes, mut resync) = (VolumeCounts::default(), ResyncSummary::default());
     let mut attached_counts: HashMap<&Name, usize> = HashMap::new();
     let mut shared_rack_volumes = BTreeSet::new();
-    // The running resyncs' unfinished fractions.
-    let mut running_work = 0.0;
+    let mut remaining_bytes: BTreeMap<&Name, u64> = BTreeMap::new();
     for stored in view.volumes.values() {
         let assessment = Assessment::new(view, &stored.record);
         count_volume(&mut volumes, &assessment);
@@ -127,17 +128,19 @@ pub fn summarize_cluster(view: &View, rates: ResyncRates) -> ClusterStatus {
             if state == ReplicaState::Resyncing {
                 let progress = get_progress(&stored.record, &assignment.node);
                 resync.running_count += 1;
+                *remaining_bytes.entry(&assignment.node).or_default() +=
+                    progress.get_remaining_bytes();
+                let progress = describe_progress(progress);
+                resync.total_bytes += progress.total_bytes;
+                resync.finished_bytes += progress.finished_bytes;
                 resync.region_count += progress.region_count;
                 resync.finished_region_count += progress.finished_region_count;
                 resync.copied_bytes += progress.copied_bytes;
-                running_work += 1.0 - get_finished_fraction(progress);
             }
         }
     }
-    let remaining_work = running_work + resync.waiting_count as f64;
-    resync.bytes_per_second = rates.bytes_per_second as u64;
-    resync.remaining_seconds = (remaining_work > 0.0 && rates.replicas_per_second > 0.0)
-        .then(|| (remaining_work / rates.replicas_per_second).ceil() as u64);
+    resync.bytes_per_second = rates.get_copied_bytes_per_second();
+    resync.remaining_seconds = rates.estimate_seconds(&remaining_bytes);
 
     let gateways: BTreeMap<_, _> = view.gateways.iter().collect();
     let gateways = gateways.into_iter().map(|(name, gateway)| GatewayStatus {
@@ -261,83 +264,4 @@ fn list_warnings<'a>(
 
 fn get_progress(record: &VolumeRecord, node: &Name) -> record::ResyncProgress {
     find_report(record, node).and_then(|report| report.progress).unwrap_or_default()
-}
-
-fn get_finished_fraction(progress: record::ResyncProgress) -> f64 {
-    (progress.finished_region_count as f64 / progress.region_count.max(1) as f64).min(1.0)
-}
-
-#[derive(Clone, Copy, Debug, Default, PartialEq)]
-pub struct ResyncRates {
-    pub bytes_per_second: f64,
-    pub replicas_per_second: f64,
-}
-
-/// Derives the resync rates from the successive reports in the volume records.
-#[derive(Debug, Default)]
-pub struct ResyncMeter {
-    /// Per second with progress: that second, the bytes, and the replicas' finished fractions.
-    samples: VecDeque<(u64, u64, f64)>,
-}
-
-impl ResyncMeter {
-    const WINDOW_SECONDS: u64 = 10;
-
-    pub fn record_change(&mut self, old: &VolumeRecord, new: &VolumeRecord, now: Duration) {
-        use record::ReplicaState::{Behind, InSync, Resyncing};
-        for report in &new.report.replicas {
-            let Some(previous) = find_report(old, &report.node) else { continue };
-            let before = previous.progress.unwrap_or_default();
-            let after = report.progress.unwrap_or_default();
-            let fraction = match (previous.state, report.state) {
-                (Behind | Resyncing, InSync) => 1.0,
-                (_, Resyncing) => get_finished_fraction(after),
-                _ => continue,
-            };
-            if self.samples.back().is_none_or(|sample| sample.0 != now.as_secs()) {
-                self.samples.retain(|sample| sample.0 + Self::WINDOW_SECONDS > now.as_secs());
-                self.samples.push_back((now.as_secs(), 0, 0.0));
-            }
-            let sample = self.samples.back_mut().expect("the present second has a sample");
-            sample.1 += after.copied_bytes.saturating_sub(before.copied_bytes);
-            sample.2 += (fraction - get_finished_fraction(before)).max(0.0);
-        }
-    }
-
-    pub fn get_rates(&self, now: Duration) -> ResyncRates {
-        let recent = self.samples.iter();
-        let recent = recent.filter(|sample| sample.0 + Self::WINDOW_SECONDS > now.as_secs());
-        let Some(first) = recent.clone().next() else { return ResyncRates::default() };
-        let seconds = (now.as_secs_f64() - first.0 as f64).max(1.0);
-        ResyncRates {
-            bytes_per_second: recent.clone().map(|sample| sample.1 as f64).sum::<f64>() / seconds,
-            replicas_per_second: recent.map(|sample| sample.2).sum::<f64>() / seconds,
-        }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::fixture::Fleet;
-
-    #[test]
-    fn remaining_time_follows_the_reported_progress() {
-        let mut fleet = Fleet::with_one_volume(3, 1);
-        fleet.attach_gateway();
-        let old = fleet.get_record().clone();
-        let report = &mut fleet.edit_record().report.replicas[0];
-        report.state = record::ReplicaState::Resyncing;
-        report.progress = Some(record::ResyncProgress {
-            region_count: 8,
-            finished_region_count: 2,
-            copied_bytes: 8000,
-        });
-        let mut meter = ResyncMeter::default();
-        meter.record_change(&old, fleet.get_record(), Duration::from_secs(100));
-        let rates = meter.get_rates(Duration::from_secs(102));
-        let resync = summarize_cluster(&fleet.view, rates).resync;
-        assert_eq!((resync.bytes_per_second, resync.remaining_seconds), (4000, Some(6)));
-        assert_eq!(meter.get_rates(Duration::from_secs(110)), ResyncRates::default());
-    }
 }

@@ -97,6 +97,10 @@ impl<S: Store> Store for ObservedStore<S> {
         self.inner.get_replica(volume)
     }
 
+    fn get_used_bytes(&self, volume: VolumeId) -> u64 {
+        self.inner.get_used_bytes(volume)
+    }
+
     fn list_replicas(&self) -> impl Iterator<Item = &Replica> {
         self.inner.list_replicas()
     }

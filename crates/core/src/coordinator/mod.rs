@@ -483,7 +483,7 @@ impl Coordinator {
                 !session.has_unconfirmed_writes()
                     && (volume.is_head_member(session) || !volume.can_acknowledge())
             }
-            Some(Role::Queued | Role::Admitted) => resync::count_sources(volume) == 0,
+
             Some(Role::Resyncing(_)) => false,
         }
     }

@@ -160,10 +160,7 @@ impl Reporter<'_> {
     pub fn is_progress_report(&self, report: &OwnerReport) -> bool {
         let stored = &self.volume.record.get_stored().report;
         let is_progress = |((old, new), session): ((&ReplicaReport, &ReplicaReport), &Session)| {
-            let is_under_way = matches!(
-                session.get_role(),
-                Some(Role::Queued | Role::Admitted | Role::Resyncing(_))
-            );
+            let is_under_way = matches!(session.get_role(), Some(Role::Resyncing(_)));
             old == new || (is_under_way && old.state != ReplicaState::InSync)
         };
         self.volume.record.is_serving()
@@ -206,9 +203,6 @@ impl Reporter<'_> {
             ),
             (Role::Resyncing(stream), _) => {
                 (ReplicaState::Resyncing, format!("copying from {}", stream.describe_sources()))
-            }
-            (Role::Queued | Role::Admitted, _) => {
-                (ReplicaState::Behind, format!("{verdict}; it waits for a resync slot"))
             }
             (Role::Idle, _)
                 if !self.takeover.is_adopted()

@@ -1,4 +1,4 @@
-//! The owner's part of a resync: admission, the choice of a source, the stream and the rejoin.
+//! The owner's part of a resync: its start, its sources, the stream and the rejoin.
 
 use std::time::Duration;
 
@@ -33,14 +33,10 @@ fn list_sources(volume: &OwnedVolume) -> impl Iterator<Item = &Session> {
         .filter(move |it| max_sequence.is_some() && get_sequence(it) == max_sequence)
 }
 
-pub fn count_sources(volume: &OwnedVolume) -> usize {
-    list_sources(volume).count()
-}
-
 pub fn is_resync_possible(volume: &OwnedVolume, session: &Session) -> bool {
     session.get_open().is_some_and(|open| !open.is_full && volume.is_outdated(open))
         && !volume.is_surplus(session)
-        && count_sources(volume) > 0
+        && list_sources(volume).next().is_some()
 }
 
 /// Requires an adopted position: no replica is changed until some member is proven current.
@@ -48,13 +44,7 @@ pub fn drive_resyncs(volume: &mut OwnedVolume) {
     for index in 0..volume.sessions.len() {
         let session = &volume.sessions[index];
         match session.get_role() {
-            Some(Role::Idle) if is_resync_possible(volume, session) => {
-                request_resync(volume, index)
-            }
-            Some(Role::Admitted) if is_resync_possible(volume, session) => {
-                begin_resync(volume, index)
-            }
-            Some(Role::Admitted) => volume.restart_session(index),
+            Some(Role::Idle) if is_resync_possible(volume, session) => begin_resync(volume, index),
             Some(Role::Resyncing(_)) if volume.is_surplus(session) => volume.restart_session(index),
             Some(Role::Resyncing(stream))
                 if !stream.is_copied
@@ -110,7 +100,7 @@ fn has_unique_writes(volume: &OwnedVolume, target: &OpenSession) -> bool {
         || (is_at_head && followers.any(|follower| follower.durable_sequence < sequence))
 }
 
-fn request_resync(volume: &mut OwnedVolume, index: usize) {
+fn begin_resync(volume: &mut OwnedVolume, index: usize) {
     if volume.sessions[index].get_open().is_some_and(|open| has_unique_writes(volume, open)) {
         return volume
             .context
@@ -121,17 +111,6 @@ fn request_resync(volume: &mut OwnedVolume, index: usize) {
     if !is_urgent && !volume.context.poll_deadline(volume.sessions[index].rejoin.not_before) {
         return;
     }
-    let open = volume.sessions[index].get_open().expect("the target's session is open");
-    let missed_write_count = (get_common_sequence(volume, open))
-        .map_or(u64::MAX, |sequence| volume.window.get_issued_sequence() - sequence);
-    let session = &mut volume.sessions[index];
-    session.get_open_mut().expect("the target's session is open").role = Role::Queued;
-    let request =
-        OwnerRequest::RequestResync { current_replica_count, missed_write_count, is_urgent };
-    volume.context.send_request(session, request);
-}
-
-fn begin_resync(volume: &mut OwnedVolume, index: usize) {
     let session = &volume.sessions[index];
     let open = session.get_open().expect("the target's session is open");
     let sources = list_sources(volume)
@@ -139,6 +118,7 @@ fn begin_resync(volume: &mut OwnedVolume, index: usize) {
     let plan = ResyncPlan {
         sources: sources.collect(),
         priority: choose_priority(volume),
+        current_replica_count,
         stream_start: volume.window.get_acked_sequence(),
         common_sequence: get_common_sequence(volume, open),
     };
@@ -170,7 +150,7 @@ pub fn handle_resync_reply(
                 volume.context.report_event(Event::WritesDiscarded { node, path });
             }
         }
-        (Role::Queued, OwnerReply::ResyncAdmitted) => open.role = Role::Admitted,
+
         (Role::Resyncing(stream), OwnerReply::ResyncProgress(progress)) => {
             (stream.progress, stream.last_report) = (Some(progress), volume.context.get_time());
         }

@@ -117,11 +117,9 @@ impl OpenSession {
 
 #[derive(Clone, Hash)]
 pub enum Role {
-    /// Not classified yet, unproven, quarantined, or waiting to ask for a resync.
+    /// Not classified yet, unproven, quarantined, or waiting for its resync to begin.
     Idle,
-    /// Waiting for a resync slot on its node.
-    Queued,
-    Admitted,
+
     Resyncing(Stream),
     /// It has been sent a prefix of this owner's writes that includes all acknowledged ones.
     Following,

@@ -250,16 +250,6 @@ impl OwnedVolume {
                 self.fail_session(index, SessionFailure::SourceLost);
             }
         }
-        self.requeue_resyncs();
-    }
-
-    /// A queued request carries the redundancy at the time of asking, so it is renewed on a loss.
-    fn requeue_resyncs(&mut self) {
-        for index in 0..self.sessions.len() {
-            if let Some(Role::Queued) = self.sessions[index].get_role() {
-                self.restart_session(index);
-            }
-        }
     }
 
     /// Keeps one session per assigned replica, open and at the volume's size.

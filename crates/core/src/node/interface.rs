@@ -27,7 +27,7 @@ pub enum Pacing {
 #[derive(Clone, Debug, Hash)]
 pub struct NodeConfig {
     pub pacing: Pacing,
-    /// The most resyncs that this node receives at once, urgent ones aside.
+    /// The most resyncs that copy blocks to this node at once.
     pub resync_slot_count: usize,
     /// The Unix time at which the node's clock is zero. Only the timing of pauses depends on it.
     pub unix_time_origin: Duration,
@@ -108,6 +108,6 @@ pub struct NodeStatistics {
     pub bitmap_audit_mismatch_count: u64,
     pub active_resync_count: u64,
     pub queued_resync_count: u64,
-    pub remaining_resync_region_count: u64,
+    pub remaining_resync_bytes: u64,
     pub background_bytes_per_second: u64,
 }

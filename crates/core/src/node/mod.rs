@@ -81,7 +81,7 @@ impl<S: Store> Node<S> {
         NodeStatistics {
             active_resync_count: self.resyncs.count_copying() as u64,
             queued_resync_count: self.resyncs.count_queued() as u64,
-            remaining_resync_region_count: self.resyncs.count_remaining_regions(),
+            remaining_resync_bytes: self.resyncs.count_remaining_bytes(),
             background_bytes_per_second: self.context.scheduler.get_rate() as u64,
             ..self.context.statistics
         }
@@ -158,7 +158,7 @@ impl<S: Store> Node<S> {
             let is_selected = |it: &Session| it.is_full() && it.get_owner().volume == volume;
             self.close_sessions(is_selected, Some(NodeError::SessionClosed));
         }
-        self.resyncs.admit_requests(&mut self.context);
+
         self.reads.report_deferred(&mut self.context);
         if let Some(deadline) = self.context.scheduler.take_deadline() {
             self.context.schedule_advance(deadline);

@@ -167,16 +167,6 @@ impl<S: Store> Node<S> {
                 check_size(size_bytes)?;
                 self.context.store.append_record(volume, ReplicaRecord::Resize { size_bytes });
             }
-            OwnerRequest::RequestResync {
-                current_replica_count,
-                missed_write_count,
-                is_urgent,
-            } => {
-                self.resyncs.request_admission(
-                    owner,
-                    (!is_urgent, current_replica_count, missed_write_count),
-                );
-            }
             OwnerRequest::BeginResync(plan) => {
                 self.resyncs.begin_resync(&mut self.context, owner, *plan)?
             }
@@ -252,7 +242,7 @@ impl<S: Store> Node<S> {
             "the blocks must match their checksums",
         )?;
         self.space.admit_write(&mut self.context, volume, &write)?;
-        self.resyncs.note_write(volume, write.extent);
+        self.resyncs.note_write(&mut self.context, volume, &write);
         self.context.scheduler.record_foreground_request(write.get_data_bytes() as u64);
         let is_contended =
             self.contention.record_write(volume, write.get_data_bytes(), self.context.get_time());

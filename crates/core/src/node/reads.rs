@@ -120,7 +120,8 @@ impl Reads {
             let changes = Changes::from_bitmap(&replica.bitmap);
             let baseline_micros =
                 context.scheduler.get_baseline().as_micros().try_into().unwrap_or(u32::MAX);
-            let body = PeerReply::Bitmap { changes, baseline_micros };
+            let used_bytes = context.store.get_used_bytes(volume);
+            let body = PeerReply::Bitmap { changes, used_bytes, baseline_micros };
             return context.send_reply(job.connection, Reply::Peer { volume, id, sequence, body });
         }
         let token = context.allocate_read_token();

@@ -161,16 +161,15 @@ fn describe_volumes(status: &ClusterStatus) -> String {
 }
 
 fn describe_resync(resync: &ResyncSummary) -> String {
-    let ResyncSummary { running_count, waiting_count, region_count, finished_region_count, .. } =
-        *resync;
+    let ResyncSummary { running_count, waiting_count, total_bytes, finished_bytes, .. } = *resync;
     if running_count + waiting_count == 0 {
         return "idle".into();
     }
-    let filled_width = (finished_region_count * BAR_WIDTH).checked_div(region_count).unwrap_or(0);
+    let filled_width = (finished_bytes * BAR_WIDTH).checked_div(total_bytes).unwrap_or(0);
     format!(
         "[{:.<width$}] {} of {running_count} running, {waiting_count} waiting, {}/s, {}",
         "#".repeat(filled_width as usize),
-        format_percent(finished_region_count, region_count),
+        format_percent(finished_bytes, total_bytes),
         format_bytes(resync.bytes_per_second),
         resync.remaining_seconds.map_or_else(
             || "no estimate yet".into(),
@@ -231,11 +230,11 @@ mod tests {
         let resync = ResyncSummary {
             running_count: 4,
             waiting_count: 9,
-            region_count: 200,
-            finished_region_count: 50,
-            copied_bytes: 0,
+            total_bytes: 200,
+            finished_bytes: 50,
             bytes_per_second: 3 << 20,
             remaining_seconds: Some(75),
+            ..ResyncSummary::default()
         };
         let expected = "[#####...............] 25% of 4 running, 9 waiting, 3.00 MiB/s, about 1m 15s remaining";
         assert_eq!(describe_resync(&resync), expected);

@@ -84,8 +84,8 @@ fn render_lost_blocks(volume: &VolumeStatus) -> String {
 
 fn describe_replica(replica: &ReplicaStatus) -> String {
     let progress = replica.progress.map(|progress| {
-        let percent = format_percent(progress.finished_region_count, progress.region_count);
-        format!("{percent} compared, {} copied", format_bytes(progress.copied_bytes))
+        let percent = format_percent(progress.finished_bytes, progress.total_bytes);
+        format!("{percent} of {}", format_bytes(progress.total_bytes))
     });
     let retiring = replica.is_retiring.then(|| "being replaced".to_owned());
     let details = [progress, replica.reason.clone(), retiring];

@@ -120,6 +120,10 @@ impl Store for MemoryStore {
         self.replica.as_ref()
     }
 
+    fn get_used_bytes(&self, _: VolumeId) -> u64 {
+        (self.blocks.len() * ZERO_BLOCK.len()) as u64
+    }
+
     fn list_replicas(&self) -> impl Iterator<Item = &Replica> {
         self.replica.iter()
     }

@@ -406,6 +406,10 @@ impl Store for Engine {
         self.replicas.states.get(&volume).map(|state| &state.stored.replica)
     }
 
+    fn get_used_bytes(&self, volume: VolumeId) -> u64 {
+        self.space.get_used_bytes(volume)
+    }
+
     fn list_replicas(&self) -> impl Iterator<Item = &Replica> {
         self.replicas.states.values().map(|state| &state.stored.replica)
     }

@@ -48,6 +48,10 @@ pub(crate) struct Space {
 }
 
 impl Space {
+    pub fn get_used_bytes(&self, volume: VolumeId) -> u64 {
+        self.used_bytes.get(&volume).copied().unwrap_or(0)
+    }
+
     /// Measures the file system and allocates the reserve file, through `run_operation`.
     pub(crate) fn open<E>(
         config: &StorageConfig,
@@ -146,10 +150,10 @@ impl Engine {
     }
 
     pub fn build_space_report(&self) -> SpaceReport {
-        let Space { ledger, used_bytes, .. } = &self.space;
+        let ledger = &self.space.ledger;
         let replicas = self.replicas.states.iter().map(|(&volume, state)| ReplicaUsage {
             volume,
-            used_bytes: used_bytes.get(&volume).copied().unwrap_or(0),
+            used_bytes: self.space.get_used_bytes(volume),
             is_blank: state.stored.replica.summary.lineage.get_last().is_none(),
         });
         SpaceReport {

@@ -1,68 +1,72 @@
 //! The resyncs of which this node is the target.
 //!
+//! Each receives the stream of new writes from its start, so its backlog only shrinks. A few at a
+//! time copy blocks: the least redundant volumes first, and among those the fewest missed writes.
 //! A resync belongs to the session that began it, and ends with that session.
 
-mod admission;
+mod catch_up;
 mod comparison;
 mod target;
 
-use std::collections::BTreeMap;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use bytes::Bytes;
 
 pub use self::comparison::encode_differing_regions;
 use self::{
-    admission::{Admission, Rank},
-    target::Resync,
+    catch_up::CatchUp,
+    target::{Rank, Resync},
 };
 use super::{Context, OwnerAddress, require};
 use crate::{
-    block::Extent,
     id::{Name, VolumeId},
     lineage::Lineage,
     message::{NodeError, Priority, Reply, ResyncPlan},
+    replica::Write,
     store::{ReadResult, ReadToken, Store, space::ReservationPurpose},
 };
 
-#[derive(Clone, Hash)]
+/// How often every resync checks its timeouts and reports its progress.
+const TICK_INTERVAL: Duration = Duration::from_millis(500);
+
+#[derive(Clone, Default, Hash)]
 pub struct Resyncs {
+    slot_count: usize,
     running: BTreeMap<VolumeId, Resync>,
-    admission: Admission,
-    /// Counts the started operations. It selects the resync that is offered the next permit.
-    operation_count: usize,
+    /// The resyncs that have an input to handle.
+    pending_volumes: BTreeSet<VolumeId>,
+    /// The resyncs that may have an operation to start.
+    ready_volumes: BTreeSet<(Rank, VolumeId)>,
+    catch_up: CatchUp,
+    next_tick: Duration,
 }
 
 impl Resyncs {
     pub fn new(slot_count: usize) -> Self {
-        Self { running: BTreeMap::new(), admission: Admission::new(slot_count), operation_count: 0 }
+        Self { slot_count, ..Self::default() }
     }
 
-    fn list_copying(&self) -> impl Iterator<Item = (&VolumeId, &Resync)> {
-        self.running.iter().filter(|(_, resync)| !resync.is_copied())
+    fn list_copying(&self) -> impl Iterator<Item = &Resync> {
+        self.running.values().filter(|resync| !resync.is_copied())
     }
 
     pub fn count_copying(&self) -> usize {
-        self.list_copying().count()
+        self.list_copying().filter(|resync| resync.has_started()).count()
     }
 
     pub fn count_queued(&self) -> usize {
-        self.admission.count_requests()
+        self.list_copying().filter(|resync| !resync.has_started()).count()
     }
 
-    pub fn count_remaining_regions(&self) -> u64 {
-        self.list_copying().map(|(_, resync)| resync.count_remaining_regions()).sum()
+    pub fn count_remaining_bytes(&self) -> u64 {
+        self.list_copying().map(|resync| resync.get_progress().get_remaining_bytes()).sum()
     }
 
     pub fn is_running(&self, volume: VolumeId) -> bool {
         self.running.contains_key(&volume)
-    }
-
-    pub fn request_admission(&mut self, owner: OwnerAddress, rank: Rank) {
-        self.admission.add_request(owner, rank);
-    }
-
-    pub fn admit_requests(&mut self, context: &mut Context<impl Store>) {
-        self.admission.admit_requests(context, self.count_copying());
     }
 
     pub fn begin_resync(
@@ -72,8 +76,10 @@ impl Resyncs {
         plan: ResyncPlan,
     ) -> Result<(), NodeError> {
         require(!self.is_running(owner.volume), "the replica must not be in a resync")?;
+        if self.running.is_empty() {
+            self.catch_up = CatchUp::default();
+        }
         self.running.insert(owner.volume, Resync::begin(context, owner, plan)?);
-        self.admission.remove_volume(owner.volume);
         Ok(())
     }
 
@@ -86,29 +92,49 @@ impl Resyncs {
     ) -> Result<(), NodeError> {
         let is_copied = self.running.get(&volume).is_some_and(Resync::is_copied);
         require(is_copied && lineage.is_authentic(), "the copy and the lineage must be complete")?;
-        let resync = self.running.remove(&volume).expect("the resync is running");
+        let resync = self.remove_resync(volume).expect("the resync is running");
         resync.adopt_position(context, lineage, acked_sequence);
         Ok(())
     }
 
-    /// Ends the resync of `volume`, or its wait for admission.
     pub fn cancel_resync(&mut self, context: &mut Context<impl Store>, volume: VolumeId) {
-        self.admission.remove_volume(volume);
-        if let Some(resync) = self.running.remove(&volume) {
+        if let Some(resync) = self.remove_resync(volume) {
             resync.return_permits(&mut context.scheduler);
             context.store.cancel_reservation(volume, ReservationPurpose::Install);
         }
     }
 
+    fn remove_resync(&mut self, volume: VolumeId) -> Option<Resync> {
+        let resync = self.running.remove(&volume)?;
+        self.pending_volumes.remove(&volume);
+        self.ready_volumes.remove(&(resync.get_rank(), volume));
+        Some(resync)
+    }
+
+    /// Returns the resync of `volume`, and makes the next `advance_resyncs` advance it.
+    fn wake_resync(&mut self, volume: VolumeId) -> Option<&mut Resync> {
+        self.running.get_mut(&volume).inspect(|_| _ = self.pending_volumes.insert(volume))
+    }
+
     pub fn set_priority(&mut self, volume: VolumeId, priority: Priority) {
-        if let Some(resync) = self.running.get_mut(&volume) {
+        if let Some(resync) = self.wake_resync(volume) {
+            let rank = resync.get_rank();
             resync.set_priority(priority);
+            self.ready_volumes.remove(&(rank, volume));
         }
     }
 
-    pub fn note_write(&mut self, volume: VolumeId, extent: Extent) {
+    pub fn note_write(
+        &mut self,
+        context: &mut Context<impl Store>,
+        volume: VolumeId,
+        write: &Write,
+    ) {
         if let Some(resync) = self.running.get_mut(&volume) {
-            resync.note_write(extent);
+            resync.note_write(write.extent);
+        }
+        if !self.running.is_empty() {
+            context.scheduler.require_cost(self.catch_up.compute_required_cost(volume, write));
         }
     }
 
@@ -119,10 +145,7 @@ impl Resyncs {
         repairs: Vec<(u64, Bytes)>,
     ) -> Result<(), NodeError> {
         require(self.is_running(volume), "the replica must be in a resync")?;
-        self.running
-            .get_mut(&volume)
-            .expect("the resync is running")
-            .install_repairs(context, repairs)
+        self.wake_resync(volume).expect("the resync is running").install_repairs(context, repairs)
     }
 
     pub fn handle_peer_reply(
@@ -132,7 +155,7 @@ impl Resyncs {
         reply: Reply,
     ) {
         if let Reply::Peer { volume, id, sequence, body } = reply
-            && let Some(resync) = self.running.get_mut(&volume)
+            && let Some(resync) = self.wake_resync(volume)
         {
             resync.handle_peer_reply(context, node, id, sequence, body);
         }
@@ -140,6 +163,7 @@ impl Resyncs {
 
     pub fn handle_link_failure(&mut self, context: &mut Context<impl Store>, node: &Name) {
         self.running.values_mut().for_each(|resync| resync.handle_link_failure(context, node));
+        self.pending_volumes.extend(self.running.keys());
     }
 
     /// Ignores the result of a read whose resync has ended.
@@ -149,8 +173,11 @@ impl Resyncs {
         token: ReadToken,
         result: ReadResult,
     ) {
-        if let Some(resync) = self.running.values_mut().find(|resync| resync.has_token(token)) {
+        if let Some((&volume, resync)) =
+            self.running.iter_mut().find(|(_, resync)| resync.has_token(token))
+        {
             resync.finish_read(context, token, result);
+            self.pending_volumes.insert(volume);
         }
     }
 
@@ -159,22 +186,44 @@ impl Resyncs {
         &mut self,
         context: &mut Context<impl Store>,
     ) -> Vec<(VolumeId, NodeError)> {
-        let copying = self.running.iter_mut().filter(|(_, resync)| !resync.is_copied());
-        let failures = copying.filter_map(|(&volume, resync)| {
-            resync.advance(context).err().map(|error| (volume, error))
+        let mut failures = Vec::new();
+        if self.list_copying().next().is_none() {
+            return failures;
+        }
+        let is_tick = context.get_time() >= self.next_tick;
+        if is_tick {
+            self.next_tick = context.get_time() + TICK_INTERVAL;
+            self.pending_volumes.extend(self.running.keys());
+        }
+        context.schedule_advance(self.next_tick);
+        self.pending_volumes.retain(|&volume| {
+            let resync = self.running.get_mut(&volume).expect("a pending resync is running");
+            if let Err(error) = resync.advance(context, &mut self.catch_up, is_tick) {
+                failures.push((volume, error));
+            }
+            self.ready_volumes.insert((resync.get_rank(), volume));
+            resync.is_waiting_for_store()
         });
-        failures.collect()
+        failures
     }
 
-    /// Offers the scheduler's permits to the resyncs in round-robin order.
+    /// Gives each permit to the least busy of the first resyncs, so that a slow source delays only
+    /// its own volume.
     pub fn start_operations(&mut self, context: &mut Context<impl Store>) {
-        let mut copying: Vec<_> =
-            self.running.iter_mut().filter(|(_, resync)| !resync.is_copied()).collect();
-        let rotation = self.operation_count % copying.len().max(1);
-        copying.rotate_left(rotation);
-        while !copying.is_empty() && context.store.has_background_capacity() {
-            copying.retain_mut(|(_, resync)| resync.start_operation(context));
-            self.operation_count += copying.len();
+        while let Some(&((priority, ..), _)) = self.ready_volumes.first()
+            && context.store.has_background_capacity()
+        {
+            let candidates = self.ready_volumes.iter().take_while(|(rank, _)| rank.0 == priority);
+            let least_busy = candidates
+                .take(self.slot_count)
+                .min_by_key(|(_, volume)| self.running[volume].count_pulls());
+            let (rank, volume) = *least_busy.expect("resync_slot_count is positive");
+            let resync = self.running.get_mut(&volume).expect("a ready resync is running");
+            if !resync.has_operation() {
+                self.ready_volumes.remove(&(rank, volume));
+            } else if !resync.start_operation(context) {
+                return;
+            }
         }
     }
 }

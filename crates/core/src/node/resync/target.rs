@@ -26,9 +26,9 @@ use self::{
     scope::Scope,
     sources::{SourceReply, Sources, report_malformed_reply},
 };
+use super::catch_up::CatchUp;
 use crate::{
-    bitmap::REGION_BLOCKS,
-    block::Extent,
+    block::{BLOCK_BYTES, Extent},
     id::Name,
     lineage::Lineage,
     message::{Changes, NodeError, OwnerReply, PeerReply, PeerRequest, Priority, ResyncPlan},
@@ -41,7 +41,11 @@ use crate::{
     store::{ReadResult, ReadToken, Store},
 };
 
-const PROGRESS_INTERVAL: Duration = Duration::from_millis(500);
+/// A resync that has made no progress reports after this, so that its owner keeps waiting.
+const MAX_REPORT_INTERVAL: Duration = Duration::from_secs(5);
+
+/// The priority, the current replicas, and the missed writes. The lowest goes first.
+pub type Rank = (Priority, usize, u64);
 
 #[derive(Clone, PartialEq, Hash)]
 enum Phase {
@@ -65,7 +69,12 @@ pub struct Resync {
     scan: Scan,
     comparisons: Comparisons,
     pulls: Pulls,
-    next_report: Duration,
+    current_replica_count: usize,
+    /// `u64::MAX` if it is unknown.
+    missed_write_count: u64,
+    has_started: bool,
+    is_waiting_for_store: bool,
+    last_report: (Duration, ResyncProgress),
 }
 
 impl Resync {
@@ -78,6 +87,9 @@ impl Resync {
         let replica = context.get_replica(owner.volume)?;
         require(!replica.summary.is_quarantined, "the replica must not be quarantined")?;
         require(!plan.sources.is_empty(), "the plan must name a source")?;
+        let missed_write_count =
+            plan.common_sequence.map(|sequence| plan.stream_start.saturating_sub(sequence));
+        let now = context.get_time();
         let mut resync = Self {
             owner,
             phase: Phase::ReadingBitmap { inexact_nodes: Vec::new() },
@@ -86,11 +98,18 @@ impl Resync {
             scan: Scan::new(replica),
             comparisons: Comparisons::new(replica.volume),
             pulls: Pulls::new(owner, replica.volume),
-            next_report: context.get_time() + PROGRESS_INTERVAL,
+            current_replica_count: plan.current_replica_count,
+            missed_write_count: missed_write_count.unwrap_or(u64::MAX),
+            has_started: false,
+            is_waiting_for_store: false,
+            last_report: (now, ResyncProgress::default()),
         };
         let record = ReplicaRecord::BeginResync { stream_start: plan.stream_start };
         context.store.append_record(owner.volume, record);
         resync.sources.send_request(context, PeerRequest::ReadBitmap, &[]);
+        if missed_write_count > Some(0) {
+            context.scheduler.expect_foreground_load(now);
+        }
         Ok(resync)
     }
 
@@ -98,18 +117,26 @@ impl Resync {
         self.phase == Phase::Copied
     }
 
-    pub fn count_remaining_regions(&self) -> u64 {
-        self.pulls.count_remaining_blocks().div_ceil(REGION_BLOCKS)
-            + self.comparisons.count_differing_regions()
+    /// Returns whether the scheduler has given it a permit yet.
+    pub fn has_started(&self) -> bool {
+        self.has_started
     }
 
-    fn get_progress(&self) -> ResyncProgress {
-        let finished_region_count = self.pulls.count_finished_blocks() / REGION_BLOCKS;
-        ResyncProgress {
-            region_count: finished_region_count + self.count_remaining_regions(),
-            finished_region_count,
-            copied_bytes: self.pulls.get_copied_bytes(),
-        }
+    /// Returns whether `advance` must be called again when the store has made progress.
+    pub fn is_waiting_for_store(&self) -> bool {
+        self.is_waiting_for_store
+    }
+
+    pub fn get_rank(&self) -> Rank {
+        (self.sources.get_priority(), self.current_replica_count, self.missed_write_count)
+    }
+
+    pub fn count_pulls(&self) -> usize {
+        self.pulls.count_running()
+    }
+
+    pub fn get_progress(&self) -> ResyncProgress {
+        self.pulls.get_progress()
     }
 
     pub fn set_priority(&mut self, priority: Priority) {
@@ -182,7 +209,15 @@ impl Resync {
     }
 
     /// Does the work that needs no permit of the scheduler. An error ends the resync.
-    pub fn advance(&mut self, context: &mut Context<impl Store>) -> Result<(), NodeError> {
+    pub fn advance(
+        &mut self,
+        context: &mut Context<impl Store>,
+        catch_up: &mut CatchUp,
+        should_report: bool,
+    ) -> Result<(), NodeError> {
+        if self.is_copied() {
+            return Ok(());
+        }
         context.check_space()?;
         self.sources.check_progress(context)?;
         let stream_sequence = context.get_replica(self.owner.volume)?.stream_sequence;
@@ -191,21 +226,25 @@ impl Resync {
             && self.pulls.poll_space(context, reply)?
         {
             let reply = self.sources.pop_reply();
-            self.use_reply(context, reply)?;
+            self.use_reply(context, catch_up, reply)?;
         }
+        self.is_waiting_for_store = self.sources.peek_reply(u64::MAX).is_some();
         self.advance_phase(context)?;
-        if !self.is_copied() && context.get_time() >= self.next_report {
+        if should_report && !self.is_copied() {
             self.pulls.check_memory()?;
-            self.next_report = context.get_time() + PROGRESS_INTERVAL;
-            context.reply_to_owner(self.owner, OwnerReply::ResyncProgress(self.get_progress()));
+            let (now, progress) = (context.get_time(), self.get_progress());
+            if progress != self.last_report.1 || now >= self.last_report.0 + MAX_REPORT_INTERVAL {
+                self.last_report = (now, progress);
+                context.reply_to_owner(self.owner, OwnerReply::ResyncProgress(progress));
+            }
         }
-        context.schedule_advance(self.next_report);
         Ok(())
     }
 
     fn use_reply(
         &mut self,
         context: &mut Context<impl Store>,
+        catch_up: &mut CatchUp,
         reply: SourceReply,
     ) -> Result<(), NodeError> {
         let Self { phase, scope, sources, comparisons, pulls, .. } = self;
@@ -215,7 +254,7 @@ impl Resync {
                 _ => comparisons.finish_comparison(context, reply, scope, pulls),
             };
         };
-        let PeerReply::Bitmap { changes, baseline_micros } = reply.body else {
+        let PeerReply::Bitmap { changes, used_bytes, baseline_micros } = reply.body else {
             return Err(report_malformed_reply());
         };
         context.scheduler.adopt_baseline(Duration::from_micros(baseline_micros.into()));
@@ -225,7 +264,17 @@ impl Resync {
         } else {
             scope.set_source_changes(changes);
             if let Some(blocks) = scope.list_missed_blocks() {
-                pulls.queue_missed_blocks(&blocks);
+                let cost = pulls.queue_missed_blocks(&blocks);
+                catch_up.add_volume(self.owner.volume, self.missed_write_count, cost);
+                pulls.set_estimate(blocks.get_count());
+            } else {
+                // What a blank replica holds is from an earlier attempt.
+                let is_blank =
+                    context.get_replica(self.owner.volume)?.summary.lineage.get_last().is_none();
+                let copied_bytes =
+                    if is_blank { context.store.get_used_bytes(self.owner.volume) } else { 0 };
+                let block_count = used_bytes.saturating_sub(copied_bytes) / BLOCK_BYTES as u64;
+                pulls.set_estimate(block_count.min(scope.count_dirty_blocks().unwrap_or(u64::MAX)));
             }
             *phase = Phase::Copying;
         }
@@ -248,24 +297,31 @@ impl Resync {
         Ok(())
     }
 
-    /// Starts one pull, comparison or read of the scan, and returns whether it did.
+    fn can_search(&self) -> bool {
+        match self.phase {
+            Phase::Copying => self.scan.can_start(),
+            Phase::Comparing => self.comparisons.can_start(),
+            Phase::ReadingBitmap { .. } | Phase::Copied => false,
+        }
+    }
+
+    pub fn has_operation(&self) -> bool {
+        (self.can_search() || self.pulls.has_unrequested_blocks())
+            && !self.pulls.is_waiting_for_owner()
+    }
+
+    /// Starts one pull, comparison or read of the scan, and returns whether the scheduler permitted
+    /// that. Requires `has_operation`.
     pub fn start_operation(&mut self, context: &mut Context<impl Store>) -> bool {
         let (now, priority) = (context.get_time(), self.sources.get_priority());
-        let batch_blocks = context.scheduler.get_batch_blocks(now);
-        let queued_count = self.pulls.count_unrequested_blocks();
-        // The search runs ahead of the pulls, so that neither waits for a round trip of the other.
-        let should_search = queued_count < 4 * batch_blocks
-            && match self.phase {
-                Phase::Copying => self.scan.can_start(),
-                Phase::Comparing => self.comparisons.can_start(),
-                Phase::ReadingBitmap { .. } | Phase::Copied => false,
-            };
-        if !(should_search || queued_count > 0)
-            || self.pulls.is_waiting_for_owner()
-            || !context.scheduler.can_start(Direction::Incoming, priority, now)
-        {
+        if !context.scheduler.can_start(Direction::Incoming, priority, now) {
             return false;
         }
+        self.has_started = true;
+        let batch_blocks = context.scheduler.get_batch_blocks(now);
+        // The search runs ahead of the pulls, so that neither waits for a round trip of the other.
+        let should_search =
+            self.can_search() && self.pulls.count_unrequested_blocks() < 16 * batch_blocks;
         match self.phase {
             Phase::Copying if should_search => self.scan.start_read(context),
             Phase::Comparing if should_search => {

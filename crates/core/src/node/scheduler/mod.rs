@@ -139,6 +139,25 @@ impl Scheduler {
         self.feedback.record_foreground_cost(OPERATION_COST + data_bytes);
     }
 
+    /// Adds to the background work that must start whatever the foreground latency.
+    pub fn require_cost(&mut self, cost: u64) {
+        self.feedback.require_cost(cost);
+    }
+
+    /// Returns the priority with which a source must serve a resync that has `priority` here.
+    pub fn choose_request_priority(&self, priority: Priority) -> Priority {
+        if priority == Priority::Normal && self.feedback.is_overdue() {
+            Priority::Overdue
+        } else {
+            priority
+        }
+    }
+
+    /// Makes a node that has just started wait for foreground requests before it counts as idle.
+    pub fn expect_foreground_load(&mut self, now: Duration) {
+        self.last_sample.get_or_insert(now);
+    }
+
     pub fn update_rate(&mut self, now: Duration) {
         let rate = self.get_rate();
         let refill = (now - self.last_refill).as_secs_f64() * rate;
@@ -175,6 +194,10 @@ impl Scheduler {
         if let Some(end) = self.feedback.find_pause_end(now).filter(|_| self.fixed_rate.is_none()) {
             self.deadline = Some(end);
             return false;
+        }
+        if priority == Priority::Overdue && self.fixed_rate.is_none() {
+            self.feedback.record_demand(self.credit < 0.0, now);
+            return true;
         }
         if self.credit < 0.0 {
             let delay = Duration::from_secs_f64(-self.credit / rate);

@@ -73,10 +73,6 @@ impl Comparisons {
             || self.next_group < self.count_digests(DigestLevel::Group)
     }
 
-    pub fn count_differing_regions(&self) -> u64 {
-        self.differing_regions.get_count()
-    }
-
     pub fn can_start(&self) -> bool {
         self.has_unstarted_work() && self.reads.len() + self.requests.len() < MAX_COMPARISON_COUNT
     }

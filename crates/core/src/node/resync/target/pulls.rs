@@ -23,6 +23,7 @@ use crate::{
         scheduler::{Direction, Permit, compute_cost},
         space::poll_install_space,
     },
+    record::ResyncProgress,
     replica::{ReplicaRecord, VolumeDescriptor},
     store::Store,
 };
@@ -58,6 +59,7 @@ pub struct Pulls {
     /// An install was refused for lack of space. The attempt fails, but first copies the source's
     /// zero blocks: they may free the space for the next attempt.
     lacks_space: bool,
+    estimated_block_count: u64,
     finished_block_count: u64,
     copied_bytes: u64,
 }
@@ -72,6 +74,7 @@ impl Pulls {
             running: BTreeMap::new(),
             unanswered_report_count: 0,
             lacks_space: false,
+            estimated_block_count: 0,
             finished_block_count: 0,
             copied_bytes: 0,
         }
@@ -87,21 +90,33 @@ impl Pulls {
         self.unanswered_report_count >= MAX_REPORT_COUNT
     }
 
+    pub fn has_unrequested_blocks(&self) -> bool {
+        !self.unrequested_blocks.is_empty()
+    }
+
     pub fn count_unrequested_blocks(&self) -> u64 {
         self.unrequested_blocks.get_count()
     }
 
-    pub fn count_remaining_blocks(&self) -> u64 {
+    pub fn count_running(&self) -> usize {
+        self.running.len()
+    }
+
+    /// Sets the expected number of differing blocks.
+    pub fn set_estimate(&mut self, block_count: u64) {
+        self.estimated_block_count = block_count;
+    }
+
+    pub fn get_progress(&self) -> ResyncProgress {
         let requested = self.running.values().flat_map(|pull| &pull.extents);
-        self.count_unrequested_blocks() + requested.map(|extent| extent.block_count).sum::<u64>()
-    }
-
-    pub fn count_finished_blocks(&self) -> u64 {
-        self.finished_block_count
-    }
-
-    pub fn get_copied_bytes(&self) -> u64 {
-        self.copied_bytes
+        let known_count = self.finished_block_count
+            + self.count_unrequested_blocks()
+            + requested.map(|extent| extent.block_count).sum::<u64>();
+        ResyncProgress {
+            total_bytes: known_count.max(self.estimated_block_count) * BLOCK_BYTES as u64,
+            finished_bytes: self.finished_block_count * BLOCK_BYTES as u64,
+            copied_bytes: self.copied_bytes,
+        }
     }
 
     pub fn into_permits(self) -> impl Iterator<Item = Permit> {
@@ -117,6 +132,7 @@ impl Pulls {
 
     pub fn note_write(&mut self, extent: Extent) {
         self.streamed_blocks.insert_range(extent.to_range());
+        self.finished_block_count += self.unrequested_blocks.count_in_range(extent.to_range());
         self.unrequested_blocks.remove_range(extent.to_range());
     }
 
@@ -130,15 +146,18 @@ impl Pulls {
     }
 
     /// Queues `blocks`, except long runs. Those may be trims, which a comparison finds at less cost.
-    pub fn queue_missed_blocks(&mut self, blocks: &BlockSet) {
+    /// Returns the cost of copying all of `blocks`.
+    pub fn queue_missed_blocks(&mut self, blocks: &BlockSet) -> u64 {
         self.unrequested_blocks.insert_all(blocks);
-        for run in blocks
-            .iterate_ranges(0..u64::MAX)
-            .filter(|run| run.end - run.start >= MIN_COMPARED_RUN_BLOCKS)
-        {
-            self.unrequested_blocks.remove_range(run);
+        let mut cost = 0;
+        for run in blocks.iterate_ranges(0..u64::MAX).map(Extent::from_range) {
+            cost += compute_cost(&[run], false);
+            if run.block_count >= MIN_COMPARED_RUN_BLOCKS {
+                self.unrequested_blocks.remove_range(run.to_range());
+            }
         }
         self.unrequested_blocks.remove_all(&self.streamed_blocks);
+        cost
     }
 
     pub fn start_pull(

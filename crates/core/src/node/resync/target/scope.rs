@@ -1,7 +1,7 @@
 //! What the bitmaps of the target and a source prove about the target's blocks.
 
 use crate::{
-    bitmap::BlockSet,
+    bitmap::{BlockSet, REGION_BLOCKS},
     block::Checksum,
     message::{Changes, ResyncPlan},
     replica::Replica,
@@ -53,6 +53,13 @@ impl Scope {
         let mut blocks = source.blocks.clone()?;
         blocks.remove_all(target.blocks.as_ref()?);
         Some(blocks)
+    }
+
+    /// Returns an upper bound of the differing blocks, if the bitmaps give one.
+    pub fn count_dirty_blocks(&self) -> Option<u64> {
+        Some(
+            self.get_valid_changes()?.iter().map(|it| it.regions.get_count() * REGION_BLOCKS).sum(),
+        )
     }
 
     /// Returns whether neither replica has changed `block` since their common position.

@@ -110,7 +110,8 @@ impl Sources {
         }
         source.requests.insert(id, body.clone());
         // The source's answer must cover every write that the stream does not deliver.
-        let (volume, min_sequence, priority) = (self.volume, self.stream_start, self.priority);
+        let (volume, min_sequence) = (self.volume, self.stream_start);
+        let priority = context.scheduler.choose_request_priority(self.priority);
         let ResyncSource { node, session } = source.address.clone();
         context.send_request(
             node,
