@@ -7,6 +7,7 @@
 use std::collections::BTreeSet;
 
 use crate::{
+    block::Extent,
     id::{Name, OwnerId, join_names},
     lineage::{Generation, Lineage, Position},
     message::ReplicaDetails,
@@ -132,6 +133,11 @@ pub fn rebuild_record(input: &RebuildInput) -> Result<VolumeRecord, RebuildRefus
         rebuilt.attachments.fence_all();
     }
     rebuilt.attachments.note_rebuild(rebuilt.epoch);
+    // The lost record may have been keeping a surplus replica for the last valid copy of a block.
+    if rebuilt.assignments.len() > REPLICA_COUNT {
+        rebuilt.lost_blocks.extents = vec![Extent::from_range(0..rebuilt.volume.get_block_count())];
+        rebuilt.lost_blocks.is_check_pending = true;
+    }
     Ok(rebuilt)
 }
 
