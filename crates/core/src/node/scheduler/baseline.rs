@@ -1,108 +1,141 @@
-//! Estimates the tail latency of foreground requests without background I/O.
+//! Measures foreground latency without background I/O, and compares the present latency with it.
 //!
-//! The estimate is the threshold at which `SlowShare` would hold a rate steady. So the rate grows at
-//! any higher threshold unless it causes latency, however bursty the latency is without it.
+//! The comparison uses the mean of the squared latencies. That follows the tail, and unlike a p99
+//! it can be estimated from the few hundred requests that fall into pauses.
 
 use std::time::Duration;
 
-use super::slow_share::SlowShare;
+/// The root mean square may rise by 15%.
+const PERMITTED_RATIO: f64 = 1.15 * 1.15;
+/// The logarithm of the decrease, for each request and each unit above `PERMITTED_RATIO`.
+const GAIN: f64 = 0.0015;
+const MIN_FACTOR: f64 = 0.6;
+/// The requests of an interval count as at most this many, which bounds an increase.
+const MAX_REQUEST_COUNT: f64 = 100.0;
+/// The estimate covers about this many requests. Pauses are rare, so they use a shorter memory.
+const IDLE_MEMORY_COUNT: f64 = 4000.0;
+const PAUSE_MEMORY_COUNT: f64 = 600.0;
+/// A latency counts as at most this multiple of the estimate, so that one stall does not dominate.
+const MAX_LATENCY_MULTIPLE: f64 = 5.0;
+/// If more requests than this exceed the threshold without background I/O, no rate can meet it.
+const MAX_SLOW_SHARE: f64 = 0.005;
 
-/// How fast the estimate moves relative to the rate. Pauses are rare, so each counts for more.
-const IDLE_GAIN: f64 = 0.1;
-const PAUSE_GAIN: f64 = 0.3;
-/// The estimate is at most this multiple of the longest latency in a window, so that it does not
-/// outlast an overload.
-const MAX_PEAK_MULTIPLE: f64 = 1.5;
-const WINDOW_DURATION: Duration = Duration::from_secs(2);
-const MIN_WINDOW_SAMPLE_COUNT: u64 = 200;
-const HISTORY_LENGTH: usize = 3;
+#[derive(Clone, Copy, Default)]
+struct Sums {
+    request_count: f64,
+    slow_count: f64,
+    squared_seconds: f64,
+}
+
+impl Sums {
+    fn get_mean_square(&self) -> f64 {
+        self.squared_seconds / self.request_count.max(1.0)
+    }
+}
 
 #[derive(Clone)]
 pub struct Baseline {
-    /// A lower estimate would not change the threshold.
-    min_seconds: f64,
-    seconds: f64,
-    /// The estimate at the end of each recent window, oldest first.
-    history: [f64; HISTORY_LENGTH],
-    window_count: usize,
-    window_start: Duration,
-    window_sample_count: u64,
-    peak_seconds: f64,
-    slow_share: SlowShare,
+    threshold_seconds: f64,
+    estimate: Sums,
+    /// `estimate` after each of the last periods of `IDLE_MEMORY_COUNT` requests.
+    history: [Option<Sums>; 2],
+    period_request_count: f64,
+    interval: Sums,
 }
 
 impl Baseline {
-    pub fn new(min_seconds: f64) -> Self {
+    pub fn new(threshold_seconds: f64) -> Self {
         Self {
-            min_seconds,
-            seconds: min_seconds,
-            history: [min_seconds; HISTORY_LENGTH],
-            window_count: 0,
-            window_start: Duration::ZERO,
-            window_sample_count: 0,
-            peak_seconds: 0.0,
-            slow_share: SlowShare::default(),
+            threshold_seconds,
+            estimate: Sums::default(),
+            history: [None; 2],
+            period_request_count: 0.0,
+            interval: Sums::default(),
         }
     }
 
-    pub fn get_seconds(&self) -> f64 {
-        self.seconds
+    /// Returns whether the foreground load alone leaves no room below the threshold.
+    pub fn exceeds_threshold(&self) -> bool {
+        self.estimate.slow_count > self.estimate.request_count * MAX_SLOW_SHARE
     }
 
-    fn get_sustained_seconds(&self) -> f64 {
-        self.history.into_iter().fold(self.seconds, f64::min)
-    }
-
-    /// Returns `None` if too few requests were measured.
+    /// Returns the root mean square if `exceeds_threshold`.
     pub fn get_measurement(&self) -> Option<Duration> {
-        (self.window_count > HISTORY_LENGTH)
-            .then(|| Duration::from_secs_f64(self.get_sustained_seconds()))
+        self.exceeds_threshold()
+            .then(|| Duration::from_secs_f64(self.estimate.get_mean_square().sqrt()))
     }
 
-    /// A node that has just started takes the highest measurement of its peers.
+    /// A node that has just started takes a peer's `get_measurement`.
     pub fn adopt_measurement(&mut self, latency: Duration) {
-        if self.get_measurement().is_none() {
-            self.seconds = self.seconds.max(latency.as_secs_f64());
-            self.history.fill(self.seconds);
+        let request_count = PAUSE_MEMORY_COUNT / 2.0;
+        if !latency.is_zero() && self.estimate.request_count < request_count {
+            let squared_seconds = latency.as_secs_f64().powi(2) * request_count;
+            self.estimate = Sums {
+                request_count,
+                slow_count: 4.0 * MAX_SLOW_SHARE * request_count,
+                squared_seconds,
+            };
+        }
+    }
+
+    pub fn record_latency(&mut self, seconds: f64) {
+        let max_square = (self.estimate.get_mean_square() * MAX_LATENCY_MULTIPLE.powi(2))
+            .max((2.0 * self.threshold_seconds).powi(2));
+        self.interval.request_count += 1.0;
+        self.interval.slow_count += f64::from(seconds > self.threshold_seconds);
+        self.interval.squared_seconds += max_square.min(seconds * seconds);
+    }
+
+    /// Ends an interval with background I/O. The result is below 1 if that has raised the latency
+    /// by more than is permitted.
+    pub fn take_factor(&mut self) -> f64 {
+        let Sums { request_count, squared_seconds, .. } = std::mem::take(&mut self.interval);
+        let excess = squared_seconds / self.estimate.get_mean_square().max(f64::EPSILON)
+            - request_count * PERMITTED_RATIO;
+        let scale = MAX_REQUEST_COUNT / request_count.max(MAX_REQUEST_COUNT);
+        (-GAIN * excess * scale).exp().max(MIN_FACTOR)
+    }
+
+    /// Ignores an interval in which other nodes' background I/O may have raised the latency.
+    pub fn discard_interval(&mut self) {
+        self.interval = Sums::default();
+    }
+
+    pub fn finish_paused_interval(&mut self) {
+        self.update_estimate(PAUSE_MEMORY_COUNT);
+    }
+
+    pub fn finish_idle_interval(&mut self) {
+        self.period_request_count += self.interval.request_count;
+        self.update_estimate(IDLE_MEMORY_COUNT);
+        if self.period_request_count >= IDLE_MEMORY_COUNT {
+            (self.history, self.period_request_count) =
+                ([self.history[1], Some(self.estimate)], 0.0);
         }
     }
 
     /// Nodes that recover on a shared device delay commits just before their resyncs begin.
     pub fn discard_recent_rise(&mut self) {
-        self.seconds = self.get_sustained_seconds();
-    }
-
-    pub fn record_latency(&mut self, seconds: f64) {
-        self.slow_share.record_request(seconds > self.seconds);
-        self.peak_seconds = self.peak_seconds.max(seconds);
-        self.window_sample_count += 1;
-    }
-
-    /// Ignores the latencies since the last interval, which background I/O may have raised.
-    pub fn discard_interval(&mut self) {
-        self.slow_share.discard_requests();
-    }
-
-    pub fn finish_paused_interval(&mut self) {
-        self.update_estimate(PAUSE_GAIN);
-    }
-
-    pub fn finish_idle_interval(&mut self, now: Duration) {
-        self.update_estimate(IDLE_GAIN);
-        if now >= self.window_start + WINDOW_DURATION
-            && self.window_sample_count >= MIN_WINDOW_SAMPLE_COUNT
-        {
-            self.seconds =
-                self.seconds.min(self.peak_seconds * MAX_PEAK_MULTIPLE).max(self.min_seconds);
-            (self.window_start, self.window_sample_count, self.peak_seconds) = (now, 0, 0.0);
-            self.window_count += 1;
-            self.history.rotate_left(1);
-            self.history[HISTORY_LENGTH - 1] = self.seconds;
+        for earlier in self.history.into_iter().flatten() {
+            if earlier.get_mean_square() * 2.0 < self.estimate.get_mean_square() {
+                self.estimate = earlier;
+            }
         }
     }
 
-    fn update_estimate(&mut self, gain: f64) {
-        self.seconds =
-            (self.seconds * self.slow_share.take_factor().powf(-gain)).max(self.min_seconds);
+    fn update_estimate(&mut self, memory_count: f64) {
+        let (old, new) = (self.estimate, std::mem::take(&mut self.interval));
+        let mut weight = memory_count / old.request_count.max(memory_count);
+        // The squares of an overload that has ended would dominate for many times the memory.
+        if new.squared_seconds * MAX_LATENCY_MULTIPLE
+            < self.estimate.get_mean_square() * new.request_count
+        {
+            weight *= MAX_REQUEST_COUNT / (MAX_REQUEST_COUNT + new.request_count);
+        }
+        self.estimate = Sums {
+            request_count: old.request_count * weight + new.request_count,
+            slow_count: old.slow_count * weight + new.slow_count,
+            squared_seconds: old.squared_seconds * weight + new.squared_seconds,
+        };
     }
 }

@@ -1,9 +1,9 @@
 //! Chooses the rate of background I/O from the latency of foreground requests.
 //!
-//! The rate settles where a small share of requests exceeds a threshold. The threshold is just
-//! below the operator's target, or above the tail latency without background I/O if that is higher.
-//! While the rate is being held back, short pauses measure that latency, so the rate yields only
-//! to latency that background I/O causes. Rates are costs per second.
+//! The rate settles where a small share of requests exceeds a threshold just below the operator's
+//! target. If the foreground load alone exceeds that, the rate settles where it raises the latency
+//! by a small share. While the rate is being held back, short pauses measure the latency without
+//! it, so it yields only to latency that it causes. Rates are costs per second.
 
 use std::time::Duration;
 
@@ -17,14 +17,14 @@ const MIN_RATE: f64 = 8.0 * MIB;
 const MIN_SHARE: f64 = 0.125;
 /// The rate stays within this multiple of the work that starts, so that a decrease has an effect.
 const MAX_HEADROOM: f64 = 2.0;
+/// A rate that is held at its required minimum counts as overdue despite its fluctuations.
+const OVERDUE_MARGIN: f64 = 1.2;
 /// The weights of one interval in the mean of the background cost, and in the other means.
 const FAST_MEAN_WEIGHT: f64 = 0.25;
 const SLOW_MEAN_WEIGHT: f64 = 0.05;
 
 /// The rest of the target covers the time that a request spends outside the gateway's window.
 const THRESHOLD_SHARE: f64 = 0.75;
-/// Overrides `THRESHOLD_SHARE`, since no rate keeps the latency below the baseline.
-const BASELINE_MULTIPLE: f64 = 1.2;
 
 /// During the ramp-up each request raises the rate by this share, up to `MAX_RAMP_FACTOR` in one
 /// interval. A node that sees few requests ramps up slowly, because it would notice harm late.
@@ -38,7 +38,7 @@ const PAUSE_PERIOD: Duration = Duration::from_secs(2);
 const PAUSE_DURATION: Duration = Duration::from_millis(200);
 /// Requests that complete in this first part of a pause have met the work that was in flight.
 const DRAIN_DURATION: Duration = Duration::from_millis(50);
-/// A node pauses for this long after slow requests have lowered a rate that delayed work.
+/// A node pauses for this long after latency has limited its work.
 const YIELD_DURATION: Duration = Duration::from_secs(4);
 /// Other nodes' background work, and checkpoints, affect latency for this long after this node's.
 const SETTLING_TIME: Duration = Duration::from_secs(15);
@@ -56,7 +56,7 @@ struct Interval {
 
 #[derive(Clone)]
 pub struct Feedback {
-    target_seconds: f64,
+    threshold_seconds: f64,
     unix_time_origin: Duration,
     baseline: Baseline,
     slow_share: SlowShare,
@@ -74,11 +74,11 @@ pub struct Feedback {
 
 impl Feedback {
     pub fn new(latency_target: Duration, unix_time_origin: Duration) -> Self {
-        let target_seconds = latency_target.as_secs_f64();
+        let threshold_seconds = latency_target.as_secs_f64() * THRESHOLD_SHARE;
         Self {
-            target_seconds,
+            threshold_seconds,
             unix_time_origin,
-            baseline: Baseline::new(target_seconds * THRESHOLD_SHARE / BASELINE_MULTIPLE),
+            baseline: Baseline::new(threshold_seconds),
             slow_share: SlowShare::default(),
             rate: MIN_RATE,
             foreground_rate: 0.0,
@@ -97,10 +97,10 @@ impl Feedback {
 
     /// Returns whether less work starts than `require_cost` has asked for.
     pub fn is_overdue(&self) -> bool {
-        self.background_rate < self.required_rate
+        self.background_rate < self.required_rate * OVERDUE_MARGIN
     }
 
-    /// Returns zero if too few requests were measured.
+    /// Returns zero unless the foreground load alone exceeds the threshold.
     pub fn get_baseline(&self) -> Duration {
         self.baseline.get_measurement().unwrap_or_default()
     }
@@ -127,10 +127,8 @@ impl Feedback {
 
     pub fn record_latency(&mut self, latency: Duration) {
         let seconds = latency.as_secs_f64();
-        let threshold_seconds = (self.target_seconds * THRESHOLD_SHARE)
-            .max(self.baseline.get_seconds() * BASELINE_MULTIPLE);
         self.interval.sample_count += 1;
-        self.slow_share.record_request(seconds > threshold_seconds);
+        self.slow_share.record_request(seconds > self.threshold_seconds);
         self.baseline.record_latency(seconds);
     }
 
@@ -177,10 +175,10 @@ impl Feedback {
 
         let is_active = interval.background_cost > 0 || interval.was_limiting;
         if self.is_settled(now) {
-            self.baseline.finish_idle_interval(now);
+            self.baseline.finish_idle_interval();
         } else if was_measuring && !is_active {
             self.baseline.finish_paused_interval();
-        } else {
+        } else if !is_active {
             self.baseline.discard_interval();
         }
         if is_active {
@@ -192,13 +190,14 @@ impl Feedback {
     }
 
     fn update_rate(&mut self, interval: &Interval, now: Duration) {
-        let mut factor = self.slow_share.take_factor();
+        let (absolute, relative) = (self.slow_share.take_factor(), self.baseline.take_factor());
+        let mut factor = if self.baseline.exceeds_threshold() { relative } else { absolute };
         let ramp_factor = self.ramp_factor.map(|pending| (pending * factor).min(1.0));
         self.ramp_factor = ramp_factor.filter(|&pending| pending > RAMP_END_FACTOR);
         if self.ramp_factor.is_some() {
             factor = factor.min(1.0)
                 * MAX_RAMP_FACTOR.min(1.0 + RAMP_SHARE * interval.sample_count as f64);
-        } else if factor < 1.0 && interval.was_limiting {
+        } else if interval.was_limiting && (factor < 1.0 || self.baseline.exceeds_threshold()) {
             self.yield_end = now + YIELD_DURATION;
         }
         if factor < 1.0 || interval.was_limiting {

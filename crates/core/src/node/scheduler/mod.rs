@@ -32,7 +32,7 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(1);
 /// Unused rate accumulates for this long, which covers the resolution of timers.
 const BURST_SECONDS: f64 = 0.002;
 /// The work in flight takes this long at the present rate.
-const IN_FLIGHT_SECONDS: f64 = 0.02;
+const IN_FLIGHT_SECONDS: f64 = 0.03;
 const MAX_IN_FLIGHT_COST: u64 = 16 << 20;
 /// One request takes this long at the present rate.
 const BATCH_SECONDS: f64 = 0.001;
@@ -121,7 +121,8 @@ impl Scheduler {
         self.fixed_rate.or((!is_idle).then(|| self.feedback.get_rate()))
     }
 
-    /// Returns the foreground p99 without background I/O, or zero if it is unknown.
+    /// Returns the root mean square of the foreground latency without background I/O, or zero if
+    /// that latency is within the target.
     pub fn get_baseline(&self) -> Duration {
         self.feedback.get_baseline()
     }

@@ -166,7 +166,14 @@ impl Pulls {
         batch_blocks: u64,
         sources: &mut Sources,
     ) {
-        let extents = Extent::merge_blocks(self.unrequested_blocks.pop_first(batch_blocks));
+        // One long run costs as little as a few scattered blocks, and the store can write it directly.
+        let first_block =
+            self.unrequested_blocks.iterate_from(0).next().expect("a block is queued");
+        let is_run =
+            self.unrequested_blocks.count_in_range(first_block..first_block + MAX_MESSAGE_BLOCKS)
+                == MAX_MESSAGE_BLOCKS;
+        let block_count = if is_run { MAX_MESSAGE_BLOCKS } else { batch_blocks };
+        let extents = Extent::merge_blocks(self.unrequested_blocks.pop_first(block_count));
         self.send_pull(context, sources, extents, Vec::new(), CorruptBlocks::new());
     }
 
