@@ -11,7 +11,8 @@ use mirrorvol_metadata::{Client, GatewayLoad, GatewayRegistration, Registration}
 use mirrorvol_owner::{OwnerIdentity, OwnerPool, OwnerProcess};
 use mirrorvol_telemetry::{Endpoint, EndpointError, Health, notify_ready};
 use mirrorvol_wire::{
-    Credentials, CredentialsError, Role, ShardError, ShardSet, credentials::generate_random_bytes,
+    Credentials, CredentialsError, Role, ShardError, ShardSet, count_cores,
+    credentials::generate_random_bytes,
 };
 use prometheus_client::registry::Registry;
 use tokio::{net::TcpListener, task::JoinSet, time::timeout};
@@ -30,6 +31,7 @@ use crate::{
 /// Without etcd the gateway reports readiness after this long, so that the host finishes booting.
 const READINESS_TIMEOUT: Duration = Duration::from_secs(60);
 const READINESS_POLL_INTERVAL: Duration = Duration::from_millis(20);
+const MAX_DEFAULT_SHARD_COUNT: usize = 8;
 const LOAD_REPORT_INTERVAL: Duration = Duration::from_secs(2);
 /// A volume that is not released by then is recovered by its next owner, as after a crash.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(5);
@@ -159,7 +161,10 @@ impl Gateway {
             registry,
         );
         let create_pool = || Ok(owners.create_pool(credentials));
-        let shards = ShardSet::start(config.shard_count, config.busy_polling, create_pool)?;
+        // The other half of the cores is for the guests, and for the kernel's network work.
+        let shard_count =
+            config.shard_count.unwrap_or((count_cores() / 2).clamp(1, MAX_DEFAULT_SHARD_COUNT));
+        let shards = ShardSet::start("shard", shard_count, config.busy_polling, create_pool)?;
         let load = GatewayLoad::default();
         let registration = metadata.register_process(GatewayRegistration {
             name: name.clone(),

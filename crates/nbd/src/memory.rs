@@ -24,6 +24,8 @@ const RESERVED_BYTES: usize = SEGMENT_BYTES as usize + REQUEST_OVERHEAD_BYTES;
 /// Only a window that holds a single request can be larger.
 const MAX_WINDOW_BYTES: usize = 16 << 20;
 const SHARED_POOL_BYTES: usize = 192 << 20;
+/// The pool counts only whole units of a window, so that few requests write to its shared counter.
+const POOL_UNIT_BYTES: usize = 128 << 10;
 /// A volume may hold the pool's free bytes divided by this.
 const VOLUME_SHARE_DIVISOR: usize = 4;
 
@@ -73,17 +75,13 @@ impl Window<'_> {
             || window_bytes <= MAX_WINDOW_BYTES.max(size_bytes)
                 && volume_bytes <= free_bytes / VOLUME_SHARE_DIVISOR;
         if has_room {
-            for counter in self.list_counters() {
-                counter.fetch_add(size_bytes, Relaxed);
-            }
+            self.set_used_bytes(window_bytes);
         }
         has_room
     }
 
     pub fn release_bytes(&self, size_bytes: usize) {
-        for counter in self.list_counters() {
-            counter.fetch_sub(size_bytes, Relaxed);
-        }
+        self.set_used_bytes(self.used_bytes.load(Relaxed) - size_bytes);
         self.released.notify_one();
     }
 
@@ -101,8 +99,14 @@ impl Window<'_> {
         }
     }
 
-    fn list_counters(&self) -> [&AtomicUsize; 3] {
-        [&self.used_bytes, &self.volume_bytes, &self.pool.used_bytes]
+    /// Only the connection's task calls this. A wrapped difference subtracts.
+    fn set_used_bytes(&self, new_bytes: usize) {
+        let old_bytes = self.used_bytes.swap(new_bytes, Relaxed);
+        self.volume_bytes.fetch_add(new_bytes.wrapping_sub(old_bytes), Relaxed);
+        let [old_bytes, new_bytes] = [old_bytes, new_bytes].map(|it| it - it % POOL_UNIT_BYTES);
+        if new_bytes != old_bytes {
+            self.pool.used_bytes.fetch_add(new_bytes.wrapping_sub(old_bytes), Relaxed);
+        }
     }
 }
 

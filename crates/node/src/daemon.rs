@@ -18,9 +18,8 @@ use mirrorvol_storage::{
 use mirrorvol_telemetry::{Endpoint, EndpointError, notify_ready};
 use mirrorvol_wire::{
     Credentials, CredentialsError, LinkConfig, LinkEvent, LinkPool, Listener, ListenerError, Role,
-    ShardError, ShardSet, credentials::generate_random_bytes,
+    ShardError, ShardSet, count_cores, credentials::generate_random_bytes,
 };
-use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use tokio::{
     sync::mpsc,
@@ -29,12 +28,15 @@ use tokio::{
 use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
 
 use crate::{
-    Config, ConfigError, driver::Driver, metrics::build_registry, requests::RequestSource,
-    shared_node::SharedNode, status::Status,
+    Config, ConfigError, driver::Driver, handover::NodeCell, metrics::build_registry,
+    requests::RequestSource, shared_node::SharedNode, status::Status,
 };
 
 /// In batches, each from one socket read of at most 256 KiB.
 const EVENT_CHANNEL_CAPACITY: usize = 8;
+const BATCH_CHANNEL_CAPACITY: usize = 32;
+/// That many saturate the engine thread, and more only add wake-ups.
+const MAX_DEFAULT_SHARD_COUNT: usize = 3;
 const WITNESS_SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Debug, thiserror::Error)]
@@ -61,6 +63,11 @@ pub enum Error {
     Shard(#[from] ShardError),
     #[error("a task failed: {0}")]
     Task(#[from] JoinError),
+}
+
+/// Returns the default `shard_count`. The engine thread and the disk's workers need cores too.
+pub fn compute_shard_count(core_count: usize) -> usize {
+    (core_count / 2).clamp(1, MAX_DEFAULT_SHARD_COUNT)
 }
 
 /// Runs the node until `shutdown` is cancelled, and then completes its images.
@@ -108,18 +115,30 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
 
     let witness =
         Arc::new(Witness::start(&client, config.name.clone(), config.rack.clone(), &data_dir));
-    let mut drivers = Vec::new();
-    let shards = Arc::new(ShardSet::start(config.shard_count, config.busy_polling, || {
+    let (mut drivers, (batch_sender, batches)) =
+        (Vec::new(), mpsc::channel(BATCH_CHANNEL_CAPACITY));
+    let shard_count = config.shard_count.unwrap_or_else(|| compute_shard_count(count_cores()));
+    let shards = Arc::new(ShardSet::start("shard", shard_count, config.busy_polling, || {
         let (event_sender, events) = mpsc::channel(EVENT_CHANNEL_CAPACITY);
-        let requests = RequestSource::new(events, witness.clone(), resync_received_bytes.clone());
-        drivers.push(Driver::new(drivers.len(), disk.create_handle()?, requests)?);
+        let requests = RequestSource::new(
+            events,
+            batch_sender.clone(),
+            engine.create_stager(),
+            witness.clone(),
+            resync_received_bytes.clone(),
+        );
+        drivers.push(Driver::new(disk.create_handle()?, Some(requests))?);
         Ok(event_sender)
     })?);
     // Connections go to the first of several equally used shards, so the last has the fewest.
     let link_driver = drivers.last_mut().expect("there is a shard");
     let links = create_links(link_driver, &credentials, &client, resync_received_bytes);
+    let create_driver = || Driver::new(disk.create_handle()?, None).map(|it| drivers.push(it));
+    let start_thread = || ShardSet::start("engine", 1, config.busy_polling, create_driver);
+    // A single shard never finds the node locked.
+    let _engine_thread = (shard_count > 1).then(start_thread).transpose()?;
     let node = Node::new(config.build_node_config()?, config.name.clone(), incarnation, engine);
-    let node = SharedNode::new(node, links, witness.clone(), status.clone(), data_dir);
+    let node = SharedNode::new(node, batches, links, witness.clone(), status.clone(), data_dir);
     let registration = client.register_node(value, witness.clone());
     // Ending the listener closes all connections, so owners do not wait for the final checkpoint.
     let service = shutdown.clone().run_until_cancelled_owned(listener.serve(shards.clone()));
@@ -200,11 +219,11 @@ async fn run_drivers(
     drivers: Vec<Driver>,
     shutdown: &CancellationToken,
 ) -> Result<(Engine, Vec<FileDisk>), JoinError> {
-    let node = Arc::new(Mutex::new(node));
+    let node = Arc::new(NodeCell::new(node));
     let spawn_task = |driver: Driver| driver.spawn_task(node.clone(), shutdown.clone());
     let disks = try_join_all(drivers.into_iter().map(spawn_task)).await?;
     let node = Arc::into_inner(node).expect("all drivers have ended");
-    Ok((node.into_inner().into_engine(), disks))
+    Ok((node.into_engine(), disks))
 }
 
 fn complete_images(

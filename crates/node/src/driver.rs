@@ -1,8 +1,7 @@
-//! One shard's task: it passes its connections' requests and its ring's completions to the node.
+//! The task of a shard or of the engine thread: it passes requests and its ring's completions to the
+//! node, and submits the disk operations of the steps that it runs.
 //!
-//! Each poll is one step. The shard that receives a request also submits its disk operation, gets
-//! the completion and sends the reply. Only a commit that covers the writes of several shards wakes
-//! another thread. The task yields after a step, so the connections that it woke run next.
+//! Each poll is one step. The task then yields, so the connections that it woke run next.
 
 use std::{
     future::poll_fn,
@@ -17,7 +16,6 @@ use std::{
 use mirrorvol_core::id::Name;
 use mirrorvol_storage::{Disk, FileDisk};
 use mirrorvol_wire::LinkEvent;
-use parking_lot::Mutex;
 use tokio::{
     io::{Interest, unix::AsyncFd},
     runtime::Handle,
@@ -27,17 +25,14 @@ use tokio::{
 };
 use tokio_util::sync::CancellationToken;
 
-use crate::{
-    requests::RequestSource,
-    shared_node::{SharedNode, Step},
-};
+use crate::{handover::NodeCell, requests::RequestSource, shared_node::Step};
 
 pub(crate) struct Driver {
-    shard_index: usize,
     pub runtime: Handle,
     disk: FileDisk,
     disk_notifier: AsyncFd<Arc<OwnedFd>>,
-    requests: RequestSource,
+    /// The engine thread has no connections.
+    requests: Option<RequestSource>,
     /// Only the shard that runs the links to other nodes has it. It is bounded by the peer requests
     /// in flight, which the node limits.
     pub link_events: Option<mpsc::UnboundedReceiver<(Name, LinkEvent)>>,
@@ -46,10 +41,9 @@ pub(crate) struct Driver {
 }
 
 impl Driver {
-    /// Must be called within the shard's runtime.
-    pub fn new(shard_index: usize, disk: FileDisk, requests: RequestSource) -> io::Result<Self> {
+    /// Must be called within the thread's runtime.
+    pub fn new(disk: FileDisk, requests: Option<RequestSource>) -> io::Result<Self> {
         Ok(Self {
-            shard_index,
             runtime: Handle::current(),
             disk_notifier: register_notifier(&disk)?,
             disk,
@@ -63,7 +57,7 @@ impl Driver {
     /// The task returns the disk after `shutdown`, with its operations still running.
     pub fn spawn_task(
         mut self,
-        node: Arc<Mutex<SharedNode>>,
+        node: Arc<NodeCell>,
         shutdown: CancellationToken,
     ) -> JoinHandle<FileDisk> {
         self.runtime.clone().spawn(async move {
@@ -77,7 +71,7 @@ impl Driver {
         })
     }
 
-    fn run_step(&mut self, node: &Mutex<SharedNode>, context: &mut Context) {
+    fn run_step(&mut self, node: &NodeCell, context: &mut Context) {
         let step = &mut self.step;
         // Cleared before the completions are taken, so that none is missed.
         while let Poll::Ready(Ok(mut readiness)) = self.disk_notifier.poll_read_ready(context) {
@@ -89,17 +83,19 @@ impl Driver {
         {
             step.link_events.push(event);
         }
-        let has_more_inputs = self.requests.poll_inputs(context, &mut step.inputs).is_ready();
-
-        node.lock().run_step(self.shard_index, step, context.waker());
-
+        if let Some(requests) = &mut self.requests {
+            requests.forward_batch(context);
+            node.run_or_delegate_step(step);
+        } else {
+            node.run_delegated_step(step, context.waker());
+        }
         self.disk.submit_operations(step.disk.operations.drain(..));
         step.wakers.drain(..).for_each(Waker::wake);
-        let is_due = step.deadline.is_some_and(|deadline| {
+        let is_due = step.deadline.take().is_some_and(|deadline| {
             self.timer.as_mut().reset(deadline.into());
             self.timer.as_mut().poll(context).is_ready()
         });
-        if is_due || has_more_inputs && step.inputs.is_empty() {
+        if std::mem::take(&mut step.has_more_inputs) || is_due {
             context.waker().wake_by_ref();
         }
     }

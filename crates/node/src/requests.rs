@@ -1,32 +1,35 @@
 //! One shard's connections, and their requests on the way to the node.
 //!
-//! Events are taken from the listener only while few inputs wait for the node. So a node
-//! that cannot accept requests fills the channel, and the connections stop reading their sockets.
+//! Events are taken from the listener only while the node's channel has room. So a node that cannot
+//! accept requests fills both channels, and the connections stop reading their sockets.
 
 use std::{
-    collections::{BTreeSet, VecDeque},
+    collections::BTreeSet,
     sync::Arc,
     task::{Context, Poll, ready},
 };
 
 use futures_util::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesOrdered};
 use mirrorvol_core::{
-    message::{AdminRequest, NodeError, Reply, Request},
-    node::ConnectionId,
+    message::{AdminRequest, NodeError, OwnerRequest, Reply, Request},
+    node::{CheckedRequest, ConnectionId, WriteVerifier},
+    replica::{Content, Write},
 };
 use mirrorvol_metadata::Witness;
+use mirrorvol_storage::{BlockStager, StagedBlocks};
 use mirrorvol_wire::{ListenerEvent, ReplySender, Role};
 use prometheus_client::metrics::counter::Counter;
 use tokio::sync::mpsc;
+use tokio_util::sync::PollSender;
 
-/// Bounds how long one shard holds the node, and so delays the replies to earlier requests.
-const MAX_INPUTS_PER_STEP: usize = 128;
-const MAX_BYTES_PER_STEP: u64 = 512 << 10;
+/// A batch ends with the event that reaches either limit.
+const MAX_BATCH_INPUT_COUNT: usize = 64;
+const MAX_BATCH_BYTES: u64 = 128 << 10;
 const MAX_PENDING_DELETION_COUNT: usize = 1024;
 
 pub(crate) enum Input {
     Opened(ConnectionId, ReplySender),
-    Request(ConnectionId, Request),
+    Request(ConnectionId, CheckedRequest, Option<StagedBlocks>),
     /// The reply to a request that must not reach the node.
     Refusal(ConnectionId, Box<Reply>),
     Closed(ConnectionId),
@@ -36,8 +39,9 @@ pub(crate) struct RequestSource {
     events: mpsc::Receiver<ListenerEvent>,
     /// The connections of other nodes.
     peers: BTreeSet<ConnectionId>,
-    /// The frame bytes that were added to the caller's inputs since those were last empty.
-    input_bytes: u64,
+    batches: PollSender<Vec<Input>>,
+    stager: BlockStager,
+    verifier: WriteVerifier,
     witness: Arc<Witness>,
     pending_deletions: FuturesOrdered<BoxFuture<'static, Input>>,
     resync_received_bytes: Counter,
@@ -46,42 +50,78 @@ pub(crate) struct RequestSource {
 impl RequestSource {
     pub fn new(
         events: mpsc::Receiver<ListenerEvent>,
+        batches: mpsc::Sender<Vec<Input>>,
+        stager: BlockStager,
         witness: Arc<Witness>,
         resync_received_bytes: Counter,
     ) -> Self {
-        let (peers, input_bytes, pending_deletions) = Default::default();
-        Self { events, peers, input_bytes, witness, pending_deletions, resync_received_bytes }
+        let (batches, (peers, verifier, pending_deletions)) =
+            (PollSender::new(batches), Default::default());
+        Self {
+            events,
+            peers,
+            batches,
+            stager,
+            verifier,
+            witness,
+            pending_deletions,
+            resync_received_bytes,
+        }
     }
 
-    /// Is ready once `inputs` has enough for one step. Then no further event wakes the task.
-    pub fn poll_inputs(&mut self, context: &mut Context, inputs: &mut VecDeque<Input>) -> Poll<()> {
-        if inputs.is_empty() {
-            self.input_bytes = 0;
+    /// Moves at most one batch to the node's channel. The task is woken when it can move more.
+    pub fn forward_batch(&mut self, context: &mut Context) {
+        let Poll::Ready(Ok(())) = self.batches.poll_reserve(context) else { return };
+        let mut inputs = Vec::new();
+        if self.poll_inputs(context, &mut inputs).is_ready() {
+            context.waker().wake_by_ref();
         }
-        while inputs.len() < MAX_INPUTS_PER_STEP && self.input_bytes < MAX_BYTES_PER_STEP {
+        if inputs.is_empty() {
+            self.batches.abort_send();
+        } else {
+            self.batches.send_item(inputs).ok();
+        }
+    }
+
+    /// Does all work on a small write's bytes, so that the thread which runs the node reads none.
+    fn prepare_request(&mut self, connection: ConnectionId, mut request: Request) -> Input {
+        let mut staged = None;
+        if let Request::Owner { body: OwnerRequest::Write { write, .. }, .. } = &mut request
+            && let Some(Write { content: Content::Data(blocks), .. }) = Arc::get_mut(write)
+        {
+            staged = self.stager.stage_blocks(&mut blocks.data);
+        }
+        Input::Request(connection, self.verifier.check_request(request), staged)
+    }
+
+    /// Is ready once `inputs` is a full batch.
+    fn poll_inputs(&mut self, context: &mut Context, inputs: &mut Vec<Input>) -> Poll<()> {
+        let mut batch_bytes = 0;
+        while inputs.len() < MAX_BATCH_INPUT_COUNT && batch_bytes < MAX_BATCH_BYTES {
             while let Poll::Ready(Some(input)) = self.pending_deletions.poll_next_unpin(context) {
-                inputs.push_back(input);
+                inputs.push(input);
             }
             match ready!(self.events.poll_recv(context)) {
                 Some(ListenerEvent::Opened { connection, peer, replies }) => {
                     self.peers.extend((peer.role == Role::Node).then_some(connection));
-                    inputs.push_back(Input::Opened(connection, replies));
+                    inputs.push(Input::Opened(connection, replies));
                 }
                 Some(ListenerEvent::Requests { connection, requests, frame_bytes }) => {
                     if self.peers.contains(&connection) {
                         self.resync_received_bytes.inc_by(frame_bytes);
                     }
-                    self.input_bytes += frame_bytes;
+                    batch_bytes += frame_bytes;
+                    inputs.reserve(requests.len());
                     inputs.extend(requests.into_iter().filter_map(|request| match request {
                         Request::Admin { id, body: body @ AdminRequest::DeleteReplica { .. } } => {
                             self.start_deletion_check(connection, id, body)
                         }
-                        request => Some(Input::Request(connection, request)),
+                        request => Some(self.prepare_request(connection, request)),
                     }));
                 }
                 Some(ListenerEvent::Closed { connection }) => {
                     self.peers.remove(&connection);
-                    inputs.push_back(Input::Closed(connection));
+                    inputs.push(Input::Closed(connection));
                 }
                 None => return Poll::Pending,
             }
@@ -106,7 +146,7 @@ impl RequestSource {
         // A task, because the check holds the witness's lock and backpressure stops `poll_inputs`.
         let check = tokio::spawn(async move { witness.confirm_metadata().await });
         let deletion = check.map(move |outcome| match outcome {
-            Ok(Ok(())) => Input::Request(connection, Request::Admin { id, body }),
+            Ok(Ok(())) => Input::Request(connection, Request::Admin { id, body }.into(), None),
             Ok(Err(error)) => refuse_deletion(connection, id, &error.to_string()),
             Err(error) => refuse_deletion(connection, id, &error.to_string()),
         });

@@ -1,11 +1,11 @@
-//! The node and its storage engine, which the shards drive in turn.
+//! The node and its storage engine, which all shards share.
 //!
 //! There is one log, so that a device has one group commit, and one set of replicas, so that a
-//! request finds its replica through any shard. A shard locks them once for a batch of inputs. No
+//! request finds its replica through any shard. A thread locks them once for a batch of inputs. No
 //! system call happens under that lock: a step returns its disk operations and wake-ups instead.
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::BTreeMap,
     path::PathBuf,
     sync::Arc,
     task::Waker,
@@ -21,6 +21,7 @@ use mirrorvol_core::{
 use mirrorvol_metadata::Witness;
 use mirrorvol_storage::{DiskBatch, Engine};
 use mirrorvol_wire::{LinkEvent, LinkPool, PollingPolicy, ReplySender};
+use tokio::sync::mpsc;
 
 use crate::{
     discarded_writes::save_writes,
@@ -28,28 +29,30 @@ use crate::{
     status::{Snapshot, Status},
 };
 
+/// Bounds how long a stream of requests can delay the next commit, and the replies to earlier ones.
+const MAX_INPUTS_PER_STEP: usize = 64;
 /// The published statistics lag by at most this long.
 const PUBLISH_INTERVAL: Duration = Duration::from_millis(20);
 /// How soon an idle node notices that another program has taken or freed space.
 const MEASUREMENT_INTERVAL: Duration = Duration::from_secs(2);
 
-/// What a shard brings to a step, and what it must do afterwards.
+/// What a thread brings to a step, and what it must do afterwards.
 #[derive(Default)]
 pub(crate) struct Step {
-    /// The step leaves them here while the shard's previous inputs wait for the node's capacity.
-    pub inputs: VecDeque<Input>,
     pub link_events: Vec<(Name, LinkEvent)>,
     pub disk: DiskBatch,
     pub wakers: Vec<Waker>,
-    /// The shard must run a step at this time. Only one shard gets each deadline.
+    /// The thread must run a step at this time. Only one thread gets each deadline.
     pub deadline: Option<Instant>,
+    /// The thread must run another step at once.
+    pub has_more_inputs: bool,
 }
 
-/// A shard's inputs that the node could not accept yet.
-struct WaitingBatch {
-    shard_index: usize,
-    inputs: VecDeque<Input>,
-    waker: Waker,
+impl Step {
+    pub fn take_events(&mut self, other: &mut Self) {
+        self.link_events.append(&mut other.link_events);
+        self.disk.completions.append(&mut other.disk.completions);
+    }
 }
 
 pub(crate) struct SharedNode {
@@ -60,7 +63,8 @@ pub(crate) struct SharedNode {
     data_dir: PathBuf,
     clients: BTreeMap<ConnectionId, Arc<ReplySender>>,
     /// In order of arrival, so that no shard starves while the disk is the bottleneck.
-    waiting_batches: VecDeque<WaitingBatch>,
+    batches: mpsc::Receiver<Vec<Input>>,
+    current_batch: std::vec::IntoIter<Input>,
     polling_policy: PollingPolicy,
     /// The origin of the times that the node and the engine see.
     origin: Instant,
@@ -73,6 +77,7 @@ pub(crate) struct SharedNode {
 impl SharedNode {
     pub fn new(
         node: Node<Engine>,
+        batches: mpsc::Receiver<Vec<Input>>,
         links: LinkPool,
         witness: Arc<Witness>,
         status: Arc<Status>,
@@ -85,7 +90,8 @@ impl SharedNode {
             status,
             data_dir,
             clients: BTreeMap::new(),
-            waiting_batches: VecDeque::new(),
+            batches,
+            current_batch: Default::default(),
             polling_policy: PollingPolicy::default(),
             origin: Instant::now(),
             timer_deadline: Duration::ZERO,
@@ -100,8 +106,7 @@ impl SharedNode {
         self.node.into_store()
     }
 
-    /// `waker` is woken when the node accepts further inputs of this shard.
-    pub fn run_step(&mut self, shard_index: usize, step: &mut Step, waker: &Waker) {
+    pub fn run_step(&mut self, step: &mut Step) {
         let now = self.origin.elapsed();
         for (peer, event) in step.link_events.drain(..) {
             match event {
@@ -115,23 +120,24 @@ impl SharedNode {
             self.next_measurement_time = now + MEASUREMENT_INTERVAL;
             self.node.get_store_mut().request_space_measurement();
         }
+        let mut remaining_input_count = MAX_INPUTS_PER_STEP;
         loop {
-            self.accept_waiting_batches(&mut step.wakers, now);
-            self.accept_inputs(&mut step.inputs, &mut step.wakers, now);
+            while remaining_input_count > 0
+                && self.node.can_accept()
+                && let Some(input) = self.take_input()
+            {
+                remaining_input_count -= 1;
+                self.accept_input(input, &mut step.wakers, now);
+            }
+            let was_backpressured = !self.node.can_accept();
             self.node.advance(now);
             self.dispatch_actions(&mut step.wakers);
             let has_progressed = self.node.get_store_mut().drive_batch(&mut step.disk, now);
-            let has_inputs = !self.waiting_batches.is_empty() || !step.inputs.is_empty();
-            if !(has_progressed || has_inputs && self.node.can_accept()) {
+            if !(has_progressed || was_backpressured && self.node.can_accept()) {
                 break;
             }
         }
-        if !step.inputs.is_empty()
-            && self.waiting_batches.iter().all(|batch| batch.shard_index != shard_index)
-        {
-            let (inputs, waker) = (std::mem::take(&mut step.inputs), waker.clone());
-            self.waiting_batches.push_back(WaitingBatch { shard_index, inputs, waker });
-        }
+        step.has_more_inputs = remaining_input_count == 0;
         // This includes the operations of `step`, since a hung file system can block their submission.
         let start_time = self.node.get_store().get_oldest_operation_time();
         self.status.set_oldest_operation_time(start_time.map(|time| self.origin + time));
@@ -139,37 +145,26 @@ impl SharedNode {
         step.deadline = self.assign_deadline(now);
     }
 
-    fn accept_waiting_batches(&mut self, wakers: &mut Vec<Waker>, now: Duration) {
-        while let Some(mut batch) = self.waiting_batches.pop_front() {
-            self.accept_inputs(&mut batch.inputs, wakers, now);
-            if !batch.inputs.is_empty() {
-                return self.waiting_batches.push_front(batch);
-            }
-            wakers.push(batch.waker);
-        }
+    fn take_input(&mut self) -> Option<Input> {
+        self.current_batch.next().or_else(|| {
+            self.current_batch = self.batches.try_recv().ok()?.into_iter();
+            self.current_batch.next()
+        })
     }
 
-    fn accept_inputs(
-        &mut self,
-        inputs: &mut VecDeque<Input>,
-        wakers: &mut Vec<Waker>,
-        now: Duration,
-    ) {
-        while let Some(input) = inputs.pop_front_if(|_| self.node.can_accept()) {
-            match input {
-                Input::Opened(connection, replies) => {
-                    self.clients.insert(connection, replies.into());
-                }
-                Input::Request(connection, request) => {
-                    self.node.handle_request(connection, request, now);
-                }
-                Input::Refusal(connection, reply) => {
-                    wakers.extend(self.send_reply(connection, *reply));
-                }
-                Input::Closed(connection) => {
-                    self.clients.remove(&connection);
-                    self.node.handle_connection_closed(connection);
-                }
+    fn accept_input(&mut self, input: Input, wakers: &mut Vec<Waker>, now: Duration) {
+        match input {
+            Input::Opened(connection, replies) => {
+                self.clients.insert(connection, replies.into());
+            }
+            Input::Request(connection, request, staged) => {
+                self.node.get_store_mut().set_staged_blocks(staged);
+                self.node.handle_request(connection, request, now);
+            }
+            Input::Refusal(connection, reply) => wakers.extend(self.send_reply(connection, *reply)),
+            Input::Closed(connection) => {
+                self.clients.remove(&connection);
+                self.node.handle_connection_closed(connection);
             }
         }
     }

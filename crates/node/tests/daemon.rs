@@ -6,7 +6,9 @@ use mirrorvol_core::{
     block::{BLOCK_BYTES, BlockHasher, Blocks, ChecksumKey, Extent, MAX_MESSAGE_BLOCKS},
     id::{Name, OwnerId, VolumeId},
     lineage::{ChangeReason, Generation, Member},
-    message::{AdminReply, AdminRequest, OwnerReply, OwnerRequest, Reply, Request, SessionId},
+    message::{
+        AdminReply, AdminRequest, NodeError, OwnerReply, OwnerRequest, Reply, Request, SessionId,
+    },
     replica::{Content, ReplicaSummary, VolumeDescriptor, VolumeLabel, Write},
 };
 use mirrorvol_node::{Backend, Config, Error};
@@ -109,6 +111,7 @@ struct TestOwner {
     events: mpsc::UnboundedReceiver<LinkEvent>,
     replies: VecDeque<Reply>,
     epoch: u64,
+    volume: VolumeDescriptor,
 }
 
 impl TestOwner {
@@ -120,12 +123,13 @@ impl TestOwner {
             move |_| std::future::ready(Some(address.to_string())),
             move |_, event| drop(sender.send(event)),
         );
-        Self { pool, events, replies: VecDeque::new(), epoch }
+        Self { pool, events, replies: VecDeque::new(), epoch, volume: VOLUME }
     }
 
     fn send_request(&self, body: OwnerRequest) {
         let session = SessionId { owner_id: OwnerId(self.epoch), number: 1 };
-        self.pool.send(&parse_name("node"), Request::Owner { volume: VOLUME.id, session, body });
+        self.pool
+            .send(&parse_name("node"), Request::Owner { volume: self.volume.id, session, body });
     }
 
     async fn receive_reply(&mut self) -> OwnerReply {
@@ -141,43 +145,51 @@ impl TestOwner {
         }
     }
 
-    async fn open_session(&mut self) -> (Member, Box<ReplicaSummary>) {
+    fn send_open(&self) {
         let label = VolumeLabel { name: parse_name("volume"), min_write_replicas: 1 };
-        self.send_request(OwnerRequest::Open { volume: VOLUME, label, epoch: self.epoch });
+        self.send_request(OwnerRequest::Open { volume: self.volume, label, epoch: self.epoch });
+    }
+
+    async fn open_session(&mut self) -> (Member, Box<ReplicaSummary>) {
+        self.send_open();
         match self.receive_reply().await {
             OwnerReply::Opened { member, summary, .. } => (member, summary),
             reply => panic!("unexpected reply {reply:?}"),
         }
     }
 
-    /// Sends all writes at once, and waits until they are durable.
-    async fn write_volume(&mut self, content: &[u8]) {
+    async fn start_generation(&mut self) {
         let (member, _) = self.open_session().await;
         let entry = Generation::new(None, 0, self.epoch, vec![member], ChangeReason::Created, 0);
         self.send_request(OwnerRequest::Prepare(Box::new(entry.clone())));
         assert_eq!(self.receive_reply().await, OwnerReply::Prepared(entry.id));
         self.send_request(OwnerRequest::Activate(entry.id));
-        let hasher = BlockHasher::new(VOLUME.checksum_key);
-        for (index, data) in (0..).zip(content.chunks(WRITE_BYTES)) {
-            let first_block = index * MAX_MESSAGE_BLOCKS;
-            let write = Arc::new(Write {
-                sequence: index + 1,
-                extent: Extent { first_block, block_count: MAX_MESSAGE_BLOCKS },
-                content: Content::Data(Blocks::from_data(
-                    &hasher,
-                    first_block,
-                    data.to_vec().into(),
-                )),
-            });
-            self.send_request(OwnerRequest::Write {
-                write,
-                acked_sequence: index,
-                latency_micros: 0,
-            });
+    }
+
+    /// Successive sequences go to successive extents.
+    fn send_write(&self, sequence: u64, data: &[u8], key: ChecksumKey) {
+        let block_count = (data.len() / BLOCK_BYTES) as u64;
+        let extent = Extent { first_block: (sequence - 1) * block_count, block_count };
+        let blocks =
+            Blocks::from_data(&BlockHasher::new(key), extent.first_block, data.to_vec().into());
+        let write = Arc::new(Write { sequence, extent, content: Content::Data(blocks) });
+        self.send_request(OwnerRequest::Write {
+            write,
+            acked_sequence: sequence - 1,
+            latency_micros: 0,
+        });
+    }
+
+    /// Sends all writes at once, and waits until they are durable.
+    async fn write_volume(&mut self, content: &[u8], write_bytes: usize) {
+        self.start_generation().await;
+        for (sequence, data) in (1..).zip(content.chunks(write_bytes)) {
+            self.send_write(sequence, data, VOLUME.checksum_key);
         }
+        let last_sequence = (content.len() / write_bytes) as u64;
         loop {
             match self.receive_reply().await {
-                OwnerReply::Durable { sequence: WRITE_COUNT } => return,
+                OwnerReply::Durable { sequence } if sequence == last_sequence => return,
                 OwnerReply::Durable { .. } => {}
                 reply => panic!("unexpected reply {reply:?}"),
             }
@@ -193,7 +205,7 @@ async fn writes_reach_image_and_survive_restart() {
         let node = TestNode::new(backend);
         let (shutdown, task) = node.start_daemon().await;
         let mut owner = node.connect_owner(1);
-        owner.write_volume(&content).await;
+        owner.write_volume(&content, WRITE_BYTES).await;
         let expected_sample = format!("\nmirrorvol_node_writes_total {WRITE_COUNT}\n");
         let wait_for_sample = async {
             while !node.fetch_path("/metrics").await.contains(&expected_sample) {
@@ -215,6 +227,64 @@ async fn writes_reach_image_and_survive_restart() {
         assert!(blocks.data == content[..BLOCK_BYTES]);
         shutdown.cancel();
         task.await.unwrap().unwrap();
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn every_shard_finds_the_replicas_that_the_others_wrote_concurrently() {
+    const BLOCK_COUNT: usize = 1000;
+    let node = TestNode::new(Backend::Auto);
+    let (shutdown, task) = node.start_daemon().await;
+    let build_content = |seed| {
+        let mut content = vec![0; BLOCK_COUNT * BLOCK_BYTES];
+        fastrand::Rng::with_seed(seed).fill(&mut content);
+        content
+    };
+    let write_volume = async |id| {
+        let mut owner = node.connect_owner(1);
+        owner.volume.id = VolumeId(id);
+        owner.write_volume(&build_content(id), BLOCK_BYTES).await;
+        owner
+    };
+    let owners = futures_util::future::join_all((0..6).map(write_volume)).await;
+    for (epoch, mut owner) in (2..).zip(owners) {
+        for id in 0..6 {
+            (owner.epoch, owner.volume.id) = (epoch, VolumeId(id));
+            owner.send_open();
+            // The connection's earlier session was fenced, which the node may report first.
+            let summary = loop {
+                if let OwnerReply::Opened { summary, .. } = owner.receive_reply().await {
+                    break summary;
+                }
+            };
+            assert_eq!(summary.sequence, BLOCK_COUNT as u64);
+        }
+    }
+    shutdown.cancel();
+    task.await.unwrap().unwrap();
+    for id in 0..6 {
+        let image = fs::read(get_image_path(&node.config.data_dir, VolumeId(id))).unwrap();
+        assert!(image.starts_with(&build_content(id)), "volume {id}");
+    }
+}
+
+#[tokio::test]
+async fn write_with_the_checksums_of_another_key_is_refused() {
+    let node = TestNode::new(Backend::Auto);
+    let _daemon = node.start_daemon().await;
+    let other_key = ChecksumKey(VOLUME.checksum_key.0 + 1);
+    for has_refused_open in [false, true] {
+        let mut owner = node.connect_owner(1);
+        owner.volume.id = VolumeId(has_refused_open.into());
+        owner.start_generation().await;
+        if has_refused_open {
+            owner.volume.checksum_key = other_key;
+            owner.send_open();
+            assert_eq!(owner.receive_reply().await, OwnerReply::Closed(NodeError::Unrelated));
+        }
+        owner.send_write(1, &[1; BLOCK_BYTES], other_key);
+        let expected = NodeError::InvalidRequest("the blocks must match their checksums".into());
+        assert_eq!(owner.receive_reply().await, OwnerReply::Closed(expected));
     }
 }
 

@@ -1,6 +1,6 @@
 //! The memory of unapplied blocks.
 
-use std::{collections::VecDeque, sync::Arc};
+use std::{collections::VecDeque, ops::RangeInclusive, sync::Arc};
 
 use bytes::{Bytes, BytesMut};
 use parking_lot::Mutex;
@@ -40,16 +40,25 @@ impl BlockArena {
         if data.is_empty() {
             return Bytes::new();
         }
-        if data.len() > self.chunk_bytes / 4 {
+        let Some(mut memory) = self.reserve_memory(data.len()..=data.len()) else {
             return copy_to_pages(&[data]);
+        };
+        memory.extend_from_slice(data);
+        memory.freeze()
+    }
+
+    /// Returns an empty buffer with a capacity in `lengths`, unless that is too much for a chunk.
+    fn reserve_memory(&mut self, lengths: RangeInclusive<usize>) -> Option<BytesMut> {
+        if *lengths.start() > self.chunk_bytes / 4 {
+            return None;
         }
-        if self.current_chunk.as_ref().is_none_or(|chunk| chunk.capacity() < data.len()) {
+        if self.current_chunk.as_ref().is_none_or(|chunk| chunk.capacity() < *lengths.start()) {
             let chunk = self.reclaim_chunk().unwrap_or_else(|| self.allocate_chunk());
             self.used_chunks.extend(self.current_chunk.replace(chunk));
         }
         let chunk = self.current_chunk.as_mut().expect("current_chunk was just set");
-        chunk.extend_from_slice(data);
-        chunk.split().freeze()
+        let remainder = chunk.split_off(chunk.capacity().min(*lengths.end()));
+        Some(std::mem::replace(chunk, remainder))
     }
 
     /// Frees each chunk once its last block is dropped.
@@ -76,6 +85,28 @@ impl BlockArena {
             .detach();
         }
         spare_chunk.unwrap_or_else(|| create_chunk(self.chunk_bytes))
+    }
+}
+
+/// An arena that the engine shares with each `BlockStager`.
+#[derive(Clone)]
+pub struct SharedArena(Arc<Mutex<BlockArena>>);
+
+impl SharedArena {
+    pub fn new(overlay_bytes: u64) -> Self {
+        Self(Arc::new(BlockArena::new(overlay_bytes).into()))
+    }
+
+    pub fn copy_blocks(&self, data: &[u8]) -> Bytes {
+        self.0.lock().copy_blocks(data)
+    }
+
+    pub fn reserve_memory(&self, lengths: RangeInclusive<usize>) -> Option<BytesMut> {
+        self.0.lock().reserve_memory(lengths)
+    }
+
+    pub fn release_chunks(&self) {
+        self.0.lock().release_chunks();
     }
 }
 

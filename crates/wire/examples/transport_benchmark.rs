@@ -77,7 +77,7 @@ fn build_runtime(worker_count: usize) -> std::io::Result<Runtime> {
 
 async fn acknowledge_writes(listener: Listener) {
     let (sender, mut events) = mpsc::channel(8);
-    let shards = ShardSet::start(Some(1), false, || Ok(sender.clone())).unwrap();
+    let shards = ShardSet::start("shard", 1, false, || Ok(sender.clone())).unwrap();
     tokio::spawn(listener.serve(shards.into()));
     let mut reply_senders = HashMap::new();
     while let Some(event) = events.recv().await {

@@ -23,7 +23,7 @@ use tokio::{
 use crate::{
     Identity,
     credentials::Serial,
-    frame::{Batch, FrameDecoder, FrameError, encode_frame},
+    frame::{Batch, FrameDecoder, FrameEncoder, FrameError},
     queue::{QueueReceiver, QueuedMessage},
 };
 
@@ -42,7 +42,7 @@ const TCP_USER_TIMEOUT: Duration = Duration::from_secs(8);
 
 thread_local! {
     static RECEIVE_BUFFER: RefCell<Vec<u8>> = RefCell::new(Vec::with_capacity(RECEIVE_BATCH_BYTES));
-    static SEND_BUFFER: RefCell<Vec<u8>> = const { RefCell::new(Vec::new()) };
+    static ENCODER: RefCell<FrameEncoder> = RefCell::default();
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -195,16 +195,21 @@ impl Connection {
         if self.poll_flush(context)?.is_pending() || !has_backlog {
             return Ok(());
         }
-        SEND_BUFFER.with_borrow_mut(|buffer| {
-            buffer.clear();
-            buffer.shrink_to(8 * SEND_BATCH_BYTES);
-            while buffer.len() < SEND_BATCH_BYTES
-                && let Some(message) = queue.pop_message()
-            {
-                observe_message(&message);
-                encode_frame(&message, buffer)?;
-            }
-            Ok::<_, LinkError>(self.tls.writer().write_all(buffer)?)
+        ENCODER.with_borrow_mut(|encoder| {
+            let mut encrypt_batch = || {
+                while encoder.get_length() < SEND_BATCH_BYTES
+                    && let Some(message) = queue.pop_message()
+                {
+                    observe_message(&message);
+                    encoder.add_frame(&message, message.get_payload().cloned())?;
+                }
+                let written_bytes = self.tls.writer().write_vectored(&encoder.list_slices())?;
+                // The TLS buffer has no limit, so only a closed connection takes less.
+                if written_bytes < encoder.get_length() { Err(LinkError::Closed) } else { Ok(()) }
+            };
+            let result = encrypt_batch();
+            encoder.clear_frames();
+            result
         })?;
         if self.poll_flush(context)?.is_ready() && queue.get_backlog_bytes() > 0 {
             context.waker().wake_by_ref();

@@ -2,6 +2,9 @@
 //!
 //! The decoder accepts any bytes without panicking. Between frames it holds no memory.
 
+use std::io::{self, IoSlice};
+
+use bytes::Bytes;
 use serde::{Serialize, de::DeserializeOwned};
 
 pub const HEADER_BYTES: usize = 4;
@@ -10,6 +13,9 @@ pub const HEADER_BYTES: usize = 4;
 pub const MAX_BODY_BYTES: usize = 16 << 20;
 /// The most memory that a header reserves before its body has arrived.
 const MAX_RESERVED_BYTES: usize = 512 << 10;
+/// glibc copies longer slices with `rep movsb`, which is slow between unaligned addresses on some
+/// processors. See `journal/shards.md`.
+const MAX_SLICE_BYTES: usize = 2048;
 /// Bounds the recursion that skips unknown fields.
 const MAX_NESTING_DEPTH: usize = 32;
 
@@ -23,16 +29,85 @@ pub enum FrameError {
 
 /// Appends one frame to `output`, or nothing on error.
 pub fn encode_frame(message: &impl Serialize, output: &mut Vec<u8>) -> Result<(), FrameError> {
-    let start = output.len();
-    output.extend_from_slice(&[0; HEADER_BYTES]);
-    rmp_serde::encode::write(output, message).expect("messages serialize into a vector");
-    let body_bytes = output.len() - start - HEADER_BYTES;
-    if body_bytes > MAX_BODY_BYTES {
-        output.truncate(start);
-        return Err(FrameError::TooLarge(body_bytes));
-    }
-    output[start..][..HEADER_BYTES].copy_from_slice(&(body_bytes as u32).to_le_bytes());
+    let mut encoder = FrameEncoder::default();
+    encoder.add_frame(message, None)?;
+    output.append(&mut encoder.encoded);
     Ok(())
+}
+
+/// Encodes frames without copying their block data. It must be cleared after an error.
+#[derive(Default)]
+pub(crate) struct FrameEncoder {
+    encoded: Vec<u8>,
+    /// Each follows that offset of `encoded`.
+    payloads: Vec<(usize, Bytes)>,
+    payload_bytes: usize,
+    next_payload: Option<Bytes>,
+}
+
+impl FrameEncoder {
+    pub fn get_length(&self) -> usize {
+        self.encoded.len() + self.payload_bytes
+    }
+
+    /// `payload` is the field of `message` that is not copied.
+    pub fn add_frame(
+        &mut self,
+        message: &impl Serialize,
+        payload: Option<Bytes>,
+    ) -> Result<(), FrameError> {
+        let (header_offset, old_length) = (self.encoded.len(), self.get_length());
+        self.next_payload = payload;
+        self.encoded.extend_from_slice(&[0; HEADER_BYTES]);
+        rmp_serde::encode::write(self, message).expect("messages serialize into memory");
+        self.next_payload = None;
+        let body_bytes = self.get_length() - old_length - HEADER_BYTES;
+        if body_bytes > MAX_BODY_BYTES {
+            return Err(FrameError::TooLarge(body_bytes));
+        }
+        self.encoded[header_offset..][..HEADER_BYTES]
+            .copy_from_slice(&(body_bytes as u32).to_le_bytes());
+        Ok(())
+    }
+
+    /// Returns the frames' bytes, in order.
+    pub fn list_slices(&self) -> Vec<IoSlice<'_>> {
+        let (mut slices, mut start) = (Vec::with_capacity(3 * self.payloads.len() + 1), 0);
+        for (end, payload) in &self.payloads {
+            slices.push(IoSlice::new(&self.encoded[std::mem::replace(&mut start, *end)..*end]));
+            slices.extend(payload.chunks(MAX_SLICE_BYTES).map(IoSlice::new));
+        }
+        slices.push(IoSlice::new(&self.encoded[start..]));
+        slices
+    }
+
+    pub fn clear_frames(&mut self) {
+        self.encoded.clear();
+        self.encoded.shrink_to(MAX_RESERVED_BYTES);
+        self.payloads.clear();
+        self.payload_bytes = 0;
+    }
+}
+
+impl io::Write for FrameEncoder {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.write_all(bytes).map(|()| bytes.len())
+    }
+
+    #[inline]
+    fn write_all(&mut self, bytes: &[u8]) -> io::Result<()> {
+        if let Some(payload) = self.next_payload.take_if(|it| std::ptr::eq(&**it, bytes)) {
+            self.payload_bytes += payload.len();
+            self.payloads.push((self.encoded.len(), payload));
+        } else {
+            self.encoded.extend_from_slice(bytes);
+        }
+        Ok(())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
 }
 
 /// Decoded messages, in order.

@@ -17,4 +17,4 @@ pub use credentials::{Authority, Credentials, CredentialsError, Identity, Role};
 pub use listener::{Listener, ListenerError, ListenerEvent, ReplySender};
 pub use polling::PollingPolicy;
 pub use pool::{AdminError, LinkConfig, LinkEvent, LinkPool};
-pub use shard::{Shard, ShardError, ShardSet, compute_default_shard_count, count_cores};
+pub use shard::{Shard, ShardError, ShardSet, count_cores};

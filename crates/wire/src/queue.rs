@@ -11,11 +11,12 @@ use std::{
     task::{Context, Poll, Waker},
 };
 
+use bytes::Bytes;
 use mirrorvol_core::{
     block::Blocks,
     id::VolumeId,
     message::{AdminReply, OwnerReply, OwnerRequest, PeerReply, PeerRequest, Reply, Request},
-    replica::Write,
+    replica::{Content, Write},
 };
 use parking_lot::Mutex;
 
@@ -32,12 +33,23 @@ pub(crate) trait QueuedMessage {
 
     fn get_bulk_bytes(&self) -> usize;
 
+    /// Returns the block data of a frequent message, which is sent without a copy into its frame.
+    fn get_payload(&self) -> Option<&Bytes> {
+        None
+    }
+
     fn get_cost_bytes(&self) -> usize {
         MESSAGE_OVERHEAD_BYTES + self.get_bulk_bytes()
     }
 }
 
 impl QueuedMessage for Request {
+    fn get_payload(&self) -> Option<&Bytes> {
+        let Self::Owner { body: OwnerRequest::Write { write, .. }, .. } = self else { return None };
+        let Content::Data(blocks) = &write.content else { return None };
+        Some(&blocks.data)
+    }
+
     fn get_volume(&self) -> Option<VolumeId> {
         match self {
             Self::Owner { volume, .. } | Self::Peer { volume, .. } => Some(*volume),
@@ -55,6 +67,14 @@ impl QueuedMessage for Request {
 }
 
 impl QueuedMessage for Reply {
+    fn get_payload(&self) -> Option<&Bytes> {
+        match self {
+            Self::Owner { body: OwnerReply::Read { blocks, .. }, .. }
+            | Self::Peer { body: PeerReply::Pulled { blocks, .. }, .. } => Some(&blocks.data),
+            _ => None,
+        }
+    }
+
     fn get_volume(&self) -> Option<VolumeId> {
         match self {
             Self::Owner { volume, .. } | Self::Peer { volume, .. } => Some(*volume),

@@ -16,7 +16,6 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::polling::BusyPoller;
 
 const MAX_SHARD_COUNT: usize = 64;
-const MAX_DEFAULT_SHARD_COUNT: usize = 8;
 /// The most task polls between two checks of the sockets.
 const EVENT_INTERVAL: u32 = 8;
 
@@ -47,11 +46,6 @@ pub fn count_cores() -> usize {
     std::thread::available_parallelism().map_or(1, NonZeroUsize::get)
 }
 
-/// Leaves half of the cores to the kernel's network and disk work, and to guests.
-pub fn compute_default_shard_count(core_count: usize) -> usize {
-    (core_count / 2).clamp(1, MAX_DEFAULT_SHARD_COUNT)
-}
-
 pub struct Shard<T> {
     pub runtime: Handle,
     pub state: T,
@@ -66,17 +60,17 @@ impl<T> ShardSet<T> {
     /// Must be called within the tokio runtime of the worker threads. The sockets, timers and tasks
     /// that `create_state` creates belong to the new shard.
     pub fn start(
-        shard_count: Option<usize>,
+        thread_name: &str,
+        shard_count: usize,
         has_busy_polling: bool,
         mut create_state: impl FnMut() -> io::Result<T>,
     ) -> Result<Self, ShardError> {
-        let shard_count = shard_count.unwrap_or_else(|| compute_default_shard_count(count_cores()));
         if !(1..=MAX_SHARD_COUNT).contains(&shard_count) {
             return Err(ShardError::InvalidCount(shard_count));
         }
         let mut shards = Vec::new();
         for index in 0..shard_count {
-            let (runtime, stop) = start_thread(index, has_busy_polling)?;
+            let (runtime, stop) = start_thread(format!("{thread_name}-{index}"), has_busy_polling)?;
             let _guard = runtime.enter();
             shards.push((Shard { runtime: runtime.clone(), state: create_state()? }.into(), stop));
         }
@@ -95,7 +89,7 @@ impl<T> ShardSet<T> {
 }
 
 /// The thread ends when the sender is dropped.
-fn start_thread(index: usize, has_busy_polling: bool) -> io::Result<(Handle, oneshot::Sender<()>)> {
+fn start_thread(name: String, has_busy_polling: bool) -> io::Result<(Handle, oneshot::Sender<()>)> {
     let runtime =
         Builder::new_current_thread().enable_all().event_interval(EVENT_INTERVAL).build()?;
     let state = Arc::new(ThreadState { poller: BusyPoller::new(), workers: Handle::current() });
@@ -104,7 +98,7 @@ fn start_thread(index: usize, has_busy_polling: bool) -> io::Result<(Handle, one
         runtime.spawn(async move { state.poller.run_polls().await });
     }
     let (handle, (stop, stopped)) = (runtime.handle().clone(), oneshot::channel());
-    std::thread::Builder::new().name(format!("shard-{index}")).spawn(move || {
+    std::thread::Builder::new().name(name).spawn(move || {
         CURRENT.set(Some(state));
         let _ = runtime.block_on(stopped);
         runtime.shutdown_background();
@@ -135,7 +129,7 @@ mod tests {
 
     #[tokio::test]
     async fn new_user_gets_the_shard_with_the_fewest_users() {
-        let shards = ShardSet::start(Some(3), false, || Ok(())).unwrap();
+        let shards = ShardSet::start("shard", 3, false, || Ok(())).unwrap();
         let mut users: Vec<_> = (0..6).map(|_| shards.assign_shard()).collect();
         for (index, user) in users.iter().enumerate() {
             assert_eq!(get_thread_name(user).await, format!("shard-{}", index % 3));
@@ -147,7 +141,7 @@ mod tests {
     #[tokio::test]
     async fn shard_count_out_of_range_is_refused() {
         for count in [0, MAX_SHARD_COUNT + 1] {
-            let error = ShardSet::start(Some(count), false, || Ok(())).err().unwrap();
+            let error = ShardSet::start("shard", count, false, || Ok(())).err().unwrap();
             assert_eq!(error.to_string(), format!("shard_count is {count}: use 1 to 64"));
         }
     }

@@ -65,7 +65,7 @@ impl TestCluster {
         let credentials = self.issue_credentials(role, name);
         let listener = Listener::bind("127.0.0.1:0".parse().unwrap(), &credentials).unwrap();
         let (address, (sender, events)) = (listener.get_address(), mpsc::channel(1));
-        let shards = ShardSet::start(Some(2), false, || Ok(sender.clone())).unwrap();
+        let shards = ShardSet::start("shard", 2, false, || Ok(sender.clone())).unwrap();
         tokio::spawn(listener.serve(shards.into()));
         TestServer { address, events }
     }
