@@ -105,6 +105,8 @@ fn wait_for_disk(disk: &FileDisk, timeout: Duration) -> BenchResult<()> {
     rustix::io::retry_on_intr(|| {
         poll(&mut [PollFd::new(&notifier, PollFlags::IN)], Some(&timeout))
     })?;
+    // This resets the counter, and fails after a timeout.
+    let _ = rustix::io::read(&notifier, &mut [0; 8]);
     Ok(())
 }
 

@@ -38,11 +38,12 @@ const MAX_INLINE_TABLE_READ_BYTES: u64 = 128 << 10;
 /// Bounds the worker threads of one disk. Further operations wait in a queue.
 const MAX_WORKER_COUNT: usize = 64;
 
-/// Recovery pauses after each read of the log for this multiple of its duration, so that it does not
-/// delay the commits of other nodes on the same device. See `journal/resync-pacing.md`.
+/// A read of the log that takes longer shows a busy device. Recovery then pauses for a multiple of
+/// the excess, so that it does not delay the commits of other nodes on that device.
+const IDLE_DEVICE_READ_TIME: Duration = Duration::from_micros(500);
 const REPLAY_PAUSE_MULTIPLE: u32 = 7;
 /// Bounds what those pauses add to a restart.
-const MAX_TOTAL_PAUSE: Duration = Duration::from_secs(2);
+const MAX_TOTAL_PAUSE: Duration = Duration::from_secs(1);
 
 thread_local! {
     /// Rings count against the user's locked memory limit. Reaching it is no disk failure.
@@ -233,7 +234,9 @@ impl Disk for FileDisk {
         let start_time = Instant::now();
         let result = self.shared.run_operation(operation);
         if is_replay && !self.shared.directory.is_in_memory() {
-            let pause = (start_time.elapsed() * REPLAY_PAUSE_MULTIPLE).min(self.remaining_pause);
+            let pause = (start_time.elapsed().saturating_sub(IDLE_DEVICE_READ_TIME)
+                * REPLAY_PAUSE_MULTIPLE)
+                .min(self.remaining_pause);
             self.remaining_pause -= pause;
             std::thread::sleep(pause);
         }
