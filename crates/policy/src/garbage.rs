@@ -62,14 +62,21 @@ pub fn decide_disposal(view: &View, survey: &Survey, surplus: &ReplicaDetails) -
 mod tests {
     use std::collections::BTreeMap;
 
-    use mirrorvol_core::{block::Extent, id::Name};
+    use mirrorvol_core::{block::Extent, id::Name, record::StoredRecord};
 
     use super::*;
-    use crate::{fixture::Fleet, lineage::Answer};
+    use crate::{
+        collection::{Collection, Decision, start_collection},
+        fixture::Fleet,
+        lineage::Answer,
+    };
 
     /// Replaces a replica that stopped at sequence 0, and returns everybody's answers.
     fn replace_replica() -> (Fleet, Name, BTreeMap<Name, Answer>) {
-        let mut fleet = Fleet::with_one_volume(4, 1);
+        replace_replica_in(Fleet::with_one_volume(4, 1))
+    }
+
+    fn replace_replica_in(mut fleet: Fleet) -> (Fleet, Name, BTreeMap<Name, Answer>) {
         let old_node = fleet.get_record().assignments[0].node.clone();
         let mut lineage = vec![fleet.get_record().head.clone().unwrap()];
         let mut answers = BTreeMap::from([fleet.build_answer(old_node.as_str(), &lineage, 0)]);
@@ -126,6 +133,26 @@ mod tests {
             (summary.sequence, summary.acked_sequence) = (5, 5);
         });
         assert_eq!(disposal, Disposal::Quarantine);
+    }
+
+    #[test]
+    fn writes_past_a_fork_of_restarted_members_are_saved_before_the_deletion() {
+        let mut fleet = Fleet::with_one_volume(4, 1);
+        for node in Vec::from_iter(fleet.view.nodes.keys().cloned()) {
+            fleet.start_node(node.as_str());
+        }
+        let (fleet, old_node, mut answers) = replace_replica_in(fleet);
+        let mut details = answers.remove(&old_node).unwrap().edit_details().clone();
+        details.summary.sequence = 5;
+        let record = fleet.get_record().clone();
+        let Collection::NeedsSurvey(surplus) =
+            start_collection(details, Some(record.clone()), false)
+        else {
+            panic!("an unassigned replica needs a survey");
+        };
+        let stored = StoredRecord { revision: 1, record };
+        let decision = surplus.finish_collection(&fleet.view, answers, Some(stored));
+        assert!(matches!(decision, Decision::Delete { save_request: Some(_), .. }), "{decision:?}");
     }
 
     #[test]

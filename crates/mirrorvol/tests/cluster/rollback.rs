@@ -2,11 +2,14 @@
 
 use std::{fs, thread, time::Duration};
 
+use crate::fleet::list_nodes;
 use crate::harness::{
-    BLOCK_BYTES, ReplicaState, TestCluster, VolumeState, get_replica, run_program,
+    BLOCK_BYTES, ReplicaState, TestCluster, Topology, VolumeState, get_replica,
+    rollback::NO_EJECTION,
+    run_program,
     scenario::{
-        NODE_A, NODE_B, NODE_C, VOLUME, assert_contains, assert_same_content, build_content,
-        get_region,
+        NODE_A, NODE_B, NODE_C, VOLUME, VOLUME_BYTES, assert_contains, assert_same_content,
+        build_content, get_region,
     },
     wait_until,
 };
@@ -69,26 +72,54 @@ fn survivor_with_a_corrupt_watermark_is_not_overwritten_by_an_old_copy() {
     cluster.assert_images_converge(&[VOLUME]);
 }
 
-/// For C, a write that A and B never received is the same as one that both confirmed and lost.
+/// Lets the first two `nodes` continue without a write that only the stopped third one holds, and
+/// returns its data. For that node, this is the same as a write that both confirmed and lost.
+fn fork_before_last_write(cluster: &TestCluster, [first, second, survivor]: [&str; 3]) -> Vec<u8> {
+    let disk = cluster.attach(VOLUME);
+    cluster.wait_for_state(VOLUME, VolumeState::Healthy);
+    cluster.pause(&[first, second]);
+    let _write = disk.spawn_write(BLOCK_BYTES..2 * BLOCK_BYTES);
+    cluster.wait_for_metric(survivor, "mirrorvol_node_writes_total", 1);
+    let image = cluster.export_replica(survivor);
+    cluster.crash_cluster();
+    cluster.start_processes(&[first, second]);
+    cluster.assert_volume_content(&build_content(&[]));
+    image[BLOCK_BYTES as usize..][..BLOCK_BYTES as usize].to_vec()
+}
+
 #[test]
 fn writes_that_a_resync_discards_after_a_full_restart_are_saved_and_reported() {
     let cluster = TestCluster::start_without_ejections();
-    let disk = cluster.attach(VOLUME);
-    cluster.wait_for_state(VOLUME, VolumeState::Healthy);
-    cluster.pause(&[NODE_A, NODE_B]);
-    let _write = disk.spawn_write(BLOCK_BYTES..2 * BLOCK_BYTES);
-    cluster.wait_for_metric(NODE_C, "mirrorvol_node_writes_total", 1);
-    let expected =
-        cluster.export_replica(NODE_C)[BLOCK_BYTES as usize..][..BLOCK_BYTES as usize].to_vec();
-    cluster.crash_cluster();
-    cluster.start_processes(&[NODE_A, NODE_B]);
-    cluster.assert_volume_content(&build_content(&[]));
+    let expected = fork_before_last_write(&cluster, [NODE_A, NODE_B, NODE_C]);
     cluster.start_processes(&[NODE_C]);
     cluster.wait_for_state(VOLUME, VolumeState::Healthy);
+    assert_write_saved(&cluster, NODE_C, &expected);
+}
 
-    let entries = fs::read_dir(cluster.get_process(NODE_C).get_data_dir()).unwrap();
+#[test]
+fn writes_of_a_replaced_survivor_are_saved_before_its_deletion() {
+    let cluster = TestCluster::start_with_settings(
+        Topology { racks: 4, ..Topology::default() },
+        &[NO_EJECTION],
+    );
+    cluster.create_volume(VOLUME, VOLUME_BYTES);
+    let nodes = list_nodes(&cluster.get_status(VOLUME));
+    let expected = fork_before_last_write(&cluster, [&nodes[0], &nodes[1], &nodes[2]]);
+    let spare = [NODE_A, NODE_B, NODE_C, "node-3-0"]
+        .into_iter()
+        .find(|node| !nodes.iter().any(|other| other == node));
+    cluster.start_processes(&[spare.unwrap()]);
+    cluster.run(&["node", "drain", &nodes[2]]);
+    cluster.wait_for_three_replicas(VOLUME, &[&nodes[2]]);
+    cluster.start_processes(&[&nodes[2]]);
+    cluster.wait_until_images_are_deleted(&nodes[2]);
+    assert_write_saved(&cluster, &nodes[2], &expected);
+}
+
+fn assert_write_saved(cluster: &TestCluster, node: &str, expected: &[u8]) {
+    let entries = fs::read_dir(cluster.get_process(node).get_data_dir()).unwrap();
     let mut paths = entries.map(|entry| entry.unwrap().path().display().to_string());
-    let path = paths.find(|path| path.ends_with(".jsonl")).expect("C has saved the write");
+    let path = paths.find(|path| path.ends_with(".jsonl")).expect("the node has saved the write");
     let saved: serde_json::Value = serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
     assert_eq!(saved["offset_bytes"], BLOCK_BYTES);
     let block_path = cluster.get_scratch_path("block");
