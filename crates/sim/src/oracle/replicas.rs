@@ -103,7 +103,10 @@ impl Oracle {
     ) -> CheckResult {
         // A promotion clears the damage mark without waiting until the damaged file is replaced.
         let is_damaged = recovered.as_ref().is_some_and(|found| found.replica.summary.is_damaged);
-        if is_damaged && self.nodes[node].has_file_damage && self.record.last_forced_epoch > 0 {
+        let is_mark_cleared = self.nodes[node].has_file_damage && self.record.last_forced_epoch > 0;
+        // Recovery cannot tell a corrupt block of a direct write from an old copy of the image.
+        let has_corrupt_block = self.corruptions.values().any(|nodes| nodes.contains(&node));
+        if is_damaged && (is_mark_cleared || has_corrupt_block) {
             self.record_data_loss(node, DataLoss::Detectable);
         }
         let model = &mut self.nodes[node];
