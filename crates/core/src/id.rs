@@ -39,6 +39,8 @@ define_random_ids! {
     OwnerId,
     /// Random per attachment.
     AttachmentId,
+    /// Unique to the write that creates a snapshot.
+    SnapshotId,
 }
 
 impl OwnerId {

@@ -21,4 +21,5 @@ pub mod proof;
 pub mod rebuild;
 pub mod record;
 pub mod replica;
+pub mod snapshot;
 pub mod store;

@@ -15,6 +15,7 @@ use crate::{
     lineage::{Generation, GenerationId, Lineage, Member, Position},
     record::ResyncProgress,
     replica::{Fence, ReplicaSummary, VolumeDescriptor, VolumeLabel, Write},
+    snapshot::SnapshotArea,
 };
 
 /// The size of a paced bulk write's parts. One of them ahead of a small write adds less than that
@@ -24,6 +25,9 @@ pub const PACED_PART_BYTES: usize = 64 << 10;
 pub const MAX_RESERVED_EXTENTS: usize = 128;
 /// The most blocks in those extents. The longest zero write has this many.
 pub const MAX_RESERVED_BLOCKS: u64 = 1 << 18;
+
+/// The most blocks in one `AdminRequest::ReadIntact`: a directory, 256 map pages, and data.
+pub const MAX_INTACT_READ_BLOCKS: u64 = 384;
 
 /// One owner's conversation with one replica, on one connection. A later number ends the earlier.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -61,7 +65,7 @@ pub enum Request {
         priority: Priority,
         body: PeerRequest,
     },
-    /// From a controller. It needs no session.
+    /// From a controller, or `ReadIntact` from a gateway. It needs no session.
     Admin { id: u64, body: AdminRequest },
 }
 
@@ -134,6 +138,7 @@ pub enum OwnerRequest {
     Resize {
         size_bytes: u64,
     },
+    AddSnapshotArea(SnapshotArea),
     /// Reads checksums. With `verify` it also reads the blocks, as paced background I/O.
     Inspect {
         id: u64,
@@ -349,6 +354,14 @@ pub enum AdminRequest {
         volume: VolumeId,
         extent: Extent,
     },
+    /// Reads the blocks or the checksums of `extents`, all at one position of an intact replica. It is
+    /// refused after a promotion that is later than `head_epoch`, which may have damaged snapshots.
+    ReadIntact {
+        volume: VolumeId,
+        head_epoch: u64,
+        extents: Vec<Extent>,
+        is_table_read: bool,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Hash, Serialize, Deserialize)]
@@ -368,6 +381,11 @@ pub enum AdminReply {
     /// Replaces `Checksums` if the extent and `hole_block_count` further blocks are zero.
     Zeros {
         hole_block_count: u64,
+    },
+    /// Answers `ReadIntact`. `content` is `Blocks`, `Checksums` or `Zeros`.
+    Intact {
+        position: Position,
+        content: Box<AdminReply>,
     },
 }
 

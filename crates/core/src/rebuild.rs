@@ -128,6 +128,14 @@ pub fn rebuild_record(input: &RebuildInput) -> Result<VolumeRecord, RebuildRefus
     };
     let sizes = replicas.iter().map(|details| details.volume.size_bytes);
     rebuilt.volume.size_bytes = sizes.fold(rebuilt.volume.size_bytes, u64::max);
+    let area = replicas.iter().find_map(|details| details.volume.snapshot_area);
+    rebuilt.volume.snapshot_area = rebuilt.volume.snapshot_area.or(area);
+    if rebuilt.volume.snapshot_area.is_some() {
+        let known_epoch = record.map_or(0, |record| record.last_forced_epoch);
+        rebuilt
+            .snapshots
+            .note_rebuild(Some(rebuilt.last_forced_epoch).filter(|&it| it > known_epoch));
+    }
     // A restored record that has missed an owner may name clients that were displaced since.
     if record.is_some_and(|record| record.epoch < newest.fence.epoch) {
         rebuilt.attachments.fence_all();

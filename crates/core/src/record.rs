@@ -12,6 +12,7 @@ use crate::{
     lineage::{Generation, GenerationId, Position},
     lost_blocks::LostBlocks,
     replica::{ReplicaSummary, VolumeDescriptor},
+    snapshot::SnapshotList,
 };
 
 /// The number of replicas that a healthy volume has.
@@ -209,6 +210,9 @@ pub struct VolumeRecord {
     pub last_scrub: ScrubResult,
     #[serde(default)]
     pub lost_blocks: LostBlocks,
+    /// The controller adds its requests.
+    #[serde(default, skip_serializing_if = "SnapshotList::is_unused")]
+    pub snapshots: SnapshotList,
 }
 
 impl VolumeRecord {
@@ -243,6 +247,7 @@ impl VolumeRecord {
             report: OwnerReport::default(),
             last_scrub: ScrubResult::default(),
             lost_blocks: LostBlocks::default(),
+            snapshots: SnapshotList::default(),
         }
     }
 

@@ -9,9 +9,12 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     bitmap::{IntentBitmap, RegionSet},
-    block::{BLOCK_BYTES, Blocks, ChecksumKey, Checksums, Extent, MAX_MESSAGE_BLOCKS},
+    block::{
+        BLOCK_BYTES, Blocks, ChecksumKey, Checksums, Extent, MAX_MESSAGE_BLOCKS, MAX_VOLUME_BYTES,
+    },
     id::{InstanceId, Name, OwnerId, VolumeId},
     lineage::{Generation, Lineage, Position},
+    snapshot::SnapshotArea,
 };
 
 /// The most unacknowledged writes of one volume, and so the most that a replica retains.
@@ -28,10 +31,32 @@ pub struct VolumeDescriptor {
     /// A multiple of 512. The last block is padded with zeros.
     pub size_bytes: u64,
     pub checksum_key: ChecksumKey,
+    /// The first snapshot adds it. Clients cannot address it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub snapshot_area: Option<SnapshotArea>,
 }
 
 impl VolumeDescriptor {
+    pub const fn new(id: VolumeId, size_bytes: u64, checksum_key: ChecksumKey) -> Self {
+        Self { id, size_bytes, checksum_key, snapshot_area: None }
+    }
+
+    /// Returns the size of a replica, which includes the snapshot area.
     pub fn get_block_count(&self) -> u64 {
+        self.snapshot_area.map_or(self.get_client_block_count(), |area| area.end_block)
+    }
+
+    pub fn get_max_size_bytes(&self) -> u64 {
+        self.snapshot_area.map_or(MAX_VOLUME_BYTES, |area| area.get_max_volume_bytes())
+    }
+
+    /// Checks a descriptor that came from another process.
+    pub fn is_well_formed(&self) -> bool {
+        self.snapshot_area.is_none_or(|area| area.is_well_formed())
+            && (1..=self.get_max_size_bytes()).contains(&self.size_bytes)
+    }
+
+    pub fn get_client_block_count(&self) -> u64 {
         self.size_bytes.div_ceil(BLOCK_BYTES as u64)
     }
 
@@ -182,6 +207,8 @@ pub enum ReplicaRecord {
     DiscardHistory,
     /// Storage found a damaged, missing or outdated file.
     MarkDamaged,
+    /// Grows the replica to the end of the area. The new blocks are zero.
+    AddSnapshotArea(SnapshotArea),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -254,6 +281,7 @@ impl Replica {
                 self.store_acked_sequence(*acked_sequence);
             }
             ReplicaRecord::Resize { size_bytes } => self.volume.size_bytes = *size_bytes,
+            ReplicaRecord::AddSnapshotArea(area) => self.volume.snapshot_area = Some(*area),
             ReplicaRecord::BeginResync { stream_start } => {
                 // As for a write, the owner has activated the prepared entry if it was committed.
                 (summary.resync_epoch, summary.prepared) = (Some(self.fence.epoch), None);

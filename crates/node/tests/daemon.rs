@@ -28,11 +28,8 @@ const REPLY_TIMEOUT: Duration = Duration::from_secs(120);
 const WRITE_BYTES: usize = MAX_MESSAGE_BLOCKS as usize * BLOCK_BYTES;
 /// Several times the log and the overlay, so that the writes meet backpressure.
 const WRITE_COUNT: u64 = 96;
-const VOLUME: VolumeDescriptor = VolumeDescriptor {
-    id: VolumeId(1),
-    size_bytes: WRITE_COUNT * WRITE_BYTES as u64,
-    checksum_key: ChecksumKey(2),
-};
+const VOLUME: VolumeDescriptor =
+    VolumeDescriptor::new(VolumeId(1), WRITE_COUNT * WRITE_BYTES as u64, ChecksumKey(2));
 
 fn parse_name(text: &str) -> Name {
     text.parse().unwrap()

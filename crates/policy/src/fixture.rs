@@ -103,7 +103,7 @@ impl Fleet {
         for index in first_index..first_index + volume_count {
             let name: Name = format!("volume-{index}").parse().unwrap();
             let (id, checksum_key) = (VolumeId(index as u64), ChecksumKey(0));
-            let volume = VolumeDescriptor { id, size_bytes: VOLUME_BYTES, checksum_key };
+            let volume = VolumeDescriptor::new(id, VOLUME_BYTES, checksum_key);
             let nodes = placer.place_volume(VOLUME_BYTES).unwrap();
             let mut record = VolumeRecord::new(name.clone(), volume, 2, nodes);
             settle_record(&self.view, &mut record);

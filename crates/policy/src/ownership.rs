@@ -144,6 +144,7 @@ fn needs_owner(view: &View, assessment: &Assessment) -> bool {
                 || !view.continuity.covers_record(record)
                 || has_replica_work
                 || is_scrub_pending(record)
+                || record.snapshots.has_work()
                 || record.lost_blocks.is_check_pending
                 || members.any(|member| record.find_assignment(&member.node).is_none())
                 || record
@@ -172,6 +173,7 @@ fn is_retry_ineffective(view: &View, assessment: &Assessment) -> bool {
 fn hash_inputs(view: &View, record: &VolumeRecord) -> u64 {
     let mut hasher = DefaultHasher::new();
     (&record.assignments, &record.discards, record.scrub_request, record.volume).hash(&mut hasher);
+    record.snapshots.requests.hash(&mut hasher);
     (view.continuity.terms.first, view.continuity.is_attested).hash(&mut hasher);
     for assignment in &record.assignments {
         view.find_live_process(&assignment.node).hash(&mut hasher);

@@ -195,6 +195,10 @@ impl ReplicaMap {
             ReplicaRecord::Resize { .. } => {
                 overlay.insert_zeros(old_block_count..replica.volume.get_block_count(), false);
             }
+            // Punching all of the area would take thousands of operations.
+            ReplicaRecord::AddSnapshotArea(_) => {
+                overlay.insert_zeros(old_block_count..old_block_count + 1, false);
+            }
             _ => {}
         }
         let new_zero_count = overlay.zero_ranges.len().saturating_sub(old_zero_count);

@@ -13,7 +13,7 @@ use std::{
 };
 
 use mirrorvol_core::{
-    message::{Reply, Request},
+    message::{AdminRequest, Reply, Request},
     node::ConnectionId,
 };
 use tokio::{
@@ -260,7 +260,9 @@ impl AcceptedConnection {
 
 fn is_permitted(role: Role, request: &Request) -> bool {
     match request {
-        Request::Owner { .. } => matches!(role, Role::Gateway | Role::Controller),
+        Request::Owner { .. } | Request::Admin { body: AdminRequest::ReadIntact { .. }, .. } => {
+            matches!(role, Role::Gateway | Role::Controller)
+        }
         Request::Peer { .. } => role == Role::Node,
         Request::Admin { .. } => role == Role::Controller,
     }

@@ -121,7 +121,7 @@ fn place_volumes(
         let id = generate_volume_id();
         let checksum_key = ChecksumKey(u128::from_le_bytes(generate_random_bytes()));
         let (volume, nodes) =
-            (VolumeDescriptor { id, size_bytes, checksum_key }, placer.place_volume(size_bytes)?);
+            (VolumeDescriptor::new(id, size_bytes, checksum_key), placer.place_volume(size_bytes)?);
         let mut record = VolumeRecord::new(name.clone(), volume, min_write_replicas, nodes);
         record.confirmed_term = view.continuity.terms.last;
         // The first periodic scrub is due one interval from now.

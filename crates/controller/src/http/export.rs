@@ -130,7 +130,7 @@ impl Export {
 
     /// Runs ahead of `send_chunks`: with scattered data, the scan takes as long as the reads.
     async fn scan_checksums(&self, chunks: mpsc::Sender<ScannedChunk>) -> Result<(), Failure> {
-        let (mut next_block, block_count) = (0, self.details.volume.get_block_count());
+        let (mut next_block, block_count) = (0, self.details.volume.get_client_block_count());
         while next_block < block_count {
             let chunk =
                 Extent::from_range(next_block..block_count.min(next_block + MAX_CHECKSUM_BLOCKS));

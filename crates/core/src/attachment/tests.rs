@@ -19,8 +19,7 @@ fn parse_name(text: &str) -> Name {
 }
 
 fn build_record(owner: Option<(OwnerKind, &str, u64)>) -> VolumeRecord {
-    let volume =
-        VolumeDescriptor { id: VolumeId(1), size_bytes: 4096, checksum_key: ChecksumKey(1) };
+    let volume = VolumeDescriptor::new(VolumeId(1), 4096, ChecksumKey(1));
     let owner = owner.map(|(kind, name, incarnation)| Owner {
         kind,
         name: parse_name(name),

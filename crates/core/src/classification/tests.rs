@@ -32,8 +32,7 @@ fn create_lineage() -> Lineage {
 }
 
 fn build_record(ancestry: &Lineage) -> VolumeRecord {
-    let volume =
-        VolumeDescriptor { id: VolumeId(1), size_bytes: 4096, checksum_key: ChecksumKey(1) };
+    let volume = VolumeDescriptor::new(VolumeId(1), 4096, ChecksumKey(1));
     let forced = ancestry.iter().rfind(|entry| entry.is_forced());
     VolumeRecord {
         epoch: 10_000,

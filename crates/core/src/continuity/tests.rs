@@ -23,8 +23,7 @@ fn build_record(min_write_replicas: usize, assigned_count: usize) -> VolumeRecor
         instance: Default::default(),
     });
     let head = Generation::new(None, 0, 1, members.collect(), ChangeReason::Created, 0);
-    let volume =
-        VolumeDescriptor { id: VolumeId(1), size_bytes: 4096, checksum_key: ChecksumKey(1) };
+    let volume = VolumeDescriptor::new(VolumeId(1), 4096, ChecksumKey(1));
     let assigned_nodes = nodes[..assigned_count].iter().cloned();
     VolumeRecord {
         head: Some(head),

@@ -1,6 +1,6 @@
 //! The coordinator's inputs and outputs.
 
-use std::{sync::Arc, time::Duration};
+use std::{ops::Range, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 
@@ -66,6 +66,18 @@ pub enum IoRequest {
         offset_bytes: u64,
         length_bytes: u64,
     },
+}
+
+impl IoRequest {
+    pub fn get_bytes(&self) -> Range<u64> {
+        let (offset_bytes, length_bytes) = match *self {
+            Self::Write { offset_bytes, ref data } => (offset_bytes, data.len() as u64),
+            Self::Read { offset_bytes, length_bytes }
+            | Self::WriteZeros { offset_bytes, length_bytes, .. }
+            | Self::ReadAllocation { offset_bytes, length_bytes } => (offset_bytes, length_bytes),
+        };
+        offset_bytes..offset_bytes.saturating_add(length_bytes)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Hash)]

@@ -126,7 +126,7 @@ impl Coordinator {
             && record.is_idle()
             && !self.membership.is_changing()
             && self.get_availability() != Availability::Starting
-            && !self.io.has_background_work()
+            && !self.io.has_background_work(&self.volume)
             && self.volume.sessions.iter().all(|session| self.is_session_settled(session))
     }
 

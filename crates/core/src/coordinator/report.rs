@@ -39,6 +39,11 @@ impl Reporter<'_> {
             if let Some(entry) = entry {
                 if entry.is_forced() {
                     record.last_forced_epoch = entry.epoch;
+                    let mut promoted =
+                        entry.members.iter().filter_map(|it| self.volume.find_open(it));
+                    if promoted.any(|open| open.summary.resync_epoch.is_some()) {
+                        record.snapshots.damaged_epoch = entry.epoch;
+                    }
                 }
                 record.head = Some(entry.clone());
             } else if self.membership.is_changing() {
@@ -55,6 +60,7 @@ impl Reporter<'_> {
         if let Some(result) = self.io.get_scrub_result() {
             record.last_scrub = result;
         }
+        self.io.publish_snapshots(&mut record.snapshots);
         if let Some(lost_blocks) = self.io.summarize_lost_blocks() {
             record.lost_blocks = lost_blocks;
         }

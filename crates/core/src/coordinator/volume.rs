@@ -305,6 +305,12 @@ impl OwnedVolume {
                 open.size_bytes = size_bytes;
                 self.context.send_request(session, OwnerRequest::Resize { size_bytes });
             }
+            if let Some(area) = self.record.get_stored().volume.snapshot_area
+                && let Some(open) = session.get_open_mut().filter(|open| !open.has_snapshot_area)
+            {
+                open.has_snapshot_area = true;
+                self.context.send_request(session, OwnerRequest::AddSnapshotArea(area));
+            }
         }
     }
 

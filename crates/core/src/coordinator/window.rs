@@ -31,6 +31,8 @@ pub struct Serial(pub u64);
 pub enum Origin {
     Client(Serial),
     Repair,
+    /// It saves blocks for a snapshot, and nothing waits for its acknowledgement.
+    SnapshotCopy,
 }
 
 #[derive(Clone, Hash)]

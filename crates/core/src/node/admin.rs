@@ -7,6 +7,7 @@ use super::{
     require,
 };
 use crate::{
+    block::Extent,
     id::{InstanceId, OwnerId, VolumeId},
     lineage::Position,
     message::{AdminReply, AdminRequest, NodeError, Priority, ReplicaDetails, Reply},
@@ -73,14 +74,29 @@ impl<S: Store> Node<S> {
             AdminRequest::ReadBlocks { volume, extent }
             | AdminRequest::ReadChecksums { volume, extent } => {
                 let is_table_read = matches!(request, AdminRequest::ReadChecksums { .. });
-                let requester = Requester::Admin { id, is_table_read };
-                let job =
-                    ReadJob { volume, session: None, connection, extents: vec![extent], requester };
-                self.reads.queue_background(&mut self.context, job, Priority::Normal, 0);
+                let requester = Requester::Admin { id, is_table_read, head_epoch: None };
+                self.queue_admin_read(connection, volume, vec![extent], requester);
+                return Ok(None);
+            }
+            AdminRequest::ReadIntact { volume, head_epoch, extents, is_table_read } => {
+                let requester =
+                    Requester::Admin { id, is_table_read, head_epoch: Some(head_epoch) };
+                self.queue_admin_read(connection, volume, extents, requester);
                 return Ok(None);
             }
         };
         Ok(Some(reply))
+    }
+
+    fn queue_admin_read(
+        &mut self,
+        connection: ConnectionId,
+        volume: VolumeId,
+        extents: Vec<Extent>,
+        requester: Requester,
+    ) {
+        let job = ReadJob { volume, session: None, connection, extents, requester };
+        self.reads.queue_background(&mut self.context, job, Priority::Normal, 0);
     }
 
     pub fn describe_replica(&self, volume: VolumeId) -> Result<ReplicaDetails, NodeError> {

@@ -7,14 +7,14 @@ use super::{
     interface::SaveRequester,
     read_job::{ReadJob, Requester},
     require,
-    sessions::check_size,
+    sessions::check_descriptor,
     verifier::has_valid_blocks,
 };
 use crate::{
     block::{BLOCK_BYTES, ChecksumKey, Extent},
     lineage::Generation,
     message::{NodeError, OwnerReply, OwnerRequest, Priority},
-    replica::{MAX_WINDOW_WRITES, Replica, ReplicaRecord, Write},
+    replica::{MAX_WINDOW_WRITES, Replica, ReplicaRecord, VolumeDescriptor, Write},
     store::Store,
 };
 
@@ -87,6 +87,7 @@ impl<S: Store> Node<S> {
             // An `Advance` only lets the replica discard state, so the session can do without it.
             OwnerRequest::Advance { .. } if !self.context.store.has_log_space() => {}
             OwnerRequest::Resize { size_bytes } if size_bytes <= replica.volume.size_bytes => {}
+            OwnerRequest::AddSnapshotArea(area) if replica.volume.snapshot_area == Some(area) => {}
             request if !self.context.store.has_log_space() && may_append_record(&request) => {
                 return Err(NodeError::DiskFull);
             }
@@ -164,8 +165,13 @@ impl<S: Store> Node<S> {
                 )?;
             }
             OwnerRequest::Resize { size_bytes } => {
-                check_size(size_bytes)?;
+                check_descriptor(VolumeDescriptor { size_bytes, ..replica.volume })?;
                 self.context.store.append_record(volume, ReplicaRecord::Resize { size_bytes });
+            }
+            OwnerRequest::AddSnapshotArea(area) => {
+                require(replica.volume.snapshot_area.is_none(), "snapshot_area must not change")?;
+                check_descriptor(VolumeDescriptor { snapshot_area: Some(area), ..replica.volume })?;
+                self.context.store.append_record(volume, ReplicaRecord::AddSnapshotArea(area));
             }
             OwnerRequest::BeginResync(plan) => {
                 self.resyncs.begin_resync(&mut self.context, owner, *plan)?

@@ -13,7 +13,11 @@ use crate::{
     },
     digest::{DigestLevel, MAX_DIGEST_COUNT},
     id::VolumeId,
-    message::{AdminReply, NodeError, OwnerReply, PeerReply, PeerRequest, Reply, SessionId},
+    lineage::Position,
+    message::{
+        AdminReply, MAX_INTACT_READ_BLOCKS, NodeError, OwnerReply, PeerReply, PeerRequest, Reply,
+        SessionId,
+    },
     store::{ReadResult, Store},
 };
 
@@ -46,6 +50,8 @@ pub enum Requester {
     Admin {
         id: u64,
         is_table_read: bool,
+        /// Set for `AdminRequest::ReadIntact`.
+        head_epoch: Option<u64>,
     },
 }
 
@@ -102,10 +108,15 @@ impl ReadJob {
     ) -> Result<(), NodeError> {
         context.check_disk()?;
         let replica = context.get_replica(self.volume)?;
-        if let Some(session) = self.session {
-            if sessions.find_owner(self.volume, session).is_none() {
-                return Err(NodeError::SessionClosed);
-            }
+        if self.session.is_some_and(|it| sessions.find_owner(self.volume, it).is_none()) {
+            return Err(NodeError::SessionClosed);
+        }
+        let is_intact_read = matches!(self.requester, Requester::Admin { head_epoch: Some(_), .. });
+        if let Requester::Admin { head_epoch: Some(epoch), .. } = self.requester {
+            let mut later = replica.summary.lineage.iter().rev().take_while(|it| it.epoch > epoch);
+            require(!later.any(|it| it.is_forced()), "head_epoch must cover every promotion")?;
+        }
+        if self.session.is_some() || is_intact_read {
             require(replica.summary.is_intact(), "the replica must be intact")?;
         }
         if let Requester::DigestComparison { level, indexes, .. } = &self.requester {
@@ -116,7 +127,8 @@ impl ReadJob {
                 "the digests must be inside the volume and within the size limit",
             );
         }
-        let limit = if self.is_table_read() { MAX_CHECKSUM_BLOCKS } else { MAX_MESSAGE_BLOCKS };
+        let block_limit = if is_intact_read { MAX_INTACT_READ_BLOCKS } else { MAX_MESSAGE_BLOCKS };
+        let limit = if self.is_table_read() { MAX_CHECKSUM_BLOCKS } else { block_limit };
         require(
             self.count_blocks() <= limit
                 && self.extents.is_empty() == matches!(self.requester, Requester::Bitmap { .. })
@@ -187,10 +199,10 @@ pub fn answer_job(
     context: &mut Context<impl Store>,
     sessions: &Sessions,
     job: ReadJob,
-    sequence: u64,
+    position: Position,
     result: ReadResult,
 ) {
-    let volume = job.volume;
+    let (volume, sequence) = (job.volume, position.sequence);
     let owner = job.session.and_then(|session| sessions.find_owner(volume, session));
     if job.session.is_some() && owner.is_none() {
         return refuse_job(context, job, NodeError::SessionClosed);
@@ -231,15 +243,20 @@ pub fn answer_job(
             context.scheduler.refund_zero_blocks(&blocks);
             Reply::Peer { volume, id, sequence, body: PeerReply::Pulled { blocks, corrupt_blocks } }
         }
-        (Requester::Admin { id, .. }, ReadResult::Blocks { blocks, corrupt_blocks }) => {
-            Reply::Admin { id, result: Ok(AdminReply::Blocks { blocks, corrupt_blocks }) }
-        }
-        (Requester::Admin { id, .. }, ReadResult::Checksums(checksums)) => {
-            Reply::Admin { id, result: Ok(AdminReply::Checksums(checksums)) }
-        }
-        (Requester::Admin { id, .. }, ReadResult::NextData(block)) => {
-            let hole_block_count = block - job.extents[0].get_end();
-            Reply::Admin { id, result: Ok(AdminReply::Zeros { hole_block_count }) }
+        (Requester::Admin { id, head_epoch, .. }, result) => {
+            let mut body = match result {
+                ReadResult::Blocks { blocks, corrupt_blocks } => {
+                    AdminReply::Blocks { blocks, corrupt_blocks }
+                }
+                ReadResult::Checksums(checksums) => AdminReply::Checksums(checksums),
+                ReadResult::NextData(block) => {
+                    AdminReply::Zeros { hole_block_count: block - job.extents[0].get_end() }
+                }
+            };
+            if head_epoch.is_some() {
+                body = AdminReply::Intact { position, content: Box::new(body) };
+            }
+            Reply::Admin { id, result: Ok(body) }
         }
         (_, result) => unreachable!("the store returned the wrong kind of result: {result:?}"),
     };

@@ -10,6 +10,7 @@ use super::{
 };
 use crate::{
     id::VolumeId,
+    lineage::Position,
     message::{Changes, NodeError, OwnerReply, PeerReply, Priority, Reply},
     store::{ReadResult, ReadToken, Store},
 };
@@ -44,7 +45,7 @@ impl BackgroundRead {
 #[derive(Clone, Hash)]
 struct RunningRead {
     job: ReadJob,
-    sequence: u64,
+    position: Position,
     start_time: Duration,
     permit: Option<Permit>,
 }
@@ -115,7 +116,7 @@ impl Reads {
     ) {
         let volume = job.volume;
         let replica = context.store.get_replica(volume).expect("the job was checked");
-        let sequence = replica.summary.sequence;
+        let position @ Position { sequence, .. } = replica.summary.get_position();
         if let Requester::Bitmap { id } = job.requester {
             let changes = Changes::from_bitmap(&replica.bitmap);
             let baseline_micros =
@@ -134,7 +135,7 @@ impl Reads {
         }
         self.running_bytes += job.count_blocks() * job.get_entry_bytes();
         let start_time = context.get_time();
-        self.running.insert(token, RunningRead { job, sequence, start_time, permit });
+        self.running.insert(token, RunningRead { job, position, start_time, permit });
     }
 
     /// Starts the queued reads that are ready, by priority, as far as the scheduler permits.
@@ -215,7 +216,7 @@ impl Reads {
             Some(permit) => context.scheduler.return_permit(permit),
             None => context.scheduler.record_latency(now - read.start_time, now),
         }
-        answer_job(context, sessions, read.job, read.sequence, result);
+        answer_job(context, sessions, read.job, read.position, result);
     }
 }
 

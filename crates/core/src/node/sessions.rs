@@ -6,7 +6,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use super::{Context, OwnerAddress, require};
 use crate::{
-    block::{BlockHasher, MAX_VOLUME_BYTES},
+    block::BlockHasher,
     id::{InstanceId, OwnerId, VolumeId},
     message::{NodeError, OwnerReply, SessionId},
     replica::{Fence, Replica, ReplicaRecord, VolumeDescriptor, VolumeLabel},
@@ -41,8 +41,8 @@ pub struct Sessions {
     newest_sessions: BTreeMap<VolumeId, SessionId>,
 }
 
-pub fn check_size(size_bytes: u64) -> Result<(), NodeError> {
-    require((1..=MAX_VOLUME_BYTES).contains(&size_bytes), "size_bytes must be within the limit")
+pub fn check_descriptor(descriptor: VolumeDescriptor) -> Result<(), NodeError> {
+    require(descriptor.is_well_formed(), "size_bytes and snapshot_area must be within the limits")
 }
 
 impl Sessions {
@@ -112,7 +112,7 @@ impl Sessions {
         let OwnerAddress { volume, session: id, .. } = owner;
         require(descriptor.id == volume, "the volume ids must be equal")?;
         context.check_disk()?;
-        check_size(descriptor.size_bytes)?;
+        check_descriptor(descriptor)?;
         require(epoch < u64::MAX / 2, "the epoch must leave room for later owners")?;
         if context.store.get_replica(volume).is_none() {
             context.check_space()?;
@@ -127,8 +127,9 @@ impl Sessions {
         let is_same_owner = fence == replica.fence;
         // Volumes only grow, so a new owner with a smaller size has a restored record. Its resyncs
         // would omit the blocks beyond that size.
-        let is_outdated =
-            epoch <= replica.fence.epoch || descriptor.size_bytes < replica.volume.size_bytes;
+        let is_outdated = epoch <= replica.fence.epoch
+            || descriptor.size_bytes < replica.volume.size_bytes
+            || descriptor.get_block_count() < replica.volume.get_block_count();
         if !is_same_owner && is_outdated {
             return Err(NodeError::Fenced { epoch: replica.fence.epoch });
         }

@@ -71,8 +71,7 @@ fn prove_first_member(states: [MemberState; 3], floor_state: FloorState) -> Opti
     let head = Generation::new(None, 0, 1, members.clone(), ChangeReason::Created, 0);
     let mut lineage = Lineage::default();
     lineage.append_generation(head.clone());
-    let volume =
-        VolumeDescriptor { id: VolumeId(1), size_bytes: 4096, checksum_key: ChecksumKey(1) };
+    let volume = VolumeDescriptor::new(VolumeId(1), 4096, ChecksumKey(1));
     let assigned = members.iter().zip(states).filter(|(_, state)| !matches!(state, Removed));
     let nodes = assigned.map(|(member, _)| member.node.clone());
     let mut record = VolumeRecord::new("volume".parse().unwrap(), volume, 2, nodes);

@@ -68,7 +68,7 @@ impl Metadata {
 
     pub fn create_volume(&mut self, id: VolumeId) {
         let StoredVolume::Missing(attachments) = self.volume.clone() else { return };
-        let volume = VolumeDescriptor { id, size_bytes: 1 << 20, checksum_key: ChecksumKey(1) };
+        let volume = VolumeDescriptor::new(id, 1 << 20, ChecksumKey(1));
         let record = VolumeRecord::new(create_name("volume".into()), volume, 2, []);
         self.swap_record(self.revision, VolumeRecord { attachments, ..record });
     }

@@ -51,7 +51,7 @@ pub fn create_record(
     nodes: &[NodeIndex],
 ) -> VolumeRecord {
     let id = VolumeId(volume as u64);
-    let descriptor = VolumeDescriptor { id, size_bytes, checksum_key: ChecksumKey(id.0.into()) };
+    let descriptor = VolumeDescriptor::new(id, size_bytes, ChecksumKey(id.0.into()));
     let nodes = nodes.iter().map(|&node| get_node_name(node));
     VolumeRecord::new(create_name(format!("volume{volume}")), descriptor, min_write_replicas, nodes)
 }

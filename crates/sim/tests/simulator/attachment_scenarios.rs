@@ -51,8 +51,7 @@ fn answer_read(
 #[test]
 fn client_is_not_accepted_while_a_delayed_swap_can_end_its_attachment() {
     let (name, now): (Name, _) = ("gateway".parse().unwrap(), Duration::ZERO);
-    let volume =
-        VolumeDescriptor { id: VolumeId(1), size_bytes: 4096, checksum_key: ChecksumKey(1) };
+    let volume = VolumeDescriptor::new(VolumeId(1), 4096, ChecksumKey(1));
     let client = ClientIdentity::Network { address: [127, 0, 0, 1].into(), certificate: None };
     let mut manager = AttachmentManager::new(name.clone());
     manager.open_connection(ConnectionId(1), client.clone(), AttachmentId(1), now);

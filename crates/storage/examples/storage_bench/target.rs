@@ -83,11 +83,7 @@ impl EngineTarget {
         let identity = NodeIdentity { cluster: ClusterId(1), node: "bench".parse()? };
         let (mut engine, _) = Engine::open(disk, config, &identity, fastrand::u128(..))?;
         for id in (0..options.volume_count).map(VolumeId) {
-            let volume = VolumeDescriptor {
-                id,
-                size_bytes: options.volume_mib << 20,
-                checksum_key: CHECKSUM_KEY,
-            };
+            let volume = VolumeDescriptor::new(id, options.volume_mib << 20, CHECKSUM_KEY);
             let label = VolumeLabel { name: "bench".parse()?, min_write_replicas: 2 };
             engine.create_replica(Replica::new(volume, label, InstanceId(1)));
             if options.install {

@@ -97,7 +97,7 @@ macro_rules! define_newtypes {
     )*};
 }
 
-define_identities!(bool, u64, usize, Bytes, Name, IndexSet);
+define_identities!(bool, u16, u64, usize, Bytes, Name, IndexSet);
 define_newtypes!(u64: DiskId, Incarnation, InstanceId, OwnerId, VolumeId);
 define_newtypes!(u128: ChecksumKey, GenerationId);
 define_newtypes!(Bytes: Checksums);

@@ -15,6 +15,7 @@ use mirrorvol_core::{
         Content, Fence, Replica, ReplicaRecord, ReplicaSummary, VolumeDescriptor, VolumeLabel,
         Write,
     },
+    snapshot::SnapshotArea,
 };
 
 use super::{
@@ -50,6 +51,7 @@ define_stored_enum!(StoredRecord for ReplicaRecord {
     Quarantine,
     DiscardHistory,
     MarkDamaged,
+    AddSnapshotArea(area: StoredArea),
 });
 
 define_stored_struct!(StoredState for Replica {
@@ -66,6 +68,14 @@ define_stored_struct!(StoredDescriptor for VolumeDescriptor {
     id: u64,
     size_bytes: u64,
     checksum_key: u128,
+    #[serde(default)]
+    snapshot_area: Option<StoredArea>,
+});
+
+define_stored_struct!(StoredArea for SnapshotArea {
+    first_block: u64,
+    end_block: u64,
+    slot_count: u16,
 });
 
 define_stored_struct!(StoredLabel for VolumeLabel {

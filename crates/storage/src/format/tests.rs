@@ -22,8 +22,7 @@ use super::{
 const CASE_COUNT: u64 = 20_000;
 
 fn build_entries() -> (Replica, Vec<LogEntry>) {
-    let volume =
-        VolumeDescriptor { id: VolumeId(1), size_bytes: 1 << 30, checksum_key: ChecksumKey(2) };
+    let volume = VolumeDescriptor::new(VolumeId(1), 1 << 30, ChecksumKey(2));
     let label = VolumeLabel { name: "disk".parse().unwrap(), min_write_replicas: 2 };
     let mut replica = Replica::new(volume, label, InstanceId(3));
     let blocks = Blocks::from_data(&UNKEYED_HASHER, 9, vec![7; BLOCK_BYTES].into());

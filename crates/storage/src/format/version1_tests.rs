@@ -48,7 +48,7 @@ fn build_history() -> History {
     use ChangeReason::{
         Created, Forced, MemberAdded, MemberRemoved, MemberRestarted, OwnerChanged,
     };
-    let volume = VolumeDescriptor { id: VOLUME, size_bytes: 1 << 30, checksum_key: ChecksumKey(2) };
+    let volume = VolumeDescriptor::new(VOLUME, 1 << 30, ChecksumKey(2));
     let label = VolumeLabel { name: "disk".parse().unwrap(), min_write_replicas: 3 };
     let replica = Replica::new(volume, label, InstanceId(4));
     let mut history = History { entries: Vec::new(), replicas: vec![replica] };

@@ -137,7 +137,11 @@ impl<D: Disk> Recovery<'_, D> {
         while let Some((entries, batch_end)) = reader.read_batch(hasher, end)? {
             for entry in entries {
                 replicas.replay_entry(&entry);
-                if let LogEntry::Record(volume, ReplicaRecord::Resize { .. }) = entry {
+                if let LogEntry::Record(
+                    volume,
+                    ReplicaRecord::Resize { .. } | ReplicaRecord::AddSnapshotArea(_),
+                ) = entry
+                {
                     let descriptor = replicas.states[&volume].stored.replica.volume;
                     block_counts.entry(volume).or_default().push(descriptor.get_block_count());
                 }

@@ -215,7 +215,7 @@ impl<D: Disk> TestStore<D> {
         let checksum_key = ChecksumKey(self.random.u128(..));
         let size_bytes = block_count * BLOCK_BYTES as u64;
         let label = VolumeLabel { name: "disk".parse().unwrap(), min_write_replicas: 2 };
-        let descriptor = VolumeDescriptor { id: volume, size_bytes, checksum_key };
+        let descriptor = VolumeDescriptor::new(volume, size_bytes, checksum_key);
         let replica = Replica::new(descriptor, label, InstanceId(self.random.u64(..)));
         self.engine.create_replica(replica.clone());
         self.push_state().insert(

@@ -8,6 +8,7 @@ mod reads;
 mod requests;
 mod reservation;
 mod scrub;
+mod snapshots;
 mod state;
 mod writes;
 
@@ -23,6 +24,7 @@ use self::{
     requests::{Requests, split_bytes},
     reservation::{Admission, Reservations},
     scrub::Scrubber,
+    snapshots::{SnapshotIo, Snapshots},
     writes::Writes,
 };
 use super::{
@@ -38,6 +40,7 @@ use crate::{
     message::SessionId,
     record::ScrubResult,
     replica::Write,
+    snapshot::SnapshotList,
 };
 
 #[derive(Clone, Default, Hash)]
@@ -50,6 +53,7 @@ pub struct Io {
     inspections: Inspections,
     scrubber: Scrubber,
     losses: LossTracker,
+    snapshots: Snapshots,
 }
 
 impl Io {
@@ -73,8 +77,12 @@ impl Io {
         !self.reads.is_empty()
     }
 
-    pub fn has_background_work(&self) -> bool {
+    pub fn has_background_work(&self, volume: &OwnedVolume) -> bool {
+        let record = volume.record.get_stored();
+        let has_snapshot_work =
+            record.volume.snapshot_area.is_some() && self.snapshots.has_work(&record.snapshots);
         self.scrubber.is_scrubbing()
+            || (has_snapshot_work && matches!(self.state, IoState::Writable))
             || (self.losses.is_check_pending() && matches!(self.state, IoState::Writable))
             || self.writes.get_repair_count() > 0
     }
@@ -96,31 +104,27 @@ impl Io {
         self.losses.build_summary()
     }
 
+    pub fn publish_snapshots(&self, list: &mut SnapshotList) {
+        self.snapshots.publish_snapshots(list);
+    }
+
     pub fn submit_request(&mut self, volume: &mut OwnedVolume, id: RequestId, request: IoRequest) {
-        let (offset_bytes, length_bytes) = match request {
-            IoRequest::Write { offset_bytes, ref data } => (offset_bytes, data.len() as u64),
-            IoRequest::Read { offset_bytes, length_bytes }
-            | IoRequest::WriteZeros { offset_bytes, length_bytes, .. }
-            | IoRequest::ReadAllocation { offset_bytes, length_bytes } => {
-                (offset_bytes, length_bytes)
-            }
-        };
-        let bytes = offset_bytes..offset_bytes.saturating_add(length_bytes);
-        if bytes.end > volume.record.get_stored().volume.size_bytes {
+        let (bytes, descriptor) = (request.get_bytes(), &volume.record.get_stored().volume);
+        let must_hold_write = descriptor.snapshot_area.is_some() && !bytes.is_empty();
+        if bytes.end > descriptor.size_bytes {
             let result = Err(IoError::OutOfRange);
             return volume.context.push_action(Action::Complete { id, result });
         }
         let serial = self.requests.allocate_serial();
         let reads = &mut self.reads;
         let (part_count, reply) = match request {
-            IoRequest::Write { data, .. } => (
-                self.writes.queue_write(volume, reads, serial, offset_bytes, data),
-                IoReply::Written,
-            ),
-            IoRequest::WriteZeros { keep_allocated, .. } => (
-                self.writes.queue_zeros(volume, reads, serial, bytes, keep_allocated),
-                IoReply::Written,
-            ),
+            IoRequest::Write { .. } | IoRequest::WriteZeros { .. } if must_hold_write => {
+                self.snapshots.hold_write(serial, request);
+                (1, IoReply::Written)
+            }
+            IoRequest::Write { .. } | IoRequest::WriteZeros { .. } => {
+                (self.writes.queue_request(volume, reads, serial, request), IoReply::Written)
+            }
             IoRequest::Read { .. } => {
                 let part_count = split_bytes(bytes, MAX_MESSAGE_BLOCKS)
                     .enumerate()
@@ -132,7 +136,7 @@ impl Io {
                 (self.inspections.queue_allocation(serial, bytes), IoReply::Allocation(Vec::new()))
             }
         };
-        self.requests.insert_request(serial, id, part_count, reply, &mut volume.context);
+        self.requests.insert_request(serial, Some(id), part_count, reply, &mut volume.context);
     }
 
     pub fn cancel_client(&mut self, client: u64) {
@@ -171,6 +175,7 @@ impl Io {
     fn discard_orphaned_parts(&mut self) {
         self.writes.discard_orphans(&self.requests, &mut self.reads);
         self.reads.discard_orphans(&self.requests);
+        self.snapshots.discard_orphans(&self.requests);
         self.inspections.discard_orphans(&self.requests);
     }
 
@@ -258,6 +263,11 @@ impl Io {
         self.forget_ended_sessions(volume);
         self.losses.follow_record(volume.record.get_stored());
         self.acknowledge_writes(volume);
+        if let Some(area) = volume.record.get_stored().volume.snapshot_area {
+            let Self { state, requests, reads, writes, inspections, snapshots, .. } = self;
+            let io = &mut SnapshotIo { area, volume, requests, reads, writes, inspections };
+            snapshots.run_operations(io, matches!(state, IoState::Writable));
+        }
         self.writes.postpone_repairs();
         self.sequence_writes(volume);
         self.dispatch_reads(volume);
@@ -284,7 +294,13 @@ impl Io {
                     break;
                 }
             }
-            let (write, origin) = self.writes.sequence_next(volume, &mut self.reads);
+            let (write, mut origin) = self.writes.sequence_next(volume, &mut self.reads);
+            if let Origin::Client(serial) = origin
+                && self.snapshots.is_copy_write(serial)
+            {
+                self.requests.complete_part(serial, &mut volume.context, |_| {});
+                origin = Origin::SnapshotCopy;
+            }
             self.issue_write(volume, Arc::new(write), Some(origin));
         }
         if self.reservations.poll_exhaustion(volume) {
@@ -369,6 +385,7 @@ impl Io {
                 self.requests.complete_part(serial, &mut volume.context, |_| {})
             }
             (Origin::Client(serial), Err(error)) => self.fail_request(volume, serial, error),
+            (Origin::SnapshotCopy, _) => {}
             (Origin::Repair, result) => {
                 let block = extent.first_block;
                 self.writes.finish_repair(block);

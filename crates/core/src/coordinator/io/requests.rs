@@ -15,7 +15,8 @@ pub const BLOCK_LENGTH: u64 = BLOCK_BYTES as u64;
 
 #[derive(Clone, Hash)]
 struct PendingRequest {
-    id: RequestId,
+    /// `None` for a request of the owner itself.
+    id: Option<RequestId>,
     deadline: Duration,
     remaining_part_count: usize,
     reply: IoReply,
@@ -25,6 +26,7 @@ struct PendingRequest {
 pub struct Requests {
     next_serial: Serial,
     pending: BTreeMap<Serial, PendingRequest>,
+    own_results: BTreeMap<Serial, Result<IoReply, IoError>>,
 }
 
 impl Requests {
@@ -51,21 +53,47 @@ impl Requests {
     pub fn insert_request(
         &mut self,
         serial: Serial,
-        id: RequestId,
+        id: Option<RequestId>,
         part_count: usize,
         reply: IoReply,
         context: &mut Context,
     ) {
         if part_count == 0 {
-            return context.push_action(Action::Complete { id, result: Ok(reply) });
+            return self.deliver_result(serial, id, Ok(reply), context);
         }
         let deadline = context.get_time() + context.config.io_timeout;
         let request = PendingRequest { id, deadline, remaining_part_count: part_count, reply };
         self.pending.insert(serial, request);
     }
 
+    /// Sets the number of parts of a write that was held.
+    pub fn set_part_count(&mut self, serial: Serial, part_count: usize) {
+        assert!(part_count > 0, "an empty write is never held");
+        self.pending.get_mut(&serial).expect("a held write is pending").remaining_part_count =
+            part_count;
+    }
+
+    fn deliver_result(
+        &mut self,
+        serial: Serial,
+        id: Option<RequestId>,
+        result: Result<IoReply, IoError>,
+        context: &mut Context,
+    ) {
+        if let Some(id) = id {
+            context.push_action(Action::Complete { id, result });
+        } else {
+            self.own_results.insert(serial, result);
+            context.request_io();
+        }
+    }
+
+    pub fn take_own_result(&mut self, serial: Serial) -> Option<Result<IoReply, IoError>> {
+        self.own_results.remove(&serial)
+    }
+
     pub fn cancel_client(&mut self, client: u64) {
-        self.pending.retain(|_, request| request.id.client != client);
+        self.pending.retain(|_, request| request.id.is_none_or(|id| id.client != client));
     }
 
     /// Fails the requests whose deadline has passed, and returns whether there were any.
@@ -91,14 +119,14 @@ impl Requests {
         request.remaining_part_count -= 1;
         if request.remaining_part_count == 0 {
             let request = self.pending.remove(&serial).expect("the request is pending");
-            context.push_action(Action::Complete { id: request.id, result: Ok(request.reply) });
+            self.deliver_result(serial, request.id, Ok(request.reply), context);
         }
     }
 
     /// Returns whether the request was pending. The caller must then discard its other parts.
     pub fn fail_request(&mut self, serial: Serial, error: IoError, context: &mut Context) -> bool {
         let Some(request) = self.pending.remove(&serial) else { return false };
-        context.push_action(Action::Complete { id: request.id, result: Err(error) });
+        self.deliver_result(serial, request.id, Err(error), context);
         true
     }
 }

@@ -19,7 +19,7 @@ use super::{
 use crate::{
     block::{BLOCK_BYTES, Blocks, Extent, MAX_MESSAGE_BLOCKS, ZERO_BLOCK},
     coordinator::{
-        interface::BULK_WRITE_BYTES,
+        interface::{BULK_WRITE_BYTES, IoRequest},
         volume::OwnedVolume,
         window::{Origin, Serial},
     },
@@ -206,8 +206,26 @@ impl Writes {
         merged.into()
     }
 
-    /// Returns the number of parts.
-    pub fn queue_write(
+    /// Returns the number of parts. `request` must change blocks.
+    pub fn queue_request(
+        &mut self,
+        volume: &mut OwnedVolume,
+        reads: &mut Reads,
+        serial: Serial,
+        request: IoRequest,
+    ) -> usize {
+        match request {
+            IoRequest::Write { offset_bytes, data } => {
+                self.queue_write(volume, reads, serial, offset_bytes, data)
+            }
+            IoRequest::WriteZeros { keep_allocated, .. } => {
+                self.queue_zeros(volume, reads, serial, request.get_bytes(), keep_allocated)
+            }
+            _ => unreachable!("{request:?} is not a write"),
+        }
+    }
+
+    fn queue_write(
         &mut self,
         volume: &mut OwnedVolume,
         reads: &mut Reads,
@@ -233,8 +251,7 @@ impl Writes {
             .count()
     }
 
-    /// Returns the number of parts.
-    pub fn queue_zeros(
+    fn queue_zeros(
         &mut self,
         volume: &mut OwnedVolume,
         reads: &mut Reads,

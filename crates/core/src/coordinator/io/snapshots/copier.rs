@@ -1,0 +1,280 @@
+//! Saves a block for the newest snapshot, before the first write that changes it.
+//!
+//! Invariant: the saved block, its map entry and the client's write are sequenced in that order.
+//! Every replica holds a prefix of the order, so they need no commit between them.
+
+use std::{collections::BTreeMap, ops::Range};
+
+use bytes::Bytes;
+
+use super::{
+    held_writes::HeldWrites,
+    operations::{SnapshotIo, build_trim, build_write},
+    pool::{MIN_FREE_BLOCKS, Pool},
+};
+use crate::{
+    bitmap::BlockSet,
+    block::{BLOCK_BYTES, Extent, ZERO_BLOCK},
+    coordinator::{interface::IoError, window::Serial},
+    snapshot::{DirectoryEntry, MAP_PAGE_ENTRIES, MapPage, SavedBlock},
+};
+
+/// The most blocks in one copy. A longer write of zeros first searches for holes.
+const MAX_COPY_BLOCKS: u64 = 256;
+const _: () = assert!(MAX_COPY_BLOCKS <= MIN_FREE_BLOCKS);
+/// No copy starts while the running ones have this many blocks.
+const MAX_RUNNING_BLOCKS: u64 = 1024;
+/// Bounds `saved_blocks` to 8 MiB of memory.
+const MAX_CACHED_COUNT: u64 = 4 << 20;
+
+/// The blocks of each held write that one copy handles.
+type Claims = Vec<(Serial, Range<u64>)>;
+
+#[derive(Clone, Hash)]
+enum Stage {
+    /// It reads the page of each layer, and then the claimed blocks.
+    Reading(Serial),
+    Allocating {
+        page: MapPage,
+        old_blocks: BTreeMap<u64, Bytes>,
+    },
+    /// `serial` completes as soon as it is sequenced.
+    Writing {
+        serial: Serial,
+        blocks: Vec<u64>,
+        addresses: Vec<u64>,
+    },
+    /// The map was not written, so nothing else would free the blocks that reached the pool.
+    Reverting {
+        serial: Serial,
+        error: IoError,
+    },
+}
+
+#[derive(Clone, Hash)]
+struct PageCopy {
+    claims: Claims,
+    stage: Stage,
+}
+
+fn count_blocks(claims: &Claims) -> u64 {
+    claims.iter().map(|(_, blocks)| blocks.end - blocks.start).sum()
+}
+
+/// The `layers` of its methods start with the newest snapshot. They change only while it is idle.
+#[derive(Clone, Default, Hash)]
+pub struct Copier {
+    /// By the index of the map page, which one copy or merge changes at a time.
+    copies: BTreeMap<u64, PageCopy>,
+    /// The search for holes of each held write that has one.
+    queries: BTreeMap<Serial, Serial>,
+    /// A cache: these blocks have an entry in one of the layers.
+    saved_blocks: BlockSet,
+    /// The size of `saved_blocks`, which takes long to count.
+    saved_count: u64,
+    pool: Pool,
+}
+
+impl Copier {
+    pub fn is_idle(&self) -> bool {
+        self.copies.is_empty() && self.queries.is_empty()
+    }
+
+    pub fn is_using_page(&self, page_index: u64) -> bool {
+        self.copies.contains_key(&page_index)
+    }
+
+    pub fn is_copy_write(&self, request: Serial) -> bool {
+        let mut stages = self.copies.values().map(|copy| &copy.stage);
+        stages.any(|stage| matches!(stage, Stage::Writing { serial, .. } if *serial == request))
+    }
+
+    pub fn forget_saved_blocks(&mut self) {
+        (self.saved_blocks, self.saved_count) = Default::default();
+    }
+
+    fn cache_blocks(&mut self, blocks: impl IntoIterator<Item = u64>) {
+        if self.saved_count > MAX_CACHED_COUNT {
+            self.forget_saved_blocks();
+        }
+        for block in blocks {
+            self.saved_count += u64::from(!self.saved_blocks.contains(block));
+            self.saved_blocks.insert_range(block..block + 1);
+        }
+    }
+
+    /// Handles the completed operations, and shortens `unsaved` in the held writes accordingly.
+    pub fn advance_copies(
+        &mut self,
+        io: &mut SnapshotIo,
+        layers: &[DirectoryEntry],
+        held: &mut HeldWrites,
+    ) {
+        self.pool.finish_query(io);
+        self.finish_queries(io, held);
+        for (page_index, mut copy) in std::mem::take(&mut self.copies) {
+            let Some(result) = self.poll_copy(io, layers, held, page_index, &mut copy) else {
+                self.copies.insert(page_index, copy);
+                continue;
+            };
+            for (serial, blocks) in copy.claims {
+                match (&result, held.find_write(serial)) {
+                    (Err(error), _) => held.fail_write(io, serial, error),
+                    (_, Some(write)) => {
+                        (write.unsaved.start, write.is_claimed) = (blocks.end, false)
+                    }
+                    (_, None) => {}
+                }
+            }
+        }
+        if !self.copies.is_empty() && io.volume.can_acknowledge() {
+            self.pool.refill_blocks(io);
+        }
+        for (_, write) in held.iterate_unclaimed() {
+            let first_unsaved = write.unsaved.clone().find(|&it| !self.saved_blocks.contains(it));
+            write.unsaved.start = first_unsaved.unwrap_or(write.unsaved.end);
+        }
+    }
+
+    /// Zeros do not change a hole. If another write fills it first, that write saves the block.
+    fn finish_queries(&mut self, io: &mut SnapshotIo, held: &mut HeldWrites) {
+        self.queries.retain(|&serial, &mut query| {
+            let write = held.find_write(serial);
+            let first_block = write.as_ref().map_or(0, |write| write.unsaved.start);
+            let Some(answer) = io.poll_query(query, first_block) else { return true };
+            if let Some(write) = write {
+                write.unsaved.start = answer.data.first().map_or(answer.end_block, |run| run.start);
+                write.data_end_block = answer.data.last().map_or(0, |run| run.end);
+                write.is_claimed = false;
+            }
+            false
+        });
+    }
+
+    /// Returns the result once the copy has ended.
+    fn poll_copy(
+        &mut self,
+        io: &mut SnapshotIo,
+        layers: &[DirectoryEntry],
+        held: &mut HeldWrites,
+        page_index: u64,
+        PageCopy { claims, stage }: &mut PageCopy,
+    ) -> Option<Result<(), IoError>> {
+        loop {
+            *stage = match stage {
+                Stage::Reading(serial) => match io.poll_read(*serial)? {
+                    Ok(data) => self.select_blocks(layers.len(), held, page_index, claims, data),
+                    Err(error) => return Some(Err(error)),
+                },
+                Stage::Allocating { old_blocks, .. } if old_blocks.is_empty() => {
+                    return Some(Ok(()));
+                }
+                Stage::Allocating { page, old_blocks } => {
+                    let map_block = io.area.get_map_block(layers[0].slot, page_index);
+                    self.write_blocks(io, map_block, page, old_blocks)?
+                }
+                Stage::Writing { serial, blocks, addresses } => {
+                    let result = io.poll_writes(*serial)?;
+                    self.pool.finish_allocation(addresses);
+                    let Err(error) = result else {
+                        self.cache_blocks(blocks.drain(..));
+                        return Some(Ok(()));
+                    };
+                    let extents = Extent::merge_blocks(addresses.drain(..));
+                    let serial = io.start_writes(extents.into_iter().map(build_trim));
+                    Stage::Reverting { serial, error }
+                }
+                Stage::Reverting { serial, error } => {
+                    return io.poll_writes(*serial).map(|_| Err(error.clone()));
+                }
+            }
+        }
+    }
+
+    /// Selects the claimed blocks that change and have no entry. No write has changed those since
+    /// the snapshot, so `data` has the snapshot's content for them.
+    fn select_blocks(
+        &mut self,
+        layer_count: usize,
+        held: &mut HeldWrites,
+        page_index: u64,
+        claims: &Claims,
+        mut data: Bytes,
+    ) -> Stage {
+        let page_data = data.split_to(layer_count * BLOCK_BYTES);
+        let mut pages: Vec<_> = page_data.chunks(BLOCK_BYTES).map(MapPage::from_block).collect();
+        for page in &pages {
+            self.cache_blocks(page.iterate_entries(page_index).map(|(block, _)| block));
+        }
+        let mut old_blocks = BTreeMap::new();
+        for (serial, blocks) in claims {
+            for block in blocks.clone() {
+                let content = data.split_to(BLOCK_BYTES);
+                if pages.iter().all(|page| page.get_entry(block).is_none())
+                    && held.find_write(*serial).is_some_and(|it| it.changes_block(block, &content))
+                {
+                    old_blocks.insert(block, content);
+                }
+            }
+        }
+        Stage::Allocating { page: pages.swap_remove(0), old_blocks }
+    }
+
+    /// Returns `None` while the pool has too few known free blocks.
+    fn write_blocks(
+        &mut self,
+        io: &mut SnapshotIo,
+        map_block: u64,
+        page: &mut MapPage,
+        old_blocks: &BTreeMap<u64, Bytes>,
+    ) -> Option<Stage> {
+        let pooled: Vec<_> = old_blocks.iter().filter(|(_, data)| data[..] != ZERO_BLOCK).collect();
+        let addresses = self.pool.allocate_blocks(pooled.len() as u64)?;
+        old_blocks.keys().for_each(|&block| page.set_entry(block, Some(SavedBlock::Zero)));
+        for (&(&block, _), &address) in pooled.iter().zip(&addresses) {
+            assert!(io.area.get_pool().contains(&address), "block {address} is outside the pool");
+            page.set_entry(block, Some(SavedBlock::Pooled(address)));
+        }
+        let mut contents = pooled.iter().map(|(_, data)| &data[..]);
+        let writes = Extent::merge_blocks(addresses.iter().copied()).into_iter().map(|extent| {
+            let parts: Vec<_> = contents.by_ref().take(extent.block_count as usize).collect();
+            build_write(extent.first_block, parts.concat().into())
+        });
+        let serial = io.start_writes(writes.chain([build_write(map_block, page.to_block())]));
+        Some(Stage::Writing { serial, blocks: old_blocks.keys().copied().collect(), addresses })
+    }
+
+    /// Starts one copy for the held writes of each map page, except `merged_page`.
+    pub fn start_copies(
+        &mut self,
+        io: &mut SnapshotIo,
+        layers: &[DirectoryEntry],
+        held: &mut HeldWrites,
+        merged_page: Option<u64>,
+    ) {
+        let mut running_count: u64 = self.copies.values().map(|it| count_blocks(&it.claims)).sum();
+        let mut new_claims: BTreeMap<u64, Claims> = BTreeMap::new();
+        for (serial, write) in held.iterate_unclaimed() {
+            let Range { start, end } = write.unsaved;
+            let page_index = start / MAP_PAGE_ENTRIES;
+            let room = MAX_COPY_BLOCKS - new_claims.get(&page_index).map_or(0, count_blocks);
+            let is_page_free = !self.is_using_page(page_index) && merged_page != Some(page_index);
+            if start >= write.data_end_block && end - start > MAX_COPY_BLOCKS {
+                self.queries.insert(serial, io.start_query(start..end));
+                write.is_claimed = true;
+            } else if is_page_free && room > 0 && running_count < MAX_RUNNING_BLOCKS {
+                let end = end.min((page_index + 1) * MAP_PAGE_ENTRIES).min(start + room);
+                new_claims.entry(page_index).or_default().push((serial, start..end));
+                running_count += end - start;
+                write.is_claimed = true;
+            }
+        }
+        for (page_index, claims) in new_claims {
+            let area = io.area;
+            let pages = layers.iter().map(|layer| area.get_map_block(layer.slot, page_index));
+            let extents = claims.iter().map(|(_, blocks)| Extent::from_range(blocks.clone()));
+            let stage = Stage::Reading(io.start_read(pages.map(Extent::from_block).chain(extents)));
+            self.copies.insert(page_index, PageCopy { claims, stage });
+        }
+    }
+}

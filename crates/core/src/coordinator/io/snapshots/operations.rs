@@ -1,0 +1,117 @@
+//! The owner's own reads, writes and allocation queries. They use the queues of client requests,
+//! and so have the same verification, repair, space reservation and timeout.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+
+use crate::{
+    block::{Extent, MAX_MESSAGE_BLOCKS},
+    coordinator::{
+        interface::{IoError, IoReply, IoRequest},
+        io::{
+            inspection::Inspections,
+            reads::Reads,
+            requests::{BLOCK_LENGTH, Requests, split_bytes},
+            writes::Writes,
+        },
+        volume::OwnedVolume,
+        window::Serial,
+    },
+    snapshot::SnapshotArea,
+};
+
+/// The answer to an allocation query.
+pub struct Allocation {
+    /// The runs that are known to be zero, and the others, each ascending.
+    pub holes: Vec<Range<u64>>,
+    pub data: Vec<Range<u64>>,
+    /// The answer describes the blocks before this one.
+    pub end_block: u64,
+}
+
+pub struct SnapshotIo<'a> {
+    pub area: SnapshotArea,
+    pub volume: &'a mut OwnedVolume,
+    pub requests: &'a mut Requests,
+    pub reads: &'a mut Reads,
+    pub writes: &'a mut Writes,
+    pub inspections: &'a mut Inspections,
+}
+
+fn to_bytes(blocks: Range<u64>) -> Range<u64> {
+    blocks.start * BLOCK_LENGTH..blocks.end * BLOCK_LENGTH
+}
+
+pub fn build_write(first_block: u64, data: Bytes) -> IoRequest {
+    IoRequest::Write { offset_bytes: first_block * BLOCK_LENGTH, data }
+}
+
+pub fn build_trim(extent: Extent) -> IoRequest {
+    let Range { start, end } = to_bytes(extent.to_range());
+    IoRequest::WriteZeros { offset_bytes: start, length_bytes: end - start, keep_allocated: false }
+}
+
+impl SnapshotIo<'_> {
+    fn insert_request(&mut self, serial: Serial, part_count: usize, reply: IoReply) -> Serial {
+        self.requests.insert_request(serial, None, part_count, reply, &mut self.volume.context);
+        self.volume.context.request_io();
+        serial
+    }
+
+    pub fn start_read(&mut self, extents: impl IntoIterator<Item = Extent>) -> Serial {
+        let serial = self.requests.allocate_serial();
+        let split_extent = |it: Extent| split_bytes(to_bytes(it.to_range()), MAX_MESSAGE_BLOCKS);
+        let parts = extents.into_iter().flat_map(split_extent).enumerate();
+        let part_count =
+            parts.map(|(index, part)| self.reads.queue_client_read(serial, index, part)).count();
+        self.insert_request(serial, part_count, IoReply::Data(vec![Bytes::new(); part_count]))
+    }
+
+    /// Returns the blocks of all extents, concatenated.
+    pub fn poll_read(&mut self, serial: Serial) -> Option<Result<Bytes, IoError>> {
+        Some(self.requests.take_own_result(serial)?.map(|reply| match reply {
+            IoReply::Data(parts) => parts.concat().into(),
+            reply => unreachable!("a read completed with {reply:?}"),
+        }))
+    }
+
+    /// Sequences `writes` in their order. After a failure, only a prefix of them takes effect.
+    pub fn start_writes(&mut self, writes: impl IntoIterator<Item = IoRequest>) -> Serial {
+        let serial = self.requests.allocate_serial();
+        let queue_request = |it| self.writes.queue_request(self.volume, self.reads, serial, it);
+        let part_count = writes.into_iter().map(queue_request).sum();
+        self.insert_request(serial, part_count, IoReply::Written)
+    }
+
+    pub fn poll_writes(&mut self, serial: Serial) -> Option<Result<(), IoError>> {
+        Some(self.requests.take_own_result(serial)?.map(drop))
+    }
+
+    pub fn start_query(&mut self, blocks: Range<u64>) -> Serial {
+        let serial = self.requests.allocate_serial();
+        let part_count = self.inspections.queue_allocation(serial, to_bytes(blocks));
+        self.insert_request(serial, part_count, IoReply::Allocation(Vec::new()))
+    }
+
+    /// `first_block` is the start of the query. The answer to a failed one describes no block.
+    pub fn poll_query(&mut self, serial: Serial, first_block: u64) -> Option<Allocation> {
+        let mut answer = Allocation { holes: Vec::new(), data: Vec::new(), end_block: first_block };
+        if let Ok(IoReply::Allocation(runs)) = self.requests.take_own_result(serial)? {
+            for run in runs {
+                let blocks = answer.end_block..answer.end_block + run.length_bytes / BLOCK_LENGTH;
+                answer.end_block = blocks.end;
+                if run.is_zero { &mut answer.holes } else { &mut answer.data }.push(blocks);
+            }
+        }
+        Some(answer)
+    }
+
+    /// Returns a number that no other call returns, in this owner or another. It is never 0.
+    pub fn generate_number(&mut self) -> u64 {
+        let OwnedVolume { context, hasher, record, .. } = &mut *self.volume;
+        let inputs =
+            [context.owner.id.0, record.get_stored().epoch, context.allocate_attempt_number()];
+        (hasher.compute_digest(inputs.map(u64::to_le_bytes).as_flattened()) as u64).max(1)
+    }
+}

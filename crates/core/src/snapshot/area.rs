@@ -1,0 +1,64 @@
+//! The addresses within a replica's snapshot area.
+//!
+//! The area has the directory, one header for each slot, one map for each slot, and the pool of
+//! saved blocks, in that order. It is sparse, and a pool block is free exactly if it is zero.
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+
+use super::map::MAP_PAGE_ENTRIES;
+use crate::block::{BLOCK_BYTES, MAX_VOLUME_BYTES};
+
+const MAX_SLOT_COUNT: u16 = 256;
+const MAX_END_BLOCK: u64 = MAX_VOLUME_BYTES / BLOCK_BYTES as u64;
+
+/// It never changes once a volume has it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct SnapshotArea {
+    /// The volume can grow up to this block.
+    pub first_block: u64,
+    pub end_block: u64,
+    /// The most snapshots, including deleted ones whose blocks are not yet reclaimed.
+    pub slot_count: u16,
+}
+
+impl SnapshotArea {
+    /// Leaves 4 TiB for the volume, and 10 TiB for saved blocks.
+    pub const DEFAULT: Self =
+        Self { first_block: 1 << 30, end_block: MAX_END_BLOCK, slot_count: MAX_SLOT_COUNT };
+
+    /// Checks an area that came from another process.
+    pub fn is_well_formed(&self) -> bool {
+        (1..self.end_block).contains(&self.first_block)
+            && self.end_block <= MAX_END_BLOCK
+            && (1..=MAX_SLOT_COUNT).contains(&self.slot_count)
+            && !self.get_pool().is_empty()
+    }
+
+    pub fn get_max_volume_bytes(&self) -> u64 {
+        self.first_block * BLOCK_BYTES as u64
+    }
+
+    pub fn get_directory_block(&self) -> u64 {
+        self.first_block
+    }
+
+    pub fn get_header_block(&self, slot: u16) -> u64 {
+        self.first_block + 1 + u64::from(slot)
+    }
+
+    pub fn get_map(&self, slot: u16) -> Range<u64> {
+        let page_count = self.first_block.div_ceil(MAP_PAGE_ENTRIES);
+        let start = self.get_header_block(self.slot_count) + u64::from(slot) * page_count;
+        start..start + page_count
+    }
+
+    pub fn get_map_block(&self, slot: u16, page_index: u64) -> u64 {
+        self.get_map(slot).start + page_index
+    }
+
+    pub fn get_pool(&self) -> Range<u64> {
+        self.get_map(self.slot_count).start..self.end_block
+    }
+}

@@ -1,0 +1,81 @@
+//! The encoding of the directory and the headers. Integers are little-endian.
+//!
+//! The directory is one block, so the one write that changes it creates or deletes a snapshot.
+
+use bytes::{Buf, BufMut, Bytes};
+
+use super::{Snapshot, SnapshotArea};
+use crate::{block::BLOCK_BYTES, id::SnapshotId};
+
+/// An id of 8 bytes, a slot of 2, and `is_deleted`. An id of 0 ends the directory.
+const ENTRY_BYTES: usize = 11;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct DirectoryEntry {
+    pub id: SnapshotId,
+    pub slot: u16,
+    /// Its map still serves earlier snapshots, until it is merged into its predecessor's.
+    pub is_deleted: bool,
+}
+
+/// The oldest entry comes first.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Directory(pub Vec<DirectoryEntry>);
+
+fn pad_block(mut data: Vec<u8>) -> Bytes {
+    assert!(data.len() <= BLOCK_BYTES, "{} bytes do not fit in a block", data.len());
+    data.resize(BLOCK_BYTES, 0);
+    data.into()
+}
+
+impl Directory {
+    pub fn from_block(area: &SnapshotArea, data: &[u8]) -> Self {
+        let decode_entry = |mut entry: &[u8]| DirectoryEntry {
+            id: SnapshotId(entry.get_u64_le()),
+            slot: entry.get_u16_le(),
+            is_deleted: entry.get_u8() != 0,
+        };
+        let entries = data.chunks_exact(ENTRY_BYTES).take(area.slot_count.into()).map(decode_entry);
+        Self(entries.take_while(|entry| entry.id.0 != 0 && entry.slot < area.slot_count).collect())
+    }
+
+    pub fn to_block(&self) -> Bytes {
+        let mut data = Vec::new();
+        for entry in &self.0 {
+            data.put_u64_le(entry.id.0);
+            data.put_u16_le(entry.slot);
+            data.put_u8(entry.is_deleted.into());
+        }
+        pad_block(data)
+    }
+
+    /// Returns the entries whose maps define snapshot `id`: its own, and all later ones.
+    pub fn find_layers(&self, id: SnapshotId) -> Option<&[DirectoryEntry]> {
+        let index = self.0.iter().position(|entry| entry.id == id && !entry.is_deleted)?;
+        Some(&self.0[index..])
+    }
+
+    /// Returns the layers of the newest snapshot that is not deleted.
+    pub fn find_newest_layers(&self) -> Option<&[DirectoryEntry]> {
+        Some(&self.0[self.0.iter().rposition(|entry| !entry.is_deleted)?..])
+    }
+}
+
+/// Four integers, the name's length in one byte, and the name.
+pub fn encode_header(snapshot: &Snapshot) -> Bytes {
+    let Snapshot { id, name, size_bytes, created_millis, epoch } = snapshot;
+    let mut data = Vec::new();
+    for value in [id.0, *size_bytes, *created_millis, *epoch] {
+        data.put_u64_le(value);
+    }
+    data.put_u8(name.as_str().len() as u8);
+    data.put_slice(name.as_str().as_bytes());
+    pad_block(data)
+}
+
+pub fn decode_header(mut data: &[u8]) -> Option<Snapshot> {
+    let [id, size_bytes, created_millis, epoch] = [(); 4].map(|()| data.get_u64_le());
+    let length = usize::from(data.get_u8());
+    let name = str::from_utf8(&data[..length]).ok()?.parse().ok()?;
+    Some(Snapshot { id: SnapshotId(id), name, size_bytes, created_millis, epoch })
+}

@@ -1,0 +1,170 @@
+//! The snapshots in a volume's record: the controller's requests, and the owner's answers.
+//!
+//! The directory on the replicas is the authority. The owner changes it only for a request, never
+//! because it differs from `published`, so an outdated record cannot delete a snapshot.
+
+use std::{fmt, str::FromStr};
+
+use serde::{Deserialize, Serialize};
+
+use super::SnapshotArea;
+use crate::{
+    id::{Name, NameError, SnapshotId},
+    record::VolumeRecord,
+};
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Snapshot {
+    pub id: SnapshotId,
+    pub name: Name,
+    pub size_bytes: u64,
+    /// The Unix time of its request.
+    pub created_millis: u64,
+    /// The epoch of the owner that created it.
+    pub epoch: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum SnapshotRequest {
+    Create { name: Name, created_millis: u64 },
+    Delete(SnapshotId),
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct SnapshotList {
+    /// The owner removes a request in the swap that publishes its result.
+    pub requests: Vec<SnapshotRequest>,
+    /// The oldest comes first.
+    pub published: Vec<Snapshot>,
+    /// Deleted snapshots may still occupy blocks.
+    pub is_reclaiming: bool,
+    /// The epoch in which a partly resynced replica was last promoted, or 0. The snapshots from
+    /// before it may mix blocks of different positions.
+    pub damaged_epoch: u64,
+}
+
+#[derive(Debug, PartialEq, thiserror::Error)]
+pub enum SnapshotError {
+    #[error("invalid snapshot name {0:?}: use VOLUME@SNAPSHOT")]
+    MissingSeparator(String),
+    #[error(transparent)]
+    InvalidName(#[from] NameError),
+    #[error("the volume has no snapshot {0}")]
+    NotFound(Name),
+    #[error("the volume already has a snapshot {0}")]
+    AlreadyExists(Name),
+    #[error("the volume has the maximum of {0} snapshots; delete one first")]
+    TooMany(u16),
+    #[error("the volume has {size_bytes} bytes, and snapshots support at most {max_bytes}")]
+    VolumeTooLarge { size_bytes: u64, max_bytes: u64 },
+    #[error(
+        "snapshot {0} may be inconsistent, because an incomplete replica was promoted after it was \
+         taken; delete it"
+    )]
+    Damaged(Name),
+}
+
+/// `VOLUME@SNAPSHOT`.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct SnapshotName {
+    pub volume: Name,
+    pub snapshot: Name,
+}
+
+impl FromStr for SnapshotName {
+    type Err = SnapshotError;
+
+    fn from_str(text: &str) -> Result<Self, SnapshotError> {
+        let (volume, snapshot) =
+            text.split_once('@').ok_or_else(|| SnapshotError::MissingSeparator(text.into()))?;
+        Ok(Self { volume: volume.parse()?, snapshot: snapshot.parse()? })
+    }
+}
+
+impl fmt::Display for SnapshotName {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        write!(formatter, "{}@{}", self.volume, self.snapshot)
+    }
+}
+
+impl SnapshotList {
+    pub fn is_unused(&self) -> bool {
+        *self == Self::default()
+    }
+
+    /// Returns whether the volume needs an owner.
+    pub fn has_work(&self) -> bool {
+        self.is_reclaiming || !self.requests.is_empty()
+    }
+
+    pub fn is_damaged(&self, snapshot: &Snapshot) -> bool {
+        snapshot.epoch < self.damaged_epoch
+    }
+
+    pub fn find_snapshot(&self, name: &Name) -> Result<&Snapshot, SnapshotError> {
+        let found = self.published.iter().find(|snapshot| snapshot.name == *name);
+        found.ok_or_else(|| SnapshotError::NotFound(name.clone()))
+    }
+
+    pub fn find_readable(&self, name: &Name) -> Result<&Snapshot, SnapshotError> {
+        let snapshot = self.find_snapshot(name)?;
+        if self.is_damaged(snapshot) {
+            return Err(SnapshotError::Damaged(name.clone()));
+        }
+        Ok(snapshot)
+    }
+
+    /// Drops the requests, which may have been answered since a backup, and requests an owner to
+    /// publish the directory. Nothing shows which replica was promoted in `unknown_forced_epoch`.
+    pub fn note_rebuild(&mut self, unknown_forced_epoch: Option<u64>) {
+        self.requests.clear();
+        self.is_reclaiming = true;
+        self.damaged_epoch = unknown_forced_epoch.unwrap_or(self.damaged_epoch);
+    }
+
+    fn list_requested_names(&self) -> impl Iterator<Item = &Name> {
+        self.requests.iter().filter_map(|request| match request {
+            SnapshotRequest::Create { name, .. } => Some(name),
+            SnapshotRequest::Delete(_) => None,
+        })
+    }
+}
+
+/// Adds the request to `record`, and gives the volume `new_area` unless it has an area.
+pub fn request_creation(
+    record: &mut VolumeRecord,
+    name: Name,
+    created_millis: u64,
+    new_area: SnapshotArea,
+) -> Result<(), SnapshotError> {
+    let (list, area) = (&record.snapshots, record.volume.snapshot_area.unwrap_or(new_area));
+    let (size_bytes, max_bytes) = (record.volume.size_bytes, area.get_max_volume_bytes());
+    let list_names = || list.published.iter().map(|it| &it.name).chain(list.list_requested_names());
+    if size_bytes > max_bytes {
+        return Err(SnapshotError::VolumeTooLarge { size_bytes, max_bytes });
+    }
+    if list_names().any(|other| *other == name) {
+        return Err(SnapshotError::AlreadyExists(name));
+    }
+    if list_names().count() >= area.slot_count.into() {
+        return Err(SnapshotError::TooMany(area.slot_count));
+    }
+    if let Some(damaged) = list.published.iter().find(|snapshot| list.is_damaged(snapshot)) {
+        return Err(SnapshotError::Damaged(damaged.name.clone()));
+    }
+    record.volume.snapshot_area = Some(area);
+    record.snapshots.requests.push(SnapshotRequest::Create { name, created_millis });
+    Ok(())
+}
+
+/// Adds the request to `record`, and returns the snapshot's id.
+pub fn request_deletion(
+    record: &mut VolumeRecord,
+    name: &Name,
+) -> Result<SnapshotId, SnapshotError> {
+    let id = record.snapshots.find_snapshot(name)?.id;
+    if !record.snapshots.requests.contains(&SnapshotRequest::Delete(id)) {
+        record.snapshots.requests.push(SnapshotRequest::Delete(id));
+    }
+    Ok(id)
+}

@@ -1,0 +1,32 @@
+//! Snapshots: their layout on a replica, their list in the volume record, and their readers.
+//!
+//! A snapshot consists of ordinary blocks in the replica's snapshot area, which the owner writes in
+//! the volume's order of writes. So every mechanism that protects blocks protects snapshots.
+//!
+//! Invariant, at every position: block `b` of a snapshot is given by the first entry for `b` in its
+//! own map and those of the later directory entries, or by the volume's block `b` if there is none.
+
+mod area;
+mod directory;
+mod list;
+mod map;
+mod query;
+mod read;
+mod scan;
+#[cfg(test)]
+mod tests;
+
+pub use self::{
+    area::SnapshotArea,
+    list::{
+        Snapshot, SnapshotError, SnapshotList, SnapshotName, SnapshotRequest, request_creation,
+        request_deletion,
+    },
+    query::{QueryError, SnapshotQuery},
+    read::SnapshotRead,
+    scan::SnapshotScan,
+};
+pub(crate) use self::{
+    directory::{Directory, DirectoryEntry, decode_header, encode_header},
+    map::{MAP_PAGE_ENTRIES, MapPage, SavedBlock},
+};

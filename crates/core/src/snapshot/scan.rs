@@ -1,0 +1,181 @@
+//! Finds the blocks that changed between two snapshots, or those that a snapshot may have data in.
+//!
+//! The checksums of a map show its pages that are not zero, and holes are skipped. So the time of
+//! a scan depends on what it finds, and not on the size of the volume.
+//!
+//! Writes move a block's content from the volume to a map, and merges move it to an earlier map.
+//! The scan visits them in the same order, so it misses no block while the position advances.
+
+use std::ops::Range;
+
+use super::{
+    Directory, DirectoryEntry, MAP_PAGE_ENTRIES, MapPage, QueryError, SavedBlock, SnapshotQuery,
+    query::Source,
+};
+use crate::{
+    bitmap::BlockSet,
+    block::{Checksum, Extent, MAX_CHECKSUM_BLOCKS, MAX_MESSAGE_BLOCKS},
+    id::SnapshotId,
+    lineage::Position,
+    message::{AdminReply, AdminRequest},
+    record::VolumeRecord,
+};
+
+#[derive(Clone, Hash)]
+pub struct SnapshotScan {
+    source: Source,
+    snapshot: SnapshotId,
+    /// The later snapshot of a search for changes.
+    end_snapshot: Option<SnapshotId>,
+    blocks: Range<u64>,
+    position: Option<Position>,
+    /// `None` while the volume's own blocks are scanned, and until the directory has been read.
+    layers: Option<Vec<DirectoryEntry>>,
+    /// The index in `layers` of the map that is being scanned.
+    layer_index: usize,
+    /// The replica's blocks whose checksums are yet to be read.
+    unscanned: Range<u64>,
+    /// The replica's blocks that are unread pages of the present map.
+    unread_pages: BlockSet,
+    result: BlockSet,
+}
+
+impl SnapshotScan {
+    /// Finds those of `blocks` whose content a write changed between `old` and the later `new`.
+    pub fn for_changes(
+        record: &VolumeRecord,
+        old: SnapshotId,
+        new: SnapshotId,
+        blocks: Range<u64>,
+    ) -> Self {
+        Self { end_snapshot: Some(new), unscanned: 0..0, ..Self::for_data(record, old, blocks) }
+    }
+
+    /// Finds a superset of those of `blocks` that are not zero in `snapshot`.
+    pub fn for_data(record: &VolumeRecord, snapshot: SnapshotId, blocks: Range<u64>) -> Self {
+        Self {
+            source: Source::new(record),
+            snapshot,
+            end_snapshot: None,
+            unscanned: blocks.clone(),
+            blocks,
+            position: None,
+            layers: None,
+            layer_index: 0,
+            unread_pages: BlockSet::default(),
+            result: BlockSet::default(),
+        }
+    }
+
+    fn find_table_extent(&self) -> Option<Extent> {
+        let Range { start, end } = self.unscanned;
+        (start < end).then(|| Extent::from_range(start..end.min(start + MAX_CHECKSUM_BLOCKS)))
+    }
+
+    fn list_next_blocks(&self) -> Vec<u64> {
+        let pages = self.unread_pages.iterate_from(0).take(MAX_MESSAGE_BLOCKS as usize);
+        [self.source.area.get_directory_block()].into_iter().chain(pages).collect()
+    }
+
+    /// Within one generation, a later sequence continues the same history.
+    fn check_position(&mut self, position: Position) -> Result<(), QueryError> {
+        let is_continued = self.position.replace(position).is_none_or(|previous| {
+            previous.generation == position.generation && previous.sequence <= position.sequence
+        });
+        if is_continued { Ok(()) } else { Err(QueryError::Interrupted) }
+    }
+
+    fn handle_checksums(&mut self, extent: Extent, reply: AdminReply) -> Result<(), QueryError> {
+        let AdminReply::Intact { position, content } = reply else {
+            return Err(QueryError::InvalidReply);
+        };
+        self.check_position(position)?;
+        let found = if self.layers.is_some() { &mut self.unread_pages } else { &mut self.result };
+        self.unscanned.start = match *content {
+            AdminReply::Zeros { hole_block_count } => {
+                extent.get_end().saturating_add(hole_block_count)
+            }
+            AdminReply::Checksums(entries) if entries.get_count() as u64 == extent.block_count => {
+                let pairs = extent.to_range().zip(entries.iter());
+                for (block, _) in pairs.filter(|&(_, checksum)| checksum != Checksum::ZERO) {
+                    found.insert_range(block..block + 1);
+                }
+                extent.get_end()
+            }
+            _ => return Err(QueryError::InvalidReply),
+        };
+        Ok(())
+    }
+
+    fn select_layers(&self, directory: &Directory) -> Option<Vec<DirectoryEntry>> {
+        let layers = directory.find_layers(self.snapshot)?;
+        let excluded = self.end_snapshot.map_or(Some(&[][..]), |id| directory.find_layers(id))?;
+        Some(layers[..layers.len().checked_sub(excluded.len())?].to_vec())
+    }
+
+    fn handle_pages(&mut self, reply: AdminReply) -> Result<(), QueryError> {
+        let indexes = self.list_next_blocks();
+        let sample = self.source.decode_sample(&indexes, reply)?;
+        self.check_position(sample.position)?;
+        let present = self.select_layers(&sample.directory).ok_or(QueryError::NotFound)?;
+        let layers = self.layers.get_or_insert_with(|| {
+            self.layer_index = present.len();
+            present.clone()
+        });
+        // The slot of a layer that has left the directory may belong to another snapshot by now.
+        if !present.starts_with(layers) {
+            return Err(QueryError::Interrupted);
+        }
+        for &map_block in &indexes[1..] {
+            self.unread_pages.remove_range(map_block..map_block + 1);
+            let page_index =
+                map_block - self.source.area.get_map(layers[self.layer_index].slot).start;
+            let page = MapPage::from_block(sample.get_block(map_block)?);
+            for (block, entry) in page.iterate_entries(page_index) {
+                let is_match = self.end_snapshot.is_some() || entry != SavedBlock::Zero;
+                if is_match && self.blocks.contains(&block) {
+                    self.result.insert_range(block..block + 1);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Continues with the next earlier map, if the present one is finished and there is one.
+    fn advance_layer(&mut self) {
+        if self.unscanned.is_empty()
+            && self.unread_pages.is_empty()
+            && let Some(layer) = self.layers.as_ref().and_then(|it| it[..self.layer_index].last())
+        {
+            let start = self.source.area.get_map(layer.slot).start;
+            self.unscanned = start + self.blocks.start / MAP_PAGE_ENTRIES
+                ..start + self.blocks.end.div_ceil(MAP_PAGE_ENTRIES);
+            self.layer_index -= 1;
+        }
+    }
+}
+
+impl SnapshotQuery for SnapshotScan {
+    type Output = BlockSet;
+
+    fn build_request(&self) -> AdminRequest {
+        match self.find_table_extent() {
+            Some(extent) => self.source.build_table_request(extent),
+            None => self.source.build_block_request(&self.list_next_blocks()),
+        }
+    }
+
+    /// The last reply has the directory, which validates the checksums before it.
+    fn handle_reply(&mut self, reply: AdminReply) -> Result<Option<BlockSet>, QueryError> {
+        if let Some(extent) = self.find_table_extent() {
+            self.handle_checksums(extent, reply)?;
+        } else {
+            self.handle_pages(reply)?;
+            if self.layer_index == 0 && self.unread_pages.is_empty() {
+                return Ok(Some(std::mem::take(&mut self.result)));
+            }
+        }
+        self.advance_layer();
+        Ok(None)
+    }
+}

@@ -1,0 +1,82 @@
+use super::*;
+use crate::{
+    block::{BLOCK_BYTES, ChecksumKey, ZERO_BLOCK},
+    id::{Name, SnapshotId, VolumeId},
+    record::VolumeRecord,
+    replica::VolumeDescriptor,
+};
+
+const AREA: SnapshotArea = SnapshotArea::DEFAULT;
+
+fn parse_name(text: &str) -> Name {
+    text.parse().unwrap()
+}
+
+fn create_record(size_bytes: u64) -> VolumeRecord {
+    let volume = VolumeDescriptor::new(VolumeId(1), size_bytes, ChecksumKey(1));
+    VolumeRecord::new(parse_name("disk"), volume, 2, [])
+}
+
+fn create_snapshot() -> Snapshot {
+    let (id, name) = (SnapshotId(0x0102), parse_name("ab"));
+    Snapshot { id, name, size_bytes: 512, created_millis: 3, epoch: 4 }
+}
+
+fn pad_block(prefix: &[u8]) -> Vec<u8> {
+    [prefix, &ZERO_BLOCK[prefix.len()..]].concat()
+}
+
+#[test]
+fn stored_blocks_have_their_documented_bytes() {
+    let entry = DirectoryEntry { id: SnapshotId(0x0102), slot: 255, is_deleted: true };
+    let block = pad_block(&[2, 1, 0, 0, 0, 0, 0, 0, 255, 0, 1]);
+    assert_eq!(Directory(vec![entry]).to_block(), block);
+    assert_eq!(Directory::from_block(&AREA, &block), Directory(vec![entry]));
+
+    let integers = [0x0102_u64, 512, 3, 4].map(u64::to_le_bytes);
+    let block = pad_block(&[integers.as_flattened(), b"\x02ab"].concat());
+    assert_eq!(encode_header(&create_snapshot()), block);
+    assert_eq!(decode_header(&block), Some(create_snapshot()));
+    assert_eq!(decode_header(&ZERO_BLOCK), None);
+
+    let page = MapPage::from_block(&pad_block(&[0, 0, 0, 0, 1, 0, 0, 0, 0, 0, 0, 0x60]));
+    let expected = [(2049, SavedBlock::Zero), (2050, SavedBlock::Pooled(0x6000_0000))];
+    assert_eq!(page.iterate_entries(2).collect::<Vec<_>>(), expected);
+
+    assert_eq!(AREA.get_map(0), (1 << 30) + 257..(1 << 30) + 257 + (1 << 20));
+    assert_eq!(AREA.get_pool(), (5 << 28) + 257..15 << 28);
+}
+
+#[test]
+fn directory_holds_every_slot() {
+    let create_entry =
+        |slot| DirectoryEntry { id: SnapshotId(u64::from(slot) + 1), slot, is_deleted: false };
+    let directory = Directory((0..AREA.slot_count).map(create_entry).collect());
+    assert_eq!(Directory::from_block(&AREA, &directory.to_block()), directory);
+}
+
+#[test]
+fn creation_is_refused_past_each_limit() {
+    let (max_bytes, size_bytes) = (4 << 40, (4 << 40) + BLOCK_BYTES as u64);
+    let mut record = create_record(size_bytes);
+    let result = request_creation(&mut record, parse_name("a"), 0, AREA);
+    assert_eq!(result, Err(SnapshotError::VolumeTooLarge { size_bytes, max_bytes }));
+    assert_eq!(record, create_record(size_bytes));
+
+    let mut record = create_record(max_bytes);
+    let mut request_name = |name: &str| request_creation(&mut record, parse_name(name), 0, AREA);
+    (0..256).for_each(|index| request_name(&index.to_string()).unwrap());
+    assert_eq!(request_name("7"), Err(SnapshotError::AlreadyExists(parse_name("7"))));
+    assert_eq!(request_name("256"), Err(SnapshotError::TooMany(256)));
+}
+
+#[test]
+fn damaged_snapshot_can_only_be_deleted() {
+    let (mut record, name) = (create_record(512), parse_name("ab"));
+    record.snapshots.published.push(create_snapshot());
+    record.snapshots.damaged_epoch = 5;
+    assert_eq!(record.snapshots.find_readable(&name), Err(SnapshotError::Damaged(name.clone())));
+    let result = request_creation(&mut record, parse_name("new"), 0, AREA);
+    assert_eq!(result, Err(SnapshotError::Damaged(name.clone())));
+    assert_eq!(request_deletion(&mut record, &name), Ok(create_snapshot().id));
+}
