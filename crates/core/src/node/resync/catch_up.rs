@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 use crate::{id::VolumeId, node::scheduler::OPERATION_COST, replica::Write};
 
 /// Above 200, to cover the node's start and the pauses of the scheduler.
-const MIN_CATCH_UP_PERCENT: u64 = 275;
+const MIN_CATCH_UP_PERCENT: u64 = 300;
 
 /// Covers the resyncs since the node last had none, so it does not shrink as they finish.
 #[derive(Clone, Default, Hash)]
@@ -17,6 +17,8 @@ pub struct CatchUp {
     volumes: BTreeSet<VolumeId>,
     missed_write_count: u64,
     cost: u64,
+    new_write_count: u64,
+    new_write_cost: u64,
 }
 
 impl CatchUp {
@@ -28,12 +30,15 @@ impl CatchUp {
         }
     }
 
-    /// A write counts for at most its own size, so a bulk load that has ended requires nothing.
-    pub fn compute_required_cost(&self, volume: VolumeId, write: &Write) -> u64 {
+    /// A write counts for at most the mean of the new ones, so a bulk load that has ended does not
+    /// raise the minimum.
+    pub fn compute_required_cost(&mut self, volume: VolumeId, write: &Write) -> u64 {
         if !self.volumes.contains(&volume) {
             return 0;
         }
+        self.new_write_count += 1;
+        self.new_write_cost += OPERATION_COST + write.get_data_bytes() as u64;
         let mean_cost = self.cost / self.missed_write_count.max(1);
-        mean_cost.min(OPERATION_COST + write.get_data_bytes() as u64) * MIN_CATCH_UP_PERCENT / 100
+        mean_cost.min(self.new_write_cost / self.new_write_count) * MIN_CATCH_UP_PERCENT / 100
     }
 }

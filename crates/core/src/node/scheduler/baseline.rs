@@ -5,16 +5,21 @@
 
 use std::time::Duration;
 
-/// The root mean square may rise by 15%.
-const PERMITTED_RATIO: f64 = 1.15 * 1.15;
-/// The logarithm of the decrease, for each request and each unit above `PERMITTED_RATIO`.
-const GAIN: f64 = 0.0015;
+/// The root mean square may rise by 20%.
+const PERMITTED_RATIO: f64 = 1.2 * 1.2;
+/// A single interval counts if it exceeds the permitted ratio by this factor.
+const BURST_MULTIPLE: f64 = 2.5;
+/// The exponent of the ratio in the factor, for each request.
+const GAIN: f64 = 0.001;
 const MIN_FACTOR: f64 = 0.6;
 /// The requests of an interval count as at most this many, which bounds an increase.
 const MAX_REQUEST_COUNT: f64 = 100.0;
 /// The estimate covers about this many requests. Pauses are rare, so they use a shorter memory.
 const IDLE_MEMORY_COUNT: f64 = 4000.0;
-const PAUSE_MEMORY_COUNT: f64 = 600.0;
+const PAUSE_MEMORY_COUNT: f64 = 350.0;
+/// Covers the same time as `PAUSE_MEMORY_COUNT`, so a change of the latency from another cause
+/// moves both means together and leaves their ratio alone.
+const ACTIVE_MEMORY_COUNT: f64 = 3000.0;
 /// A latency counts as at most this multiple of the estimate, so that one stall does not dominate.
 const MAX_LATENCY_MULTIPLE: f64 = 5.0;
 /// If more requests than this exceed the threshold without background I/O, no rate can meet it.
@@ -40,6 +45,8 @@ pub struct Baseline {
     /// `estimate` after each of the last periods of `IDLE_MEMORY_COUNT` requests.
     history: [Option<Sums>; 2],
     period_request_count: f64,
+    /// The mean over the recent requests that met background I/O.
+    active_mean_square: f64,
     interval: Sums,
 }
 
@@ -50,6 +57,7 @@ impl Baseline {
             estimate: Sums::default(),
             history: [None; 2],
             period_request_count: 0.0,
+            active_mean_square: 0.0,
             interval: Sums::default(),
         }
     }
@@ -67,7 +75,7 @@ impl Baseline {
 
     /// A node that has just started takes a peer's `get_measurement`.
     pub fn adopt_measurement(&mut self, latency: Duration) {
-        let request_count = PAUSE_MEMORY_COUNT / 2.0;
+        let request_count = PAUSE_MEMORY_COUNT;
         if !latency.is_zero() && self.estimate.request_count < request_count {
             let squared_seconds = latency.as_secs_f64().powi(2) * request_count;
             self.estimate = Sums {
@@ -89,11 +97,14 @@ impl Baseline {
     /// Ends an interval with background I/O. The result is below 1 if that has raised the latency
     /// by more than is permitted.
     pub fn take_factor(&mut self) -> f64 {
-        let Sums { request_count, squared_seconds, .. } = std::mem::take(&mut self.interval);
-        let excess = squared_seconds / self.estimate.get_mean_square().max(f64::EPSILON)
-            - request_count * PERMITTED_RATIO;
-        let scale = MAX_REQUEST_COUNT / request_count.max(MAX_REQUEST_COUNT);
-        (-GAIN * excess * scale).exp().max(MIN_FACTOR)
+        let interval = std::mem::take(&mut self.interval);
+        let weight = (interval.request_count / ACTIVE_MEMORY_COUNT).min(1.0);
+        self.active_mean_square += (interval.get_mean_square() - self.active_mean_square) * weight;
+        let mean_square = self.active_mean_square.max(interval.get_mean_square() / BURST_MULTIPLE);
+        let ratio = (mean_square / self.estimate.get_mean_square().max(f64::EPSILON)).max(1.0);
+        (PERMITTED_RATIO / ratio)
+            .powf(GAIN * interval.request_count.min(MAX_REQUEST_COUNT))
+            .max(MIN_FACTOR)
     }
 
     /// Ignores an interval in which other nodes' background I/O may have raised the latency.
@@ -114,13 +125,15 @@ impl Baseline {
         }
     }
 
-    /// Nodes that recover on a shared device delay commits just before their resyncs begin.
-    pub fn discard_recent_rise(&mut self) {
+    /// Notes the start of background I/O. It discards a recent rise of the estimate, because nodes
+    /// that recover on a shared device delay commits just before their resyncs begin.
+    pub fn start_comparison(&mut self) {
         for earlier in self.history.into_iter().flatten() {
             if earlier.get_mean_square() * 2.0 < self.estimate.get_mean_square() {
                 self.estimate = earlier;
             }
         }
+        self.active_mean_square = self.estimate.get_mean_square();
     }
 
     fn update_estimate(&mut self, memory_count: f64) {

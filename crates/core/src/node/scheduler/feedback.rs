@@ -34,10 +34,10 @@ const MAX_RAMP_FACTOR: f64 = 1.3;
 const RAMP_END_FACTOR: f64 = 0.7;
 
 /// Pauses start at multiples of this in Unix time, so nodes that share a bottleneck pause together.
-const PAUSE_PERIOD: Duration = Duration::from_secs(2);
-const PAUSE_DURATION: Duration = Duration::from_millis(200);
+const PAUSE_PERIOD: Duration = Duration::from_secs(1);
+const PAUSE_DURATION: Duration = Duration::from_millis(140);
 /// Requests that complete in this first part of a pause have met the work that was in flight.
-const DRAIN_DURATION: Duration = Duration::from_millis(50);
+const DRAIN_DURATION: Duration = Duration::from_millis(40);
 /// A node pauses for this long after latency has limited its work.
 const YIELD_DURATION: Duration = Duration::from_secs(4);
 /// Other nodes' background work, and checkpoints, affect latency for this long after this node's.
@@ -148,7 +148,7 @@ impl Feedback {
     pub fn record_demand(&mut self, is_delayed: bool, now: Duration) {
         if self.is_settled(now) {
             (self.rate, self.background_rate, self.ramp_factor) = (MIN_RATE, MIN_RATE, Some(1.0));
-            self.baseline.discard_recent_rise();
+            self.baseline.start_comparison();
         }
         self.last_demand = Some(now);
         self.interval.was_limiting |= is_delayed;

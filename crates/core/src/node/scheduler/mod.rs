@@ -30,7 +30,7 @@ pub const DIGEST_COST: u64 = BLOCK_BYTES as u64;
 /// The node is idle if it has seen no foreground request for this long.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(1);
 /// Unused rate accumulates for this long, which covers the resolution of timers.
-const BURST_SECONDS: f64 = 0.002;
+const BURST_SECONDS: f64 = 0.005;
 /// The work in flight takes this long at the present rate.
 const IN_FLIGHT_SECONDS: f64 = 0.03;
 const MAX_IN_FLIGHT_COST: u64 = 16 << 20;
