@@ -57,7 +57,7 @@ pub struct Options {
     #[arg(long, default_value = "1GiB", value_parser = parse_size)]
     size: u64,
     /// Requests per second over all volumes, in an open loop
-    #[arg(long, default_value_t = 1000.0)]
+    #[arg(long, default_value_t = 2000.0)]
     rate: f64,
     /// The traffic that the workload options start from
     #[arg(long, value_enum, default_value = "cloud")]
@@ -80,6 +80,9 @@ pub struct Options {
     /// Create the temporary cluster under this directory, whose disk is measured [default: $TMPDIR]
     #[arg(long)]
     dir: Option<PathBuf>,
+    /// Keep the stopped cluster's directory; deleting fragmented images can take minutes
+    #[arg(long)]
+    keep: bool,
     /// Receives result.json, plot.svg and the daemons' logs
     #[arg(long, value_name = "DIR", default_value = "rack-outage")]
     output_dir: PathBuf,
@@ -179,6 +182,10 @@ fn run_scenario(options: &Options, is_interrupted: &AtomicBool) -> Result<Outcom
     .run_scenario();
     for process in cluster.get_processes() {
         fs::copy(&process.log_file, options.output_dir.join(format!("{}.log", process.name)))?;
+    }
+    if options.keep {
+        log_progress(format!("Keeping {}.", directory.keep().display()));
+        return Ok(outcome?);
     }
     log_progress("Removing the cluster.".into());
     cluster.control_processes("kill", &["node"])?;

@@ -82,6 +82,31 @@ fn resync_skips_only_the_holes_that_both_replicas_have() {
     script.assert_converged(&[(written_block, written), (streamed_block, streamed)]);
 }
 
+#[test]
+fn changed_blocks_are_copied_without_comparing_their_regions() {
+    let mut script = Script::start(1);
+    script.cut_power(&[C]);
+    let expected = BLOCKS.map(|block| (block, script.write_block(block)));
+    script.start_nodes(&[C]);
+    script.wait_until_in_sync(&[A, B, C]);
+    assert_eq!(script.get_count("resync: comparison"), 1, "only the group digests are compared");
+    script.assert_converged(&expected);
+}
+
+#[test]
+fn resync_continues_from_the_other_source_if_the_target_cannot_reach_one() {
+    for source in [A, B] {
+        let mut script = Script::start(1);
+        script.cut_power(&[C]);
+        let stamp = script.write_block(BLOCKS[0]);
+        script.inject_fault(Fault::BlockLinks(vec![(Process::Node(C), Process::Node(source))]));
+        script.start_nodes(&[C]);
+        script.wait_until_in_sync(&[A, B, C]);
+        assert_eq!(script.get_count("resync: failed"), 0);
+        script.assert_converged(&[(BLOCKS[0], stamp)]);
+    }
+}
+
 /// Fails the link to C 200 times, 300 ms apart. Every write must succeed meanwhile.
 fn check_flapping_link(fail_link: fn(&mut Script)) {
     let mut script = Script::start(1);
