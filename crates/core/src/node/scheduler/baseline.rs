@@ -7,8 +7,9 @@ use std::time::Duration;
 
 /// The root mean square may rise by 20%.
 const PERMITTED_RATIO: f64 = 1.2 * 1.2;
-/// A single interval counts if it exceeds the permitted ratio by this factor.
-const BURST_MULTIPLE: f64 = 2.5;
+/// The mean over this few requests counts if it exceeds the permitted ratio by `BURST_MULTIPLE`.
+const BURST_MEMORY_COUNT: f64 = 200.0;
+const BURST_MULTIPLE: f64 = 1.5;
 /// The exponent of the ratio in the factor, for each request.
 const GAIN: f64 = 0.001;
 const MIN_FACTOR: f64 = 0.6;
@@ -47,6 +48,7 @@ pub struct Baseline {
     period_request_count: f64,
     /// The mean over the recent requests that met background I/O.
     active_mean_square: f64,
+    burst_mean_square: f64,
     interval: Sums,
 }
 
@@ -58,6 +60,7 @@ impl Baseline {
             history: [None; 2],
             period_request_count: 0.0,
             active_mean_square: 0.0,
+            burst_mean_square: 0.0,
             interval: Sums::default(),
         }
     }
@@ -98,9 +101,14 @@ impl Baseline {
     /// by more than is permitted.
     pub fn take_factor(&mut self) -> f64 {
         let interval = std::mem::take(&mut self.interval);
-        let weight = (interval.request_count / ACTIVE_MEMORY_COUNT).min(1.0);
-        self.active_mean_square += (interval.get_mean_square() - self.active_mean_square) * weight;
-        let mean_square = self.active_mean_square.max(interval.get_mean_square() / BURST_MULTIPLE);
+        for (mean, memory_count) in [
+            (&mut self.active_mean_square, ACTIVE_MEMORY_COUNT),
+            (&mut self.burst_mean_square, BURST_MEMORY_COUNT),
+        ] {
+            *mean += (interval.get_mean_square() - *mean)
+                * (interval.request_count / memory_count).min(1.0);
+        }
+        let mean_square = self.active_mean_square.max(self.burst_mean_square / BURST_MULTIPLE);
         let ratio = (mean_square / self.estimate.get_mean_square().max(f64::EPSILON)).max(1.0);
         (PERMITTED_RATIO / ratio)
             .powf(GAIN * interval.request_count.min(MAX_REQUEST_COUNT))
@@ -134,6 +142,7 @@ impl Baseline {
             }
         }
         self.active_mean_square = self.estimate.get_mean_square();
+        self.burst_mean_square = self.active_mean_square;
     }
 
     fn update_estimate(&mut self, memory_count: f64) {

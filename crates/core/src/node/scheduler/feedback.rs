@@ -29,9 +29,11 @@ const THRESHOLD_SHARE: f64 = 0.75;
 /// During the ramp-up each request raises the rate by this share, up to `MAX_RAMP_FACTOR` in one
 /// interval. A node that sees few requests ramps up slowly, because it would notice harm late.
 const RAMP_SHARE: f64 = 0.01;
-const MAX_RAMP_FACTOR: f64 = 1.3;
+const MAX_RAMP_FACTOR: f64 = 1.2;
 /// The ramp-up ends once consecutive intervals have asked for this decrease in total.
 const RAMP_END_FACTOR: f64 = 0.7;
+/// Undoes the ramp-up's last increases, whose effect had not been measured yet.
+const OVERSHOOT_FACTOR: f64 = 0.5;
 
 /// Pauses start at multiples of this in Unix time, so nodes that share a bottleneck pause together.
 const PAUSE_PERIOD: Duration = Duration::from_secs(1);
@@ -191,13 +193,17 @@ impl Feedback {
 
     fn update_rate(&mut self, interval: &Interval, now: Duration) {
         let (absolute, relative) = (self.slow_share.take_factor(), self.baseline.take_factor());
-        let mut factor = if self.baseline.exceeds_threshold() { relative } else { absolute };
+        let is_relative = self.baseline.exceeds_threshold();
+        let mut factor = if is_relative { relative } else { absolute };
         let ramp_factor = self.ramp_factor.map(|pending| (pending * factor).min(1.0));
-        self.ramp_factor = ramp_factor.filter(|&pending| pending > RAMP_END_FACTOR);
+        self.ramp_factor = ramp_factor
+            .filter(|&pending| pending >= if is_relative { 1.0 } else { RAMP_END_FACTOR });
         if self.ramp_factor.is_some() {
             factor = factor.min(1.0)
                 * MAX_RAMP_FACTOR.min(1.0 + RAMP_SHARE * interval.sample_count as f64);
-        } else if interval.was_limiting && (factor < 1.0 || self.baseline.exceeds_threshold()) {
+        } else if ramp_factor.is_some() {
+            factor *= OVERSHOOT_FACTOR;
+        } else if interval.was_limiting && (factor < 1.0 || is_relative) {
             self.yield_end = now + YIELD_DURATION;
         }
         if factor < 1.0 || interval.was_limiting {
