@@ -31,7 +31,8 @@ use crate::{
 /// Without etcd the gateway reports readiness after this long, so that the host finishes booting.
 const READINESS_TIMEOUT: Duration = Duration::from_secs(60);
 const READINESS_POLL_INTERVAL: Duration = Duration::from_millis(20);
-const MAX_DEFAULT_SHARD_COUNT: usize = 8;
+/// More shards raise the peak rate, and cost CPU time below it. See `journal/shards.md`.
+const MAX_DEFAULT_SHARD_COUNT: usize = 4;
 const LOAD_REPORT_INTERVAL: Duration = Duration::from_secs(2);
 /// A volume that is not released by then is recovered by its next owner, as after a crash.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(5);

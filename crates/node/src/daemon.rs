@@ -18,7 +18,7 @@ use mirrorvol_storage::{
 use mirrorvol_telemetry::{Endpoint, EndpointError, notify_ready};
 use mirrorvol_wire::{
     Credentials, CredentialsError, LinkConfig, LinkEvent, LinkPool, Listener, ListenerError, Role,
-    ShardError, ShardSet, count_cores, credentials::generate_random_bytes,
+    ShardError, ShardSet, credentials::generate_random_bytes,
 };
 use prometheus_client::metrics::counter::Counter;
 use tokio::{
@@ -35,8 +35,6 @@ use crate::{
 /// In batches, each from one socket read of at most 256 KiB.
 const EVENT_CHANNEL_CAPACITY: usize = 8;
 const BATCH_CHANNEL_CAPACITY: usize = 32;
-/// That many saturate the engine thread, and more only add wake-ups.
-const MAX_DEFAULT_SHARD_COUNT: usize = 3;
 const WITNESS_SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Debug, thiserror::Error)]
@@ -63,11 +61,6 @@ pub enum Error {
     Shard(#[from] ShardError),
     #[error("a task failed: {0}")]
     Task(#[from] JoinError),
-}
-
-/// Returns the default `shard_count`. The engine thread and the disk's workers need cores too.
-pub fn compute_shard_count(core_count: usize) -> usize {
-    (core_count / 2).clamp(1, MAX_DEFAULT_SHARD_COUNT)
 }
 
 /// Runs the node until `shutdown` is cancelled, and then completes its images.
@@ -117,7 +110,7 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
         Arc::new(Witness::start(&client, config.name.clone(), config.rack.clone(), &data_dir));
     let (mut drivers, (batch_sender, batches)) =
         (Vec::new(), mpsc::channel(BATCH_CHANNEL_CAPACITY));
-    let shard_count = config.shard_count.unwrap_or_else(|| compute_shard_count(count_cores()));
+    let shard_count = config.shard_count.unwrap_or(1);
     let shards = Arc::new(ShardSet::start("shard", shard_count, config.busy_polling, || {
         let (event_sender, events) = mpsc::channel(EVENT_CHANNEL_CAPACITY);
         let requests = RequestSource::new(

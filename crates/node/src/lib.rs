@@ -12,6 +12,6 @@ mod space_reports;
 mod status;
 
 pub use config::{Config, ConfigError};
-pub use daemon::{Error, compute_shard_count, run};
+pub use daemon::{Error, run};
 pub use mirrorvol_storage::Backend;
 pub use status::RECOVERY_REASON;

@@ -11,7 +11,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use clap::value_parser;
 use mirrorvol_wire::{
-    Role, count_cores,
+    Role,
     credentials::{CredentialsTree, DEFAULT_VALIDITY},
 };
 use toml::{Table, Value, toml};
@@ -248,9 +248,6 @@ fn build_config(manifest: &Manifest, process: &Process, node_count: u64) -> Resu
     };
     match process.role {
         Role::Node => {
-            let shard_count =
-                mirrorvol_node::compute_shard_count(count_cores() / node_count as usize);
-            config.insert("shard_count".into(), (shard_count as i64).into());
             config.insert("log_bytes".into(), divide_mib(TOTAL_LOG_BYTES, 4, 512));
             config.insert("memory_bytes".into(), divide_mib(TOTAL_MEMORY_BYTES, 4, 192));
             // A workstation's disk may be 95% full and still have room for a test cluster.
