@@ -289,9 +289,7 @@ impl Reads {
         let round = self.round;
         for index in 0..volume.sessions.len() {
             let is_needed = volume.sessions[index].get_open().is_some_and(|open| {
-                // The next `Confirm` covers all rounds that begin while one is outstanding.
                 open.sent_round < round
-                    && open.expected_round <= open.confirmed_round
                     && state
                         .list_possible_heads(volume.record.get_stored())
                         .any(|entry| entry.members.contains(&open.member))
