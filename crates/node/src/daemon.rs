@@ -81,7 +81,7 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
         tokio::spawn(Endpoint::bind(address).await?.serve(registry, get_health, shutdown.clone()));
     }
 
-    let (engine, mut disk) = recover_engine(&config, &credentials, disk).await?;
+    let (engine, disk) = recover_engine(&config, &credentials, disk).await?;
     let listener = Listener::bind(config.listen_address, &credentials)?;
     let bound_address = listener.get_address().to_string();
     let incarnation = Incarnation(u64::from_le_bytes(generate_random_bytes()));
@@ -110,6 +110,11 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
         Arc::new(Witness::start(&client, config.name.clone(), config.rack.clone(), &data_dir));
     let (mut drivers, (batch_sender, batches)) =
         (Vec::new(), mpsc::channel(BATCH_CHANNEL_CAPACITY));
+    let mut first_disk = Some(disk);
+    let mut add_driver = |drivers: &mut Vec<Driver>, requests| {
+        let disk = first_disk.take().map_or_else(|| drivers[0].disk.create_handle(), Ok)?;
+        Driver::new(disk, requests).map(|driver| drivers.push(driver))
+    };
     let shard_count = config.shard_count.unwrap_or(1);
     let shards = Arc::new(ShardSet::start("shard", shard_count, config.busy_polling, || {
         let (event_sender, events) = mpsc::channel(EVENT_CHANNEL_CAPACITY);
@@ -120,13 +125,13 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
             witness.clone(),
             resync_received_bytes.clone(),
         );
-        drivers.push(Driver::new(disk.create_handle()?, Some(requests))?);
+        add_driver(&mut drivers, Some(requests))?;
         Ok(event_sender)
     })?);
     // Connections go to the first of several equally used shards, so the last has the fewest.
     let link_driver = drivers.last_mut().expect("there is a shard");
     let links = create_links(link_driver, &credentials, &client, resync_received_bytes);
-    let create_driver = || Driver::new(disk.create_handle()?, None).map(|it| drivers.push(it));
+    let create_driver = || add_driver(&mut drivers, None);
     let start_thread = || ShardSet::start("engine", 1, config.busy_polling, create_driver);
     // A single shard never finds the node locked.
     let _engine_thread = (shard_count > 1).then(start_thread).transpose()?;
@@ -139,16 +144,15 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
     notify_ready();
 
     let wait_for_shutdown = async { Ok(registration.wait_for_shutdown(&shutdown).await) };
-    let ((engine, shard_disks), outcome) = tokio::select! {
+    let ((engine, mut disks), outcome) = tokio::select! {
         result = try_join(run_drivers(node, drivers, &shutdown), wait_for_shutdown) => result?,
         () = status.maintain_registration(&registration) => unreachable!("it never returns"),
     };
-    let checkpoint =
-        spawn_blocking(move || (complete_images(engine, shard_disks, &mut disk), disk));
+    let checkpoint = spawn_blocking(move || (complete_images(engine, &mut disks), disks));
     let witness_update = tokio::time::timeout(WITNESS_SHUTDOWN_TIMEOUT, witness.advance_counter());
     let (checkpoint, _, ()) = tokio::join!(checkpoint, witness_update, registration.deregister());
-    // The disk holds the directory's lock until the witness has written its file.
-    let (result, _disk) = checkpoint?;
+    // The disks hold the directory's lock until the witness has written its file.
+    let (result, _disks) = checkpoint?;
     result?;
     tracing::info!("node stopped");
     Ok(outcome?)
@@ -219,14 +223,11 @@ async fn run_drivers(
     Ok((node.into_engine(), disks))
 }
 
-fn complete_images(
-    mut engine: Engine,
-    shard_disks: Vec<FileDisk>,
-    disk: &mut FileDisk,
-) -> Result<(), Error> {
+fn complete_images(mut engine: Engine, disks: &mut [FileDisk]) -> Result<(), Error> {
     let mut batch = DiskBatch::default();
-    shard_disks.into_iter().for_each(|mut disk| disk.finish_operations(&mut batch.completions));
+    disks.iter_mut().for_each(|disk| disk.finish_operations(&mut batch.completions));
     engine.drive_batch(&mut batch, Duration::ZERO);
+    let disk = &mut disks[0];
     disk.submit_operations(batch.operations.into_iter());
     engine.shut_down(disk).map_err(|error| Error::Checkpoint(error.to_string()))
 }

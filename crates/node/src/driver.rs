@@ -29,7 +29,7 @@ use crate::{handover::NodeCell, requests::RequestSource, shared_node::Step};
 
 pub(crate) struct Driver {
     pub runtime: Handle,
-    disk: FileDisk,
+    pub disk: FileDisk,
     disk_notifier: AsyncFd<Arc<OwnedFd>>,
     /// The engine thread has no connections.
     requests: Option<RequestSource>,

@@ -318,3 +318,22 @@ async fn replica_is_not_deleted_without_confirmation_from_etcd() {
     let replicas = owner.pool.call_admin(&name, AdminRequest::ListReplicas).await.unwrap();
     assert_eq!(replicas, AdminReply::Replicas(vec![(VOLUME.id, instance)]));
 }
+
+#[tokio::test]
+async fn bulk_writer_is_told_of_a_small_writer_on_another_connection() {
+    let node = TestNode::new(Backend::Auto);
+    let _daemon = node.start_daemon().await;
+    let (mut bulk_writer, mut small_writer) = (node.connect_owner(1), node.connect_owner(1));
+    small_writer.volume.id = VolumeId(VOLUME.id.0 + 1);
+    bulk_writer.start_generation().await;
+    small_writer.start_generation().await;
+    for sequence in 1..=WRITE_COUNT {
+        small_writer.send_write(sequence, &[1; BLOCK_BYTES], VOLUME.checksum_key);
+        bulk_writer.send_write(sequence, &vec![1; WRITE_BYTES], VOLUME.checksum_key);
+        match bulk_writer.receive_reply().await {
+            OwnerReply::Contended => return,
+            reply => assert_eq!(reply, OwnerReply::Durable { sequence }),
+        }
+    }
+    panic!("none of {WRITE_COUNT} bulk writes was reported as contended");
+}
