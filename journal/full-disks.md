@@ -40,4 +40,7 @@ So the owner ejects only if `min_write_replicas` other members report no shortag
 - A test expected `qemu-io -c 'write -z 0 140M'` to fail as a whole. QEMU splits it into requests of 32 MiB, and those that fit succeed.
 - With twelve concurrent writers, a volume got ENOSPC although its nodes ended at 84% to 92%. A batch reserved up to 32 MiB that it might never use, and writes that arrived during the one settling
   checkpoint were estimates again. Batches now have 2 MiB, and a doubtful refusal waits for up to four measurements.
-- When all members had refused one sequenced write, none was accepted as a resync source, so their replacements never started. The stream now pauses at the sources' position.
+- When all members had refused one sequenced write, none was accepted as a resync source, so their replacements never started. The members with the most writes are now sources. I also paused the stream
+  at their position; a planted bug showed that the resync does not need that, and it was removed.
+- Space reports lag by seconds. A replica missing from its node's report passed for a partial copy and was unassigned. On XFS, moves went back and forth for 40 s and their targets touched 100%:
+  a finished copy was no longer counted but not yet reported, and the source's old replica not yet deleted. Both are now counted, and the reserve file shrinks sooner.

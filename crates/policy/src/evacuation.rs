@@ -35,9 +35,18 @@ pub fn plan_evacuations<'a>(
     }
     let mut moves: Vec<(&VolumeRecord, _)> = Vec::new();
     let mut moved_volumes = HashSet::new();
+    let volume_ids: HashSet<_> = volumes.iter().map(|record| record.volume.id).collect();
     for ((_, source), mut records) in sources {
         let space = &view.nodes[source].space;
-        if busy_nodes.contains(source) {
+        // The replicas of finished moves occupy their space until they are collected.
+        let surplus = space.replicas.iter().filter(|usage| {
+            volume_ids.contains(&usage.volume)
+                && records.iter().all(|it| it.volume.id != usage.volume)
+        });
+        let free_bytes = space.free_bytes + surplus.map(|usage| usage.used_bytes).sum::<u64>();
+        let deficit_bytes =
+            SpaceThreshold::Warning.to_bytes(space.margin_bytes).saturating_sub(free_bytes);
+        if deficit_bytes == 0 || busy_nodes.contains(source) {
             continue;
         }
         let threshold = match space.is_below(SpaceThreshold::NewReplica) {
@@ -48,7 +57,6 @@ pub fn plan_evacuations<'a>(
             continue;
         }
         // The smallest replica that ends the shortage goes first, or else the largest.
-        let deficit_bytes = SpaceThreshold::Warning.to_bytes(space.margin_bytes) - space.free_bytes;
         records.retain(|record| !moved_volumes.contains(&record.volume.id));
         records.sort_by_key(|record| {
             let used_bytes = get_replica_bytes(view, record, source);

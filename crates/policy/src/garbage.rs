@@ -5,7 +5,12 @@
 //! A partial copy needs only two, since it may occupy the space for the third.
 
 use mirrorvol_api::VolumeState;
-use mirrorvol_core::{classification::Verdict, message::ReplicaDetails, record::REPLICA_COUNT};
+use mirrorvol_core::{
+    classification::Verdict,
+    id::Name,
+    message::ReplicaDetails,
+    record::{REPLICA_COUNT, VolumeRecord},
+};
 
 use super::{
     assessment::{Assessment, is_metadata_outdated},
@@ -53,9 +58,24 @@ pub fn decide_disposal(view: &View, survey: &Survey, surplus: &ReplicaDetails) -
         {
             Disposal::Delete
         }
+        // A report from before its first generation can make a complete replica pass for a partial copy.
+        Verdict::Behind { .. }
+            if surplus.summary.lineage.get_last().is_some()
+                && fills_missing_rack(view, record, &surplus.member.node) =>
+        {
+            Disposal::Reassign
+        }
         Verdict::Pending if assessment.state == VolumeState::Unavailable => Disposal::Reassign,
         _ => Disposal::Postpone,
     }
+}
+
+fn fills_missing_rack(view: &View, record: &VolumeRecord, node: &Name) -> bool {
+    let locations = view.select_distinct_racks(record.assignments.iter());
+    record.assignments.len() < REPLICA_COUNT
+        && view.nodes.get(node).is_some_and(|node| {
+            node.accepts_replicas() && locations.iter().all(|&(_, rack)| *rack != node.rack)
+        })
 }
 
 #[cfg(test)]
@@ -111,6 +131,15 @@ mod tests {
     fn stale_replica_of_a_volume_with_lost_blocks_is_assigned_again() {
         let (mut fleet, old_node, answers) = replace_replica();
         fleet.edit_record().lost_blocks.extents.push(Extent::from_block(0));
+        let survey = Survey::new(fleet.get_record(), answers);
+        let surplus = survey.answers[&old_node].get_details().unwrap();
+        assert_eq!(decide_disposal(&fleet.view, &survey, surplus), Disposal::Reassign);
+    }
+
+    #[test]
+    fn replica_with_a_history_is_assigned_again_if_its_volume_has_only_two() {
+        let (mut fleet, old_node, mut answers) = replace_replica();
+        answers.remove(&fleet.edit_record().assignments.remove(0).node);
         let survey = Survey::new(fleet.get_record(), answers);
         let surplus = survey.answers[&old_node].get_details().unwrap();
         assert_eq!(decide_disposal(&fleet.view, &survey, surplus), Disposal::Reassign);

@@ -17,7 +17,7 @@ use mirrorvol_core::{
 };
 
 use crate::{
-    space::{find_pending_copy, get_volume_bytes},
+    space::{get_missing_bytes, get_volume_bytes},
     view::View,
 };
 
@@ -115,9 +115,10 @@ impl Placer {
                 if let Some(&index) = indexes.get(&assignment.node) {
                     candidates[index].allocated_bytes += record.volume.size_bytes;
                 }
-                if let Some(copy) = find_pending_copy(view, record, &assignment.node) {
+                if view.find_live_process(&assignment.node).is_some() {
                     let file_system_id = view.nodes[&assignment.node].space.file_system_id;
-                    *pending_bytes.entry(file_system_id).or_default() += copy.missing_bytes;
+                    *pending_bytes.entry(file_system_id).or_default() +=
+                        get_missing_bytes(view, record, &assignment.node);
                 }
             }
         }

@@ -42,11 +42,15 @@ pub fn sum_space(view: &View) -> (u64, u64) {
     })
 }
 
+/// Returns the space that the replica on `node` needs beyond what the node has reported. That
+/// includes a copy that has finished since the report.
+pub fn get_missing_bytes(view: &View, record: &VolumeRecord, node: &Name) -> u64 {
+    get_volume_bytes(view, record).saturating_sub(get_replica_bytes(view, record, node))
+}
+
 /// The resync that an assigned replica on a live node needs to become a member.
 pub struct PendingCopy {
-    /// The space that it has yet to allocate, at least.
-    pub missing_bytes: u64,
-    /// The replica has never been complete, so it holds no history.
+    /// Its node reports that the replica holds no history.
     pub is_blank: bool,
     /// Its node refuses the copy, or will before the copy ends.
     pub lacks_space: bool,
@@ -57,16 +61,15 @@ pub fn find_pending_copy(view: &View, record: &VolumeRecord, node: &Name) -> Opt
         return None;
     }
     view.find_live_process(node)?;
-    let missing_bytes =
-        get_volume_bytes(view, record).saturating_sub(get_replica_bytes(view, record, node));
-    let is_blank = find_usage(view, record, node).is_none_or(|usage| usage.is_blank);
+    let missing_bytes = get_missing_bytes(view, record, node);
+    let is_blank = find_usage(view, record, node).is_some_and(|usage| usage.is_blank);
     let space = &view.nodes[node].space;
     let lacks_space = if is_blank {
         missing_bytes > space.get_bytes_above(SpaceThreshold::NewReplica)
     } else {
         space.is_full() || missing_bytes > space.get_bytes_above(SpaceThreshold::Allocation)
     };
-    Some(PendingCopy { missing_bytes, is_blank, lacks_space })
+    Some(PendingCopy { is_blank, lacks_space })
 }
 
 pub fn lacks_space(view: &View, record: &VolumeRecord, node: &Name) -> bool {

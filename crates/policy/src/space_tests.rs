@@ -92,6 +92,31 @@ fn nearly_full_node_loses_one_replica_at_a_time_to_a_node_with_room() {
 }
 
 #[test]
+fn reports_from_before_a_move_ended_cause_no_further_move() {
+    // The first source is no longer short of space, and the second target has no more room.
+    for (source_percent, target_percent) in [(14, 90), (1, 30)] {
+        let (mut fleet, mut planner) = build_fleet(6, 10);
+        fleet.set_free_percent("node-0-0", source_percent);
+        fleet.set_free_percent(SPARE_NODE, target_percent);
+        for _ in 0..6 {
+            fleet.run_planner(&mut planner, SECOND);
+            fleet.settle_volumes();
+        }
+        assert_eq!(fleet.count_assignments(SPARE_NODE), 1, "source_percent={source_percent}");
+    }
+}
+
+#[test]
+fn ejected_replica_that_its_node_has_not_reported_yet_stays_assigned() {
+    let (mut fleet, mut planner) = build_fleet(1, 95);
+    fleet.stop_node("node-0-0");
+    fleet.settle_volumes();
+    fleet.start_node("node-0-0");
+    fleet.edit_node("node-0-0").space.replicas.clear();
+    assert_eq!(fleet.run_planner(&mut planner, SECOND), [""; 0]);
+}
+
+#[test]
 fn move_is_undone_when_its_target_loses_the_space() {
     let (mut fleet, mut planner) = build_fleet(1, 30);
     let assignments = fleet.get_record().assignments.clone();
@@ -99,6 +124,9 @@ fn move_is_undone_when_its_target_loses_the_space() {
     fleet.run_planner(&mut planner, SECOND);
     assert_eq!(fleet.count_assignments(SPARE_NODE), 1);
     fleet.set_free_percent(SPARE_NODE, 39);
+    let usage =
+        ReplicaUsage { volume: fleet.get_record().volume.id, used_bytes: 0, is_blank: true };
+    fleet.edit_node(SPARE_NODE).space.replicas.push(usage);
     (0..4).for_each(|_| drop(fleet.run_planner(&mut planner, SECOND)));
     assert_eq!(fleet.get_record().assignments, assignments);
 }

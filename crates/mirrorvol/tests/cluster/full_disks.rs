@@ -202,11 +202,12 @@ fn volume_that_fits_on_no_node_fills_no_other_node() {
     cluster.create_volume(VOLUME, 100 * MIB);
 
     // The volume takes the space that the moves of other volumes free on its nodes.
+    // Without them it has at most 36 MiB, and each of the two other nodes of a rack can take 12.
     let greedy = cluster.attach(VOLUME);
     let mut end_bytes = fill_volume(&greedy, 0);
     wait_until("the volume exceeds the space that was free", || {
         end_bytes = fill_volume(&greedy, end_bytes);
-        (end_bytes > 55 * MIB).then_some(()).ok_or(end_bytes)
+        (end_bytes > 40 * MIB).then_some(()).ok_or(end_bytes)
     });
     cluster.wait_for_cluster("no volume moves", |status| status.volumes.moving == 0);
     let greedy_nodes = list_nodes(&cluster.get_status(VOLUME));

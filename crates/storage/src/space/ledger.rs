@@ -260,11 +260,17 @@ impl Ledger {
         let tolerance_bytes = self.min_reserve_bytes / 8;
         if reserve_bytes + tolerance_bytes < required_bytes && self.can_grow() {
             let has_spare = claimed_bytes > 0 && !self.is_low();
-            let spare_bytes = if has_spare { self.get_unapplied_bytes() / 4 } else { 0 };
+            let spare_bytes = if has_spare {
+                (self.get_unapplied_bytes() / 4).min(available_bytes / 16)
+            } else {
+                0
+            };
             let max_bytes = reserve_bytes.saturating_add(available_bytes - GROWTH_OVERHEAD_BYTES);
             (required_bytes + spare_bytes).min(max_bytes)
         } else if reserve_bytes > required_bytes + tolerance_bytes
-            && (claimed_bytes == 0 || self.is_low())
+            && (claimed_bytes == 0
+                || self.is_low()
+                || reserve_bytes - required_bytes > available_bytes / 4)
         {
             required_bytes
         } else {
