@@ -65,6 +65,7 @@ define_routes! {
     SET_SHARING = Put "/v1/volumes/{volume}/sharing", SetEnabled => VolumeStatus;
     RESIZE_VOLUME = Put "/v1/volumes/{volume}/size", ResizeVolume => VolumeStatus;
     SET_LIMITS = Put "/v1/volumes/{volume}/limits", VolumeLimits => VolumeStatus;
+    SET_WRITE_QUORUM = Put "/v1/volumes/{volume}/write-quorum", SetWriteQuorum => VolumeStatus;
     SET_MIGRATION = Put "/v1/volumes/{volume}/migration", MigrationPermit => VolumeStatus;
     GET_LINEAGE = Get "/v1/volumes/{volume}/lineage", Empty => VolumeLineage;
     GET_LINEAGE_GRAPH = Get "/v1/volumes/{volume}/lineage/graph", Empty => LineageGraph;

@@ -1,6 +1,6 @@
 //! Volumes: their status, and the requests that change them.
 
-use mirrorvol_core::id::Name;
+use mirrorvol_core::{id::Name, lineage::WriteQuorum};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
@@ -50,6 +50,14 @@ pub struct VolumeStatus {
     pub generation: u64,
     pub epoch: u64,
     pub min_write_replicas: usize,
+    /// `all` or `majority`: the members that store a write before it is acknowledged.
+    #[serde(default)]
+    #[schema(value_type = String)]
+    pub write_quorum: WriteQuorum,
+    /// The head generation's. It is `all` unless the volume has exactly three replicas, in three racks.
+    #[serde(default)]
+    #[schema(value_type = String)]
+    pub active_write_quorum: WriteQuorum,
     pub replicas: Vec<ReplicaStatus>,
     /// Why the volume needs attention.
     pub reason: Option<String>,
@@ -172,6 +180,14 @@ pub struct ResizeVolume {
     /// A client that does not reconnect loses its disk.
     #[serde(default)]
     pub reconnect: bool,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct SetWriteQuorum {
+    /// `all` or `majority`.
+    #[schema(value_type = String)]
+    pub write_quorum: WriteQuorum,
 }
 
 /// Null means unlimited. A request replaces both limits.

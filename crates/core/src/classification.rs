@@ -150,7 +150,8 @@ pub fn classify_replica(
             None if record.last_forced_epoch > last.epoch => {
                 return Verdict::Diverged(Divergence::ForcedBeyondHistory);
             }
-            None => common_sequence = None,
+            // The fork is unknown, but without a promotion no acknowledged write lies past it.
+            None => common_sequence = Some(summary.acked_sequence.max(last.start_sequence)),
         }
     }
     if summary.resync_epoch.is_some_and(|epoch| epoch < record.last_forced_epoch) {

@@ -77,6 +77,27 @@ impl fmt::Display for ChangeReason {
     }
 }
 
+/// The members on which a write must be durable before it is acknowledged.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum WriteQuorum {
+    #[default]
+    All,
+    /// Hides the slowest member's latency and a single failure. It is off by default because, after
+    /// the owner's crash, one surviving member proves nothing. Use it where the network's tail
+    /// latency matters more than that. See `journal/majority-acknowledgement.md`.
+    Majority,
+}
+
+impl fmt::Display for WriteQuorum {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.pad(match self {
+            Self::All => "all",
+            Self::Majority => "majority",
+        })
+    }
+}
+
 /// A span of writes with one owner and one member set.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Generation {
@@ -91,6 +112,8 @@ pub struct Generation {
     pub members: Vec<Member>,
     pub reason: ChangeReason,
     pub nonce: u64,
+    #[serde(default)]
+    pub quorum: WriteQuorum,
 }
 
 impl Generation {
@@ -107,8 +130,40 @@ impl Generation {
         let (parent_id, number) =
             parent.map_or((GenerationId::NONE, 1), |parent| (parent.id, parent.number + 1));
         let id = GenerationId::NONE;
-        let entry = Self { id, number, parent_id, start_sequence, epoch, members, reason, nonce };
+        let entry = Self {
+            id,
+            number,
+            parent_id,
+            start_sequence,
+            epoch,
+            members,
+            reason,
+            nonce,
+            quorum: WriteQuorum::All,
+        };
         Self { id: entry.compute_id(), ..entry }
+    }
+
+    pub fn with_quorum(mut self, quorum: WriteQuorum) -> Self {
+        self.quorum = quorum;
+        Self { id: self.compute_id(), ..self }
+    }
+
+    pub fn has_majority_quorum(&self) -> bool {
+        self.quorum == WriteQuorum::Majority
+    }
+
+    /// Returns the number of members that store each acknowledged write.
+    pub fn count_write_quorum(&self) -> usize {
+        match self.quorum {
+            WriteQuorum::All => self.members.len(),
+            WriteQuorum::Majority => self.members.len() / 2 + 1,
+        }
+    }
+
+    /// Returns the least number of members that share one with every write quorum.
+    pub fn count_takeover_quorum(&self) -> usize {
+        self.members.len() + 1 - self.count_write_quorum()
     }
 
     pub fn compute_id(&self) -> GenerationId {
@@ -126,6 +181,10 @@ impl Generation {
             }
             hasher.update(node.as_str().as_bytes());
         }
+        // The default adds nothing, so the ids that release 0.1.0 stored stay valid.
+        if self.has_majority_quorum() {
+            hasher.update(b"majority");
+        }
         let mut id = [0; 16];
         hasher.finalize_xof().fill(&mut id);
         GenerationId(u128::from_le_bytes(id))
@@ -142,26 +201,26 @@ impl Generation {
 
 /// A chain of generations, oldest first. Clones share their entries.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Lineage(Arc<VecDeque<Generation>>);
+pub struct Lineage(Arc<VecDeque<Arc<Generation>>>);
 
 /// Does not verify the hash chain. `Lineage::is_authentic` does.
 impl FromIterator<Generation> for Lineage {
     fn from_iter<I: IntoIterator<Item = Generation>>(entries: I) -> Self {
-        Self(Arc::new(entries.into_iter().collect()))
+        Self(Arc::new(entries.into_iter().map(Arc::new).collect()))
     }
 }
 
 impl Lineage {
     pub fn iter(&self) -> impl DoubleEndedIterator<Item = &Generation> {
-        self.0.iter()
+        self.0.iter().map(Arc::as_ref)
     }
 
     pub fn get_first(&self) -> Option<&Generation> {
-        self.0.front()
+        self.iter().next()
     }
 
     pub fn get_last(&self) -> Option<&Generation> {
-        self.0.back()
+        self.iter().next_back()
     }
 
     pub fn get_last_id(&self) -> GenerationId {
@@ -169,7 +228,8 @@ impl Lineage {
     }
 
     fn get_by_number(&self, number: u64) -> Option<&Generation> {
-        self.0.get(usize::try_from(number.checked_sub(self.get_first()?.number)?).ok()?)
+        let index = usize::try_from(number.checked_sub(self.get_first()?.number)?).ok()?;
+        self.0.get(index).map(Arc::as_ref)
     }
 
     pub fn contains(&self, entry: &Generation) -> bool {
@@ -194,7 +254,27 @@ impl Lineage {
         if entries.len() >= RETAINED_GENERATION_COUNT {
             entries.pop_front();
         }
-        entries.push_back(entry);
+        entries.push_back(Arc::new(entry));
+    }
+
+    /// Returns `first` and its descendants, or the whole lineage if that does not contain `first`.
+    pub fn copy_suffix(&self, first: Option<&Generation>) -> Self {
+        match (first.filter(|first| self.contains(first)), self.get_first()) {
+            (Some(first), Some(oldest)) => Self(Arc::new(
+                self.0.range((first.number - oldest.number) as usize..).cloned().collect(),
+            )),
+            _ => self.clone(),
+        }
+    }
+
+    /// Continues with the result of `copy_suffix` if that starts at the last generation, and is
+    /// otherwise replaced by it.
+    pub fn apply_suffix(&mut self, suffix: &Self) {
+        if suffix.get_first().is_some_and(|first| first.id == self.get_last_id()) {
+            suffix.iter().skip(1).for_each(|entry| self.append_generation(entry.clone()));
+        } else {
+            self.clone_from(suffix);
+        }
     }
 
     /// Verifies the hash chain of a lineage that came from another process.

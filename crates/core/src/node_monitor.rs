@@ -20,9 +20,14 @@ use crate::{id::Name, record::Slowness};
 
 /// A request is late from this fraction of the least ejection timeout on.
 const LATE_DIVISOR: u32 = 3;
+/// It takes this multiple instead for `SATURATION_TIME` after the node or a peer was saturated.
+const SATURATED_LATE_MULTIPLE: u32 = 2;
+const SATURATION_TIME: Duration = Duration::from_millis(500);
 /// The ejection timeout is this multiple of the peers' p99.9 lag, within the next limit.
 const LAG_MULTIPLE: u32 = 3;
 const MAX_TIMEOUT_MULTIPLE: u32 = 5;
+/// A saturated node would fill its backlog at once if it were ejected, and then need a resync.
+const SATURATED_TIMEOUT_MULTIPLE: u32 = 8;
 /// It is also this multiple of the peers' mean latency, so that overload ejects nobody.
 const LATENCY_MULTIPLE: u32 = 4;
 const PERSISTENT_LATE_COUNT: u8 = 3;
@@ -93,8 +98,9 @@ struct NodeState {
     commit_lags: LagHistogram,
     mean_peer_latency: Duration,
     lag_timeout: Duration,
-    /// The nominal service time of the requests sent in the present and in the previous slot.
-    loads: [Duration; 2],
+    /// The nominal service time of the requests sent in the present slot.
+    load: Duration,
+    saturation_end: Duration,
     relapse_count: u32,
     recovery_time: Duration,
     last_sample_time: Duration,
@@ -137,7 +143,10 @@ impl NodeMonitor {
             .entry(node.clone())
             .or_insert_with(|| NodeState { last_sample_time: now, ..NodeState::default() });
         state.peers.extend(volume_nodes.filter(|&peer| peer != node).cloned());
-        state.loads[0] += load;
+        state.load += load;
+        if state.load >= SLOT_DURATION {
+            state.saturation_end = now + SATURATION_TIME;
+        }
         for &sample in samples {
             self.record_sample(node, sample, now);
         }
@@ -148,7 +157,13 @@ impl NodeMonitor {
         if needs_probe {
             state.last_probe_time = now;
         }
-        let adaptive_timeout = state.lag_timeout.max(state.mean_peer_latency * LATENCY_MULTIPLE);
+        let is_saturated = now < state.saturation_end;
+        let lag_timeout = if is_saturated {
+            self.min_eject_timeout * SATURATED_TIMEOUT_MULTIPLE
+        } else {
+            state.lag_timeout
+        };
+        let adaptive_timeout = lag_timeout.max(state.mean_peer_latency * LATENCY_MULTIPLE);
         NodeAssessment {
             slowness,
             eject_timeout: adaptive_timeout.max(self.min_eject_timeout),
@@ -164,8 +179,7 @@ impl NodeMonitor {
             self.nodes.values().map(|state| self.compute_lag_timeout(state)).collect();
         for (state, lag_timeout) in self.nodes.values_mut().zip(timeouts) {
             state.late_slots.advance_slots(slot_count);
-            state.loads =
-                [Duration::ZERO, if slot_count == 1 { state.loads[0] } else { Duration::ZERO }];
+            state.load = Duration::ZERO;
             state.lag_timeout = lag_timeout;
             if state.slow_period.is_none() && now >= state.recovery_time + RETENTION_TIME {
                 state.relapse_count = 0;
@@ -186,6 +200,10 @@ impl NodeMonitor {
     }
 
     fn record_sample(&mut self, node: &Name, sample: LatencySample, now: Duration) {
+        let mut min_lag = self.min_eject_timeout / LATE_DIVISOR;
+        if sample.get_lag() >= min_lag && self.is_excused_by_load(&self.nodes[node], now) {
+            min_lag = self.min_eject_timeout * SATURATED_LATE_MULTIPLE;
+        }
         let state = self.nodes.get_mut(node).expect("the node was inserted");
         if sample.kind == RequestKind::Commit {
             state.commit_lags.record_lag(sample.get_lag());
@@ -194,7 +212,7 @@ impl NodeMonitor {
             state.mean_peer_latency = (state.mean_peer_latency * 7 + sample.peer_latency) / 8;
         }
         state.last_sample_time = now;
-        if state.record_lateness(sample, self.min_eject_timeout) {
+        if state.record_lateness(sample, min_lag, self.min_eject_timeout) {
             if self.is_outlier(&self.nodes[node]) {
                 self.mark_slow(node, sample, now);
             }
@@ -203,6 +221,12 @@ impl NodeMonitor {
             state.relapse_count = MAX_RELAPSE_COUNT.min(state.relapse_count + 1);
             self.events.push(MonitorEvent::Recovered(node.clone()));
         }
+    }
+
+    /// Under saturation the whole queue forms at whichever node is marginally the slowest.
+    fn is_excused_by_load(&self, state: &NodeState, now: Duration) -> bool {
+        state.slow_period.is_none()
+            && self.list_peers(state).chain([state]).any(|node| now < node.saturation_end)
     }
 
     fn is_outlier(&self, state: &NodeState) -> bool {
@@ -235,13 +259,15 @@ impl NodeMonitor {
 impl NodeState {
     /// Returns whether `sample` is late. Requests that overlap an earlier late one share its cause,
     /// so one pause counts once however many volumes it delays.
-    fn record_lateness(&mut self, sample: LatencySample, min_eject_timeout: Duration) -> bool {
-        // Under saturation the whole queue forms at whichever node is marginally the slowest.
-        let is_saturated =
-            self.slow_period.is_none() && self.loads.iter().any(|&load| load >= SLOT_DURATION);
+    fn record_lateness(
+        &mut self,
+        sample: LatencySample,
+        min_lag: Duration,
+        min_eject_timeout: Duration,
+    ) -> bool {
         let (late_count, last_end_time) = &mut self.late_runs[sample.kind as usize];
         let lag = sample.get_lag();
-        if is_saturated || lag < sample.peer_latency.max(min_eject_timeout / LATE_DIVISOR) {
+        if lag < sample.peer_latency.max(min_lag) {
             *late_count = 0;
             return false;
         }

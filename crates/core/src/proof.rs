@@ -34,7 +34,8 @@ pub struct Evidence<'a> {
 /// Why a member at or above the recorded floor cannot have lost an acknowledged write.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Proof {
-    /// Its node has not restarted since the generation began.
+    /// It has reached the positions of a takeover quorum of members that have not restarted since the
+    /// generation began. If all members store each write, that is one, which may be itself.
     NotRestarted,
     /// The last acknowledged sequence is known exactly, from a seal or to the owner itself.
     ExactFloor,
@@ -86,12 +87,30 @@ pub fn find_proof(evidence: &Evidence, candidate: Answer) -> Option<Proof> {
         other.lacks_retained_writes && is_member_at_head(record, other.member, other.summary)
     }) > Some(sequence);
 
-    if head.members.contains(candidate.member) {
+    let position_holders = others
+        .clone()
+        .flatten()
+        .chain([&candidate])
+        .filter(|answer| answer.verdict == Verdict::HoldsHead || is_interrupted(answer));
+    let running_count = position_holders
+        .clone()
+        .filter(|answer| {
+            head.members.contains(answer.member) && answer.summary.sequence <= sequence
+        })
+        .count();
+
+    if running_count >= head.count_takeover_quorum() {
         Some(Proof::NotRestarted)
     } else if record.is_sealed() || evidence.is_floor_known_to_owner {
         Some(Proof::ExactFloor)
     } else if is_later_write_unavailable {
         None
+    } else if head.has_majority_quorum() {
+        // One of two answers may come from a rolled-back disk and the other from a member that lagged.
+        // So the third member must have answered too.
+        let is_highest = position_holders.clone().all(|answer| answer.summary.sequence <= sequence);
+        (second_sequence.is_some() && is_highest && others.clone().all(|other| other.is_some()))
+            .then_some(Proof::HighestOfSeveral)
     } else if second_sequence.is_some_and(|second_sequence| sequence >= second_sequence) {
         Some(Proof::HighestOfSeveral)
     } else if others.clone().all(is_lost) {
@@ -121,12 +140,13 @@ pub fn compute_floor(record: &VolumeRecord, answers: &[Answer]) -> u64 {
 
 /// Returns the fork sequence if the replica holds writes past it that may have been acknowledged.
 ///
-/// They were not if a member of the next generation ran through the replica's last one without a
-/// restart, because that member lacks them. Otherwise all those members may have been rolled back.
+/// They were not if a takeover quorum of the replica's last generation reached the next one without a
+/// restart, because it lacks them. Otherwise all those members may have been rolled back.
 pub fn find_unproven_fork(ancestry: &Lineage, summary: &ReplicaSummary) -> Option<u64> {
     let last = summary.lineage.get_last()?;
     let child = ancestry.find_child(last)?;
-    let is_fork_exact = child.members.iter().any(|member| last.members.contains(member));
+    let running = child.members.iter().filter(|member| last.members.contains(member));
+    let is_fork_exact = running.count() >= last.count_takeover_quorum();
     (summary.sequence > child.start_sequence && !is_fork_exact).then_some(child.start_sequence)
 }
 

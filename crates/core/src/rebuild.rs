@@ -90,7 +90,9 @@ pub fn rebuild_record(input: &RebuildInput) -> Result<VolumeRecord, RebuildRefus
 
     let label = &newest.label;
     let base = record.cloned().unwrap_or_else(|| {
-        VolumeRecord::new(label.name.clone(), newest.volume, label.min_write_replicas, [])
+        let record =
+            VolumeRecord::new(label.name.clone(), newest.volume, label.min_write_replicas, []);
+        VolumeRecord { write_quorum: head.quorum, ..record }
     });
     // Members go first, because the earliest assignments are kept when there is a surplus.
     let others =

@@ -9,7 +9,7 @@ use crate::{
     attachment::Attachments,
     continuity::Term,
     id::{Incarnation, InstanceId, Name, OwnerId},
-    lineage::{Generation, GenerationId, Position},
+    lineage::{Generation, GenerationId, Position, WriteQuorum},
     lost_blocks::LostBlocks,
     replica::{ReplicaSummary, VolumeDescriptor},
     snapshot::SnapshotList,
@@ -175,6 +175,12 @@ pub struct VolumeRecord {
     pub name: Name,
     pub volume: VolumeDescriptor,
     pub min_write_replicas: usize,
+    /// The operator's choice. `select_quorum` decides what a generation gets.
+    #[serde(default)]
+    pub write_quorum: WriteQuorum,
+    /// Two of the assigned nodes are in one rack.
+    #[serde(default)]
+    pub has_shared_rack: bool,
     /// A member of the head that is missing here was declared lost by an operator.
     pub assignments: Vec<Assignment>,
     pub limits: IoLimits,
@@ -228,6 +234,8 @@ impl VolumeRecord {
             name,
             volume,
             min_write_replicas,
+            write_quorum: WriteQuorum::default(),
+            has_shared_rack: false,
             assignments: assignments.collect(),
             limits: IoLimits::default(),
             min_connection_bytes: 0,
@@ -258,6 +266,19 @@ impl VolumeRecord {
     /// Returns the floor if it belongs to the head.
     pub fn get_head_floor(&self) -> Option<Floor> {
         Some(self.floor).filter(|floor| floor.position.generation == self.get_head_id())
+    }
+
+    /// A majority suffices only if any two members are in two racks, and no replica is being moved.
+    pub fn select_quorum(&self, member_count: usize) -> WriteQuorum {
+        let is_majority_safe = member_count == REPLICA_COUNT
+            && self.assignments.len() == REPLICA_COUNT
+            && self.min_write_replicas < REPLICA_COUNT
+            && !self.has_shared_rack;
+        if is_majority_safe { self.write_quorum } else { WriteQuorum::All }
+    }
+
+    pub fn has_majority_head(&self) -> bool {
+        self.head.as_ref().is_some_and(Generation::has_majority_quorum)
     }
 
     pub fn is_sealed(&self) -> bool {

@@ -296,9 +296,10 @@ impl Replica {
                 source_regions,
             } => {
                 let sequence = self.stream_sequence;
+                summary.lineage.apply_suffix(lineage);
                 *summary = ReplicaSummary {
                     instance: summary.instance,
-                    lineage: lineage.clone(),
+                    lineage: std::mem::take(&mut summary.lineage),
                     sequence,
                     ..ReplicaSummary::default()
                 };

@@ -64,9 +64,9 @@ pub struct LatencyOptions {
     read_share: f64,
     #[arg(long, default_value_t = 8)]
     volume_count: u16,
-    /// Options for `mirrorvol volume create`
-    #[arg(last = true)]
-    create_options: Vec<String>,
+    /// Acknowledge each write on two of three replicas
+    #[arg(long)]
+    majority: bool,
 }
 
 #[derive(Serialize)]
@@ -154,8 +154,10 @@ impl Measurement {
     fn start_load(&self) -> Result<LoadRun> {
         let LatencyOptions { rate, read_share, volume_count, .. } = self.options;
         let names: Vec<_> = (0..volume_count).map(|index| format!("volume-{index}")).collect();
-        self.cluster
-            .create_volumes(&[&names[..], &self.options.create_options].concat(), VOLUME_BYTES)?;
+        self.cluster.create_volumes(&names, VOLUME_BYTES)?;
+        for name in names.iter().filter(|_| self.options.majority) {
+            self.cluster.run_command(&["volume", "quorum", name, "majority"])?;
+        }
         let targets: Vec<_> = (names.iter())
             .map(|name| Target { uri: self.cluster.get_uri(GATEWAY, name), group: "all".into() })
             .collect();

@@ -172,6 +172,9 @@ impl Run {
         run.cluster
             .create_volumes(&names, run.options.volume_mib << 20)
             .context("cannot create the volumes")?;
+        for name in names.iter().skip(1).step_by(2) {
+            run.cluster.run_command(&["volume", "quorum", name, "majority"])?;
+        }
         let mut random = Rng::with_seed(!run.options.seed);
         for name in names {
             let slot =

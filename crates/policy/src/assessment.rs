@@ -7,6 +7,7 @@ use mirrorvol_api::{ReplicaState, VolumeState};
 use mirrorvol_core::{
     continuity::{Continuity, NodeHistory, confirm_record},
     id::Name,
+    lineage::WriteQuorum,
     record::{self, Availability, OwnerKind, REPLICA_COUNT, ReplicaReport, VolumeRecord},
 };
 
@@ -227,16 +228,23 @@ fn can_confirm_record(view: &View, record: &VolumeRecord) -> bool {
 /// Returns whether the next owner can expect to prove one of the head's members current.
 fn has_witness(view: &View, record: &VolumeRecord) -> bool {
     let Some(head) = &record.head else { return true };
-    let (mut holder_count, mut absent_count) = (0, 0);
+    let (mut running_count, mut holder_count, mut absent_count) = (0, 0, 0);
     for member in head.members.iter().filter(|entry| record.find_assignment(&entry.node).is_some())
     {
         match view.find_live_process(&member.node) {
-            Some(process) if process.incarnation == member.incarnation => return true,
+            Some(process) if process.incarnation == member.incarnation => running_count += 1,
             Some(process) => holder_count += usize::from(process.disk_id == member.disk_id),
             None => absent_count += 1,
         }
     }
-    record.is_sealed() || holder_count >= 2 || absent_count == 0
+    let (has_second_holder, have_all_answered) =
+        (running_count + holder_count >= 2, absent_count == 0);
+    record.is_sealed()
+        || running_count >= head.count_takeover_quorum()
+        || match head.quorum {
+            WriteQuorum::All => has_second_holder || have_all_answered,
+            WriteQuorum::Majority => has_second_holder && have_all_answered,
+        }
 }
 
 #[cfg(test)]

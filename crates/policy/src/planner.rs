@@ -49,9 +49,16 @@ pub struct RecordUpdate {
 impl RecordUpdate {
     fn new(view: &View, record: &VolumeRecord, plan: Reassignment) -> Self {
         let Reassignment { assignments, reasons } = plan;
+        let has_shared_rack =
+            view.select_distinct_racks(assignments.iter()).len() < assignments.len();
         Self {
             expected_revision: view.volumes[&record.name].revision,
-            record: VolumeRecord { version: record.version + 1, assignments, ..record.clone() },
+            record: VolumeRecord {
+                version: record.version + 1,
+                assignments,
+                has_shared_rack,
+                ..record.clone()
+            },
             reasons,
         }
     }

@@ -68,6 +68,8 @@ pub fn describe_volume(view: &View, assessment: &Assessment) -> VolumeStatus {
         generation: record.head.as_ref().map_or(0, |head| head.number),
         epoch: record.epoch,
         min_write_replicas: record.min_write_replicas,
+        write_quorum: record.write_quorum,
+        active_write_quorum: record.head.as_ref().map(|head| head.quorum).unwrap_or_default(),
         replicas: replicas.collect(),
         reason: None,
         waiting_for: Vec::new(),

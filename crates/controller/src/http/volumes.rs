@@ -8,16 +8,17 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use mirrorvol_api::{
-    ErrorCode, LineageGraph, RECENT_GENERATION_COUNT, StartedScrub, VolumeEvent, VolumeLimits,
-    VolumeLineage, VolumeQuery, VolumeState, VolumeStatus,
+    ErrorCode, LineageGraph, RECENT_GENERATION_COUNT, SetWriteQuorum, StartedScrub, VolumeEvent,
+    VolumeLimits, VolumeLineage, VolumeQuery, VolumeState, VolumeStatus,
     routes::{
         GET_LINEAGE, GET_LINEAGE_GRAPH, GET_VOLUME, LIST_EVENTS, LIST_VOLUMES, SET_LIMITS,
-        START_SCRUB,
+        SET_WRITE_QUORUM, START_SCRUB,
     },
 };
 use mirrorvol_core::{
     id::Name,
-    record::{IoLimits, VolumeRecord},
+    lineage::WriteQuorum,
+    record::{IoLimits, REPLICA_COUNT, VolumeRecord},
 };
 use mirrorvol_metadata::{MAX_EVENTS_PER_SUBJECT, get_unix_time_ms};
 use mirrorvol_policy::{
@@ -43,6 +44,7 @@ pub fn build_routes() -> ApiRouter {
         .routes(routes!(get_lineage_graph))
         .routes(routes!(list_events))
         .routes(routes!(set_limits))
+        .routes(routes!(set_write_quorum))
         .routes(routes!(start_scrub))
 }
 
@@ -141,6 +143,30 @@ async fn set_limits(
         .map(|limit| limit.map_or("unlimited".into(), |limit| limit.to_string()));
     context
         .publish_volume_event(&name, format!("limits set: {requests} requests/s, {bytes} bytes/s"));
+    Ok(Json(context.describe_volume(&stored.record)))
+}
+
+/// Chooses whether all members or a majority store a write before it is acknowledged.
+#[utoipa::path(put, path = SET_WRITE_QUORUM.path, params(("volume" = String, Path)), request_body = SetWriteQuorum, responses((status = OK, body = VolumeStatus)))]
+async fn set_write_quorum(
+    State(context): State<Arc<Context>>,
+    Path(name): Path<Name>,
+    Json(SetWriteQuorum { write_quorum }): Json<SetWriteQuorum>,
+) -> Reply<VolumeStatus> {
+    context.metadata.check_cluster().await?;
+    let change = |record: &mut VolumeRecord| {
+        if write_quorum == WriteQuorum::Majority && record.min_write_replicas >= REPLICA_COUNT {
+            let message = format!(
+                "write_quorum majority is fewer than min_write_replicas {} of volume {name}",
+                record.min_write_replicas
+            );
+            return Err(Failure::new(ErrorCode::InvalidRequest, message));
+        }
+        record.write_quorum = write_quorum;
+        Ok(())
+    };
+    let stored = context.update_volume(&name, change).await?;
+    context.publish_volume_event(&name, format!("write quorum set: {write_quorum}"));
     Ok(Json(context.describe_volume(&stored.record)))
 }
 

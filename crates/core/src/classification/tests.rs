@@ -126,8 +126,8 @@ fn replica_older_than_the_history_is_behind_unless_a_promotion_was_forced() {
         let (parent, reason) = (ancestry.get_last(), ChangeReason::OwnerChanged);
         ancestry.append_generation(Generation::new(parent, 0, 2, Vec::new(), reason, 0));
     }
-    let summary = build_summary(&first, 0, 0);
-    assert_eq!(classify_summary(&ancestry, &summary), Verdict::Behind { common_sequence: None });
+    let summary = build_summary(&first, 9, 7);
+    assert_eq!(classify_summary(&ancestry, &summary), Verdict::Behind { common_sequence: Some(7) });
     let forced = extend(&ancestry, 0, ChangeReason::Forced, 0);
     assert_eq!(
         classify_summary(&forced, &summary),

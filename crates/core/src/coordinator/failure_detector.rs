@@ -48,7 +48,9 @@ fn measure_lag(
                 || (is_preparing && is_prepared(other))
         })
         .count();
-    let is_confirming = open.expected_round > open.confirmed_round;
+    // A confirmation that is queued behind the writes of a stalled replica adds no information.
+    let is_confirming = open.expected_round > open.confirmed_round
+        && !(open.is_stalled && session.has_unconfirmed_writes());
     let confirmation_leader_count = followers()
         .filter(|other| is_confirming && other.confirmed_round > open.confirmed_round)
         .count();

@@ -82,7 +82,7 @@ impl IoRequest {
 
 #[derive(Clone, Debug, PartialEq, Hash)]
 pub enum IoReply {
-    /// The write is durable on every member.
+    /// The write is durable on the generation's write quorum.
     Written,
     /// The verified data, in consecutive parts.
     Data(Vec<Bytes>),

@@ -19,6 +19,10 @@ use crate::{
     proof::find_unproven_fork,
 };
 
+/// A majority acknowledges writes without its third member. But that member is needed for a proof
+/// after a restart, until a generation omits it.
+const ABSENT_VOTER_TIMEOUT: Duration = Duration::from_secs(2);
+
 #[derive(Clone, Hash)]
 struct Change {
     entry: Arc<Generation>,
@@ -52,6 +56,8 @@ pub struct Membership {
     state: State,
     /// The head's ancestry, once a replica has supplied it.
     ancestry: Option<Lineage>,
+    /// When to remove the absent member of a head with a majority quorum.
+    shrink_time: Option<Duration>,
 }
 
 impl Membership {
@@ -169,7 +175,12 @@ impl Membership {
             .collect();
         members.sort();
         let head = volume.record.get_stored().head.as_ref();
-        if volume.owns_head() && head.is_some_and(|head| head.members == members) {
+        let quorum = volume.record.get_stored().select_quorum(members.len());
+        let is_head_current = match head.filter(|_| volume.owns_head()) {
+            Some(head) if head.has_majority_quorum() => self.poll_majority_head(volume),
+            head => head.is_some_and(|head| head.members == members && head.quorum == quorum),
+        };
+        if is_head_current {
             return self.finish_resyncs(volume);
         }
         // A commit that the metadata store does not answer blocks writes until it does. Without
@@ -197,11 +208,38 @@ impl Membership {
         self.start_change(volume, head.as_ref(), start_sequence, &indexes, reason);
     }
 
+    /// Returns whether a head with a majority quorum stays, since every change makes writes wait.
+    fn poll_majority_head(&mut self, volume: &mut OwnedVolume) -> bool {
+        let record = volume.record.get_stored();
+        let head = record.head.as_ref().expect("this owner committed the head");
+        let candidates = list_candidates(volume);
+        let is_voter = |&index: &usize| {
+            volume.sessions[index]
+                .get_follower()
+                .is_some_and(|open| head.members.contains(&open.member) && !open.was_resynced)
+        };
+        if record.select_quorum(head.members.len()) != head.quorum
+            || !candidates.iter().all(is_voter)
+        {
+            return false;
+        }
+        if candidates.len() == head.members.len() {
+            self.shrink_time = None;
+            return true;
+        }
+        let time =
+            *self.shrink_time.get_or_insert(volume.context.get_time() + ABSENT_VOTER_TIMEOUT);
+        !volume.context.poll_deadline(time)
+    }
+
     fn finish_resyncs(&self, volume: &mut OwnedVolume) {
         let ancestry = self.ancestry.as_ref().expect("a proof requires the ancestry");
-        list_candidates(volume)
-            .into_iter()
-            .for_each(|index| finish_resync(volume, index, ancestry));
+        for index in list_candidates(volume) {
+            let open =
+                volume.sessions[index].get_open_mut().expect("a candidate's session is open");
+            open.was_resynced |= matches!(open.role, Role::Resyncing(_));
+            finish_resync(volume, index, ancestry);
+        }
     }
 
     /// Starts the forced generation, whose parent is the last one of the replica on `node`.
@@ -234,7 +272,8 @@ impl Membership {
         let members = sessions().filter_map(Session::get_open).map(|open| open.member.clone());
         let epoch = volume.record.get_stored().epoch;
         let entry =
-            Generation::new(parent, start_sequence, epoch, members.collect(), reason, nonce);
+            Generation::new(parent, start_sequence, epoch, members.collect(), reason, nonce)
+                .with_quorum(volume.record.get_stored().select_quorum(indexes.len()));
         for session in sessions() {
             volume.context.send_request(session, OwnerRequest::Prepare(Box::new(entry.clone())));
         }
@@ -289,6 +328,7 @@ impl Membership {
             let Some(open) = session.get_open_mut() else { continue };
             match open.role {
                 Role::Following if is_prepared => {
+                    open.was_resynced = false;
                     if std::mem::take(&mut open.is_trailing) {
                         volume
                             .context
@@ -323,6 +363,7 @@ impl Membership {
             let ancestry = self.ancestry.as_mut().expect("a proof requires the ancestry");
             ancestry.append_generation(Generation::clone(&entry));
         }
+        self.shrink_time = None;
         volume.window.restart_advancing();
         entry
     }

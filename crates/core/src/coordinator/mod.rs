@@ -5,7 +5,7 @@
 //!
 //! Invariants:
 //! - A write is sequenced only in a generation that this owner committed, and never during a
-//!   generation change. It is acknowledged once it is durable on every member of the head.
+//!   generation change. It is acknowledged once it is durable on the head's write quorum.
 //! - A sequenced write is never withdrawn or renumbered.
 //! - No replica is read or changed, its fence aside, until some member is proven current.
 //!
@@ -435,9 +435,16 @@ impl Coordinator {
     }
 
     fn is_drained(&self) -> bool {
+        let volume = &self.volume;
+        let is_storing = |session: &Session| {
+            session.has_unconfirmed_writes()
+                && volume.get_reader(session).is_some()
+                && volume.is_awaited(session)
+        };
         !self.io.has_requests()
             && !self.membership.is_changing()
-            && (self.volume.window.is_empty() || !self.volume.can_acknowledge())
+            && (!volume.can_acknowledge()
+                || (volume.window.is_empty() && !volume.sessions.iter().any(is_storing)))
     }
 
     fn finish_draining(&mut self) {

@@ -129,7 +129,7 @@ impl Reporter<'_> {
         let replicas = self.volume.sessions.iter().map(|session| {
             let open = session.get_open();
             let (state, reason) = match open {
-                Some(open) => self.describe_replica(open, session.slowness.is_some()),
+                Some(open) => self.describe_replica(session, open),
                 None => {
                     let failure = session.failure.as_ref().map(ToString::to_string);
                     let state = if session.is_answer_expected(self.volume.context.get_time()) {
@@ -182,8 +182,8 @@ impl Reporter<'_> {
 
     fn describe_replica(
         &self,
+        session: &Session,
         open: &OpenSession,
-        is_node_slow: bool,
     ) -> (ReplicaState, Option<String>) {
         let head = self.membership.get_committable_entry(self.volume).or(self
             .volume
@@ -196,8 +196,10 @@ impl Reporter<'_> {
         let (state, reason) = match (&open.role, verdict) {
             (Role::Idle, Verdict::Diverged(_)) => (ReplicaState::Quarantined, verdict.to_string()),
             _ if open.is_full => (ReplicaState::Offline, NodeError::DiskFull.to_string()),
-            (Role::Following, _) if is_member => return (ReplicaState::InSync, None),
-            (Role::Following, _) if is_node_slow => {
+            (Role::Following, _) if is_member && !self.is_left_behind(session) => {
+                return (ReplicaState::InSync, None);
+            }
+            (Role::Following, _) if session.slowness.is_some() => {
                 (ReplicaState::Behind, "its node is slow, so writes do not wait for it".into())
             }
             (Role::Following, _) if open.is_stalled => {
@@ -220,6 +222,14 @@ impl Reporter<'_> {
         };
         (state, Some(reason))
     }
+    /// Returns whether a majority has acknowledged writes that this member is not about to store.
+    fn is_left_behind(&self, session: &Session) -> bool {
+        let volume = self.volume;
+        volume.record.get_stored().has_majority_head()
+            && (!volume.is_awaited(session)
+                || (volume.record.is_draining() && session.has_unconfirmed_writes()))
+    }
+
     fn explain_missing_proof(&self, summary: &ReplicaSummary) -> String {
         let floor_sequence = self.takeover.get_floor_sequence(self.volume.record.get_stored());
         let obstacle = if summary.sequence < floor_sequence {

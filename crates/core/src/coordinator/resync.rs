@@ -172,9 +172,10 @@ pub fn finish_resync(volume: &mut OwnedVolume, index: usize, ancestry: &Lineage)
     let Some(open) = session.get_open_mut() else { return };
     if let Role::Resyncing(_) = open.role {
         open.role = Role::Following;
+        let lineage = ancestry.copy_suffix(open.summary.lineage.get_last());
         (session.failure, session.failure_count) = (None, 0);
         session.rejoin.note_join(volume.context.get_time());
-        let lineage = ancestry.clone();
+
         let acked_sequence = volume.window.get_acked_sequence();
         volume
             .context

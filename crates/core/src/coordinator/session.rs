@@ -76,6 +76,9 @@ pub struct OpenSession {
     pub is_stalled: bool,
     /// It was ejected, and has followed the writes since.
     pub is_trailing: bool,
+    /// It was resynced in the head generation. It confirmed writes before the record that gives it
+    /// their position was durable, so it counts toward no majority until the next generation.
+    pub was_resynced: bool,
 }
 
 impl OpenSession {
@@ -104,6 +107,7 @@ impl OpenSession {
             lag_behind_enough: LagTimers::default(),
             is_stalled: false,
             is_trailing: false,
+            was_resynced: false,
         }
     }
 

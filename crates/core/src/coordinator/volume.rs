@@ -12,7 +12,7 @@ use super::{
 use crate::{
     block::BlockHasher,
     classification::Verdict,
-    lineage::Member,
+    lineage::{Generation, Member},
     message::{NodeError, OwnerReply, OwnerRequest, SessionId},
     record::{REPLICA_COUNT, StoredRecord},
     replica::VolumeLabel,
@@ -29,6 +29,19 @@ pub const MAX_FAILURE_TIMEOUT: Duration = Duration::from_secs(2);
 /// The timeout is at least this multiple of the mean write latency, so that overload alone does
 /// not eject the slowest member.
 const LATENCY_MULTIPLE: u32 = 4;
+
+/// Returns the highest value that `quorum_count` of `values` have reached.
+fn find_quorum_value(
+    values: impl ExactSizeIterator<Item = Option<u64>>,
+    quorum_count: usize,
+) -> Option<u64> {
+    if quorum_count == values.len() {
+        return values.min().flatten();
+    }
+    let mut values: Vec<_> = values.collect();
+    values.sort_unstable();
+    values[values.len() - quorum_count]
+}
 
 #[derive(Clone, Hash)]
 pub struct OwnedVolume {
@@ -72,21 +85,54 @@ impl OwnedVolume {
 
     /// Returns the session's state if it may serve reads: it is a proven member of the head.
     pub fn get_reader<'a>(&self, session: &'a Session) -> Option<&'a OpenSession> {
-        session.get_follower().filter(|_| self.is_head_member(session))
+        // A full replica is sent no writes, and a majority acknowledges them without it.
+        session.get_follower().filter(|open| {
+            open.sent_sequence >= self.window.get_acked_sequence() && self.is_head_member(session)
+        })
     }
 
-    /// Returns whether every member of a head that this owner committed can store writes.
+    /// Returns the session of `member`, if its confirmations count toward an acknowledgement.
+    fn find_voter(&self, member: &Member) -> Option<&OpenSession> {
+        let is_majority = self.record.get_stored().has_majority_head();
+        self.find_open(member).filter(|open| {
+            matches!(open.role, Role::Following) && !(is_majority && open.was_resynced)
+        })
+    }
+
+    fn get_owned_head(&self) -> Option<&Generation> {
+        self.record.get_stored().head.as_ref().filter(|_| self.owns_head())
+    }
+
+    /// Returns whether a write quorum of a head that this owner committed can store writes.
     pub fn can_acknowledge(&self) -> bool {
-        let record = self.record.get_stored();
-        let is_storing = |member: &Member| {
-            let mut followers = self.sessions.iter().filter_map(Session::get_writable_follower);
-            followers.any(|follower| follower.member == *member)
-        };
-        self.owns_head()
-            && record.head.as_ref().is_some_and(|head| {
-                head.members.len() >= record.min_write_replicas
-                    && head.members.iter().all(is_storing)
-            })
+        self.get_owned_head().is_some_and(|head| {
+            let voters = head.members.iter().filter_map(|member| self.find_voter(member));
+            voters.filter(|open| !open.is_full).count()
+                >= head.count_write_quorum().max(self.record.get_stored().min_write_replicas)
+        })
+    }
+
+    /// Returns the last write that is durable on a write quorum of a head that this owner committed.
+    pub fn find_durable_sequence(&self) -> Option<u64> {
+        let head = self.get_owned_head()?;
+        let sequences =
+            head.members.iter().map(|member| Some(self.find_voter(member)?.durable_sequence));
+        find_quorum_value(sequences, head.count_write_quorum())
+    }
+
+    /// Returns the last read round that enough members of `entry` have confirmed to exclude a successor.
+    ///
+    /// A successor of the owner that committed `entry` fences a takeover quorum. Any other owner's
+    /// successor may need only one member, because of a seal. Only the named incarnation counts: a
+    /// restarted node may have lost its fence with its disk.
+    pub fn find_confirmed_round(&self, entry: &Generation) -> Option<u64> {
+        let is_own = entry.epoch == self.record.get_stored().epoch;
+        let rounds =
+            entry.members.iter().map(|member| Some(self.find_open(member)?.confirmed_round));
+        find_quorum_value(
+            rounds,
+            if is_own { entry.count_write_quorum() } else { entry.members.len() },
+        )
     }
 
     pub fn count_writable_followers(&self) -> usize {
@@ -132,9 +178,17 @@ impl OwnedVolume {
 
     /// Returns whether new writes may have to wait for the session.
     pub fn is_awaited(&self, session: &Session) -> bool {
+        let is_fast_voter = |other: &&Session| {
+            other.get_pace() == Pace::Normal
+                && other.get_writable_follower().is_some()
+                && self.is_head_member(other)
+        };
+        let is_needed = |head: &Generation| {
+            self.sessions.iter().filter(is_fast_voter).count() < head.count_write_quorum()
+        };
         session.get_pace() == Pace::Normal
-            || self.is_head_member(session)
             || !self.can_acknowledge()
+            || (self.is_head_member(session) && self.get_owned_head().is_some_and(is_needed))
     }
 
     /// Returns whether a full backlog holds new writes back, and ends the sessions for which it must
@@ -327,7 +381,10 @@ impl OwnedVolume {
             })
         };
         let acked_sequence = self.window.get_acked_sequence();
-        let base_limit = self.sessions.iter().all(is_reached_by).then_some(acked_sequence);
+        let followers = self.sessions.iter().filter_map(Session::get_follower);
+        let common_sequence =
+            followers.map(|open| open.durable_sequence).fold(acked_sequence, u64::min);
+        let base_limit = self.sessions.iter().all(is_reached_by).then_some(common_sequence);
         self.send_to_followers(&OwnerRequest::Advance { acked_sequence, base_limit });
     }
 

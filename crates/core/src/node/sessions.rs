@@ -140,7 +140,12 @@ impl Sessions {
         if !is_same_owner && !context.store.has_log_space() {
             return Err(NodeError::DiskFull);
         }
-        let summary = Box::new(replica.summary.clone());
+        let mut summary = Box::new(replica.summary.clone());
+        // An owner that has committed an unforced generation knows all earlier ones.
+        let last = replica.summary.lineage.get_last();
+        if is_same_owner && last.is_some_and(|last| last.epoch == epoch && !last.is_forced()) {
+            summary.lineage = summary.lineage.copy_suffix(last);
+        }
         let body = OwnerReply::Opened { member: context.get_member(replica), summary, is_full };
 
         self.close_session(

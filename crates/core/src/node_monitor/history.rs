@@ -34,9 +34,13 @@ impl LateSlots {
         self.0 = self.0.map(|bits| bits.unbounded_shl(shift));
     }
 
-    /// One request marks two slots at most, so that no single pause makes a node slow.
+    /// One request marks at most half of a window's threshold, so no single pause makes a node slow.
     pub fn mark_slots(&mut self, severity: Severity, lag: Duration) {
-        self.0[severity as usize] |= if lag >= 4 * SLOT_DURATION { 0b11 } else { 0b1 };
+        self.0[severity as usize] |= match get_slot(lag) {
+            ..4 => 0b1,
+            4..16 => 0b11,
+            16.. => 0b11 | 1 << 16,
+        };
     }
 
     fn count_slots(&self, severity_index: usize, window: u32) -> u32 {

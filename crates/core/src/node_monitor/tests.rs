@@ -98,6 +98,7 @@ fn two_slow_nodes_are_found_but_many_are_not() {
 fn saturated_node_is_not_slow() {
     let mut fleet = Fleet { load: Duration::from_millis(10), ..Fleet::new(3) };
     fleet.run_writes(3000, |index, _| 30 * u64::from(index == 0));
+    assert_eq!(fleet.assess_node(0, &[]).eject_timeout, Duration::from_millis(160));
     assert_eq!(fleet.monitor.take_events(), []);
 }
 

@@ -3,7 +3,7 @@ use crate::{
     block::ChecksumKey,
     classification::classify_replica,
     id::{DiskId, Incarnation, InstanceId, VolumeId},
-    lineage::{ChangeReason, Generation, Lineage, Position},
+    lineage::{ChangeReason, Generation, Lineage, Position, WriteQuorum},
     record::Floor,
     replica::VolumeDescriptor,
 };
@@ -66,9 +66,14 @@ fn create_summary(state: MemberState, lineage: &Lineage) -> Option<ReplicaSummar
 }
 
 /// Returns the proof for the first of `states`.
-fn prove_first_member(states: [MemberState; 3], floor_state: FloorState) -> Option<Proof> {
+fn prove_first_member(
+    states: [MemberState; 3],
+    floor_state: FloorState,
+    quorum: WriteQuorum,
+) -> Option<Proof> {
     let members: Vec<Member> = (0..states.len()).map(|index| create_member(index, 1)).collect();
-    let head = Generation::new(None, 0, 1, members.clone(), ChangeReason::Created, 0);
+    let head =
+        Generation::new(None, 0, 1, members.clone(), ChangeReason::Created, 0).with_quorum(quorum);
     let mut lineage = Lineage::default();
     lineage.append_generation(head.clone());
     let volume = VolumeDescriptor::new(VolumeId(1), 4096, ChecksumKey(1));
@@ -130,7 +135,31 @@ fn proof_follows_the_decision_table() {
         ([Resyncing(12), Restarted(12), Blank], KnownToOwner, None),
     ];
     for (states, floor_state, expected) in table {
-        let actual = prove_first_member(states, floor_state);
+        let actual = prove_first_member(states, floor_state, WriteQuorum::All);
+        assert_eq!(actual, expected, "states={states:?}, floor_state={floor_state:?}");
+    }
+}
+
+#[test]
+fn proof_under_a_majority_quorum_follows_the_decision_table() {
+    let table = [
+        ([Running(12), Absent, Absent], Published, None),
+        ([Running(12), Running(10), Absent], Published, Some(Proof::NotRestarted)),
+        ([Running(12), Running(13), Absent], Published, None),
+        ([Restarted(12), Running(12), Running(11)], Published, Some(Proof::NotRestarted)),
+        ([Running(12), Restarted(12), Absent], Published, None),
+        ([Restarted(12), Restarted(12), Absent], Published, None),
+        ([Restarted(12), Restarted(12), Removed], Published, Some(Proof::HighestOfSeveral)),
+        ([Restarted(12), Restarted(3), Blank], Published, Some(Proof::HighestOfSeveral)),
+        ([Restarted(12), Resyncing(3), Damaged(12)], Published, Some(Proof::HighestOfSeveral)),
+        ([Restarted(12), Restarted(12), Restarted(13)], Published, None),
+        ([Running(12), Blank, Damaged(12)], Published, None),
+        ([Running(12), Removed, Removed], Published, None),
+        ([Restarted(10), Absent, Absent], Sealed, Some(Proof::ExactFloor)),
+        ([Running(9), Running(9), Absent], Sealed, None),
+    ];
+    for (states, floor_state, expected) in table {
+        let actual = prove_first_member(states, floor_state, WriteQuorum::Majority);
         assert_eq!(actual, expected, "states={states:?}, floor_state={floor_state:?}");
     }
 }

@@ -63,6 +63,8 @@ pub enum FaultKind {
     Takeover,
     Migration,
     Resize,
+    /// Every volume gets a random write quorum
+    SwitchQuorum,
     Scrub,
     Drain,
     /// A volume's clients disconnect for a while
@@ -279,6 +281,7 @@ impl Fault<'_> {
             DamagedFile => self.damage_file(),
             Takeover => self.take_over_volume(),
             Migration => self.permit_migration(),
+            SwitchQuorum => self.switch_quorums(),
             Resize => self.resize_volume(),
             Scrub => self.scrub_volume(),
             Drain => self.drain_node(),

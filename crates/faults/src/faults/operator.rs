@@ -42,6 +42,27 @@ impl Fault<'_> {
         self.retry_command(&["volume", "resize", name, &size])
     }
 
+    pub(super) fn switch_quorums(&mut self) -> Result<()> {
+        for slot in &self.run.volumes {
+            let quorum = if self.random.u8(..3) == 0 { "all" } else { "majority" };
+            self.retry_command(&["volume", "quorum", &slot.name, quorum])?;
+        }
+        Ok(())
+    }
+
+    /// Makes every volume acknowledge its writes on all members, so that any one can be proven alone.
+    pub(super) fn reset_quorums(&self) -> Result<()> {
+        for slot in &self.run.volumes {
+            self.retry_command(&["volume", "quorum", &slot.name, "all"])?;
+            wait_until("the head has the chosen quorum", RECOVERY_TIMEOUT, || {
+                let status = self.run.get_status(&slot.name)?;
+                ensure!(status.active_write_quorum == status.write_quorum, "{status:?}");
+                Ok(())
+            })?;
+        }
+        Ok(())
+    }
+
     pub(super) fn scrub_volume(&mut self) -> Result<()> {
         self.retry_command(&["volume", "scrub", &self.volume.name])
     }

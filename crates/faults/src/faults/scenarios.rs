@@ -105,6 +105,7 @@ impl<'a> Fault<'a> {
     /// Wipes nothing if the remaining rack was ejected just before, which is beyond the fault model.
     pub(super) fn wipe_two_racks(&mut self) -> Result<()> {
         let (run, cluster) = (self.run, &self.run.cluster);
+        self.reset_quorums()?;
         let (remaining_nodes, wiped_nodes) = self.choose_rack();
         if self.random.u8(..3) == 0 {
             cluster.kill_processes(&wiped_nodes)?;

@@ -6,9 +6,9 @@ use anyhow::{Result, ensure};
 use clap::{ArgGroup, Args, Subcommand};
 use mirrorvol_api::{
     CreateVolumes, CreatedVolumes, DEFAULT_MIN_WRITE_REPLICAS, DeleteVolume, MigrationPermit,
-    ResizeVolume, TakeOverVolume, VolumeLimits, VolumeQuery, VolumeStatus, routes,
+    ResizeVolume, SetWriteQuorum, TakeOverVolume, VolumeLimits, VolumeQuery, VolumeStatus, routes,
 };
-use mirrorvol_core::id::Name;
+use mirrorvol_core::{id::Name, lineage::WriteQuorum};
 
 use super::{
     Context,
@@ -117,6 +117,8 @@ pub enum VolumeCommand {
         #[command(flatten)]
         limits: LimitOptions,
     },
+    /// Choose how many replicas store a write before it is acknowledged
+    Quorum { name: Name, quorum: QuorumChoice },
     /// Read and compare every replica, and repair bad blocks
     Scrub {
         name: Name,
@@ -221,6 +223,7 @@ pub async fn run_command(context: &Context, command: VolumeCommand) -> Result<()
                 ),
             })
         }
+        VolumeCommand::Quorum { name, quorum } => set_quorum(context, &name, quorum).await,
         VolumeCommand::Limits { name, limits } => set_limits(context, &name, limits).await,
         VolumeCommand::Top(options) => print_top(context, options).await,
         VolumeCommand::Scrub { name, wait } => scrub_volume(context, &name, wait).await,
@@ -302,6 +305,24 @@ async fn print_events(context: &Context, name: &Name) -> Result<()> {
         });
         render_table(&["TIME", "ACTOR", "EVENT"], rows)
     })
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+pub enum QuorumChoice {
+    /// Every replica that is in sync. This is the default
+    All,
+    /// Two of three. After the gateway's crash, one surviving replica cannot be proven current
+    Majority,
+}
+
+async fn set_quorum(context: &Context, name: &Name, choice: QuorumChoice) -> Result<()> {
+    let write_quorum = match choice {
+        QuorumChoice::All => WriteQuorum::All,
+        QuorumChoice::Majority => WriteQuorum::Majority,
+    };
+    let request = SetWriteQuorum { write_quorum };
+    let volume = context.api.call_route(routes::SET_WRITE_QUORUM, &[name], &request).await?;
+    context.print_result(&volume, |_| format!("The write quorum of {name} is {write_quorum}."))
 }
 
 async fn set_limits(context: &Context, name: &Name, options: LimitOptions) -> Result<()> {

@@ -47,6 +47,13 @@ pub fn render_status(volume: &VolumeStatus) -> String {
         ("Fenced:", Some(format_clients(&volume.fenced_clients))),
         ("Generation:", Some(format!("{} (epoch {})", volume.generation, volume.epoch))),
         ("Writes need:", Some(format_count(volume.min_write_replicas, "replica"))),
+        (
+            "Write quorum:",
+            Some(match (volume.write_quorum, volume.active_write_quorum) {
+                (chosen, active) if chosen == active => chosen.to_string(),
+                (chosen, active) => format!("{chosen} ({active} in this generation)"),
+            }),
+        ),
         ("Limits:", Some(render_limits(&volume.limits))),
         ("Scrub:", if volume.is_scrub_pending { Some("pending".into()) } else { last_scrub }),
     ];

@@ -7,7 +7,7 @@ use mirrorvol_faults::network::Network;
 
 use crate::harness::{
     ReplicaState, TestCluster, Topology, VolumeState,
-    scenario::{NODE_A, NODE_C, VOLUME, VOLUME_BYTES, assert_contains},
+    scenario::{NODE_A, NODE_B, NODE_C, VOLUME, VOLUME_BYTES, assert_contains},
     wait_until,
 };
 
@@ -92,4 +92,35 @@ fn paused_replica_rejoins_without_a_resync() {
     assert_eq!(cluster.read_metric(NODE_C, "mirrorvol_resync_received_bytes_total"), 0);
     cluster.detach(VOLUME, disk);
     cluster.assert_recovery();
+}
+
+#[test]
+fn majority_needs_no_third_member_and_trusts_no_lone_one() {
+    let cluster = TestCluster::start_without_ejections();
+    let disk = cluster.attach(VOLUME);
+    cluster.run(&["volume", "quorum", VOLUME, "majority"]);
+    let status = cluster.wait_for_status(VOLUME, "has the chosen quorum", |status| {
+        status.active_write_quorum == status.write_quorum
+    });
+    cluster.pause(&[NODE_C]);
+    disk.write_blocks(0..100);
+    disk.verify_writes();
+    assert_eq!(cluster.get_status(VOLUME).generation, status.generation);
+
+    cluster.kill(&["gateway", NODE_A, NODE_B]);
+    cluster.resume(&[NODE_C]);
+    cluster.start_processes(&["gateway"]);
+    cluster.assert_unavailable();
+    cluster.start_processes(&[NODE_A, NODE_B]);
+    cluster.assert_recovery();
+}
+
+#[test]
+fn majority_is_refused_below_min_write_replicas() {
+    let cluster = TestCluster::start(Topology::default());
+    cluster.run(&["volume", "create", VOLUME, "--size=1MiB", "--min-write-replicas=3"]);
+    assert_contains(
+        &cluster.run_failing(&["volume", "quorum", VOLUME, "majority"]),
+        "min_write_replicas 3",
+    );
 }

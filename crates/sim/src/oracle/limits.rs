@@ -96,7 +96,7 @@ impl Oracle {
             self.has_reached_limit |= self.is_head_untraceable(&answers);
             return;
         }
-        let has_intact_member = self.iterate_intact_members().next().is_some();
+        let has_intact_member = self.has_provable_head();
         // Two members are each other's witness.
         let is_rollback_sufficient = match self.iterate_rolled_back_members().count() {
             0 => false,

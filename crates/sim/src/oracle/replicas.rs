@@ -299,17 +299,29 @@ impl Oracle {
         )
     }
 
-    /// P1: every acknowledged write is durable on every intact member of the head.
+    /// P1: every acknowledged write is durable on a write quorum of the head, lost members aside.
     pub(super) fn check_intact_members(&self, indexes: Range<usize>) -> CheckResult {
+        let Some(head) = &self.record.head else { return Ok(()) };
+        let mut reasons = Vec::new();
         for node in self.iterate_intact_members() {
             let Some(durable) = &self.nodes[node].replica.durable else {
                 fail!(LostWrite, "member {node} has no durable replica");
             };
-            if let Some(reason) = self.explain_stale(&durable.image, indexes.clone()) {
-                fail!(LostWrite, "on the disk of member {node}, {reason}");
-            }
+            let reason = self.explain_stale(&durable.image, indexes.clone());
+            reasons.extend(reason.map(|reason| format!("on the disk of member {node}, {reason}")));
         }
+        ensure!(
+            reasons.len() <= usize::from(head.has_majority_quorum()),
+            LostWrite,
+            "{}",
+            reasons.join("; ")
+        );
         Ok(())
+    }
+
+    /// Returns whether enough members of the head are intact for a proof without an operator.
+    pub fn has_provable_head(&self) -> bool {
+        self.iterate_intact_members().count() > usize::from(self.record.has_majority_head())
     }
 
     pub(super) fn explain_stale(&self, image: &Image, mut indexes: Range<usize>) -> Option<String> {
@@ -337,7 +349,9 @@ impl Oracle {
         if !snapshot.has_generation(head) {
             return Some("it lacks the head".into());
         }
-        self.explain_stale(&snapshot.image, 0..snapshot.image.len())
+        // A majority acknowledges writes that are still on their way to the third member.
+        let may_lag = head.has_majority_quorum() && !self.record.is_sealed();
+        self.explain_stale(&snapshot.image, 0..snapshot.image.len()).filter(|_| !may_lag)
     }
 
     /// Checks that the members of an idle volume are at one position, with the same readable blocks.

@@ -44,6 +44,11 @@ pub enum Start {
 pub struct Bounds {
     #[arg(long, value_enum, default_value_t)]
     pub start: Start,
+    /// The volume starts with a majority quorum.
+    #[arg(long)]
+    pub majority: bool,
+    #[arg(long, default_value_t)]
+    pub quorum_switches: u8,
     #[arg(long, default_value_t)]
     pub writes: u8,
     #[arg(long, default_value_t)]

@@ -7,6 +7,7 @@ use mirrorvol_core::{
     block::BLOCK_BYTES,
     coordinator::CoordinatorConfig,
     id::DiskId,
+    lineage::WriteQuorum,
     message::{OwnerRequest, Request},
     node::{NodeConfig, Pacing},
     record::{Availability, OwnerKind, REPLICA_COUNT},
@@ -18,6 +19,7 @@ use crate::{
     content::Layout,
     naming::{HostIndex, NodeIndex},
     oracle::{DataLoss, Operation, OperationKind},
+    simulation::switch_quorum,
     trace::{Trace, describe_record},
     violation::{CheckResult, fail},
 };
@@ -40,6 +42,8 @@ pub enum Transition {
     /// A new owner displaces the present one, which keeps running.
     TakeOver,
     ForcePromote(NodeIndex),
+    /// The operator chooses the other write quorum, and the newest owner learns of it.
+    SwitchQuorum,
     Release(HostIndex),
     RestartNode(NodeIndex),
     WipeNode(NodeIndex),
@@ -66,7 +70,10 @@ pub type Backups = Vec<MemoryStore>;
 impl State {
     pub fn create(bounds: Bounds) -> CheckResult<(Self, Backups)> {
         let timeout = Duration::from_millis(1);
-        let record = create_record(0, (REGION_BLOCKS + 1) * BLOCK_BYTES as u64, 2, &[0, 1, 2]);
+        let mut record = create_record(0, (REGION_BLOCKS + 1) * BLOCK_BYTES as u64, 2, &[0, 1, 2]);
+        if bounds.majority {
+            record.write_quorum = WriteQuorum::Majority;
+        }
         let cluster = Cluster::new(ClusterConfig {
             node_count: REPLICA_COUNT,
             volumes: vec![(record, Layout::new([0, REGION_BLOCKS]))],
@@ -113,6 +120,7 @@ impl State {
         let mut transitions: Vec<_> = network.iterate_channels().map(Transition::Deliver).collect();
         let mut add = |count: u8, transition| transitions.extend((count > 0).then_some(transition));
         add(budget.takeovers, Transition::TakeOver);
+        add(budget.quorum_switches, Transition::SwitchQuorum);
         for host in (0..HOST_COUNT).filter(|&host| self.cluster.get_coordinator(host).is_some()) {
             add(budget.timeouts, Transition::AdvanceTime(host));
             if !self.cluster.is_releasing(host) {
@@ -156,6 +164,7 @@ impl State {
             Transition::Write(_) => &mut budget.writes,
             Transition::Read(_) => &mut budget.reads,
             Transition::TakeOver => &mut budget.takeovers,
+            Transition::SwitchQuorum => &mut budget.quorum_switches,
             Transition::ForcePromote(_) => &mut budget.promotions,
             Transition::Release(_) => &mut budget.releases,
             Transition::RestartNode(_) => &mut budget.restarts,
@@ -172,6 +181,13 @@ impl State {
             Transition::Write(host) => self.submit_operation(host, OperationKind::Write, 0)?,
             Transition::Read(host) => self.submit_operation(host, OperationKind::Read, 0)?,
             Transition::TakeOver => self.start_owner(None)?,
+            Transition::SwitchQuorum => {
+                self.cluster.update_record(0, switch_quorum)?;
+                let watch = Channel::Watch(self.newest_host);
+                if self.cluster.network.peek_message(watch).is_some() {
+                    self.deliver_message(watch, trace)?;
+                }
+            }
             Transition::ForcePromote(node) => self.start_owner(Some(node))?,
             Transition::Release(host) => self.cluster.release_owner(host)?,
             Transition::RestartNode(node) => self.restart_node(node, self.copy_disk(node), None)?,
@@ -319,7 +335,7 @@ impl State {
         }
         self.deliver_all_messages(trace)?;
         let has_head = self.cluster.get_record(0).head.is_some();
-        if has_head && self.cluster.get_oracle(0).iterate_intact_members().next().is_none() {
+        if has_head && !self.cluster.get_oracle(0).has_provable_head() {
             return Ok(());
         }
         self.cluster.start_owner(0, None)?;

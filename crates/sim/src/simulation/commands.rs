@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use mirrorvol_core::{
     coordinator::{IoError, IoReply, RequestId},
+    lineage::WriteQuorum,
     record::VolumeRecord,
 };
 
@@ -19,6 +20,13 @@ use crate::{
 /// The connection id of `execute_operation`.
 pub const SCRIPT_CLIENT: u64 = 0;
 const REPLY_TIMEOUT: Duration = Duration::from_secs(5);
+
+pub fn switch_quorum(record: &mut VolumeRecord) {
+    record.write_quorum = match record.write_quorum {
+        WriteQuorum::All => WriteQuorum::Majority,
+        WriteQuorum::Majority => WriteQuorum::All,
+    };
+}
 
 impl Simulation {
     pub fn start_owner(

@@ -22,8 +22,12 @@ use mirrorvol_storage::{Engine, StorageConfig};
 
 use self::machine::Machine;
 pub use self::{
-    commands::SCRIPT_CLIENT, coverage::Coverage, damage::Corruption, faults::Fault,
-    machine::DISK_BYTES, machine::NodeDelay,
+    commands::{SCRIPT_CLIENT, switch_quorum},
+    coverage::Coverage,
+    damage::Corruption,
+    faults::Fault,
+    machine::DISK_BYTES,
+    machine::NodeDelay,
 };
 use crate::{
     cluster::{Call, Channel, Cluster, ClusterConfig, Message, Notification, Process},

@@ -275,7 +275,7 @@ impl Run {
         let is_available =
             matches!(record.report.availability, Availability::Writable | Availability::ReadOnly);
         (!is_available || record.assignments.is_empty())
-            && cluster.get_oracle(volume).iterate_intact_members().next().is_none()
+            && !cluster.get_oracle(volume).has_provable_head()
     }
 
     fn promote_any_replica(&mut self, volume: VolumeIndex) -> CheckResult<bool> {

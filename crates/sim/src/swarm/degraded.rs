@@ -99,8 +99,14 @@ impl Run {
             witnesses.contains(&get_node_index(&member.node)) && cluster.is_member_running(member)
         };
         let assigned = record.assignments.iter().map(|assignment| get_node_index(&assignment.node));
-        (witnesses.len() >= 2
-            || record.head.iter().flat_map(|head| &head.members).any(has_not_restarted))
+        let members = record.head.iter().flat_map(|head| &head.members);
+        let running_count = members.filter(|member| has_not_restarted(member)).count();
+        let has_proof = if record.has_majority_head() {
+            running_count >= 2
+        } else {
+            witnesses.len() >= 2 || running_count >= 1
+        };
+        has_proof
             && assigned.filter(is_working).count() >= record.min_write_replicas
             && record.last_forced_epoch == 0
             && !oracle.is_restored()

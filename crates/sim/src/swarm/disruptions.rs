@@ -6,7 +6,7 @@ use super::{Run, Timer};
 use crate::{
     cluster::Process,
     naming::{HostIndex, NodeIndex, VolumeIndex, get_node_index},
-    simulation::{DISK_BYTES, Fault, NodeDelay},
+    simulation::{DISK_BYTES, Fault, NodeDelay, switch_quorum},
     violation::CheckResult,
 };
 
@@ -75,6 +75,7 @@ define_disruptions! {
     RemoveNode,
     DrainNode,
     Resize,
+    SwitchQuorum,
     Scrub,
     /// The second volume, if there is one. The first one may then have its name.
     DeleteVolume,
@@ -228,6 +229,9 @@ impl Run {
             Disruption::DrainNode => {
                 self.drain_node(node);
                 Ok(())
+            }
+            Disruption::SwitchQuorum => {
+                self.simulation.update_record(volume, "switch quorum", switch_quorum)
             }
             Disruption::Resize => self.grow_volume(volume),
             Disruption::Scrub => self.simulation.request_scrub(volume),

@@ -8,6 +8,7 @@ use mirrorvol_core::{
     bitmap::REGION_BLOCKS,
     block::{BLOCK_BYTES, MAX_MESSAGE_BLOCKS},
     coordinator::CoordinatorConfig,
+    lineage::WriteQuorum,
     node::{NodeConfig, Pacing},
     record::{OwnerKind, VolumeRecord},
     replica::MAX_WINDOW_WRITES,
@@ -137,7 +138,11 @@ fn generate_volume(rng: &mut Rng, volume: usize, node_count: usize) -> (VolumeRe
     let min_write_replicas = [1, 2, 2, 2, 2, 3][rng.usize(..6)];
     let mut nodes: Vec<_> = (0..node_count).collect();
     rng.shuffle(&mut nodes);
-    (create_record(volume, size_bytes, min_write_replicas, &nodes[..3]), Layout::new(blocks))
+    let mut record = create_record(volume, size_bytes, min_write_replicas, &nodes[..3]);
+    if rng.u8(..3) == 0 {
+        record.write_quorum = WriteQuorum::Majority;
+    }
+    (record, Layout::new(blocks))
 }
 
 pub fn generate_cluster(rng: &mut Rng) -> ClusterConfig {
@@ -150,7 +155,7 @@ pub fn generate_cluster(rng: &mut Rng) -> ClusterConfig {
         hosts: (0..volume_count).flat_map(|volume| kinds.map(|kind| (kind, volume))).collect(),
         coordinator: CoordinatorConfig {
             io_timeout: choose_millis(rng, &[500, 3000, 30_000]),
-            eject_timeout: choose_millis(rng, &[20, 150]),
+            eject_timeout: choose_millis(rng, &[3, 20, 150]),
             takeover_timeout: choose_millis(rng, &[20, 100, 500]),
             floor_interval: choose_millis(rng, &[100, 10_000]),
         },

@@ -35,3 +35,13 @@ fn rejoin_races_with_a_write_and_an_unknown_commit() {
 fn any_replica_can_be_promoted() {
     check_bounds(Bounds { promotions: 1, ..Bounds::default() });
 }
+
+#[test]
+fn takeover_races_with_a_write_on_a_majority() {
+    check_bounds(Bounds { majority: true, takeovers: 1, writes: 1, ..Bounds::default() });
+}
+
+#[test]
+fn quorum_switches_race_with_a_write_and_a_read() {
+    check_bounds(Bounds { quorum_switches: 2, writes: 1, reads: 1, ..Bounds::default() });
+}

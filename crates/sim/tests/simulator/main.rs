@@ -7,6 +7,7 @@ mod exhaustive_search;
 mod field_scenarios;
 mod lifecycle_scenarios;
 mod lost_block_scenarios;
+mod majority_scenarios;
 mod metadata_scenarios;
 mod open_loop;
 mod protocol_scenarios;

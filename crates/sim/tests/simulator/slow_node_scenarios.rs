@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
+use mirrorvol_core::message::{OwnerReply, OwnerRequest, Reply, Request};
 use mirrorvol_sim::{
-    cluster::Process,
+    cluster::{Message, Process},
     content::BLOCK_SECTORS,
     oracle::{
         Operation,
@@ -147,4 +148,32 @@ fn slow_fleet_and_slow_gateway_eject_nobody() {
     }
     script.run_open_loop(&[Write, Read], 5 * SECOND);
     assert_eq!((script.list_slow_nodes(), script.get_record().get_head_id()), (vec![], head));
+}
+
+#[test]
+fn rejoin_exchanges_only_the_generations_that_the_replica_missed() {
+    let mut script = Script::start(1);
+    for _ in 0..4 {
+        script.attach_writer();
+        script.wait_until_in_sync(&[A, B, C]);
+    }
+    // A message with more would never be delivered.
+    script.hold_messages(|_, message| match message {
+        Message::Reply(Reply::Owner { body: OwnerReply::Opened { summary, .. }, .. }) => {
+            summary.lineage.iter().count() > 1
+        }
+        Message::Request(Request::Owner {
+            body: OwnerRequest::FinishResync { lineage, .. },
+            ..
+        }) => lineage.iter().count() > 2,
+        _ => false,
+    });
+    script.write_block(BLOCKS[0]);
+    script.cut_power(&[C]);
+    script.write_block(BLOCKS[0]);
+    script.start_nodes(&[C]);
+    script.wait_until_in_sync(&[A, B, C]);
+    script.run_for(SECOND);
+    assert_eq!(script.get_summary(C).lineage, script.get_summary(A).lineage);
+    assert_eq!(script.get_summary(C).lineage.iter().count(), 7);
 }

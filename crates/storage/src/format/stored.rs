@@ -10,7 +10,7 @@ use mirrorvol_core::{
     bitmap::{BlockSet, ChangedBlocks, IntentBitmap, RegionSet},
     block::{Blocks, Extent},
     id::Name,
-    lineage::{ChangeReason, Generation, Lineage, Member},
+    lineage::{ChangeReason, Generation, Lineage, Member, WriteQuorum},
     replica::{
         Content, Fence, Replica, ReplicaRecord, ReplicaSummary, VolumeDescriptor, VolumeLabel,
         Write,
@@ -147,7 +147,22 @@ define_stored_struct!(StoredGeneration for Generation {
     members: Vec<StoredMember>,
     reason: StoredReason,
     nonce: u64,
+    #[serde(default)]
+    quorum: StoredQuorum,
 });
+
+#[derive(Default, serde::Serialize, serde::Deserialize)]
+#[serde(transparent)]
+pub struct StoredQuorum {
+    is_majority: bool,
+}
+
+define_conversion!(
+    StoredQuorum,
+    WriteQuorum,
+    |quorum| Self { is_majority: *quorum == WriteQuorum::Majority },
+    |stored| if stored.is_majority { WriteQuorum::Majority } else { WriteQuorum::All }
+);
 
 define_stored_struct!(StoredMember for Member {
     node: Name,

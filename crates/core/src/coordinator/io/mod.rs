@@ -29,7 +29,6 @@ use self::{
 };
 use super::{
     interface::{Action, Event, IoError, IoReply, IoRequest, RequestId, SessionFailure},
-    session::Role,
     volume::OwnedVolume,
     window::{Origin, Serial},
 };
@@ -346,20 +345,11 @@ impl Io {
         }
     }
 
-    /// Acknowledges the writes that are durable on every member of the head.
     fn acknowledge_writes(&mut self, volume: &mut OwnedVolume) {
-        let Some(head) = volume.record.get_stored().head.as_ref().filter(|_| volume.owns_head())
-        else {
-            return;
-        };
-        let durable_sequences = head.members.iter().map(|member| {
-            let follower =
-                volume.find_open(member).filter(|open| matches!(open.role, Role::Following));
-            follower.map_or(0, |follower| follower.durable_sequence)
-        });
-        let sequence = durable_sequences.min().unwrap_or(0);
-        volume.window.note_acknowledgement(sequence, volume.context.get_time());
-        self.complete_writes(volume, sequence);
+        if let Some(sequence) = volume.find_durable_sequence() {
+            volume.window.note_acknowledgement(sequence, volume.context.get_time());
+            self.complete_writes(volume, sequence);
+        }
     }
 
     pub fn complete_writes(&mut self, volume: &mut OwnedVolume, durable_sequence: u64) {

@@ -382,12 +382,9 @@ impl Reads {
         if self.answered.is_empty() {
             return;
         }
-        // Only the named incarnation counts: a restarted node may have lost its fence with its disk.
-        let round_confirmed_by_members = (state.list_possible_heads(volume.record.get_stored()))
-            .flat_map(|entry| &entry.members)
-            .map(|member| volume.find_open(member).map(|open| open.confirmed_round))
-            .min()
-            .flatten();
+        let heads = state.list_possible_heads(volume.record.get_stored());
+        let round_confirmed_by_members =
+            heads.map(|entry| volume.find_confirmed_round(entry)).min().flatten();
         let confirmed_round =
             round_confirmed_by_members.unwrap_or(0).max(volume.record.get_confirmed_round());
         let exposed_sequence = if volume.count_writable_followers()

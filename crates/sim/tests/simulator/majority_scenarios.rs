@@ -1,0 +1,124 @@
+//! A volume that acknowledges each write on two of its three members.
+
+use mirrorvol_core::record::ReplicaState;
+use mirrorvol_sim::{
+    cluster::Process,
+    content::Stamp,
+    oracle::OperationKind::{Read, Write},
+    simulation::{Fault, NodeDelay, switch_quorum},
+};
+
+use crate::{
+    open_loop::MILLISECOND,
+    script::{A, B, BLOCKS, C, D, SECOND, Script},
+};
+
+fn start_with_majority() -> Script {
+    let mut script = Script::start_with(1, 2, 4);
+    script.update_record(switch_quorum);
+    script.run_for(SECOND / 10);
+    assert!(script.get_record().has_majority_head());
+    script
+}
+
+/// Only A and B have a write, whose stamp is returned, when the owner crashes. A's backup lacks it.
+fn start_with_lagging_member() -> (Script, Stamp) {
+    let mut script = start_with_majority();
+    script.inject_fault(Fault::BackUpDisk(A));
+    script.hold_writes([(C, 0)]);
+    let stamp = script.write_block(BLOCKS[0]);
+    script.abandon_writer();
+    (script, stamp)
+}
+
+#[test]
+fn no_request_waits_for_one_failed_or_slow_member() {
+    let delay = NodeDelay::from_link(60 * MILLISECOND);
+    for fault in [
+        Fault::SetPaused(Process::Node(C), true),
+        Fault::CutPower(C),
+        Fault::SetNodeDelay(C, delay),
+    ] {
+        let mut script = start_with_majority();
+        script.inject_fault(fault.clone());
+        let longest = script.run_open_loop(&[Write], SECOND).into_iter().max().unwrap();
+        assert!(longest < 3 * MILLISECOND, "longest={longest:?} after {fault:?}");
+        let longest = script.run_open_loop(&[Write, Read], 6 * SECOND).into_iter().max().unwrap();
+        assert!(longest < 8 * MILLISECOND, "longest={longest:?} long after {fault:?}");
+        script.simulation.heal_faults().unwrap();
+        script.assert_converged(&[]);
+        assert!(script.get_record().has_majority_head());
+    }
+}
+
+#[test]
+fn lone_member_is_not_proven_although_it_has_not_restarted() {
+    let (mut script, stamp) = start_with_lagging_member();
+    script.cut_power(&[A, B]);
+    script.attach_writer();
+    script.assert_unavailable();
+    script.start_nodes(&[A, B]);
+    script.assert_converged(&[(BLOCKS[0], stamp)]);
+}
+
+#[test]
+fn rolled_back_member_and_lagging_member_do_not_prove_each_other() {
+    let (mut script, stamp) = start_with_lagging_member();
+    script.cut_power(&[B]);
+    script.restart_from_backup(A);
+    script.attach_writer();
+    script.run_for(10 * SECOND);
+    script.assert_unavailable();
+    script.start_nodes(&[B]);
+    script.assert_converged(&[(BLOCKS[0], stamp)]);
+}
+
+#[test]
+fn two_running_members_continue_with_the_write_that_one_lacks() {
+    let (mut script, stamp) = start_with_lagging_member();
+    script.cut_power(&[B]);
+    script.attach_writer();
+    script.wait_until_in_sync(&[A, C]);
+    assert_eq!(script.get_stored_stamp(C, BLOCKS[0]), stamp);
+}
+
+#[test]
+fn member_that_lags_at_the_release_is_not_reported_in_sync() {
+    let mut script = start_with_majority();
+    script.hold_writes([(C, 0)]);
+    script.write_block(BLOCKS[0]);
+    script.release_writer();
+    assert_eq!(script.list_nodes(ReplicaState::InSync), [A, B]);
+}
+
+/// The seal lets the last owner continue from C alone, so A and B do not show the other one that.
+#[test]
+fn owner_that_did_not_commit_the_head_needs_all_confirmations() {
+    let mut script = start_with_majority();
+    script.release_writer();
+    script.update_record(|record| record.min_write_replicas = 3);
+    let reader = script.host + 1;
+    script.cut_off_host(reader, &[Process::Node(C)]);
+    script.attach_writer();
+    assert_eq!(script.read_block(BLOCKS[0]), Some(Stamp::ZERO));
+    script.cut_off_host(reader, &[Process::Metadata]);
+
+    script.update_record(|record| record.min_write_replicas = 2);
+    script.assign_node(D);
+    script.cut_off_host(reader + 1, &[Process::Node(A), Process::Node(B)]);
+    script.attach_writer();
+    script.write_block(BLOCKS[0]);
+    assert_eq!(script.read_block_on(reader, BLOCKS[0]), None);
+}
+
+#[test]
+fn switch_back_to_all_members_makes_a_lone_member_provable() {
+    let mut script = start_with_majority();
+    let stamp = script.write_block(BLOCKS[0]);
+    script.update_record(switch_quorum);
+    script.run_for(SECOND);
+    script.crash_writer();
+    script.cut_power(&[A, B]);
+    script.attach_writer();
+    assert_eq!(script.read_block(BLOCKS[0]), Some(stamp));
+}
