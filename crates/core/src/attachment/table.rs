@@ -115,6 +115,9 @@ pub struct Attachments {
     /// The epoch that `cluster rebuild` gave the record, until a client attaches. The gateway that
     /// knew the preceding epoch restores the attachments that the metadata store lost.
     pub(super) rebuild_epoch: Option<u64>,
+    /// The epoch of the last rebuild, or 0. Any entry of a lower epoch may have been lost.
+    #[serde(default)]
+    pub(super) last_rebuild_epoch: u64,
 }
 
 impl Attachments {
@@ -165,7 +168,18 @@ impl Attachments {
     }
 
     pub fn note_rebuild(&mut self, epoch: u64) {
-        self.rebuild_epoch = Some(epoch);
+        (self.rebuild_epoch, self.last_rebuild_epoch) = (Some(epoch), epoch);
+    }
+
+    /// Adds a fence for each client of `gateway` that only `known` has. Returns whether any exists.
+    pub(super) fn fence_missing_clients(&mut self, known: &Self, gateway: &Name) -> bool {
+        let previous_count = self.entries.len();
+        for entry in known.iter_on_gateway(gateway).filter(|entry| !entry.is_explicit()) {
+            if self.find_by_client(gateway, &entry.client).is_none() {
+                self.entries.push(Attachment { state: AttachmentState::Fenced, ..entry.clone() });
+            }
+        }
+        self.entries.len() > previous_count
     }
 
     pub fn remove_entries(&mut self, is_selected: impl Fn(&Attachment) -> bool) {

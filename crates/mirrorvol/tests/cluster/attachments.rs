@@ -18,6 +18,7 @@ use zerocopy::IntoBytes;
 
 use crate::{
     harness::{Disk, Guest, MIB, TestCluster, Topology, wait_until},
+    metadata_loss::{REBUILD, replace_etcd, wait_for_nodes},
     raw_nbd::{LOOPBACK_TCP_OPTION, RawClient},
 };
 
@@ -71,6 +72,26 @@ impl TestCluster {
             (count_refusals() > initial_count).then_some(()).ok_or(initial_count)
         });
     }
+}
+
+#[test]
+fn displaced_guest_stays_fenced_if_etcd_lost_the_fence_before_its_gateway_read_it() {
+    let cluster = TestCluster::start_for_guests();
+    let former = cluster.start_guest("gateway-0");
+    former.write_block(1);
+    cluster.pause_gateway("gateway-0");
+    former.start_write(2);
+    cluster.run(&["volume", "takeover", "vm", "--gateway", "gateway-1"]);
+    let successor = cluster.start_guest("gateway-1");
+    successor.write_block(3);
+    cluster.kill(&["gateway-1"]);
+    replace_etcd(&cluster, None);
+    wait_for_nodes(&cluster, cluster.select_processes("node").len());
+    cluster.run(&REBUILD);
+    cluster.start_processes(&["gateway-1"]);
+    cluster.resume(&["gateway-0"]);
+    cluster.wait_for_refusal(&former);
+    successor.verify_block(3);
 }
 
 #[test]

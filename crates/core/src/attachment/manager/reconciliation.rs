@@ -12,6 +12,7 @@ use crate::{
         admission::{Applicant, TakeoverDecision, admit_client, decide_takeover},
     },
     coordinator::CloseReason,
+    id::Name,
     record::{Availability, StoredRecord, SwapOutcome, VolumeRecord},
 };
 
@@ -32,11 +33,30 @@ enum Plan {
     Wait(Refusal),
 }
 
-/// Returns whether the metadata store lost writes, and `known` has the latest attachments.
-fn has_lost_attachments(record: &VolumeRecord, known: &VolumeRecord) -> bool {
-    let is_rebuilt_successor = record.volume.id == known.volume.id
-        && record.attachments.rebuild_epoch == Some(known.epoch + 1);
-    is_rebuilt_successor || is_older(record, known)
+/// Returns `record` with the attachments that the metadata store lost, or `None` if it lost none.
+fn recover_attachments(
+    record: &VolumeRecord,
+    known: &VolumeRecord,
+    gateway: &Name,
+) -> Option<VolumeRecord> {
+    let is_same_volume = record.volume.id == known.volume.id;
+    let is_rebuilt_successor =
+        is_same_volume && record.attachments.rebuild_epoch == Some(known.epoch + 1);
+    if is_rebuilt_successor || is_older(record, known) {
+        Some(VolumeRecord {
+            attachments: known.attachments.clone(),
+            migration_gateways: known.migration_gateways.clone(),
+            reserved_gateway: known.reserved_gateway.clone(),
+            ..record.clone()
+        })
+    } else if is_same_volume && record.attachments.last_rebuild_epoch > known.epoch {
+        // The volume has had another owner or client, which may have displaced those of `gateway`.
+        // Without a fence they would attach as new clients, and resend their old writes.
+        let mut record = record.clone();
+        record.attachments.fence_missing_clients(&known.attachments, gateway).then_some(record)
+    } else {
+        None
+    }
 }
 
 impl AttachmentManager {
@@ -52,9 +72,12 @@ impl AttachmentManager {
             Err(failure) => self.handle_failure(failure, now),
             Ok((StoredVolume::Missing(fences), _)) => self.handle_missing_volume(fences, now),
             Ok((StoredVolume::Present(stored), observation)) => {
-                match known.filter(|known| has_lost_attachments(&stored.record, known)) {
-                    Some(known) => self.restore_attachments(stored, &known, observation, now),
-                    None => self.reconcile_record(stored, observation, now),
+                if let Some(known) = known
+                    && let Some(record) = recover_attachments(&stored.record, &known, &self.gateway)
+                {
+                    self.restore_attachments(stored, record, known.epoch, observation, now);
+                } else {
+                    self.reconcile_record(stored, observation, now);
                 }
             }
         }
@@ -99,22 +122,17 @@ impl AttachmentManager {
         }
     }
 
-    /// Writes the attachments of `known` back, so that guests keep their sockets and connections.
+    /// Writes the recovered `record`, so that guests keep their sockets, connections and fences.
     fn restore_attachments(
         &mut self,
         stored: Box<StoredRecord>,
-        known: &VolumeRecord,
+        record: VolumeRecord,
+        known_epoch: u64,
         observation: Observation,
         now: Duration,
     ) {
         match self.ownership {
             Ownership::None => {
-                let record = VolumeRecord {
-                    attachments: known.attachments.clone(),
-                    migration_gateways: known.migration_gateways.clone(),
-                    reserved_gateway: known.reserved_gateway.clone(),
-                    ..stored.record.clone()
-                };
                 if record == stored.record {
                     self.adopt_record(Arc::new(record));
                     self.reconcile_record(stored, observation, now);
@@ -122,7 +140,7 @@ impl AttachmentManager {
                     self.swap_record(stored, record, observation);
                 }
             }
-            Ownership::Serving { .. } if stored.record.epoch > known.epoch => self.release_volume(),
+            Ownership::Serving { .. } if stored.record.epoch > known_epoch => self.release_volume(),
             _ => {
                 let message = CloseReason::MetadataOutdated.to_string();
                 self.handle_failure(MetadataFailure { message, is_transient: false }, now);
