@@ -6,17 +6,22 @@ use std::{
     io,
     os::unix::fs::{FileTypeExt, PermissionsExt},
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{Arc, Weak},
 };
 
 use mirrorvol_core::{
-    attachment::{Attachment, ClientIdentity, SocketState},
+    attachment::{Attachment, ClientConnection, ClientIdentity, SocketState},
     id::{AttachmentId, Name},
 };
+use mirrorvol_wire::ConnectionSource;
+use parking_lot::Mutex;
 use tokio::sync::mpsc;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
-use crate::socket::{GROUP_SOCKET_MODE, SocketError, SocketFile};
+use crate::{
+    connection::Connection,
+    socket::{GROUP_SOCKET_MODE, SocketError, SocketFile},
+};
 
 /// Any user can reach a socket whose name it knows, but cannot list the others.
 const DIRECTORY_MODE: u32 = 0o711;
@@ -27,9 +32,28 @@ const OWNED_SOCKET_MODE: u32 = 0o666;
 pub struct AttachedExport {
     pub volume: Name,
     pub attachment: Attachment,
+    /// The connections that got a writable export, each with its peer process.
+    writers: Mutex<Vec<(ConnectionSource, Weak<Connection>)>>,
 }
 
 impl AttachedExport {
+    /// Returns whether `connection` may write, which it may not while another process does. A copy
+    /// of a guest's definition has the same socket, and would otherwise overwrite that guest's data.
+    pub fn admit_writer(
+        &self,
+        peer: ConnectionSource,
+        connection: &Arc<Connection>,
+        is_shared: bool,
+    ) -> bool {
+        let mut writers = self.writers.lock();
+        writers.retain(|(_, writer)| writer.upgrade().is_some_and(|it| !it.is_disconnected()));
+        let is_admitted = is_shared || writers.iter().all(|&(other, _)| other == peer);
+        if is_admitted {
+            writers.push((peer, Arc::downgrade(connection)));
+        }
+        is_admitted
+    }
+
     pub fn format_name(&self) -> String {
         self.attachment.format_export_name(&self.volume)
     }
@@ -113,7 +137,11 @@ impl VolumeSockets {
         attachment: &Attachment,
     ) -> SocketState {
         if let Entry::Vacant(entry) = self.0.entry(attachment.id) {
-            let export = AttachedExport { volume: volume.clone(), attachment: attachment.clone() };
+            let export = AttachedExport {
+                volume: volume.clone(),
+                attachment: attachment.clone(),
+                writers: Mutex::default(),
+            };
             match directory.start_listener(export).await {
                 Ok(socket) => entry.insert(socket),
                 Err(reason) => {

@@ -156,8 +156,16 @@ impl ExportProvider for VolumeProvider {
         // A refused client may or may not try again, like one whose connection has timed out.
         (self.quota.charge_volume(name.as_str(), self.socket.as_fd()))
             .inspect_err(|_| opened.connection.note_close_cause(CloseCause::Timeout))?;
-        let info = self.build_info(volume.size_bytes, volume.access == Access::ReadOnly);
         let record = opened.volume.record.subscribe();
+        let is_shared = record.borrow().as_ref().is_some_and(|it| it.attachments.is_shared());
+        let is_writer = volume.access == Access::ReadWrite
+            && match &self.scope {
+                ExportScope::AllVolumes(_) => true,
+                ExportScope::Attachment(export) => {
+                    export.admit_writer(self.peer, &opened.connection, is_shared)
+                }
+            };
+        let info = self.build_info(volume.size_bytes, !is_writer);
         let opened = self.opened.get_or_init(|| opened.into()).clone();
         Ok((info, VolumeExport { name, opened, record, size_bytes: volume.size_bytes }))
     }

@@ -96,6 +96,18 @@ fn attachment_excludes_other_writers_and_deletion_even_while_its_gateway_is_down
 }
 
 #[test]
+fn second_guest_on_one_socket_writes_only_if_the_volume_is_shared() {
+    let cluster = TestCluster::start_for_guests();
+    let (_, uri) = cluster.create_attachment("vm", "gateway-0", &[]);
+    let guest = Guest::start(&uri);
+    guest.write_block(1);
+    Guest::assert_read_only(&uri);
+    cluster.run(&["volume", "share", "vm"]);
+    Guest::start(&uri).write_block(2);
+    guest.verify_block(2);
+}
+
+#[test]
 fn guest_restarts_on_its_attachment_while_etcd_is_down() {
     let cluster = TestCluster::start_for_guests();
     let (_, uri) = cluster.create_attachment("vm", "gateway-0", &[]);
