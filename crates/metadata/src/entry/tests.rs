@@ -29,11 +29,16 @@ fn rewrite_value(key: &str, value: &[u8]) -> Result<Bytes, Error> {
     }
 }
 
+/// The progress of one attempt to resync. It ends with its owner, and the next attempt counts bytes.
+const REMOVED_FIELDS: [&str; 2] = ["region_count", "finished_region_count"];
+
 /// Asserts that `actual` differs from `expected` only by added fields. A missing field is nil.
 fn assert_fields_kept(path: &str, actual: &Value, expected: &Value) {
     match (actual, expected) {
         (Value::Map(_), Value::Map(fields)) => {
-            for (name, expected) in fields {
+            let is_kept =
+                |(name, _): &&(Value, _)| !REMOVED_FIELDS.contains(&name.as_str().unwrap());
+            for (name, expected) in fields.iter().filter(is_kept) {
                 assert_fields_kept(
                     &format!("{path}.{name}"),
                     &actual[name.as_str().unwrap()],

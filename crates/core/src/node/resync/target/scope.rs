@@ -11,8 +11,9 @@ use crate::{
 pub struct Scope {
     /// The last write that both replicas hold. `None` if the bitmaps prove nothing.
     common_sequence: Option<u64>,
-    /// The target was intact, and exactly at the stream's start.
-    is_up_to_date: bool,
+    /// The target was intact and at the common position, so it has changed nothing since.
+    is_at_common_position: bool,
+    stream_start: u64,
     /// As of the start of this attempt.
     target_changes: Changes,
     source_changes: Option<Changes>,
@@ -24,9 +25,9 @@ impl Scope {
         let summary = &replica.summary;
         Self {
             common_sequence: plan.common_sequence,
-            is_up_to_date: summary.is_intact()
-                && plan.common_sequence == Some(summary.sequence)
-                && plan.stream_start == summary.sequence,
+            is_at_common_position: summary.is_intact()
+                && plan.common_sequence == Some(summary.sequence),
+            stream_start: plan.stream_start,
             target_changes: Changes::from_bitmap(&replica.bitmap),
             source_changes: None,
         }
@@ -69,6 +70,15 @@ impl Scope {
         })
     }
 
+    fn may_source_have_changed(&self, block: u64) -> bool {
+        let (Some(common_sequence), Some(changes)) = (self.common_sequence, &self.source_changes)
+        else {
+            return true;
+        };
+        common_sequence != self.stream_start
+            && (changes.base > common_sequence || changes.may_contain(block))
+    }
+
     /// Returns the target's new checksum for a `block` that is corrupt on every source and that the
     /// stream has not written, or `None` to keep its own.
     ///
@@ -79,7 +89,8 @@ impl Scope {
         block: u64,
         source_checksum: Option<Checksum>,
     ) -> Option<Checksum> {
-        let is_current = self.is_up_to_date || self.is_unchanged(block);
+        let is_current = self.is_unchanged(block)
+            || (self.is_at_common_position && !self.may_source_have_changed(block));
         source_checksum.or((!is_current).then_some(Checksum::LOST))
     }
 }
