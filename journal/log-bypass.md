@@ -5,7 +5,7 @@
 Every byte is written twice, to the log and to the image, which limits sequential throughput
 ([storage-write-path.md](storage-write-path.md)). A bypass may stay only if a torn write keeps every invariant.
 
-**It does not, so the bypass is not in the tree.** Commit 201f773 implements it on top of 582aa3a, and 4482d38 reverts it.
+**For overwrites it does not, so only the [bypass into holes](#second-attempt-only-into-holes) is in the tree.** Commit 201f773 implements it on top of 582aa3a, and 4482d38 reverts it.
 
 ## Design
 
@@ -79,7 +79,7 @@ I read their causes from the failure messages and the code, and did not confirm 
 
 ## What a safe bypass would need
 
-None of these was built.
+Only the second was built, later.
 
 - **Write elsewhere, then commit.** Put the blocks in free space, and let the log entry switch a block map to them. That keeps the old copy and the order of the log, and writes
   each byte once. The image is then no longer a raw file, and needs an allocator and garbage collection.
@@ -93,3 +93,34 @@ Atomic device writes alone are not enough, as the `atomic` row shows. Every opti
 
 One volume of 2 GiB, 1 MiB writes at depth 8, three alternated runs on an idle machine: 382, 346 and 301 MiB/s with the bypass, and 293, 303 and 305 MiB/s at 582aa3a. Its two flushes in sequence
 probably take most of what the halved bytes give.
+
+## Second attempt: only into holes
+
+Imports and the rebuild of a blank replica write only holes, whose old content recovery can restore. Each cause above has its own answer.
+
+| cause | answer |
+| --- | --- |
+| torn write; one power loss on every member | Recovery zeroes any data in regions that the checkpoint's digest tree and the log say are zero. There is no intent record: one flag in the checkpoint says which replicas to search |
+| completion out of order | A record enters the log only after its blocks are durable, and later entries wait behind it |
+| retained writes | Recovery reads them from the image. Their data is logged before a later write may overwrite it. Bit rot in one, within its milliseconds of retention and before a crash, still marks the replica as damaged |
+| ENOSPC; a checkpoint or an overlapping write that cannot wait | The record is logged with its blocks after all |
+| an old log | The flag is in the checkpoint, so the newer blocks are zeroed |
+| an old image with the current stamp | Recovery checks that each logged direct write is allocated |
+
+I considered writing the blocks and the record concurrently, which saves a flush in sequence. Recovery would then have to verify and cut the log's tail, and ENOSPC would leave a logged record without data.
+
+`storage_bench`, 256 KiB sequential writes, alternating with release 0.1.0, in MiB/s per node. Runs of 3 to 5 s.
+
+| case | 0.1.0 | direct | bytes written per byte |
+| --- | --- | --- | --- |
+| rebuild: 4 replicas, 8 MiB in flight, own disk | 833, 831, 764 | 895, 977, 900 | 2.02 to 1.08 |
+| import: 2 MiB in flight, own disk | 788, 744, 716; later 616, 602, 721 | 661, 732, 629; later 595, 596, 735 | 2.02 to 1.03 |
+| import, three nodes on one disk | 427, 465, 399 | 478, 471, 407 | 2.02 to 1.04 |
+
+**I expected twice the rate, and got between -16% and +18%.** These virtual disks take first writes at only 1.0 to 1.1 GB/s (`dd` on the machine of the first two rows), and the log, which is overwritten in place, is
+much cheaper for them. So the rebuild is at about 90% of the device, and the halved bytes help only where the device's bandwidth or endurance is the limit. The import is bound by its 2 MiB window and two flushes in sequence.
+
+| further change | import, against 595, 596, 735 | kept |
+| --- | --- | --- |
+| No release of ext4's reservations after a sequential write | 666, 683, 718 | No: strided writes would hold several times their size, which once gave ENOSPC |
+| That, with writes of 512 KiB instead of 1 MiB | 500, 658, 668 | No |
