@@ -61,6 +61,9 @@ pub enum Admission {
 pub struct Reservations {
     batch: Option<Batch>,
     batch_count: u64,
+    /// The stalls in the last batch, if its requests timed out first. The next batch continues them,
+    /// or a short `io_timeout` would keep a silent member from ever being ejected.
+    unanswered: Vec<(SessionId, Answer)>,
     /// Since when full replicas have kept the volume below `min_write_replicas`.
     full_since: Option<Duration>,
 }
@@ -182,7 +185,9 @@ impl Reservations {
         for session in volume.sessions.iter().filter(|it| must_ask(it, has_preallocation)) {
             let extents = parts.iter().map(|&(_, extent)| extent).collect();
             volume.context.send_request(session, OwnerRequest::Reserve { id, extents });
-            answers.push((session.id, Answer::Missing { stalled: Duration::ZERO }));
+            let earlier = self.unanswered.iter().find(|(id, _)| *id == session.id).cloned();
+            answers
+                .push(earlier.unwrap_or((session.id, Answer::Missing { stalled: Duration::ZERO })));
         }
         let (is_decided, last_tick) = (false, volume.context.get_time());
         self.batch = Some(Batch { id, parts, has_preallocation, answers, is_decided, last_tick });
@@ -199,6 +204,8 @@ impl Reservations {
                 volume.context.send_request(session, request);
             }
         }
+        self.unanswered = batch.answers;
+        self.unanswered.retain(|(_, answer)| matches!(answer, Answer::Missing { .. }));
     }
 
     /// Ends the batch once each of its parts is sequenced, or belongs to no pending request.
@@ -215,6 +222,7 @@ impl Reservations {
         id: u64,
         grants: Option<Vec<bool>>,
     ) -> Result<(), SessionFailure> {
+        self.unanswered.retain(|(asked, _)| *asked != session || grants.is_none());
         let batch = self.batch.as_mut().filter(|batch| batch.id == id && !batch.is_decided);
         let Some(Batch { parts, answers, .. }) = batch else { return Ok(()) };
         let entry = answers.iter_mut().find(|(asked, _)| *asked == session);
