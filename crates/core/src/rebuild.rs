@@ -114,6 +114,7 @@ pub fn rebuild_record(input: &RebuildInput) -> Result<VolumeRecord, RebuildRefus
 
         handover_request: None,
         discards: Vec::new(),
+        required_scrub_request: base.last_scrub.request + 1,
         epoch: base.epoch.max(newest.fence.epoch) + 1,
         owner: None,
         head: Some(head.clone()),
@@ -183,6 +184,9 @@ fn check_absent_nodes(
 /// Returns whether the replica shows that `entry` was never committed: it is a member that has every
 /// earlier write but not the entry, or the owner that prepared the entry sent it later writes in the
 /// parent generation. A member that lacks earlier writes may have been rolled back.
+///
+/// It also does so if it holds another child of the parent: an owner with a restored record has then
+/// prepared `entry`, in a later epoch but without the writes of that child.
 fn disproves_commit(details: &ReplicaDetails, entry: &Generation) -> bool {
     let ReplicaDetails { member, summary, .. } = details;
     let is_member =
@@ -194,7 +198,11 @@ fn disproves_commit(details: &ReplicaDetails, entry: &Generation) -> bool {
     let has_parent = entry.number == 1 || summary.lineage.iter().any(|it| it.id == entry.parent_id);
     let has_earlier_writes =
         has_parent && summary.sequence >= entry.start_sequence && !summary.is_damaged;
-    (is_member && has_earlier_writes && !holds_generation(details, entry))
+    let is_sibling = |other: &Generation| {
+        other.parent_id == entry.parent_id && other.id != entry.id && !other.is_forced()
+    };
+    (!entry.is_forced() && summary.lineage.iter().any(is_sibling))
+        || (is_member && has_earlier_writes && !holds_generation(details, entry))
         || (is_in_parent && summary.sequence > entry.start_sequence)
 }
 

@@ -1,7 +1,7 @@
 //! The volume record: the one value per volume in the metadata store.
 //!
 //! Every change is a compare-and-swap that increments `version`. The controller changes the fields
-//! up to `scrub_request`, and the owner changes the others.
+//! up to `required_scrub_request`, and the owner changes the others.
 
 use serde::{Deserialize, Serialize};
 
@@ -200,6 +200,9 @@ pub struct VolumeRecord {
     pub discards: Vec<Branch>,
     /// A scrub is due while this exceeds `last_scrub.request`. It is a Unix time in milliseconds.
     pub scrub_request: u64,
+    /// A rebuild cannot recover `lost_blocks`. They are unknown until `last_scrub.request` reaches this.
+    #[serde(default)]
+    pub required_scrub_request: u64,
 
     pub epoch: u64,
     pub owner: Option<Owner>,
@@ -245,6 +248,7 @@ impl VolumeRecord {
             attachments: Attachments::default(),
             discards: Vec::new(),
             scrub_request: 0,
+            required_scrub_request: 0,
             epoch: 0,
             owner: None,
             head: None,
@@ -279,6 +283,10 @@ impl VolumeRecord {
 
     pub fn has_majority_head(&self) -> bool {
         self.head.as_ref().is_some_and(Generation::has_majority_quorum)
+    }
+
+    pub fn has_unknown_lost_blocks(&self) -> bool {
+        self.last_scrub.request < self.required_scrub_request
     }
 
     pub fn is_sealed(&self) -> bool {

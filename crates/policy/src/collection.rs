@@ -104,6 +104,12 @@ impl SurplusReplica {
                     save_request,
                 };
             }
+            Disposal::Scrub => {
+                record.scrub_request = record.required_scrub_request;
+                let reason =
+                    format!("scrub requested before the deletion of the replica on {node}");
+                return build_update(revision, record, reason);
+            }
             Disposal::Quarantine => {
                 let branch = Branch::from_summary(node.clone(), &settled.summary);
                 record.quarantined.push(branch);
@@ -113,10 +119,13 @@ impl SurplusReplica {
         };
         let is_retiring = disposal == Disposal::Quarantine;
         record.assignments.push(Assignment { node: node.clone(), is_retiring });
-        record.version += 1;
-        let reasons = vec![format!("assigned {node}: {reason}")];
-        Decision::Update(RecordUpdate { expected_revision: revision, record, reasons }.into())
+        build_update(revision, record, format!("assigned {node}: {reason}"))
     }
+}
+
+fn build_update(expected_revision: i64, mut record: VolumeRecord, reason: String) -> Decision {
+    record.version += 1;
+    Decision::Update(RecordUpdate { expected_revision, record, reasons: vec![reason] }.into())
 }
 
 /// The node refuses the request if the replica has changed since `details`.

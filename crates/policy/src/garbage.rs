@@ -13,7 +13,7 @@ use mirrorvol_core::{
 };
 
 use super::{
-    assessment::{Assessment, is_metadata_outdated},
+    assessment::{Assessment, is_metadata_outdated, is_scrub_pending},
     lineage::{Survey, is_newer_than_record},
 };
 use crate::view::View;
@@ -26,6 +26,8 @@ pub enum Disposal {
     /// Assign it again, so that the operator can promote it if the members are lost, or so that
     /// its resync recovers lost blocks.
     Reassign,
+    /// Scrub the volume first, since this replica may hold blocks that the members have lost.
+    Scrub,
     /// Look again later.
     Postpone,
 }
@@ -46,6 +48,13 @@ pub fn decide_disposal(view: &View, survey: &Survey, surplus: &ReplicaDetails) -
             let is_removed =
                 view.nodes.get(&surplus.member.node).is_none_or(|node| node.is_removed);
             if is_removed { Disposal::Postpone } else { Disposal::Reassign }
+        }
+        Verdict::Blank | Verdict::Behind { .. } if record.has_unknown_lost_blocks() => {
+            if is_scrub_pending(record) {
+                Disposal::Postpone
+            } else {
+                Disposal::Scrub
+            }
         }
         Verdict::Blank | Verdict::Behind { .. }
             if survey.iter_current(&assessment).count() >= REPLICA_COUNT =>
@@ -182,6 +191,21 @@ mod tests {
         let stored = StoredRecord { revision: 1, record };
         let decision = surplus.finish_collection(&fleet.view, answers, Some(stored));
         assert!(matches!(decision, Decision::Delete { save_request: Some(_), .. }), "{decision:?}");
+    }
+
+    #[test]
+    fn rebuilt_volume_is_scrubbed_before_its_stale_replica_is_deleted() {
+        let (mut fleet, old_node, answers) = replace_replica();
+        for (requested, finished, expected) in
+            [(0, 0, Disposal::Scrub), (1, 0, Disposal::Postpone), (1, 1, Disposal::Delete)]
+        {
+            let record = fleet.edit_record();
+            record.required_scrub_request = 1;
+            (record.scrub_request, record.last_scrub.request) = (requested, finished);
+            let survey = Survey::new(fleet.get_record(), answers.clone());
+            let surplus = survey.answers[&old_node].get_details().unwrap();
+            assert_eq!(decide_disposal(&fleet.view, &survey, surplus), expected);
+        }
     }
 
     #[test]

@@ -164,3 +164,16 @@ fn blank_replicas_do_not_become_an_empty_volume() {
     replicas.iter_mut().for_each(|details| details.summary = ReplicaSummary::default());
     assert_eq!(rebuild_from_replicas(&replicas, &[]), Err(RebuildRefusal::NoHistory));
 }
+
+#[test]
+fn entry_that_a_restored_owner_prepared_is_not_the_head_beside_a_committed_sibling() {
+    let (first, mut replicas) = build_replicas();
+    let committed = build_child(&first, 7, 2..3);
+    replicas[2].summary.lineage.append_generation(committed.clone().unwrap());
+    let (members, reason) = (first.members[..1].to_vec(), ChangeReason::MemberRemoved);
+    replicas[0].summary.prepared =
+        Some(Generation::new(Some(&first), 7, first.epoch + 1, members, reason, 0));
+    let rebuilt = rebuild_from_replicas(&replicas, &[]).unwrap();
+    assert_eq!(rebuilt.head, committed);
+    assert!(rebuilt.has_unknown_lost_blocks());
+}
