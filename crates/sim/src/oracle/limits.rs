@@ -93,7 +93,7 @@ impl Oracle {
         }
         let answers = std::mem::take(&mut knowledge.answers);
         if self.is_restored && head != self.record.get_head_id() {
-            self.has_reached_limit |= self.is_head_untraceable(&answers);
+            self.has_reached_limit |= self.is_head_untraceable(head, &answers);
             return;
         }
         let has_intact_member = self.has_provable_head();
@@ -113,11 +113,17 @@ impl Oracle {
     }
 
     /// Without the metadata, only the head's members know of it. So it cannot be found if none of
-    /// them is intact, or if a rolled-back node denies it while the intact ones are absent.
-    fn is_head_untraceable(&self, answers: &[(NodeIndex, Position)]) -> bool {
-        let has_rollback = self.nodes.iter().any(|node| node.rolled_back_incarnation > 0);
+    /// them is intact, or if the intact ones are absent and the members of `old_head` do not know
+    /// of its successor.
+    fn is_head_untraceable(
+        &self,
+        old_head: GenerationId,
+        answers: &[(NodeIndex, Position)],
+    ) -> bool {
+        let is_denied = self.abandoned_generations.contains(&old_head)
+            || self.nodes.iter().any(|node| node.rolled_back_incarnation > 0);
         self.iterate_intact_members()
-            .all(|node| has_rollback && answers.iter().all(|answer| answer.0 != node))
+            .all(|node| is_denied && answers.iter().all(|answer| answer.0 != node))
     }
 
     fn iterate_rolled_back_members(&self) -> impl Iterator<Item = NodeIndex> {

@@ -79,6 +79,8 @@ pub struct Oracle {
     /// The metadata store was lost or restored at some time.
     is_restored: bool,
     committed_generations: BTreeSet<GenerationId>,
+    /// No member of these generations was a member of the next, so none of them knows of it.
+    abandoned_generations: BTreeSet<GenerationId>,
 }
 
 impl Oracle {
@@ -98,6 +100,7 @@ impl Oracle {
             corruptions: BTreeMap::new(),
             has_reached_limit: false,
             is_restored: false,
+            abandoned_generations: BTreeSet::new(),
             committed_generations: BTreeSet::from([GenerationId::NONE]),
         }
     }
@@ -205,10 +208,18 @@ impl Oracle {
             self.record_rebuilt_head(head);
         }
         let previous = std::mem::replace(&mut self.record, record.clone());
+        // A restored record gives its next owner an epoch that another owner has had.
+        if self.is_restored && record.owner != previous.owner {
+            self.registers.iter_mut().for_each(Register::forget_exposures);
+        }
         let is_new = |branch: &&Branch| !previous.discards.contains(branch);
         self.discards.extend(record.discards.iter().filter(is_new).cloned());
         if let Some(head) = record.head.as_ref().filter(|head| head.id != previous.get_head_id()) {
             self.committed_generations.insert(head.id);
+            let abandoned = previous.head.as_ref().filter(|parent| {
+                parent.members.iter().all(|member| head.find_member(&member.node).is_none())
+            });
+            self.abandoned_generations.extend(abandoned.map(|parent| parent.id));
             self.check_commit(head, &previous)?;
         }
         let mut states = record.report.replicas.iter().map(|report| report.state);

@@ -110,6 +110,10 @@ impl Register {
         });
     }
 
+    pub fn forget_exposures(&mut self) {
+        self.versions.iter_mut().for_each(|version| version.exposure = None);
+    }
+
     pub fn abandon_write(&mut self, write: Stamp, now: Instant) {
         if let Some(version) = self.versions.iter_mut().rfind(|version| version.write == write) {
             version.abandoned_at = now;

@@ -386,12 +386,14 @@ impl Oracle {
             StaleReplicaUsed,
             "node {node} answers while resyncing or quarantined"
         );
-        // The owner ignores the answer if it is fenced, or if it has since excluded the node.
+        // The owner ignores the answer if it is fenced, or if it has since excluded the node. After
+        // a restore an epoch does not identify the owner, and only the returned data is checked.
         let is_excluded = self.record.head.as_ref().is_some_and(|head| {
             head.epoch == fence.epoch && head.find_member(&get_node_name(node)).is_none()
         });
         if is_client_read
             && !self.has_reached_limit
+            && !self.is_restored
             && fence.epoch == self.record.epoch
             && !is_excluded
             && let Some(reason) = self.explain_not_current(node)

@@ -15,7 +15,7 @@ use super::{Outcome, Run};
 use crate::{
     cluster::Process,
     content::{BLOCK_SECTORS, SECTOR_BYTES},
-    naming::{VolumeIndex, get_node_index},
+    naming::{NodeIndex, VolumeIndex, get_node_index},
     oracle::{Operation, OperationKind},
     simulation::{Fault, Timing},
     trace::describe_record,
@@ -60,6 +60,11 @@ impl Run {
             self.wait_until_healthy(volume, true)?;
             if self.simulation.cluster.get_oracle(volume).has_corruption() {
                 self.wait_until_applied()?;
+                // A scrub does not read a checksum table's page that the engine has in memory.
+                if self.simulation.cluster.get_oracle(volume).has_file_damage() {
+                    self.restart_nodes(Fault::KillNode)?;
+                    self.wait_until_healthy(volume, true)?;
+                }
                 self.simulation.request_scrub(volume)?;
                 self.wait_until_healthy(volume, true)?;
             }
@@ -68,10 +73,7 @@ impl Run {
         // The last reads may have started repairs.
         self.run_for(POLL_INTERVAL)?;
         // Recovery compares what each disk really holds with the oracle's model of it.
-        for node in 0..self.simulation.cluster.get_node_count() {
-            self.simulation.inject_fault(Fault::CutPower(node))?;
-            self.simulation.inject_fault(Fault::StartNode(node))?;
-        }
+        self.restart_nodes(Fault::CutPower)?;
         for volume in self.simulation.cluster.list_existing_volumes() {
             let oracle = self.simulation.cluster.get_oracle(volume);
             oracle.check_identical_members()?;
@@ -83,6 +85,12 @@ impl Run {
             }
         }
         Ok(Outcome::Converged)
+    }
+
+    fn restart_nodes(&mut self, stop: fn(NodeIndex) -> Fault) -> CheckResult {
+        (0..self.simulation.cluster.get_node_count())
+            .flat_map(|node| [stop(node), Fault::StartNode(node)])
+            .try_for_each(|fault| self.simulation.inject_fault(fault))
     }
 
     fn detach_volume(&mut self, volume: VolumeIndex) -> CheckResult {
@@ -222,6 +230,10 @@ impl Run {
         let reports = &record.report.replicas;
         let in_sync_count =
             reports.iter().filter(|report| report.state == ReplicaState::InSync).count();
+        // The controller keeps a surplus replica that has seen a later epoch than a restored record.
+        let replica_count = (0..cluster.get_node_count())
+            .filter_map(|node| cluster.get_replica(node, volume))
+            .count();
         let is_in_sync = match record.owner {
             Some(_) => {
                 cluster.find_owner(volume).is_some() && in_sync_count == record.assignments.len()
@@ -232,10 +244,8 @@ impl Run {
             && !self.is_metadata_outdated(volume)
             && record.scrub_request == record.last_scrub.request
             && record.quarantined.is_empty()
-            && (0..cluster.get_node_count())
-                .filter_map(|node| cluster.get_replica(node, volume))
-                .count()
-                == record.assignments.len()
+            && (replica_count == record.assignments.len()
+                || cluster.get_oracle(volume).is_restored())
             && !record.lost_blocks.is_check_pending
             && record.assignments.len() >= REPLICA_COUNT
             && (record.assignments.len() == REPLICA_COUNT || record.lost_blocks.block_count > 0)
@@ -274,8 +284,12 @@ impl Run {
         let record = cluster.get_record(volume);
         let is_available =
             matches!(record.report.availability, Availability::Writable | Availability::ReadOnly);
+        let oracle = cluster.get_oracle(volume);
+        let is_quarantined = |node| {
+            cluster.get_replica(node, volume).is_some_and(|replica| replica.summary.is_quarantined)
+        };
         (!is_available || record.assignments.is_empty())
-            && !cluster.get_oracle(volume).has_provable_head()
+            && (!oracle.has_provable_head() || oracle.iterate_intact_members().all(is_quarantined))
     }
 
     fn promote_any_replica(&mut self, volume: VolumeIndex) -> CheckResult<bool> {
