@@ -459,7 +459,7 @@ impl Coordinator {
     }
 
     fn start_release(&mut self, reason: CloseReason) {
-        self.volume.send_advance();
+        self.volume.clear_bitmaps();
         let reporter = self.get_reporter();
         let floor = reporter.compute_floor(self.volume.window.is_empty());
         let report = reporter.build_report();

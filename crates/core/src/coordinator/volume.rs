@@ -7,7 +7,7 @@ use super::{
     interface::{Event, SessionFailure},
     record_access::RecordAccess,
     session::{OpenSession, Pace, Role, Session, SessionState},
-    window::Window,
+    window::{CLEARING_ADVANCE_COUNT, Window},
 };
 use crate::{
     block::BlockHasher,
@@ -247,6 +247,9 @@ impl OwnedVolume {
 
     /// Ends a session after a fault, and reopens it after a delay.
     pub fn fail_session(&mut self, index: usize, cause: SessionFailure) {
+        if self.get_reader(&self.sessions[index]).is_some() {
+            self.clear_bitmaps();
+        }
         let is_member = self.is_head_member(&self.sessions[index]);
         let session = &mut self.sessions[index];
         let node = session.node.clone();
@@ -366,6 +369,12 @@ impl OwnedVolume {
                 self.context.send_request(session, OwnerRequest::AddSnapshotArea(area));
             }
         }
+    }
+
+    /// Advances the members' bitmaps as far as possible before one of them leaves. They then show
+    /// exactly what it has missed, which may be the only proof that its other blocks are current.
+    pub fn clear_bitmaps(&mut self) {
+        (0..CLEARING_ADVANCE_COUNT).for_each(|_| self.send_advance());
     }
 
     pub fn send_advance(&mut self) {

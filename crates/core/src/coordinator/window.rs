@@ -16,7 +16,7 @@ use crate::{
 /// How often replicas clear bitmap bits. Two intervals of writes stay marked.
 const ADVANCE_INTERVAL: Duration = Duration::from_secs(1);
 /// One `Advance` for each of the bitmap's two sets.
-const CLEARING_ADVANCE_COUNT: u8 = 2;
+pub const CLEARING_ADVANCE_COUNT: u8 = 2;
 /// If no write carries a new `acked_sequence` to the replicas, an `Advance` does after one to two of
 /// these intervals. A process's volumes share the due times, so their messages are batched.
 const ANNOUNCEMENT_INTERVAL_MILLIS: u64 = 4;

@@ -78,8 +78,8 @@ fn target_of_an_unreadable_source_serves_only_the_blocks_that_the_bitmaps_prove_
     let mut script = Script::start(1);
     let unchanged = script.write_block(BLOCK);
     script.write_block(BLOCK + 1);
-    script.run_for(3 * SECOND);
     script.cut_power(&[A]);
+    script.run_for(SECOND / 100);
     let missed = script.write_block(BLOCK + 1);
     script.run_for(SECOND);
     script.inject_fault(Fault::WipeDisk(B));
