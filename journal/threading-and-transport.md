@@ -1,5 +1,7 @@
 # Threading and transport
 
+The I/O thread described here was later replaced by [shards](shards.md), and the limit on bulk writers by [the nodes' reports](bulk-writers.md).
+
 ## Problem
 
 One gateway and three nodes must carry 300,000 mirrored 4 KiB writes/s, which is 1.26 GB/s through
