@@ -122,10 +122,7 @@ fn begin_resync(volume: &mut OwnedVolume, index: usize) {
         stream_start: volume.window.get_acked_sequence(),
         common_sequence: get_common_sequence(volume, open),
     };
-    let mut stream = Stream::new(plan.sources.clone(), plan.priority, volume.context.get_time());
-    let source = list_sources(volume).find_map(Session::get_open).expect("there is a source");
-    stream.source_sequence =
-        Some(source.sent_sequence).filter(|&it| it < volume.window.get_issued_sequence());
+    let stream = Stream::new(plan.sources.clone(), plan.priority, volume.context.get_time());
     let session = &mut volume.sessions[index];
     let event =
         Event::ResyncStarted { node: session.node.clone(), sources: stream.describe_sources() };

@@ -17,21 +17,11 @@ pub struct Stream {
     pub progress: Option<ResyncProgress>,
     pub last_report: Duration,
     pub is_copied: bool,
-    /// The position of full sources that lack some sequenced writes. A source answers only requests
-    /// from up to its own position, so the later writes are streamed after the copy.
-    pub source_sequence: Option<u64>,
 }
 
 impl Stream {
     pub fn new(sources: Vec<ResyncSource>, priority: Priority, now: Duration) -> Self {
-        Self {
-            sources,
-            priority,
-            progress: None,
-            last_report: now,
-            is_copied: false,
-            source_sequence: None,
-        }
+        Self { sources, priority, progress: None, last_report: now, is_copied: false }
     }
 
     pub fn describe_sources(&self) -> String {

@@ -118,13 +118,8 @@ impl Window {
             return;
         }
         let first_index = (open.sent_sequence - self.acked_sequence) as usize;
-        let limit = match &open.role {
-            Role::Resyncing(stream) if !stream.is_copied => stream.source_sequence,
-            _ => None,
-        };
-        open.sent_sequence = limit.unwrap_or(self.get_issued_sequence());
-        let indexes = first_index..(open.sent_sequence - self.acked_sequence) as usize;
-        for Entry { write, .. } in self.entries.range(indexes.clone()) {
+        open.sent_sequence = self.get_issued_sequence();
+        for Entry { write, .. } in self.entries.range(first_index..) {
             open.backlog.add_write(write);
             if matches!(open.role, Role::Following) {
                 let request = TimedRequest::Write { sequence: write.sequence };
@@ -132,7 +127,7 @@ impl Window {
             }
         }
         let latency_micros = self.reported_latency.as_micros().try_into().unwrap_or(u32::MAX);
-        for Entry { write, .. } in self.entries.range(indexes) {
+        for Entry { write, .. } in self.entries.range(first_index..) {
             // A member that answers a takeover late can extend the window beyond its limit. The
             // earlier owner kept that limit, so it had acknowledged everything below it.
             let window_start = write.sequence.saturating_sub(MAX_WINDOW_WRITES as u64);
