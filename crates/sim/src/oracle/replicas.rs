@@ -4,7 +4,7 @@ use std::{collections::VecDeque, ops::Range, sync::Arc};
 
 use mirrorvol_core::{
     block::{Extent, iterate_blocks},
-    lineage::{Generation, GenerationId, Member, Position},
+    lineage::{Generation, GenerationId, Member, Position, WriteQuorum},
     record::Branch,
     replica::{Content, Replica, ReplicaRecord, Write},
     store::LogIndex,
@@ -391,7 +391,11 @@ impl Oracle {
         let is_excluded = self.record.head.as_ref().is_some_and(|head| {
             head.epoch == fence.epoch && head.find_member(&get_node_name(node)).is_none()
         });
+        // A majority can acknowledge later writes while a read waits on the third member.
+        let may_lag =
+            self.record.head.as_ref().is_some_and(|head| head.quorum == WriteQuorum::Majority);
         if is_client_read
+            && !may_lag
             && !self.has_reached_limit
             && !self.is_restored
             && fence.epoch == self.record.epoch

@@ -151,6 +151,22 @@ fn partly_resynced_replica_is_quarantined_by_a_later_promotion() {
     assert_eq!(script.get_stored_stamp(C, BLOCKS[1]), copied);
 }
 
+/// C does not know that the write from its stream was acknowledged.
+#[test]
+fn resync_target_with_a_later_write_is_quarantined_by_a_promotion() {
+    let mut script = Script::start(1);
+    script.start_partial_copy();
+    script.inject_fault(Fault::BackUpDisk(A));
+    let stamp = script.write_block(BLOCKS[1]);
+    script.crash_writer();
+    script.restart_from_backup(A);
+    script.release_messages();
+
+    script.force_promote(A);
+    script.wait_until_quarantined(&[B, C]);
+    assert_eq!(script.get_stored_stamp(C, BLOCKS[1]), stamp);
+}
+
 /// B and C do not know that their last write was acknowledged.
 #[test]
 fn last_acknowledged_write_past_a_forced_fork_is_quarantined() {

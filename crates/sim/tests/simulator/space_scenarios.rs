@@ -10,6 +10,7 @@ use mirrorvol_core::{
     record::{Availability, ReplicaState},
 };
 use mirrorvol_sim::{
+    cluster::Process,
     content::{BLOCK_SECTORS, Layout},
     naming::NodeIndex,
     oracle::{Operation, OperationKind},
@@ -192,6 +193,21 @@ fn member_whose_disk_hangs_during_a_reservation_is_ejected() {
     script.run_for(SECOND);
     assert_eq!(script.list_nodes(ReplicaState::InSync), [A, B]);
     assert!(script.wait_for_outcome(id));
+}
+
+#[test]
+fn hung_member_is_ejected_although_no_single_reservation_lasts_long_enough() {
+    let mut script = Script::start_tracking_all(4);
+    script.write_chunks(0..2);
+    script.set_available_bytes(&[C], MARGIN_BYTES);
+    script.inject_fault(Fault::SetPaused(Process::Node(C), true));
+    for _ in 0..5 {
+        let id = script.submit_chunks(OperationKind::Write, 2..3);
+        script.run_for(SECOND / 4);
+        script.simulation.cluster.disconnect_client(script.host, id.client);
+        script.simulation.cluster.cancel_departed_clients(script.host).unwrap();
+    }
+    assert_eq!(script.list_nodes(ReplicaState::InSync), [A, B]);
 }
 
 #[test]
