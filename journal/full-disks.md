@@ -44,3 +44,15 @@ So the owner ejects only if `min_write_replicas` other members report no shortag
   at their position; a planted bug showed that the resync does not need that, and it was removed.
 - Space reports lag by seconds. A replica missing from its node's report passed for a partial copy and was unassigned. On XFS, moves went back and forth for 40 s and their targets touched 100%:
   a finished copy was no longer counted but not yet reported, and the source's old replica not yet deleted. Both are now counted, and the reserve file shrinks sooner.
+
+## Result
+
+Nine nodes on loop devices, about 64% used by twelve half-written 100 MiB volumes; `nbdcopy` then fills a 250 MiB volume. Debug build, one run on each file system, `df` once a second for 90 s.
+
+| | ext4 | XFS |
+| --- | --- | --- |
+| the 250 MiB volume | ENOSPC | ENOSPC |
+| its three nodes, peak | 95% | 96% |
+| the other six nodes, peak | 85% | 76% |
+| all nodes after 90 s | 69% to 78% | 72% to 75% |
+| other volumes that then took an overwrite and a new block | 12 of 12 | 12 of 12 |
