@@ -131,7 +131,8 @@ fn list_lost_ranges(assessment: &Assessment) -> Vec<ByteRange> {
             .map(|block| record.volume.size_bytes.min(block.saturating_mul(BLOCK_BYTES as u64)));
         ByteRange { offset_bytes, length_bytes: end_bytes - offset_bytes }
     });
-    ranges.collect()
+    // Lost blocks of the snapshot area are outside the volume.
+    ranges.filter(|range| range.length_bytes > 0).collect()
 }
 
 fn describe_replica(

@@ -177,17 +177,21 @@ async fn start_scrub(
     Path(name): Path<Name>,
 ) -> Reply<StartedScrub> {
     let change = |record: &mut VolumeRecord| {
-        let status = context.describe_volume(record);
-        if let (VolumeState::Unavailable, Some(reason)) = (status.state, status.reason) {
-            let message = format!(
-                "volume {name} is unavailable: {reason}; see `mirrorvol volume status {name}`"
-            );
-            return Err(Failure::new(ErrorCode::Conflict, message));
-        }
+        check_available(&context, record)?;
         record.scrub_request = get_unix_time_ms().max(record.scrub_request + 1);
         Ok(())
     };
     let request = context.update_volume(&name, change).await?.record.scrub_request;
     context.publish_volume_event(&name, "scrub requested".into());
     Ok(Json(StartedScrub { request }))
+}
+
+pub fn check_available(context: &Context, record: &VolumeRecord) -> Result<(), Failure> {
+    let (name, status) = (&record.name, context.describe_volume(record));
+    if let (VolumeState::Unavailable, Some(reason)) = (status.state, status.reason) {
+        let message =
+            format!("volume {name} is unavailable: {reason}; see `mirrorvol volume status {name}`");
+        return Err(Failure::new(ErrorCode::Conflict, message));
+    }
+    Ok(())
 }
