@@ -122,18 +122,18 @@ impl Checkpoint {
         let max_cost_bytes =
             (window_bytes / 2).clamp(*WRITE_COST_BYTES.start(), *WRITE_COST_BYTES.end());
         let step = self.build_step(task, max_cost_bytes);
-        self.in_flight_bytes += step.cost_bytes;
+        self.in_flight_bytes += step.get_in_flight_bytes();
         Some(step)
     }
 
     pub fn complete_step(&mut self, step: &Step) {
-        self.in_flight_bytes -= step.cost_bytes;
+        self.in_flight_bytes -= step.get_in_flight_bytes();
         self.completed_cost_bytes += step.cost_bytes;
     }
 
     /// Makes `step`, which failed, the next one.
     pub fn retry_step(&mut self, step: Step) {
-        self.in_flight_bytes -= step.cost_bytes;
+        self.in_flight_bytes -= step.get_in_flight_bytes();
         let mut stage = self.stages.first_entry().expect("a stage outlives its operations");
         stage.get_mut().push_front(Task::Ready(step));
     }

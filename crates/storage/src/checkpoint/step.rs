@@ -17,6 +17,8 @@ use crate::{
 pub const MIN_OPERATION_COST_BYTES: u64 = 32 << 10;
 /// A sync writes the file's metadata and flushes the device, which delays every commit on it.
 const SYNC_COST_BYTES: u64 = 128 << 10;
+/// Work on a table proceeds in batches of pages, one at a time, which cost at most this much.
+const TABLE_BATCH_COST_BYTES: u64 = 256 << 10;
 
 #[derive(Clone)]
 pub enum Work {
@@ -53,6 +55,14 @@ impl Step {
         match &self.work {
             Work::Operation(operation) => operation.get_file()?.get_volume(),
             Work::Table(work) => Some(work.table.volume),
+        }
+    }
+
+    /// Returns the part of its cost that is at the device at any time.
+    pub fn get_in_flight_bytes(&self) -> u64 {
+        match self.work {
+            Work::Table(_) => self.cost_bytes.min(TABLE_BATCH_COST_BYTES),
+            _ => self.cost_bytes,
         }
     }
 
