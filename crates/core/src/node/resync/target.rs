@@ -56,6 +56,8 @@ enum Phase {
     /// It pulls the blocks that are known to differ without a comparison.
     Copying,
     Comparing,
+    /// It looks for digests that prove its own copies of the blocks that no source could supply.
+    Proving,
     /// Only the stream remains.
     Copied,
 }
@@ -251,7 +253,7 @@ impl Resync {
         let Phase::ReadingBitmap { inexact_nodes } = phase else {
             return match reply.body {
                 PeerReply::Pulled { .. } => pulls.finish_pull(context, reply, scope, sources),
-                _ => comparisons.finish_comparison(context, reply, scope, pulls),
+                _ => comparisons.finish_comparison(context, reply, scope, pulls, sources),
             };
         };
         let PeerReply::Bitmap { changes, used_bytes, baseline_micros } = reply.body else {
@@ -284,13 +286,18 @@ impl Resync {
     fn advance_phase(&mut self, context: &mut Context<impl Store>) -> Result<(), NodeError> {
         let next_phase = match self.phase {
             Phase::Copying if self.scan.is_finished() => Phase::Comparing,
-            Phase::Comparing if self.comparisons.is_finished() => Phase::Copied,
+            Phase::Comparing if self.comparisons.is_finished() => Phase::Proving,
+            Phase::Proving if self.pulls.find_unproven_region(0).is_none() => Phase::Copied,
             _ => return Ok(()),
         };
         if self.pulls.is_finished() {
             self.phase = next_phase;
-            if self.is_copied() {
+            if self.phase == Phase::Proving {
+                // An incomplete copy cannot have a source's digest, so it must settle no region.
                 self.pulls.check_space()?;
+                return self.advance_phase(context);
+            }
+            if self.is_copied() {
                 context.reply_to_owner(self.owner, OwnerReply::ResyncCopied);
             }
         }
@@ -301,6 +308,7 @@ impl Resync {
         match self.phase {
             Phase::Copying => self.scan.can_start(),
             Phase::Comparing => self.comparisons.can_start(),
+            Phase::Proving => self.comparisons.can_start_proof(&self.pulls),
             Phase::ReadingBitmap { .. } | Phase::Copied => false,
         }
     }
@@ -327,6 +335,7 @@ impl Resync {
             Phase::Comparing if should_search => {
                 self.comparisons.start_comparison(context, batch_blocks)
             }
+            Phase::Proving => self.comparisons.start_proof(context, &self.pulls),
             _ => self.pulls.start_pull(context, batch_blocks, &mut self.sources),
         }
         true

@@ -86,3 +86,20 @@ fn move_and_scrub_do_not_spread_reverted_blocks() {
     assert_same_content(&cluster.export_replica(SPARE_NODES[1]), &expected);
     assert_scrub_converges(&cluster, [NODE_A, SPARE_NODES[1], NODE_C], &expected);
 }
+
+#[test]
+fn region_digest_proves_the_last_valid_copy_when_no_bitmap_does() {
+    let (cluster, expected) = start_with_reverted_blocks();
+    cluster.stop(&[NODE_B, NODE_C]);
+    cluster.wipe_data_dir(NODE_B);
+    // A damaged replica's bitmap proves nothing.
+    let data_directory = cluster.get_process(NODE_C).get_data_dir();
+    std::fs::remove_file(data_directory.join("mirrorvol.watermark")).unwrap();
+    cluster.start_processes(&[NODE_B]);
+    cluster.wait_for_status(VOLUME, "has lost blocks on two members", |status| {
+        status.lost_block_count > 0 && status.state == VolumeState::Degraded
+    });
+    cluster.start_processes(&[NODE_C]);
+    cluster.wait_for_state(VOLUME, VolumeState::Healthy);
+    assert_scrub_converges(&cluster, [NODE_A, NODE_B, NODE_C], &expected);
+}

@@ -3,6 +3,9 @@
 //!
 //! The replicas read at different positions. That makes only streamed blocks differ, and those are
 //! not copied.
+//!
+//! A source that has lost a region's checksums may still have its digest. So a region with blocks
+//! that no source could supply is compared again after the last pull, with each source in turn.
 
 use std::{collections::BTreeMap, ops::Range};
 
@@ -15,6 +18,7 @@ use crate::{
     bitmap::REGION_BLOCKS,
     block::{BlockHasher, Checksums, Extent, MAX_CHECKSUM_BLOCKS},
     digest::{DigestLevel, GROUP_REGIONS, MAX_DIGEST_COUNT},
+    id::Name,
     index_set::IndexSet,
     message::{NodeError, PeerReply, PeerRequest},
     node::{
@@ -35,6 +39,11 @@ enum Subject {
     Digests(DigestLevel, Range<u64>),
     /// Whole regions.
     Checksums(Vec<Extent>),
+    /// The digest of `region`, which differs on `differing_nodes`.
+    UnprovenRegion {
+        region: u64,
+        differing_nodes: Vec<Name>,
+    },
 }
 
 #[derive(Clone, Hash)]
@@ -43,6 +52,7 @@ pub struct Comparisons {
     volume: VolumeDescriptor,
     hasher: BlockHasher,
     next_group: u64,
+    next_unproven_region: u64,
     differing_groups: IndexSet,
     differing_regions: IndexSet,
     reads: BTreeMap<ReadToken, (Subject, Permit)>,
@@ -56,6 +66,7 @@ impl Comparisons {
             volume,
             hasher: BlockHasher::new(volume.checksum_key),
             next_group: 0,
+            next_unproven_region: 0,
             differing_groups: IndexSet::default(),
             differing_regions: IndexSet::default(),
             reads: BTreeMap::new(),
@@ -73,8 +84,16 @@ impl Comparisons {
             || self.next_group < self.count_digests(DigestLevel::Group)
     }
 
+    fn has_capacity(&self) -> bool {
+        self.reads.len() + self.requests.len() < MAX_COMPARISON_COUNT
+    }
+
     pub fn can_start(&self) -> bool {
-        self.has_unstarted_work() && self.reads.len() + self.requests.len() < MAX_COMPARISON_COUNT
+        self.has_unstarted_work() && self.has_capacity()
+    }
+
+    pub fn can_start_proof(&self, pulls: &Pulls) -> bool {
+        pulls.find_unproven_region(self.next_unproven_region).is_some() && self.has_capacity()
     }
 
     pub fn is_finished(&self) -> bool {
@@ -112,12 +131,29 @@ impl Comparisons {
         Subject::Digests(level, start..self.count_digests(level).min(start + count))
     }
 
-    /// Starts the target's own read. The request to a source follows it.
     pub fn start_comparison(&mut self, context: &mut Context<impl Store>, batch_blocks: u64) {
         // A region's checksums are as large as one block.
         let subject = self.take_subject(batch_blocks.min(MAX_CHECKSUM_BLOCKS / REGION_BLOCKS));
+        self.start_read(context, subject);
+    }
+
+    /// Requires `can_start_proof`.
+    pub fn start_proof(&mut self, context: &mut Context<impl Store>, pulls: &Pulls) {
+        let region =
+            pulls.find_unproven_region(self.next_unproven_region).expect("a region is unproven");
+        self.next_unproven_region = region + 1;
+        self.start_read(context, Subject::UnprovenRegion { region, differing_nodes: Vec::new() });
+    }
+
+    /// Starts the target's own read. The request to a source follows it.
+    fn start_read(&mut self, context: &mut Context<impl Store>, subject: Subject) {
         let token = context.allocate_read_token();
         let cost = match &subject {
+            &Subject::UnprovenRegion { region, .. } => {
+                let indexes = region..region + 1;
+                context.store.read_digests(token, self.volume.id, DigestLevel::Region, indexes);
+                DIGEST_COST
+            }
             Subject::Digests(level, indexes) => {
                 context.store.read_digests(token, self.volume.id, *level, indexes.clone());
                 DIGEST_COST
@@ -143,14 +179,25 @@ impl Comparisons {
         else {
             unreachable!("a comparison reads digests or checksums");
         };
+        self.send_request(context, sources, (subject, permit, own));
+    }
+
+    fn send_request(
+        &mut self,
+        context: &mut Context<impl Store>,
+        sources: &mut Sources,
+        (subject, permit, own): (Subject, Permit, Checksums),
+    ) {
+        let compare_digests = |level, indexes| {
+            let digests = Checksums::from_iter([compute_target_digest(&self.hasher, &own)]);
+            PeerRequest::CompareDigests { level, indexes, digests }
+        };
+        let mut avoided_nodes = Vec::new();
         let request = match subject.clone() {
-            Subject::Digests(level, indexes) => {
-                let digest = compute_target_digest(&self.hasher, &own);
-                PeerRequest::CompareDigests {
-                    level,
-                    indexes,
-                    digests: Checksums::from_iter([digest]),
-                }
+            Subject::Digests(level, indexes) => compare_digests(level, indexes),
+            Subject::UnprovenRegion { region, differing_nodes } => {
+                avoided_nodes = differing_nodes;
+                compare_digests(DigestLevel::Region, region..region + 1)
             }
             Subject::Checksums(extents) => {
                 let regions = split_regions(&extents, &own);
@@ -160,7 +207,8 @@ impl Comparisons {
                 PeerRequest::Compare { extents, digests }
             }
         };
-        self.requests.insert(sources.send_request(context, request, &[]), (subject, permit, own));
+        let id = sources.send_request(context, request, &avoided_nodes);
+        self.requests.insert(id, (subject, permit, own));
     }
 
     pub fn finish_comparison(
@@ -169,6 +217,7 @@ impl Comparisons {
         reply: SourceReply,
         scope: &Scope,
         pulls: &mut Pulls,
+        sources: &mut Sources,
     ) -> Result<(), NodeError> {
         let (subject, permit, own) =
             self.requests.remove(&reply.id).ok_or_else(report_malformed_reply)?;
@@ -178,6 +227,17 @@ impl Comparisons {
         };
         context.scheduler.charge_checksums(&differing);
         let pages: Vec<_> = match &subject {
+            &Subject::UnprovenRegion { region, ref differing_nodes } => {
+                let differing_nodes = [differing_nodes, &[reply.node][..]].concat();
+                if !differing.is_empty() && sources.has_source_except(&differing_nodes) {
+                    let subject = Subject::UnprovenRegion { region, differing_nodes };
+                    let permit = context.scheduler.take_permit(Direction::Incoming, DIGEST_COST);
+                    self.send_request(context, sources, (subject, permit, own));
+                } else {
+                    pulls.settle_region(context, region, differing.is_empty());
+                }
+                return Ok(());
+            }
             Subject::Digests(_, indexes) => vec![(indexes.start, own)],
             Subject::Checksums(extents) => split_regions(extents, &own).collect(),
         };
@@ -196,6 +256,7 @@ impl Comparisons {
                     Subject::Digests(DigestLevel::Region, _) => {
                         self.differing_regions.insert_range(index..index + 1)
                     }
+                    Subject::UnprovenRegion { .. } => unreachable!("it has no pages"),
                     Subject::Checksums(_)
                         if !pulls.can_install(source_entries[offset as usize]) => {}
                     Subject::Checksums(_) => {

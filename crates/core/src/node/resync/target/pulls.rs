@@ -12,7 +12,7 @@ use super::{
     sources::{SourceReply, Sources, report_malformed_reply},
 };
 use crate::{
-    bitmap::BlockSet,
+    bitmap::{BlockSet, REGION_BLOCKS},
     block::{
         BLOCK_BYTES, BlockHasher, Blocks, Checksum, Extent, MAX_MESSAGE_BLOCKS, iterate_blocks,
     },
@@ -53,6 +53,8 @@ pub struct Pulls {
     streamed_blocks: BlockSet,
     /// Disjoint from `streamed_blocks`.
     unrequested_blocks: BlockSet,
+    /// No source knows their checksums, and the bitmaps do not prove the target's copies current.
+    unproven_blocks: BlockSet,
     /// By request id.
     running: BTreeMap<u64, Pull>,
     unanswered_report_count: usize,
@@ -71,6 +73,7 @@ impl Pulls {
             hasher: BlockHasher::new(volume.checksum_key),
             streamed_blocks: BlockSet::default(),
             unrequested_blocks: BlockSet::default(),
+            unproven_blocks: BlockSet::default(),
             running: BTreeMap::new(),
             unanswered_report_count: 0,
             lacks_space: false,
@@ -134,6 +137,7 @@ impl Pulls {
         self.streamed_blocks.insert_range(extent.to_range());
         self.finished_block_count += self.unrequested_blocks.count_in_range(extent.to_range());
         self.unrequested_blocks.remove_range(extent.to_range());
+        self.unproven_blocks.remove_range(extent.to_range());
     }
 
     /// Returns whether `block` will be pulled, which it is unless the stream has written it.
@@ -245,6 +249,7 @@ impl Pulls {
 
         context.scheduler.refund_zero_blocks(&blocks);
         corrupt_blocks.extend(blocks.find_mismatches(&self.hasher, iterate_blocks(&extents)));
+        extents.iter().for_each(|extent| self.unproven_blocks.remove_range(extent.to_range()));
         let mut missing = self.install_valid_blocks(context, &extents, &blocks, &corrupt_blocks);
         context.await_durability(DurableAction::ReturnPermit(permit));
         if missing.is_empty() {
@@ -315,10 +320,39 @@ impl Pulls {
         missing: CorruptBlocks,
     ) {
         self.finished_block_count += missing.len() as u64;
-        let entries = missing
-            .into_iter()
-            .filter_map(|(block, checksum)| Some((block, scope.choose_checksum(block, checksum)?)));
-        let (blocks, checksums): (Vec<_>, Vec<_>) = entries.unzip();
+        let mut entries = Vec::new();
+        for (block, source_checksum) in missing {
+            match scope.choose_checksum(block, source_checksum) {
+                Some(Checksum::LOST) => self.unproven_blocks.insert_range(block..block + 1),
+                checksum => entries.extend(checksum.map(|checksum| (block, checksum))),
+            }
+        }
+        self.set_checksums(context, entries);
+    }
+
+    /// Returns the first region from `first_region` on that has an unproven block.
+    pub fn find_unproven_region(&self, first_region: u64) -> Option<u64> {
+        let block = self.unproven_blocks.iterate_from(first_region * REGION_BLOCKS).next()?;
+        Some(block / REGION_BLOCKS)
+    }
+
+    /// Makes the unproven blocks of `region` unreadable, unless a source has the same digest for it.
+    pub fn settle_region(
+        &mut self,
+        context: &mut Context<impl Store>,
+        region: u64,
+        has_equal_digest: bool,
+    ) {
+        let range = region * REGION_BLOCKS..(region + 1) * REGION_BLOCKS;
+        if !has_equal_digest {
+            let blocks = self.unproven_blocks.iterate_ranges(range.clone()).flatten();
+            self.set_checksums(context, blocks.map(|block| (block, Checksum::LOST)).collect());
+        }
+        self.unproven_blocks.remove_range(range);
+    }
+
+    fn set_checksums(&self, context: &mut Context<impl Store>, entries: Vec<(u64, Checksum)>) {
+        let (blocks, checksums): (Vec<_>, Vec<_>) = entries.into_iter().unzip();
         if !blocks.is_empty() {
             let (extents, checksums) =
                 (Extent::merge_blocks(blocks), checksums.into_iter().collect());
