@@ -24,6 +24,8 @@ pub struct ClusterStatus {
     pub allocated_bytes: u64,
     /// The highest of the gateways' recent write p99, or null without load.
     pub write_p99_micros: Option<u64>,
+    /// The lowest of the nodes' `latency_target`, or null if all resync at a fixed rate.
+    pub latency_target_micros: Option<u64>,
     /// Conditions that need an operator, one sentence each.
     pub warnings: Vec<String>,
 }
@@ -37,6 +39,8 @@ pub struct VolumeCounts {
     pub unavailable: usize,
     /// Volumes with a quarantined replica, in any state.
     pub quarantined: usize,
+    /// Volumes with a block that has no valid copy, in any state.
+    pub with_lost_blocks: usize,
     pub attached: usize,
     /// Volumes with a retiring replica.
     pub moving: usize,
@@ -77,8 +81,12 @@ pub struct GatewayStatus {
     #[schema(value_type = String)]
     pub name: Name,
     pub volume_count: usize,
+    /// Both write figures leave out failed writes.
     pub writes_per_second: u64,
     pub write_p99_micros: Option<u64>,
+    pub failed_requests_per_second: u64,
+    /// Volumes with a request that has been unanswered for a second.
+    pub stalled_volume_count: u64,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]

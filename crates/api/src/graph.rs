@@ -40,6 +40,15 @@ pub enum GraphEntry {
         /// The replicas whose history ends here.
         #[schema(value_type = Vec<String>)]
         nodes: Vec<Name>,
+        /// The most writes that one of `nodes` has made since the histories forked.
+        writes_since_fork: Option<u64>,
+    },
+    /// A quarantined replica whose node does not answer. It forked no later than this point.
+    UnreachableBranch {
+        #[schema(value_type = String)]
+        node: Name,
+        /// A lower bound.
+        writes_since_fork: Option<u64>,
     },
     /// Writes of a diverged replica, made after the point at which the head's history left its
     /// last generation.
@@ -91,10 +100,17 @@ impl<'a> Layout<'a> {
             chain.push((generation, children));
         }
 
+        let has_head = chain.iter().any(|(entry, _)| self.lineage.head.as_ref() == Some(&entry.id));
+        let promotion_index = chain.iter().rposition(|(entry, _)| entry.is_forced).unwrap_or(0);
         let mut previous_was_fork = false;
         let mut steps = Vec::new();
         for (index, (generation, children)) in chain.iter().enumerate() {
-            let (nodes, diverged_writes) = self.find_replicas(generation, children.first());
+            let (nodes, mut diverged_writes) = self.find_replicas(generation, children.first());
+            if has_head && index == promotion_index.saturating_sub(1) {
+                diverged_writes.extend(self.iter_unreachable_branches());
+            }
+            let replicas = self.lineage.replicas.iter().filter(|it| nodes.contains(&it.node));
+            let writes_since_fork = replicas.filter_map(|replica| replica.writes_since_fork).max();
             let is_head = self.lineage.head.as_ref() == Some(&generation.id);
             let is_fork = children.len() > 1 || !diverged_writes.is_empty();
             let is_shown = index == 0
@@ -111,6 +127,7 @@ impl<'a> Layout<'a> {
                     is_head,
                     is_fork,
                     nodes,
+                    writes_since_fork,
                 }
             } else {
                 let number = generation.number;
@@ -129,6 +146,16 @@ impl<'a> Layout<'a> {
             let is_tip = index + 1 == chain.len();
             self.add_row(GraphRow { lane, is_tip, is_base: index == 0, entry });
         }
+    }
+
+    fn iter_unreachable_branches(&self) -> impl Iterator<Item = GraphEntry> {
+        let replicas = self.lineage.replicas.iter();
+        let replicas =
+            replicas.filter(|it| it.is_quarantined && it.verdict == Verdict::Unreachable);
+        replicas.map(|replica| GraphEntry::UnreachableBranch {
+            node: replica.node.clone(),
+            writes_since_fork: replica.writes_since_fork,
+        })
     }
 
     /// Splits the replicas whose last generation is `generation` into those that end in it, and

@@ -62,6 +62,11 @@ pub struct ReplicaLineage {
     pub reason: String,
     /// Null if it is unreachable or blank.
     pub position: Option<ReplicaPosition>,
+    /// This stays set while its node is down.
+    pub is_quarantined: bool,
+    /// Its writes since the histories forked, which are lost if the other side is kept. It is a
+    /// lower bound while a quarantined replica is unreachable, and null without a fork.
+    pub writes_since_fork: Option<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]

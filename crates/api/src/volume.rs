@@ -103,6 +103,10 @@ pub struct ReplicaStatus {
     pub image_path: Option<String>,
     /// It is deleted once three other replicas are in sync.
     pub is_retiring: bool,
+    /// Its history has diverged. This stays set while its node is down.
+    pub is_quarantined: bool,
+    /// An operator chose another history, so it is erased as soon as its node answers.
+    pub is_discarded: bool,
     /// Why it is not in sync.
     pub reason: Option<String>,
     pub progress: Option<ResyncProgress>,
@@ -141,7 +145,7 @@ pub struct VolumeQuery {
     #[param(value_type = Option<String>)]
     #[serde(skip_serializing_if = "Option::is_none")]
     pub node: Option<Name>,
-    /// Only volumes whose name contains this text.
+    /// Only volumes whose name contains this text, in any case. An equal name comes first.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub search: Option<String>,
     /// Only volumes whose name sorts after this: the last name of the previous page, or empty for

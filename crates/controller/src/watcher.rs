@@ -174,6 +174,11 @@ pub async fn follow_etcd_health(context: Arc<Context>) {
 }
 
 impl WatchedState {
+    /// Returns the lowest `latency_target` of the running nodes.
+    pub fn find_latency_target_micros(&self) -> Option<u64> {
+        self.node_registrations.values().filter_map(|node| node.latency_target_micros).min()
+    }
+
     pub fn get_position(&self) -> ViewPosition {
         ViewPosition { revision: self.revision, load_count: self.load_count }
     }
@@ -326,6 +331,8 @@ impl WatchedEntry for GatewayRegistration {
                 incarnation,
                 writes_per_second: load.writes_per_second,
                 write_p99_micros: (load.write_p99_us > 0).then_some(load.write_p99_us),
+                failed_requests_per_second: load.failed_requests_per_second,
+                stalled_volume_count: load.stalled_volume_count,
             });
         replace_value(&mut state.view.gateways, &name, gateway);
     }

@@ -112,6 +112,9 @@ pub struct ReplicaReport {
     /// The replica's last generation, if it has one and neither follows the owner nor is resynced.
     #[serde(default)]
     pub last_generation_number: Option<u64>,
+    /// The replica's last write, if it neither follows the owner nor is resynced.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub last_sequence: Option<u64>,
     /// Set while the owner finds the node slow.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub slowness: Option<Slowness>,

@@ -33,6 +33,9 @@ pub struct NodeRegistration {
     /// Empty in the node records of format 1.
     #[serde(default)]
     pub space: SpaceReport,
+    /// `None` if the node resyncs at a fixed rate.
+    #[serde(default)]
+    pub latency_target_micros: Option<u64>,
 }
 
 /// A node that has registered at some time. The node updates `last_registration` when it
@@ -52,11 +55,16 @@ impl NodeRecord {
     }
 }
 
-/// A gateway's recent foreground writes.
+/// A gateway's recent foreground requests. The write figures leave out failed writes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct GatewayLoad {
     pub write_p99_us: u64,
     pub writes_per_second: u64,
+    #[serde(default)]
+    pub failed_requests_per_second: u64,
+    /// Volumes with a request that has been unanswered for a second.
+    #[serde(default)]
+    pub stalled_volume_count: u64,
 }
 
 /// Present while the gateway process is running.

@@ -8,7 +8,7 @@ use std::{io, path::PathBuf, sync::Arc, time::Duration};
 use futures_util::future::{try_join, try_join_all};
 use mirrorvol_core::{
     id::{Incarnation, Name},
-    node::Node,
+    node::{Node, Pacing},
     store::Store,
 };
 use mirrorvol_metadata::{Client, NodeRegistration, Witness};
@@ -97,6 +97,10 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
         disk_error: None,
         is_disk_full: false,
         space,
+        latency_target_micros: match config.build_node_config()?.pacing {
+            Pacing::Feedback { latency_target } => Some(latency_target.as_micros() as u64),
+            Pacing::FixedRate { .. } => None,
+        },
     };
     tracing::info!(
         name = %value.name,

@@ -38,6 +38,7 @@ const MAX_TIMER_DURATION: Duration = Duration::from_secs(3600);
 /// Distant deadlines are rounded up to a multiple of this, so that idle volumes share a wake-up.
 const TIMER_ALIGNMENT: Duration = Duration::from_millis(100);
 const MIN_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(500);
+const STALL_DURATION: Duration = Duration::from_secs(1);
 const LOST_RECORD_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 /// Keyed by ownership, not by volume: a late reply must not reach a later coordinator.
@@ -185,6 +186,12 @@ impl Driver {
             self.pool.process.events.report_status_change(&previous, &current);
         }
         output
+    }
+
+    /// Returns whether a request has been unanswered for `STALL_DURATION`.
+    pub fn is_stalled(&self) -> bool {
+        let time = self.pool.process.start_time.elapsed().saturating_sub(STALL_DURATION);
+        self.state.lock().requests.has_request_from_before(time)
     }
 
     pub fn take_load_sample(&self, gateway: &Name, interval: Duration) -> Option<VolumeSample> {

@@ -91,8 +91,10 @@ struct OperationTotals {
 #[derive(Debug)]
 struct MeterState {
     operations: [OperationTotals; 4],
-    /// Since the last `take_recent_load`.
+    /// Of the writes that succeeded since the last `take_recent_load`.
     write_latency_micros: Histogram<u64>,
+    /// The requests that failed in that time.
+    recent_error_count: u64,
 }
 
 #[derive(Debug)]
@@ -114,7 +116,9 @@ impl RequestMeter {
                 None => totals.covered_bytes = totals.covered_bytes.wrapping_add(length_bytes),
                 Some(_) => totals.error_count += 1,
             }
-            if operation == Operation::Write {
+            if error.is_some() {
+                state.recent_error_count += 1;
+            } else if operation == Operation::Write {
                 state.write_latency_micros.saturating_record(latency.as_micros() as u64);
             }
         }
@@ -196,23 +200,28 @@ impl Metrics {
 
     pub fn create_meter(&self) -> Arc<RequestMeter> {
         let (operations, write_latency_micros) = (Default::default(), create_latency_histogram());
-        let meter = Arc::new(RequestMeter(MeterState { operations, write_latency_micros }.into()));
+        let state = MeterState { operations, write_latency_micros, recent_error_count: 0 };
+        let meter = Arc::new(RequestMeter(state.into()));
         self.meters.0.lock().push(meter.clone());
         meter
     }
 
-    pub fn take_recent_load(&self) -> GatewayLoad {
-        let mut latency_micros = create_latency_histogram();
+    pub fn take_recent_load(&self, stalled_volume_count: u64) -> GatewayLoad {
+        let (mut latency_micros, mut error_count) = (create_latency_histogram(), 0);
         for meter in self.meters.0.lock().iter() {
-            let recent = &mut meter.0.lock().write_latency_micros;
-            latency_micros += &*recent;
-            recent.reset();
+            let state = &mut *meter.0.lock();
+            latency_micros += &state.write_latency_micros;
+            state.write_latency_micros.reset();
+            error_count += std::mem::take(&mut state.recent_error_count);
         }
         let interval =
             std::mem::replace(&mut *self.last_load_time.lock(), Instant::now()).elapsed();
+        let compute_rate = |count: u64| (count as f64 / interval.as_secs_f64()).ceil() as u64;
         GatewayLoad {
             write_p99_us: latency_micros.value_at_quantile(0.99),
-            writes_per_second: (latency_micros.len() as f64 / interval.as_secs_f64()).ceil() as u64,
+            writes_per_second: compute_rate(latency_micros.len()),
+            failed_requests_per_second: compute_rate(error_count),
+            stalled_volume_count,
         }
     }
 }

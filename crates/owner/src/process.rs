@@ -64,9 +64,10 @@ impl OwnerProcess {
         })
     }
 
-    /// Describes the writes that completed since the previous call.
+    /// Describes the requests that completed since the previous call, and those that are stalled.
     pub fn take_recent_load(&self) -> GatewayLoad {
-        self.metrics.take_recent_load()
+        let stalled_count = self.list_drivers().iter().filter(|driver| driver.is_stalled()).count();
+        self.metrics.take_recent_load(stalled_count as u64)
     }
 
     /// Registers the per-volume metrics. The returned task updates them, and answers controllers'

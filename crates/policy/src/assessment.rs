@@ -138,6 +138,10 @@ pub fn is_quarantined(record: &VolumeRecord, node: &Name) -> bool {
     record.quarantined.iter().any(|branch| branch.node == *node)
 }
 
+pub fn is_discarded(record: &VolumeRecord, node: &Name) -> bool {
+    record.discards.iter().any(|branch| branch.node == *node)
+}
+
 pub fn is_head_member(record: &VolumeRecord, node: &Name) -> bool {
     record.head.as_ref().is_some_and(|head| head.find_member(node).is_some())
 }

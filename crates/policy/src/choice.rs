@@ -15,7 +15,7 @@ use mirrorvol_core::{
 
 use super::{
     assessment::{Assessment, is_head_member},
-    lineage::{Answer, Survey, describe_position},
+    lineage::{Answer, Survey, describe_position, find_fork_sequence},
 };
 
 #[derive(Debug, PartialEq, thiserror::Error)]
@@ -140,15 +140,6 @@ fn simulate_promotion(
     let record =
         VolumeRecord { epoch, head: Some(head), last_forced_epoch: epoch, ..record.clone() };
     (record, Some(ancestry))
-}
-
-/// Returns the last write that both hold, if their retained histories have a common generation.
-fn find_fork_sequence(first: &ReplicaSummary, second: &ReplicaSummary) -> Option<u64> {
-    let common = first.lineage.iter().rev().find(|entry| second.lineage.contains(entry))?;
-    let get_end = |summary: &ReplicaSummary| {
-        summary.lineage.find_child(common).map_or(summary.sequence, |child| child.start_sequence)
-    };
-    Some(get_end(first).min(get_end(second)))
 }
 
 fn list_promotion_risks(record: &VolumeRecord, kept: &ReplicaDetails) -> Vec<String> {

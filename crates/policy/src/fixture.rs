@@ -123,7 +123,7 @@ impl Fleet {
     /// Makes a live gateway the owner of the first volume.
     pub fn attach_gateway(&mut self) {
         let (name, incarnation): (Name, _) = ("gateway-0".parse().unwrap(), Incarnation(77));
-        let gateway = GatewayView { incarnation, writes_per_second: 0, write_p99_micros: None };
+        let gateway = GatewayView { incarnation, ..GatewayView::default() };
         self.view.gateways.insert(name.clone(), gateway);
         let record = self.edit_record();
         record.owner = Some(Owner { kind: OwnerKind::Gateway, name, incarnation, id: OwnerId(1) });
@@ -222,6 +222,7 @@ fn seal_record(record: &mut VolumeRecord, head: Generation) {
         reason: None,
         progress: None,
         last_generation_number: None,
+        last_sequence: None,
     });
     record.report =
         OwnerReport { availability: Availability::Writable, replicas: replicas.collect() };

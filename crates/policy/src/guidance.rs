@@ -4,14 +4,15 @@ use std::{cmp::Reverse, collections::BTreeMap};
 
 use mirrorvol_api::{ReplicaState, VolumeState, VolumeStatus};
 use mirrorvol_core::{
+    attachment::Attachment,
     id::{Name, join_names},
     lineage::Generation,
-    record::REPLICA_COUNT,
+    record::{REPLICA_COUNT, VolumeRecord},
     store::space::SpaceThreshold,
 };
 
 use super::assessment::{
-    Assessment, find_current_report, has_changed_disk, is_head_member, is_quarantined,
+    Assessment, find_current_report, has_changed_disk, is_discarded, is_head_member, is_quarantined,
 };
 use crate::{
     space::{get_volume_bytes, is_node_full, lacks_space},
@@ -64,17 +65,7 @@ pub fn explain_state(view: &View, assessment: &Assessment, status: &mut VolumeSt
     if assessment.has_lost_blocks() {
         explain_lost_blocks(assessment, status);
     }
-    if assessment.has_quarantined_replica() {
-        let nodes = record.assignments.iter().map(|assignment| &assignment.node);
-        let (nodes, volume) =
-            (join_names(nodes.filter(|node| is_quarantined(record, node))), &record.name);
-        status.options.push(format!(
-            "Choose between the volume's history and the quarantined one on {nodes}. Compare them \
-             with `mirrorvol volume lineage {volume}`, save either with `mirrorvol replica export \
-             {volume} --node NODE --output FILE`, then run `mirrorvol volume resolve {volume} \
-             --keep NODE`."
-        ));
-    }
+    status.options.extend(list_quarantine_options(assessment));
     let needs_node = record.assignments.len() < REPLICA_COUNT
         || record.assignments.iter().any(|entry| needs_space(view, assessment, &entry.node));
     let option = match assessment.state {
@@ -88,6 +79,51 @@ pub fn explain_state(view: &View, assessment: &Assessment, status: &mut VolumeSt
     if !has_spare_node(view, assessment) {
         status.options.push(option.into());
     }
+}
+
+/// Returns a sentence to append if a client would make the controller refuse a choice of history.
+fn describe_client_precondition(record: &VolumeRecord) -> &'static str {
+    let has_client = record.attachments.iter_all().any(Attachment::is_active);
+    if has_client { " Stop the guest first, and detach it." } else { "" }
+}
+
+fn list_quarantine_options(assessment: &Assessment) -> Vec<String> {
+    let (record, volume) = (assessment.record, &assessment.record.name);
+    let (discarded, undecided): (Vec<_>, Vec<_>) =
+        (list_nodes(assessment, |node, _| is_quarantined(record, node)).into_iter())
+            .partition(|node| is_discarded(record, node));
+    let mut options = Vec::new();
+    if !undecided.is_empty() {
+        options.push(format!(
+            "Choose between the volume's history and the quarantined one on {}. `mirrorvol volume \
+             lineage {volume}` shows the writes of each since the fork.{}",
+            join_names(&undecided),
+            describe_client_precondition(record)
+        ));
+        let members = list_nodes(assessment, |node, _| is_head_member(record, node));
+        let [member, quarantined] = [members, undecided].map(|nodes| {
+            let is_offline =
+                |node: &_| assessment.get_replica_state(node) == Some(ReplicaState::Offline);
+            nodes.into_iter().min_by_key(is_offline)
+        });
+        let sides = [("volume's", &member, &quarantined), ("quarantined", &quarantined, &member)];
+        options.extend(sides.into_iter().filter_map(|(side, kept, erased)| {
+            let (kept, erased) = kept.as_ref().zip(erased.as_ref())?;
+            Some(format!(
+                "To keep the {side} history, save the other with `mirrorvol replica export \
+                 {volume} --node {erased} --output {volume}-{erased}.img`. Then `mirrorvol volume \
+                 resolve {volume} --keep {kept}` shows what is erased, and how to confirm it."
+            ))
+        }));
+    }
+    if !discarded.is_empty() {
+        options.push(format!(
+            "The quarantined history on {} was discarded, and is erased when its node starts. To \
+             save it, copy that node's data_dir before you start the node.",
+            join_names(&discarded)
+        ));
+    }
+    options
 }
 
 fn needs_space(view: &View, assessment: &Assessment, node: &Name) -> bool {
@@ -196,30 +232,42 @@ fn list_unavailable_options(view: &View, assessment: &Assessment, awaited: &[Nam
         options.insert(0, option);
     }
     if !awaited.is_empty() && assessment.count_replicas(ReplicaState::Unproven) > 0 {
-        options.push(
-            "If those nodes are lost for good, run `mirrorvol node remove NODE --yes` for \
-             each. The remaining member is then trusted."
-                .into(),
-        );
+        let commands: Vec<_> =
+            awaited.iter().map(|node| format!("`mirrorvol node remove {node}`")).collect();
+        options.push(format!(
+            "If those nodes are lost for good, remove them. The remaining member is then trusted, \
+             and any write that only they hold is lost. To see the risk and how to confirm it, run {}.",
+            commands.join(" and ")
+        ));
     }
+    let precondition = describe_client_precondition(record);
     // A replica without a generation cannot be promoted. A later generation loses fewer writes.
     let live_nodes = list_nodes(assessment, |_, state| is_usable(state));
     let reports = live_nodes.iter().map(|node| find_current_report(view, record, node));
     let Some(reports) = reports.collect::<Option<Vec<_>>>() else {
         options.push(format!(
             "Choose a replica from `mirrorvol volume lineage {volume}`, and give up the writes that \
-             it lacks, with `mirrorvol volume force-promote {volume} --node NODE --accept-data-loss`."
+             it lacks. `mirrorvol volume force-promote {volume} --node NODE` shows the loss, and how \
+             to confirm it.{precondition}"
         ));
         return options;
     };
     let mut candidates: Vec<_> = (reports.into_iter())
-        .filter_map(|report| Some((report.last_generation_number?, &report.node)))
+        .filter_map(|report| {
+            Some((report.last_generation_number?, report.last_sequence, &report.node))
+        })
         .collect();
-    candidates.sort_by_key(|&(number, _)| Reverse(number));
-    options.extend(candidates.iter().map(|(number, node)| {
+    candidates.sort_by_key(|&(number, sequence, _)| Reverse((number, sequence)));
+    let start_sequence = record.head.as_ref().map_or(0, |head| head.start_sequence);
+    let known_sequence = record.get_head_floor().map_or(start_sequence, |it| it.position.sequence);
+    options.extend(candidates.iter().map(|(number, sequence, node)| {
+        let loss = match sequence.map(|sequence| known_sequence.saturating_sub(sequence)) {
+            Some(write_count @ 1..) => format!("at least {write_count}"),
+            _ => "their number is unknown".into(),
+        };
         format!(
-            "Give up the writes that {node} (generation {number}) lacks, with `mirrorvol volume \
-             force-promote {volume} --node {node} --accept-data-loss`."
+            "Give up the writes that {node} (generation {number}) lacks: {loss}. `mirrorvol volume \
+             force-promote {volume} --node {node}` shows the loss, and how to confirm it.{precondition}"
         )
     }));
     if candidates.is_empty() && awaited.is_empty() && !assessment.has_quarantined_replica() {

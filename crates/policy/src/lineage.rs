@@ -14,7 +14,7 @@ use mirrorvol_core::{
     replica::ReplicaSummary,
 };
 
-use super::assessment::{Assessment, find_report};
+use super::assessment::{Assessment, find_report, is_quarantined};
 
 /// A node's answer to `AdminRequest::QueryReplica`.
 #[derive(Clone, Debug)]
@@ -98,6 +98,31 @@ pub fn describe_position(summary: &ReplicaSummary) -> Option<ReplicaPosition> {
     })
 }
 
+/// Returns the last write that both hold, if their retained histories have a common generation.
+pub fn find_fork_sequence(first: &ReplicaSummary, second: &ReplicaSummary) -> Option<u64> {
+    let common = first.lineage.iter().rev().find(|entry| second.lineage.contains(entry))?;
+    let get_end = |summary: &ReplicaSummary| {
+        summary.lineage.find_child(common).map_or(summary.sequence, |child| child.start_sequence)
+    };
+    Some(get_end(first).min(get_end(second)))
+}
+
+/// Returns the writes of the replica on `node` that the other side of a divergence lacks.
+fn count_writes_since_fork(survey: &Survey, node: &Name) -> Option<u64> {
+    let record = survey.record;
+    record.quarantined.first()?;
+    let branch = record.quarantined.iter().find(|branch| branch.node == *node);
+    let summary = survey.answers.get(node)?.get_details().map(|details| &details.summary);
+    let sequence = summary.map(|it| it.sequence).or(branch.map(|it| it.position.sequence))?;
+    let other_side = (survey.iter_replicas())
+        .filter(|other| is_quarantined(record, &other.member.node) != branch.is_some());
+    let fork_sequence = other_side.filter_map(|other| find_fork_sequence(summary?, &other.summary));
+    // Without both lineages, the fork is known to be no later than the last promotion.
+    let find_promotion = || survey.ancestry.as_ref()?.iter().rev().find(|it| it.is_forced());
+    let fork_sequence = fork_sequence.min().or_else(|| Some(find_promotion()?.start_sequence))?;
+    Some(sequence.saturating_sub(fork_sequence))
+}
+
 pub fn describe_lineage(survey: &Survey, assessment: &Assessment) -> VolumeLineage {
     let record = survey.record;
     let histories = survey.iter_replicas().flat_map(|details| details.summary.lineage.iter());
@@ -113,7 +138,15 @@ pub fn describe_lineage(survey: &Survey, assessment: &Assessment) -> VolumeLinea
         let answer = survey.answers.get(&assignment.node)?;
         let (verdict, reason) = explain_answer(survey, &assignment.node, answer, state);
         let position = answer.get_details().and_then(|details| describe_position(&details.summary));
-        Some(ReplicaLineage { node: assignment.node.clone(), state, verdict, reason, position })
+        Some(ReplicaLineage {
+            node: assignment.node.clone(),
+            state,
+            verdict,
+            reason,
+            position,
+            is_quarantined: is_quarantined(record, &assignment.node),
+            writes_since_fork: count_writes_since_fork(survey, &assignment.node),
+        })
     });
     VolumeLineage {
         name: record.name.clone(),

@@ -142,7 +142,7 @@ fn replicas_that_share_a_rack_are_reported_until_a_third_rack_has_a_node() {
     assert_eq!(scenario.list_assigned(), ["node-0-0", "node-1-0", "node-1-1"]);
 
     let query = VolumeQuery { needs_attention: true, ..VolumeQuery::default() };
-    let status = list_volumes(&scenario.fleet.view, &query).remove(0);
+    let status = list_volumes(&scenario.fleet.view, &query).0.remove(0);
     assert_eq!(status.state, VolumeState::Healthy);
     assert_eq!(status.reason.unwrap(), "its replicas in sync are in fewer than 3 racks");
     let warnings = summarize_cluster(&scenario.fleet.view, ResyncRates::default()).warnings;
@@ -151,7 +151,7 @@ fn replicas_that_share_a_rack_are_reported_until_a_third_rack_has_a_node() {
     scenario.fleet.add_node(3, 0);
     scenario.converge_fleet();
     scenario.assert_three_racks_in_sync();
-    assert!(list_volumes(&scenario.fleet.view, &query).is_empty());
+    assert!(list_volumes(&scenario.fleet.view, &query).0.is_empty());
 }
 
 #[test]

@@ -56,7 +56,7 @@ fn rack_outage_involves_only_its_own_volumes_at_each_size() {
         nodes.iter().for_each(|node| fleet.start_node(node.as_str()));
         let view = &fleet.view;
         let statuses =
-            print_duration("volume list", || list_volumes(view, &VolumeQuery::default()));
+            print_duration("volume list", || list_volumes(view, &VolumeQuery::default()).0);
         assert_eq!(statuses.len(), volume_count);
         let cluster =
             print_duration("cluster status", || summarize_cluster(view, ResyncRates::default()));

@@ -15,38 +15,39 @@ use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 
 use super::{
     assessment::{
-        Assessment, find_current_report, find_report, has_changed_disk, is_metadata_outdated,
-        is_quarantined, is_scrub_pending,
+        Assessment, find_current_report, find_report, has_changed_disk, is_discarded,
+        is_metadata_outdated, is_quarantined, is_scrub_pending,
     },
     guidance::explain_state,
     space::{get_volume_bytes, lacks_space},
 };
 use crate::view::{DiskState, View};
 
-pub fn list_volumes(view: &View, query: &VolumeQuery) -> Vec<VolumeStatus> {
+/// Returns the volumes that `query` selects, and their number without its `limit`.
+pub fn list_volumes(view: &View, query: &VolumeQuery) -> (Vec<VolumeStatus>, usize) {
+    let search = query.search.as_deref().unwrap_or_default().to_ascii_lowercase();
     let records = view.volumes.values().map(|stored| &stored.record).filter(|record| {
         query.after.as_deref().is_none_or(|after| record.name.as_str() > after)
             && query.node.as_ref().is_none_or(|node| record.find_assignment(node).is_some())
-            && query.search.as_ref().is_none_or(|text| record.name.as_str().contains(text))
+            && record.name.as_str().to_ascii_lowercase().contains(&search)
     });
-    let limit = query.limit.unwrap_or(usize::MAX);
-    let is_sorted_by_urgency = query.needs_attention && query.after.is_none();
     let mut assessments: Vec<_> = (records.map(|record| Assessment::new(view, record)))
         .filter(|assessment| !query.needs_attention || assessment.needs_attention(view))
-        .take(if is_sorted_by_urgency { usize::MAX } else { limit })
         .collect();
-    if is_sorted_by_urgency {
-        assessments.sort_by_key(|entry| {
-            (
+    if query.after.is_none() {
+        assessments.sort_by_cached_key(|entry| {
+            let urgency = (
                 entry.state != VolumeState::Unavailable,
                 !entry.has_lost_blocks(),
                 !entry.has_quarantined_replica(),
                 entry.state,
-            )
+            );
+            let is_exact_match = entry.record.name.as_str().eq_ignore_ascii_case(&search);
+            (!is_exact_match, query.needs_attention.then_some(urgency))
         });
     }
-    assessments.truncate(limit);
-    assessments.iter().map(|assessment| describe_volume(view, assessment)).collect()
+    let page = assessments.iter().take(query.limit.unwrap_or(usize::MAX));
+    (page.map(|assessment| describe_volume(view, assessment)).collect(), assessments.len())
 }
 
 pub fn describe_volume(view: &View, assessment: &Assessment) -> VolumeStatus {
@@ -152,6 +153,8 @@ fn describe_replica(
         state,
         image_path: image_path.map(|path| path.to_string_lossy().into_owned()),
         is_retiring: assignment.is_retiring,
+        is_quarantined: is_quarantined(record, &assignment.node),
+        is_discarded: is_discarded(record, &assignment.node),
         reason: explain_replica(view, assessment, &assignment.node, state),
         progress: progress.filter(|_| state == ReplicaState::Resyncing).map(describe_progress),
     }
@@ -182,6 +185,9 @@ fn explain_replica(
     let is_interrupted = report.is_some_and(|entry| entry.state == record::ReplicaState::Resyncing);
     let reason = match (state, view.get_disk_state(node)) {
         (ReplicaState::InSync, _) => return None,
+        (_, None) if is_discarded(record, node) => {
+            "its node is down, and it is erased when the node starts"
+        }
         (_, None) if is_quarantined(record, node) => "its node is down, and it is quarantined",
         (_, None) => "its node is down",
         (_, Some(DiskState::Failed)) => "its node's disk has failed",

@@ -24,7 +24,7 @@ use super::{
     space::sum_space,
     status::describe_progress,
 };
-use crate::view::{DiskState, NodeView, View};
+use crate::view::{DiskState, GatewayView, NodeView, View};
 
 const MAX_NAMES_PER_WARNING: usize = 5;
 
@@ -101,7 +101,7 @@ pub fn get_node_state(node: &NodeView, is_slow: bool) -> NodeState {
     }
 }
 
-/// The caller fills in `elected_controller`.
+/// The caller fills in `elected_controller` and `latency_target_micros`.
 pub fn summarize_cluster(view: &View, rates: ResyncRates) -> ClusterStatus {
     let mut racks = summarize_racks(view);
     let (mut volumes, mut resync) = (VolumeCounts::default(), ResyncSummary::default());
@@ -148,6 +148,8 @@ pub fn summarize_cluster(view: &View, rates: ResyncRates) -> ClusterStatus {
         volume_count: attached_counts.get(name).copied().unwrap_or(0),
         writes_per_second: gateway.writes_per_second,
         write_p99_micros: gateway.write_p99_micros,
+        failed_requests_per_second: gateway.failed_requests_per_second,
+        stalled_volume_count: gateway.stalled_volume_count,
     });
     let racks: Vec<_> = racks.into_values().collect();
     let (used_bytes, free_bytes) = sum_space(view);
@@ -163,6 +165,7 @@ pub fn summarize_cluster(view: &View, rates: ResyncRates) -> ClusterStatus {
             .into_iter()
             .collect(),
         elected_controller: None,
+        latency_target_micros: None,
         capacity_bytes: racks.iter().fold(0, |sum, rack| sum.saturating_add(rack.capacity_bytes)),
         used_bytes,
         free_bytes,
@@ -201,6 +204,7 @@ fn count_volume(counts: &mut VolumeCounts, assessment: &Assessment) {
         VolumeState::Unavailable => &mut counts.unavailable,
     } += 1;
     counts.quarantined += usize::from(assessment.has_quarantined_replica());
+    counts.with_lost_blocks += usize::from(assessment.has_lost_blocks());
     counts.attached += usize::from(assessment.get_attached_gateway().is_some());
     counts.moving += usize::from(assessment.is_moving());
 }
@@ -219,6 +223,13 @@ fn list_warnings<'a>(
         let nodes = record.assignments.iter().map(|assignment| &assignment.node);
         nodes.filter(|node| has_changed_disk(view, record, node))
     });
+    let find_gateways = |predicate: fn(&GatewayView) -> bool| {
+        view.gateways.iter().filter(|(_, load)| predicate(load)).map(|(name, _)| name).collect()
+    };
+    let attachments = records.clone().flat_map(|record| record.attachments.iter_all());
+    let stranded_attachments = attachments.filter(|attachment| {
+        attachment.is_active() && !view.gateways.contains_key(&attachment.gateway)
+    });
     let outdated = records.clone().filter(|record| is_marked_outdated(record));
     let corrupt = records.filter(|record| record.lost_blocks.block_count > 0);
     let nearly_full_nodes = view.nodes.iter().filter(|(_, node)| {
@@ -231,6 +242,18 @@ fn list_warnings<'a>(
              cluster rebuild`",
         ),
         (corrupt.map(|record| &record.name).collect(), "Volumes with lost blocks"),
+        (
+            stranded_attachments.map(|attachment| &attachment.gateway).collect(),
+            "Gateways with attached clients that are down or cut off from etcd",
+        ),
+        (
+            find_gateways(|gateway| gateway.stalled_volume_count > 0),
+            "Gateways with stalled requests",
+        ),
+        (
+            find_gateways(|gateway| gateway.failed_requests_per_second > 0),
+            "Gateways with failed requests",
+        ),
         (shared_rack_volumes, "Healthy volumes with two replicas in one rack"),
         (changed_nodes.collect(), "Nodes whose disk has changed; check that data_dir is mounted"),
         (find_nodes(NodeState::DiskFailed), "Nodes with a failed disk"),
@@ -254,6 +277,9 @@ fn list_warnings<'a>(
         warnings.push(format!("{} nodes are slow; see `mirrorvol node list`.", slow_nodes.len()));
     }
     warnings.splice(..0, view.outdated_reason.clone());
+    if view.gateways.is_empty() && !view.volumes.is_empty() {
+        warnings.push("No gateway is running, so no client can reach a volume.".into());
+    }
     let rack_count = racks.iter().filter(|rack| rack.up_node_count > 0).count();
     if rack_count < REPLICA_COUNT {
         warnings

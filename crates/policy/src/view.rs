@@ -64,11 +64,13 @@ impl NodeView {
     }
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub struct GatewayView {
     pub incarnation: Incarnation,
     pub writes_per_second: u64,
     pub write_p99_micros: Option<u64>,
+    pub failed_requests_per_second: u64,
+    pub stalled_volume_count: u64,
 }
 
 /// A node and its rack.

@@ -48,7 +48,8 @@ async fn get_cluster(State(context): State<Arc<Context>>) -> Json<ClusterStatus>
     let mut status = summarize_cluster(&state.view, rates);
     status.warnings.splice(..0, state.etcd_health.list_warnings());
     status.warnings.extend(state.certificate_warning.clone());
-    Json(ClusterStatus { elected_controller, ..status })
+    let latency_target_micros = state.find_latency_target_micros();
+    Json(ClusterStatus { elected_controller, latency_target_micros, ..status })
 }
 
 /// Rebuilds the volume records from the replicas, after etcd was lost or restored from a backup.

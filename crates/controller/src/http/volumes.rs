@@ -48,23 +48,27 @@ pub fn build_routes() -> ApiRouter {
         .routes(routes!(start_scrub))
 }
 
-/// Lists the status of the volumes.
+/// Lists the status of the volumes. The header `X-Total-Count` gives their number without `limit`.
 #[utoipa::path(get, path = LIST_VOLUMES.path, params(VolumeQuery), responses((status = OK, body = Vec<VolumeStatus>)))]
 async fn list_volumes(
     State(context): State<Arc<Context>>,
     Query(query): Query<VolumeQuery>,
 ) -> Result<Response, Failure> {
     let _permit = LIST_PERMITS.acquire().await;
-    block_in_place(|| Ok(Json(describe_volumes(&context, &query)?).into_response()))
+    block_in_place(|| build_volume_list(&context, &query))
 }
 
-fn describe_volumes(context: &Context, query: &VolumeQuery) -> Result<Vec<VolumeStatus>, Failure> {
-    let view = &context.watcher.read_state().view;
+fn build_volume_list(context: &Context, query: &VolumeQuery) -> Result<Response, Failure> {
+    let state = context.watcher.read_state();
+    let view = &state.view;
     // An empty list would pass for the truth.
     if let Some(reason) = view.outdated_reason.as_ref().filter(|_| view.volumes.is_empty()) {
         return Err(Failure::new(ErrorCode::Conflict, reason));
     }
-    Ok(status::list_volumes(view, query))
+    let (volumes, total_count) = status::list_volumes(view, query);
+    // Serialization takes longest, and must not delay updates of the view.
+    drop(state);
+    Ok(([("x-total-count", total_count)], Json(volumes)).into_response())
 }
 
 /// Returns the status of one volume.

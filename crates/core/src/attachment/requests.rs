@@ -203,6 +203,12 @@ impl<C: Deref<Target: ClientConnection>> RequestTable<C> {
         self.connections.values().any(|state| !state.requests.is_empty())
     }
 
+    /// Returns whether a request that arrived before `time` is still unanswered.
+    pub fn has_request_from_before(&self, time: Duration) -> bool {
+        let mut requests = self.connections.values().flat_map(|state| &state.requests);
+        requests.any(|(_, pending)| pending.start_time < time)
+    }
+
     /// Returns the arrival of the oldest request that waits for an ownership.
     pub fn find_first_waiting_time(&self) -> Option<Duration> {
         self.iter_waiting().map(|(_, pending)| pending.start_time).min()

@@ -157,6 +157,7 @@ impl Reporter<'_> {
                 reason,
                 progress,
                 last_generation_number,
+                last_sequence: idle.map(|open| open.summary.sequence),
             }
         });
         OwnerReport { availability, replicas: replicas.collect() }

@@ -53,18 +53,23 @@ fn render_graph(rows: &[GraphRow]) -> String {
 
 fn describe_entry(entry: &GraphEntry) -> String {
     match entry {
-        GraphEntry::Generation { generation, is_head, is_fork, nodes } => {
+        GraphEntry::Generation { generation, is_head, is_fork, nodes, writes_since_fork } => {
             let marks = [is_head.then_some("HEAD"), is_fork.then_some("FORK")];
             let labels = marks.into_iter().flatten().chain(nodes.iter().map(|node| node.as_str()));
             let labels = format_list(labels);
             format!(
-                "{}{} {} after write {}; members {}",
+                "{}{} {} after write {}; members {}{}",
                 format_generation(generation.number, &generation.id),
                 if labels.is_empty() { labels } else { format!(" ({labels})") },
                 generation.reason,
                 generation.start_sequence,
                 format_list(&generation.members),
+                describe_fork_writes("", *writes_since_fork),
             )
+        }
+        GraphEntry::UnreachableBranch { node, writes_since_fork } => {
+            let writes = describe_fork_writes("at least ", *writes_since_fork);
+            format!("({node}) quarantined and unreachable{writes}")
         }
         GraphEntry::DivergedWrites { node, first_sequence, last_sequence } => {
             format!("({node}) diverged: writes {first_sequence} to {last_sequence}")
@@ -74,6 +79,11 @@ fn describe_entry(entry: &GraphEntry) -> String {
             format!("{count} omitted ({first_number} to {last_number}); --all shows them")
         }
     }
+}
+
+fn describe_fork_writes(qualifier: &str, write_count: Option<u64>) -> String {
+    let writes = write_count.map(|count| format_count(count, "write"));
+    writes.map(|writes| format!("; {qualifier}{writes} since the fork")).unwrap_or_default()
 }
 
 #[cfg(test)]
@@ -123,7 +133,15 @@ mod tests {
             is_resyncing: false,
         };
         let (node, state) = (node.parse().unwrap(), ReplicaState::Behind);
-        ReplicaLineage { node, state, verdict, reason: String::new(), position: Some(position) }
+        ReplicaLineage {
+            node,
+            state,
+            verdict,
+            reason: String::new(),
+            position: Some(position),
+            is_quarantined: false,
+            writes_since_fork: None,
+        }
     }
 
     fn draw_lineage(

@@ -129,8 +129,7 @@ impl Registry {
                     self.view.controllers.insert(name, incarnation);
                 }
                 (Lease::Renewed, OwnerKind::Gateway) => {
-                    let gateway =
-                        GatewayView { incarnation, writes_per_second: 0, write_p99_micros: None };
+                    let gateway = GatewayView { incarnation, ..GatewayView::default() };
                     self.view.gateways.insert(name, gateway);
                 }
                 (Lease::Unexpired, _) => {}
