@@ -310,6 +310,9 @@ impl<S: Store> Cluster<S> {
         match action {
             Action::Send { node, request } => {
                 let node = get_node_index(&node);
+                if let Request::Owner { body: OwnerRequest::Prepare(_), .. } = request {
+                    owner.knowledge.record_proposal(node);
+                }
                 if let Request::Owner {
                     body: OwnerRequest::Open { .. } | OwnerRequest::Close,
                     ..

@@ -25,7 +25,7 @@ pub struct OwnerKnowledge {
     /// The position in each answer, until the owner has a proof.
     answers: Vec<(NodeIndex, Position)>,
     has_proof: bool,
-    /// The nodes that it has ejected since their last answer.
+    /// The nodes that it has ejected since it last proposed a generation to them.
     ejected_nodes: BTreeSet<NodeIndex>,
     /// The members of its last generation that it has not ejected, and the last request before it.
     pub(super) followers: (BTreeSet<NodeIndex>, Stamp),
@@ -37,8 +37,11 @@ impl OwnerKnowledge {
         self.answers.retain(|answer| answer.0 != node);
     }
 
-    pub fn record_answer(&mut self, node: NodeIndex, summary: &ReplicaSummary) {
+    pub fn record_proposal(&mut self, node: NodeIndex) {
         self.ejected_nodes.remove(&node);
+    }
+
+    pub fn record_answer(&mut self, node: NodeIndex, summary: &ReplicaSummary) {
         if !self.has_proof {
             let position = summary.get_position();
             let prepared =
