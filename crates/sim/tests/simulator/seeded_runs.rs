@@ -64,9 +64,10 @@ fn promises_hold_and_volumes_converge() {
     for state in EXPECTED_STATES {
         assert!(coverage.get_count(state) > 0, "no seed reached {state:?}");
     }
-    let converged_count =
-        coverage.get_count("outcome: converged") + coverage.get_count("outcome: documented limit");
-    assert!(converged_count > SEED_COUNT * 99 / 100);
+    // These runs converge too, but the oracle excuses their old data, so they must stay rare.
+    let limit_count = coverage.get_count("outcome: documented limit");
+    assert!(limit_count < SEED_COUNT * 2 / 100, "limit_count={limit_count}");
+    assert!(coverage.get_count("outcome: converged") + limit_count > SEED_COUNT * 99 / 100);
 }
 
 #[test]
