@@ -112,8 +112,15 @@ fn writes_of_a_replaced_survivor_are_saved_before_its_deletion() {
     cluster.run(&["node", "drain", &nodes[2]]);
     cluster.wait_for_three_replicas(VOLUME, &[&nodes[2]]);
     cluster.start_processes(&[&nodes[2]]);
-    cluster.wait_until_images_are_deleted(&nodes[2]);
+    wait_for_event(&cluster, "deleted the surplus replica");
     assert_write_saved(&cluster, &nodes[2], &expected);
+}
+
+fn wait_for_event(cluster: &TestCluster, text: &str) {
+    wait_until("the event is published", || {
+        let events = cluster.run(&["volume", "events", VOLUME]);
+        if events.contains(text) { Ok(()) } else { Err(events) }
+    });
 }
 
 fn assert_write_saved(cluster: &TestCluster, node: &str, expected: &[u8]) {
@@ -125,9 +132,6 @@ fn assert_write_saved(cluster: &TestCluster, node: &str, expected: &[u8]) {
     let block_path = cluster.get_scratch_path("block");
     fs::write(&block_path, expected).unwrap();
     assert_eq!(saved["data_base64"], run_program("base64", &["--wrap=0", &block_path]).trim_end());
-    wait_until("an event names the file", || {
-        let events = cluster.run(&["volume", "events", VOLUME]);
-        if events.contains(&path) { Ok(()) } else { Err(events) }
-    });
+    wait_for_event(cluster, &path);
     cluster.assert_images_converge(&[VOLUME]);
 }
