@@ -20,6 +20,7 @@ use crate::{id::Name, record::Slowness};
 
 /// A request is late from this fraction of the least ejection timeout on.
 const LATE_DIVISOR: u32 = 3;
+const FREQUENT_LAG_DIVISOR: u32 = 2;
 /// It takes this multiple instead for `SATURATION_TIME` after the node or a peer was saturated.
 const SATURATED_LATE_MULTIPLE: u32 = 2;
 const SATURATION_TIME: Duration = Duration::from_millis(500);
@@ -30,7 +31,8 @@ const MAX_TIMEOUT_MULTIPLE: u32 = 5;
 const SATURATED_TIMEOUT_MULTIPLE: u32 = 8;
 /// It is also this multiple of the peers' mean latency, so that overload ejects nobody.
 const LATENCY_MULTIPLE: u32 = 4;
-const PERSISTENT_LATE_COUNT: u8 = 3;
+
+const PERSISTENT_LATE_COUNT: u8 = 6;
 /// A node stays slow for this long after its last late request. Each relapse doubles that.
 const MIN_HOLD_TIME: Duration = Duration::from_secs(2);
 const MAX_RELAPSE_COUNT: u32 = 5;
@@ -108,6 +110,8 @@ struct NodeState {
 }
 
 pub struct NodeMonitor {
+    is_detecting: bool,
+
     min_eject_timeout: Duration,
     nodes: BTreeMap<Name, NodeState>,
     slot: u64,
@@ -116,7 +120,18 @@ pub struct NodeMonitor {
 
 impl NodeMonitor {
     pub fn new(min_eject_timeout: Duration) -> Self {
-        Self { min_eject_timeout, nodes: BTreeMap::new(), slot: 0, events: Vec::new() }
+        Self {
+            is_detecting: true,
+            min_eject_timeout,
+            nodes: BTreeMap::new(),
+            slot: 0,
+            events: Vec::new(),
+        }
+    }
+
+    /// No node becomes slow from now on. The ejection timeouts still adapt.
+    pub fn disable_detection(&mut self) {
+        self.is_detecting = false;
     }
 
     pub fn take_events(&mut self) -> Vec<MonitorEvent> {
@@ -213,7 +228,7 @@ impl NodeMonitor {
         }
         state.last_sample_time = now;
         if state.record_lateness(sample, min_lag, self.min_eject_timeout) {
-            if self.is_outlier(&self.nodes[node]) {
+            if self.is_detecting && self.is_outlier(&self.nodes[node]) {
                 self.mark_slow(node, sample, now);
             }
         } else if state.slow_period.take_if(|period| now >= period.hold_until).is_some() {
@@ -257,8 +272,8 @@ impl NodeMonitor {
 }
 
 impl NodeState {
-    /// Returns whether `sample` is late. Requests that overlap an earlier late one share its cause,
-    /// so one pause counts once however many volumes it delays.
+    /// Returns whether `sample` counts against the node. Requests that overlap an earlier late one
+    /// share its cause, so one pause marks its slots once however many volumes it delays.
     fn record_lateness(
         &mut self,
         sample: LatencySample,
@@ -271,17 +286,21 @@ impl NodeState {
             *late_count = 0;
             return false;
         }
-        if sample.start_time >= *last_end_time {
+        let is_independent = sample.start_time >= *last_end_time;
+        if is_independent {
             (*late_count, *last_end_time) =
                 (late_count.saturating_add(1), sample.start_time + sample.latency);
-            self.late_slots.mark_slots(Severity::Any, lag);
-            if lag >= min_eject_timeout {
-                self.late_slots.mark_slots(Severity::Long, lag);
-            }
-            if *late_count >= PERSISTENT_LATE_COUNT {
-                self.late_slots.mark_slots(Severity::Persistent, lag);
+        }
+        let matches = [
+            (Severity::Frequent, lag >= min_eject_timeout / FREQUENT_LAG_DIVISOR),
+            (Severity::Long, lag >= min_eject_timeout.max(self.lag_timeout)),
+            (Severity::Persistent, *late_count >= PERSISTENT_LATE_COUNT),
+        ];
+        for (severity, is_match) in matches {
+            if is_match && is_independent {
+                self.late_slots.mark_slots(severity, lag);
             }
         }
-        true
+        matches.iter().any(|&(_, is_match)| is_match)
     }
 }

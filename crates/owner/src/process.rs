@@ -53,7 +53,7 @@ impl OwnerProcess {
     ) -> Arc<Self> {
         let registry = registry.sub_registry_with_prefix("mirrorvol");
         Arc::new(Self {
-            slow_nodes: SlowNodes::new(config.eject_timeout, registry),
+            slow_nodes: SlowNodes::new(identity.kind, config.eject_timeout, registry),
             metrics: Metrics::register(registry),
             events: EventReporter::new(identity.name.clone(), metadata.clone(), registry),
             identity,

@@ -5,7 +5,7 @@ use std::time::Duration;
 use mirrorvol_core::{
     coordinator::Coordinator,
     node_monitor::NodeMonitor,
-    record::{REPLICA_COUNT, VolumeRecord},
+    record::{OwnerKind, REPLICA_COUNT, VolumeRecord},
 };
 use parking_lot::Mutex;
 use prometheus_client::{metrics::counter::Counter, registry::Registry};
@@ -22,11 +22,16 @@ pub struct SlowNodes {
 }
 
 impl SlowNodes {
-    pub fn new(min_eject_timeout: Duration, registry: &mut Registry) -> Self {
+    pub fn new(kind: OwnerKind, min_eject_timeout: Duration, registry: &mut Registry) -> Self {
         let degraded_writes = Counter::default();
         let help = "Writes acknowledged in a generation of fewer than three members";
         registry.register("degraded_writes", help, degraded_writes.clone());
-        Self { monitor: Mutex::new(NodeMonitor::new(min_eject_timeout)), degraded_writes }
+        let mut monitor = NodeMonitor::new(min_eject_timeout);
+        // A controller delays no client, and releases a volume before probes could clear a node.
+        if kind == OwnerKind::Controller {
+            monitor.disable_detection();
+        }
+        Self { monitor: Mutex::new(monitor), degraded_writes }
     }
 
     pub fn exchange_latencies(

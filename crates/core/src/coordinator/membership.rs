@@ -294,9 +294,11 @@ impl Membership {
             volume.is_head_member(session)
                 && session.get_open().is_some_and(|open| open.verdict == Verdict::Pending)
         };
-        let has_alternative = !change.entry.is_forced() && volume.sessions.iter().any(has_returned);
-        let deadline = change.start_time + volume.get_failure_timeout();
         let selected = select_members(volume);
+        let is_left_out = |&index: &usize| !self.is_proposed_to(&volume.sessions[index]);
+        let has_alternative = !change.entry.is_forced()
+            && (selected.iter().any(is_left_out) || volume.sessions.iter().any(has_returned));
+        let deadline = change.start_time + volume.get_failure_timeout();
         let is_blocking = |(index, session): (usize, &Session)| {
             self.is_proposed_to(session)
                 && !selected.contains(&index)

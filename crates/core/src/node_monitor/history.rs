@@ -14,11 +14,12 @@ pub fn get_slot(time: Duration) -> u64 {
     (time.as_millis() / SLOT_DURATION.as_millis()) as u64
 }
 
-/// Where all nodes are often a little late, a slow one still stands out in one of the rarer classes.
+/// Occasional short lags satisfy no class: on shared hosts, some healthy node always has more.
 #[derive(Clone, Copy)]
 pub enum Severity {
-    Any,
-    /// The lag reached the least ejection timeout.
+    /// The lag reached half of the least ejection timeout. It takes one in two thirds of the slots.
+    Frequent,
+    /// The lag reached the ejection timeout.
     Long,
     /// Several requests in a row were late.
     Persistent,
@@ -61,9 +62,13 @@ impl LateSlots {
             let mut allowances: Vec<u32> = peers.iter().map(estimate_count).collect();
             allowances.sort_unstable();
             let allowance = allowances.iter().rev().nth(usize::from(peers.len() > 2));
+            let min_count = if severity_index == Severity::Frequent as usize {
+                window * 2 / 3
+            } else {
+                min_count >> u32::from(was_recently_slow)
+            };
             allowance.is_some_and(|allowance| {
-                self.count_slots(severity_index, window)
-                    >= (min_count >> u32::from(was_recently_slow)) + allowance
+                self.count_slots(severity_index, window) >= min_count + allowance
             })
         };
         (0..self.0.len()).any(|index| WINDOWS.into_iter().any(|window| is_outlier(index, window)))

@@ -78,6 +78,13 @@ fn noise_makes_no_node_slow_and_does_not_hide_one() {
 }
 
 #[test]
+fn isolated_short_lags_of_one_node_do_not_make_it_slow() {
+    let mut fleet = Fleet::new(3);
+    fleet.run_writes(10_000, |index, time| 12 * u64::from(index == 0 && time % 200 == 0));
+    assert_eq!(fleet.monitor.take_events(), []);
+}
+
+#[test]
 fn one_pause_makes_no_node_slow() {
     let mut fleet = Fleet::new(3);
     fleet
@@ -92,6 +99,14 @@ fn two_slow_nodes_are_found_but_many_are_not() {
         fleet.run_writes(3000, |index, _| 50 * u64::from(index < slow_count));
         assert_eq!(fleet.list_slow_indexes(), expected);
     }
+}
+
+#[test]
+fn no_node_is_slow_without_detection() {
+    let mut fleet = Fleet::new(3);
+    fleet.monitor.disable_detection();
+    fleet.run_writes(3000, |index, _| 50 * u64::from(index == 0));
+    assert_eq!(fleet.monitor.take_events(), []);
 }
 
 #[test]

@@ -4,13 +4,11 @@ use mirrorvol_api::NodeStatus;
 
 use crate::{
     fleet::{SLOW_RESYNC, VOLUME, list_nodes},
-    harness::{MIB, ReplicaState, TestCluster, Topology, wait_until},
+    harness::{MIB, ReplicaState, TestCluster, Topology, rollback::NO_EJECTION, wait_until},
 };
 
 const TWO_PER_RACK: Topology =
     Topology { racks: 3, nodes_per_rack: 2, gateways: 1, etcd_members: 1 };
-/// Only the move changes the members, however slow the machine is.
-const NO_EJECTION: &str = "gateway.eject_timeout=1min";
 
 /// Asserts that no generation of `volume` has had fewer than three members.
 #[track_caller]

@@ -532,3 +532,16 @@ fn proof_survives_an_owner_change_during_the_resync_of_its_witness() {
     script.wait_until_in_sync(&[A, C]);
     assert_eq!(script.read_block(BLOCKS[0]), Some(stamp));
 }
+
+#[test]
+fn change_whose_members_go_silent_is_replaced_once_others_have_caught_up() {
+    let mut script = Script::start_with(1, 1, 3);
+    script.hold_messages(|channel, message| {
+        matches!(get_owner_request(channel, message, &[A, B]), Some(OwnerRequest::Prepare(_)))
+    });
+    script.inject_fault(Fault::SetPaused(Process::Node(C), true));
+    script.submit_write(BLOCKS[0]);
+    script.run_for(SECOND / 10);
+    script.inject_fault(Fault::SetPaused(Process::Node(C), false));
+    script.write_block(BLOCKS[1]);
+}

@@ -217,7 +217,9 @@ impl TestCluster {
     /// Kills every process, and starts all but the nodes.
     #[track_caller]
     pub fn crash_cluster(&self) {
-        self.kill(&["gateway", "controller", "node", "etcd"]);
+        // An owner that outlived one node would still commit a generation without it.
+        self.kill(&["controller", "gateway"]);
+        self.kill(&["node", "etcd"]);
         self.start_processes(&["etcd", "controller", "gateway"]);
     }
 
