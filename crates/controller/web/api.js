@@ -18,10 +18,18 @@ export function setToken(token) {
 /**
  * @template T
  * @param {string} path
- * @param {Record<string, string>} query Empty values are left out.
  * @returns {Promise<T>}
  */
-export async function fetchJson(path, query = {}) {
+export async function fetchJson(path) {
+  return (await sendRequest(path)).json();
+}
+
+/**
+ * Returns a successful response, and throws for any other.
+ * @param {string} path
+ * @param {Record<string, string>} query Empty values are left out.
+ */
+export async function sendRequest(path, query = {}) {
   const parameters = new URLSearchParams(Object.entries(query).filter(([, value]) => value));
   const response = await fetch(`/v1/${path}?${parameters}`, {
     headers: { authorization: `Bearer ${sessionStorage.getItem(TOKEN_KEY)}` },
@@ -31,7 +39,6 @@ export async function fetchJson(path, query = {}) {
     throw new Error("The controller does not answer. Retrying; another controller's URL may work.");
   });
   if (response.status === 401) throw new UnauthorizedError("The controller refused this token.");
-  const body = await response.json();
-  if (!response.ok) throw new Error(body.message);
-  return body;
+  if (!response.ok) throw new Error((await response.json()).message);
+  return response;
 }

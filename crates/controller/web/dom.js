@@ -30,7 +30,16 @@ export function createElement(tag, attributes = {}, ...children) {
  * @param {Child[]} children
  */
 export function updateContent(id, children) {
-  patchChildren(getElement(id, HTMLElement), createElement("div", {}, ...children));
+  const target = getElement(id, HTMLElement);
+  const focusedUrl = target.querySelector("a:focus")?.getAttribute("href");
+  patchChildren(target, createElement("div", {}, ...children));
+  // Rows are reused by index, so after a reordering the focused link can lead to another volume.
+  const focusedLink = target.querySelector("a:focus");
+  if (focusedUrl && focusedLink?.getAttribute("href") !== focusedUrl) {
+    if (focusedLink instanceof HTMLElement) focusedLink.blur();
+    const links = [...target.querySelectorAll("a")];
+    links.find((link) => link.getAttribute("href") === focusedUrl)?.focus({ preventScroll: true });
+  }
 }
 
 /**

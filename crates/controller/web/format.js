@@ -8,6 +8,14 @@ export function formatNumber(value) {
   return NUMBER_FORMAT.format(value);
 }
 
+/**
+ * @param {number} count
+ * @param {string} noun in the singular
+ */
+export function formatCount(count, noun) {
+  return `${formatNumber(count)} ${noun}${count === 1 ? "" : "s"}`;
+}
+
 /** @param {number} bytes */
 export function formatBytes(bytes) {
   const exponent = Math.min(Math.floor(Math.log2(Math.max(bytes, 1)) / 10), BYTE_UNITS.length - 1);
@@ -22,6 +30,7 @@ export function formatSeconds(seconds) {
 
 /** @param {number} micros */
 export function formatLatency(micros) {
+  if (micros >= 1e6) return `${formatNumber(micros / 1e6)} s`;
   return `${(micros / 1000).toFixed(2)} ms`;
 }
 

@@ -1,7 +1,7 @@
 // Draws the rows that the controller laid out: newest first, with the head's history on the left.
 
 import { createBadge, createElement, createMutedText } from "./dom.js";
-import { formatNumber } from "./format.js";
+import { formatCount, formatNumber } from "./format.js";
 
 const LANE_WIDTH = 18;
 /** The height of `.graph-row` in style.css. */
@@ -14,19 +14,38 @@ export function createLineageGraph({ rows, replicas }) {
   const verdicts = new Map(replicas.map((replica) => [replica.node, replica.verdict]));
   /** @param {string} node */
   const createNodeBadge = (node) => createBadge(verdicts.get(node) ?? "", node);
-  const elements = rows.map((row) =>
+  const elements = rows.flatMap((row, index) => [
+    index > 0 &&
+      row.lane === 0 &&
+      row.is_tip &&
+      createElement(
+        "p",
+        { class: "muted" },
+        "No reachable replica holds the generations that link these histories.",
+      ),
     createElement(
       "div",
       { class: "graph-row" },
       drawLanes(row, laneCount),
       ...describeEntry(row.entry, createNodeBadge),
     ),
-  );
+  ]);
   return createElement(
     "div",
     { class: "graph" },
     ...elements,
     rows.length === 0 && createMutedText("No generation yet."),
+  );
+}
+
+/**
+ * @param {string} qualifier
+ * @param {number | null} writeCount
+ */
+function describeForkWrites(qualifier, writeCount) {
+  return (
+    writeCount !== null &&
+    createElement("strong", {}, `${qualifier}${formatCount(writeCount, "write")} since the fork`)
   );
 }
 
@@ -74,7 +93,16 @@ function describeEntry(entry, createNodeBadge) {
       ];
     case "diverged_writes":
       return [
-        `diverged: writes ${formatNumber(entry.first_sequence)} to ${formatNumber(entry.last_sequence)}`,
+        describeForkWrites("", entry.last_sequence - entry.first_sequence + 1),
+        createMutedText(
+          `${formatNumber(entry.first_sequence)} to ${formatNumber(entry.last_sequence)}`,
+        ),
+        createNodeBadge(entry.node),
+      ];
+    case "unreachable_branch":
+      return [
+        describeForkWrites("at least ", entry.writes_since_fork),
+        createBadge("quarantined", "quarantined and unreachable"),
         createNodeBadge(entry.node),
       ];
     case "generation": {
@@ -83,7 +111,8 @@ function describeEntry(entry, createNodeBadge) {
         createElement("strong", {}, String(number)),
         createElement("code", { class: "muted", title: id }, id.slice(0, 8)),
         createElement("span", { title: `members: ${members.join(", ")}` }, reason),
-        createMutedText(`after write ${formatNumber(start_sequence)}`),
+        createMutedText(`began after write ${formatNumber(start_sequence)}`),
+        describeForkWrites("", entry.writes_since_fork),
         entry.is_head && createBadge("resyncing", "head"),
         entry.is_fork && createBadge("diverged", "fork"),
         ...entry.nodes.map(createNodeBadge),

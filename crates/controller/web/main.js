@@ -1,17 +1,19 @@
 // The page's entry point: sign-in, and the loops that refresh each part of the page.
 
 import { UnauthorizedError, fetchJson, hasToken, setToken } from "./api.js";
+import { trackDataAge } from "./data-age.js";
 import { createElement, createNotice, getElement, updateContent } from "./dom.js";
 import { renderOverview } from "./overview.js";
 import { renderRackMap } from "./rack-map.js";
 import { buildFragment, getSelected } from "./selection.js";
-import { loadVolumeDetail } from "./volume-detail.js";
-import { fetchVolumes, renderVolumeTable } from "./volume-table.js";
+import { loadVolumeEvents, loadVolumeLineage, loadVolumeStatus } from "./volume-detail.js";
+import { describeTotal, fetchVolumes, renderVolumeTable } from "./volume-table.js";
 
-const DASHBOARD_INTERVAL_MILLIS = 1000;
+const STATUS_INTERVAL_MILLIS = 1000;
 /** Longer, because the controller asks the volume's nodes for their lineages. */
-const DETAIL_INTERVAL_MILLIS = 3000;
+const HISTORY_INTERVAL_MILLIS = 2000;
 
+const attentionInput = getElement("needs-attention", HTMLInputElement);
 const dashboard = getElement("dashboard", HTMLElement);
 const dialog = getElement("volume-dialog", HTMLDialogElement);
 const errorNotice = getElement("error", HTMLElement);
@@ -19,6 +21,7 @@ const searchInput = getElement("search", HTMLInputElement);
 const signInForm = getElement("sign-in", HTMLFormElement);
 const signOutButton = getElement("sign-out", HTMLButtonElement);
 const tokenInput = getElement("token", HTMLInputElement);
+const setDashboardTime = trackDataAge("data-age", "dashboard");
 
 /**
  * Returns a function that runs `load` now, and again `intervalMillis` after each completion while
@@ -50,10 +53,9 @@ function createRefreshLoop(intervalMillis, load, showValue, showError) {
 function setErrorMessage(message) {
   errorNotice.textContent = message;
   errorNotice.hidden = !message;
-  dashboard.classList.toggle("stale", Boolean(message));
 }
 
-/** @param {[ClusterStatus, NodeStatus[], VolumeStatus[]]} responses */
+/** @param {[ClusterStatus, NodeStatus[], VolumePage]} responses */
 function showDashboard([cluster, nodes, volumes]) {
   const node = getSelected("node");
   const clearLink = createElement("a", { href: buildFragment("node", "") }, "show all");
@@ -63,14 +65,15 @@ function showDashboard([cluster, nodes, volumes]) {
   updateContent("rack-map", renderRackMap(nodes));
   updateContent("node-filter", node ? [`on ${node}: `, clearLink] : []);
   updateContent("volume-table", renderVolumeTable(volumes));
+  updateContent("volume-total", [describeTotal(volumes)]);
+  setDashboardTime(performance.now());
   setErrorMessage("");
   dashboard.hidden = false;
 }
 
 const refreshDashboard = createRefreshLoop(
-  DASHBOARD_INTERVAL_MILLIS,
-  () =>
-    Promise.all([fetchJson("cluster"), fetchJson("nodes"), fetchVolumes(searchInput.value.trim())]),
+  STATUS_INTERVAL_MILLIS,
+  () => Promise.all([fetchJson("cluster"), fetchJson("nodes"), fetchVolumes()]),
   showDashboard,
   (error) => {
     if (error instanceof UnauthorizedError) changeToken(null);
@@ -78,12 +81,38 @@ const refreshDashboard = createRefreshLoop(
   },
 );
 
-const refreshDetail = createRefreshLoop(
-  DETAIL_INTERVAL_MILLIS,
-  async () => (dialog.open ? loadVolumeDetail(getSelected("volume")) : []),
-  (children) => updateContent("volume-detail", children),
-  (error) => updateContent("volume-detail", [createNotice(error.message)]),
-);
+/**
+ * Returns a function that reloads the element `id` of the volume's dialog. Each has its own loop,
+ * so that a silent node delays only the lineage.
+ * @param {string} id
+ * @param {number} intervalMillis
+ * @param {(volume: string) => Promise<import("./dom.js").Child[]>} load
+ * @param {string} [ageLabelId]
+ */
+function createVolumeSection(id, intervalMillis, load, ageLabelId) {
+  const setDataTime = ageLabelId ? trackDataAge(ageLabelId, id) : null;
+  /** @type {(children: import("./dom.js").Child[], timeMillis: number | null) => void} */
+  const showContent = (children, timeMillis) => {
+    updateContent(id, children);
+    setDataTime?.(timeMillis);
+  };
+  const refreshSection = createRefreshLoop(
+    intervalMillis,
+    async () => (dialog.open ? load(getSelected("volume")) : []),
+    (children) => showContent(children, performance.now()),
+    (error) => showContent([createNotice(error.message)], null),
+  );
+  return () => {
+    showContent(["Loading…"], null);
+    void refreshSection();
+  };
+}
+
+const volumeSections = [
+  createVolumeSection("volume-status", STATUS_INTERVAL_MILLIS, loadVolumeStatus, "volume-age"),
+  createVolumeSection("volume-lineage", HISTORY_INTERVAL_MILLIS, loadVolumeLineage, "lineage-age"),
+  createVolumeSection("volume-events", HISTORY_INTERVAL_MILLIS, loadVolumeEvents),
+];
 
 /** Brings the page in line with the token and the URL's fragment. */
 function refreshPage() {
@@ -93,14 +122,16 @@ function refreshPage() {
   if (!hasToken()) {
     dashboard.hidden = true;
     updateContent("controller", []);
+    setDashboardTime(null);
     tokenInput.focus();
   }
   updateContent("volume-name", [volume]);
-  updateContent("volume-detail", ["Loading…"]);
+  searchInput.value = getSelected("search");
+  attentionInput.checked = Boolean(getSelected("needs_attention"));
   if (volume && hasToken()) dialog.showModal();
   else dialog.close();
   void refreshDashboard();
-  void refreshDetail();
+  volumeSections.forEach((reloadSection) => reloadSection());
 }
 
 /** @param {string | null} token */
@@ -116,7 +147,14 @@ signInForm.addEventListener("submit", (event) => {
   changeToken(tokenInput.value.trim());
 });
 signOutButton.addEventListener("click", () => changeToken(null));
-searchInput.addEventListener("input", refreshDashboard);
+searchInput.addEventListener("input", () => {
+  // A history entry for each keystroke would make the Back button useless.
+  history.replaceState(null, "", buildFragment("search", searchInput.value.trim()));
+  void refreshDashboard();
+});
+attentionInput.addEventListener("change", () => {
+  location.hash = buildFragment("needs_attention", attentionInput.checked ? "true" : "");
+});
 dialog.addEventListener("close", () => {
   if (hasToken() && getSelected("volume") && !dialog.open)
     location.hash = buildFragment("volume", "");

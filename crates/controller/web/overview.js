@@ -1,7 +1,14 @@
 // The summary panels. Their charts show what this page has sampled since it was opened.
 
 import { createBadge, createElement, createMutedText, createProgressBar } from "./dom.js";
-import { formatBytes, formatLatency, formatNumber, formatSeconds, formatState } from "./format.js";
+import {
+  formatBytes,
+  formatCount,
+  formatLatency,
+  formatNumber,
+  formatSeconds,
+  formatState,
+} from "./format.js";
 
 /** @import { Child } from "./dom.js" */
 /** @typedef {{ timeMillis: number, outOfSyncCount: number, p99Micros: number }} Sample */
@@ -44,12 +51,21 @@ export function renderOverview(cluster) {
       ["Volumes", formatNumber(volumes.healthy), `of ${formatNumber(volumes.total)} healthy`],
       createProgressBar("healthy", volumes.healthy, volumes.total),
       createMutedText(`${formatNumber(volumes.attached)} attached to a client`),
-      createElement("div", { class: "badges" }, ...badges),
+      createElement(
+        "div",
+        { class: "badges" },
+        ...badges,
+        volumes.with_lost_blocks > 0 &&
+          createBadge("lost_blocks", `${formatNumber(volumes.with_lost_blocks)} with lost blocks`),
+      ),
     ),
     createPanel(
       ["Nodes", formatNumber(upNodeCount), `of ${formatNumber(nodeCount)} up`],
       createProgressBar("up", upNodeCount, nodeCount),
       createMutedText(`${racks.length} racks, ${formatBytes(cluster.capacity_bytes)} of capacity`),
+      createMutedText(
+        `${formatBytes(cluster.used_bytes)} used, ${formatBytes(cluster.free_bytes)} free`,
+      ),
       createMutedText(`${formatBytes(cluster.allocated_bytes)} allocated to sparse replicas`),
     ),
     createPanel(
@@ -61,16 +77,41 @@ export function renderOverview(cluster) {
       ...describeResync(resync).map(createMutedText),
       ...createChart("resyncing", (sample) => sample.outOfSyncCount, formatNumber),
     ),
-    createPanel(
-      p99Micros === null
-        ? ["Foreground write p99", "No load", ""]
-        : ["Foreground write p99", formatLatency(p99Micros), "slowest gateway"],
-      createMutedText(
-        `${formatNumber(sumField(cluster.gateways, "writes_per_second"))} writes/s in total`,
-      ),
-      ...createChart("healthy", (sample) => sample.p99Micros, formatLatency),
-    ),
+    createLoadPanel(cluster),
   ];
+}
+
+/** @param {ClusterStatus} cluster */
+function createLoadPanel(cluster) {
+  const { gateways, write_p99_micros: p99Micros, latency_target_micros: targetMicros } = cluster;
+  const stalledCount = sumField(gateways, "stalled_volume_count");
+  const failureRate = sumField(gateways, "failed_requests_per_second");
+  const isAboveTarget = (p99Micros ?? 0) > (targetMicros ?? Infinity);
+  let figure = p99Micros === null ? "No load" : formatLatency(p99Micros);
+  if (gateways.length === 0) figure = "No gateway";
+  else if (p99Micros === null && stalledCount + failureRate > 0) figure = "No write completes";
+  return createPanel(
+    ["Foreground write p99", figure, p99Micros === null ? "" : "slowest gateway"],
+    createMutedText(`${formatNumber(sumField(gateways, "writes_per_second"))} writes/s in total`),
+    createElement(
+      "div",
+      { class: "badges" },
+      stalledCount > 0 &&
+        createBadge("failing", `requests stalled on ${formatCount(stalledCount, "volume")}`),
+      failureRate > 0 && createBadge("failing", `${formatNumber(failureRate)} failed requests/s`),
+      targetMicros !== null &&
+        createBadge(
+          isAboveTarget ? "failing" : "",
+          `${isAboveTarget ? "above the " : ""}target of ${formatLatency(targetMicros)}`,
+        ),
+    ),
+    ...createChart(
+      isAboveTarget || stalledCount + failureRate > 0 ? "failing" : "healthy",
+      (sample) => sample.p99Micros,
+      formatLatency,
+      targetMicros,
+    ),
+  );
 }
 
 /** @param {ClusterStatus["resync"]} resync */
@@ -101,19 +142,19 @@ function createPanel([title, figure, unit], ...children) {
  * @param {string} state selects the color
  * @param {(sample: Sample) => number} getValue
  * @param {(value: number) => string} formatValue
+ * @param {number | null} target is drawn as a line, and is always within the scale
  */
-function createChart(state, getValue, formatValue) {
+function createChart(state, getValue, formatValue, target = null) {
   const times = samples.map((sample) => sample.timeMillis);
   const endMillis = Math.max(...times);
   const spanMillis = Math.max(endMillis - Math.min(...times), MIN_CHART_MILLIS);
   const peak = Math.max(...samples.map(getValue));
   /** @param {number} timeMillis */
   const getX = (timeMillis) => (100 * (1 - (endMillis - timeMillis) / spanMillis)).toFixed(2);
+  /** @param {number} value */
+  const getY = (value) => (100 - (95 * value) / (Math.max(peak, target ?? 0) || 1)).toFixed(1);
   const points = samples
-    .map(
-      (sample) =>
-        `${getX(sample.timeMillis)},${(100 - (95 * getValue(sample)) / (peak || 1)).toFixed(1)}`,
-    )
+    .map((sample) => `${getX(sample.timeMillis)},${getY(getValue(sample))}`)
     .join(" ");
   return [
     createElement(
@@ -121,6 +162,7 @@ function createChart(state, getValue, formatValue) {
       { class: "chart", "data-state": state, viewBox: "0 0 100 100", preserveAspectRatio: "none" },
       createElement("polygon", { points: `${getX(Math.min(...times))},100 ${points} 100,100` }),
       createElement("polyline", { points }),
+      target !== null && createElement("path", { d: `M0 ${getY(target)} H100` }),
     ),
     createElement(
       "p",

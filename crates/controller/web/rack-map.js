@@ -1,7 +1,7 @@
 // The map of racks, with one cell per node.
 
 import { createBadge, createElement, createMutedText } from "./dom.js";
-import { formatState } from "./format.js";
+import { formatBytes, formatLatency, formatState } from "./format.js";
 import { buildFragment, getSelected } from "./selection.js";
 
 /** Up to this many nodes get larger cells. */
@@ -25,7 +25,7 @@ export function renderRackMap(nodes) {
       { class: "badges" },
       createBadge("in_sync"),
       createBadge("resyncing"),
-      createBadge("behind", "not in sync"),
+      createBadge("behind", "slow or not in sync"),
       createBadge("down", "down or disk fault"),
       createBadge("maintenance", "● maintenance or drain"),
     ),
@@ -65,6 +65,9 @@ function createNodeCell(node) {
   const details = [
     formatState(node.state),
     `${node.in_sync_replica_count} of ${node.replica_count} replicas in sync`,
+    `${formatBytes(node.used_bytes)} used, ${formatBytes(node.free_bytes)} free`,
+    node.slowness &&
+      `${formatLatency(node.slowness.latency_micros)} against its peers' ${formatLatency(node.slowness.peer_latency_micros)}`,
     node.is_in_maintenance && "in maintenance",
     node.is_draining && "draining",
   ];

@@ -2,7 +2,14 @@
 
 interface ClusterStatus {
   volumes: Record<
-    "total" | "healthy" | "degraded" | "read_only" | "unavailable" | "quarantined" | "attached",
+    | "total"
+    | "healthy"
+    | "degraded"
+    | "read_only"
+    | "unavailable"
+    | "quarantined"
+    | "attached"
+    | "with_lost_blocks",
     number
   >;
   resync: {
@@ -17,11 +24,18 @@ interface ClusterStatus {
     replica_count: number;
     in_sync_replica_count: number;
   }[];
-  gateways: { writes_per_second: number }[];
+  gateways: {
+    writes_per_second: number;
+    failed_requests_per_second: number;
+    stalled_volume_count: number;
+  }[];
   elected_controller: string | null;
   capacity_bytes: number;
   allocated_bytes: number;
   write_p99_micros: number | null;
+  used_bytes: number;
+  free_bytes: number;
+  latency_target_micros: number | null;
   warnings: string[];
 }
 
@@ -32,6 +46,9 @@ interface NodeStatus {
   replica_count: number;
   in_sync_replica_count: number;
   resyncing_replica_count: number;
+  used_bytes: number;
+  free_bytes: number;
+  slowness: { latency_micros: number; peer_latency_micros: number } | null;
   is_draining: boolean;
   is_in_maintenance: boolean;
 }
@@ -41,7 +58,8 @@ interface ReplicaStatus {
   rack: string | null;
   state: string;
   reason: string | null;
-  progress: { region_count: number; finished_region_count: number } | null;
+  progress: { total_bytes: number; finished_bytes: number } | null;
+  is_quarantined: boolean;
 }
 
 interface VolumeStatus {
@@ -53,6 +71,23 @@ interface VolumeStatus {
   replicas: ReplicaStatus[];
   reason: string | null;
   options: string[];
+  used_bytes: number;
+  lost_block_count: number;
+  lost_ranges: { offset_bytes: number; length_bytes: number }[];
+  attachments: AttachmentStatus[];
+  fenced_clients: AttachmentStatus[];
+}
+
+interface AttachmentStatus {
+  id: string;
+  gateway: string;
+  client: string;
+  is_read_only: boolean;
+}
+
+interface VolumePage {
+  volumes: VolumeStatus[];
+  totalCount: number;
 }
 
 type GraphEntry =
@@ -68,7 +103,9 @@ type GraphEntry =
       is_head: boolean;
       is_fork: boolean;
       nodes: string[];
+      writes_since_fork: number | null;
     }
+  | { kind: "unreachable_branch"; node: string; writes_since_fork: number | null }
   | { kind: "diverged_writes"; node: string; first_sequence: number; last_sequence: number }
   | { kind: "omitted"; first_number: number; last_number: number };
 
@@ -86,5 +123,6 @@ interface LineageGraph {
 
 interface VolumeEvent {
   time_millis: number;
+  actor: string | null;
   message: string;
 }

@@ -1,4 +1,4 @@
-// One volume: its replicas, lineage graph and events.
+// One volume: its replicas, attachments, lineage graph and events.
 
 import { fetchJson } from "./api.js";
 import {
@@ -13,52 +13,106 @@ import { formatBytes } from "./format.js";
 import { createLineageGraph } from "./lineage-graph.js";
 import { createResyncBar, createVolumeBadges } from "./volume-table.js";
 
+/** @param {string} name */
+function buildVolumePath(name) {
+  return `volumes/${encodeURIComponent(name)}`;
+}
+
+/** @param {number} timeMillis since the Unix epoch */
+function createTime(timeMillis) {
+  return createElement(
+    "time",
+    {},
+    new Date(timeMillis).toISOString().replace("T", " ").slice(0, -1),
+  );
+}
+
 /**
- * Fetches and renders the volume `name`.
- * @param {string} name
+ * Returns nothing if `rows` is empty.
+ * @param {string} title
+ * @param {string[]} header
+ * @param {import("./dom.js").Child[][]} rows
  */
-export async function loadVolumeDetail(name) {
-  const path = `volumes/${encodeURIComponent(name)}`;
-  /** @type {[VolumeStatus, LineageGraph, VolumeEvent[]]} */
-  const [volume, graph, events] = await Promise.all([
-    fetchJson(path),
-    fetchJson(`${path}/lineage/graph`),
-    fetchJson(`${path}/events`),
+function createTitledTable(title, header, rows) {
+  return rows.length === 0 ? [] : [createElement("h3", {}, title), createTable(header, rows)];
+}
+
+/** @param {AttachmentStatus[]} attachments */
+function listAttachmentRows(attachments) {
+  return attachments.map(({ id, gateway, client, is_read_only }) => [
+    createElement("code", {}, id),
+    gateway,
+    client,
+    is_read_only ? "read-only" : "read-write",
   ]);
-  const replicaRows = volume.replicas.map((replica) => {
-    const lineage = graph.replicas.find(({ node }) => node === replica.node);
-    return [
-      replica.node,
-      replica.rack,
-      createElement("div", {}, createBadge(replica.state), createResyncBar([replica])),
-      lineage ? createBadge(lineage.verdict) : null,
-      lineage?.reason.replace(`${lineage.verdict}: `, "") ?? replica.reason,
-    ];
-  });
-  const eventRows = events
-    .toReversed()
-    .map(({ time_millis, message }) => [
-      createElement("time", {}, new Date(time_millis).toISOString().replace("T", " ").slice(0, -1)),
-      message,
-    ]);
-  const attachment = volume.owner ? `attached at ${volume.owner}` : "not attached";
+}
+
+/** @param {string} name */
+export async function loadVolumeStatus(name) {
+  /** @type {VolumeStatus} */
+  const volume = await fetchJson(buildVolumePath(name));
+  const replicaRows = volume.replicas.map((replica) => [
+    replica.node,
+    replica.rack,
+    createElement(
+      "div",
+      { class: "badges" },
+      createBadge(replica.state),
+      replica.is_quarantined && replica.state !== "quarantined" && createBadge("quarantined"),
+      createResyncBar([replica]),
+    ),
+    replica.reason,
+  ]);
+  const details = [
+    `${formatBytes(volume.used_bytes)} of ${formatBytes(volume.size_bytes)} used`,
+    `generation ${volume.generation}`,
+    volume.owner ? `served by ${volume.owner}` : "no client is connected",
+  ];
+  const attachmentHeader = ["Id", "Gateway", "Client", "Access"];
   return [
     createVolumeBadges(volume),
-    createElement(
-      "p",
-      {},
-      createMutedText(
-        `${formatBytes(volume.size_bytes)}, generation ${volume.generation}, ${attachment}`,
-      ),
-    ),
+    createElement("p", {}, createMutedText(details.join(", "))),
     volume.reason !== null && createNotice(volume.reason),
     volume.options.length > 0 &&
       createElement("ol", {}, ...volume.options.map((option) => createMessage("li", {}, option))),
-    createElement("h3", {}, "Replicas"),
-    createTable(["Node", "Rack", "State", "Verdict", "Reason"], replicaRows),
-    createElement("h3", {}, "Lineage"),
-    createLineageGraph(graph),
-    createElement("h3", {}, "Events"),
-    createTable(["Time (UTC)", "Event"], eventRows),
+    ...createTitledTable(
+      "Lost ranges",
+      ["Offset in bytes", "Length"],
+      volume.lost_ranges.map((range) => [
+        String(range.offset_bytes),
+        formatBytes(range.length_bytes),
+      ]),
+    ),
+    ...createTitledTable("Replicas", ["Node", "Rack", "State", "Reason"], replicaRows),
+    ...createTitledTable("Attachments", attachmentHeader, listAttachmentRows(volume.attachments)),
+    ...createTitledTable(
+      "Fenced clients",
+      attachmentHeader,
+      listAttachmentRows(volume.fenced_clients),
+    ),
   ];
+}
+
+/** @param {string} name */
+export async function loadVolumeLineage(name) {
+  /** @type {LineageGraph} */
+  const graph = await fetchJson(`${buildVolumePath(name)}/lineage/graph`);
+  const rows = graph.replicas.map(({ node, verdict, reason }) => [
+    node,
+    createBadge(verdict),
+    reason.startsWith(`${verdict}: `) ? reason.slice(verdict.length + 2) : reason,
+  ]);
+  return [createLineageGraph(graph), createTable(["Node", "Verdict", "Reason"], rows)];
+}
+
+/** @param {string} name */
+export async function loadVolumeEvents(name) {
+  /** @type {VolumeEvent[]} */
+  const events = await fetchJson(`${buildVolumePath(name)}/events`);
+  const rows = events.map(({ time_millis, actor, message }) => [
+    createTime(time_millis),
+    actor,
+    message,
+  ]);
+  return [createTable(["Time (UTC)", "Actor", "Event"], rows.toReversed())];
 }

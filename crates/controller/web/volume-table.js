@@ -1,6 +1,6 @@
 // The list of volumes. The controller filters and limits it, so its cost does not grow with the fleet.
 
-import { fetchJson } from "./api.js";
+import { sendRequest } from "./api.js";
 import {
   createBadge,
   createElement,
@@ -8,7 +8,7 @@ import {
   createProgressBar,
   createTable,
 } from "./dom.js";
-import { formatBytes, formatNumber, formatState } from "./format.js";
+import { formatBytes, formatCount, formatNumber, formatState } from "./format.js";
 import { buildFragment, getSelected } from "./selection.js";
 
 const PAGE_ROW_COUNT = 100;
@@ -17,58 +17,66 @@ function getRowLimit() {
   return Math.max(Number.parseInt(getSelected("limit")) || 0, PAGE_ROW_COUNT);
 }
 
-/**
- * Returns the volumes that need attention, then the others. An extra row shows that there are more.
- * @param {string} search
- */
-export async function fetchVolumes(search) {
-  const query = { search, node: getSelected("node"), limit: String(getRowLimit() + 1) };
-  /** @type {VolumeStatus[][]} */
-  const lists = await Promise.all([
-    fetchJson("volumes", { ...query, needs_attention: "true" }),
-    fetchJson("volumes", query),
-  ]);
-  return [...new Map(lists.flat().map((volume) => [volume.name, volume])).values()];
+/** @param {Record<string, string>} query */
+async function fetchPage(query) {
+  const response = await sendRequest("volumes", query);
+  /** @type {VolumeStatus[]} */
+  const volumes = await response.json();
+  return { volumes, totalCount: Number(response.headers.get("x-total-count")) };
 }
 
-/** @param {VolumeStatus[]} volumes */
-export function renderVolumeTable(volumes) {
+/**
+ * Returns an exact match of the search, then the volumes that need attention, then the others.
+ * @returns {Promise<VolumePage>}
+ */
+export async function fetchVolumes() {
+  const search = getSelected("search").toLowerCase();
+  const query = { search, node: getSelected("node"), limit: String(getRowLimit()) };
+  const urgentPage = fetchPage({ ...query, needs_attention: "true" });
+  if (getSelected("needs_attention")) return urgentPage;
+  const [urgent, all] = await Promise.all([urgentPage, fetchPage(query)]);
+  const exactMatches = all.volumes.filter((volume) => volume.name.toLowerCase() === search);
+  const ordered = [...exactMatches, ...urgent.volumes, ...all.volumes];
+  const volumes = [...new Map(ordered.map((volume) => [volume.name, volume])).values()];
+  return { volumes: volumes.slice(0, getRowLimit()), totalCount: all.totalCount };
+}
+
+/** @param {VolumePage} page */
+export function describeTotal({ volumes, totalCount }) {
+  return `${formatNumber(volumes.length)} of ${formatNumber(totalCount)}`;
+}
+
+/** @param {VolumePage} page */
+export function renderVolumeTable({ volumes, totalCount }) {
   if (volumes.length === 0) return [createElement("p", { class: "muted" }, "No volume matches.")];
   const limit = getRowLimit();
-  const rows = volumes
-    .slice(0, limit)
-    .map((volume) => [
-      createElement("a", { href: buildFragment("volume", volume.name) }, volume.name),
-      createVolumeBadges(volume),
-      formatBytes(volume.size_bytes),
-      volume.owner ?? createMutedText("none"),
-      createElement("div", { class: "badges" }, ...volume.replicas.map(createReplicaBadge)),
-      createResyncBar(volume.replicas),
-    ]);
+  const rows = volumes.map((volume) => [
+    createElement("a", { href: buildFragment("volume", volume.name) }, volume.name),
+    createElement("div", {}, createVolumeBadges(volume), createResyncBar(volume.replicas)),
+    createElement("div", { class: "badges" }, ...volume.replicas.map(createReplicaBadge)),
+    `${formatBytes(volume.used_bytes)} of ${formatBytes(volume.size_bytes)}`,
+    volume.owner ?? createMutedText("none"),
+  ]);
   const moreLink = createElement(
     "a",
     { href: buildFragment("limit", String(limit * 2)) },
     "Show more",
   );
   return [
-    createTable(["Name", "State", "Size", "Owner", "Replicas", "Resync"], rows),
-    volumes.length > limit &&
-      createElement(
-        "p",
-        { class: "muted" },
-        `These are the first ${formatNumber(limit)}. `,
-        moreLink,
-      ),
+    createTable(["Name", "State", "Replicas", "Used", "Owner"], rows),
+    totalCount > limit && createElement("p", {}, moreLink),
   ];
 }
 
 /** @param {VolumeStatus} volume */
 export function createVolumeBadges(volume) {
-  const isQuarantined = volume.replicas.some((replica) => replica.state === "quarantined");
+  const isQuarantined = volume.replicas.some((replica) => replica.is_quarantined);
+  const lostCount = volume.lost_block_count;
   return createElement(
     "div",
     { class: "badges" },
-    createBadge(volume.state),
+    (volume.state !== "healthy" || lostCount === 0) && createBadge(volume.state),
+    lostCount > 0 && createBadge("lost_blocks", formatCount(lostCount, "lost block")),
     isQuarantined && createBadge("quarantined"),
   );
 }
@@ -81,8 +89,5 @@ function createReplicaBadge({ node, state }) {
 /** @param {ReplicaStatus[]} replicas */
 export function createResyncBar(replicas) {
   const progress = replicas.find((replica) => replica.progress)?.progress ?? null;
-  return (
-    progress &&
-    createProgressBar("resyncing", progress.finished_region_count, progress.region_count)
-  );
+  return progress && createProgressBar("resyncing", progress.finished_bytes, progress.total_bytes);
 }

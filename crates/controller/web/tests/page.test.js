@@ -1,90 +1,25 @@
-// The page in headless Chromium, against one real cluster. The tests run in order.
+// Sign-in, lists and layout. The tests run in order.
 
 import assert from "node:assert/strict";
-import { after, afterEach, before, beforeEach, test } from "node:test";
-import { chromium } from "playwright-core";
+import { test } from "node:test";
 
 import {
+  browser,
+  cluster,
+  page,
+  selectPanel,
+  signIn,
+  waitForCount,
+  waitForText,
+} from "./browser.js";
+import {
   accessVolume,
-  removeCluster,
+  restartControllerWithHttps,
   runCommand,
   runLocalCommand,
-  runProgram,
-  startCluster,
 } from "./cluster.js";
 
-/** Detects a hang. It is not a performance requirement. */
-const TIMEOUT_MILLIS = 90_000;
 const MARKUP = '"><img id="injected" src="x">`<b id="injected">`';
-
-/** @type {import("playwright-core").Browser} */
-let browser;
-/** @type {import("playwright-core").Page} */
-let page;
-/** @type {{ url: string, token: string }} */
-let cluster;
-/** @type {string[]} Uncaught exceptions, policy violations and requests to other origins. */
-let problems;
-
-before(async () => {
-  const { stdout } = await runProgram("sh", ["-c", "command -v chromium"]);
-  browser = await chromium.launch({ executablePath: stdout.trim() });
-  cluster = await startCluster();
-  await runCommand("volume", "create", "--size=64MiB", "vm-1", "vm-2", "vm-3");
-});
-
-after(() => Promise.all([removeCluster(), browser?.close()]));
-
-beforeEach(async () => {
-  problems = [];
-  page = await browser.newPage();
-  page.setDefaultTimeout(TIMEOUT_MILLIS);
-  page.on("pageerror", (error) => problems.push(error.message));
-  page.on("console", (message) => {
-    if (!message.text().startsWith("Failed to load resource")) problems.push(message.text());
-  });
-  page.on("request", (request) => {
-    if (!request.url().startsWith(cluster.url)) problems.push(request.url());
-  });
-  await page.goto(cluster.url);
-  await signIn(cluster.token);
-  await waitForText("#volume-table", "vm-1");
-});
-
-afterEach(async () => {
-  await page.close();
-  assert.deepEqual(problems, []);
-});
-
-/** @param {string} token */
-async function signIn(token) {
-  await page.getByLabel("Operator token").fill(token);
-  await page.getByRole("button", { name: "Sign in" }).click();
-}
-
-/**
- * @param {string} selector
- * @param {string | RegExp} text
- */
-function waitForText(selector, text) {
-  return page.locator(selector, { hasText: text }).first().waitFor();
-}
-
-/**
- * @param {string} selector
- * @param {number} count
- */
-function waitForCount(selector, count) {
-  return page.waitForFunction(
-    (expected) => document.querySelectorAll(expected.selector).length === expected.count,
-    { selector, count },
-  );
-}
-
-/** @param {string} title */
-function selectPanel(title) {
-  return `section[aria-label="${title}"]`;
-}
 
 test("a wrong token shows an error and no data", async () => {
   await page.getByRole("button", { name: "Sign out" }).click();
@@ -110,7 +45,7 @@ test("a quarantined volume is listed first, with its fork and events", async () 
   await accessVolume("vm-3", "write -P 2 0 4k");
   await runLocalCommand("kill", "rack-1", "rack-2");
   await runLocalCommand("start", "rack-0");
-  await waitForText("#volume-table tr", /vm-3.*unavailable.*none.*node-1-0 offline/);
+  await waitForText("#volume-table tr", /vm-3.*unavailable.*node-1-0 offline.*none/);
   await waitForText(selectPanel("Nodes"), "1 of 3 up");
   await runCommand("volume", "force-promote", "vm-3", "--node=node-0-0", "--accept-data-loss");
   await runLocalCommand("start", "rack-1", "rack-2");
@@ -164,4 +99,97 @@ test("a long list is limited, extended and filtered", async () => {
   await waitForCount("#volume-table tbody tr", 1);
   await page.getByRole("link", { name: /^node-2-0:/ }).click();
   await waitForText("#node-filter", "on node-2-0");
+});
+
+test("a search ignores case, lists the exact match first, and survives navigation", async () => {
+  await runCommand("volume", "create", "--size=1MiB", "a-zone-1");
+  await page.getByLabel("Filter by name").fill("ZONE-1");
+  await waitForText("#volume-total", "22 of 22");
+  assert.equal(await page.locator("#volume-table tbody a").first().textContent(), "zone-1");
+  await page.reload();
+  await waitForText("#volume-total", "22 of 22");
+  await page.getByLabel("Needs attention").check();
+  await waitForText("#volume-table", "No volume matches");
+  await page.goBack();
+  await waitForText("#volume-total", "22 of 22");
+  assert.equal(await page.getByLabel("Filter by name").inputValue(), "ZONE-1");
+  await page.getByLabel("Filter by name").fill("");
+  await waitForText("#volume-total", "100 of 114");
+});
+
+test("the focus stays on its volume when the rows are reordered", async () => {
+  await page.getByRole("link", { name: "vm-2" }).focus();
+  await runCommand("volume", "create", "--size=1MiB", "a-first");
+  await waitForText("#volume-table", "a-first");
+  assert.equal(await page.locator(":focus").textContent(), "vm-2");
+});
+
+test("the states of a volume with a 63-character name fit a narrow screen", async () => {
+  const name = "w".repeat(63);
+  await runCommand("volume", "create", "--size=1MiB", name);
+  await page.getByLabel("Filter by name").fill(name);
+  await waitForCount("#volume-table .badge", 4);
+  for (const width of [390, 1280]) {
+    await page.setViewportSize({ width, height: 800 });
+    for (const badge of await page.locator("#volume-table .badge, #data-age").all()) {
+      const box = await badge.boundingBox();
+      assert.ok(box && box.x + box.width <= width, `width=${width}, box=${JSON.stringify(box)}`);
+    }
+  }
+});
+
+test("every badge has a contrast of at least 4.5 in both color schemes", async () => {
+  await waitForText("#volume-table .badge", "quarantined");
+  for (const colorScheme of /** @type {const} */ (["light", "dark"])) {
+    await page.emulateMedia({ colorScheme });
+    const ratios = await page.locator(".badge").evaluateAll((badges) => {
+      /** @param {string} color */
+      const computeLuminance = (color) => {
+        const probe = document.body.appendChild(document.createElement("span"));
+        probe.style.color = `color(from ${color} xyz x y z)`;
+        const luminance = Number(getComputedStyle(probe).color.split(" ")[2]);
+        probe.remove();
+        return luminance;
+      };
+      return badges.map((badge) => {
+        const { color, backgroundColor } = getComputedStyle(badge);
+        const values = [color, backgroundColor].map((value) => computeLuminance(value) + 0.05);
+        return Math.max(...values) / Math.min(...values);
+      });
+    });
+    assert.ok(Math.min(...ratios) >= 4.5, `${colorScheme}: ${Math.min(...ratios)}`);
+  }
+});
+
+test("a map of 900 nodes shows a slow one with its latency and space", async () => {
+  await page.route("**/v1/nodes?", async (route) => {
+    const [node] = await (await route.fetch()).json();
+    const json = Array.from({ length: 900 }, (_, index) => ({
+      ...node,
+      name: `node-${index}`,
+      rack: `rack-${index % 30}`,
+    }));
+    const slowness = { latency_micros: 60_000, peer_latency_micros: 500 };
+    Object.assign(json[899], { state: "slow", slowness, used_bytes: 2 ** 40, free_bytes: 2 ** 30 });
+    await route.fulfill({ json });
+  });
+  await waitForCount(".node", 900);
+  assert.equal(await page.locator(".rack").count(), 30);
+  await waitForText(".rack.has-fault", "rack-29");
+  const title = await page.locator('.node[data-state="slow"]').getAttribute("title");
+  assert.match(
+    title ?? "",
+    /node-899: slow.*1 TiB used, 1 GiB free, 60.00 ms against its peers' 0.50 ms/,
+  );
+  await page.unrouteAll({ behavior: "wait" });
+});
+
+test("an operator signs in over HTTPS", async () => {
+  await restartControllerWithHttps();
+  const securePage = await browser.newPage({ ignoreHTTPSErrors: true });
+  await securePage.goto(cluster.url.replace("http:", "https:"));
+  await securePage.getByLabel("Operator token").fill(cluster.token);
+  await securePage.getByRole("button", { name: "Sign in" }).click();
+  await securePage.getByRole("link", { name: "vm-1" }).waitFor();
+  await securePage.close();
 });

@@ -1,0 +1,138 @@
+// The page never looks healthy while the cluster is not, and shows what a choice loses.
+
+import assert from "node:assert/strict";
+import { writeFile } from "node:fs/promises";
+import { test } from "node:test";
+
+import { cluster, page, selectPanel, waitForCount, waitForText } from "./browser.js";
+import { accessVolume, runCommand, runLocalCommand, runWhilePaused } from "./cluster.js";
+
+const LOAD_PANEL = selectPanel("Foreground write p99");
+
+/**
+ * Runs `action` while a client writes to vm-1.
+ * @param {() => Promise<void>} action
+ */
+async function runUnderLoad(action) {
+  const controller = new AbortController();
+  const options = { repeatCount: 5000, signal: controller.signal };
+  const load = assert.rejects(accessVolume("vm-1", "write -q 0 4k; sleep 100", options));
+  await waitForText(LOAD_PANEL, "slowest gateway")
+    .then(action)
+    .finally(() => controller.abort());
+  await load;
+}
+
+test("a dead etcd member and a dead gateway are named", async () => {
+  await runLocalCommand("kill", "etcd-2");
+  await waitForText("#warnings", /etcd member at https:.* does not answer/);
+  await runLocalCommand("start", "etcd-2");
+  await runUnderLoad(async () => {
+    await runLocalCommand("kill", "gateway-0");
+    await waitForText("#warnings", /that are down.*: gateway-0/);
+    await waitForText(LOAD_PANEL, "No gateway");
+    await page.getByRole("link", { name: "vm-1" }).click();
+    await waitForText("#volume-status", /Attachments.*gateway-0process \d+read-write/);
+  });
+  await runLocalCommand("start", "gateway-0");
+  await waitForCount("#warnings .notice", 0);
+});
+
+test("stalled and failed requests are not shown as throughput", async () => {
+  await runUnderLoad(async () => {
+    await runLocalCommand("kill", "rack-1", "rack-2");
+    await waitForText(LOAD_PANEL, /No write completes 0 writes.*requests stalled on 1 volume/);
+    await waitForText(LOAD_PANEL, /No write completes 0 writes.*1 failed requests\/s/);
+  });
+  await runLocalCommand("start", "rack-1", "rack-2");
+  await waitForText(selectPanel("Volumes"), "3 of 3 healthy");
+});
+
+test("a latency above the nodes' target is marked", async () => {
+  let p99Micros = 2000;
+  await page.route("**/v1/cluster?", async (route) => {
+    const status = await (await route.fetch()).json();
+    await route.fulfill({
+      json: { ...status, write_p99_micros: p99Micros, latency_target_micros: 10_000 },
+    });
+  });
+  await waitForText(LOAD_PANEL, /2.00 ms.*in totaltarget of 10.00 ms/);
+  p99Micros = 30_000_000;
+  await waitForText(LOAD_PANEL, /30 s.*above the target of 10.00 ms/);
+  await waitForCount('.chart[data-state="failing"]', 1);
+  await page.unrouteAll({ behavior: "wait" });
+});
+
+test("the age of stale data stays in view", async () => {
+  await page.setViewportSize({ width: 390, height: 300 });
+  await page.locator("#rack-map").scrollIntoViewIfNeeded();
+  await runWhilePaused("controller-0", async () => {
+    await waitForText("#data-age", /stale: updated \d+ s ago/);
+    await waitForCount("#dashboard.stale", 1);
+    const box = await page.locator("#data-age").boundingBox();
+    assert.ok(box && box.y >= 0 && box.y < 300, JSON.stringify(box));
+  });
+  await waitForCount(".stale", 0);
+  await page.goto(`${cluster.url}#volume=vm-2`);
+  await waitForText("#volume-lineage", "current");
+  await runWhilePaused("node-0-0", async () => {
+    await waitForText("#lineage-age", "stale");
+    await waitForText("#volume-status", /node-0-0rack-0offline/);
+  });
+  await waitForText(selectPanel("Volumes"), "3 of 3 healthy");
+});
+
+test("each side of a divergence shows its writes, also while it is down", async () => {
+  await runCommand("volume", "delete", "vm-3", "--yes");
+  await runCommand("volume", "create", "--size=64MiB", "--min-write-replicas=1", "vm-3");
+  await page.goto(`${cluster.url}#volume=vm-3`);
+  await accessVolume("vm-3", "write -q 0 4k", { repeatCount: 8 });
+  await runLocalCommand("kill", "rack-0");
+  await accessVolume("vm-3", "write -q 0 4k", { repeatCount: 500 });
+  await waitForText("#volume-status", /no client is connected.*node-0-0rack-0offline/);
+  await runLocalCommand("kill", "rack-1", "rack-2");
+  await runLocalCommand("start", "rack-0");
+  await waitForText("#volume-status li", /node-0-0 .* lacks: at least 500\./);
+  await waitForText("#volume-status code", /force-promote vm-3 --node node-0-0$/);
+  await runCommand("volume", "force-promote", "vm-3", "--node=node-0-0", "--accept-data-loss");
+  await runLocalCommand("start", "rack-1", "rack-2");
+  await waitForCount('#volume-lineage td [data-state="diverged"]', 2);
+  await accessVolume("vm-3", "write -q 0 4k", { repeatCount: 5 });
+  await waitForText(".graph-row", /write 85 writes since the forkheadnode-0-0/);
+  await waitForText(".graph-row", /500 writes since the fork.*node-1-0/);
+  await waitForText("#volume-status code", /resolve vm-3 --keep node-0-0$/);
+  await waitForText("#volume-status code", /resolve vm-3 --keep node-[12]-0$/);
+
+  await runLocalCommand("kill", "rack-1", "rack-2");
+  await waitForText(
+    ".graph-row",
+    "at least 500 writes since the forkquarantined and unreachablenode-2-0",
+  );
+  await waitForText("#volume-table tr", /vm-3.*quarantined.*node-2-0 offline/);
+  await runLocalCommand("start", "rack-1");
+  await waitForText("#volume-status", "node-1-0rack-1quarantined");
+  await runCommand("volume", "resolve", "vm-3", "--keep=node-0-0", "--yes");
+  await waitForText(
+    "#volume-status li",
+    "on node-2-0 was discarded, and is erased when its node starts",
+  );
+  assert.doesNotMatch((await page.locator("#volume-status").textContent()) ?? "", /replica export/);
+  await runLocalCommand("start", "rack-2");
+  await waitForText(selectPanel("Volumes"), "3 of 3 healthy");
+});
+
+test("a block that is corrupt on all replicas is shown as lost", async () => {
+  await accessVolume("vm-2", "write -q 0 4k");
+  const { stdout } = await runCommand("volume", "status", "vm-2", "--json");
+  await runLocalCommand("stop", "rack-0", "rack-1", "rack-2");
+  for (const replica of JSON.parse(stdout).replicas) {
+    await writeFile(replica.image_path, "corrupt", { flag: "r+" });
+  }
+  await runLocalCommand("start", "rack-0", "rack-1", "rack-2");
+  await accessVolume("vm-2", "read -q 4k 4k");
+  await assert.rejects(runCommand("volume", "scrub", "vm-2", "--wait"));
+  await waitForText("#volume-table tbody tr:first-child", /^vm-21 lost block/);
+  await waitForText(selectPanel("Volumes"), "1 with lost blocks");
+  await page.getByRole("link", { name: "vm-2" }).click();
+  await waitForText("#volume-status", /Lost ranges.*Length04 KiB/);
+});
