@@ -201,6 +201,10 @@ pub enum ReplicaRecord {
         acked_sequence: u64,
         source_base: u64,
         source_regions: RegionSet,
+        /// `source_regions` includes the streamed writes, so the replica's own bits are dropped. They
+        /// mark every copied block, and would keep a third replica from proving its copy current.
+        /// It is false only in a log of disk format 1.
+        covers_stream: bool,
     },
     Quarantine,
     /// Makes the replica blank. Its blocks stay, so that the resync copies only differences.
@@ -294,6 +298,7 @@ impl Replica {
                 acked_sequence,
                 source_base,
                 source_regions,
+                covers_stream,
             } => {
                 let sequence = self.stream_sequence;
                 summary.lineage.apply_suffix(lineage);
@@ -303,6 +308,9 @@ impl Replica {
                     sequence,
                     ..ReplicaSummary::default()
                 };
+                if *covers_stream {
+                    self.bitmap = IntentBitmap::default();
+                }
                 self.bitmap.adopt_source(*source_base, source_regions, sequence);
                 self.store_acked_sequence(*acked_sequence);
             }

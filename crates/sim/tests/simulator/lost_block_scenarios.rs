@@ -98,6 +98,29 @@ fn target_of_an_unreadable_source_serves_only_the_blocks_that_the_bitmaps_prove_
     script.assert_converged(&[(BLOCK, unchanged), (BLOCK + 1, missed)]);
 }
 
+/// B and D are rebuilt from C, which has lost `BLOCK` with its checksum. C is absent when A returns.
+#[test]
+fn bitmap_of_a_rebuilt_replica_proves_a_returning_copy_current() {
+    let (mut script, stamp) = start_with_corrupt_copy();
+    script.cut_power(&[A]);
+    script.write_block(BLOCKS[1]);
+    script.inject_fault(Fault::WipeDisk(B));
+    script.inject_fault(Fault::ShutDownNode(C));
+    for corruption in [Corruption::DataBit, Corruption::ChecksumSector] {
+        script.inject_fault(Fault::CorruptBlock { node: C, volume: 0, block: BLOCK, corruption });
+    }
+    script.start_nodes(&[B, C]);
+    script.assign_node(D);
+    script.wait_until_in_sync(&[B, C, D]);
+    assert_eq!(script.read_block(BLOCK), None);
+
+    script.cut_power(&[C]);
+    script.wait_until_in_sync(&[B, D]);
+    script.start_nodes(&[A]);
+    wait_for_recovery(&mut script);
+    assert_eq!(script.read_block(BLOCK), Some(stamp));
+}
+
 #[test]
 fn write_does_not_wait_for_the_repair_of_another_block() {
     let (mut script, _) = start_with_corrupt_copy();

@@ -46,6 +46,8 @@ define_stored_enum!(StoredRecord for ReplicaRecord {
         acked_sequence: u64,
         source_base: u64,
         source_regions: StoredRegions,
+        #[serde(default)]
+        covers_stream: bool,
     },
     SetChecksums { extents: Vec<StoredExtent>, checksums: Bytes },
     Quarantine,

@@ -78,6 +78,7 @@ fn build_history() -> History {
         acked_sequence: 12,
         source_base: 1,
         source_regions: bitmap.get_regions(),
+        covers_stream: false,
     });
     history.append_record(ReplicaRecord::Quarantine);
     history.append_record(ReplicaRecord::MarkDamaged);

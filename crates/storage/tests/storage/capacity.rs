@@ -110,8 +110,13 @@ fn smallest_log_takes_the_largest_record_at_every_fill_level() {
     let block_count = MAX_VOLUME_BYTES / BLOCK_BYTES as u64;
     let mut source_regions = RegionSet::default();
     source_regions.insert_range(0..block_count / REGION_BLOCKS);
-    let record =
-        ReplicaRecord::FinishResync { lineage, acked_sequence: 0, source_base: 0, source_regions };
+    let record = ReplicaRecord::FinishResync {
+        lineage,
+        acked_sequence: 0,
+        source_base: 0,
+        source_regions,
+        covers_stream: true,
+    };
 
     let config = build_default_config(MIN_LOG_BYTES);
     let mut store = TestStore::open(SimulatedDisk::new(1), config, 1);

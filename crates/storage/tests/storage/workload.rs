@@ -72,6 +72,7 @@ impl<D: Disk> TestStore<D> {
                 acked_sequence: sequence,
                 source_base: 0,
                 source_regions: RegionSet::default(),
+                covers_stream: true,
             },
             2 => ReplicaRecord::BeginResync { stream_start: sequence + 10 },
             _ if summary.prepared.is_some() => ReplicaRecord::Activate,

@@ -202,10 +202,16 @@ impl Resync {
         acked_sequence: u64,
     ) {
         assert!(self.is_copied(), "the copy of volume={:?} is incomplete", self.owner.volume);
-        let Changes { base: source_base, regions: source_regions, .. } =
+        let Changes { base: source_base, regions: mut source_regions, .. } =
             self.scope.into_source_changes();
-        let record =
-            ReplicaRecord::FinishResync { lineage, acked_sequence, source_base, source_regions };
+        self.pulls.add_streamed_regions(&mut source_regions);
+        let record = ReplicaRecord::FinishResync {
+            lineage,
+            acked_sequence,
+            source_base,
+            source_regions,
+            covers_stream: true,
+        };
         context.store.append_record(self.owner.volume, record);
         context.statistics.finished_resync_count += 1;
     }

@@ -12,7 +12,7 @@ use super::{
     sources::{SourceReply, Sources, report_malformed_reply},
 };
 use crate::{
-    bitmap::{BlockSet, REGION_BLOCKS},
+    bitmap::{BlockSet, REGION_BLOCKS, RegionSet},
     block::{
         BLOCK_BYTES, BlockHasher, Blocks, Checksum, Extent, MAX_MESSAGE_BLOCKS, iterate_blocks,
     },
@@ -138,6 +138,16 @@ impl Pulls {
         self.finished_block_count += self.unrequested_blocks.count_in_range(extent.to_range());
         self.unrequested_blocks.remove_range(extent.to_range());
         self.unproven_blocks.remove_range(extent.to_range());
+    }
+
+    pub fn add_streamed_regions(&self, regions: &mut RegionSet) {
+        let mut next_region = 0;
+        while let Some(block) =
+            self.streamed_blocks.iterate_from(next_region * REGION_BLOCKS).next()
+        {
+            next_region = block / REGION_BLOCKS + 1;
+            regions.insert_range(next_region - 1..next_region);
+        }
     }
 
     /// Returns whether `block` will be pulled, which it is unless the stream has written it.
