@@ -111,7 +111,12 @@ impl NodeHistory {
             Some(head) if head.find_member(node).is_some() => summary.lineage.contains(head),
             Some(_) => summary.lineage.get_last().is_some(),
         };
-        if has_expected_history && !summary.is_damaged { Self::Intact } else { Self::Lost }
+        // A prepared entry may have been committed, and other members may have continued from it.
+        if has_expected_history && !summary.is_damaged && summary.prepared.is_none() {
+            Self::Intact
+        } else {
+            Self::Lost
+        }
     }
 }
 

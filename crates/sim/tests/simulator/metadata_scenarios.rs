@@ -131,3 +131,21 @@ fn takeover_from_a_record_without_the_last_resize_is_refused() {
     assert_eq!(script.read_block(BLOCKS[0]), None);
     assert!(is_marked_outdated(script.get_record()));
 }
+
+#[test]
+fn members_with_a_prepared_successor_do_not_confirm_a_restored_record() {
+    let mut script = Script::start_with(1, 1, 3);
+    script.cut_power(&[C]);
+    script.write_block(BLOCKS[0]);
+    let backup = script.simulation.cluster.read_record(0);
+    script.start_nodes(&[C]);
+    script.wait_until("C is a member", |script| script.count_members() == 3);
+    script.cut_power(&[A, B]);
+    script.write_block(BLOCKS[0]);
+    script.crash_writer();
+    script.cut_power(&[C]);
+    script.simulation.cluster.restore_record(0, backup);
+    script.start_nodes(&[A, B]);
+    script.attach_writer();
+    script.assert_unavailable();
+}
