@@ -19,12 +19,15 @@ const UNIQUE_WRITES_POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// A working target reports its progress far more often than this.
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(30);
 
-/// A full replica gets no writes, so it is a source only while no other member has more of them.
+/// A full replica gets no writes, so it is a source only while no other member has more of them,
+/// and no majority has acknowledged one without it.
 fn list_sources(volume: &OwnedVolume) -> impl Iterator<Item = &Session> {
     let get_sequence = |session: &Session| {
         let has_head = volume.record.get_stored().head.is_some();
         let member = session.get_follower().filter(|_| !has_head || volume.is_head_member(session));
-        member.map(|open| open.sent_sequence)
+        member
+            .map(|open| open.sent_sequence)
+            .filter(|&sequence| sequence >= volume.window.get_acked_sequence())
     };
     let max_sequence = volume.sessions.iter().filter_map(get_sequence).max();
     volume
