@@ -7,7 +7,7 @@ use std::{cmp::Reverse, ops::Range};
 
 use serde::{Deserialize, Serialize};
 
-use crate::block::Extent;
+use crate::{block::Extent, lineage::Member, record::VolumeRecord, replica::ReplicaSummary};
 
 /// Bounds the size of the volume record.
 pub const MAX_LOST_EXTENT_COUNT: usize = 32;
@@ -28,6 +28,25 @@ impl LostBlocks {
     pub fn requires_all_replicas(&self) -> bool {
         !self.extents.is_empty()
     }
+}
+
+/// Returns whether an earlier owner began a resync of the replica, and did not make it a member. That
+/// owner may not have recorded the blocks which no source could supply. They have their correct
+/// checksums, so no later resync finds them.
+pub fn may_hide_lost_blocks(
+    record: &VolumeRecord,
+    member: &Member,
+    summary: &ReplicaSummary,
+) -> bool {
+    let finished_epoch = (summary
+        .prepared
+        .as_ref()
+        .filter(|entry| entry.id == record.get_head_id()))
+    .or(summary.lineage.get_last())
+    .filter(|entry| entry.find_member(&member.node).is_none_or(|it| it.instance != member.instance))
+    .map(|entry| entry.epoch);
+    !summary.is_damaged
+        && summary.resync_epoch.or(finished_epoch).is_some_and(|epoch| epoch < record.epoch)
 }
 
 /// Covers the ascending, disjoint `runs` with at most `MAX_LOST_EXTENT_COUNT` extents, by closing

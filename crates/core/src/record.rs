@@ -203,7 +203,8 @@ pub struct VolumeRecord {
     pub discards: Vec<Branch>,
     /// A scrub is due while this exceeds `last_scrub.request`. It is a Unix time in milliseconds.
     pub scrub_request: u64,
-    /// A rebuild cannot recover `lost_blocks`. They are unknown until `last_scrub.request` reaches this.
+    /// `lost_blocks` may be incomplete until `last_scrub.request` reaches this. A rebuild raises it,
+    /// and so does an owner that finds a resync of an earlier one.
     #[serde(default)]
     pub required_scrub_request: u64,
 

@@ -61,6 +61,8 @@ impl Reporter<'_> {
             record.last_scrub = result;
         }
         self.io.publish_snapshots(&mut record.snapshots);
+        record.required_scrub_request =
+            record.required_scrub_request.max(self.volume.required_scrub_request);
         if let Some(lost_blocks) = self.io.summarize_lost_blocks() {
             record.lost_blocks = lost_blocks;
         }
@@ -194,10 +196,15 @@ impl Reporter<'_> {
             .as_ref());
         let is_member = head.is_some_and(|head| head.members.contains(&open.member));
         let (record, verdict) = (self.volume.record.get_stored(), open.verdict);
+        // Only the answer to a proposal shows that the end of a resync is durable.
+        let has_stored_position =
+            !open.was_resynced || self.membership.get_committable_entry(self.volume).is_some();
         let (state, reason) = match (&open.role, verdict) {
             (Role::Idle, Verdict::Diverged(_)) => (ReplicaState::Quarantined, verdict.to_string()),
             _ if open.is_full => (ReplicaState::Offline, NodeError::DiskFull.to_string()),
-            (Role::Following, _) if is_member && !self.is_left_behind(session) => {
+            (Role::Following, _)
+                if is_member && has_stored_position && !self.is_left_behind(session) =>
+            {
                 return (ReplicaState::InSync, None);
             }
             (Role::Following, _) if session.slowness.is_some() => {

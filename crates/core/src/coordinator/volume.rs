@@ -13,6 +13,7 @@ use crate::{
     block::BlockHasher,
     classification::Verdict,
     lineage::{Generation, Member},
+    lost_blocks::may_hide_lost_blocks,
     message::{NodeError, OwnerReply, OwnerRequest, SessionId},
     record::{REPLICA_COUNT, StoredRecord},
     replica::VolumeLabel,
@@ -51,6 +52,8 @@ pub struct OwnedVolume {
     /// One per assigned replica.
     pub sessions: Vec<Session>,
     pub window: Window,
+    /// The least value that this owner publishes in the record's field of that name.
+    pub required_scrub_request: u64,
     /// The ended sessions whose outstanding reads have not been rescheduled yet.
     ended_sessions: VecDeque<SessionId>,
 }
@@ -63,6 +66,7 @@ impl OwnedVolume {
             record: RecordAccess::new(stored),
             sessions: Vec::new(),
             window: Window::default(),
+            required_scrub_request: 0,
             ended_sessions: VecDeque::new(),
         }
     }
@@ -239,6 +243,10 @@ impl OwnedVolume {
             || summary.prepared.as_ref().is_some_and(|entry| !summary.lineage.can_append(entry))
         {
             return Err(SessionFailure::InvalidReply);
+        }
+        let record = self.record.get_stored();
+        if may_hide_lost_blocks(record, &member, &summary) {
+            self.required_scrub_request = record.scrub_request.max(record.last_scrub.request) + 1;
         }
         session.state = SessionState::Open(Box::new(OpenSession::new(member, *summary, is_full)));
         self.context.request_control();

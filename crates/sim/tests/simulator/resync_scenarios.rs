@@ -7,10 +7,10 @@ use mirrorvol_sim::{
     cluster::Process,
     content::{BLOCK_SECTORS, Stamp},
     oracle::{Operation, OperationKind},
-    simulation::Fault,
+    simulation::{Corruption, Fault},
 };
 
-use crate::script::{A, B, BLOCKS, C, FAR_BLOCKS, LONG_RUN_BLOCKS, SECOND, Script};
+use crate::script::{A, B, BLOCKS, C, D, FAR_BLOCKS, LONG_RUN_BLOCKS, SECOND, Script};
 
 /// Either A or B is the source. `None` stands for the owner.
 #[test]
@@ -133,4 +133,25 @@ fn link_that_keeps_breaking_causes_few_generations() {
 #[test]
 fn link_that_keeps_stalling_causes_few_generations() {
     check_flapping_link(|script| script.cut_off_host(script.host, &[Process::Node(C)]));
+}
+
+/// D keeps an unreadable block under the right checksum, so its second resync finds no difference.
+#[test]
+fn owner_that_ends_before_it_records_a_lost_block_leaves_a_scrub_required() {
+    let mut script = Script::start_with(1, 2, 4);
+    script.write_block(BLOCKS[0]);
+    script.run_for(3 * SECOND);
+    let corruption = Corruption::DataBit;
+    script.inject_fault(Fault::CorruptBlock { node: C, volume: 0, block: BLOCKS[0], corruption });
+    script.cut_power(&[A, B]);
+    script.assign_node(D);
+    script.wait_until("D lacks the block", |script| {
+        script.get_stored_stamp(D, BLOCKS[0]) == Stamp::UNREADABLE
+    });
+    script.crash_writer();
+    assert!(!script.get_record().lost_blocks.requires_all_replicas());
+
+    script.attach_writer();
+    script.wait_until_in_sync(&[C, D]);
+    assert!(script.get_record().has_unknown_lost_blocks());
 }
