@@ -35,6 +35,7 @@ impl OwnerKnowledge {
     /// A node that fails before the proof is like an absent one: its later writes may be unacknowledged.
     pub fn forget_answer(&mut self, node: NodeIndex) {
         self.answers.retain(|answer| answer.0 != node);
+        self.followers.0.remove(&node);
     }
 
     pub fn record_proposal(&mut self, node: NodeIndex) {
@@ -100,9 +101,10 @@ impl Oracle {
             return;
         }
         let has_intact_member = self.has_provable_head();
-        // Two members are each other's witness.
+        // Two members are each other's witness. Under a majority, two may be all that hold a write.
         let is_rollback_sufficient = match self.iterate_rolled_back_members().count() {
             0 => false,
+            1 if self.record.has_majority_head() => self.iterate_intact_members().count() < 2,
             1 => !has_intact_member,
             _ => has_waited || !has_intact_member,
         };

@@ -159,6 +159,7 @@ impl Simulation {
         self.blocked_links.clear();
         self.paused_processes.clear();
         self.hold_messages(None);
+        self.end_delays();
         for node in 0..self.machines.len() {
             let machine = &mut self.machines[node];
             (machine.is_disk_hung, machine.delay, machine.disk.faults) = Default::default();

@@ -285,6 +285,17 @@ impl Simulation {
         self.steps.insert((time, self.step_count), step);
     }
 
+    /// Makes every message in transit and every disk operation due now.
+    fn end_delays(&mut self) {
+        let is_delayed = |_: &_, step: &mut Step| {
+            matches!(step, Step::Deliver(_) | Step::CompleteDiskOperation(_))
+        };
+        for (_, step) in Vec::from_iter(self.steps.extract_if(.., is_delayed)) {
+            self.schedule_step(self.cluster.now, step);
+        }
+        self.last_delivery_times.clear();
+    }
+
     fn park_step(&mut self, step: Step) {
         if let Step::Deliver(channel @ Channel::Requests(connection)) = step {
             self.machines[connection.node].has_backpressure |=
