@@ -6,7 +6,7 @@ use clap::{Args, Parser};
 use mirrorvol_sim::{
     attachments::run_attachment_seed,
     search::{Bounds, run_search},
-    swarm::{Outcome, Runner, fuzz_messages, run_seed, run_seeds},
+    swarm::{Outcome, Runner, fuzz_messages, run_seed, run_seeds, run_snapshot_seed},
     trace::Trace,
 };
 
@@ -22,12 +22,17 @@ struct Mode {
     /// Simulates guests and their attachments instead of the replication.
     #[arg(long, conflicts_with = "fuzz")]
     attachments: bool,
+    /// Also creates, reads and deletes snapshots.
+    #[arg(long, conflicts_with_all = ["fuzz", "attachments"])]
+    snapshots: bool,
 }
 
 impl Mode {
     fn get_runner(&self) -> Runner {
         if self.fuzz {
             fuzz_messages
+        } else if self.snapshots {
+            run_snapshot_seed
         } else if self.attachments {
             run_attachment_seed
         } else {

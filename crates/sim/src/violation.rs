@@ -23,6 +23,8 @@ pub enum Check {
     SilentDiscard,
     /// P5: replicas at one position differ, or a replica is wrongly reported in sync.
     ContentMismatch,
+    /// A snapshot has wrong content, is lost, returns after its deletion, or keeps its space.
+    WrongSnapshot,
     /// A client reached a volume that it had lost, or a second volume through one name.
     ForeignAccess,
     /// A node logged a write for which its checkpoint finds no space.

@@ -59,6 +59,11 @@ impl SnapshotArea {
     }
 
     pub fn get_pool(&self) -> Range<u64> {
-        self.get_map(self.slot_count).start..self.end_block
+        self.get_map(self.slot_count).start..self.get_probe_block()
+    }
+
+    /// Returns a block that is always zero, so that a trim of it changes nothing.
+    pub fn get_probe_block(&self) -> u64 {
+        self.end_block - 1
     }
 }

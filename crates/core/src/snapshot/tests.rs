@@ -44,7 +44,7 @@ fn stored_blocks_have_their_documented_bytes() {
     assert_eq!(page.iterate_entries(2).collect::<Vec<_>>(), expected);
 
     assert_eq!(AREA.get_map(0), (1 << 30) + 257..(1 << 30) + 257 + (1 << 20));
-    assert_eq!(AREA.get_pool(), (5 << 28) + 257..15 << 28);
+    assert_eq!(AREA.get_pool(), (5 << 28) + 257..(15 << 28) - 1);
 }
 
 #[test]

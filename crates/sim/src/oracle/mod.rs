@@ -9,6 +9,7 @@ mod limits;
 mod register;
 mod replicas;
 mod requests;
+mod snapshots;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -23,6 +24,7 @@ use self::{
     register::{Instant, Observer, Register},
     replicas::ReplicaModel,
     requests::PendingRequest,
+    snapshots::SnapshotModel,
 };
 pub use self::{
     limits::OwnerKnowledge,
@@ -70,6 +72,7 @@ pub struct Oracle {
     /// The writes that a node has saved in a file before a resync discarded them.
     saved_writes: BTreeSet<Stamp>,
     history: History,
+    snapshots: SnapshotModel,
     nodes: Vec<NodeModel>,
     /// The histories that the operator has chosen to discard.
     discards: Vec<Branch>,
@@ -95,6 +98,7 @@ impl Oracle {
             acknowledged_writes: BTreeSet::new(),
             saved_writes: BTreeSet::new(),
             history: History::default(),
+            snapshots: SnapshotModel::default(),
             nodes: vec![NodeModel::default(); node_count],
             discards: Vec::new(),
             corruptions: BTreeMap::new(),
@@ -212,6 +216,7 @@ impl Oracle {
         if self.is_restored && record.owner != previous.owner {
             self.registers.iter_mut().for_each(Register::forget_exposures);
         }
+        self.record_snapshot_list(&previous);
         let is_new = |branch: &&Branch| !previous.discards.contains(branch);
         self.discards.extend(record.discards.iter().filter(is_new).cloned());
         if let Some(head) = record.head.as_ref().filter(|head| head.id != previous.get_head_id()) {

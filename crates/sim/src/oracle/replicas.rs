@@ -165,6 +165,9 @@ impl Oracle {
             return Ok(());
         };
         self.check_overwrite(node, &before, &record)?;
+        if let ReplicaRecord::Write { write, .. } = &record {
+            self.record_snapshot_write(write, &after);
+        }
         if let ReplicaRecord::Write { write, .. } = &record
             && before.replica.summary.resync_epoch.is_some()
         {

@@ -36,7 +36,7 @@ impl Operation {
 
 #[derive(Clone, Debug, Hash)]
 pub(super) struct PendingRequest {
-    operation: Operation,
+    pub operation: Operation,
     start: Instant,
     /// The epoch of the owner that received it.
     pub epoch: u64,
@@ -91,6 +91,7 @@ impl Oracle {
         for register in &mut self.registers[self.layout.find_indexes(operation.sectors.clone())] {
             register.abandon_write(stamp, now);
         }
+        self.snapshots.record_unfinished_operation(&operation);
         operation
     }
 

@@ -69,6 +69,9 @@ impl Run {
                 self.wait_until_healthy(volume, true)?;
             }
             self.check_service(volume)?;
+            if self.simulation.cluster.get_record(volume).volume.snapshot_area.is_some() {
+                self.check_snapshots(volume)?;
+            }
         }
         // The last reads may have started repairs.
         self.run_for(POLL_INTERVAL)?;
@@ -185,7 +188,11 @@ impl Run {
     }
 
     /// Returns `false` if no replica with a history is left.
-    fn wait_until_healthy(&mut self, volume: VolumeIndex, is_attached: bool) -> CheckResult<bool> {
+    pub(super) fn wait_until_healthy(
+        &mut self,
+        volume: VolumeIndex,
+        is_attached: bool,
+    ) -> CheckResult<bool> {
         let start = self.simulation.get_time();
         let mut operator_time = start + OPERATOR_DELAY;
         loop {
@@ -315,8 +322,10 @@ impl Run {
         let cluster = &self.simulation.cluster;
         let descriptor =
             cluster.get_coordinator(host).expect("the owner is running").get_record().volume;
-        let extents =
-            cluster.get_oracle(volume).get_layout().list_extents(descriptor.get_block_count());
+        let extents = cluster
+            .get_oracle(volume)
+            .get_layout()
+            .list_extents(descriptor.get_client_block_count());
         let reads = extents.iter().map(|extent| {
             let end = (extent.get_end() * BLOCK_SECTORS).min(descriptor.size_bytes / SECTOR_BYTES);
             Operation {

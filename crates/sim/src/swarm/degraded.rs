@@ -3,7 +3,7 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use mirrorvol_core::lineage::Member;
+use mirrorvol_core::{coordinator::IoError, lineage::Member};
 
 use super::{Run, profile::COLD_BLOCK};
 use crate::{
@@ -127,7 +127,10 @@ impl Run {
             let result =
                 self.simulation.execute_operation(host, Operation::from_block(kind, block))?;
             self.handle_notifications();
-            if !matches!(result, Some(Ok(_))) {
+            // An unreadable block cannot be overwritten while a snapshot needs its content.
+            let is_protected = matches!(result, Some(Err(IoError::Corrupt { .. })))
+                && self.simulation.cluster.get_record(volume).volume.snapshot_area.is_some();
+            if !matches!(result, Some(Ok(_))) && !is_protected {
                 return Ok(false);
             }
         }

@@ -19,7 +19,8 @@ use crate::{
 impl Run {
     pub(super) fn choose_block(&mut self, volume: VolumeIndex) -> u64 {
         let layout = self.simulation.cluster.get_oracle(volume).get_layout();
-        let blocks = Vec::from_iter(iterate_blocks(&layout.list_extents(u64::MAX)));
+        let mut blocks = Vec::from_iter(iterate_blocks(&layout.list_extents(u64::MAX)));
+        blocks.extend(self.simulation.cluster.get_oracle(volume).list_snapshot_blocks());
         let rng = &mut self.simulation.rng;
         if rng.bool() { COLD_BLOCK } else { blocks[rng.usize(..blocks.len())] }
     }

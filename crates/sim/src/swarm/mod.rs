@@ -11,6 +11,7 @@ mod operator;
 mod profile;
 mod registry;
 mod restore;
+mod snapshots;
 
 use std::{collections::BTreeMap, ops::Range, sync::Mutex, time::Duration};
 
@@ -37,7 +38,7 @@ pub enum Outcome {
     Failed(Violation),
 }
 
-/// `run_seed` or `fuzz_messages`.
+/// `run_seed`, or one of its variants.
 pub type Runner = fn(u64, Trace) -> (Outcome, Coverage);
 
 enum Timer {
@@ -50,6 +51,7 @@ enum Timer {
     RestoreMetadata(Backup),
     RebuildMetadata,
     RollBackMembers(VolumeIndex),
+    SnapshotUsers,
 }
 
 struct Run {
@@ -59,6 +61,7 @@ struct Run {
     /// One per volume, from its first pass on.
     controllers: Vec<Option<Controller>>,
     registry: Registry,
+    snapshot_readers: Vec<snapshots::Reader>,
     connection_count: u64,
     request_count: usize,
     /// Keyed by time, then by the order of insertion.
@@ -71,7 +74,17 @@ struct Run {
 
 /// Runs `seed`, writing to `trace`. The result depends on nothing else.
 pub fn run_seed(seed: u64, trace: Trace) -> (Outcome, Coverage) {
+    complete_run(Run::new(seed, trace))
+}
+
+/// Like `run_seed`, while snapshots are created, read and deleted.
+pub fn run_snapshot_seed(seed: u64, trace: Trace) -> (Outcome, Coverage) {
     let mut run = Run::new(seed, trace);
+    run.set_timer(Duration::ZERO, Timer::SnapshotUsers);
+    complete_run(run)
+}
+
+fn complete_run(mut run: Run) -> (Outcome, Coverage) {
     let result = catch_panic(|| {
         run.inject_disruptions()?;
         run.converge_volumes()
@@ -149,6 +162,7 @@ impl Run {
             clients: (0..client_count).map(create_client).collect(),
             controllers,
             registry,
+            snapshot_readers: Vec::new(),
             simulation,
             connection_count: 0,
             request_count: 0,
@@ -235,6 +249,7 @@ impl Run {
                 self.schedule_disruption();
                 if self.remaining_disruption_count == 0 { Ok(()) } else { self.inject_disruption() }
             }
+            Timer::SnapshotUsers => self.run_snapshot_users(),
             Timer::Inject(fault) => self.simulation.inject_fault(fault),
             Timer::DestroyData(node, fault) => self.destroy_data(node, fault),
             Timer::ReturnNode(node) => self.return_node(node),

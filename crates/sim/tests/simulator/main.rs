@@ -17,4 +17,5 @@ mod rollback_scenarios;
 mod script;
 mod seeded_runs;
 mod slow_node_scenarios;
+mod snapshot_scenarios;
 mod space_scenarios;

@@ -109,7 +109,10 @@ impl Io {
 
     pub fn submit_request(&mut self, volume: &mut OwnedVolume, id: RequestId, request: IoRequest) {
         let (bytes, descriptor) = (request.get_bytes(), &volume.record.get_stored().volume);
-        let must_hold_write = descriptor.snapshot_area.is_some() && !bytes.is_empty();
+        // Before its acquisition the record may be outdated, and lack the volume's first snapshot.
+        let may_have_snapshots = descriptor.snapshot_area.is_some() || !volume.record.is_acquired();
+        let must_hold_write =
+            (may_have_snapshots || self.snapshots.has_held_writes()) && !bytes.is_empty();
         if bytes.end > descriptor.size_bytes {
             let result = Err(IoError::OutOfRange);
             return volume.context.push_action(Action::Complete { id, result });
@@ -266,6 +269,12 @@ impl Io {
             let Self { state, requests, reads, writes, inspections, snapshots, .. } = self;
             let io = &mut SnapshotIo { area, volume, requests, reads, writes, inspections };
             snapshots.run_operations(io, matches!(state, IoState::Writable));
+        } else {
+            while let Some((serial, request)) = self.snapshots.pop_held_write() {
+                let part_count =
+                    self.writes.queue_request(volume, &mut self.reads, serial, request);
+                self.requests.set_part_count(serial, part_count);
+            }
         }
         self.writes.postpone_repairs();
         self.sequence_writes(volume);

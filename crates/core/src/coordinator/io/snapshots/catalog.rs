@@ -11,11 +11,12 @@ use crate::{
     },
 };
 
-#[derive(Clone, Default, Hash)]
+#[derive(Clone, Hash)]
 pub struct Catalog {
     pub directory: Directory,
     /// One for each entry that is not deleted.
     snapshots: Vec<Snapshot>,
+    slot_count: u16,
 }
 
 pub enum Change {
@@ -32,14 +33,14 @@ pub enum Change {
 impl Catalog {
     /// `headers` has a block for each entry that is not deleted. A header is missing only after the
     /// promotion of a partly resynced replica. Such a snapshot has no name, and counts as deleted.
-    pub fn new(mut directory: Directory, headers: &[u8]) -> Self {
+    pub fn new(area: &SnapshotArea, mut directory: Directory, headers: &[u8]) -> Self {
         let entries = directory.0.iter_mut().filter(|entry| !entry.is_deleted);
         let snapshots = entries.zip(headers.chunks(BLOCK_BYTES)).filter_map(|(entry, header)| {
             let snapshot = decode_header(header).filter(|snapshot| snapshot.id == entry.id);
             entry.is_deleted = snapshot.is_none();
             snapshot
         });
-        Self { snapshots: snapshots.collect(), directory }
+        Self { snapshots: snapshots.collect(), directory, slot_count: area.slot_count }
     }
 
     /// A damaged map may name free pool blocks, which its deletion would trim under a new snapshot.
@@ -47,7 +48,8 @@ impl Catalog {
     fn is_answered(&self, list: &SnapshotList, request: &SnapshotRequest) -> bool {
         match request {
             SnapshotRequest::Create { name, .. } => {
-                self.snapshots.iter().any(|it| it.name == *name || list.is_damaged(it))
+                self.snapshots.len() >= self.slot_count.into()
+                    || self.snapshots.iter().any(|it| it.name == *name || list.is_damaged(it))
             }
             SnapshotRequest::Delete(id) => self.snapshots.iter().all(|it| it.id != *id),
         }
@@ -61,12 +63,7 @@ impl Catalog {
     }
 
     /// `reached_goal` is the goal of the reclaimer, if that has finished.
-    pub fn choose_change(
-        &self,
-        area: &SnapshotArea,
-        list: &SnapshotList,
-        reached_goal: Option<Goal>,
-    ) -> Option<Change> {
+    pub fn choose_change(&self, list: &SnapshotList, reached_goal: Option<Goal>) -> Option<Change> {
         let entries = &self.directory.0;
         if let Some(entry) = entries.first().filter(|_| self.snapshots.is_empty()) {
             return Some(Change::Delete(entry.id));
@@ -82,7 +79,7 @@ impl Catalog {
             SnapshotRequest::Create { name, created_millis } => Some(Change::Create {
                 name,
                 created_millis,
-                slot: (0..area.slot_count).find(is_free)?,
+                slot: (0..self.slot_count).find(is_free)?,
             }),
             SnapshotRequest::Delete(id) => Some(Change::Delete(id)),
         })

@@ -55,6 +55,14 @@ impl HeldWrites {
         self.0.insert(serial, HeldWrite::new(request));
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn pop_write(&mut self) -> Option<(Serial, IoRequest)> {
+        self.0.pop_first().map(|(serial, write)| (serial, write.request))
+    }
+
     pub fn find_write(&mut self, serial: Serial) -> Option<&mut HeldWrite> {
         self.0.get_mut(&serial)
     }

@@ -68,6 +68,15 @@ impl Snapshots {
         self.held.insert_write(serial, request);
     }
 
+    pub fn has_held_writes(&self) -> bool {
+        !self.held.is_empty()
+    }
+
+    /// Requires a volume without a snapshot area.
+    pub fn pop_held_write(&mut self) -> Option<(Serial, IoRequest)> {
+        self.held.pop_write()
+    }
+
     pub fn discard_orphans(&mut self, requests: &Requests) {
         self.held.discard_orphans(requests);
     }
@@ -109,7 +118,7 @@ impl Snapshots {
         let reached_goal =
             reclaimer.as_ref().filter(|it| it.is_finished()).map(Reclaimer::get_goal);
         let list = &io.volume.record.get_stored().snapshots;
-        if let Some(change) = catalog.choose_change(&io.area, list, reached_goal)
+        if let Some(change) = catalog.choose_change(list, reached_goal)
             && may_start
             && io.volume.context.poll_deadline(self.next_change_time)
         {
@@ -144,7 +153,7 @@ impl Snapshots {
             }),
             State::ReadingHeaders(serial, directory) => io
                 .poll_read(*serial)?
-                .map(|headers| State::Known(Catalog::new(directory.clone(), &headers))),
+                .map(|headers| State::Known(Catalog::new(&area, directory.clone(), &headers))),
             State::Writing(serial, catalog) => match io.poll_writes(*serial)? {
                 Ok(()) => Ok(State::Known(catalog.clone())),
                 // The outcome is unknown, and only a read of the directory shows it.
@@ -173,7 +182,8 @@ impl Snapshots {
             if !published.is_empty()
                 && published.iter().all(|it| requests.contains(&SnapshotRequest::Delete(it.id)))
             {
-                return write_catalog(io, None, Catalog::default());
+                let empty = Catalog::new(&io.area, Directory::default(), &[]);
+                return write_catalog(io, None, empty);
             }
             self.held.fail_all(io, &error);
         }

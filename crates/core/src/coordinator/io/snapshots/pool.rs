@@ -4,8 +4,8 @@
 
 use std::time::Duration;
 
-use super::operations::SnapshotIo;
-use crate::{bitmap::BlockSet, coordinator::window::Serial};
+use super::operations::{SnapshotIo, build_trim};
+use crate::{bitmap::BlockSet, block::Extent, coordinator::window::Serial};
 
 const QUERY_BLOCKS: u64 = 2048;
 /// The next query starts below this, so that a copy rarely waits for it.
@@ -28,6 +28,8 @@ pub struct Pool {
     unwritten_blocks: BlockSet,
     next_block: Option<u64>,
     query: Option<Query>,
+    /// A query needs every member's answer, but only a write ejects a member whose disk is hung.
+    probe_write: Option<Serial>,
     retry_time: Duration,
 }
 
@@ -46,6 +48,7 @@ impl Pool {
     }
 
     pub fn finish_query(&mut self, io: &mut SnapshotIo) {
+        self.probe_write.take_if(|serial| io.poll_writes(*serial).is_some());
         let Some(query) = &self.query else { return };
         let Some(answer) = io.poll_query(query.serial, query.first_block) else { return };
         let mut found = BlockSet::default();
@@ -66,7 +69,8 @@ impl Pool {
         {
             return;
         }
-        let pool = io.area.get_pool();
+        let (pool, probe) = (io.area.get_pool(), Extent::from_block(io.area.get_probe_block()));
+        self.probe_write.get_or_insert_with(|| io.start_writes([build_trim(probe)]));
         let first_block = (self.next_block)
             .unwrap_or_else(|| pool.start + io.generate_number() % (pool.end - pool.start));
         let serial = io.start_query(first_block..pool.end.min(first_block + QUERY_BLOCKS));

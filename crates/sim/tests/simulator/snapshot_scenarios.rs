@@ -1,0 +1,127 @@
+//! Snapshots under random faults and operator commands.
+
+use mirrorvol_core::{
+    coordinator::IoError,
+    message::{OwnerReply, Reply},
+    snapshot::{SnapshotArea, request_creation, request_deletion},
+};
+use mirrorvol_sim::{
+    cluster::{Channel, Message},
+    oracle::{Operation, OperationKind},
+    simulation::{DISK_BYTES, Fault},
+    swarm::{run_seeds, run_snapshot_seed},
+};
+
+use crate::script::{A, B, C, SECOND, Script};
+
+const SEED_COUNT: u64 = 1500;
+
+/// If the seeds stop reaching one of these, the checks no longer cover it.
+const EXPECTED_STATES: &[&str] = &[
+    "commit: forced",
+    "controller: rebalancing move",
+    "controller: replacement",
+    "corruption: repaired",
+    "ejection: disk full",
+    "metadata: lost",
+    "metadata: rebuilt",
+    "resolve: history discarded",
+    "snapshot: area freed",
+    "snapshot: corrupt on the replica",
+    "snapshot: not on the replica",
+    "snapshot: read",
+    "snapshot: scan interrupted",
+    "snapshot: scanned",
+];
+
+impl Script {
+    /// Blocks 0 to 2 have data from before the snapshot.
+    fn start_with_snapshot() -> Self {
+        let mut script = Self::start(1);
+        (0..3).for_each(|block| _ = script.write_block(block));
+        script.request_snapshot();
+        script.wait_for_snapshot_count(1);
+        script
+    }
+
+    fn request_snapshot(&mut self) {
+        let first_block = self.get_record().volume.get_block_count();
+        let area = SnapshotArea { first_block, end_block: 4 * first_block, slot_count: 2 };
+        self.update_record(|record| {
+            request_creation(record, record.name.clone(), 0, area).unwrap()
+        });
+    }
+
+    fn wait_for_snapshot_count(&mut self, expected: usize) {
+        self.wait_until("the requests are answered", |script| {
+            !script.get_record().snapshots.has_work()
+        });
+        assert_eq!(self.get_record().snapshots.published.len(), expected);
+    }
+}
+
+#[test]
+fn first_overwrite_does_not_wait_for_the_commit_of_its_copy() {
+    let mut script = Script::start_with_snapshot();
+    let (old_sequence, old_stamp) = (script.get_summary(A).sequence, script.get_stored_stamp(A, 1));
+    script.hold_messages(|_, message| {
+        matches!(message, Message::Reply(Reply::Owner { body: OwnerReply::Durable { .. }, .. }))
+    });
+    script.submit_write(1);
+    script.run_for(SECOND / 10);
+    assert_ne!(script.get_stored_stamp(A, 1), old_stamp);
+    assert_eq!(script.get_summary(A).acked_sequence, old_sequence);
+}
+
+#[test]
+fn write_that_reaches_a_new_owner_before_the_first_snapshot_saves_its_block() {
+    let mut script = Script::start(1);
+    script.write_block(0);
+    let new_host = script.host + 1;
+    script.hold_messages(move |channel, _| matches!(channel, Channel::MetadataRequest(call) if call.host == new_host));
+    script.simulation.start_owner(new_host, None).unwrap();
+    let id = script.submit_operation(new_host, Operation::from_block(OperationKind::Write, 0));
+    script.request_snapshot();
+    script.wait_for_snapshot_count(1);
+    script.release_messages();
+    assert!(script.wait_for_acknowledgement(id));
+
+    let pool = script.get_record().volume.snapshot_area.unwrap().get_pool();
+    let written_blocks = script.simulation.cluster.get_oracle(0).list_snapshot_blocks();
+    assert_eq!(written_blocks.filter(|block| pool.contains(block)).count(), 1);
+}
+
+#[test]
+fn full_nodes_refuse_only_the_first_change_of_a_block_until_the_snapshot_is_deleted() {
+    let mut script = Script::start_with_snapshot();
+    script.write_block(0);
+    let expected = script.read_block(1);
+    for node in [A, B, C] {
+        script.inject_fault(Fault::SetAvailableBytes(node, DISK_BYTES / 100));
+        script.simulation.measure_space(node).unwrap();
+    }
+    script.run_for(SECOND);
+    for kind in [OperationKind::Write, OperationKind::WriteZeros { keep_allocated: false }] {
+        let id = script.submit_operation(script.host, Operation::from_block(kind, 1));
+        assert_eq!(script.simulation.wait_for_reply(id).unwrap(), Some(Err(IoError::NoSpace)));
+    }
+    assert_eq!(script.read_block(1), expected);
+    script.write_block(0);
+
+    script.update_record(|record| _ = request_deletion(record, &record.name.clone()).unwrap());
+    script.wait_for_snapshot_count(0);
+    script.write_block(1);
+}
+
+#[test]
+fn snapshots_keep_their_content_under_random_faults() {
+    let (failures, coverage) = run_seeds(run_snapshot_seed, 0..SEED_COUNT, 1);
+    if let Some((seed, violation)) = failures.first() {
+        panic!(
+            "seed {seed}: {violation}. `mirrorvol-sim trace --snapshots {seed}` prints the trace"
+        );
+    }
+    for state in EXPECTED_STATES {
+        assert!(coverage.get_count(state) > 0, "no seed reached {state:?}");
+    }
+}
