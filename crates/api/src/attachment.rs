@@ -46,6 +46,6 @@ pub struct DetachVolume {
 #[serde(default, deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
 pub struct DeleteVolume {
-    /// Delete an attached volume too, and fence its clients.
+    /// Delete a volume that is attached or has snapshots too, and fence its clients.
     pub force: bool,
 }

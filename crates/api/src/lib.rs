@@ -14,9 +14,10 @@ mod lineage;
 mod load;
 mod node;
 pub mod routes;
+mod snapshot;
 mod volume;
 
 pub use self::{
     access::*, attachment::*, cluster::*, error::*, graph::*, lineage::*, load::*, node::*,
-    volume::*,
+    snapshot::*, volume::*,
 };

@@ -82,6 +82,15 @@ define_routes! {
     /// The response is not JSON, but a stream of encoded frames.
     EXPORT_REPLICA = Get "/v1/volumes/{volume}/replicas/{node}/image", Empty => export::ExportFrame;
 
+    /// Oldest first.
+    LIST_SNAPSHOTS = Get "/v1/volumes/{volume}/snapshots", Empty => Vec<SnapshotStatus>;
+    CREATE_SNAPSHOT = Post "/v1/volumes/{volume}/snapshots", CreateSnapshot => SnapshotStatus;
+    DELETE_SNAPSHOT = Delete "/v1/volumes/{volume}/snapshots/{snapshot}", Empty => Empty;
+    ATTACH_SNAPSHOT = Post "/v1/volumes/{volume}/snapshots/{snapshot}/attachments", AttachVolume => AttachmentStatus;
+    DETACH_SNAPSHOT = Delete "/v1/volumes/{volume}/snapshots/{snapshot}/attachments", DetachVolume => Empty;
+    /// Ascending, and at most `MAX_DIFF_RANGE_COUNT`.
+    DIFF_SNAPSHOTS = Get "/v1/volumes/{volume}/snapshots/{snapshot}/diff", DiffSnapshots => Vec<ByteRange>;
+
     LIST_NODES = Get "/v1/nodes", NodeQuery => Vec<NodeStatus>;
     GET_NODE = Get "/v1/nodes/{node}", Empty => NodeStatus;
     /// Declares the node lost for good. Refused while it is up.

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_128;
 
 pub const BLOCK_BYTES: usize = 4096;
+pub const BLOCK_LENGTH: u64 = BLOCK_BYTES as u64;
 pub const CHECKSUM_BYTES: usize = 16;
 /// The most data blocks in one write, read or resync message.
 pub const MAX_MESSAGE_BLOCKS: u64 = 64;
@@ -57,6 +58,24 @@ impl Extent {
     pub fn overlaps(self, other: Self) -> bool {
         self.first_block < other.get_end() && other.first_block < self.get_end()
     }
+}
+
+/// Returns the blocks that `bytes` touches.
+pub fn cover_bytes(bytes: &Range<u64>) -> Extent {
+    Extent::from_range(bytes.start / BLOCK_LENGTH..bytes.end.div_ceil(BLOCK_LENGTH))
+}
+
+/// Splits `bytes` at block boundaries into ranges that touch at most `max_block_count` blocks.
+pub fn split_bytes(
+    bytes: Range<u64>,
+    max_block_count: u64,
+) -> impl Iterator<Item = Range<u64>> + use<> {
+    let step = max_block_count * BLOCK_LENGTH;
+    let first =
+        if bytes.is_empty() { bytes.end } else { bytes.start / BLOCK_LENGTH * BLOCK_LENGTH };
+    (first..bytes.end)
+        .step_by(step as usize)
+        .map(move |start| start.max(bytes.start)..(start + step).min(bytes.end))
 }
 
 /// Iterates over the block indexes of `extents`, in order.

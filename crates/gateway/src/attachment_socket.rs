@@ -11,7 +11,7 @@ use std::{
 
 use mirrorvol_core::{
     attachment::{Attachment, ClientConnection, ClientIdentity, SocketState},
-    id::{AttachmentId, Name},
+    id::{AttachmentId, Name, SnapshotId},
 };
 use mirrorvol_wire::ConnectionSource;
 use parking_lot::Mutex;
@@ -32,11 +32,20 @@ const OWNED_SOCKET_MODE: u32 = 0o666;
 pub struct AttachedExport {
     pub volume: Name,
     pub attachment: Attachment,
+    /// Set if the export is this snapshot of the volume.
+    pub snapshot: Option<(Name, SnapshotId)>,
+    /// Cancelled when the attachment ends.
+    pub removal: CancellationToken,
     /// The connections that got a writable export, each with its peer process.
     writers: Mutex<Vec<(ConnectionSource, Weak<Connection>)>>,
 }
 
 impl AttachedExport {
+    pub fn new(volume: &Name, attachment: &Attachment) -> Self {
+        let (snapshot, removal, writers) = Default::default();
+        Self { volume: volume.clone(), attachment: attachment.clone(), snapshot, removal, writers }
+    }
+
     /// Returns whether `connection` may write, which it may not while another process does. A copy
     /// of a guest's definition has the same socket, and would otherwise overwrite that guest's data.
     pub fn admit_writer(
@@ -74,8 +83,6 @@ impl AttachedExport {
 pub struct AttachmentListener {
     pub socket: SocketFile,
     pub export: Arc<AttachedExport>,
-    /// Cancelled when the attachment ends.
-    pub removal: CancellationToken,
 }
 
 pub struct SocketDirectory {
@@ -102,9 +109,8 @@ impl SocketDirectory {
         let path = directory.join(format!("{}.sock", export.attachment.id));
         let mode = export.get_owner_uid().map_or(GROUP_SOCKET_MODE, |_| OWNED_SOCKET_MODE);
         let socket = SocketFile::bind(&path, mode).await.map_err(|error| error.to_string())?;
-        let removal = CancellationToken::new();
-        let listener =
-            AttachmentListener { socket, export: export.into(), removal: removal.clone() };
+        let removal = export.removal.clone();
+        let listener = AttachmentListener { socket, export: export.into() };
         self.listeners.send(listener).ok();
         Ok((path.to_string_lossy().into_owned(), removal.drop_guard()))
     }
@@ -129,19 +135,14 @@ fn prepare_directory(nbd_socket: &Path) -> io::Result<PathBuf> {
 pub struct VolumeSockets(BTreeMap<AttachmentId, (String, DropGuard)>);
 
 impl VolumeSockets {
-    /// Listens for `attachment`, unless that has happened already.
+    /// Listens for `export`, unless that has happened already.
     pub async fn bind_socket(
         &mut self,
         directory: &SocketDirectory,
-        volume: &Name,
-        attachment: &Attachment,
+        export: AttachedExport,
     ) -> SocketState {
+        let (volume, attachment) = (export.volume.clone(), export.attachment.clone());
         if let Entry::Vacant(entry) = self.0.entry(attachment.id) {
-            let export = AttachedExport {
-                volume: volume.clone(),
-                attachment: attachment.clone(),
-                writers: Mutex::default(),
-            };
             match directory.start_listener(export).await {
                 Ok(socket) => entry.insert(socket),
                 Err(reason) => {

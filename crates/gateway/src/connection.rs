@@ -73,6 +73,12 @@ impl Connection {
         self.is_closed.load(Ordering::SeqCst)
     }
 
+    pub fn close_if_disconnected(&self) {
+        if self.is_disconnected() {
+            self.close_connection("the client closed the connection");
+        }
+    }
+
     pub fn note_close_cause(&self, cause: CloseCause) {
         self.close_cause.get_or_init(|| cause);
     }

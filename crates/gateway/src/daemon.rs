@@ -24,6 +24,7 @@ use crate::{
     connection::Transport,
     export::ExportScope,
     listener::Acceptor,
+    snapshot_sockets::follow_snapshot_attachments,
     socket::{GROUP_SOCKET_MODE, SocketError, SocketFile},
     volume::{Volumes, follow_index},
 };
@@ -102,6 +103,7 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
     let scope = ExportScope::AllVolumes(Arc::default());
     let mut services = JoinSet::new();
     services.spawn(gateway.owners.report_volume_loads(&mut registry));
+    services.spawn(follow_snapshot_attachments(gateway.clone(), gateway.initial_reads.token()));
     services.spawn(follow_index(gateway.clone()));
     services.spawn(acceptor.clone().accept_attached(listeners));
     if let Some(socket) = socket {

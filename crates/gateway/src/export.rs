@@ -10,6 +10,7 @@ use mirrorvol_core::{
     attachment::{Access, ClientConnection, ClientIdentity, CloseCause},
     id::Name,
     record::{IoLimits, VolumeRecord},
+    snapshot::SnapshotName,
 };
 use mirrorvol_nbd::{Export, ExportInfo, ExportProvider, Refusal, ReplyQueue, Submission};
 use mirrorvol_wire::{ConnectionSource, Identity, Role, credentials::Serial};
@@ -25,6 +26,7 @@ use crate::{
     process::identify_process,
     quota::ConnectionQuota,
     refusal::{describe_missing_volume, describe_refusal},
+    snapshot_export::{FoundSnapshot, SnapshotExport},
     volume::VolumeConnection,
     volume_list::VolumeList,
 };
@@ -66,10 +68,35 @@ impl VolumeProvider {
             }
             return Ok((export.volume.clone(), export.attachment.client.clone()));
         }
-        let name = export_name.parse();
+        let name = export_name.parse::<Name>();
         let name =
             name.map_err(|error| Refusal::NotFound(format!("select a volume by name: {error}")))?;
-        let client = match self.peer {
+        Ok((name.clone(), self.identify_client(&name).await?))
+    }
+
+    /// Returns `None` unless `export_name` selects a snapshot.
+    async fn resolve_snapshot(&self, export_name: &str) -> Result<Option<FoundSnapshot>, Refusal> {
+        let (name, expected_id) = match &self.scope {
+            ExportScope::AllVolumes(_) if export_name.contains('@') => {
+                let name = export_name.parse::<SnapshotName>();
+                (name.map_err(|error| Refusal::NotFound(error.to_string()))?, None)
+            }
+            ExportScope::AllVolumes(_) => return Ok(None),
+            ExportScope::Attachment(export) => {
+                let Some((snapshot, id)) = export.snapshot.clone() else { return Ok(None) };
+                let (volume, _) = self.resolve_export(export_name).await?;
+                (SnapshotName { volume, snapshot }, Some(id))
+            }
+        };
+        let found = FoundSnapshot::find_snapshot(&self.gateway, &name).await?;
+        if expected_id.is_some_and(|id| id != found.snapshot.id) {
+            return Err(Refusal::NotFound(format!("the attached snapshot {name} was deleted")));
+        }
+        Ok(Some(found))
+    }
+
+    async fn identify_client(&self, name: &Name) -> Result<ClientIdentity, Refusal> {
+        Ok(match self.peer {
             ConnectionSource::Address(address) => ClientIdentity::Network {
                 address: address.to_canonical(),
                 certificate: self.certificate.get().cloned(),
@@ -78,14 +105,13 @@ impl VolumeProvider {
                 let process = identify_process(pid.unwrap_or(0)).await.map_err(|cause| {
                     let next_step = "use a socket of `mirrorvol volume attach`";
                     describe_refusal(
-                        &name,
+                        name,
                         format!("cannot identify the client: {cause}; {next_step}"),
                     )
                 });
                 ClientIdentity::Process(process?)
             }
-        };
-        Ok((name, client))
+        })
     }
 
     fn build_info(&self, size_bytes: u64, is_read_only: bool) -> ExportInfo {
@@ -105,7 +131,7 @@ impl VolumeProvider {
 }
 
 impl ExportProvider for VolumeProvider {
-    type Export = VolumeExport;
+    type Export = GatewayExport;
 
     fn authorize_client(&self, connection: &rustls::ServerConnection) -> Result<(), Refusal> {
         let serial = Serial::from_peer(connection).expect("the handshake verified a certificate");
@@ -132,6 +158,9 @@ impl ExportProvider for VolumeProvider {
     }
 
     async fn describe_export(&self, export_name: &str) -> Result<ExportInfo, Refusal> {
+        if let Some(found) = self.resolve_snapshot(export_name).await? {
+            return Ok(self.build_info(found.snapshot.size_bytes, true));
+        }
         let (name, client) = self.resolve_export(export_name).await?;
         let stored = self.gateway.metadata.read_record(&name).await;
         let stored = stored.map_err(|error| describe_refusal(&name, error))?;
@@ -144,11 +173,28 @@ impl ExportProvider for VolumeProvider {
         Ok(self.build_info(record.volume.size_bytes, is_read_only))
     }
 
+    async fn list_dirty_bitmaps(&self, export_name: &str) -> Result<Vec<String>, Refusal> {
+        let found = self.resolve_snapshot(export_name).await?;
+        let bases = found.iter().flat_map(FoundSnapshot::list_earlier_snapshots);
+        Ok(bases.map(|base| base.name.to_string()).collect())
+    }
+
     async fn open_export(
         &self,
         export_name: &str,
         replies: Arc<ReplyQueue>,
-    ) -> Result<(ExportInfo, VolumeExport), Refusal> {
+    ) -> Result<(ExportInfo, GatewayExport), Refusal> {
+        if let Some(found) = self.resolve_snapshot(export_name).await? {
+            let client = self.identify_client(&found.record.name).await?;
+            let info = self.build_info(found.snapshot.size_bytes, true);
+            let connection = Connection::new(client, self.socket.clone(), self.transport, replies);
+            let mut export = SnapshotExport::new(&self.gateway, found, connection);
+            if let ExportScope::Attachment(attached) = &self.scope {
+                export.close_on_removal(attached.removal.clone());
+            }
+            self.quota.charge_volume(export.get_volume_name(), self.socket.as_fd())?;
+            return Ok((info, GatewayExport::Snapshot(export)));
+        }
         let (name, client) = self.resolve_export(export_name).await?;
         let connection = Connection::new(client, self.socket.clone(), self.transport, replies);
         let (opened, volume) =
@@ -167,7 +213,47 @@ impl ExportProvider for VolumeProvider {
             };
         let info = self.build_info(volume.size_bytes, !is_writer);
         let opened = self.opened.get_or_init(|| opened.into()).clone();
-        Ok((info, VolumeExport { name, opened, record, size_bytes: volume.size_bytes }))
+        let export = VolumeExport { name, opened, record, size_bytes: volume.size_bytes };
+        Ok((info, GatewayExport::Volume(export)))
+    }
+}
+
+pub enum GatewayExport {
+    Volume(VolumeExport),
+    Snapshot(SnapshotExport),
+}
+
+/// Calls a method that both variants of `GatewayExport` have.
+macro_rules! delegate_call {
+    ($value:expr, $export:ident => $call:expr) => {
+        match $value {
+            GatewayExport::Volume($export) => $call,
+            GatewayExport::Snapshot($export) => $call,
+        }
+    };
+}
+
+impl GatewayExport {
+    pub fn get_runtime(&self) -> &Handle {
+        delegate_call!(self, export => export.get_runtime())
+    }
+}
+
+impl Export for GatewayExport {
+    fn get_volume_name(&self) -> &str {
+        delegate_call!(self, export => export.get_volume_name())
+    }
+
+    fn select_dirty_bitmap(&mut self, name: &str) -> Result<(), Refusal> {
+        delegate_call!(self, export => export.select_dirty_bitmap(name))
+    }
+
+    async fn submit_batch(&mut self, batch: &mut Vec<Submission>) {
+        delegate_call!(self, export => export.submit_batch(batch).await)
+    }
+
+    fn check_connection(&self) {
+        delegate_call!(self, export => export.check_connection())
     }
 }
 
@@ -229,8 +315,6 @@ impl Export for VolumeExport {
     }
 
     fn check_connection(&self) {
-        if self.opened.connection.is_disconnected() {
-            self.opened.connection.close_connection("the client closed the connection");
-        }
+        self.opened.connection.close_if_disconnected();
     }
 }

@@ -10,6 +10,8 @@ mod listener;
 mod process;
 mod quota;
 mod refusal;
+mod snapshot_export;
+mod snapshot_sockets;
 mod socket;
 mod volume;
 mod volume_list;

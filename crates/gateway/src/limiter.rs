@@ -95,6 +95,7 @@ mod tests {
     fn build_reads(length_bytes: u64, segment_count: u64) -> Vec<Submission> {
         let request = IoRequest::Read { offset_bytes: 0, length_bytes };
         let build_read = |tag| Submission {
+            bitmap_index: None,
             tag,
             request: request.clone(),
             is_continuation: tag % segment_count > 0,
@@ -131,8 +132,12 @@ mod tests {
         {
             let length_bytes = length_mib << 20;
             let request = IoRequest::WriteZeros { offset_bytes: 0, length_bytes, keep_allocated };
-            let build_write =
-                |tag| Submission { tag, request: request.clone(), is_continuation: false };
+            let build_write = |tag| Submission {
+                tag,
+                request: request.clone(),
+                is_continuation: false,
+                bitmap_index: None,
+            };
             let batch: Vec<_> = (0..9).map(build_write).collect();
             assert_eq!(count_admitted(limits, &batch), expected_count, "{request:?}");
         }

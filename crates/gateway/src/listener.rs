@@ -74,7 +74,8 @@ impl Acceptor {
         mut listeners: mpsc::UnboundedReceiver<AttachmentListener>,
     ) {
         let mut tasks = JoinSet::new();
-        while let Some(AttachmentListener { socket, export, removal }) = listeners.recv().await {
+        while let Some(AttachmentListener { socket, export }) = listeners.recv().await {
+            let removal = export.removal.clone();
             let service = self.clone().accept_unix(socket, ExportScope::Attachment(export));
             tasks.spawn(removal.run_until_cancelled_owned(service));
             while tasks.try_join_next().is_some() {}

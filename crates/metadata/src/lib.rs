@@ -17,6 +17,7 @@ mod maintenance;
 mod maintenance_queue;
 mod registration;
 mod schema;
+mod snapshot_attachments;
 mod volumes;
 mod watch;
 mod witness;
@@ -34,5 +35,6 @@ pub use schema::{
     ControllerRegistration, GatewayLoad, GatewayRegistration, NodeRecord, NodeRegistration,
     get_unix_time_ms,
 };
+pub use snapshot_attachments::{SnapshotAttachment, SnapshotAttachments};
 pub use watch::{Change, EncodedChange, EntryWatch, StoreUpdate};
 pub use witness::Witness;

@@ -51,7 +51,7 @@ pub fn validate_command(
             let command = Command::WriteZeros { keep_allocated: flags & CMD_FLAG_NO_HOLE != 0 };
             (command, CMD_FLAG_NO_HOLE | CMD_FLAG_FAST_ZERO, ENOSPC)
         }
-        CMD_BLOCK_STATUS if !parameters.has_allocation_context => {
+        CMD_BLOCK_STATUS if !parameters.has_allocation_context && parameters.bitmap_count == 0 => {
             return fail(EINVAL, format!("block status requires the context {BASE_ALLOCATION}"));
         }
         CMD_BLOCK_STATUS if length == 0 => {

@@ -31,6 +31,8 @@ pub struct Submission {
     pub request: IoRequest,
     /// This is not the first request of its command.
     pub is_continuation: bool,
+    /// Makes a `ReadAllocation` query that selected dirty bitmap. Its clean runs have `is_zero`.
+    pub bitmap_index: Option<usize>,
 }
 
 /// The exports that one connection can select. Each future may be dropped before it completes.
@@ -48,6 +50,13 @@ pub trait ExportProvider: Send + Sync {
         name: &str,
     ) -> impl Future<Output = Result<ExportInfo, Refusal>> + Send;
 
+    fn list_dirty_bitmaps(
+        &self,
+        _name: &str,
+    ) -> impl Future<Output = Result<Vec<String>, Refusal>> + Send {
+        async { Ok(Vec::new()) }
+    }
+
     /// The export reports each result to `replies`.
     fn open_export(
         &self,
@@ -63,6 +72,11 @@ pub trait ExportProvider: Send + Sync {
 pub trait Export: Send {
     /// The exports of one volume share a memory limit.
     fn get_volume_name(&self) -> &str;
+
+    /// Gives the bitmap `name` the next `Submission::bitmap_index`.
+    fn select_dirty_bitmap(&mut self, name: &str) -> Result<(), Refusal> {
+        Err(Refusal::NotFound(format!("the export has no dirty bitmap {name}")))
+    }
 
     /// Starts the requests in order and leaves `batch` empty. While it waits, the server reads no
     /// further commands. After `ReplyQueue::close` it may discard them.

@@ -4,6 +4,7 @@
 //! [`protocol`] holds the constants and layouts, which clients can use too.
 
 mod command;
+mod context;
 mod error;
 mod export;
 mod memory;
@@ -17,6 +18,6 @@ mod transmission;
 pub use error::ConnectionError;
 pub use export::{Export, ExportInfo, ExportProvider, Refusal, Submission};
 pub use negotiation::{NegotiatedConnection, Stream};
-pub use reply::ReplyQueue;
+pub use reply::{MAX_EXTENT_COUNT, ReplyQueue};
 pub use server::Server;
 pub use tokio_rustls::TlsAcceptor;

@@ -11,7 +11,8 @@ use tokio_util::either::Either;
 use zerocopy::{FromZeros, IntoBytes};
 
 use crate::{
-    ConnectionError, ExportInfo, ExportProvider, Refusal, ReplyQueue,
+    ConnectionError, Export, ExportInfo, ExportProvider, Refusal, ReplyQueue,
+    context::{ContextQueries, ContextSelection},
     option::{ClientOption, MAX_OPTION_BYTES, OptionError, decode_option},
     protocol::*,
 };
@@ -34,6 +35,7 @@ pub struct SessionParameters {
     pub is_read_only: bool,
     pub has_structured_replies: bool,
     pub has_allocation_context: bool,
+    pub bitmap_count: usize,
 }
 
 pub struct Session<E> {
@@ -94,7 +96,7 @@ pub async fn negotiate_session<S: Stream, P: ExportProvider>(
         needs_padding: client_flags & u32::from(FLAG_NO_ZEROES) == 0,
         tls_state: tls.map_or(TlsState::Unavailable, |_| TlsState::Required),
         has_structured_replies: false,
-        allocation_export: None,
+        contexts: ContextSelection::default(),
         output: Vec::new(),
     };
     loop {
@@ -162,8 +164,7 @@ struct Negotiation<'a, P> {
     needs_padding: bool,
     tls_state: TlsState,
     has_structured_replies: bool,
-    /// The export for which the client has selected `BASE_ALLOCATION`.
-    allocation_export: Option<String>,
+    contexts: ContextSelection,
     output: Vec<u8>,
 }
 
@@ -242,7 +243,7 @@ impl<P: ExportProvider> Negotiation<'_, P> {
         }
         if option == OPT_SET_META_CONTEXT {
             // Even an invalid request replaces the earlier selection.
-            self.allocation_export = None;
+            self.contexts = ContextSelection::default();
         }
         match decode_option(option, data)? {
             ClientOption::Abort => return Ok(NextStep::Abort),
@@ -266,32 +267,45 @@ impl<P: ExportProvider> Negotiation<'_, P> {
                 return Ok(NextStep::Transmit(session));
             }
             ClientOption::StructuredReply => self.has_structured_replies = true,
-            ClientOption::ListMetaContext { matches_allocation } => {
-                if matches_allocation {
-                    self.push_allocation_context(option, 0);
-                }
-            }
-            ClientOption::SetMetaContext { name, selects_allocation } => {
-                if !self.has_structured_replies {
-                    return Err(OptionError::StructuredRepliesRequired);
-                }
-                if selects_allocation {
-                    self.allocation_export = Some(name.to_owned());
-                    self.push_allocation_context(option, BASE_ALLOCATION_ID);
-                }
-            }
+            ClientOption::MetaContext(queries) => self.answer_queries(option, queries).await?,
         }
         Ok(NextStep::ReadOption)
     }
 
+    async fn answer_queries(
+        &mut self,
+        option: u32,
+        queries: ContextQueries<'_>,
+    ) -> Result<(), OptionError> {
+        if !queries.is_listing && !self.has_structured_replies {
+            return Err(OptionError::StructuredRepliesRequired);
+        }
+        let selection = queries.select_contexts(match queries.may_match_bitmaps() {
+            true => self.provider.list_dirty_bitmaps(queries.export_name).await?,
+            false => Vec::new(),
+        });
+        for (id, name) in selection.list_contexts() {
+            let id = if queries.is_listing { 0 } else { id };
+            self.push_reply(option, REP_META_CONTEXT, &[&id.to_be_bytes(), name.as_bytes()]);
+        }
+        if !queries.is_listing {
+            self.contexts = selection;
+        }
+        Ok(())
+    }
+
     async fn open_session(&self, name: &str) -> Result<(ExportInfo, Session<P::Export>), Refusal> {
         let replies = Arc::new(ReplyQueue::default());
-        let (info, export) = self.provider.open_export(name, replies.clone()).await?;
+        let (info, mut export) = self.provider.open_export(name, replies.clone()).await?;
+        let has_selection = self.contexts.export_name == name;
+        let bitmap_names = if has_selection { &self.contexts.bitmap_names[..] } else { &[] };
+        bitmap_names.iter().try_for_each(|bitmap| export.select_dirty_bitmap(bitmap))?;
         let parameters = SessionParameters {
             size_bytes: info.size_bytes,
             is_read_only: info.is_read_only,
             has_structured_replies: self.has_structured_replies,
-            has_allocation_context: self.allocation_export.as_deref() == Some(name),
+            has_allocation_context: has_selection && self.contexts.has_allocation,
+            bitmap_count: bitmap_names.len(),
         };
         Ok((info, Session { export, replies, parameters }))
     }
@@ -317,11 +331,6 @@ impl<P: ExportProvider> Negotiation<'_, P> {
         // The minimum, preferred and maximum sizes.
         let sizes = [1, BLOCK_BYTES as u32, MAX_PAYLOAD_BYTES].map(u32::to_be_bytes);
         self.push_reply(option, REP_INFO, &[&INFO_BLOCK_SIZE.to_be_bytes(), sizes.as_flattened()]);
-    }
-
-    fn push_allocation_context(&mut self, option: u32, context_id: u32) {
-        let fields = [&context_id.to_be_bytes(), BASE_ALLOCATION.as_bytes()];
-        self.push_reply(option, REP_META_CONTEXT, &fields);
     }
 
     fn push_reply(&mut self, option: u32, reply_type: u32, fields: &[&[u8]]) {

@@ -1,6 +1,6 @@
 //! Decoding of negotiation options.
 
-use crate::protocol::*;
+use crate::{context::ContextQueries, protocol::*};
 
 /// Longer option data is read and discarded.
 pub const MAX_OPTION_BYTES: u32 = 64 << 10;
@@ -13,8 +13,7 @@ pub enum ClientOption<'a> {
     Info { name: &'a str },
     Go { name: &'a str },
     StructuredReply,
-    ListMetaContext { matches_allocation: bool },
-    SetMetaContext { name: &'a str, selects_allocation: bool },
+    MetaContext(ContextQueries<'a>),
 }
 
 /// An error that the server reports to the client before the negotiation continues.
@@ -70,16 +69,10 @@ pub fn decode_option(option: u32, data: Option<&[u8]>) -> Result<ClientOption<'_
         OPT_STRUCTURED_REPLY => decode_empty(ClientOption::StructuredReply),
         OPT_INFO => Ok(ClientOption::Info { name: open_decoder()?.decode_info_request()? }),
         OPT_GO => Ok(ClientOption::Go { name: open_decoder()?.decode_info_request()? }),
-        OPT_LIST_META_CONTEXT => {
-            let (_, queries) = open_decoder()?.decode_context_request()?;
-            let matches_allocation = queries.is_empty()
-                || queries.iter().any(|query| [BASE_ALLOCATION, "base:"].contains(query));
-            Ok(ClientOption::ListMetaContext { matches_allocation })
-        }
-        OPT_SET_META_CONTEXT => {
-            let (name, queries) = open_decoder()?.decode_context_request()?;
-            let selects_allocation = queries.contains(&BASE_ALLOCATION);
-            Ok(ClientOption::SetMetaContext { name, selects_allocation })
+        OPT_LIST_META_CONTEXT | OPT_SET_META_CONTEXT => {
+            let (export_name, queries) = open_decoder()?.decode_context_request()?;
+            let is_listing = option == OPT_LIST_META_CONTEXT;
+            Ok(ClientOption::MetaContext(ContextQueries { export_name, queries, is_listing }))
         }
         _ => Err(OptionError::Unsupported(option)),
     }

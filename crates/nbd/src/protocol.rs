@@ -87,6 +87,8 @@ pub const BASE_ALLOCATION: &str = "base:allocation";
 pub const BASE_ALLOCATION_ID: u32 = 1;
 pub const STATE_HOLE: u32 = 1 << 0;
 pub const STATE_ZERO: u32 = 1 << 1;
+/// The only flag of a dirty bitmap's context.
+pub const STATE_DIRTY: u32 = 1 << 0;
 
 /// The longest read or write.
 pub const MAX_PAYLOAD_BYTES: u32 = 32 << 20;

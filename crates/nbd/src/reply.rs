@@ -12,7 +12,10 @@ use slab::Slab;
 use tokio::sync::Notify;
 use zerocopy::IntoBytes;
 
-use crate::{ConnectionError, command::CommandError, memory::REQUEST_OVERHEAD_BYTES, protocol::*};
+use crate::{
+    ConnectionError, command::CommandError, context::get_context_id,
+    memory::REQUEST_OVERHEAD_BYTES, protocol::*,
+};
 
 /// Shorter data is copied. It is a slice of a larger receive buffer, which a client that does not
 /// read its replies would otherwise keep allocated.
@@ -33,6 +36,8 @@ pub enum RequestPart {
     Whole,
     /// The group's requests complete in any order.
     Segment(Arc<Mutex<SegmentGroup>>),
+    /// The block status in one context: that dirty bitmap or, without an index, the allocation.
+    Context(Arc<Mutex<SegmentGroup>>, Option<usize>),
     /// The first segment of a contiguous reply of `total_bytes`, whose segments complete in order.
     StreamStart {
         total_bytes: usize,
@@ -40,10 +45,22 @@ pub enum RequestPart {
     StreamContinuation,
 }
 
+impl RequestPart {
+    pub fn get_bitmap_index(&self) -> Option<usize> {
+        if let Self::Context(_, index) = self { *index } else { None }
+    }
+}
+
 /// The progress of a command that consists of several requests.
 pub struct SegmentGroup {
-    pub remaining_count: usize,
-    pub error: Option<CommandError>,
+    remaining_count: usize,
+    error: Option<CommandError>,
+}
+
+impl SegmentGroup {
+    pub fn new(request_count: usize) -> Arc<Mutex<Self>> {
+        Arc::new(Mutex::new(Self { remaining_count: request_count, error: None }))
+    }
 }
 
 pub struct PendingRequest {
@@ -168,9 +185,10 @@ impl QueueState {
             message: error.to_string(),
         });
         let (mut is_last, mut data_bytes) = (true, None);
+        let bitmap_index = part.get_bitmap_index();
         match part {
             RequestPart::Whole => {}
-            RequestPart::Segment(group) => {
+            RequestPart::Segment(group) | RequestPart::Context(group, _) => {
                 let mut group = group.lock();
                 group.remaining_count -= 1;
                 is_last = group.remaining_count == 0;
@@ -196,7 +214,8 @@ impl QueueState {
                 self.push_data(parts);
             }
             (Ok(IoReply::Allocation(runs)), ReplyFormat::BlockStatus { max_extent_count }) => {
-                self.push_extents(cookie, &runs[..runs.len().min(max_extent_count)]);
+                let runs = &runs[..runs.len().min(max_extent_count)];
+                self.push_extents(cookie, bitmap_index, runs, is_last);
             }
             _ if is_last => self.push_status(cookie, format, error),
             _ => {}
@@ -241,13 +260,21 @@ impl QueueState {
         }
     }
 
-    fn push_extents(&mut self, cookie: u64, runs: &[AllocationRun]) {
+    fn push_extents(
+        &mut self,
+        cookie: u64,
+        bitmap_index: Option<usize>,
+        runs: &[AllocationRun],
+        is_last: bool,
+    ) {
+        let (zero_flags, other_flags) =
+            bitmap_index.map_or((STATE_HOLE | STATE_ZERO, 0), |_| (0, STATE_DIRTY));
         let descriptors = runs.iter().flat_map(|run| {
-            [run.length_bytes as u32, if run.is_zero { STATE_HOLE | STATE_ZERO } else { 0 }]
+            [run.length_bytes as u32, if run.is_zero { zero_flags } else { other_flags }]
         });
-        let fields = std::iter::once(BASE_ALLOCATION_ID).chain(descriptors);
+        let fields = std::iter::once(get_context_id(bitmap_index)).chain(descriptors);
         let data: Vec<u8> = fields.flat_map(u32::to_be_bytes).collect();
-        self.push_chunk_header(cookie, REPLY_TYPE_BLOCK_STATUS, data.len(), true);
+        self.push_chunk_header(cookie, REPLY_TYPE_BLOCK_STATUS, data.len(), is_last);
         self.push_bytes(&data);
     }
 

@@ -3,11 +3,10 @@
 //! The reader decodes everything that one socket read returned and submits it as one batch. It
 //! submits that batch before it waits for anything else, since the wait may depend on its replies.
 
-use std::{io::IoSlice, ops::Range, pin::pin, sync::Arc, time::Duration};
+use std::{io::IoSlice, ops::Range, pin::pin, time::Duration};
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 use mirrorvol_core::coordinator::IoRequest;
-use parking_lot::Mutex;
 use tokio::{
     io::{self, AsyncReadExt, AsyncWriteExt, ReadHalf, WriteHalf},
     time::timeout,
@@ -152,11 +151,21 @@ impl<E: Export> CommandReader<'_, E> {
         match command {
             Command::Write | Command::Read { is_contiguous: false } if is_long => {
                 let segments = split_range(range);
-                let group = SegmentGroup { remaining_count: segments.len(), error: None };
-                let group = Arc::new(Mutex::new(group));
+                let group = SegmentGroup::new(segments.len());
                 for segment in segments {
                     let part = RequestPart::Segment(group.clone());
                     self.start_request(header, command, segment, part).await?;
+                }
+                Ok(())
+            }
+            Command::BlockStatus { .. } => {
+                let allocation = self.parameters.has_allocation_context.then_some(None);
+                let bitmaps = (0..self.parameters.bitmap_count).map(Some);
+                let contexts: Vec<_> = allocation.into_iter().chain(bitmaps).collect();
+                let group = SegmentGroup::new(contexts.len());
+                for bitmap_index in contexts {
+                    let part = RequestPart::Context(group.clone(), bitmap_index);
+                    self.start_request(header, command, range.clone(), part).await?;
                 }
                 Ok(())
             }
@@ -231,11 +240,11 @@ impl<E: Export> CommandReader<'_, E> {
             }
             Command::NoOperation | Command::Disconnect => unreachable!("{command:?} is no request"),
         };
-        let cookie = header.cookie.get();
+        let (cookie, bitmap_index) = (header.cookie.get(), part.get_bitmap_index());
         let pending = PendingRequest { cookie, format, offset_bytes, charged_bytes, part };
         let tag = self.replies.register_request(pending);
         let is_continuation = header.offset != offset_bytes;
-        self.batch.push(Submission { tag, request, is_continuation });
+        self.batch.push(Submission { tag, request, is_continuation, bitmap_index });
         self.batch_bytes += charged_bytes;
         if self.batch_bytes >= MAX_BATCH_BYTES {
             self.submit_batch().await;

@@ -10,6 +10,7 @@ mod metrics;
 mod pool;
 mod process;
 mod slow_nodes;
+mod snapshot_reader;
 mod volume;
 mod volume_load;
 
@@ -17,4 +18,5 @@ pub use client::VolumeClients;
 pub use events::describe_availability;
 pub use pool::OwnerPool;
 pub use process::{OwnerIdentity, OwnerProcess};
+pub use snapshot_reader::{SnapshotReadError, SnapshotReader};
 pub use volume::{OwnedVolume, VolumeStatus};

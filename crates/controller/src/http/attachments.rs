@@ -29,7 +29,7 @@ use super::{ApiRouter, Reply, lifecycle::DETACH_TIMEOUT, volumes::read_status};
 use crate::{context::Context, failure::Failure, ownership::Ownership};
 
 /// How long a gateway gets to listen on a new attachment's socket.
-const SOCKET_TIMEOUT: Duration = Duration::from_secs(10);
+pub const SOCKET_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub fn build_routes() -> ApiRouter {
     ApiRouter::new()
@@ -48,13 +48,8 @@ async fn attach_volume(
     Path(name): Path<Name>,
     Json(request): Json<AttachVolume>,
 ) -> Reply<AttachmentStatus> {
-    let AttachVolume { gateway, is_read_only, owner_uid, id } = request;
-    check_gateway(&context, &gateway).await?;
-    let generate_id = || AttachmentId(u64::from_le_bytes(generate_random_bytes()));
-    let id = parse_id(&name, id)?.unwrap_or_else(generate_id);
-    let access = if is_read_only { Access::ReadOnly } else { Access::ReadWrite };
-    let client = ClientIdentity::Explicit { id, owner_uid };
-    let attachment = Attachment::new(id, gateway.clone(), client, access);
+    let attachment = create_attachment(&context, &name, request).await?;
+    let (id, gateway) = (attachment.id, &attachment.gateway);
     change_clients(&context, &name, |record| record.add_explicit_attachment(attachment.clone()))
         .await?;
 
@@ -76,6 +71,20 @@ async fn attach_volume(
     context.update_volume(&name, remove).await?;
     let message = format!("gateway {gateway} cannot attach volume {name}: {reason}; see its log");
     Err(Failure::new(ErrorCode::Conflict, message))
+}
+
+pub async fn create_attachment(
+    context: &Context,
+    name: &Name,
+    request: AttachVolume,
+) -> Result<Attachment, Failure> {
+    let AttachVolume { gateway, is_read_only, owner_uid, id } = request;
+    check_gateway(context, &gateway).await?;
+    let generate_id = || AttachmentId(u64::from_le_bytes(generate_random_bytes()));
+    let id = parse_id(name, id)?.unwrap_or_else(generate_id);
+    let access = if is_read_only { Access::ReadOnly } else { Access::ReadWrite };
+    let client = ClientIdentity::Explicit { id, owner_uid };
+    Ok(Attachment::new(id, gateway, client, access))
 }
 
 /// Ends attachments. When it returns, their clients can neither read nor write.
@@ -178,7 +187,7 @@ async fn take_over_volume(
     report_change(&context, &name, format!("an operator reserved it for {gateway}")).await
 }
 
-fn parse_id(name: &Name, text: Option<String>) -> Result<Option<AttachmentId>, Failure> {
+pub fn parse_id(name: &Name, text: Option<String>) -> Result<Option<AttachmentId>, Failure> {
     let Some(text) = text else { return Ok(None) };
     u64::from_str_radix(&text, 16).map(|id| Some(AttachmentId(id))).map_err(|_| {
         let message =
@@ -246,7 +255,7 @@ fn explain_error(name: &Name, error: &CommandError) -> Failure {
 }
 
 /// Returns the first result of `find` for the view's record, or `None` after `time_limit`.
-async fn wait_for_record<T>(
+pub async fn wait_for_record<T>(
     context: &Context,
     name: &Name,
     time_limit: Duration,

@@ -21,7 +21,10 @@ use mirrorvol_policy::placement::Placer;
 use tokio::time::{Instant, sleep};
 use utoipa_axum::routes;
 
-use super::{ApiRouter, Reply, attachments::change_clients, volumes::read_status};
+use super::{
+    ApiRouter, Reply, attachments::change_clients, snapshot_attachments::remove_attachments,
+    volumes::read_status,
+};
 use crate::{
     context::Context,
     failure::Failure,
@@ -69,6 +72,13 @@ async fn resize_volume(
             );
             return Err(Failure::new(ErrorCode::InvalidRequest, message));
         };
+        if !record.volume.is_well_formed() {
+            let max_bytes = record.volume.get_max_size_bytes();
+            let message = format!(
+                "volume {name} has had a snapshot, so it can have at most {max_bytes} bytes"
+            );
+            return Err(Failure::new(ErrorCode::Conflict, message));
+        }
         if reconnect {
             record.min_connection_bytes = size_bytes;
         }
@@ -122,6 +132,14 @@ async fn delete_volume(
         } else {
             read_detached_volume(&context, &name).await?
         };
+        if let Some(snapshot) = stored.record.snapshots.published.first().filter(|_| !request.force)
+        {
+            let message = format!(
+                "volume {name} has snapshot {}; delete its snapshots first, or use --force",
+                snapshot.name
+            );
+            return Err(Failure::new(ErrorCode::Conflict, message));
+        }
         if stored.record.volume.id != id || delete_record(&context, &stored).await? {
             return Ok(Json(Empty {}));
         }
@@ -139,6 +157,9 @@ pub async fn delete_record(context: &Context, stored: &StoredRecord) -> Result<b
         return Ok(false);
     }
     context.publish_volume_event(name, "deleted".into());
+    if stored.record.volume.snapshot_area.is_some() {
+        remove_attachments(context, |entry| entry.volume == *name).await?;
+    }
     Ok(true)
 }
 

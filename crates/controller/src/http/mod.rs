@@ -12,6 +12,8 @@ mod limits;
 mod load;
 mod maintenance;
 mod nodes;
+mod snapshot_attachments;
+mod snapshots;
 mod volumes;
 
 use std::{io, net::SocketAddr, sync::Arc};
@@ -75,6 +77,8 @@ fn build_api() -> (Router<Arc<Context>>, openapi::OpenApi) {
         .merge(attachments::build_routes())
         .merge(creation::build_routes())
         .merge(lifecycle::build_routes())
+        .merge(snapshots::build_routes())
+        .merge(snapshot_attachments::build_routes())
         .merge(choices::build_routes())
         .merge(export::build_routes())
         .merge(load::build_routes())

@@ -30,8 +30,11 @@ use super::{
     observation::{ReadResult, observe_volume},
 };
 use crate::{
-    attachment_socket::VolumeSockets, connection::Connection, daemon::Gateway,
-    process::list_exited, refusal::explain_refusal,
+    attachment_socket::{AttachedExport, VolumeSockets},
+    connection::Connection,
+    daemon::Gateway,
+    process::list_exited,
+    refusal::explain_refusal,
 };
 
 /// How soon the exit of a client without a connection ends its attachment or fence.
@@ -241,8 +244,10 @@ impl VolumeTask {
                 let Gateway { name: gateway, socket_directory, .. } = &*self.gateway;
                 for entry in volume.get_attachments().iter_on_gateway(gateway) {
                     if entry.is_explicit() {
-                        let state =
-                            self.sockets.bind_socket(socket_directory, &self.name, entry).await;
+                        let state = self
+                            .sockets
+                            .bind_socket(socket_directory, AttachedExport::new(&self.name, entry))
+                            .await;
                         observation.sockets.push((entry.id, state));
                     }
                 }

@@ -8,13 +8,15 @@ use mirrorvol_core::id::Name;
 use super::{
     Context,
     format::{build_row, format_count, format_list, format_optional, render_table},
+    snapshot::VolumeOrSnapshot::{self, Snapshot, Volume},
 };
 
 #[derive(Subcommand)]
 pub enum AttachmentCommand {
     /// Create a socket on a gateway's host that reaches only this volume, for one guest
     Attach {
-        name: Name,
+        #[arg(value_name = "NAME[@SNAPSHOT]")]
+        name: VolumeOrSnapshot,
         /// The gateway on the guest's host
         #[arg(long)]
         gateway: Name,
@@ -31,7 +33,8 @@ pub enum AttachmentCommand {
     },
     /// End attachments, and fence their clients
     Detach {
-        name: Name,
+        #[arg(value_name = "NAME[@SNAPSHOT]")]
+        name: VolumeOrSnapshot,
         /// The id that `volume status` shows [default: all attachments]
         #[arg(long, value_name = "ID")]
         attachment: Option<String>,
@@ -57,7 +60,13 @@ pub async fn run_command(context: &Context, command: AttachmentCommand) -> Resul
     match command {
         AttachmentCommand::Attach { name, gateway, read_only, owner, id } => {
             let request = AttachVolume { gateway, is_read_only: read_only, owner_uid: owner, id };
-            let attachment = api.call_route(routes::ATTACH_VOLUME, &[&name], &request).await?;
+            let attachment = match name {
+                Volume(name) => api.call_route(routes::ATTACH_VOLUME, &[&name], &request).await?,
+                Snapshot(name) => {
+                    let names = [&name.volume, &name.snapshot];
+                    api.call_route(routes::ATTACH_SNAPSHOT, &names, &request).await?
+                }
+            };
             context.print_result(&attachment, |attachment| {
                 let fields = [
                     build_row!["Attachment:", &attachment.id],
@@ -68,7 +77,12 @@ pub async fn run_command(context: &Context, command: AttachmentCommand) -> Resul
                 render_table(&[], fields)
             })
         }
-        AttachmentCommand::Detach { name, attachment } => {
+        AttachmentCommand::Detach { name: Snapshot(name), attachment } => {
+            let (names, request) = ([&name.volume, &name.snapshot], DetachVolume { attachment });
+            let response = api.call_route(routes::DETACH_SNAPSHOT, &names, &request).await?;
+            context.print_result(&response, |_| format!("Detached {name}."))
+        }
+        AttachmentCommand::Detach { name: Volume(name), attachment } => {
             let request = DetachVolume { attachment };
             let status = api.call_route(routes::DETACH_VOLUME, &[&name], &request).await?;
             context.print_result(&status, |status| {

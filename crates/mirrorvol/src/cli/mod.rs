@@ -19,6 +19,7 @@ mod replica;
 pub mod revocation;
 mod scrub;
 mod size;
+mod snapshot;
 mod top;
 mod transfer;
 mod volume;
@@ -52,6 +53,9 @@ pub enum Command {
     /// Create, inspect and repair volumes
     #[command(subcommand)]
     Volume(volume::VolumeCommand),
+    /// Take, compare and delete snapshots of a volume
+    #[command(subcommand)]
+    Snapshot(snapshot::SnapshotCommand),
     /// Read one replica of a volume
     #[command(subcommand)]
     Replica(replica::ReplicaCommand),
@@ -86,6 +90,7 @@ pub async fn run_command(options: GlobalOptions, command: Command) -> Result<()>
     let context = Context { cluster_file, api, is_json: options.json };
     match command {
         Command::Volume(command) => volume::run_command(&context, command).await,
+        Command::Snapshot(command) => snapshot::run_command(&context, command).await,
         Command::Replica(command) => replica::run_command(&context, command).await,
         Command::Node(command) => node::run_command(&context, command).await,
         Command::Cluster(command) => cluster::run_command(&context, command).await,

@@ -23,6 +23,7 @@ use super::{
     image_format::ImageFormat,
     interruption::run_until_signal,
     parse_size,
+    snapshot::VolumeOrSnapshot,
 };
 
 const CHUNK_BYTES: u32 = 1 << 20;
@@ -55,7 +56,8 @@ pub struct ImportOptions {
 
 #[derive(Args)]
 pub struct ExportOptions {
-    name: Name,
+    #[arg(value_name = "NAME[@SNAPSHOT]")]
+    name: VolumeOrSnapshot,
     #[command(flatten)]
     output: OutputOptions,
     #[command(flatten)]
@@ -72,7 +74,7 @@ struct GatewayOptions {
 
 impl GatewayOptions {
     /// Returns the URIs at which to try `volume`, in order.
-    fn list_uris(self, context: &Context, volume: &Name) -> Result<Vec<NbdUri>> {
+    fn list_uris(self, context: &Context, volume: &str) -> Result<Vec<NbdUri>> {
         let sockets = context.cluster_file.list_gateway_sockets();
         let uris: Vec<_> = match self.gateway_uri {
             Some(NbdUri { mut address, .. }) => {
@@ -81,7 +83,7 @@ impl GatewayOptions {
                 }
                 vec![NbdUri { address, export: volume.to_string() }]
             }
-            None => sockets.map(|socket| NbdUri::from_socket(socket, volume.as_str())).collect(),
+            None => sockets.map(|socket| NbdUri::from_socket(socket, volume)).collect(),
         };
         ensure!(!uris.is_empty(), "the cluster file lists no gateway: pass --gateway-uri");
         Ok(uris)
@@ -119,7 +121,7 @@ pub async fn import_volume(context: &Context, options: ImportOptions) -> Result<
         image.size_bytes,
         format_bytes(image.size_bytes)
     );
-    let uris = gateway.list_uris(context, &name)?;
+    let uris = gateway.list_uris(context, name.as_str())?;
 
     let request = CreateVolumes {
         names: vec![name.clone()],
@@ -191,10 +193,12 @@ async fn upload_image(image: &InputImage, client: &Client) -> Result<u64> {
 
 pub async fn export_volume(context: &Context, options: ExportOptions) -> Result<()> {
     let ExportOptions { name, output, gateway } = options;
-    let uris = gateway.list_uris(context, &name)?;
+    let uris = gateway.list_uris(context, &name.to_string())?;
     let mut image = OutputImage::create(output)?;
     run_until_signal(async {
-        wait_until_detached(context, &name).await?;
+        if let VolumeOrSnapshot::Volume(name) = &name {
+            wait_until_detached(context, name).await?;
+        }
         let client = connect_gateway(&uris).await?;
         download_image(&client, &mut image).await?;
         client.disconnect().await;
@@ -214,7 +218,7 @@ async fn wait_until_detached(context: &Context, name: &Name) -> Result<()> {
         ensure!(
             tokio::time::Instant::now() < deadline,
             "{name} is attached at {owner}, so an image could mix old and new writes: disconnect \
-             its clients first"
+             its clients first, or export a snapshot"
         );
         tokio::time::sleep(POLL_INTERVAL).await;
     }

@@ -51,7 +51,7 @@ pub enum VolumeCommand {
         /// Confirm the deletion
         #[arg(long)]
         yes: bool,
-        /// Delete it even while it is attached, and fence its clients
+        /// Delete it even while it is attached or has snapshots, and fence its clients
         #[arg(long)]
         force: bool,
     },
@@ -132,7 +132,7 @@ pub enum VolumeCommand {
     Resolve(ResolveOptions),
     /// Create a volume from a raw image
     Import(ImportOptions),
-    /// Write a detached volume to a sparse raw image
+    /// Write a detached volume or a snapshot to a sparse raw image
     Export(ExportOptions),
 }
 

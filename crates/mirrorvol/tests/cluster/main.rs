@@ -39,6 +39,7 @@ mod rollback;
 mod rolling_restart;
 mod rotation;
 mod slow_nodes;
+mod snapshots;
 mod status;
 mod takeover;
 mod visibility;

@@ -63,6 +63,8 @@ impl Script {
 #[test]
 fn first_overwrite_does_not_wait_for_the_commit_of_its_copy() {
     let mut script = Script::start_with_snapshot();
+    // The first copy also searches for free blocks.
+    script.write_block(0);
     let (old_sequence, old_stamp) = (script.get_summary(A).sequence, script.get_stored_stamp(A, 1));
     script.hold_messages(|_, message| {
         matches!(message, Message::Reply(Reply::Owner { body: OwnerReply::Durable { .. }, .. }))

@@ -1,17 +1,13 @@
 //! Client requests: splitting into parts, timeouts and completion.
 
-use std::{collections::BTreeMap, ops::Range, time::Duration};
+use std::{collections::BTreeMap, time::Duration};
 
-use crate::{
-    block::{BLOCK_BYTES, Extent},
-    coordinator::{
-        context::Context,
-        interface::{Action, IoError, IoReply, RequestId},
-        window::Serial,
-    },
+pub use crate::block::{BLOCK_LENGTH, cover_bytes, split_bytes};
+use crate::coordinator::{
+    context::Context,
+    interface::{Action, IoError, IoReply, RequestId},
+    window::Serial,
 };
-
-pub const BLOCK_LENGTH: u64 = BLOCK_BYTES as u64;
 
 #[derive(Clone, Hash)]
 struct PendingRequest {
@@ -129,22 +125,4 @@ impl Requests {
         self.deliver_result(serial, request.id, Err(error), context);
         true
     }
-}
-
-/// Returns the blocks that `bytes` touches.
-pub fn cover_bytes(bytes: &Range<u64>) -> Extent {
-    Extent::from_range(bytes.start / BLOCK_LENGTH..bytes.end.div_ceil(BLOCK_LENGTH))
-}
-
-/// Splits `bytes` at block boundaries into ranges that touch at most `max_block_count` blocks.
-pub fn split_bytes(
-    bytes: Range<u64>,
-    max_block_count: u64,
-) -> impl Iterator<Item = Range<u64>> + use<> {
-    let step = max_block_count * BLOCK_LENGTH;
-    let first =
-        if bytes.is_empty() { bytes.end } else { bytes.start / BLOCK_LENGTH * BLOCK_LENGTH };
-    (first..bytes.end)
-        .step_by(step as usize)
-        .map(move |start| start.max(bytes.start)..(start + step).min(bytes.end))
 }

@@ -1,0 +1,44 @@
+//! Snapshots of a volume.
+
+use mirrorvol_core::id::Name;
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
+
+use crate::AttachmentStatus;
+
+/// The most ranges in one response of `DIFF_SNAPSHOTS`.
+pub const MAX_DIFF_RANGE_COUNT: usize = 100_000;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct SnapshotStatus {
+    #[schema(value_type = String)]
+    pub name: Name,
+    /// A name can be reused; an id never is.
+    pub id: String,
+    /// The volume's size when the snapshot was taken.
+    pub size_bytes: u64,
+    /// The Unix time of the request.
+    pub created_millis: u64,
+    /// An incomplete replica was promoted since. The snapshot can only be deleted.
+    pub is_damaged: bool,
+    pub attachments: Vec<AttachmentStatus>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct CreateSnapshot {
+    #[schema(value_type = String)]
+    pub name: Name,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct DiffSnapshots {
+    /// The earlier snapshot.
+    #[param(value_type = String)]
+    pub base: Name,
+    /// Omits the blocks before this offset. After a response with 100,000 ranges, pass its end.
+    #[serde(default)]
+    pub offset_bytes: u64,
+}

@@ -1,0 +1,210 @@
+//! A snapshot as a read-only NBD export. It neither owns nor attaches the volume.
+
+use std::{ops::Range, sync::Arc, time::Duration};
+
+use futures_util::future::try_join_all;
+use mirrorvol_core::{
+    attachment::ClientConnection,
+    bitmap::BlockSet,
+    block::{BLOCK_LENGTH, MAX_MESSAGE_BLOCKS, cover_bytes},
+    coordinator::{AllocationRun, IoError, IoReply, IoRequest},
+    record::VolumeRecord,
+    snapshot::{Snapshot, SnapshotName, SnapshotRead, SnapshotScan},
+};
+use mirrorvol_nbd::{Export, MAX_EXTENT_COUNT, Refusal, Submission};
+use mirrorvol_owner::{OwnerPool, SnapshotReadError, SnapshotReader};
+use mirrorvol_wire::Shard;
+use tokio::{runtime::Handle, sync::Mutex, task::JoinSet};
+use tokio_util::sync::CancellationToken;
+
+use crate::{
+    connection::Connection,
+    daemon::Gateway,
+    refusal::{describe_missing_volume, describe_refusal},
+};
+
+/// A `SnapshotRead` must not cross a multiple of this.
+const PART_BYTES: u64 = MAX_MESSAGE_BLOCKS * BLOCK_LENGTH;
+/// One scan covers 1 GiB. QEMU uses one run of each reply, so its next requests reuse the scan.
+const SCAN_BLOCKS: u64 = 1 << 18;
+const RETRY_DURATION: Duration = Duration::from_secs(30);
+
+/// A snapshot, as of one read of its volume's record.
+pub struct FoundSnapshot {
+    pub record: VolumeRecord,
+    pub snapshot: Snapshot,
+}
+
+impl FoundSnapshot {
+    pub async fn find_snapshot(gateway: &Gateway, name: &SnapshotName) -> Result<Self, Refusal> {
+        let volume = &name.volume;
+        let stored = gateway.metadata.read_record(volume).await;
+        let stored = stored.map_err(|error| describe_refusal(volume, error))?;
+        let record = stored.ok_or_else(|| describe_missing_volume(volume))?.record;
+        let snapshot =
+            record.snapshots.find_readable(&name.snapshot).cloned().map_err(|error| {
+                Refusal::NotFound(format!("{error}; see `mirrorvol snapshot list {volume}`"))
+            })?;
+        Ok(Self { record, snapshot })
+    }
+
+    /// Each of these is the base of one dirty bitmap.
+    pub fn list_earlier_snapshots(&self) -> Vec<Snapshot> {
+        let published = self.record.snapshots.published.iter();
+        published.take_while(|other| other.id != self.snapshot.id).cloned().collect()
+    }
+}
+
+/// What one metadata context reports: the changes since `base` or, without one, the data.
+#[derive(Default)]
+struct BlockStatus {
+    base: Option<Snapshot>,
+    /// The blocks that the last scan covered, and those that it found.
+    last_scan: Mutex<(Range<u64>, BlockSet)>,
+}
+
+struct Source {
+    snapshot: Snapshot,
+    reader: SnapshotReader,
+    connection: Connection,
+}
+
+pub struct SnapshotExport {
+    /// All snapshots of a volume share one memory limit, apart from that of the volume's guest.
+    group_name: String,
+    source: Arc<Source>,
+    earlier_snapshots: Vec<Snapshot>,
+    allocation: Arc<BlockStatus>,
+    dirty_bitmaps: Vec<Arc<BlockStatus>>,
+    shard: Arc<Shard<OwnerPool>>,
+    requests: JoinSet<()>,
+}
+
+impl SnapshotExport {
+    pub fn new(gateway: &Gateway, found: FoundSnapshot, connection: Connection) -> Self {
+        let (earlier_snapshots, shard) =
+            (found.list_earlier_snapshots(), gateway.shards.assign_shard());
+        let FoundSnapshot { record, snapshot } = found;
+        let group_name = format!("{}@", record.name);
+        let reader = SnapshotReader::new(
+            shard.state.clone(),
+            gateway.metadata.clone(),
+            record,
+            RETRY_DURATION,
+        );
+        let source = Arc::new(Source { snapshot, reader, connection });
+        let (allocation, dirty_bitmaps, requests) = Default::default();
+        Self { group_name, source, earlier_snapshots, allocation, dirty_bitmaps, shard, requests }
+    }
+
+    pub fn close_on_removal(&mut self, removal: CancellationToken) {
+        let source = self.source.clone();
+        self.requests.spawn(async move {
+            removal.cancelled().await;
+            source.connection.close_connection("the client's attachment has ended");
+        });
+    }
+
+    pub fn get_runtime(&self) -> &Handle {
+        &self.shard.runtime
+    }
+}
+
+impl Export for SnapshotExport {
+    fn get_volume_name(&self) -> &str {
+        &self.group_name
+    }
+
+    fn select_dirty_bitmap(&mut self, name: &str) -> Result<(), Refusal> {
+        let base = self.earlier_snapshots.iter().find(|base| base.name.as_str() == name);
+        let base = base.ok_or_else(|| Refusal::NotFound(format!("snapshot {name} was deleted")))?;
+        self.dirty_bitmaps
+            .push(BlockStatus { base: Some(base.clone()), ..Default::default() }.into());
+        Ok(())
+    }
+
+    async fn submit_batch(&mut self, batch: &mut Vec<Submission>) {
+        while self.requests.try_join_next().is_some() {}
+        for Submission { tag, request, bitmap_index, .. } in batch.drain(..) {
+            let status =
+                bitmap_index.map_or(&self.allocation, |it| &self.dirty_bitmaps[it]).clone();
+            let source = self.source.clone();
+            self.requests.spawn(async move { source.answer_request(tag, request, &status).await });
+        }
+    }
+
+    fn check_connection(&self) {
+        self.source.connection.close_if_disconnected();
+    }
+}
+
+impl Source {
+    async fn answer_request(&self, tag: u64, request: IoRequest, status: &BlockStatus) {
+        let result = match request {
+            IoRequest::Read { .. } => self.read_data(request.get_bytes()).await,
+            IoRequest::ReadAllocation { .. } => self.read_status(status, request.get_bytes()).await,
+            _ => unreachable!("the server refuses writes to a read-only export"),
+        };
+        let error = match result {
+            Ok(reply) => return self.connection.complete_request(tag, Ok(reply)),
+            Err(SnapshotReadError::Removed(cause)) => {
+                return self.connection.close_connection(&cause.to_string());
+            }
+            Err(SnapshotReadError::Corrupt { block }) => IoError::Corrupt { block },
+            Err(cause) => {
+                tracing::warn!(snapshot = %self.snapshot.name, "{cause}");
+                IoError::Timeout
+            }
+        };
+        self.connection.complete_request(tag, Err(error));
+    }
+
+    async fn read_data(&self, bytes: Range<u64>) -> Result<IoReply, SnapshotReadError> {
+        let Range { start, end } = bytes;
+        let parts = (start / PART_BYTES..end.div_ceil(PART_BYTES)).map(|index| async move {
+            let part = start.max(index * PART_BYTES)..end.min((index + 1) * PART_BYTES);
+            let extent = cover_bytes(&part);
+            let create_query = |record: &_| SnapshotRead::new(record, self.snapshot.id, extent);
+            let data = self.reader.run_query(&[&self.snapshot], create_query).await?;
+            let start = (part.start % BLOCK_LENGTH) as usize;
+            Ok(data.slice(start..start + (part.end - part.start) as usize))
+        });
+        try_join_all(parts).await.map(IoReply::Data)
+    }
+
+    async fn read_status(
+        &self,
+        status: &BlockStatus,
+        bytes: Range<u64>,
+    ) -> Result<IoReply, SnapshotReadError> {
+        let (first_block, id) = (bytes.start / BLOCK_LENGTH, self.snapshot.id);
+        let mut last_scan = status.last_scan.lock().await;
+        if !last_scan.0.contains(&first_block) {
+            let block_count = self.snapshot.size_bytes.div_ceil(BLOCK_LENGTH);
+            let blocks = first_block..block_count.min(first_block + SCAN_BLOCKS);
+            let create_query = |record: &_| match &status.base {
+                Some(base) => SnapshotScan::for_changes(record, base.id, id, blocks.clone()),
+                None => SnapshotScan::for_data(record, id, blocks.clone()),
+            };
+            let snapshots: Vec<_> = status.base.iter().chain([&self.snapshot]).collect();
+            let found = self.reader.run_query(&snapshots, create_query).await?;
+            *last_scan = (blocks, found);
+        }
+        let (scanned, found) = &*last_scan;
+        let end = bytes.end.min(scanned.end * BLOCK_LENGTH);
+        Ok(IoReply::Allocation(build_runs(found, bytes.start..end)))
+    }
+}
+
+/// Describes a prefix of `bytes`. The runs outside `found` have `is_zero`.
+fn build_runs(found: &BlockSet, bytes: Range<u64>) -> Vec<AllocationRun> {
+    let ends = (found.iterate_ranges(cover_bytes(&bytes).to_range()))
+        .flat_map(|run| [(run.start * BLOCK_LENGTH, true), (run.end * BLOCK_LENGTH, false)]);
+    let mut offset_bytes = bytes.start;
+    let runs = ends.chain([(bytes.end, true)]).filter_map(|(end, is_zero)| {
+        let length_bytes = end.clamp(bytes.start, bytes.end) - offset_bytes;
+        offset_bytes += length_bytes;
+        (length_bytes > 0).then_some(AllocationRun { length_bytes, is_zero })
+    });
+    runs.take(MAX_EXTENT_COUNT).collect()
+}

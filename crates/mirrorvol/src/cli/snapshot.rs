@@ -1,0 +1,136 @@
+//! `mirrorvol snapshot`.
+
+use std::{fmt, str::FromStr};
+
+use anyhow::{Result, ensure};
+use clap::Subcommand;
+use mirrorvol_api::{
+    ByteRange, CreateSnapshot, DiffSnapshots, Empty, MAX_DIFF_RANGE_COUNT, routes,
+};
+use mirrorvol_core::{
+    id::Name,
+    snapshot::{SnapshotError, SnapshotName},
+};
+
+use super::{
+    Context,
+    format::{build_row, format_bytes, format_list, format_time, render_table},
+};
+
+/// An argument that accepts `VOLUME` or `VOLUME@SNAPSHOT`.
+#[derive(Clone)]
+pub enum VolumeOrSnapshot {
+    Volume(Name),
+    Snapshot(SnapshotName),
+}
+
+impl FromStr for VolumeOrSnapshot {
+    type Err = SnapshotError;
+
+    fn from_str(text: &str) -> Result<Self, SnapshotError> {
+        Ok(if text.contains('@') {
+            Self::Snapshot(text.parse()?)
+        } else {
+            Self::Volume(text.parse()?)
+        })
+    }
+}
+
+impl fmt::Display for VolumeOrSnapshot {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        match self {
+            Self::Volume(name) => name.fmt(formatter),
+            Self::Snapshot(name) => name.fmt(formatter),
+        }
+    }
+}
+
+#[derive(Subcommand)]
+pub enum SnapshotCommand {
+    /// Take a snapshot. Every gateway exports it read-only under this name
+    Create {
+        #[arg(value_name = "NAME@SNAPSHOT")]
+        name: SnapshotName,
+    },
+    /// List a volume's snapshots, oldest first
+    List { name: Name },
+    /// List the ranges that changed between two snapshots of a volume
+    Diff {
+        #[arg(value_name = "NAME@OLD")]
+        old: SnapshotName,
+        #[arg(value_name = "NAME@NEW")]
+        new: SnapshotName,
+    },
+    /// Delete a snapshot, and disconnect its clients
+    Delete {
+        #[arg(value_name = "NAME@SNAPSHOT")]
+        name: SnapshotName,
+        /// Confirm the deletion
+        #[arg(long)]
+        yes: bool,
+    },
+}
+
+pub async fn run_command(context: &Context, command: SnapshotCommand) -> Result<()> {
+    let api = &context.api;
+    match command {
+        SnapshotCommand::Create { name } => {
+            let request = CreateSnapshot { name: name.snapshot.clone() };
+            let status = api.call_route(routes::CREATE_SNAPSHOT, &[&name.volume], &request).await?;
+            context.print_result(&status, |_| format!("Created {name}."))
+        }
+        SnapshotCommand::List { name } => {
+            let snapshots = api.fetch_value(routes::LIST_SNAPSHOTS, &[&name]).await?;
+            context.print_result(&snapshots, |snapshots| {
+                let rows = snapshots.iter().map(|it| {
+                    let attachments =
+                        it.attachments.iter().map(|it| format!("{} on {}", it.id, it.gateway));
+                    let state = if it.is_damaged { "damaged" } else { "ready" };
+                    build_row![
+                        &it.name,
+                        format_bytes(it.size_bytes),
+                        format_time(it.created_millis),
+                        state,
+                        format_list(attachments)
+                    ]
+                });
+                render_table(&["NAME", "SIZE", "CREATED", "STATE", "ATTACHMENTS"], rows)
+            })
+        }
+        SnapshotCommand::Diff { old, new } => {
+            context.print_result(&fetch_changes(context, old, new).await?, |ranges| {
+                let rows = ranges.iter().map(|it| build_row![it.offset_bytes, it.length_bytes]);
+                render_table(&["OFFSET", "LENGTH"], rows)
+            })
+        }
+        SnapshotCommand::Delete { name, yes } => {
+            ensure!(
+                yes,
+                "this would permanently delete {name}. Nothing was changed: add --yes to confirm"
+            );
+            let names = [&name.volume, &name.snapshot];
+            let response = api.call_route(routes::DELETE_SNAPSHOT, &names, &Empty {}).await?;
+            context.print_result(&response, |_| format!("Deleted {name}."))
+        }
+    }
+}
+
+async fn fetch_changes(
+    context: &Context,
+    old: SnapshotName,
+    new: SnapshotName,
+) -> Result<Vec<ByteRange>> {
+    ensure!(old.volume == new.volume, "{old} and {new} belong to different volumes");
+    let mut query = DiffSnapshots { base: old.snapshot, offset_bytes: 0 };
+    let (names, mut ranges) = ([&new.volume, &new.snapshot], Vec::new());
+    loop {
+        let page = context.api.call_route(routes::DIFF_SNAPSHOTS, &names, &query).await?;
+        let last = page.get(MAX_DIFF_RANGE_COUNT - 1);
+        let next_offset = last.map(|range| range.offset_bytes + range.length_bytes);
+        ranges.extend(page);
+        match next_offset {
+            Some(offset_bytes) => query.offset_bytes = offset_bytes,
+            None => return Ok(ranges),
+        }
+    }
+}
