@@ -15,6 +15,7 @@ mod regression_scenarios;
 mod resync_scenarios;
 mod rollback_scenarios;
 mod script;
+mod scrub_scenarios;
 mod seeded_runs;
 mod slow_node_scenarios;
 mod snapshot_scenarios;

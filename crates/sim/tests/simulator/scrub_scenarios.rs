@@ -1,0 +1,59 @@
+//! A scrub of copies that all pass their checksums, but differ.
+
+use mirrorvol_core::{
+    block::{BlockHasher, Blocks, Extent},
+    replica::ReplicaRecord,
+    store::Store,
+};
+use mirrorvol_sim::{
+    content::{BLOCK_SECTORS, Stamp},
+    naming::NodeIndex,
+};
+
+use crate::script::{A, B, BLOCKS, C, SECOND, Script};
+
+const BLOCK: u64 = BLOCKS[0];
+
+/// Gives `node` an old `BLOCK` that its digest tree vouches for, as the migration of a disk that had
+/// lost a write does.
+fn install_verified_block(script: &mut Script, node: NodeIndex, stamp: Stamp) {
+    let replica = script.get_replica(node).clone();
+    let hasher = BlockHasher::new(replica.volume.checksum_key);
+    let blocks = Blocks::from_data(&hasher, BLOCK, stamp.encode_sectors(0..BLOCK_SECTORS));
+    let records = [
+        ReplicaRecord::BeginResync { stream_start: replica.summary.sequence },
+        ReplicaRecord::Install { extents: vec![Extent::from_block(BLOCK)], blocks },
+        ReplicaRecord::FinishResync {
+            lineage: replica.summary.lineage,
+            acked_sequence: replica.summary.acked_sequence,
+            source_base: replica.bitmap.get_base(),
+            source_regions: replica.bitmap.get_regions(),
+            covers_stream: true,
+        },
+    ];
+    let cluster = &mut script.simulation.cluster;
+    let store = cluster.get_store_mut(node).expect("the node is running");
+    records.into_iter().for_each(|record| store.append_record(replica.volume.id, record));
+    cluster.get_oracle_mut(0).record_changed_block(node, BLOCK);
+}
+
+#[test]
+fn scrub_does_not_outvote_the_only_current_copy() {
+    let mut script = Script::start(1);
+    let old = script.write_block(BLOCK);
+    let current = script.write_block(BLOCK);
+    script.run_for(3 * SECOND);
+    [A, B].into_iter().for_each(|node| install_verified_block(&mut script, node, old));
+    script.update_record(|record| record.scrub_request = 1);
+    script.wait_until("the scrub", |script| script.get_record().last_scrub.request == 1);
+    let record = script.get_record();
+    assert_eq!((record.last_scrub.repaired_block_count, record.lost_blocks.block_count), (0, 1));
+    assert_eq!(script.get_stored_stamp(C, BLOCK), current);
+
+    // No process can know that C has the current copy, so the oracle must accept a failed read.
+    script.simulation.cluster.get_oracle_mut(0).record_corruption(C, BLOCK);
+    assert_eq!(script.read_block(BLOCK), None);
+    let rewritten = script.write_block(BLOCK);
+    script.wait_until("the recovery", |script| script.get_record().lost_blocks.block_count == 0);
+    assert_eq!(script.read_block(BLOCK), Some(rewritten));
+}
