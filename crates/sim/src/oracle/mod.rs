@@ -152,6 +152,11 @@ impl Oracle {
         })
     }
 
+    pub fn record_discards(&mut self, record: &VolumeRecord) {
+        self.discards.retain(|branch| !record.discards.contains(branch));
+        self.discards.extend_from_slice(&record.discards);
+    }
+
     pub fn record_restore(&mut self) {
         self.is_restored = true;
     }
@@ -217,8 +222,6 @@ impl Oracle {
             self.registers.iter_mut().for_each(Register::forget_exposures);
         }
         self.record_snapshot_list(&previous);
-        let is_new = |branch: &&Branch| !previous.discards.contains(branch);
-        self.discards.extend(record.discards.iter().filter(is_new).cloned());
         if let Some(head) = record.head.as_ref().filter(|head| head.id != previous.get_head_id()) {
             self.committed_generations.insert(head.id);
             let abandoned = previous.head.as_ref().filter(|parent| {
@@ -264,6 +267,9 @@ impl Oracle {
             fail!(UnpreparedCommit, "no node has prepared {head:?}");
         };
         if head.is_forced() {
+            // A promotion on a restored record can rank below the history that it was to replace.
+            self.has_reached_limit |= self.is_restored
+                && previous.head.as_ref().is_some_and(|lost| lost.epoch >= head.epoch);
             self.registers = image.into_iter().map(Register::new).collect();
             let waiting = self.requests.iter().filter(|(_, request)| request.epoch >= head.epoch);
             for (&stamp, request) in waiting {

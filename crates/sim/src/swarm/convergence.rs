@@ -279,11 +279,17 @@ impl Run {
             && cluster.get_coordinator(owner).is_some_and(|coordinator| coordinator.is_settled()))
     }
 
-    /// Returns `false` if the rebuild is refused, and no member of the head is intact.
+    /// Returns `false` if the rebuild is refused, and no intact member has a history.
     fn try_rebuild(&mut self, volume: VolumeIndex) -> CheckResult<bool> {
         self.rebuild_metadata(true)?;
+        let has_history = |node| {
+            self.simulation
+                .cluster
+                .get_replica(node, volume)
+                .is_some_and(|replica| replica.summary.lineage.get_last().is_some())
+        };
         let mut members = self.simulation.cluster.get_oracle(volume).iterate_intact_members();
-        Ok(!self.is_metadata_outdated(volume) || members.next().is_some())
+        Ok(!self.is_metadata_outdated(volume) || members.any(has_history))
     }
 
     fn is_promotion_needed(&self, volume: VolumeIndex) -> bool {
@@ -296,7 +302,12 @@ impl Run {
             cluster.get_replica(node, volume).is_some_and(|replica| replica.summary.is_quarantined)
         };
         (!is_available || record.assignments.is_empty())
-            && (!oracle.has_provable_head() || oracle.iterate_intact_members().all(is_quarantined))
+            && (!oracle.has_provable_head()
+                || record
+                    .head
+                    .iter()
+                    .flat_map(|head| &head.members)
+                    .any(|member| is_quarantined(get_node_index(&member.node))))
     }
 
     fn promote_any_replica(&mut self, volume: VolumeIndex) -> CheckResult<bool> {
