@@ -75,6 +75,7 @@ impl Run {
         }
         // The last reads may have started repairs.
         self.run_for(POLL_INTERVAL)?;
+        self.wait_for_third_members()?;
         // Recovery compares what each disk really holds with the oracle's model of it.
         self.restart_nodes(Fault::CutPower)?;
         for volume in self.simulation.cluster.list_existing_volumes() {
@@ -172,6 +173,21 @@ impl Run {
                 "node {node} keeps its overlay"
             );
             self.run_poll_interval()?;
+        }
+        Ok(())
+    }
+
+    /// A majority acknowledges the last write before a delayed third member has stored it.
+    fn wait_for_third_members(&mut self) -> CheckResult {
+        let deadline = self.simulation.get_time() + CONVERGENCE_TIMEOUT;
+        for volume in self.simulation.cluster.list_existing_volumes() {
+            while let oracle = self.simulation.cluster.get_oracle(volume)
+                && oracle.get_record().has_majority_head()
+                && oracle.check_identical_members().is_err()
+                && self.simulation.get_time() < deadline
+            {
+                self.run_for(POLL_INTERVAL)?;
+            }
         }
         Ok(())
     }

@@ -1,0 +1,24 @@
+# Slow nodes
+
+## Problem
+
+0.1.0 never ejected a member that made progress, and an ejection cost a resync. So its timeout had to be long.
+
+## Decisions
+
+- **Make ejection cheap first.** An ejected replica keeps its session and its writes, so a false ejection costs two etcd commits. That allows a timeout of 20 ms.
+- **No replay after a reconnection.** A node that restarted may have another disk, and only the resync's audit shows that.
+- **Compare nodes, not volumes.** One volume has too few samples. Lags that overlap in time count once, or a single pause of a node with many volumes would look like a pattern.
+
+## What failed
+
+- A deep backlog yields no completed request for seconds, and so no sample. Outstanding requests now report their lag every 100 ms.
+- A node with periodic stalls rejoined between them. Halving the thresholds after a recovery cut one scenario from 68 generations to under 40.
+- Under saturation the whole queue forms at whichever node is marginally the slowest, and it was marked slow. The monitor now estimates the load that it sends.
+- The first detector counted every lag of 7 ms. On nine VMs without faults, three nodes had several times as many as their peers for minutes, and 32% to 44% of the writes
+  were acknowledged on two replicas. Short lags now count only if they are consecutive or very frequent.
+- A controller that marked a node slow left it out of each repair, and released the volume before a probe could clear the mark. Controllers no longer mark nodes.
+
+## Open
+
+A takeover still transfers the whole lineage. The figures are in [slow nodes](../docs/slow-nodes.md#measurements).
