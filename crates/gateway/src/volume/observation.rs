@@ -3,7 +3,9 @@
 use std::{sync::Arc, time::Duration};
 
 use mirrorvol_core::{
-    attachment::{Attachments, MetadataFailure, Observation, StoredVolume, list_competitors},
+    attachment::{
+        Attachment, Attachments, MetadataFailure, Observation, StoredVolume, list_competitors,
+    },
     id::{AttachmentId, Name},
     record::Owner,
 };
@@ -17,9 +19,15 @@ const REGISTRATION_TIMEOUT: Duration = Duration::from_millis(250);
 
 pub type ReadResult = Result<(StoredVolume, Observation), MetadataFailure>;
 
-/// `owner` is this gateway's present ownership of the volume, if it has one.
-pub async fn observe_volume(gateway: Arc<Gateway>, name: Name, owner: Option<Owner>) -> ReadResult {
-    read_volume(&gateway, &name, owner).await.map_err(|error| MetadataFailure {
+/// `owner` is this gateway's present ownership of the volume, if it has one. `known` are the
+/// entries that its manager has cached.
+pub async fn observe_volume(
+    gateway: Arc<Gateway>,
+    name: Name,
+    owner: Option<Owner>,
+    known: Vec<Attachment>,
+) -> ReadResult {
+    read_volume(&gateway, &name, owner, known).await.map_err(|error| MetadataFailure {
         is_transient: matches!(error, Error::Unavailable(_)),
         message: error.to_string(),
     })
@@ -29,6 +37,7 @@ async fn read_volume(
     gateway: &Gateway,
     name: &Name,
     owner: Option<Owner>,
+    known: Vec<Attachment>,
 ) -> Result<(StoredVolume, Observation), Error> {
     let Gateway { metadata, registration, .. } = gateway;
     timeout(REGISTRATION_TIMEOUT, registration.wait_until_registered()).await.ok();
@@ -36,12 +45,14 @@ async fn read_volume(
     let (stored, cluster_check) =
         tokio::join!(metadata.read_record(name), metadata.check_cluster());
     let stored = stored?;
+    let rebuilt_at_ms = cluster_check.as_ref().ok().map(|it| it.terms.last.rebuilt_at_ms);
     // A record that names the present ownership cannot lead to a takeover.
     if owner.is_none() || stored.as_ref().is_none_or(|stored| stored.record.owner != owner) {
         cluster_check?;
     }
-    let mut observation = Observation::default();
+    let mut observation = Observation { rebuilt_at_ms, ..Observation::default() };
     let Some(stored) = stored else {
+        observation.exited_ids = list_exited(known).await;
         return Ok((
             StoredVolume::Missing(prune_orphaned_fences(gateway, name).await?),
             observation,

@@ -297,7 +297,8 @@ impl VolumeTask {
             Action::ReadVolume => {
                 self.index_key.iter_mut().for_each(|key| key.is_read_started = true);
                 let owner = volume.and_then(|volume| volume.get_status().record.owner.clone());
-                let read = observe_volume(gateway.clone(), name.clone(), owner);
+                let known = self.manager.iter_attachments().cloned().collect();
+                let read = observe_volume(gateway.clone(), name.clone(), owner, known);
                 self.call = Some(Box::pin(async { CallResult::Read(read.await) }));
             }
             Action::SwapRecord { stored, record } => {

@@ -95,6 +95,25 @@ fn displaced_guest_stays_fenced_if_etcd_lost_the_fence_before_its_gateway_read_i
 }
 
 #[test]
+fn guest_of_a_deleted_volume_stays_fenced_if_etcd_loses_the_fence() {
+    let cluster = TestCluster::start_for_guests();
+    let former = cluster.start_guest("gateway-0");
+    cluster.run(&["volume", "delete", "vm", "--yes", "--force"]);
+    former.start_write(2);
+    // A rebuild would recreate the volume from a replica that is not deleted yet.
+    cluster.kill(&["node"]);
+    let nodes = cluster.select_processes("node");
+    nodes.iter().for_each(|node| cluster.wipe_data_dir(&node.name));
+    replace_etcd(&cluster, None);
+    cluster.start_processes(&["node"]);
+    wait_for_nodes(&cluster, nodes.len());
+    cluster.run(&REBUILD);
+    cluster.create_volume("vm", MIB);
+    cluster.wait_for_refusal(&former);
+    cluster.start_guest("gateway-0").verify_block(0);
+}
+
+#[test]
 fn displaced_guest_never_resends_its_write_over_that_of_its_successor() {
     for uses_command in [true, false] {
         let cluster = TestCluster::start_for_guests();

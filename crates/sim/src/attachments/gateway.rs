@@ -248,6 +248,7 @@ impl GatewayProcess {
         let iter_own = || metadata.get_attachments().iter_on_gateway(&self.name);
         let socket = SocketState::Listening { path: String::new() };
         Observation {
+            rebuilt_at_ms: Some(0),
             is_registered: true,
             live_gateways: competitors
                 .into_iter()

@@ -48,6 +48,8 @@ pub struct Observation {
     pub exited_ids: Vec<AttachmentId>,
     /// The sockets of this gateway's explicit attachments.
     pub sockets: Vec<(AttachmentId, SocketState)>,
+    /// Identifies the last `cluster rebuild`. `None` while the metadata store is not trusted.
+    pub rebuilt_at_ms: Option<u64>,
 }
 
 #[derive(Clone, Debug)]

@@ -58,6 +58,8 @@ enum Call {
 pub struct AttachmentManager {
     gateway: Name,
     cache: RecordCache,
+    /// The last rebuild after which the metadata store was seen to have the fences of `cache`.
+    rebuilt_at_ms: u64,
     connections: Connections,
     ownership: Ownership,
     call: Call,
@@ -74,6 +76,7 @@ impl AttachmentManager {
         Self {
             gateway,
             cache: RecordCache::default(),
+            rebuilt_at_ms: 0,
             connections: Connections::default(),
             ownership: Ownership::None,
             call: Call::None,

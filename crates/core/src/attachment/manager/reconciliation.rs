@@ -68,10 +68,20 @@ impl AttachmentManager {
         let Call::Read { known } = std::mem::replace(&mut self.call, Call::None) else {
             panic!("no read is outstanding");
         };
-        match result {
-            Err(failure) => self.handle_failure(failure, now),
-            Ok((StoredVolume::Missing(fences), _)) => self.handle_missing_volume(fences, now),
-            Ok((StoredVolume::Present(stored), observation)) => {
+        let (volume, observation) = match result {
+            Ok(answer) => answer,
+            Err(failure) => return self.handle_failure(failure, now),
+        };
+        let recovered_fences = self.recover_inherited_fences(&volume, &observation);
+        match (volume, recovered_fences) {
+            (StoredVolume::Missing(fences), recovered) => {
+                self.handle_missing_volume(recovered.unwrap_or(fences), now)
+            }
+            (StoredVolume::Present(stored), Some(attachments)) => {
+                let record = VolumeRecord { attachments, ..stored.record.clone() };
+                self.restore_attachments(stored, record, 0, observation, now);
+            }
+            (StoredVolume::Present(stored), None) => {
                 if let Some(known) = known
                     && let Some(record) = recover_attachments(&stored.record, &known, &self.gateway)
                 {
@@ -81,6 +91,30 @@ impl AttachmentManager {
                 }
             }
         }
+    }
+
+    /// Returns the entries of `volume` with the fences of a deleted volume of its name, if a rebuild
+    /// lost those. They stay in the cache until a new volume's record can hold them.
+    fn recover_inherited_fences(
+        &mut self,
+        volume: &StoredVolume,
+        observation: &Observation,
+    ) -> Option<Attachments> {
+        let rebuilt_at_ms = observation.rebuilt_at_ms.filter(|&it| it != self.rebuilt_at_ms)?;
+        let known_id = self.cache.get_record().map(|record| record.volume.id);
+        let (mut attachments, is_deleted) = match volume {
+            StoredVolume::Missing(fences) => (fences.clone(), true),
+            StoredVolume::Present(stored) => {
+                (stored.record.attachments.clone(), known_id != Some(stored.record.volume.id))
+            }
+        };
+        let mut known = self.cache.get_attachments().clone();
+        known.remove_entries(|entry| observation.exited_ids.contains(&entry.id));
+        if is_deleted && attachments.fence_missing_clients(&known, &self.gateway) {
+            return Some(attachments);
+        }
+        self.rebuilt_at_ms = rebuilt_at_ms;
+        None
     }
 
     pub fn handle_swap_outcome(&mut self, outcome: SwapOutcome, now: Duration) {
