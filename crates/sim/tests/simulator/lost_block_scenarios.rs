@@ -2,7 +2,7 @@
 
 use mirrorvol_core::{
     block::Extent,
-    message::{OwnerReply, Reply},
+    message::{OwnerReply, PeerReply, Reply},
     record::ReplicaState,
 };
 use mirrorvol_sim::{
@@ -27,6 +27,13 @@ fn start_with_corrupt_copy() -> (Script, Stamp) {
         corruption: Corruption::DataBit,
     });
     (script, stamp)
+}
+
+/// The restart empties the caches of C.
+fn restart_with_read_errors(script: &mut Script) {
+    script.inject_fault(Fault::ShutDownNode(C));
+    script.start_nodes(&[C]);
+    script.inject_fault(Fault::SetReadErrorPercent(C, 100));
 }
 
 fn wait_for_recovery(script: &mut Script) {
@@ -83,9 +90,7 @@ fn target_of_an_unreadable_source_serves_only_the_blocks_that_the_bitmaps_prove_
     let missed = script.write_block(BLOCK + 1);
     script.run_for(SECOND);
     script.inject_fault(Fault::WipeDisk(B));
-    script.inject_fault(Fault::ShutDownNode(C));
-    script.start_nodes(&[C]);
-    script.inject_fault(Fault::SetReadErrorPercent(C, 100));
+    restart_with_read_errors(&mut script);
     script.start_nodes(&[A]);
     script.wait_until("A is in sync", |script| script.list_nodes(ReplicaState::InSync) == [A, C]);
     script.cut_power(&[C]);
@@ -98,27 +103,60 @@ fn target_of_an_unreadable_source_serves_only_the_blocks_that_the_bitmaps_prove_
     script.assert_converged(&[(BLOCK, unchanged), (BLOCK + 1, missed)]);
 }
 
-/// B and D are rebuilt from C, which has lost `BLOCK` with its checksum. C is absent when A returns.
+/// B is rebuilt from C, which can read nothing. So B has no digest that could prove the copy on A.
 #[test]
 fn bitmap_of_a_rebuilt_replica_proves_a_returning_copy_current() {
-    let (mut script, stamp) = start_with_corrupt_copy();
+    let mut script = Script::start(1);
+    let unchanged = script.write_block(BLOCK);
+    script.run_for(3 * SECOND);
     script.cut_power(&[A]);
+    script.run_for(SECOND / 100);
     script.write_block(BLOCKS[1]);
     script.inject_fault(Fault::WipeDisk(B));
-    script.inject_fault(Fault::ShutDownNode(C));
-    for corruption in [Corruption::DataBit, Corruption::ChecksumSector] {
-        script.inject_fault(Fault::CorruptBlock { node: C, volume: 0, block: BLOCK, corruption });
+    restart_with_read_errors(&mut script);
+    script.wait_until("the loss of B", |script| {
+        !script.list_nodes(ReplicaState::InSync).contains(&B)
+    });
+    for (joining, leaving, members) in [(B, C, [B, C]), (A, B, [A, B])] {
+        script.start_nodes(&[joining]);
+        script
+            .wait_until("the resync", |script| script.list_nodes(ReplicaState::InSync) == members);
+        script.cut_power(&[leaving]);
     }
-    script.start_nodes(&[B, C]);
-    script.assign_node(D);
-    script.wait_until_in_sync(&[B, C, D]);
-    assert_eq!(script.read_block(BLOCK), None);
+    assert_eq!(script.read_block(BLOCK), Some(unchanged));
+}
 
-    script.cut_power(&[C]);
+/// C was rebuilt while A was absent. It is the only source when A returns, and can read nothing.
+#[test]
+fn bitmap_of_a_rebuilt_replica_covers_the_streamed_writes() {
+    let mut script = Script::start_with(1, 2, 4);
+    let unchanged = script.write_block(BLOCK);
+    script.write_block(BLOCKS[1]);
+    script.run_for(3 * SECOND);
+    script.cut_power(&[A]);
+    script.write_block(BLOCKS[2]);
+    script.run_for(SECOND);
+
+    // C receives a write through the stream after it has read the bitmap.
+    script.inject_fault(Fault::WipeDisk(C));
+    script.assign_node(D);
     script.wait_until_in_sync(&[B, D]);
+    script.hold_messages(|_, message| {
+        matches!(message, Message::Reply(Reply::Peer { body: PeerReply::Pulled { .. }, .. }))
+    });
+    script.start_nodes(&[C]);
+    script.run_for(3 * SECOND);
+    script.write_block(BLOCKS[1]);
+    script.release_messages();
+    script.wait_until_in_sync(&[B, C, D]);
+
+    script.cut_power(&[B, D]);
+    restart_with_read_errors(&mut script);
     script.start_nodes(&[A]);
-    wait_for_recovery(&mut script);
-    assert_eq!(script.read_block(BLOCK), Some(stamp));
+    script.wait_until("A is in sync", |script| script.list_nodes(ReplicaState::InSync) == [A, C]);
+    script.cut_power(&[C]);
+    assert_eq!(script.read_block(BLOCK), Some(unchanged));
+    assert_eq!(script.read_block(BLOCKS[1]), None);
 }
 
 #[test]
