@@ -85,6 +85,13 @@ interface AttachmentStatus {
   is_read_only: boolean;
 }
 
+interface SnapshotStatus {
+  name: string;
+  size_bytes: number;
+  created_millis: number;
+  is_damaged: boolean;
+}
+
 interface VolumePage {
   volumes: VolumeStatus[];
   totalCount: number;

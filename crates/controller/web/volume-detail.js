@@ -1,4 +1,4 @@
-// One volume: its replicas, attachments, lineage graph and events.
+// One volume: its replicas, snapshots, attachments, lineage graph and events.
 
 import { fetchJson } from "./api.js";
 import {
@@ -49,8 +49,15 @@ function listAttachmentRows(attachments) {
 
 /** @param {string} name */
 export async function loadVolumeStatus(name) {
-  /** @type {VolumeStatus} */
-  const volume = await fetchJson(buildVolumePath(name));
+  const path = buildVolumePath(name);
+  /** @type {[VolumeStatus, SnapshotStatus[]]} */
+  const [volume, snapshots] = await Promise.all([fetchJson(path), fetchJson(`${path}/snapshots`)]);
+  const snapshotRows = snapshots.map((snapshot) => [
+    snapshot.name,
+    createTime(snapshot.created_millis),
+    formatBytes(snapshot.size_bytes),
+    snapshot.is_damaged && createBadge("failing", "damaged"),
+  ]);
   const replicaRows = volume.replicas.map((replica) => [
     replica.node,
     replica.rack,
@@ -84,6 +91,7 @@ export async function loadVolumeStatus(name) {
       ]),
     ),
     ...createTitledTable("Replicas", ["Node", "Rack", "State", "Reason"], replicaRows),
+    ...createTitledTable("Snapshots", ["Name", "Created (UTC)", "Size", "Fault"], snapshotRows),
     ...createTitledTable("Attachments", attachmentHeader, listAttachmentRows(volume.attachments)),
     ...createTitledTable(
       "Fenced clients",

@@ -82,6 +82,12 @@ test("text from the URL and the API never becomes markup", async () => {
   await page.unrouteAll({ behavior: "wait" });
 });
 
+test("a volume's snapshots are listed", async () => {
+  await runCommand("snapshot", "create", "vm-1@daily");
+  await page.getByRole("link", { name: "vm-1" }).click();
+  await waitForText("#volume-status", /Snapshots.*daily\d{4}-.*64 MiB/);
+});
+
 test("a stopped controller is reported until it returns", async () => {
   await runLocalCommand("kill", "controller-0");
   await waitForText("#error", "does not answer");

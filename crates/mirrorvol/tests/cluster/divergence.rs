@@ -29,7 +29,12 @@ fn quarantine_shows_in_status_logs_metrics_and_lineage() {
     assert_contains(&cluster.read_logs(), &format!("the replica on {NODE_A}: diverged"));
     let status = cluster.run(&["volume", "status", VOLUME]);
     assert_contains(&status, &format!("the quarantined one on {NODE_A}, {NODE_B}"));
-    assert_contains(&status, &format!("volume resolve {VOLUME} --keep NODE"));
+    for kept_node in [NODE_C, NODE_A] {
+        assert_contains(
+            &status,
+            &format!("`mirrorvol volume resolve {VOLUME} --keep {kept_node}`"),
+        );
+    }
 
     let lineage: VolumeLineage = cluster.query_json(&["volume", "lineage", VOLUME]).unwrap();
     for replica in &lineage.replicas {
