@@ -81,3 +81,12 @@ that processor (AMD family 25): on a newer one the same code spent only 7% there
 
 Polling saves a third of the latency at depth 1, but a gateway shares its cores with guests. A shard that wants to poll now reads the number of runnable threads from
 `/proc/loadavg` every 5 ms, and polls only while they would leave half of the cores idle. It still yields its core in every iteration.
+
+## Outcome
+
+In three rounds alternating with release 0.1.0, eight and three shards carried 196,000 writes/s on tmpfs; twelve and four carried 143,000 in one run. With the defaults, reads rose
+from 81,000 to 89,000/s, and the CPU time of a write from 115 to 127 us. Every speed goal is missed.
+
+One volume's 1 MiB overwrites fell: 234, 356 and 213 MiB/s against 405, 388 and 166. The three low runs had a p99 of 79 to 139 ms and used under two cores, which suggests stalls
+of the disk, but no probe ran beside them. The other runs are still 10% apart, probably because one shard now encrypts all three copies. The storage engine changed
+between the two versions too, and the causes were not separated.
