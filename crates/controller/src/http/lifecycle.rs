@@ -132,6 +132,13 @@ async fn delete_volume(
         } else {
             read_detached_volume(&context, &name).await?
         };
+        if stored.record.snapshots.is_unconfirmed && !request.force {
+            let message = format!(
+                "volume {name} may have snapshots that are not listed since the rebuild; wait until \
+                 it is writable, or use --force"
+            );
+            return Err(Failure::new(ErrorCode::Conflict, message));
+        }
         if let Some(snapshot) = stored.record.snapshots.published.first().filter(|_| !request.force)
         {
             let message = format!(

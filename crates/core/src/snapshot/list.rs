@@ -41,6 +41,9 @@ pub struct SnapshotList {
     /// The epoch in which a partly resynced replica was last promoted, or 0. The snapshots from
     /// before it may mix blocks of different positions.
     pub damaged_epoch: u64,
+    /// No owner has read the directory since a rebuild, so `published` may lack snapshots.
+    #[serde(default)]
+    pub is_unconfirmed: bool,
 }
 
 #[derive(Debug, PartialEq, thiserror::Error)]
@@ -94,7 +97,7 @@ impl SnapshotList {
 
     /// Returns whether the volume needs an owner.
     pub fn has_work(&self) -> bool {
-        self.is_reclaiming || !self.requests.is_empty()
+        self.is_reclaiming || self.is_unconfirmed || !self.requests.is_empty()
     }
 
     pub fn is_damaged(&self, snapshot: &Snapshot) -> bool {
@@ -118,7 +121,7 @@ impl SnapshotList {
     /// publish the directory. Nothing shows which replica was promoted in `unknown_forced_epoch`.
     pub fn note_rebuild(&mut self, unknown_forced_epoch: Option<u64>) {
         self.requests.clear();
-        self.is_reclaiming = true;
+        self.is_unconfirmed = true;
         self.damaged_epoch = unknown_forced_epoch.unwrap_or(self.damaged_epoch);
     }
 

@@ -58,7 +58,7 @@ impl Catalog {
     pub fn publish_snapshots(&self, list: &mut SnapshotList) {
         let mut requests = std::mem::take(&mut list.requests);
         requests.retain(|request| !self.is_answered(list, request));
-        list.requests = requests;
+        (list.requests, list.is_unconfirmed) = (requests, false);
         list.published.clone_from(&self.snapshots);
     }
 

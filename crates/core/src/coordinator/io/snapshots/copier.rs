@@ -16,7 +16,7 @@ use crate::{
     bitmap::BlockSet,
     block::{BLOCK_BYTES, Extent, ZERO_BLOCK},
     coordinator::{interface::IoError, window::Serial},
-    snapshot::{DirectoryEntry, MAP_PAGE_ENTRIES, MapPage, SavedBlock},
+    snapshot::{DirectoryEntry, MAP_PAGE_ENTRIES, MapPage, SavedBlock, SnapshotArea},
 };
 
 /// The most blocks in one copy. A longer write of zeros first searches for holes.
@@ -34,6 +34,11 @@ type Claims = Vec<(Serial, Range<u64>)>;
 enum Stage {
     /// It reads the page of each layer, and then the claimed blocks.
     Reading(Serial),
+    /// The claimed `block` has no valid copy. The pages alone show whether it is saved already.
+    ReadingPages {
+        serial: Serial,
+        block: u64,
+    },
     Allocating {
         page: MapPage,
         old_blocks: BTreeMap<u64, Bytes>,
@@ -57,6 +62,14 @@ struct PageCopy {
     stage: Stage,
 }
 
+fn list_pages(
+    area: SnapshotArea,
+    layers: &[DirectoryEntry],
+    page_index: u64,
+) -> impl Iterator<Item = Extent> {
+    layers.iter().map(move |layer| Extent::from_block(area.get_map_block(layer.slot, page_index)))
+}
+
 fn count_blocks(claims: &Claims) -> u64 {
     claims.iter().map(|(_, blocks)| blocks.end - blocks.start).sum()
 }
@@ -72,6 +85,8 @@ pub struct Copier {
     saved_blocks: BlockSet,
     /// The size of `saved_blocks`, which takes long to count.
     saved_count: u64,
+    /// These saved blocks are unreadable in the volume, so a claim must end before them.
+    lost_blocks: BlockSet,
     pool: Pool,
 }
 
@@ -90,7 +105,7 @@ impl Copier {
     }
 
     pub fn forget_saved_blocks(&mut self) {
-        (self.saved_blocks, self.saved_count) = Default::default();
+        (self.saved_blocks, self.saved_count, self.lost_blocks) = Default::default();
     }
 
     fn cache_blocks(&mut self, blocks: impl IntoIterator<Item = u64>) {
@@ -164,8 +179,29 @@ impl Copier {
             *stage = match stage {
                 Stage::Reading(serial) => match io.poll_read(*serial)? {
                     Ok(data) => self.select_blocks(layers.len(), held, page_index, claims, data),
+                    Err(IoError::Corrupt { block }) if block < io.area.first_block => {
+                        let pages = list_pages(io.area, layers, page_index);
+                        Stage::ReadingPages { serial: io.start_read(pages), block }
+                    }
                     Err(error) => return Some(Err(error)),
                 },
+                &mut Stage::ReadingPages { serial, block } => {
+                    let data = io.poll_read(serial)?.unwrap_or_default();
+                    let mut pages = data.chunks(BLOCK_BYTES).map(MapPage::from_block);
+                    let is_saved = pages.any(|page| page.get_entry(block).is_some());
+                    if is_saved {
+                        self.cache_blocks([block]);
+                        self.lost_blocks.insert_range(block..block + 1);
+                    }
+                    // The writes that do not fail claim their blocks again.
+                    for (serial, blocks) in claims {
+                        if !is_saved && blocks.contains(&block) {
+                            held.fail_write(io, *serial, &IoError::Corrupt { block });
+                        }
+                        blocks.end = blocks.start;
+                    }
+                    return Some(Ok(()));
+                }
                 Stage::Allocating { old_blocks, .. } if old_blocks.is_empty() => {
                     return Some(Ok(()));
                 }
@@ -264,16 +300,16 @@ impl Copier {
                 write.is_claimed = true;
             } else if is_page_free && room > 0 && running_count < MAX_RUNNING_BLOCKS {
                 let end = end.min((page_index + 1) * MAP_PAGE_ENTRIES).min(start + room);
+                let end = self.lost_blocks.iterate_from(start + 1).take(1).fold(end, u64::min);
                 new_claims.entry(page_index).or_default().push((serial, start..end));
                 running_count += end - start;
                 write.is_claimed = true;
             }
         }
         for (page_index, claims) in new_claims {
-            let area = io.area;
-            let pages = layers.iter().map(|layer| area.get_map_block(layer.slot, page_index));
+            let pages = list_pages(io.area, layers, page_index);
             let extents = claims.iter().map(|(_, blocks)| Extent::from_range(blocks.clone()));
-            let stage = Stage::Reading(io.start_read(pages.map(Extent::from_block).chain(extents)));
+            let stage = Stage::Reading(io.start_read(pages.chain(extents)));
             self.copies.insert(page_index, PageCopy { claims, stage });
         }
     }
