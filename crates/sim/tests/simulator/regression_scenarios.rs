@@ -13,7 +13,7 @@ use mirrorvol_sim::{
     content::{BLOCK_SECTORS, Stamp},
     naming::NodeIndex,
     oracle::{Operation, OperationKind},
-    simulation::{Corruption, Fault},
+    simulation::{Corruption, DISK_BYTES, Fault},
 };
 use mirrorvol_storage::FileId;
 
@@ -282,12 +282,15 @@ fn full_member_that_lacks_an_acknowledged_write_serves_no_read() {
 }
 
 /// Leaves the head as [A, C], with `BLOCKS[0]` corrupt on A. B is down with a valid copy.
-fn crash_owner_before_its_repair(corruption: Corruption) -> (Script, Stamp) {
-    let mut script = Script::start(1);
-    script.cut_power(&[C]);
+/// C must be down. `stop_fault` stops A.
+fn crash_owner_before_its_repair(
+    script: &mut Script,
+    stop_fault: Fault,
+    corruptions: &[Corruption],
+) -> Stamp {
     let stamp = script.write_block(BLOCKS[0]);
     script.run_for(SECOND);
-    script.cut_power(&[A]);
+    script.inject_fault(stop_fault);
     script.run_for(SECOND / 10);
     // This partial write fetches the block from B, and waits because the volume is read-only.
     let first_sector = BLOCKS[0] * BLOCK_SECTORS + 1;
@@ -296,7 +299,14 @@ fn crash_owner_before_its_repair(corruption: Corruption) -> (Script, Stamp) {
     script.run_for(SECOND / 10);
     script.cut_power(&[B]);
     script.start_nodes(&[A]);
-    script.inject_fault(Fault::CorruptBlock { node: A, volume: 0, block: BLOCKS[0], corruption });
+    for &corruption in corruptions {
+        script.inject_fault(Fault::CorruptBlock {
+            node: A,
+            volume: 0,
+            block: BLOCKS[0],
+            corruption,
+        });
+    }
     let sequence = script.get_summary(A).sequence;
     script.hold_writes([(A, sequence), (C, sequence)]);
     script.start_nodes(&[C]);
@@ -307,7 +317,7 @@ fn crash_owner_before_its_repair(corruption: Corruption) -> (Script, Stamp) {
     script.abandon_writer();
     script.attach_writer();
     script.run_for(SECOND);
-    (script, stamp)
+    stamp
 }
 
 /// A corrupt copy stays until a read or a scrub reaches it, but reads must succeed before the scrub.
@@ -320,9 +330,25 @@ fn assert_converged_after_scrub(mut script: Script, stamp: Stamp) {
 }
 
 #[test]
+fn target_with_low_space_waits_for_the_reservation_of_a_repair() {
+    let mut script = Script::start(1);
+    // With low space, C grants a reservation only after it has read this block's table page.
+    script.write_block(BLOCKS[0] + 2);
+    script.inject_fault(Fault::ShutDownNode(C));
+    script.inject_fault(Fault::SetAvailableBytes(C, DISK_BYTES / 20 + (500 << 10)));
+    // The install of this block consumes the reservation of the pull.
+    script.write_block(BLOCKS[0] + 1);
+    let corruptions = [Corruption::DataBit, Corruption::ChecksumSector];
+    let stamp = crash_owner_before_its_repair(&mut script, Fault::ShutDownNode(A), &corruptions);
+    assert_eq!(script.read_block(BLOCKS[0]), Some(stamp));
+}
+
+#[test]
 fn repair_survives_a_crash_of_its_owner_after_the_valid_copy_has_left() {
     for corruption in [Corruption::DataBit, Corruption::ChecksumBit] {
-        let (mut script, stamp) = crash_owner_before_its_repair(corruption);
+        let mut script = Script::start(1);
+        script.cut_power(&[C]);
+        let stamp = crash_owner_before_its_repair(&mut script, Fault::CutPower(A), &[corruption]);
         assert_eq!(script.get_stored_stamp(C, BLOCKS[0]), stamp);
         script.start_nodes(&[B]);
         assert_converged_after_scrub(script, stamp);

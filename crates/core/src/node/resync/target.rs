@@ -229,14 +229,17 @@ impl Resync {
         context.check_space()?;
         self.sources.check_progress(context)?;
         let stream_sequence = context.get_replica(self.owner.volume)?.stream_sequence;
+        self.pulls.install_pending_repairs(context)?;
         while context.store.has_background_capacity()
+            && !self.pulls.has_pending_repairs()
             && let Some(reply) = self.sources.peek_reply(stream_sequence)
             && self.pulls.poll_space(context, reply)?
         {
             let reply = self.sources.pop_reply();
             self.use_reply(context, catch_up, reply)?;
         }
-        self.is_waiting_for_store = self.sources.peek_reply(u64::MAX).is_some();
+        self.is_waiting_for_store =
+            self.pulls.has_pending_repairs() || self.sources.peek_reply(u64::MAX).is_some();
         self.advance_phase(context)?;
         if should_report && !self.is_copied() {
             self.pulls.check_memory()?;

@@ -3,7 +3,7 @@
 //! Invariant: the target's data is replaced only by a block that matches its checksum. For a block
 //! that no source can read, only the target's checksum changes, and the owner is told.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
 
@@ -57,7 +57,10 @@ pub struct Pulls {
     unproven_blocks: BlockSet,
     /// By request id.
     running: BTreeMap<u64, Pull>,
+    /// A report counts until the repairs of its answer are installed.
     unanswered_report_count: usize,
+    /// The owner's answers that wait for a reservation, without the blocks streamed since.
+    pending_repairs: VecDeque<Vec<(u64, Bytes)>>,
     /// An install was refused for lack of space. The attempt fails, but first copies the source's
     /// zero blocks: they may free the space for the next attempt.
     lacks_space: bool,
@@ -76,6 +79,7 @@ impl Pulls {
             unproven_blocks: BlockSet::default(),
             running: BTreeMap::new(),
             unanswered_report_count: 0,
+            pending_repairs: VecDeque::new(),
             lacks_space: false,
             estimated_block_count: 0,
             finished_block_count: 0,
@@ -138,6 +142,9 @@ impl Pulls {
         self.finished_block_count += self.unrequested_blocks.count_in_range(extent.to_range());
         self.unrequested_blocks.remove_range(extent.to_range());
         self.unproven_blocks.remove_range(extent.to_range());
+        for repairs in &mut self.pending_repairs {
+            repairs.retain(|(block, _)| !extent.to_range().contains(block));
+        }
     }
 
     pub fn add_streamed_regions(&self, regions: &mut RegionSet) {
@@ -233,11 +240,16 @@ impl Pulls {
             Some(false) => {}
             is_granted => return Ok(is_granted.is_some()),
         }
+        self.note_refusal(context)?;
+        Ok(true)
+    }
+
+    fn note_refusal(&mut self, context: &Context<impl Store>) -> Result<(), NodeError> {
         if context.get_replica(self.owner.volume)?.summary.lineage.get_last().is_none() {
             return Err(NodeError::DiskFull);
         }
         self.lacks_space = true;
-        Ok(true)
+        Ok(())
     }
 
     pub fn finish_pull(
@@ -382,7 +394,7 @@ impl Pulls {
     ) -> Result<(), NodeError> {
         let block_count = context.get_replica(self.owner.volume)?.volume.get_block_count();
         require(
-            self.unanswered_report_count > 0
+            self.unanswered_report_count > self.pending_repairs.len()
                 && repairs.len() as u64 <= MAX_MESSAGE_BLOCKS
                 && repairs.is_sorted_by(|left, right| left.0 < right.0)
                 && repairs
@@ -390,17 +402,39 @@ impl Pulls {
                     .all(|(block, data)| *block < block_count && data.len() == BLOCK_BYTES),
             "the repairs must answer a report, and be ascending blocks of the volume",
         )?;
-        self.unanswered_report_count -= 1;
-        let extents = Extent::merge_blocks(repairs.iter().map(|&(block, _)| block));
-        let blocks = repairs
-            .iter()
-            .map(|(block, data)| (self.hasher.compute_checksum(*block, data), &data[..]))
-            .collect();
-        if !repairs.is_empty()
-            && poll_install_space(context, self.owner.volume, &extents, &blocks) == Some(true)
-        {
-            extents.iter().for_each(|&extent| self.note_write(extent));
-            self.install_blocks(context, extents, blocks);
+        self.pending_repairs.push_back(repairs);
+        self.install_pending_repairs(context)
+    }
+
+    /// A replica has one reservation for installs, so `poll_space` must wait while this is true.
+    pub fn has_pending_repairs(&self) -> bool {
+        !self.pending_repairs.is_empty()
+    }
+
+    /// Installs the repairs whose space is granted. A refusal fails the attempt, because a target
+    /// that joined without a repair would leave its only valid copy in the owner's memory.
+    pub fn install_pending_repairs(
+        &mut self,
+        context: &mut Context<impl Store>,
+    ) -> Result<(), NodeError> {
+        while let Some(repairs) = self.pending_repairs.front() {
+            if !repairs.is_empty() {
+                let extents = Extent::merge_blocks(repairs.iter().map(|&(block, _)| block));
+                let blocks = repairs
+                    .iter()
+                    .map(|(block, data)| (self.hasher.compute_checksum(*block, data), &data[..]))
+                    .collect();
+                match poll_install_space(context, self.owner.volume, &extents, &blocks) {
+                    None => break,
+                    Some(false) => self.note_refusal(context)?,
+                    Some(true) => {
+                        extents.iter().for_each(|&extent| self.note_write(extent));
+                        self.install_blocks(context, extents, blocks);
+                    }
+                }
+            }
+            self.pending_repairs.pop_front();
+            self.unanswered_report_count -= 1;
         }
         Ok(())
     }
