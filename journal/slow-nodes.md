@@ -19,6 +19,17 @@
   were acknowledged on two replicas. Short lags now count only if they are consecutive or very frequent.
 - A controller that marked a node slow left it out of each repair, and released the volume before a probe could clear the mark. Controllers no longer mark nodes.
 
+## Goals
+
+| goal | outcome |
+| --- | --- |
+| p99 under 10 ms within 1 s of a slowdown | met in 11 of 12 runs |
+| a silent rack delays a write by at most 50 ms on one machine, and 150 ms on several | met in 3 of 6 runs; met |
+| a killed rack delays a write by at most 25 ms | met on one machine, missed on several |
+| a rejoin within 50 ms of a 100 ms pause | met |
+| under 0.5% of writes on two replicas | met |
+| `majority`: p99 within 1.2 times the probe's | met in 1 of 3 runs, and in the one run with a resync |
+
 ## Open
 
 A takeover still transfers the whole lineage. The figures are in [slow nodes](../docs/slow-nodes.md#measurements).
