@@ -97,14 +97,15 @@ impl Oracle {
         }
         let answers = std::mem::take(&mut knowledge.answers);
         if self.is_restored && head != self.record.get_head_id() {
-            self.has_reached_limit |= self.is_head_untraceable(head, &answers);
+            self.has_reached_limit |=
+                self.may_have_lost_all_copies() || self.is_head_untraceable(head, &answers);
             return;
         }
         let has_intact_member = self.has_provable_head();
         // Two members are each other's witness. Under a majority, two may be all that hold a write.
         let is_rollback_sufficient = match self.iterate_rolled_back_members().count() {
             0 => false,
-            1 if self.record.has_majority_head() => self.iterate_intact_members().count() < 2,
+            1 if self.record.has_majority_head() => self.may_have_lost_all_copies(),
             1 => !has_intact_member,
             _ => has_waited || !has_intact_member,
         };
@@ -129,6 +130,12 @@ impl Oracle {
             || self.nodes.iter().any(|node| node.rolled_back_incarnation > 0);
         self.iterate_intact_members()
             .all(|node| is_denied && answers.iter().all(|answer| answer.0 != node))
+    }
+
+    /// Returns whether the members that have lost data suffice to acknowledge a write.
+    pub(super) fn may_have_lost_all_copies(&self) -> bool {
+        let required_count = if self.record.has_majority_head() { 2 } else { 1 };
+        self.record.head.is_some() && self.iterate_intact_members().count() < required_count
     }
 
     fn iterate_rolled_back_members(&self) -> impl Iterator<Item = NodeIndex> {

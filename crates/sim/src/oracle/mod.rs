@@ -248,8 +248,7 @@ impl Oracle {
     /// A rebuild may choose an entry that only some of its members have prepared. It cannot find a
     /// head of which no member is intact.
     fn record_rebuilt_head(&mut self, head: &Generation) {
-        self.has_reached_limit |=
-            self.record.head.is_some() && self.iterate_intact_members().next().is_none();
+        self.has_reached_limit |= self.may_have_lost_all_copies();
         for node in head.members.iter().map(|member| get_node_index(&member.node)) {
             if !self.nodes[node].replica.has_durable_generation(head) {
                 self.record_data_loss(node, DataLoss::Detectable);
@@ -304,7 +303,12 @@ impl Oracle {
             let NodeModel { incarnation, lost_incarnation, .. } = self.nodes[node];
             let is_live = report.incarnation.is_some_and(|id| id.0 == incarnation)
                 && incarnation > lost_incarnation;
-            if report.state == ReplicaState::InSync && is_live {
+            // Under a majority, a resync can begin while an earlier report is in transit.
+            let is_overtaken = self.record.has_majority_head()
+                && self
+                    .find_intact_snapshot(node)
+                    .is_some_and(|it| it.replica.summary.resync_epoch == Some(self.record.epoch));
+            if report.state == ReplicaState::InSync && is_live && !is_overtaken {
                 let is_member = self.record.head.is_none()
                     || self.iterate_members().any(|member| member.node == report.node);
                 ensure!(is_member, ContentMismatch, "node {node} is in sync, but not a member");
