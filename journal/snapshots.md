@@ -24,6 +24,7 @@ is unique to the write that created it.
 - A creation past the limit stayed unanswered if the record listed fewer snapshots than the directory.
 - An unaligned read from `qemu-img` failed an assertion in the gateway. My own tests had only aligned reads.
 - A lost block could not be overwritten although it was saved, because one read fetched it together with its map page.
+- No seed caught the planted double trim, so it got a scenario. That showed a record without work between two merges, at which the controller could release the volume.
 - The oracle was wrong twice. A block is saved before its write is sequenced, so a failed or in-flight write can be in a diff without a change. And a write from after the request may be in the snapshot.
 
 ## Not done

@@ -1,8 +1,11 @@
 //! Snapshots under random faults and operator commands.
 
+use std::{cell::RefCell, collections::BTreeSet, rc::Rc};
+
 use mirrorvol_core::{
     coordinator::IoError,
-    message::{OwnerReply, Reply},
+    message::{OwnerReply, OwnerRequest, Reply, Request},
+    replica::Write,
     snapshot::{SnapshotArea, request_creation, request_deletion},
 };
 use mirrorvol_sim::{
@@ -35,22 +38,35 @@ const EXPECTED_STATES: &[&str] = &[
     "snapshot: scanned",
 ];
 
+fn get_write(message: &Message) -> Option<&Write> {
+    match message {
+        Message::Request(Request::Owner { body: OwnerRequest::Write { write, .. }, .. }) => {
+            Some(write)
+        }
+        _ => None,
+    }
+}
+
 impl Script {
     /// Blocks 0 to 2 have data from before the snapshot.
     fn start_with_snapshot() -> Self {
         let mut script = Self::start(1);
         (0..3).for_each(|block| _ = script.write_block(block));
-        script.request_snapshot();
+        script.request_snapshot("first");
         script.wait_for_snapshot_count(1);
         script
     }
 
-    fn request_snapshot(&mut self) {
+    fn request_snapshot(&mut self, name: &str) {
         let first_block = self.get_record().volume.get_block_count();
-        let area = SnapshotArea { first_block, end_block: 4 * first_block, slot_count: 2 };
+        let area = SnapshotArea { first_block, end_block: 4 * first_block, slot_count: 3 };
         self.update_record(|record| {
-            request_creation(record, record.name.clone(), 0, area).unwrap()
+            request_creation(record, name.parse().unwrap(), 0, area).unwrap()
         });
+    }
+
+    fn request_snapshot_deletion(&mut self, name: &str) {
+        self.update_record(|record| _ = request_deletion(record, &name.parse().unwrap()).unwrap());
     }
 
     fn wait_for_snapshot_count(&mut self, expected: usize) {
@@ -84,7 +100,7 @@ fn write_that_reaches_a_new_owner_before_the_first_snapshot_saves_its_block() {
     script.hold_messages(move |channel, _| matches!(channel, Channel::MetadataRequest(call) if call.host == new_host));
     script.simulation.start_owner(new_host, None).unwrap();
     let id = script.submit_operation(new_host, Operation::from_block(OperationKind::Write, 0));
-    script.request_snapshot();
+    script.request_snapshot("first");
     script.wait_for_snapshot_count(1);
     script.release_messages();
     assert!(script.wait_for_acknowledgement(id));
@@ -121,6 +137,36 @@ fn lost_block_can_be_overwritten_only_if_it_is_saved() {
     );
 }
 
+/// A second trim could destroy the block after a later snapshot has reused it.
+#[test]
+fn block_that_an_interrupted_merge_left_in_two_maps_is_trimmed_once() {
+    let mut script = Script::start_with_snapshot();
+    script.request_snapshot("second");
+    script.wait_for_snapshot_count(2);
+    script.write_block(0);
+    script.request_snapshot("third");
+    script.wait_for_snapshot_count(3);
+    let area = script.get_record().volume.snapshot_area.unwrap();
+    script.hold_messages(move |_, message| {
+        get_write(message).is_some_and(|write| area.get_map(1).contains(&write.extent.first_block))
+    });
+    script.request_snapshot_deletion("second");
+    script.run_for(SECOND / 10);
+    script.abandon_writer();
+
+    script.request_snapshot_deletion("first");
+    let trim_sequences = Rc::new(RefCell::new(BTreeSet::new()));
+    let sequences = trim_sequences.clone();
+    script.hold_messages(move |_, message| {
+        let trim = get_write(message).filter(|it| area.get_pool().contains(&it.extent.first_block));
+        sequences.borrow_mut().extend(trim.map(|write| write.sequence));
+        false
+    });
+    script.attach_writer();
+    script.wait_for_snapshot_count(1);
+    assert_eq!(trim_sequences.borrow().len(), 1);
+}
+
 #[test]
 fn full_nodes_refuse_only_the_first_change_of_a_block_until_the_snapshot_is_deleted() {
     let mut script = Script::start_with_snapshot();
@@ -138,7 +184,7 @@ fn full_nodes_refuse_only_the_first_change_of_a_block_until_the_snapshot_is_dele
     assert_eq!(script.read_block(1), expected);
     script.write_block(0);
 
-    script.update_record(|record| _ = request_deletion(record, &record.name.clone()).unwrap());
+    script.request_snapshot_deletion("first");
     script.wait_for_snapshot_count(0);
     script.write_block(1);
 }

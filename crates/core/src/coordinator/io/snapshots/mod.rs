@@ -96,7 +96,8 @@ impl Snapshots {
     pub fn publish_snapshots(&self, list: &mut SnapshotList) {
         if let State::Known(catalog) = &self.state {
             catalog.publish_snapshots(list);
-            list.is_reclaiming = self.reclaimer.as_ref().is_some_and(|it| !it.is_finished());
+            list.is_reclaiming = catalog.directory.0.iter().any(|entry| entry.is_deleted)
+                || self.reclaimer.as_ref().is_some_and(|it| !it.is_finished());
         }
     }
 
