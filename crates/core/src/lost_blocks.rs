@@ -19,6 +19,10 @@ pub struct LostBlocks {
     /// Ascending and disjoint. They cover those blocks, and the blocks that a resync found corrupt
     /// until those are verified or rewritten. They may cover intact blocks too.
     pub extents: Vec<Extent>,
+    /// They cover the blocks with different valid copies. A new owner must know those before its
+    /// first read, because each copy passes its checksum and one of them is old.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub conflicting_extents: Vec<Extent>,
     /// An owner has yet to verify `extents` on the present members.
     pub is_check_pending: bool,
 }

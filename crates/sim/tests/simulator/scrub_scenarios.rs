@@ -2,6 +2,7 @@
 
 use mirrorvol_core::{
     block::{BlockHasher, Blocks, Extent},
+    message::OwnerRequest,
     replica::ReplicaRecord,
     store::Store,
 };
@@ -10,7 +11,7 @@ use mirrorvol_sim::{
     naming::NodeIndex,
 };
 
-use crate::script::{A, B, BLOCKS, C, SECOND, Script};
+use crate::script::{A, B, BLOCKS, C, SECOND, Script, get_owner_request};
 
 const BLOCK: u64 = BLOCKS[0];
 
@@ -53,6 +54,16 @@ fn scrub_does_not_outvote_the_only_current_copy() {
     // No process can know that C has the current copy, so the oracle must accept a failed read.
     script.simulation.cluster.get_oracle_mut(0).record_corruption(C, BLOCK);
     assert_eq!(script.read_block(BLOCK), None);
+
+    // A new owner must refuse the block before it has compared the copies itself.
+    script.release_writer();
+    script.hold_messages(|channel, message| {
+        matches!(get_owner_request(channel, message, &[C]), Some(OwnerRequest::Inspect { .. }))
+    });
+    script.attach_writer();
+    assert_eq!(script.read_block(BLOCK), None);
+    script.release_messages();
+
     let rewritten = script.write_block(BLOCK);
     script.wait_until("the recovery", |script| script.get_record().lost_blocks.block_count == 0);
     assert_eq!(script.read_block(BLOCK), Some(rewritten));

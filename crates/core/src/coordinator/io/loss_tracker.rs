@@ -22,7 +22,7 @@ pub struct LossTracker {
     suspect_blocks: BlockSet,
     /// A subset of `suspect_blocks`.
     lost_blocks: BlockSet,
-    /// The lost blocks that have different valid copies. No read returns any of them.
+    /// The suspect blocks that may have different valid copies. No read returns any of them.
     conflicting_blocks: BlockSet,
     /// The suspect blocks that the present check has yet to read.
     unchecked_blocks: BlockSet,
@@ -40,6 +40,10 @@ impl LossTracker {
     pub fn follow_record(&mut self, record: &VolumeRecord) {
         if self.checked_head.is_none() {
             record.lost_blocks.extents.iter().for_each(|&extent| self.mark_suspect(extent));
+            for &extent in &record.lost_blocks.conflicting_extents {
+                self.mark_suspect(extent);
+                self.conflicting_blocks.insert_range(extent.to_range());
+            }
             self.inherited_count = record.lost_blocks.block_count;
         }
         if self.checked_head.replace(record.get_head_id()) != self.checked_head {
@@ -51,11 +55,13 @@ impl LossTracker {
     /// Returns `None` until `follow_record` has run.
     pub fn build_summary(&self) -> Option<LostBlocks> {
         self.checked_head?;
-        let runs: Vec<_> = self.suspect_blocks.iterate_ranges(0..u64::MAX).collect();
+        let cover_blocks =
+            |blocks: &BlockSet| cover_runs(&blocks.iterate_ranges(0..u64::MAX).collect::<Vec<_>>());
         let inherited_count = self.inherited_count.min(self.suspect_blocks.get_count());
         Some(LostBlocks {
             block_count: self.count_lost_blocks().max(inherited_count),
-            extents: cover_runs(&runs),
+            extents: cover_blocks(&self.suspect_blocks),
+            conflicting_extents: cover_blocks(&self.conflicting_blocks),
             is_check_pending: self.is_check_pending,
         })
     }
