@@ -62,11 +62,27 @@ The fixes for a restored etcd, and the first half of those for rollbacks, were w
 | A rebuild forgot the lost blocks | the replica with their last copy deleted |
 | A rebuild ranked an entry that a restored owner had prepared above a committed sibling | acknowledged writes lost |
 | A member whose disk hung during a space reservation was never ejected; after the first fix, each I/O timeout restarted its timer | writes timed out |
+| An owner ended before it recorded a block that no source could supply, and the next resync found equal checksums | the last copy deleted |
+| Members with a prepared successor confirmed a restored record | old data |
+| Under a majority, a full member without an acknowledged write became a source | the owner panicked |
 | A change whose only member fell silent was not replaced when a stalled one caught up | writes timed out |
 
 One remains as a limit. A generation can share no node with its parent, if the source fails just after a resync. If etcd then loses it, the parent's members
 look complete to a rebuild. Forbidding such generations would turn that failure into a forced promotion, and requiring every node for a rebuild would let one
 dead node of 900 block all volumes.
+
+## Open failures
+
+Three runs of 1,000,000 new seeds each, with fixes of the product and of the oracle between them, had 139, 48 and 13 failures. The goal of none is not met.
+In the last, from seed 3,000,000 at about commit `dbac4f4`, 977,235 converged, 15,798 converged after a documented limit, and 6,954 lost every replica.
+
+| check | seeds | finding |
+| --- | --- | --- |
+| `NoConvergence` | 3074592, 3191435, 3280691, 3623016, 3863710, 3935727, 3938813 | Not traced; five follow a restore. In similar earlier seeds, a rebuild chose a partly prepared entry that no member could prove |
+| `LostWrite` | 3567352 | After a restore, a displaced owner that still ran seems to have committed on the restored record, and the rebuild chose the other history |
+| `SilentDiscard` | 3704984, 3875397 | A forced promotion lost in a restore; a damaged, partly resynced replica after two rollbacks. Either may be the oracle's fault |
+| `MissingSpace` | 3306286, 3432812 | Not traced. A similar earlier seed recovered a damaged index on a full disk |
+| `UnpreparedCommit` | 3962147 | Not traced; follows a restore |
 
 ## Wrong guesses
 
