@@ -38,3 +38,6 @@ needs a log entry. Comparing the log index with the revision therefore detects i
   A value now starts with its hash, and two ordered comparisons match that prefix.
 - A rolling restart of etcd within 1.5 s left a gap, since no daemon had connected to two members in time. A new connection now inherits the terms of any member that answers after it.
   A restart that is faster than the controller's 1 s poll can still count as a gap, which costs only a confirmation.
+- A rebuild ignored absent nodes that no lineage named, although they could hold a generation that shares no node with its parent. It now refuses a volume while
+  `min_write_replicas` nodes are absent or lost. Counting only the undeclared ones would let `--lost-node` for one member discard the other member's copy.
+  Refusing for a single absent node would also cover a wiped second member, but then one failed node would block every volume.

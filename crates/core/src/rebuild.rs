@@ -158,7 +158,7 @@ fn check_absent_nodes(
     head: &Generation,
     history: Option<&Lineage>,
 ) -> Result<(), RebuildRefusal> {
-    let RebuildInput { record, answered_nodes, lost_nodes, .. } = *input;
+    let RebuildInput { record, replicas, answered_nodes, absent_nodes, lost_nodes } = *input;
     // A replica that was ejected recently may have been promoted since, so it counts too.
     let mut involved = BTreeSet::new();
     for entry in
@@ -171,12 +171,21 @@ fn check_absent_nodes(
     involved.extend(
         record.iter().flat_map(|record| &record.assignments).map(|entry| entry.node.clone()),
     );
-    let prepared = input.replicas.iter().filter_map(|details| details.summary.prepared.as_ref());
+    let prepared = replicas.iter().filter_map(|details| details.summary.prepared.as_ref());
     let siblings = prepared.filter(|entry| entry.parent_id == head.parent_id);
     involved.extend(siblings.flat_map(|entry| &entry.members).map(|member| member.node.clone()));
     let absent = &(&involved - answered_nodes) - lost_nodes;
     if !absent.is_empty() {
         return Err(RebuildRefusal::AbsentNodes(absent));
+    }
+    // A generation that shares no node with its parent is only in its own members' lineages. It
+    // needs `min_write_replicas` members to acknowledge a write. `lost_nodes` count as possible
+    // members, because the operator has not given up the writes that they share with an absent node.
+    let min_write_replicas =
+        record.map_or(replicas[0].label.min_write_replicas, |record| record.min_write_replicas);
+    let possible_member_count = absent_nodes.union(lost_nodes).count();
+    if possible_member_count >= min_write_replicas && !absent_nodes.is_subset(lost_nodes) {
+        return Err(RebuildRefusal::AbsentNodes(absent_nodes - lost_nodes));
     }
     Ok(())
 }

@@ -74,6 +74,34 @@ fn absent_member_blocks_the_rebuild_until_it_is_declared_lost() {
 }
 
 #[test]
+fn absent_nodes_that_could_hold_a_disjoint_generation_block_the_rebuild() {
+    let (_, mut replicas) = build_replicas();
+    let (d, e, f) = ("node-3-0", "node-4-0", "node-5-0");
+    // Each row has `min_write_replicas`, then the absent nodes, the lost nodes, and the nodes that
+    // the refusal names.
+    let rows: [(usize, [&[&str]; 3]); 9] = [
+        (1, [&[], &[], &[]]),
+        (1, [&[d], &[], &[d]]),
+        (2, [&[d], &[], &[]]),
+        (2, [&[d, e], &[], &[d, e]]),
+        (2, [&[d, e], &[d], &[e]]),
+        (2, [&[e], &[d], &[e]]),
+        (2, [&[d, e], &[d, e], &[]]),
+        (3, [&[d, e], &[], &[]]),
+        (3, [&[d, e, f], &[], &[d, e, f]]),
+    ];
+    for row @ (min_write_replicas, [absent_nodes, lost_nodes, expected_nodes]) in rows {
+        for details in &mut replicas {
+            details.label.min_write_replicas = min_write_replicas;
+        }
+        let expected = (!expected_nodes.is_empty())
+            .then(|| RebuildRefusal::AbsentNodes(parse_names(expected_nodes)));
+        let refusal = rebuild_with_absent_nodes(&replicas, absent_nodes, lost_nodes).err();
+        assert_eq!(refusal, expected, "{row:?}");
+    }
+}
+
+#[test]
 fn any_blank_member_may_have_shared_later_writes_with_any_absent_node() {
     let (_, mut replicas) = build_replicas();
     assert!(rebuild_with_absent_nodes(&replicas, &["node-3-0"], &[]).is_ok());

@@ -1,6 +1,6 @@
 //! A restored etcd serves no old data, also if no process has seen its revision decrease.
 
-use mirrorvol_api::ClusterStatus;
+use mirrorvol_api::{ClusterStatus, NodeState, NodeStatus};
 use mirrorvol_core::record::SwapOutcome;
 use mirrorvol_metadata::{Error, Event, EventLevel};
 
@@ -78,6 +78,40 @@ fn writes_on_a_wiped_member_and_an_absent_replacement_block_the_rebuild() {
     cluster.start_processes(&[&replacement]);
     wait_for_nodes(&cluster, 6);
     cluster.run(&[&REBUILD[..], &["--lost-node", &c]].concat());
+    cluster.attach(VOLUME).verify_writes();
+}
+
+#[test]
+fn writes_on_absent_nodes_that_no_lineage_names_block_the_rebuild() {
+    let (cluster, old_nodes, etcd_backup) = start_with_backup();
+    let old_nodes = old_nodes.each_ref().map(String::as_str);
+    let node_backups = old_nodes.map(|node| cluster.back_up_data_dir(node));
+    for node in old_nodes {
+        cluster.run(&["node", "drain", node, "--wait"]);
+    }
+    cluster.write_detached(get_region(0));
+    let replicas = cluster.get_status(VOLUME).replicas;
+    let new_nodes = Vec::from_iter(replicas.iter().map(|replica| replica.node.as_str()));
+    cluster.kill(&DAEMONS);
+    replace_etcd(&cluster, Some(&etcd_backup));
+    for (node, backup) in old_nodes.iter().zip(&node_backups) {
+        cluster.restore_data_dir(node, backup);
+    }
+    start_daemons_except(&cluster, &new_nodes);
+    wait_until("exactly the old nodes are up", || {
+        let nodes: Vec<NodeStatus> = cluster.query_json(&["node", "list"]).unwrap_or_default();
+        let is_expected = |node: &NodeStatus| {
+            (node.state == NodeState::Up) == old_nodes.contains(&node.name.as_str())
+        };
+        if !nodes.is_empty() && nodes.iter().all(is_expected) { Ok(()) } else { Err(nodes) }
+    });
+    for options in [&["--restored"][..], &["--lost-node", new_nodes[0]]] {
+        cluster.assert_refused(&[&REBUILD[..], options].concat(), "refused 1 volume");
+        assert_not_served(&cluster);
+    }
+    cluster.start_processes(&new_nodes);
+    wait_for_nodes(&cluster, 6);
+    cluster.run(&REBUILD);
     cluster.attach(VOLUME).verify_writes();
 }
 

@@ -35,6 +35,12 @@ impl<S: Store> Cluster<S> {
         self.notify_watchers(volume);
     }
 
+    /// A rebuild has checked or marked every record, so no earlier gap matters.
+    pub fn finish_rebuild(&mut self) {
+        self.continuity.terms.first = Term::default();
+        self.volumes.iter_mut().for_each(|volume| volume.oracle.record_rebuild());
+    }
+
     /// Starts a term after a gap. The witness counters are too old to have noticed any restore.
     pub fn restart_metadata(&mut self) {
         let term = Term { raft_term: self.continuity.terms.last.raft_term + 1, ..Term::default() };

@@ -120,13 +120,15 @@ impl Oracle {
 
     /// Without the metadata, only the head's members know of it. So it cannot be found if none of
     /// them is intact, or if the intact ones are absent and the members of `old_head` do not know
-    /// of its successor.
+    /// of its successor. A rebuild must wait for `min_write_replicas` absent nodes even then.
     fn is_head_untraceable(
         &self,
         old_head: GenerationId,
         answers: &[(NodeIndex, Position)],
     ) -> bool {
-        let is_denied = self.abandoned_generations.contains(&old_head)
+        let is_found_by_rebuild = self.is_rebuilt
+            && self.iterate_intact_members().count() >= self.record.min_write_replicas;
+        let is_denied = (self.abandoned_generations.contains(&old_head) && !is_found_by_rebuild)
             || self.nodes.iter().any(|node| node.rolled_back_incarnation > 0);
         self.iterate_intact_members()
             .all(|node| is_denied && answers.iter().all(|answer| answer.0 != node))

@@ -81,6 +81,8 @@ pub struct Oracle {
     has_reached_limit: bool,
     /// The metadata store was lost or restored at some time.
     is_restored: bool,
+    /// A rebuild has checked the record since the last restore.
+    is_rebuilt: bool,
     committed_generations: BTreeSet<GenerationId>,
     /// No member of these generations was a member of the next, so none of them knows of it.
     abandoned_generations: BTreeSet<GenerationId>,
@@ -104,6 +106,7 @@ impl Oracle {
             corruptions: BTreeMap::new(),
             has_reached_limit: false,
             is_restored: false,
+            is_rebuilt: false,
             abandoned_generations: BTreeSet::new(),
             committed_generations: BTreeSet::from([GenerationId::NONE]),
         }
@@ -159,6 +162,11 @@ impl Oracle {
 
     pub fn record_restore(&mut self) {
         self.is_restored = true;
+        self.is_rebuilt = false;
+    }
+
+    pub fn record_rebuild(&mut self) {
+        self.is_rebuilt = true;
     }
 
     pub fn is_restored(&self) -> bool {

@@ -3,10 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use mirrorvol_core::{
-    continuity::{Term, is_record_rolled_back},
-    id::VolumeId,
-    record::StoredRecord,
-    store::Store,
+    continuity::is_record_rolled_back, id::VolumeId, record::StoredRecord, store::Store,
 };
 use mirrorvol_policy::{
     assessment::is_marked_outdated,
@@ -180,9 +177,8 @@ impl Run {
     }
 
     fn apply_rebuild(&mut self, steps: Vec<RebuildStep>) -> CheckResult {
-        // The rebuild has checked or marked every record, so no earlier gap matters.
         if std::mem::take(&mut self.registry.is_marked_outdated) {
-            self.simulation.cluster.continuity.terms.first = Term::default();
+            self.simulation.cluster.finish_rebuild();
         }
         for RebuildStep { write, result, fences, .. } in steps {
             // The record stays marked until a later rebuild finds these fences in place.
