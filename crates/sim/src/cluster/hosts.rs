@@ -349,7 +349,14 @@ impl<S: Store> Cluster<S> {
             }
             Action::Close(reason) => {
                 let is_explained = match reason {
-                    _ if oracle.is_restored() => true,
+                    // A restored record reuses epochs, and may name an older head than the replicas.
+                    CloseReason::Contended
+                    | CloseReason::Fenced
+                    | CloseReason::MetadataOutdated
+                        if oracle.is_restored() =>
+                    {
+                        true
+                    }
                     CloseReason::Released => owner.is_releasing,
                     CloseReason::Contended => oracle.get_record().epoch >= owner.epoch,
                     CloseReason::Fenced => oracle.get_record().epoch > owner.epoch,

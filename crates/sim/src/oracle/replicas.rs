@@ -4,7 +4,7 @@ use std::{collections::VecDeque, ops::Range, sync::Arc};
 
 use mirrorvol_core::{
     block::{Extent, iterate_blocks},
-    lineage::{Generation, GenerationId, Member, Position, WriteQuorum},
+    lineage::{Generation, GenerationId, Member, Position},
     record::Branch,
     replica::{Content, Replica, ReplicaRecord, Write},
     store::LogIndex,
@@ -73,6 +73,16 @@ impl ReplicaModel {
         self.unsynced.back().map_or(&self.durable, |(_, snapshot)| snapshot).as_ref()
     }
 
+    /// Returns whether `recovered` cannot read a block that held data when the process ended.
+    fn has_lost_written_block(&self, recovered: &ReplicaSnapshot) -> bool {
+        let states = self.unsynced.iter().map(|(_, snapshot)| snapshot).chain([&self.durable]);
+        let mut stamps =
+            states.flatten().flat_map(|state| state.image.iter().zip(&recovered.image));
+        stamps.any(|(stored, found)| {
+            *found == Stamp::UNREADABLE && ![Stamp::ZERO, Stamp::UNREADABLE].contains(stored)
+        })
+    }
+
     pub fn has_durable_generation(&self, entry: &Generation) -> bool {
         self.durable.as_ref().is_some_and(|snapshot| snapshot.has_generation(entry))
     }
@@ -105,7 +115,9 @@ impl Oracle {
         let is_damaged = recovered.as_ref().is_some_and(|found| found.replica.summary.is_damaged);
         let is_mark_cleared = self.nodes[node].has_file_damage && self.record.last_forced_epoch > 0;
         // Recovery cannot tell a corrupt block of a direct write from an old copy of the image.
-        let has_corrupt_block = self.corruptions.values().any(|nodes| nodes.contains(&node));
+        let has_corrupt_block = recovered
+            .as_ref()
+            .is_some_and(|found| self.nodes[node].replica.has_lost_written_block(found));
         if is_damaged && (is_mark_cleared || has_corrupt_block) {
             self.record_data_loss(node, DataLoss::Detectable);
         }
@@ -394,11 +406,7 @@ impl Oracle {
         let is_excluded = self.record.head.as_ref().is_some_and(|head| {
             head.epoch == fence.epoch && head.find_member(&get_node_name(node)).is_none()
         });
-        // A majority can acknowledge later writes while a read waits on the third member.
-        let may_lag =
-            self.record.head.as_ref().is_some_and(|head| head.quorum == WriteQuorum::Majority);
         if is_client_read
-            && !may_lag
             && !self.has_reached_limit
             && !self.is_restored
             && fence.epoch == self.record.epoch

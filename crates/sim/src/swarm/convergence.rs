@@ -10,6 +10,7 @@ use mirrorvol_core::{
     id::VolumeId,
     record::{Availability, OwnerKind, REPLICA_COUNT, ReplicaState},
 };
+use mirrorvol_policy::lineage::is_newer_than_record;
 
 use super::{Outcome, Run};
 use crate::{
@@ -254,9 +255,8 @@ impl Run {
         let in_sync_count =
             reports.iter().filter(|report| report.state == ReplicaState::InSync).count();
         // The controller keeps a surplus replica that has seen a later epoch than a restored record.
-        let replica_count = (0..cluster.get_node_count())
-            .filter_map(|node| cluster.get_replica(node, volume))
-            .count();
+        let mut replicas = (0..cluster.get_node_count())
+            .filter_map(|node| cluster.get_node(node)?.describe_replica(record.volume.id).ok());
         let is_in_sync = match record.owner {
             Some(_) => {
                 cluster.find_owner(volume).is_some() && in_sync_count == record.assignments.len()
@@ -267,8 +267,10 @@ impl Run {
             && !self.is_metadata_outdated(volume)
             && record.scrub_request == record.last_scrub.request
             && record.quarantined.is_empty()
-            && (replica_count == record.assignments.len()
-                || cluster.get_oracle(volume).is_restored())
+            && replicas.all(|details| {
+                record.find_assignment(&details.member.node).is_some()
+                    || is_newer_than_record(record, &details)
+            })
             && !record.lost_blocks.is_check_pending
             && record.assignments.len() >= REPLICA_COUNT
             && (record.assignments.len() == REPLICA_COUNT || record.lost_blocks.block_count > 0)
@@ -317,13 +319,13 @@ impl Run {
         let is_quarantined = |node| {
             cluster.get_replica(node, volume).is_some_and(|replica| replica.summary.is_quarantined)
         };
+        let usable_count =
+            oracle.iterate_intact_members().filter(|&node| !is_quarantined(node)).count();
+        let required_count = if record.has_majority_head() { 2 } else { 1 };
+        let is_blocked_by_quarantine =
+            usable_count < required_count && oracle.iterate_intact_members().any(is_quarantined);
         (!is_available || record.assignments.is_empty())
-            && (!oracle.has_provable_head()
-                || record
-                    .head
-                    .iter()
-                    .flat_map(|head| &head.members)
-                    .any(|member| is_quarantined(get_node_index(&member.node))))
+            && (!oracle.has_provable_head() || is_blocked_by_quarantine)
     }
 
     fn promote_any_replica(&mut self, volume: VolumeIndex) -> CheckResult<bool> {
