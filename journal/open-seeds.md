@@ -1,0 +1,105 @@
+# Root causes of six failing seeds
+
+These are the [open failures](simulating-last-copies.md#open-failures) other than `NoConvergence`. All six reproduce with the simulator of that run, at about
+commit `dbac4f4`. No check of the oracle was changed.
+
+| seed | check | cause | state |
+| --- | --- | --- | --- |
+| 3432812 | `MissingSpace` | disk model: truncation kept preallocated pages | fixed |
+| 3306286 | `MissingSpace` | documented limit that the oracle does not recognize | open |
+| 3567352 | `LostWrite` | **product: a displaced owner commits on a restored record** | open |
+| 3962147 | `UnpreparedCommit` | the same | open |
+| 3704984 | `SilentDiscard` | a rebuild reverts a forced promotion, and the oracle keeps the forced head | open |
+| 3875397 | `SilentDiscard` | documented limit that the oracle does not recognize | open |
+
+## 3432812: truncation kept preallocated pages
+
+Node b deletes a replica with 1.1 MB of preallocated blocks, another program takes all free space, and b starts a new replica of the volume. A power loss
+reverts the unsynced unlink, so the simulated disk holds more than its size. The checkpoint truncates the old image, which frees that space on a real file
+system. `SimulatedDisk::set_length` kept the preallocation, so releasing the whole reserve of 1 MiB left 0 bytes available.
+
+**Fix.** Truncation clears the preallocation; `truncation_frees_the_preallocated_pages_of_a_simulated_file` tests it. With the fix the seed's trace is
+identical up to the former failure, and converges. The model can still exceed its size after a reverted unlink. A journaling file system reuses
+blocks only after their release is durable, so `cut_power` should also reduce `foreign_bytes` by the excess.
+
+## 3306286: another program takes the released reserve
+
+A checkpoint needs 2,207,744 bytes for one allocating zero write, and shrinks the reserve from 3,355,648 to 1,082,368 bytes. Before the retry, less than
+0.2 ms later, `SetAvailableBytes` lowers the free space from 3,176,607 to 892,732 bytes. The remaining reserve raises it only to 1,975,100.
+The ledger's charge was sufficient, and the write stays in the log. This is the first limit in [space.md](../docs/space.md#limits).
+
+**Fix needed.** `SetAvailableBytes` should set `has_lost_reserve`, but only if it lowers the free space between a release and the retry of that step.
+The product could also split an allocating zero write into small steps, so that one such race costs one step's release.
+
+## 3567352 and 3962147: a displaced owner commits on a restored record
+
+1. An owner prepares a generation, is partitioned from etcd, and retries the commit.
+2. A successor acquires the record. The first owner's swap can no longer match, and the protocol relies on that being permanent.
+3. etcd is restored to the value that the swap expects, and the next retry succeeds.
+
+`replace_entry` compares only the volume's record, and `confirm_record` guards proofs, not the commits of a running owner. Neither a bumped
+revision nor the detection of the restore stops the swap: both restores were detected, and one was bumped.
+
+In 3567352, epoch 4 commits `4c88959c [b]` beside epoch 5's `c3f9facd [d]`. The rebuild correctly selects the latter. The two dropped writes were
+never acknowledged, because a late watch event had closed their owner. In 3962147, epoch 1 commits `1774ae64` after epoch 2's resync has removed
+that prepared entry from node b.
+
+The following scenario, for `metadata_scenarios.rs`, fails with `LostWrite`: the committed head lacks a write that the successor acknowledged.
+It uses `min_write_replicas = 1`. The successor and all nodes keep running, so no limit in promises.md covers it.
+
+```rust
+#[test]
+fn displaced_owner_acknowledges_no_write_after_a_restore() {
+    let mut script = Script::start_with(1, 1, 3);
+    script.write_block(BLOCKS[0]);
+    script.run_for(20 * SECOND);
+    let (old_host, backup) = (script.host, script.simulation.cluster.read_record(0));
+    script.cut_off_host(old_host, &[Process::Metadata, Process::Node(A), Process::Node(C)]);
+    let id = script.submit_write(BLOCKS[1]);
+    script.run_for(5 * SECOND);
+    script.hold_messages(move |channel, _| {
+        channel == mirrorvol_sim::cluster::Channel::Watch(old_host)
+    });
+    for host in (0..3).filter(|&host| host != old_host) {
+        script.cut_off_host(host, &[Process::Node(B)]);
+    }
+    script.attach_writer();
+    script.write_block(BLOCKS[0]);
+    script.simulation.cluster.restore_record(0, backup);
+    script.reconnect_host(old_host, &[Process::Metadata]);
+    assert!(!script.wait_for_acknowledgement(id));
+}
+```
+
+**Fix needed.** It spans the metadata client, the owner's driver, the coordinator and the simulator's etcd, and was not attempted.
+
+- An owner's swap must also compare, in the same transaction, that the cluster is not marked as outdated. That covers a restore once it is detected.
+- Before detection, the swap's outcome must carry etcd's term. If a gap lies between `confirmed_term` and that term, the owner must not activate the
+  generation or acknowledge its writes until `confirm_record` succeeds on new answers from the nodes. Watch events and reads that show the commit need the same rule.
+
+Reading the record before each retry is no fix, since the restored record equals the expected one.
+
+## 3704984: a rebuild reverts a forced promotion
+
+The operator promotes b, which commits `1474b1b0 [b]` and quarantines a. The volume stays read-only. etcd is restored to a record that does not assign b,
+and b is down during the rebuild, which selects the earlier head `780348b1 [ace]`. The simulator treats a record with a formerly committed head as outdated,
+so the oracle keeps `1474b1b0`. It then reports the ordinary resync of e, at sequence 16, from c, at sequence 21 of the same generation.
+No acknowledged write is discarded, but the operator's promotion is reverted without notice.
+
+**Fix needed.** The rebuild had evidence: a holds the selected head and is quarantined. `check_absent_nodes` should then refuse while any node is absent and not
+named as lost. A rule that counts absent nodes against `min_write_replicas` misses this seed, because a forced generation has one member.
+
+## 3875397: the last copy is on a damaged resync target
+
+Node c is damaged and resyncing when it logs the streamed write 37, which the members a and d acknowledge. The owner crashes, and both members roll back
+to sequence 36. The next owner resyncs c, which overwrites the last copy of write 37. No `Advance` had told c of the acknowledgement.
+This is the unfinished resync in the first limit of [promises.md](../docs/promises.md#limits), although c kept running for 100 ms after the write, not 20 ms.
+
+`check_discarded_writes` excuses an unfinished resync only without `is_damaged`, because `MarkDamaged` also sets `resync_epoch`.
+
+**Fix needed.** The oracle should track `BeginResync` and `FinishResync` itself, instead of deriving the state from those two fields. To remove the limit, the
+owner must send `Advance` to a resync target, and a target must save its streamed writes before a later owner's resync.
+
+## Wrong guesses
+
+- Both `MissingSpace` seeds looked like charges that were too small. Logging each resize of the reserve and each `NoSpace` showed that neither was.
