@@ -271,6 +271,7 @@ impl SimulatedDisk {
         let target = self.get_file_mut(file)?;
         if discard {
             target.apply_change(Change::SetLength(0), false);
+            target.set_preallocated(0..u64::MAX, false);
         }
         target.apply_change(Change::SetLength(length), false);
         Ok(())

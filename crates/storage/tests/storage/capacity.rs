@@ -9,7 +9,7 @@ use mirrorvol_core::{
     store::{ReadToken, Store, StoreHealth},
 };
 use mirrorvol_storage::{
-    Engine, FileId, MIN_LOG_BYTES, Operation, ShutdownError, SimulatedDisk, StorageConfig,
+    Disk, Engine, FileId, MIN_LOG_BYTES, Operation, ShutdownError, SimulatedDisk, StorageConfig,
 };
 
 use crate::model::{TestStore, build_default_config, build_identity};
@@ -295,4 +295,16 @@ fn log_that_is_too_small_is_refused() {
     let error = Engine::open(&mut disk, config, &build_identity(), 1).err().unwrap();
     assert!(error.to_string().contains("log_bytes is 1048576, but must be at least"), "{error}");
     assert_eq!(disk.get_file_ids(), []);
+}
+
+#[test]
+fn truncation_frees_the_preallocated_pages_of_a_simulated_file() {
+    let (mut disk, file, length) = (SimulatedDisk::new(1), FileId::Image(VOLUME), 1 << 20);
+    disk.execute_operation(Operation::SetLength { file, length, discard: false }).unwrap();
+    disk.execute_operation(Operation::Zero { file, range: 0..length, keep_allocated: true })
+        .unwrap();
+    for (discard, expected_bytes) in [(false, length), (true, 0)] {
+        disk.execute_operation(Operation::SetLength { file, length, discard }).unwrap();
+        assert_eq!(disk.get_allocated_bytes(file), expected_bytes, "discard={discard}");
+    }
 }
