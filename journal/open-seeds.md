@@ -10,7 +10,7 @@ commit `dbac4f4`. No check of the oracle was changed.
 | 3567352 | `LostWrite` | **product: a displaced owner commits on a restored record** | open |
 | 3962147 | `UnpreparedCommit` | the same | open |
 | 3704984 | `SilentDiscard` | a rebuild reverts a forced promotion, and the oracle keeps the forced head | open |
-| 3875397 | `SilentDiscard` | documented limit that the oracle does not recognize | open |
+| 3875397 | `SilentDiscard` | product: the limit for unfinished resyncs, beyond its documented 20 ms | open |
 
 ## 3432812: truncation kept preallocated pages
 
@@ -46,6 +46,7 @@ that prepared entry from node b.
 
 The following scenario, for `metadata_scenarios.rs`, fails with `LostWrite`: the committed head lacks a write that the successor acknowledged.
 It uses `min_write_replicas = 1`. The successor and all nodes keep running, so no limit in promises.md covers it.
+The oracle ends the run at the commit, so an acknowledgement by the displaced owner was not observed.
 
 ```rust
 #[test]
@@ -93,7 +94,7 @@ named as lost. A rule that counts absent nodes against `min_write_replicas` miss
 
 Node c is damaged and resyncing when it logs the streamed write 37, which the members a and d acknowledge. The owner crashes, and both members roll back
 to sequence 36. The next owner resyncs c, which overwrites the last copy of write 37. No `Advance` had told c of the acknowledgement.
-This is the unfinished resync in the first limit of [promises.md](../docs/promises.md#limits), although c kept running for 100 ms after the write, not 20 ms.
+This is the unfinished resync in the first limit of [promises.md](../docs/promises.md#limits), but that limit states 20 ms, and c and the owner both ran for about 100 ms after the write.
 
 `check_discarded_writes` excuses an unfinished resync only without `is_damaged`, because `MarkDamaged` also sets `resync_epoch`.
 
