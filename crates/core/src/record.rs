@@ -3,6 +3,8 @@
 //! Every change is a compare-and-swap that increments `version`. The controller changes the fields
 //! up to `required_scrub_request`, and the owner changes the others.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -171,6 +173,14 @@ pub struct ScrubResult {
     pub lost_block_count: u64,
 }
 
+/// The scrub that must finish before the replicas on `nodes` are unassigned or deleted.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct SurplusScrub {
+    /// A value of `scrub_request` that was set after all of `nodes` had become surplus.
+    pub request: u64,
+    pub nodes: BTreeSet<Name>,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct VolumeRecord {
     /// A decrease shows that the metadata store was rolled back.
@@ -203,6 +213,10 @@ pub struct VolumeRecord {
     pub discards: Vec<Branch>,
     /// A scrub is due while this exceeds `last_scrub.request`. It is a Unix time in milliseconds.
     pub scrub_request: u64,
+    /// Cleared when an assignment is added or changed, since other replicas may then be surplus.
+    /// The owner removes a node that becomes a member again.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub surplus_scrub: Option<SurplusScrub>,
     /// `lost_blocks` may be incomplete until `last_scrub.request` reaches this. A rebuild raises it,
     /// and so does an owner that finds a resync of an earlier one.
     #[serde(default)]
@@ -252,6 +266,7 @@ impl VolumeRecord {
             attachments: Attachments::default(),
             discards: Vec::new(),
             scrub_request: 0,
+            surplus_scrub: None,
             required_scrub_request: 0,
             epoch: 0,
             owner: None,

@@ -16,6 +16,7 @@ use crate::{
     garbage::{Disposal, decide_disposal},
     lineage::{Answer, Survey, is_survey_consistent},
     planner::RecordUpdate,
+    verification::request_surplus_scrub,
     view::View,
 };
 
@@ -105,7 +106,7 @@ impl SurplusReplica {
                 };
             }
             Disposal::Scrub => {
-                record.scrub_request = record.required_scrub_request;
+                request_surplus_scrub(&mut record, [node.clone()]);
                 let reason =
                     format!("scrub requested before the deletion of the replica on {node}");
                 return build_update(revision, record, reason);
@@ -119,6 +120,7 @@ impl SurplusReplica {
         };
         let is_retiring = disposal == Disposal::Quarantine;
         record.assignments.push(Assignment { node: node.clone(), is_retiring });
+        record.surplus_scrub = None;
         build_update(revision, record, format!("assigned {node}: {reason}"))
     }
 }

@@ -138,6 +138,15 @@ impl Fleet {
         self.view.volumes = volumes;
     }
 
+    /// Completes each requested scrub on three replicas, without lost blocks.
+    pub fn finish_scrubs(&mut self) {
+        for stored in self.view.volumes.values_mut() {
+            let record = &mut Arc::make_mut(stored).record;
+            (record.last_scrub.request, record.last_scrub.replica_count) =
+                (record.scrub_request, 3);
+        }
+    }
+
     /// Advances the time, runs one pass, applies its updates and returns their reasons.
     pub fn run_planner(&mut self, planner: &mut Planner, elapsed: Duration) -> Vec<String> {
         self.now += elapsed;

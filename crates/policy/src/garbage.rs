@@ -3,6 +3,7 @@
 //! It is deleted only if its lineage shows that it has not diverged and three other replicas
 //! confirm that they hold the head. The record alone proves nothing: it may be from a backup.
 //! A partial copy needs only two, since it may occupy the space for the third.
+//! The members are scrubbed first: see `verification`.
 
 use mirrorvol_api::VolumeState;
 use mirrorvol_core::{
@@ -16,7 +17,7 @@ use super::{
     assessment::{Assessment, is_metadata_outdated, is_scrub_pending},
     lineage::{Survey, is_newer_than_record},
 };
-use crate::view::View;
+use crate::{verification::are_members_verified, view::View};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Disposal {
@@ -42,6 +43,9 @@ pub fn decide_disposal(view: &View, survey: &Survey, surplus: &ReplicaDetails) -
         return Disposal::Postpone;
     }
     let assessment = Assessment::new(view, record);
+    let scrub = if is_scrub_pending(record) { Disposal::Postpone } else { Disposal::Scrub };
+    let verified_deletion =
+        if are_members_verified(record, &surplus.member.node) { Disposal::Delete } else { scrub };
     match survey.classify_details(surplus) {
         Verdict::Diverged(_) => Disposal::Quarantine,
         Verdict::Blank | Verdict::Behind { .. } if record.lost_blocks.requires_all_replicas() => {
@@ -49,23 +53,23 @@ pub fn decide_disposal(view: &View, survey: &Survey, surplus: &ReplicaDetails) -
                 view.nodes.get(&surplus.member.node).is_none_or(|node| node.is_removed);
             if is_removed { Disposal::Postpone } else { Disposal::Reassign }
         }
-        Verdict::Blank | Verdict::Behind { .. } if record.has_unknown_lost_blocks() => {
-            if is_scrub_pending(record) {
-                Disposal::Postpone
-            } else {
-                Disposal::Scrub
-            }
-        }
+        Verdict::Blank | Verdict::Behind { .. } if record.has_unknown_lost_blocks() => scrub,
         Verdict::Blank | Verdict::Behind { .. }
-            if survey.iter_current(&assessment).count() >= REPLICA_COUNT =>
+            if surplus.summary.lineage.get_last().is_some()
+                && survey.iter_current(&assessment).count() >= REPLICA_COUNT =>
         {
-            Disposal::Delete
+            verified_deletion
         }
         Verdict::Blank | Verdict::Behind { .. }
             if surplus.summary.lineage.get_last().is_none()
                 && survey.iter_current(&assessment).count() >= REPLICA_COUNT - 1 =>
         {
-            Disposal::Delete
+            // A read-only volume cannot be scrubbed, and may need this space to become writable.
+            if assessment.state == VolumeState::ReadOnly {
+                Disposal::Delete
+            } else {
+                verified_deletion
+            }
         }
         // A report from before its first generation can make a complete replica pass for a partial copy.
         Verdict::Behind { .. }
@@ -98,6 +102,7 @@ mod tests {
         collection::{Collection, Decision, start_collection},
         fixture::Fleet,
         lineage::Answer,
+        verification::request_surplus_scrub,
     };
 
     /// Replaces a replica that stopped at sequence 0, and returns everybody's answers.
@@ -114,6 +119,8 @@ mod tests {
         let spare = spare.cloned().unwrap();
         fleet.edit_record().assignments[0].node = spare;
         fleet.settle_volumes();
+        request_surplus_scrub(fleet.edit_record(), [old_node.clone()]);
+        fleet.finish_scrubs();
         lineage.extend(fleet.get_record().head.clone());
         let assignments = fleet.get_record().assignments.iter();
         answers
@@ -206,6 +213,15 @@ mod tests {
             let surplus = survey.answers[&old_node].get_details().unwrap();
             assert_eq!(decide_disposal(&fleet.view, &survey, surplus), expected);
         }
+    }
+
+    #[test]
+    fn scrub_from_before_the_replica_became_surplus_permits_no_deletion() {
+        let (mut fleet, old_node, answers) = replace_replica();
+        fleet.edit_record().surplus_scrub = None;
+        let survey = Survey::new(fleet.get_record(), answers);
+        let surplus = survey.answers[&old_node].get_details().unwrap();
+        assert_eq!(decide_disposal(&fleet.view, &survey, surplus), Disposal::Scrub);
     }
 
     #[test]

@@ -30,4 +30,5 @@ pub mod space;
 mod space_tests;
 pub mod status;
 pub mod summary;
+mod verification;
 pub mod view;

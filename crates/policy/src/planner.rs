@@ -25,6 +25,7 @@ use super::{
 };
 use crate::{
     settings::Policy,
+    verification::request_surplus_scrub,
     view::{DiskState, View},
 };
 
@@ -48,19 +49,21 @@ pub struct RecordUpdate {
 
 impl RecordUpdate {
     fn new(view: &View, record: &VolumeRecord, plan: Reassignment) -> Self {
-        let Reassignment { assignments, reasons } = plan;
+        let Reassignment { assignments, reasons, unverified_nodes } = plan;
         let has_shared_rack =
             view.select_distinct_racks(assignments.iter()).len() < assignments.len();
-        Self {
-            expected_revision: view.volumes[&record.name].revision,
-            record: VolumeRecord {
-                version: record.version + 1,
-                assignments,
-                has_shared_rack,
-                ..record.clone()
-            },
-            reasons,
+        let is_subset = assignments.iter().all(|entry| record.assignments.contains(entry));
+        let mut record = VolumeRecord {
+            version: record.version + 1,
+            assignments,
+            has_shared_rack,
+            surplus_scrub: record.surplus_scrub.clone().filter(|_| is_subset),
+            ..record.clone()
+        };
+        if !unverified_nodes.is_empty() {
+            request_surplus_scrub(&mut record, unverified_nodes);
         }
+        Self { expected_revision: view.volumes[&record.name].revision, record, reasons }
     }
 }
 

@@ -53,6 +53,7 @@ impl Scenario {
         let mut total_count = 0;
         for _ in 0..1000 {
             self.fleet.settle_volumes();
+            self.fleet.finish_scrubs();
             match self.advance_time(SECOND) {
                 0 => return total_count,
                 change_count => total_count += change_count,
@@ -94,6 +95,23 @@ fn old_replica_is_kept_if_it_returns_first() {
     scenario.fleet.start_node(&scenario.nodes[0]);
     scenario.converge_fleet();
     assert_eq!(scenario.list_assigned(), scenario.nodes);
+}
+
+#[test]
+fn surplus_replica_stays_assigned_until_a_scrub_has_read_the_members() {
+    let mut scenario = Scenario::new(3, 3, 1);
+    scenario.stop_first_node();
+    scenario.advance_time(30 * MINUTE);
+    scenario.fleet.settle_volumes();
+    for (replica_count, expected_assignment_count) in [(1, 4), (3, 3)] {
+        scenario.advance_time(SECOND);
+        assert!(is_scrub_pending(scenario.fleet.get_record()));
+        assert_eq!(scenario.advance_time(HOUR), 0);
+        scenario.fleet.finish_scrubs();
+        scenario.fleet.edit_record().last_scrub.replica_count = replica_count;
+        scenario.advance_time(SECOND);
+        assert_eq!(scenario.list_assigned().len(), expected_assignment_count);
+    }
 }
 
 #[test]
@@ -235,10 +253,10 @@ fn added_nodes_are_filled_with_few_moves_at_a_time() {
     let mut scenario = Scenario::new(5, 5, 200);
     (0..5).for_each(|index| scenario.fleet.add_node(5, index));
     assert_eq!(scenario.advance_time(SECOND), 0);
-    // Each move is an assignment and a retirement, and later an unassignment.
+    // Each move is an assignment and a retirement, and later a scrub and an unassignment.
     assert_eq!(scenario.advance_time(MINUTE), 2 * 3);
     assert_eq!(scenario.advance_time(MINUTE), 0);
-    let move_count = (scenario.converge_fleet() + 2 * 3) / 3;
+    let move_count = (scenario.converge_fleet() + 2 * 3) / 4;
     assert!(move_count <= 100, "move_count={move_count}");
     assert!(scenario.fleet.get_largest_deviation() < 0.1);
     scenario.assert_three_racks_in_sync();

@@ -1,22 +1,25 @@
 //! The assignments that one volume should have: replacement, drain and removal of the surplus.
 //!
 //! A replica is unassigned only if it is outside the head, is not quarantined, and three others in
-//! three racks are in sync; or if an operator removed its node. A replacement is added beside the
-//! replica that it replaces, so whichever of the two is in sync first is kept.
+//! three racks are in sync and scrubbed; or if an operator removed its node. A replacement is added
+//! beside the replica that it replaces, so whichever of the two is in sync first is kept.
 //! A blank replica whose copy cannot finish for lack of space is unassigned too.
 
 use mirrorvol_api::{ReplicaState, VolumeState};
 use mirrorvol_core::{
-    id::Name,
+    id::{Name, join_names},
     record::{Assignment, REPLICA_COUNT, VolumeRecord},
 };
 
 use super::{
-    assessment::{Assessment, is_head_member, is_quarantined},
+    assessment::{Assessment, is_head_member, is_quarantined, is_scrub_pending},
     placement::{Placer, ReplicaSize},
     space::find_pending_copy,
 };
-use crate::view::{Location, View};
+use crate::{
+    verification::are_members_verified,
+    view::{Location, View},
+};
 
 /// Bounds the record's size when replacements fail one after the other.
 const MAX_ASSIGNMENTS: usize = 8;
@@ -36,11 +39,17 @@ pub enum Outage {
 pub struct Reassignment {
     pub assignments: Vec<Assignment>,
     pub reasons: Vec<String>,
+    /// The surplus replicas for which a scrub of the members must be requested.
+    pub unverified_nodes: Vec<Name>,
 }
 
 impl Reassignment {
     pub fn new(record: &VolumeRecord) -> Self {
-        Self { assignments: record.assignments.clone(), reasons: Vec::new() }
+        Self {
+            assignments: record.assignments.clone(),
+            reasons: Vec::new(),
+            unverified_nodes: Vec::new(),
+        }
     }
 
     pub fn assign_node(&mut self, node: Name, reason: &str) {
@@ -163,9 +172,19 @@ fn remove_surplus(record: &VolumeRecord, retained: &[Location], plan: &mut Reass
         }
         if is_head_member(record, node) || is_quarantined(record, node) {
             plan.retire_node(node, REASON);
-        } else {
+        } else if are_members_verified(record, node) {
             plan.unassign_node(node, REASON);
+        } else {
+            // The owner does not resync a retiring replica, which would delay the scrub.
+            plan.retire_node(node, REASON);
+            if !is_scrub_pending(record) {
+                plan.unverified_nodes.push(node.clone());
+            }
         }
+    }
+    if !plan.unverified_nodes.is_empty() {
+        let nodes = join_names(&plan.unverified_nodes);
+        plan.reasons.push(format!("scrub requested before the removal of the replica on {nodes}"));
     }
 }
 

@@ -101,6 +101,7 @@ fn reports_from_before_a_move_ended_cause_no_further_move() {
         for _ in 0..6 {
             fleet.run_planner(&mut planner, SECOND);
             fleet.settle_volumes();
+            fleet.finish_scrubs();
         }
         assert_eq!(fleet.count_assignments(SPARE_NODE), 1, "source_percent={source_percent}");
     }

@@ -45,6 +45,9 @@ impl Reporter<'_> {
                         record.snapshots.damaged_epoch = entry.epoch;
                     }
                 }
+                if let Some(scrub) = &mut record.surplus_scrub {
+                    scrub.nodes.retain(|node| entry.find_member(node).is_none());
+                }
                 record.head = Some(entry.clone());
             } else if self.membership.is_changing() {
                 // Keep the record free for the commit, which writes are waiting for.

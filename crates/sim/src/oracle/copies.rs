@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use mirrorvol_core::{
     block::{BlockHasher, Checksum, Checksums, Extent, iterate_blocks},
     coordinator::RequestId,
+    record::VolumeRecord,
     replica::ReplicaRecord,
 };
 
@@ -29,6 +30,8 @@ pub(super) struct BlockDamage {
     unreadable_blocks: BTreeMap<u64, UnreadableBlock>,
     /// A resync stored these as unreadable, so the product knows that its sources had no valid copy.
     unsupplied_blocks: BTreeSet<u64>,
+    /// Pairs of a surplus node and a block that was corrupt here before the scrub for that node.
+    detectable_blocks: BTreeSet<(NodeIndex, u64)>,
 }
 
 impl Oracle {
@@ -47,7 +50,26 @@ impl Oracle {
         let damage = &mut self.nodes[node].damage;
         damage.changed_blocks.clear();
         damage.unsupplied_blocks.retain(|block| unreadable_blocks.contains_key(block));
+        damage.detectable_blocks.retain(|(_, block)| unreadable_blocks.contains_key(block));
         damage.unreadable_blocks = unreadable_blocks;
+    }
+
+    /// Records the corrupt blocks that a scrub must find before a replica is deleted: those that
+    /// exist when it leaves the head, and when a scrub is requested on its behalf.
+    pub(super) fn record_detectable_blocks(&mut self, previous: &VolumeRecord) {
+        let previous_members = previous.head.iter().flat_map(|head| &head.members);
+        let excluded_nodes = previous_members
+            .map(|member| &member.node)
+            .filter(|&node| self.iterate_members().all(|member| member.node != *node));
+        let scrub = self.record.surplus_scrub.iter();
+        let scrub = scrub.filter(|scrub| scrub.request > previous.scrub_request);
+        let surplus_nodes = excluded_nodes.chain(scrub.flat_map(|scrub| &scrub.nodes));
+        for surplus_node in Vec::from_iter(surplus_nodes.map(get_node_index)) {
+            for damage in self.nodes.iter_mut().map(|node| &mut node.damage) {
+                let blocks = damage.changed_blocks.iter().chain(damage.unreadable_blocks.keys());
+                damage.detectable_blocks.extend(blocks.map(|&block| (surplus_node, block)));
+            }
+        }
     }
 
     /// Returns `None` if a forced promotion chose a replica on which `block` was unreadable.
@@ -104,6 +126,7 @@ impl Oracle {
         let is_kept = |block: &u64| !extents.iter().any(|extent| extent.to_range().contains(block));
         damage.changed_blocks.retain(is_kept);
         damage.unsupplied_blocks.retain(is_kept);
+        damage.detectable_blocks.retain(|(_, block)| is_kept(block));
         damage.unreadable_blocks.retain(|block, _| is_kept(block));
         damage.unsupplied_blocks.extend(unreadable_blocks.keys());
         damage.unreadable_blocks.extend(unreadable_blocks);
@@ -170,13 +193,20 @@ impl Oracle {
         Ok(())
     }
 
-    /// Checks the controller's decision to delete the surplus replica on `node`. A fault after that
-    /// decision, or one that no process has read, cannot prevent the deletion.
+    /// Checks the controller's decision to delete the surplus replica on `node`. Only an unread
+    /// fault from after the request of the scrub for `node` cannot prevent the deletion.
     pub fn check_deletion(&self, node: NodeIndex) -> CheckResult {
         let Some(snapshot) = self.find_intact_snapshot(node) else { return Ok(()) };
         let members = || self.iterate_members().map(|member| get_node_index(&member.node));
         for member in members() {
-            for &block in &self.nodes[member].damage.unsupplied_blocks {
+            let damage = &self.nodes[member].damage;
+            let detectable_blocks =
+                damage.detectable_blocks.iter().map(|(_, block)| block).filter(|&&block| {
+                    members().all(|other| {
+                        self.nodes[other].damage.detectable_blocks.contains(&(node, block))
+                    })
+                });
+            for &block in damage.unsupplied_blocks.iter().chain(detectable_blocks) {
                 ensure!(
                     members().any(|other| self.is_readable(other, block))
                         || !self.has_valid_copy(node, snapshot, block),

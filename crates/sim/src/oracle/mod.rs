@@ -230,6 +230,7 @@ impl Oracle {
             self.registers.iter_mut().for_each(Register::forget_exposures);
         }
         self.record_snapshot_list(&previous);
+        self.record_detectable_blocks(&previous);
         if let Some(head) = record.head.as_ref().filter(|head| head.id != previous.get_head_id()) {
             self.committed_generations.insert(head.id);
             let abandoned = previous.head.as_ref().filter(|parent| {

@@ -4,10 +4,17 @@ use mirrorvol_core::{
     block::Extent,
     message::{OwnerReply, PeerReply, Reply},
     record::ReplicaState,
+    store::Store,
+};
+use mirrorvol_policy::{
+    planner::Planner,
+    settings::Policy,
+    view::{DiskState, GatewayView, NodeProcess, NodeView, View},
 };
 use mirrorvol_sim::{
     cluster::Message,
     content::Stamp,
+    naming::get_node_name,
     simulation::{Corruption, Fault},
 };
 
@@ -76,6 +83,62 @@ fn retiring_replica_is_resynced_to_recover_a_lost_block() {
     script.start_nodes(&[A]);
     wait_for_recovery(&mut script);
     script.wait_until_in_sync(&[B, C, D]);
+    assert_eq!(script.read_block(BLOCK), Some(stamp));
+}
+
+/// Returns the controller's view of four running nodes in four racks, and of the owner's gateway.
+fn build_view(script: &Script) -> View {
+    let (cluster, mut view) = (&script.simulation.cluster, View::default());
+    for node in [A, B, C, D] {
+        let process = NodeProcess {
+            disk_id: cluster.get_node(node).unwrap().get_store().get_disk_id(),
+            incarnation: cluster.get_incarnation(node),
+            disk_state: DiskState::Working,
+            address: String::new(),
+        };
+        let node_view = NodeView {
+            rack: get_node_name(node),
+            capacity_bytes: 1 << 40,
+            space: Default::default(),
+            data_dir: Default::default(),
+            process: Some(process),
+            down_since: None,
+            is_draining: false,
+            is_in_maintenance: false,
+            is_removed: false,
+        };
+        view.nodes.insert(get_node_name(node), node_view);
+    }
+    let owner = script.get_record().owner.clone().unwrap();
+    let gateway = GatewayView { incarnation: owner.incarnation, ..GatewayView::default() };
+    view.gateways.insert(owner.name, gateway);
+    view.volumes.insert(script.get_record().name.clone(), cluster.read_record(0).into());
+    View { continuity: cluster.continuity, ..view }
+}
+
+#[test]
+fn surplus_replica_supplies_a_block_that_is_corrupt_and_unread_on_all_members() {
+    let mut script = Script::start_with(1, 2, 4);
+    let stamp = script.write_block(BLOCK);
+    script.assign_node(D);
+    script.wait_until_in_sync(&[A, B, C, D]);
+    script.run_for(3 * SECOND);
+    for node in [B, C, D] {
+        let corruption = Corruption::DataBit;
+        script.inject_fault(Fault::CorruptBlock { node, volume: 0, block: BLOCK, corruption });
+    }
+    script.update_record(|record| record.assignments[A].is_retiring = true);
+    let mut planner = Planner::new(Policy::default(), 1, script.simulation.get_time());
+    for _ in 0..20 {
+        let now = script.simulation.get_time();
+        for update in planner.plan_updates(&build_view(&script), now, 0) {
+            script.update_record(|record| *record = update.record);
+        }
+        script.run_for(SECOND);
+    }
+    assert_eq!(script.get_record().find_assignment(&get_node_name(A)), None);
+    script.simulation.cluster.get_oracle(0).check_deletion(A).unwrap();
+    script.inject_fault(Fault::WipeDisk(A));
     assert_eq!(script.read_block(BLOCK), Some(stamp));
 }
 
