@@ -33,4 +33,4 @@ is unique to the write that created it.
   other blocks would use `SnapshotReader`, and a paced task would write them. The parent's record must then refuse the deletion.
 - The read before a first overwrite is not skipped for holes. Pages of the map are not cached, only their entries.
 - A creation on full nodes fails after 15 s with a general message. The list is outdated from a promotion or a rebuild until the volume is writable.
-- The fault runner takes no snapshots. The area needs files of 15 TiB, and nothing checks that the node's file system allows them: ext4 with 1 or 2 KiB blocks does not.
+- The fault runner takes no snapshots.

@@ -10,7 +10,9 @@ use mirrorvol_core::{
 };
 use mirrorvol_metadata::{self as metadata, Client, Event, EventLevel, Leadership};
 use mirrorvol_owner::OwnerPool;
-use mirrorvol_policy::{assessment::Assessment, status::describe_volume};
+use mirrorvol_policy::{
+    assessment::Assessment, placement::check_file_size_limits, status::describe_volume,
+};
 use mirrorvol_telemetry::Health;
 use parking_lot::Mutex;
 use tokio_util::task::TaskTracker;
@@ -84,13 +86,22 @@ impl Context {
         stored.ok_or_else(|| self.explain_missing_volume(name))
     }
 
-    /// Changes a record, and returns once the view shows it.
+    /// Changes a record, and returns once the view shows it. Refuses a change that extends the
+    /// images beyond a node's maximum file size.
     pub async fn update_volume(
         &self,
         name: &Name,
-        change: impl FnMut(&mut VolumeRecord) -> Result<(), Failure>,
+        mut change: impl FnMut(&mut VolumeRecord) -> Result<(), Failure>,
     ) -> Result<StoredRecord, Failure> {
-        let stored = self.metadata.update_record(name, change).await?;
+        let apply_change = |record: &mut VolumeRecord| -> Result<(), Failure> {
+            let previous_bytes = record.volume.get_image_bytes();
+            change(record)?;
+            if record.volume.get_image_bytes() > previous_bytes {
+                check_file_size_limits(&self.watcher.read_state().view, record)?;
+            }
+            Ok(())
+        };
+        let stored = self.metadata.update_record(name, apply_change).await?;
         let stored = stored.ok_or_else(|| self.explain_missing_volume(name))?;
         self.watcher.wait_for_revision(stored.revision).await?;
         Ok(stored)

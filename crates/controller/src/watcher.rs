@@ -206,7 +206,9 @@ impl WatchedState {
         let record = self.node_records.get(&name);
         let live = self.node_registrations.get(&name);
         let previous = self.view.nodes.remove(&name);
+        self.view.max_file_bytes.remove(&name);
         let Some(latest) = live.or(record.map(|record| &record.last_registration)) else { return };
+        self.view.max_file_bytes.extend(latest.max_file_bytes.map(|bytes| (name.clone(), bytes)));
         let mut node = NodeView {
             rack: latest.rack.clone(),
             capacity_bytes: latest.capacity_bytes,

@@ -420,4 +420,9 @@ pub enum NodeError {
     SaveFailed(String),
     #[error("invalid request: {0}")]
     InvalidRequest(String),
+    #[error(
+        "the image needs {image_bytes} bytes, but the node's maximum file size is {max_file_bytes} \
+         bytes; its data_dir needs XFS or ext4 with 4 KiB blocks"
+    )]
+    ImageTooLarge { image_bytes: u64, max_file_bytes: u64 },
 }

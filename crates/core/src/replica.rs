@@ -24,6 +24,11 @@ pub const MAX_WINDOW_BYTES: usize = 2 << 20;
 /// The size of the bitmap's changed blocks is checked once in this many writes.
 const SIZE_CHECK_WRITES: u64 = 4096;
 
+/// Returns the length of an image file with `block_count` blocks and the store's stamp page.
+pub fn compute_image_bytes(block_count: u64) -> u64 {
+    block_count.saturating_add(1).saturating_mul(BLOCK_BYTES as u64)
+}
+
 /// What a node needs to create a replica.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct VolumeDescriptor {
@@ -44,6 +49,10 @@ impl VolumeDescriptor {
     /// Returns the size of a replica, which includes the snapshot area.
     pub fn get_block_count(&self) -> u64 {
         self.snapshot_area.map_or(self.get_client_block_count(), |area| area.end_block)
+    }
+
+    pub fn get_image_bytes(&self) -> u64 {
+        compute_image_bytes(self.get_block_count())
     }
 
     pub fn get_max_size_bytes(&self) -> u64 {

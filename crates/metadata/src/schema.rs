@@ -33,6 +33,9 @@ pub struct NodeRegistration {
     /// Empty in the node records of format 1.
     #[serde(default)]
     pub space: SpaceReport,
+    /// The largest image that the file system allows. `None` in the node records of format 1.
+    #[serde(default)]
+    pub max_file_bytes: Option<u64>,
     /// `None` if the node resyncs at a fixed rate.
     #[serde(default)]
     pub latency_target_micros: Option<u64>,

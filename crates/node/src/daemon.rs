@@ -28,8 +28,9 @@ use tokio::{
 use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
 
 use crate::{
-    Config, ConfigError, driver::Driver, handover::NodeCell, metrics::build_registry,
-    requests::RequestSource, shared_node::SharedNode, status::Status,
+    Config, ConfigError, driver::Driver, file_size_limit::measure_max_file_bytes,
+    handover::NodeCell, metrics::build_registry, requests::RequestSource, shared_node::SharedNode,
+    status::Status,
 };
 
 /// In batches, each from one socket read of at most 256 KiB.
@@ -82,6 +83,7 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
     }
 
     let (engine, disk) = recover_engine(&config, &credentials, disk).await?;
+    let max_file_bytes = measure_max_file_bytes(&data_dir).map_err(wrap_error)?;
     let listener = Listener::bind(config.listen_address, &credentials)?;
     let bound_address = listener.get_address().to_string();
     let incarnation = Incarnation(u64::from_le_bytes(generate_random_bytes()));
@@ -97,6 +99,7 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
         disk_error: None,
         is_disk_full: false,
         space,
+        max_file_bytes: Some(max_file_bytes),
         latency_target_micros: match config.build_node_config()?.pacing {
             Pacing::Feedback { latency_target } => Some(latency_target.as_micros() as u64),
             Pacing::FixedRate { .. } => None,
@@ -139,7 +142,8 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
     let start_thread = || ShardSet::start("engine", 1, config.busy_polling, create_driver);
     // A single shard never finds the node locked.
     let _engine_thread = (shard_count > 1).then(start_thread).transpose()?;
-    let node = Node::new(config.build_node_config()?, config.name.clone(), incarnation, engine);
+    let mut node = Node::new(config.build_node_config()?, config.name.clone(), incarnation, engine);
+    node.set_max_file_bytes(max_file_bytes);
     let node = SharedNode::new(node, batches, links, witness.clone(), status.clone(), data_dir);
     let registration = client.register_node(value, witness.clone());
     // Ending the listener closes all connections, so owners do not wait for the final checkpoint.

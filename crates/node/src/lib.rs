@@ -4,6 +4,7 @@ mod config;
 mod daemon;
 mod discarded_writes;
 mod driver;
+mod file_size_limit;
 mod handover;
 mod metrics;
 mod requests;

@@ -11,8 +11,10 @@
 use std::collections::{BTreeSet, HashMap};
 
 use mirrorvol_core::{
+    block::BLOCK_LENGTH,
     id::Name,
     record::{REPLICA_COUNT, VolumeRecord},
+    replica::compute_image_bytes,
     store::space::SpaceThreshold,
 };
 
@@ -39,6 +41,29 @@ pub enum PlacementError {
          see `mirrorvol node list`, then add nodes, or delete or trim volumes"
     )]
     NoSpace,
+    #[error(
+        "the volume would need image files of {image_bytes} bytes, but the maximum file size on \
+         {node} is {max_file_bytes} bytes; add nodes whose data_dir is on XFS or ext4 with 4 KiB \
+         blocks, and run `mirrorvol node drain {node}`"
+    )]
+    ImageTooLarge { node: Name, image_bytes: u64, max_file_bytes: u64 },
+}
+
+/// Fails if the image of `record` exceeds the maximum file size of an assigned node, even one that is down.
+pub fn check_file_size_limits(view: &View, record: &VolumeRecord) -> Result<(), PlacementError> {
+    let image_bytes = record.volume.get_image_bytes();
+    for node in record.assignments.iter().map(|entry| &entry.node) {
+        if let Some(&max_file_bytes) = view.max_file_bytes.get(node)
+            && image_bytes > max_file_bytes
+        {
+            return Err(PlacementError::ImageTooLarge {
+                node: node.clone(),
+                image_bytes,
+                max_file_bytes,
+            });
+        }
+    }
+    Ok(())
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -46,11 +71,17 @@ pub struct ReplicaSize {
     pub size_bytes: u64,
     /// The space that a copy needs now.
     pub used_bytes: u64,
+    /// The length of the image file, which includes the snapshot area.
+    pub image_bytes: u64,
 }
 
 impl ReplicaSize {
     pub fn from_record(view: &View, record: &VolumeRecord) -> Self {
-        Self { size_bytes: record.volume.size_bytes, used_bytes: get_volume_bytes(view, record) }
+        Self {
+            size_bytes: record.volume.size_bytes,
+            used_bytes: get_volume_bytes(view, record),
+            image_bytes: record.volume.get_image_bytes(),
+        }
     }
 }
 
@@ -66,6 +97,7 @@ pub struct Candidate {
     free_bytes: u64,
     margin_bytes: u64,
     file_system_id: u64,
+    max_file_bytes: u64,
 }
 
 impl Candidate {
@@ -103,6 +135,7 @@ impl Placer {
             free_bytes: node.space.free_bytes,
             margin_bytes: node.space.margin_bytes,
             file_system_id: node.space.file_system_id,
+            max_file_bytes: view.max_file_bytes.get(name).copied().unwrap_or(u64::MAX),
         });
         let mut candidates: Vec<_> = candidates.collect();
         candidates.sort_by(|first, second| first.name.cmp(&second.name));
@@ -199,6 +232,7 @@ impl Placer {
             let found = nodes.find(|node| {
                 self.has_room(node, size.used_bytes, threshold)
                     && self.has_capacity(node, size.size_bytes)
+                    && size.image_bytes <= node.max_file_bytes
                     && is_allowed(&node.name)
             });
             best = best.into_iter().chain(found).min_by_key(|node| node.rank);
@@ -226,10 +260,11 @@ impl Placer {
             return Err(PlacementError::TooFewRacks { rack_count: self.racks.len() });
         }
         let (mut nodes, mut racks) = (Vec::new(), Vec::new());
-        let size = ReplicaSize { size_bytes, used_bytes: 0 };
+        let image_bytes = compute_image_bytes(size_bytes.div_ceil(BLOCK_LENGTH));
+        let size = ReplicaSize { size_bytes, used_bytes: 0, image_bytes };
         for _ in 0..REPLICA_COUNT {
             let found = self.find_node(size, &racks, |_| true);
-            let found = found.ok_or_else(|| self.explain_refusal(size_bytes, &racks))?;
+            let found = found.ok_or_else(|| self.explain_refusal(size, &racks))?;
             nodes.push(found.name.clone());
             racks.push(&found.rack);
         }
@@ -238,9 +273,15 @@ impl Placer {
         Ok(nodes)
     }
 
-    fn explain_refusal(&self, size_bytes: u64, racks: &[&Name]) -> PlacementError {
+    fn explain_refusal(&self, size: ReplicaSize, racks: &[&Name]) -> PlacementError {
+        let ReplicaSize { size_bytes, image_bytes, .. } = size;
         let mut others = self.candidates.iter().filter(|node| !racks.contains(&&node.rack));
-        if others.any(|node| self.has_room(node, 0, SpaceThreshold::NewReplica)) {
+        let limited_node = others
+            .clone()
+            .find(|node| image_bytes > node.max_file_bytes && self.has_capacity(node, size_bytes));
+        if let Some(&Candidate { ref name, max_file_bytes, .. }) = limited_node {
+            PlacementError::ImageTooLarge { node: name.clone(), image_bytes, max_file_bytes }
+        } else if others.any(|node| self.has_room(node, 0, SpaceThreshold::NewReplica)) {
             PlacementError::Overcommitted { size_bytes, overcommit_ratio: self.overcommit_ratio }
         } else {
             PlacementError::NoSpace
@@ -281,6 +322,18 @@ mod tests {
         let mut fleet = Fleet::new(5, 4);
         (0..133).for_each(|_| fleet.create_volumes(1));
         assert!(fleet.get_largest_deviation() < 0.1, "{}", fleet.get_largest_deviation());
+    }
+
+    #[test]
+    fn placement_skips_a_node_whose_maximum_file_size_is_too_small() {
+        let mut view = Fleet::new(4, 1).view;
+        let limited_node: Name = "node-0-0".parse().unwrap();
+        view.max_file_bytes.insert(limited_node.clone(), 2 * BLOCK_LENGTH + 1024);
+        let mut placer = Placer::new(&view, 1.0, 0);
+        for _ in 0..4 {
+            assert!(!placer.place_volume(BLOCK_LENGTH + 512).unwrap().contains(&limited_node));
+        }
+        assert!(placer.place_volume(BLOCK_LENGTH).unwrap().contains(&limited_node));
     }
 
     #[test]

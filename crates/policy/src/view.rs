@@ -80,6 +80,8 @@ pub type Location<'a> = (&'a Name, &'a Name);
 pub struct View {
     pub volumes: BTreeMap<Name, Arc<StoredRecord>>,
     pub nodes: HashMap<Name, NodeView>,
+    /// The maximum file size of each node that has registered one.
+    pub max_file_bytes: HashMap<Name, u64>,
     pub gateways: HashMap<Name, GatewayView>,
     pub controllers: HashMap<Name, Incarnation>,
     /// Per node, the volumes that have a replica there, but neither a record nor a tombstone.

@@ -50,6 +50,7 @@ pub struct Node<S> {
     contention: ContentionDetector,
     /// The store's health when the sessions were last checked against it.
     health: StoreHealth,
+    max_file_bytes: u64,
 }
 
 impl<S: Store> Node<S> {
@@ -62,7 +63,13 @@ impl<S: Store> Node<S> {
             space: SpaceAdmission::default(),
             contention: ContentionDetector::default(),
             health: StoreHealth::Ready,
+            max_file_bytes: u64::MAX,
         }
+    }
+
+    /// Makes the node refuse replicas whose image exceeds `max_file_bytes`.
+    pub fn set_max_file_bytes(&mut self, max_file_bytes: u64) {
+        self.max_file_bytes = max_file_bytes;
     }
 
     pub fn get_store(&self) -> &S {

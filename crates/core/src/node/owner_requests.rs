@@ -7,7 +7,6 @@ use super::{
     interface::SaveRequester,
     read_job::{ReadJob, Requester},
     require,
-    sessions::check_descriptor,
     verifier::has_valid_blocks,
 };
 use crate::{
@@ -36,6 +35,16 @@ fn continues_replica(entry: &Generation, replica: &Replica) -> bool {
         && entry.epoch == replica.fence.epoch
 }
 
+/// The store extends an image only at a checkpoint, where EFBIG would fail the whole disk.
+fn check_descriptor(descriptor: VolumeDescriptor, max_file_bytes: u64) -> Result<(), NodeError> {
+    require(descriptor.is_well_formed(), "size_bytes and snapshot_area must be within the limits")?;
+    let image_bytes = descriptor.get_image_bytes();
+    if image_bytes > max_file_bytes {
+        return Err(NodeError::ImageTooLarge { image_bytes, max_file_bytes });
+    }
+    Ok(())
+}
+
 impl<S: Store> Node<S> {
     pub(super) fn handle_owner_request(
         &mut self,
@@ -48,8 +57,9 @@ impl<S: Store> Node<S> {
             OwnerRequest::Open { volume, label, epoch } => {
                 self.space.announce_shortage(context, owner);
                 let is_full = self.space.is_full(context, owner.volume);
-                let result =
-                    self.sessions.open_session(context, owner, volume, label, epoch, is_full);
+                let result = check_descriptor(volume, self.max_file_bytes).and_then(|()| {
+                    self.sessions.open_session(context, owner, volume, label, epoch, is_full)
+                });
                 result.map(|()| self.cancel_session_work(owner.volume))
             }
             OwnerRequest::Close if !is_open => Ok(()),
@@ -165,12 +175,14 @@ impl<S: Store> Node<S> {
                 )?;
             }
             OwnerRequest::Resize { size_bytes } => {
-                check_descriptor(VolumeDescriptor { size_bytes, ..replica.volume })?;
+                let descriptor = VolumeDescriptor { size_bytes, ..replica.volume };
+                check_descriptor(descriptor, self.max_file_bytes)?;
                 self.context.store.append_record(volume, ReplicaRecord::Resize { size_bytes });
             }
             OwnerRequest::AddSnapshotArea(area) => {
                 require(replica.volume.snapshot_area.is_none(), "snapshot_area must not change")?;
-                check_descriptor(VolumeDescriptor { snapshot_area: Some(area), ..replica.volume })?;
+                let descriptor = VolumeDescriptor { snapshot_area: Some(area), ..replica.volume };
+                check_descriptor(descriptor, self.max_file_bytes)?;
                 self.context.store.append_record(volume, ReplicaRecord::AddSnapshotArea(area));
             }
             OwnerRequest::BeginResync(plan) => {

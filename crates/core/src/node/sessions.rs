@@ -41,10 +41,6 @@ pub struct Sessions {
     newest_sessions: BTreeMap<VolumeId, SessionId>,
 }
 
-pub fn check_descriptor(descriptor: VolumeDescriptor) -> Result<(), NodeError> {
-    require(descriptor.is_well_formed(), "size_bytes and snapshot_area must be within the limits")
-}
-
 impl Sessions {
     /// Returns the owner of `session`, if that is the open session of `volume`.
     pub fn find_owner(&self, volume: VolumeId, session: SessionId) -> Option<OwnerAddress> {
@@ -112,7 +108,6 @@ impl Sessions {
         let OwnerAddress { volume, session: id, .. } = owner;
         require(descriptor.id == volume, "the volume ids must be equal")?;
         context.check_disk()?;
-        check_descriptor(descriptor)?;
         require(epoch < u64::MAX / 2, "the epoch must leave room for later owners")?;
         if context.store.get_replica(volume).is_none() {
             context.check_space()?;

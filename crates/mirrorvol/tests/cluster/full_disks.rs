@@ -1,5 +1,6 @@
 //! Full file systems: a request without space fails alone with ENOSPC, and repair fills no node.
 
+mod file_size_limit;
 mod small_cluster;
 
 use mirrorvol_api::NodeState;

@@ -50,12 +50,7 @@ impl SmallCluster {
             let data_dir = small.get_data_dir(node).to_str().unwrap().to_owned();
             match file_system {
                 FileSystem::Tmpfs => small.mount_tmpfs(size_bytes, &data_dir),
-                FileSystem::Ext4 => {
-                    let image = small.get_scratch_path(&format!("{node}.ext4"));
-                    let block_count = (size_bytes / 4096).to_string();
-                    run_program("mkfs.ext4", &["-q", "-b4096", "-m0", &image, &block_count]);
-                    small.mount_directory(&["-o", "loop", &image], &data_dir);
-                }
+                FileSystem::Ext4 => small.mount_ext4(node, size_bytes, 4096),
                 FileSystem::SharedTmpfs => {
                     let source = format!("{shared_path}/{node}");
                     fs::create_dir(&source).unwrap();
@@ -71,6 +66,15 @@ impl SmallCluster {
             is_ready.then_some(()).ok_or(nodes)
         });
         small
+    }
+
+    /// Mounts an empty file system on the data directory of the stopped `node`.
+    pub fn mount_ext4(&mut self, node: &str, size_bytes: u64, block_bytes: u64) {
+        let data_dir = self.get_data_dir(node).to_str().unwrap().to_owned();
+        let image = self.get_scratch_path(&format!("{node}.ext4"));
+        let block_count = (size_bytes / block_bytes).to_string();
+        run_program("mkfs.ext4", &["-q", &format!("-b{block_bytes}"), "-m0", &image, &block_count]);
+        self.mount_directory(&["-o", "loop", &image], &data_dir);
     }
 
     fn mount_tmpfs(&mut self, size_bytes: u64, path: &str) {
