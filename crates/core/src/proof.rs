@@ -5,7 +5,7 @@
 
 use crate::{
     classification::{Verdict, is_member_at_head},
-    lineage::{Lineage, Member},
+    lineage::{Generation, Lineage, Member},
     record::VolumeRecord,
     replica::ReplicaSummary,
 };
@@ -138,16 +138,38 @@ pub fn compute_floor(record: &VolumeRecord, answers: &[Answer]) -> u64 {
         .fold(head.start_sequence, u64::max)
 }
 
-/// Returns the fork sequence if the replica holds writes past it that may have been acknowledged.
-///
-/// They were not if a takeover quorum of the replica's last generation reached the next one without a
-/// restart, because it lacks them. Otherwise all those members may have been rolled back.
+/// Returns whether `successors` include a takeover quorum of `parent` that has not restarted. A write
+/// that they lack was then never acknowledged. Otherwise all of them may have been rolled back.
+pub fn is_fork_exact<'a>(
+    parent: &Generation,
+    successors: impl Iterator<Item = &'a Member>,
+) -> bool {
+    successors.filter(|member| parent.members.contains(member)).count()
+        >= parent.count_takeover_quorum()
+}
+
+/// Returns the fork sequence if the replica may retain writes past it that were acknowledged.
 pub fn find_unproven_fork(ancestry: &Lineage, summary: &ReplicaSummary) -> Option<u64> {
+    // Damage sets `resync_epoch` too, but only a resync replaces the retained writes by its stream.
+    let has_stream = summary.resync_epoch.is_some()
+        && (!summary.is_damaged || summary.stream_acked_sequence > 0);
+    let position_fork = find_position_fork(ancestry, summary).filter(|_| !has_stream);
+    position_fork.or_else(|| find_stream_fork(ancestry, summary.resync_epoch?))
+}
+
+fn find_position_fork(ancestry: &Lineage, summary: &ReplicaSummary) -> Option<u64> {
     let last = summary.lineage.get_last()?;
     let child = ancestry.find_child(last)?;
-    let running = child.members.iter().filter(|member| last.members.contains(member));
-    let is_fork_exact = running.count() >= last.count_takeover_quorum();
+    let is_fork_exact = is_fork_exact(last, child.members.iter());
     (summary.sequence > child.start_sequence && !is_fork_exact).then_some(child.start_sequence)
+}
+
+/// A resync target's position omits its streamed writes. Their fork is the start of the first
+/// generation after `resync_epoch`.
+fn find_stream_fork(ancestry: &Lineage, resync_epoch: u64) -> Option<u64> {
+    let parent = ancestry.iter().rfind(|entry| entry.epoch <= resync_epoch)?;
+    let child = ancestry.find_child(parent)?;
+    (!is_fork_exact(parent, child.members.iter())).then_some(child.start_sequence)
 }
 
 #[cfg(test)]

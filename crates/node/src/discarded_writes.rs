@@ -40,10 +40,17 @@ impl From<&Write> for SavedWrite {
 
 /// Stores one line of JSON for each write durably, and returns the file's path.
 pub(crate) fn save_writes(data_dir: &Path, discarded: &DiscardedWrites) -> io::Result<PathBuf> {
-    let DiscardedWrites { volume, position, writes, .. } = discarded;
-    let name = format!("discarded-{volume}-{:?}-{}.jsonl", position.generation, position.sequence);
+    let DiscardedWrites { volume, position, resync_epoch, writes, .. } = discarded;
+    // A resync target keeps one position through several streams, whose files must not share a name.
+    let stream_suffix = resync_epoch
+        .zip(writes.first())
+        .map_or_else(String::new, |(epoch, first)| format!("-resync-{epoch}-{}", first.sequence));
+    let name = format!(
+        "discarded-{volume}-{:?}-{}{stream_suffix}.jsonl",
+        position.generation, position.sequence
+    );
     let path = data_dir.join(name);
-    // A file of this position is complete. An interrupted resync may since have replaced the writes.
+    // An existing file is complete, because `persist` gives it its name atomically.
     if !path.try_exists()? {
         let mut file = NamedTempFile::new_in(data_dir)?;
         for write in writes {

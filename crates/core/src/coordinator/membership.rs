@@ -6,7 +6,7 @@ use std::{sync::Arc, time::Duration};
 
 use super::{
     interface::{Event, SessionFailure},
-    resync::finish_resync,
+    resync::{finish_resync, request_save},
     selection::{list_candidates, select_members},
     session::{OpenSession, Role, Session},
     volume::OwnedVolume,
@@ -143,20 +143,17 @@ impl Membership {
             let id = open.summary.lineage.get_last_id();
             let verdict =
                 classify_replica(record, self.ancestry.as_ref(), &open.member, &open.summary);
-            let mut unproven_fork = None;
+            let unproven_fork = (self.ancestry.as_ref())
+                .filter(|_| matches!(verdict, Verdict::Behind { .. }))
+                .and_then(|ancestry| find_unproven_fork(ancestry, &open.summary));
             if std::mem::replace(&mut open.verdict, verdict) != verdict {
-                if let (Verdict::Behind { .. }, Some(ancestry)) = (verdict, &self.ancestry) {
-                    unproven_fork = find_unproven_fork(ancestry, &open.summary);
-                    open.is_saving_writes |= unproven_fork.is_some();
-                }
                 volume.context.report_event(Event::Classified { node: node.clone(), verdict });
             }
             if is_activated {
                 volume.context.send_request(session, OwnerRequest::Activate(id));
             }
             if let Some(fork_sequence) = unproven_fork {
-                let request = OwnerRequest::SaveRetainedWrites { fork_sequence };
-                volume.context.send_request(session, request);
+                request_save(&mut volume.context, session, fork_sequence);
             }
             if verdict == Verdict::MetadataOutdated {
                 outdated_node = Some(node);

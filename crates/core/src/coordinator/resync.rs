@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use super::{
+    context::Context,
     interface::{Event, SessionFailure},
     session::{OpenSession, Role, Session},
     stream::Stream,
@@ -12,6 +13,7 @@ use crate::{
     classification::{Verdict, is_member_at_head},
     lineage::Lineage,
     message::{OwnerReply, OwnerRequest, Priority, ResyncPlan, ResyncSource},
+    proof::is_fork_exact,
     record::REPLICA_COUNT,
 };
 
@@ -103,7 +105,30 @@ fn has_unique_writes(volume: &OwnedVolume, target: &OpenSession) -> bool {
         || (is_at_head && followers.any(|follower| follower.durable_sequence < sequence))
 }
 
+/// Has the node of `session` save its retained writes past `fork_sequence` before its next resync.
+pub fn request_save(context: &mut Context, session: &mut Session, fork_sequence: u64) {
+    let open = session.get_open_mut().expect("a classified session is open");
+    if !std::mem::replace(&mut open.is_save_requested, true) {
+        open.is_saving_writes = true;
+        context.send_request(session, OwnerRequest::SaveRetainedWrites { fork_sequence });
+    }
+}
+
+/// Like `find_unproven_fork`, for an earlier owner's stream that no generation follows yet. A resync
+/// can precede this owner's first generation, and the fork is then the adopted position.
+fn find_uncommitted_fork(volume: &OwnedVolume, target: &Session) -> Option<u64> {
+    let record = volume.record.get_stored();
+    let (head, resync_epoch) = (record.head.as_ref()?, target.get_open()?.summary.resync_epoch?);
+    let followers = volume.sessions.iter().filter_map(Session::get_follower);
+    let is_exact = is_fork_exact(head, followers.map(|open| &open.member));
+    ((head.epoch..record.epoch).contains(&resync_epoch) && !is_exact)
+        .then(|| volume.window.get_issued_sequence())
+}
+
 fn begin_resync(volume: &mut OwnedVolume, index: usize) {
+    if let Some(fork_sequence) = find_uncommitted_fork(volume, &volume.sessions[index]) {
+        request_save(&mut volume.context, &mut volume.sessions[index], fork_sequence);
+    }
     if volume.sessions[index].get_open().is_some_and(|open| has_unique_writes(volume, open)) {
         return volume
             .context

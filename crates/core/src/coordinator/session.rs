@@ -52,6 +52,8 @@ pub struct OpenSession {
     pub lacks_retained_writes: bool,
     /// Its node is saving the writes past its fork, and the resync that discards them must wait.
     pub is_saving_writes: bool,
+    /// `SaveRetainedWrites` is sent at most once in a session.
+    pub is_save_requested: bool,
     pub is_full: bool,
     pub size_bytes: u64,
     pub has_snapshot_area: bool,
@@ -89,6 +91,7 @@ impl OpenSession {
             role: Role::Idle,
             lacks_retained_writes: false,
             is_saving_writes: false,
+            is_save_requested: false,
             is_full,
             size_bytes: 0,
             has_snapshot_area: false,

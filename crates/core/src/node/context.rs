@@ -152,7 +152,7 @@ impl<S: Store> Context<S> {
         self.await_durability(DurableAction::SendReply(owner.connection, reply));
     }
 
-    /// Has the retained writes past `fork_sequence` saved, if they still end at the replica's position.
+    /// Has the retained writes past `fork_sequence` saved, if there are any.
     pub fn save_retained_writes(
         &mut self,
         connection: ConnectionId,
@@ -161,12 +161,14 @@ impl<S: Store> Context<S> {
         fork_sequence: u64,
     ) -> Result<(), NodeError> {
         let replica = self.get_replica(volume)?;
-        let position = replica.summary.get_position();
+        let (position, resync_epoch) =
+            (replica.summary.get_position(), replica.summary.resync_epoch);
         let retained = replica.retained_writes.iter();
         let writes: Vec<_> =
             retained.filter(|write| write.sequence > fork_sequence).cloned().collect();
-        if writes.last().is_some_and(|last| last.sequence == position.sequence) {
-            let writes = DiscardedWrites { connection, volume, requester, position, writes };
+        if !writes.is_empty() {
+            let writes =
+                DiscardedWrites { connection, volume, requester, position, resync_epoch, writes };
             self.discarded_writes.push_back(writes);
         } else {
             self.send_reply(connection, requester.build_reply(volume, Ok(None)));

@@ -60,8 +60,9 @@ pub struct DiscardedWrites {
     pub connection: ConnectionId,
     pub volume: VolumeId,
     pub requester: SaveRequester,
-    /// The position of the last write.
+    /// The replica's position, which is that of the last write unless a resync streamed `writes`.
     pub position: Position,
+    pub resync_epoch: Option<u64>,
     pub writes: Vec<Arc<Write>>,
 }
 

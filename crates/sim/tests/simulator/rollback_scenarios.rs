@@ -8,11 +8,12 @@ use mirrorvol_storage::FileId;
 
 use crate::{
     protocol_scenarios::is_copy_report,
-    script::{A, B, BLOCKS, C, SECOND, Script},
+    script::{A, B, BLOCKS, C, SECOND, Script, get_owner_request},
 };
 
 /// Long enough for the replicas to store that the write was acknowledged.
 const ANNOUNCEMENT_TIME: Duration = Duration::from_millis(30);
+const SAVED_WRITES_STATE: &str = "resync: discarded writes saved";
 
 /// Stops everything `idle_time` after a write, which `nodes` then lose. Returns its stamp.
 fn start_with_rollback(nodes: &[NodeIndex], idle_time: Duration) -> (Script, Stamp) {
@@ -88,22 +89,27 @@ fn resync_of_a_damaged_member_waits_until_its_writes_are_stored_elsewhere() {
     script.assert_converged(&[(BLOCKS[0], Stamp::from_request(id))]);
 }
 
+/// Only C stores a write, and returns after a takeover for which `stopped_nodes` have restarted.
+fn count_saves_of_unacknowledged_write(mut script: Script, stopped_nodes: &[NodeIndex]) -> u64 {
+    script.submit_write(BLOCKS[0]);
+    script.run_for(Duration::from_millis(10));
+    script.abandon_writer();
+    script.cut_power(&[C]);
+    script.cut_power(stopped_nodes);
+    script.start_nodes(stopped_nodes);
+    script.attach_writer();
+    script.wait_until_in_sync(&[A, B]);
+    script.start_nodes(&[C]);
+    script.assert_converged(&[(BLOCKS[0], Stamp::ZERO)]);
+    script.get_count(SAVED_WRITES_STATE)
+}
+
 #[test]
 fn writes_past_the_fork_are_saved_only_if_every_other_member_restarted() {
     for (stopped_nodes, expected_count) in [(&[A, B][..], 1), (&[A], 0)] {
         let mut script = Script::start(1);
         script.hold_writes([(A, 0), (B, 0)]);
-        script.submit_write(BLOCKS[0]);
-        script.run_for(Duration::from_millis(10));
-        script.abandon_writer();
-        script.cut_power(&[C]);
-        script.cut_power(stopped_nodes);
-        script.start_nodes(stopped_nodes);
-        script.attach_writer();
-        script.wait_until_in_sync(&[A, B]);
-        script.start_nodes(&[C]);
-        script.assert_converged(&[(BLOCKS[0], Stamp::ZERO)]);
-        assert_eq!(script.get_count("resync: discarded writes saved"), expected_count);
+        assert_eq!(count_saves_of_unacknowledged_write(script, stopped_nodes), expected_count);
     }
 }
 
@@ -128,4 +134,65 @@ fn acknowledgement_on_a_resync_target_stops_the_proof() {
     script.attach_writer();
     script.assert_unavailable();
     assert_eq!(script.get_stored_stamp(C, BLOCKS[0]), stamp);
+}
+
+/// C receives the write stream of a resync that does not finish.
+fn start_with_streaming_target() -> Script {
+    let mut script = Script::start(1);
+    script.inject_fault(Fault::WipeDisk(C));
+    script.wait_until_in_sync(&[A, B]);
+    script.write_block(BLOCKS[1]);
+    script.hold_messages(|_, message| is_copy_report(message));
+    script.start_nodes(&[C]);
+    script.wait_until("the resync", |script| script.get_count("resync: started") > 0);
+    script.run_for(ANNOUNCEMENT_TIME);
+    assert!(script.get_summary(C).resync_epoch.is_some());
+    script
+}
+
+/// A and B lose an acknowledged write. C has stored it from the stream, and is stopped.
+fn start_with_streamed_write_on_target_only() -> Script {
+    let mut script = start_with_streaming_target();
+    [A, B].into_iter().for_each(|node| script.inject_fault(Fault::BackUpDisk(node)));
+    let stamp = script.write_block(BLOCKS[0]);
+    script.run_for(ANNOUNCEMENT_TIME);
+    script.abandon_writer();
+    script.cut_power(&[C]);
+    assert_eq!(script.get_stored_stamp(C, BLOCKS[0]), stamp);
+    [A, B].into_iter().for_each(|node| script.restart_from_backup(node));
+    script
+}
+
+#[test]
+fn streamed_writes_are_saved_whether_the_target_answers_before_or_after_the_takeover() {
+    for (early_nodes, late_nodes) in [(&[C][..], &[][..]), (&[], &[C])] {
+        let mut script = start_with_streamed_write_on_target_only();
+        script.start_nodes(early_nodes);
+        script.attach_writer();
+        script.run_for(SECOND);
+        script.start_nodes(late_nodes);
+        script.assert_converged(&[(BLOCKS[0], Stamp::ZERO)]);
+        assert_eq!(script.get_count(SAVED_WRITES_STATE), 1, "late_nodes={late_nodes:?}");
+    }
+}
+
+#[test]
+fn streamed_writes_are_saved_if_the_resync_precedes_the_first_generation() {
+    let mut script = start_with_streamed_write_on_target_only();
+    script.inject_fault(Fault::WipeDisk(B));
+    script.start_nodes(&[B, C]);
+    script.attach_writer();
+    script.assert_converged(&[(BLOCKS[0], Stamp::ZERO)]);
+    assert_eq!(script.get_count(SAVED_WRITES_STATE), 1);
+}
+
+#[test]
+fn unacknowledged_streamed_writes_cause_no_quarantine() {
+    for (stopped_nodes, expected_count) in [(&[A, B][..], 1), (&[A], 0)] {
+        let mut script = start_with_streaming_target();
+        script.hold_messages(|channel, message| {
+            is_copy_report(message) || get_owner_request(channel, message, &[A, B]).is_some()
+        });
+        assert_eq!(count_saves_of_unacknowledged_write(script, stopped_nodes), expected_count);
+    }
 }
