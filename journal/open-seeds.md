@@ -10,7 +10,7 @@ commit `dbac4f4`. No check of the oracle was changed.
 | 3567352 | `LostWrite` | **product: a displaced owner commits on a restored record** | open |
 | 3962147 | `UnpreparedCommit` | the same | open |
 | 3704984 | `SilentDiscard` | a rebuild reverts a forced promotion, and the oracle keeps the forced head | open |
-| 3875397 | `SilentDiscard` | product: the limit for unfinished resyncs, beyond its documented 20 ms | open |
+| 3875397 | `SilentDiscard` | product: the limit for unfinished resyncs, beyond its documented 20 ms | fixed |
 
 ## 3432812: truncation kept preallocated pages
 
@@ -94,12 +94,11 @@ named as lost. A rule that counts absent nodes against `min_write_replicas` miss
 
 Node c is damaged and resyncing when it logs the streamed write 37, which the members a and d acknowledge. The owner crashes, and both members roll back
 to sequence 36. The next owner resyncs c, which overwrites the last copy of write 37. No `Advance` had told c of the acknowledgement.
-This is the unfinished resync in the first limit of [promises.md](../docs/promises.md#limits), but that limit states 20 ms, and c and the owner both ran for about 100 ms after the write.
+This was the unfinished resync in the first limit of [promises.md](../docs/promises.md#limits), but that limit stated 20 ms, and c and the owner both ran for about 100 ms after the write.
 
-`check_discarded_writes` excuses an unfinished resync only without `is_damaged`, because `MarkDamaged` also sets `resync_epoch`.
-
-**Fix needed.** The oracle should track `BeginResync` and `FinishResync` itself, instead of deriving the state from those two fields. To remove the limit, the
-owner must send `Advance` to a resync target, and a target must save its streamed writes before a later owner's resync.
+**Fix.** A target retains every streamed write past `stream_acked_sequence`, and now saves those past an unproven fork, as a member does. So it needs no `Advance`.
+A quarantine was rejected, because every full power loss during a resync would cause one. `check_discarded_writes` no longer excuses an unfinished resync.
+This seed saves its write, and seeds 0 to 3,999 pass.
 
 ## Wrong guesses
 

@@ -268,12 +268,7 @@ impl Oracle {
         target: &ReplicaSnapshot,
         action: &str,
     ) -> CheckResult {
-        // No acknowledgement relies on the target of a resync, and its blocks have no position.
-        let summary = &target.replica.summary;
-        let is_partial_copy = summary.resync_epoch.is_some() && !summary.is_damaged;
-        if self.nodes[node].replica.has_discarded_history
-            || (is_partial_copy && self.has_reached_limit)
-        {
+        if self.nodes[node].replica.has_discarded_history {
             return Ok(());
         }
         for (index, &stamp) in target.image.iter().enumerate() {
