@@ -152,11 +152,11 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
     notify_ready();
 
     let wait_for_shutdown = async { Ok(registration.wait_for_shutdown(&shutdown).await) };
-    let ((engine, mut disks), outcome) = tokio::select! {
+    let ((engine, batch, mut disks), outcome) = tokio::select! {
         result = try_join(run_drivers(node, drivers, &shutdown), wait_for_shutdown) => result?,
         () = status.maintain_registration(&registration) => unreachable!("it never returns"),
     };
-    let checkpoint = spawn_blocking(move || (complete_images(engine, &mut disks), disks));
+    let checkpoint = spawn_blocking(move || (complete_images(engine, batch, &mut disks), disks));
     let witness_update = tokio::time::timeout(WITNESS_SHUTDOWN_TIMEOUT, witness.advance_counter());
     let (checkpoint, _, ()) = tokio::join!(checkpoint, witness_update, registration.deregister());
     // The disks hold the directory's lock until the witness has written its file.
@@ -218,21 +218,25 @@ fn create_links(
     LinkPool::new(credentials, LinkConfig::default(), resolve_address, handle_event)
 }
 
-/// Returns after `shutdown`, with each shard's handle of the disk.
+/// Returns after `shutdown`, with the unhandled completions and each shard's handle of the disk.
 async fn run_drivers(
     node: SharedNode,
     drivers: Vec<Driver>,
     shutdown: &CancellationToken,
-) -> Result<(Engine, Vec<FileDisk>), JoinError> {
+) -> Result<(Engine, DiskBatch, Vec<FileDisk>), JoinError> {
     let node = Arc::new(NodeCell::new(node));
     let spawn_task = |driver: Driver| driver.spawn_task(node.clone(), shutdown.clone());
     let disks = try_join_all(drivers.into_iter().map(spawn_task)).await?;
     let node = Arc::into_inner(node).expect("all drivers have ended");
-    Ok((node.into_engine(), disks))
+    let (engine, batch) = node.into_engine();
+    Ok((engine, batch, disks))
 }
 
-fn complete_images(mut engine: Engine, disks: &mut [FileDisk]) -> Result<(), Error> {
-    let mut batch = DiskBatch::default();
+fn complete_images(
+    mut engine: Engine,
+    mut batch: DiskBatch,
+    disks: &mut [FileDisk],
+) -> Result<(), Error> {
     disks.iter_mut().for_each(|disk| disk.finish_operations(&mut batch.completions));
     engine.drive_batch(&mut batch, Duration::ZERO);
     let disk = &mut disks[0];

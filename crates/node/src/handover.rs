@@ -10,7 +10,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use mirrorvol_storage::Engine;
+use mirrorvol_storage::{DiskBatch, Engine};
 use parking_lot::Mutex;
 
 use crate::shared_node::{SharedNode, Step};
@@ -37,8 +37,10 @@ impl NodeCell {
         Self { node: node.into(), delegation: Mutex::default() }
     }
 
-    pub fn into_engine(self) -> Engine {
-        self.node.into_inner().into_engine()
+    /// Also returns the completions that the engine thread had yet to take. Without them the engine
+    /// would wait forever for their operations.
+    pub fn into_engine(self) -> (Engine, DiskBatch) {
+        (self.node.into_inner().into_engine(), self.delegation.into_inner().step.disk)
     }
 
     pub fn run_or_delegate_step(&self, step: &mut Step) {
