@@ -135,3 +135,13 @@ with the kernel's behaviour.
 
 Each widening of the faults found more than further seeds did: the rebuild gave 17 and 18 within
 12,000 seeds, and 19 appeared only with slower checkpoints and a stricter check of damage marks.
+
+## Exemptions that are still too wide
+
+A model-labelled review found that several exemptions, added while [a million seeds](simulating-last-copies.md) were failing, excused more than their cause.
+They were narrowed after the last of those runs, so its count of 13 failures is likely too low. These remain:
+
+- A recovered replica may be damaged if any block that held data has become unreadable. Only a direct write that is still in the log justifies that, but the oracle cannot see which writes are direct.
+- After a restore, the check that a reading node holds the head is off, since epochs repeat. The returned data is still checked. So is convergence, but not availability with faulty nodes, nor `FalseQuarantine`.
+- A forced promotion on a restored record can reuse an epoch, and a later rebuild then prefers the history that it was to replace. That is no longer excused, and the product is not fixed:
+  the promotion should exceed every reachable epoch. It occurred once in the first million seeds.

@@ -134,10 +134,17 @@ impl Oracle {
             .all(|node| is_denied && answers.iter().all(|answer| answer.0 != node))
     }
 
-    /// Returns whether the members that have lost data suffice to acknowledge a write.
+    /// Returns whether no member is intact or, under a majority, only one that lacks a write.
     pub(super) fn may_have_lost_all_copies(&self) -> bool {
-        let required_count = if self.record.has_majority_head() { 2 } else { 1 };
-        self.record.head.is_some() && self.iterate_intact_members().count() < required_count
+        let lacks_write = |node| {
+            self.record.has_majority_head()
+                && self
+                    .find_intact_snapshot(node)
+                    .is_some_and(|it| self.explain_stale(&it.image, 0..it.image.len()).is_some())
+        };
+        self.record.head.is_some()
+            && self.iterate_intact_members().count() < 2
+            && self.iterate_intact_members().all(lacks_write)
     }
 
     fn iterate_rolled_back_members(&self) -> impl Iterator<Item = NodeIndex> {

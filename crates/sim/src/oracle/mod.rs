@@ -275,9 +275,6 @@ impl Oracle {
             fail!(UnpreparedCommit, "no node has prepared {head:?}");
         };
         if head.is_forced() {
-            // A promotion on a restored record can rank below the history that it was to replace.
-            self.has_reached_limit |= self.is_restored
-                && previous.head.as_ref().is_some_and(|lost| lost.epoch >= head.epoch);
             self.registers = image.into_iter().map(Register::new).collect();
             let waiting = self.requests.iter().filter(|(_, request)| request.epoch >= head.epoch);
             for (&stamp, request) in waiting {
