@@ -1,6 +1,35 @@
 //! The procedure under "Restarts and upgrades" in `docs/deployment.md`.
 
+use std::{sync::Arc, thread, time::Duration};
+
 use crate::harness::{MIB, TestCluster, Topology};
+
+/// A stop must not lose the disk completions that are in transit between a node's threads.
+#[test]
+fn node_stops_cleanly_while_several_shards_are_busy() {
+    let cluster = TestCluster::start(Topology { gateways: 3, ..Topology::default() });
+    cluster.create_volumes(&["vm-0", "vm-1", "vm-2"], 4 * MIB).unwrap();
+    thread::scope(|scope| {
+        let restarts = Arc::new(scope.spawn(|| {
+            for _ in 0..20 {
+                cluster.stop(&["node-0-0"]);
+                cluster.start_processes(&["node-0-0"]);
+                thread::sleep(Duration::from_millis(300));
+            }
+        }));
+        for index in 0..3 {
+            let disk =
+                cluster.try_attach(&format!("gateway-{index}"), &format!("vm-{index}")).unwrap();
+            let restarts = restarts.clone();
+            scope.spawn(move || {
+                while !restarts.is_finished() {
+                    disk.write_blocks(0..16);
+                    disk.verify_writes();
+                }
+            });
+        }
+    });
+}
 
 #[test]
 fn rolling_restart_under_load_causes_no_io_error() {
