@@ -6,6 +6,7 @@ use axum::{
     Json,
     extract::{Path, Query, State},
 };
+use futures_util::FutureExt;
 use mirrorvol_api::{
     ByteRange, CreateSnapshot, DiffSnapshots, Empty, ErrorCode, MAX_DIFF_RANGE_COUNT,
     SnapshotStatus,
@@ -132,16 +133,23 @@ async fn execute_request(
         Ok(())
     };
     let stored = context.update_volume(volume, change).await?;
-    let (request, _claim) = added.expect("the change has succeeded");
+    let (request, claim) = added.expect("the change has succeeded");
     let ownership = stored.record.owner.is_none().then(|| Ownership::acquire(context, stored));
+    // If the owner releases the volume or dies without answering, the reconciler must acquire it.
+    drop(claim);
     let find_answer = |record: &VolumeRecord| {
         (!record.snapshots.requests.contains(&request)).then(|| record.snapshots.clone())
     };
-    let answer = wait_for_record(context, volume, REQUEST_TIMEOUT, find_answer).await;
+    let answer = wait_for_record(context, volume, REQUEST_TIMEOUT, find_answer).shared();
     if let Some(ownership) = ownership {
+        // `ownership` holds a claim too, which must end as soon as a gateway fences it.
+        tokio::select! {
+            _ = answer.clone() => {}
+            _ = ownership.get_volume().wait_until_closed() => {}
+        }
         ownership.release().await;
     }
-    if let Some(list) = answer {
+    if let Some(list) = answer.await {
         return Ok(list);
     }
     let withdraw = |record: &mut VolumeRecord| {

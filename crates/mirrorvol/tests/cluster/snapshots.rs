@@ -140,6 +140,23 @@ fn resynced_and_rebuilt_replicas_serve_snapshots_alone() {
     }
 }
 
+/// Each request can reach the record while that still names the gateway as its owner.
+#[test]
+fn snapshot_is_created_when_the_owner_ends_without_answering() {
+    let cluster = TestCluster::start(Topology::default());
+    let model = Model::create(&cluster);
+    Disk::block_on(model.disk.volume.client.disconnect());
+    cluster.run(&["snapshot", "create", "vm@released"]);
+    assert_export_content(&cluster, "vm@released", &model.content);
+
+    let mut model = Model { disk: cluster.attach("vm"), content: model.content };
+    model.fill_range(0..MIB, 2);
+    cluster.kill(&["gateway-0"]);
+    let expected = model.take_snapshot(&cluster, "vm@killed");
+    cluster.start_processes(&["gateway-0"]);
+    assert_export_content(&cluster, "vm@killed", &expected);
+}
+
 /// These are the commands of docs/snapshots.md.
 #[test]
 fn incremental_backup_restores_a_file_system() {
