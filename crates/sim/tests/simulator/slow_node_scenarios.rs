@@ -61,6 +61,24 @@ fn node_that_stalls_periodically_stays_excluded() {
 }
 
 #[test]
+fn read_waits_for_an_ejected_follower_that_has_the_only_readable_copy() {
+    let mut script = Script::start(1);
+    script.write_block(BLOCKS[0]);
+    script.run_for(20 * SECOND);
+    script.inject_fault(Fault::SetPaused(Process::Node(C), true));
+    script.write_block(BLOCKS[1]);
+    for node in [A, B] {
+        script.inject_fault(Fault::SetReadErrorPercent(node, 100));
+    }
+    let id = script.submit_operation(script.host, Operation::from_block(Read, BLOCKS[0]));
+    script.run_for(100 * MILLISECOND);
+    script.inject_fault(Fault::SetPaused(Process::Node(C), false));
+    // The oracle checks the content.
+    let reply = script.simulation.wait_for_reply(id).unwrap();
+    assert!(matches!(reply, Some(Ok(_))), "reply={reply:?}");
+}
+
+#[test]
 fn reads_alone_reveal_a_slow_node() {
     let delay = 12 * MILLISECOND;
     for delay in [NodeDelay::from_disk(delay), NodeDelay::from_link(delay)] {

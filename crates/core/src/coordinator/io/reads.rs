@@ -250,8 +250,10 @@ impl Reads {
         is_repair_ready: impl Fn(u64) -> bool,
     ) -> Option<UnreadableBlock> {
         let read = self.pending.get(&id)?;
+        // A follower that was ejected for its latency has every write, and serves once it rejoins.
         let may_have_copy = |session: &Session| {
-            volume.is_head_member(session)
+            (volume.is_head_member(session)
+                || session.get_follower().is_some_and(|open| open.is_trailing))
                 && !read.excluded_nodes.contains(&session.node)
                 && !volume.is_waiting_for_resync(session)
         };
