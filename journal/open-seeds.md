@@ -103,3 +103,22 @@ This seed saves its write, and seeds 0 to 3,999 pass.
 ## Wrong guesses
 
 - Both `MissingSpace` seeds looked like charges that were too small. Logging each resize of the reserve and each `NoSpace` showed that neither was.
+
+## A million seeds with the narrowed oracle
+
+A model-labelled review found that the fall to 13 failures came partly from exemptions that were too wide. With those narrowed, and with the new
+check of deletions, seeds 4,000,000 to 4,999,999 at `e36010a` had **190 failures**. 977,513 converged, 15,186 reached a documented limit and 7,111 lost
+every replica. None of the failures has been traced, so each may be a fault of the product or of the oracle.
+
+| check | failures | first seeds |
+| --- | --- | --- |
+| `LastCopyRemoved` | 72 | 4007703, 4011050, 4022645, 4034953, 4055187, 4071544, 4106635, 4112475 |
+| `StaleReplicaUsed` | 66 | 4002812, 4023062, 4030454, 4053611, 4059361, 4097512, 4111719, 4127893 |
+| `NoConvergence` | 40 | 4014695, 4040106, 4083052, 4121135, 4185104, 4187350, 4210927, 4215841 |
+| `LostWrite` | 5 | 4014846, 4017158, 4225324, 4739176, 4934228 |
+| `LostDurableState` | 5 | 4150637, 4406625, 4556717, 4611418, 4993520 |
+| `Unavailable` | 1 | 4208947 |
+| `UnpreparedCommit` | 1 | 4475834 |
+
+At that commit, 9 of the first 15,000 seeds of `--snapshots` fail too: 4136, 4195, 5054, 6437 (`LostWrite`), 8072, 10386, 10429, 10444 and 10800.
+50,000 seeds of `--attachments` and the five searches of the manual pass. Seed 3875397 above is fixed: a resync target now saves its streamed writes.
