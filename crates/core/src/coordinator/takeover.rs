@@ -11,7 +11,7 @@ use crate::{
     classification::Verdict,
     continuity::{Continuity, NodeHistory, confirm_record},
     id::Name,
-    lineage::Position,
+    lineage::{Generation, Position},
     message::{OwnerRequest, SessionId},
     proof::{Answer, Evidence, Proof, compute_floor, find_proof},
     record::VolumeRecord,
@@ -56,6 +56,19 @@ pub struct Takeover {
     continuity: Option<Continuity>,
 }
 
+/// Returns whether every member of the prepared `entry` has answered, intact and still at the head.
+/// Even if a restore has hidden its commit, no member then wrote under it or continued from it.
+fn is_entry_unused(volume: &OwnedVolume, entry: &Generation) -> bool {
+    let Some(head) = &volume.record.get_stored().head else { return false };
+    entry.members.iter().all(|member| {
+        volume.sessions.iter().filter_map(Session::get_open).any(|open| {
+            (&open.member.node, open.member.instance) == (&member.node, member.instance)
+                && open.summary.is_intact()
+                && open.summary.lineage.get_last_id() == head.id
+        })
+    })
+}
+
 impl Takeover {
     pub fn new(promotion: Option<Name>) -> Self {
         Self { state: State::Acquiring { promotion }, floor: Position::default(), continuity: None }
@@ -71,7 +84,10 @@ impl Takeover {
         let get_history = |node: &Name| {
             let session = volume.sessions.iter().find(|session| session.node == *node);
             session.and_then(Session::get_open).map_or(NodeHistory::Unknown, |open| {
-                NodeHistory::from_summary(record, node, &open.summary)
+                match &open.summary.prepared {
+                    Some(entry) if is_entry_unused(volume, entry) => NodeHistory::Intact,
+                    _ => NodeHistory::from_summary(record, node, &open.summary),
+                }
             })
         };
         self.is_adopted()
