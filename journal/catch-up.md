@@ -52,3 +52,17 @@ amplification of 2.0 at 70% full and 2.9 at 80%, with a commit p99 of 11 and 30 
 - The exclusion of slow nodes delayed full redundancy by minutes after the copy had ended. Its rule was relaxed afterwards.
 - A short outage is dominated by the node's start and the ramp-up: ratios of 1.0 to 1.6 for 8 to 10 s.
 - Not measured: an outage of an hour, dense 200 GB volumes, and trims.
+
+## Alternating with 0.1.0
+
+`a46dc0f` alternated with 0.1.0 on one 32-core machine. A time limit that was too short killed three runs, whose images then filled the disk, so
+only five of twelve gave figures. The host took far more CPU time from the new commit's runs (132 and 1,066 s against 20 and 12 s), and a few
+processes of killed runs remained. So the latencies are not comparable, and this must be repeated.
+
+| case | commit | write p99, ms: healthy; resync | full redundancy |
+| --- | --- | --- | --- |
+| the demo at 2,000 requests/s | 0.1.0 | 6.1; 5.1 and 4.7; 7.7 | 17.0 and 35.1 s |
+| the same | `a46dc0f` | 6.9; 10.0 and 55.3; 10.8 | 5.7 and 6.2 s |
+| 600 volumes | `a46dc0f` | 10.1; **438** | 40 s |
+
+`bench rack-outage` prints its result only after it has deleted the images, which takes minutes on a `discard` mount. Allow 10 min for each run.

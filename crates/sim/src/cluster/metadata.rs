@@ -48,6 +48,11 @@ impl<S: Store> Cluster<S> {
             Continuity { terms: TermRange { first: term, last: term }, is_attested: true };
     }
 
+    /// Models the time after a restart in which the nodes have yet to verify their counters.
+    pub fn clear_attestation(&mut self) {
+        self.continuity.is_attested = false;
+    }
+
     pub fn read_record(&self, volume: VolumeIndex) -> StoredRecord {
         let revision = self.volumes[volume].revision;
         StoredRecord { revision, record: self.get_record(volume).clone() }

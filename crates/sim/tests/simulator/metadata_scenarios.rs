@@ -1,8 +1,14 @@
 //! A metadata store that is unreachable, or restored from an old backup.
 
-use mirrorvol_core::record::Availability;
+use mirrorvol_core::{
+    message::{OwnerReply, Reply},
+    record::Availability,
+};
 use mirrorvol_policy::assessment::is_marked_outdated;
-use mirrorvol_sim::{cluster::Process, simulation::Fault};
+use mirrorvol_sim::{
+    cluster::{Message, Process},
+    simulation::Fault,
+};
 
 use crate::script::{A, B, BLOCKS, C, SECOND, Script};
 
@@ -148,4 +154,24 @@ fn members_with_a_prepared_successor_do_not_confirm_a_restored_record() {
     script.start_nodes(&[A, B]);
     script.attach_writer();
     script.assert_unavailable();
+}
+
+#[test]
+fn torn_generation_does_not_block_a_takeover_after_a_restart_of_the_metadata_store() {
+    let mut script = Script::start(1);
+    let stamp = script.write_block(BLOCKS[0]);
+    script.release_writer();
+    script.hold_messages(|_, message| {
+        matches!(message, Message::Reply(Reply::Owner { body: OwnerReply::Prepared(_), .. }))
+    });
+    script.attach_writer();
+    script.wait_until("all members have prepared", |script| {
+        [A, B, C].into_iter().all(|node| script.get_replica(node).summary.prepared.is_some())
+    });
+    script.crash_writer();
+    script.release_messages();
+    script.simulation.cluster.restart_metadata();
+    script.simulation.cluster.clear_attestation();
+    script.attach_writer();
+    assert_eq!(script.read_block(BLOCKS[0]), Some(stamp));
 }
