@@ -66,3 +66,6 @@ processes of killed runs remained. So the latencies are not comparable, and this
 | 600 volumes | `a46dc0f` | 10.1; **438** | 40 s |
 
 `bench rack-outage` prints its result only after it has deleted the images, which takes minutes on a `discard` mount. Allow 10 min for each run.
+
+The demo was then repeated on a fresh machine, at `4845a73`: 3.4, 2.5 and 3.3 s against 14.9, 17.1 and 33.7 s. The manual has those runs. On 8 cores an
+earlier commit had ratios of 1.0 to 1.2, and a resync p99 of 7.2, 15.9 and 40.5 ms.
