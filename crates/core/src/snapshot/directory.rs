@@ -7,8 +7,10 @@ use bytes::{Buf, BufMut, Bytes};
 use super::{Snapshot, SnapshotArea};
 use crate::{block::BLOCK_BYTES, id::SnapshotId};
 
-/// An id of 8 bytes, a slot of 2, and `is_deleted`. An id of 0 ends the directory.
+/// An id of 8 bytes, a slot of 2, and flags. An id of 0 ends the directory.
 const ENTRY_BYTES: usize = 11;
+const DELETED_FLAG: u8 = 1;
+const DAMAGED_FLAG: u8 = 2;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct DirectoryEntry {
@@ -16,6 +18,8 @@ pub struct DirectoryEntry {
     pub slot: u16,
     /// Its map still serves earlier snapshots, until it is merged into its predecessor's.
     pub is_deleted: bool,
+    /// None of its content is known. The entries before it are damaged too.
+    pub is_damaged: bool,
 }
 
 /// The oldest entry comes first.
@@ -28,12 +32,20 @@ fn pad_block(mut data: Vec<u8>) -> Bytes {
     data.into()
 }
 
+/// Replaces the directory of a replica whose blocks are from different positions, when that is
+/// promoted. It decodes as a directory without entries, and declares every snapshot damaged.
+pub static DAMAGE_MARKER: [u8; BLOCK_BYTES] = {
+    let mut data = [0; BLOCK_BYTES];
+    data[BLOCK_BYTES - 1] = DAMAGED_FLAG;
+    data
+};
+
 impl Directory {
     pub fn from_block(area: &SnapshotArea, data: &[u8]) -> Self {
-        let decode_entry = |mut entry: &[u8]| DirectoryEntry {
-            id: SnapshotId(entry.get_u64_le()),
-            slot: entry.get_u16_le(),
-            is_deleted: entry.get_u8() != 0,
+        let decode_entry = |mut entry: &[u8]| {
+            let (id, slot, flags) = (entry.get_u64_le(), entry.get_u16_le(), entry.get_u8());
+            let [is_deleted, is_damaged] = [DELETED_FLAG, DAMAGED_FLAG].map(|it| flags & it != 0);
+            DirectoryEntry { id: SnapshotId(id), slot, is_deleted, is_damaged }
         };
         let entries = data.chunks_exact(ENTRY_BYTES).take(area.slot_count.into()).map(decode_entry);
         Self(entries.take_while(|entry| entry.id.0 != 0 && entry.slot < area.slot_count).collect())
@@ -44,20 +56,22 @@ impl Directory {
         for entry in &self.0 {
             data.put_u64_le(entry.id.0);
             data.put_u16_le(entry.slot);
-            data.put_u8(entry.is_deleted.into());
+            let deleted_flag = if entry.is_deleted { DELETED_FLAG } else { 0 };
+            data.put_u8(deleted_flag | if entry.is_damaged { DAMAGED_FLAG } else { 0 });
         }
         pad_block(data)
     }
 
-    /// Returns the entries whose maps define snapshot `id`: its own, and all later ones.
+    /// Returns the entries whose maps define snapshot `id`: its own, and all later ones. A
+    /// damaged snapshot has none.
     pub fn find_layers(&self, id: SnapshotId) -> Option<&[DirectoryEntry]> {
         let index = self.0.iter().position(|entry| entry.id == id && !entry.is_deleted)?;
-        Some(&self.0[index..])
+        (!self.0[index].is_damaged).then(|| &self.0[index..])
     }
 
     /// Returns the layers of the newest snapshot that is not deleted.
     pub fn find_newest_layers(&self) -> Option<&[DirectoryEntry]> {
-        Some(&self.0[self.0.iter().rposition(|entry| !entry.is_deleted)?..])
+        self.find_layers(self.0.iter().rfind(|entry| !entry.is_deleted)?.id)
     }
 }
 

@@ -8,12 +8,15 @@ const ENTRY_BYTES: usize = size_of::<u32>();
 /// One page describes 4 MiB of the volume.
 pub const MAP_PAGE_ENTRIES: u64 = (BLOCK_BYTES / ENTRY_BYTES) as u64;
 const ABSENT_ENTRY: u32 = 0;
-/// No pool starts at so low an address.
 const ZERO_ENTRY: u32 = 1;
+/// Every pool starts at a higher address.
+const LOST_ENTRY: u32 = 2;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum SavedBlock {
     Zero,
+    /// The content could not be saved, or the page that located it was unreadable. Reads fail.
+    Lost,
     /// The index of a block in the pool.
     Pooled(u64),
 }
@@ -36,6 +39,7 @@ impl MapPage {
         match self.0[(block % MAP_PAGE_ENTRIES) as usize] {
             ABSENT_ENTRY => None,
             ZERO_ENTRY => Some(SavedBlock::Zero),
+            LOST_ENTRY => Some(SavedBlock::Lost),
             address => Some(SavedBlock::Pooled(address.into())),
         }
     }
@@ -44,6 +48,7 @@ impl MapPage {
         self.0[(block % MAP_PAGE_ENTRIES) as usize] = match entry {
             None => ABSENT_ENTRY,
             Some(SavedBlock::Zero) => ZERO_ENTRY,
+            Some(SavedBlock::Lost) => LOST_ENTRY,
             Some(SavedBlock::Pooled(address)) => address.try_into().expect("an index has 32 bits"),
         };
     }

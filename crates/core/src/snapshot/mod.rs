@@ -18,6 +18,7 @@ mod tests;
 
 pub use self::{
     area::SnapshotArea,
+    directory::DAMAGE_MARKER,
     list::{
         Snapshot, SnapshotError, SnapshotList, SnapshotName, SnapshotRequest, request_creation,
         request_deletion,

@@ -28,10 +28,18 @@ fn pad_block(prefix: &[u8]) -> Vec<u8> {
 
 #[test]
 fn stored_blocks_have_their_documented_bytes() {
-    let entry = DirectoryEntry { id: SnapshotId(0x0102), slot: 255, is_deleted: true };
+    let entry =
+        DirectoryEntry { id: SnapshotId(0x0102), slot: 255, is_deleted: true, is_damaged: false };
     let block = pad_block(&[2, 1, 0, 0, 0, 0, 0, 0, 255, 0, 1]);
     assert_eq!(Directory(vec![entry]).to_block(), block);
     assert_eq!(Directory::from_block(&AREA, &block), Directory(vec![entry]));
+
+    let damaged = Directory(vec![DirectoryEntry { is_deleted: false, is_damaged: true, ..entry }]);
+    let block = pad_block(&[2, 1, 0, 0, 0, 0, 0, 0, 255, 0, 2]);
+    assert_eq!(damaged.to_block(), block);
+    assert_eq!(Directory::from_block(&AREA, &block), damaged);
+    assert_eq!(damaged.find_layers(entry.id), None);
+    assert_eq!(Directory::from_block(&AREA, &DAMAGE_MARKER), Directory::default());
 
     let integers = [0x0102_u64, 512, 3, 4].map(u64::to_le_bytes);
     let block = pad_block(&[integers.as_flattened(), b"\x02ab"].concat());
@@ -39,8 +47,12 @@ fn stored_blocks_have_their_documented_bytes() {
     assert_eq!(decode_header(&block), Some(create_snapshot()));
     assert_eq!(decode_header(&ZERO_BLOCK), None);
 
-    let page = MapPage::from_block(&pad_block(&[0, 0, 0, 0, 1, 0, 0, 0, 0, 0, 0, 0x60]));
-    let expected = [(2049, SavedBlock::Zero), (2050, SavedBlock::Pooled(0x6000_0000))];
+    let page = MapPage::from_block(&pad_block(&[0, 0, 0, 0, 1, 0, 0, 0, 0, 0, 0, 0x60, 2]));
+    let expected = [
+        (2049, SavedBlock::Zero),
+        (2050, SavedBlock::Pooled(0x6000_0000)),
+        (2051, SavedBlock::Lost),
+    ];
     assert_eq!(page.iterate_entries(2).collect::<Vec<_>>(), expected);
 
     assert_eq!(AREA.get_map(0), (1 << 30) + 257..(1 << 30) + 257 + (1 << 20));
@@ -49,8 +61,12 @@ fn stored_blocks_have_their_documented_bytes() {
 
 #[test]
 fn directory_holds_every_slot() {
-    let create_entry =
-        |slot| DirectoryEntry { id: SnapshotId(u64::from(slot) + 1), slot, is_deleted: false };
+    let create_entry = |slot| DirectoryEntry {
+        id: SnapshotId(u64::from(slot) + 1),
+        slot,
+        is_deleted: false,
+        is_damaged: false,
+    };
     let directory = Directory((0..AREA.slot_count).map(create_entry).collect());
     assert_eq!(Directory::from_block(&AREA, &directory.to_block()), directory);
 }

@@ -96,7 +96,12 @@ impl Catalog {
         match change {
             Change::Create { name, created_millis, slot } => {
                 let (size_bytes, epoch) = (record.volume.size_bytes, record.epoch);
-                entries.push(DirectoryEntry { id: new_id, slot, is_deleted: false });
+                entries.push(DirectoryEntry {
+                    id: new_id,
+                    slot,
+                    is_deleted: false,
+                    is_damaged: false,
+                });
                 self.snapshots.push(Snapshot {
                     id: new_id,
                     name,

@@ -182,7 +182,7 @@ impl Reclaimer {
                 |page: &&mut MapPage| page.get_entry(block).is_none_or(|it| it == entry);
             match (target.as_mut().filter(needs_entry), entry, freed.last_mut()) {
                 (Some(page), ..) => page.set_entry(block, Some(entry)),
-                (None, SavedBlock::Zero, _) => {}
+                (None, SavedBlock::Zero | SavedBlock::Lost, _) => {}
                 _ if later_pages.iter().any(|page| page.get_entry(block) == Some(entry)) => {}
                 (None, SavedBlock::Pooled(it), _) if !area.get_pool().contains(&it) => {}
                 (None, SavedBlock::Pooled(it), Some(run)) if run.get_end() == it => {
