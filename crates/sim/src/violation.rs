@@ -49,6 +49,19 @@ pub enum Check {
 pub struct Violation {
     pub check: Check,
     pub detail: String,
+    /// The format string of `detail`. A panic has none.
+    pub template: Option<&'static str>,
+}
+
+impl Violation {
+    /// Returns the check and its message without the varying values, to group the failures of
+    /// many seeds.
+    pub fn get_signature(&self) -> String {
+        let text = self.template.or(self.detail.lines().next()).unwrap_or_default();
+        let is_value = |word: &str| word.contains(|it: char| it == '{' || it.is_ascii_digit());
+        let words = text.split_whitespace().map(|word| if is_value(word) { "_" } else { word });
+        format!("{:?}: {}", self.check, Vec::from_iter(words).join(" "))
+    }
 }
 
 impl fmt::Display for Violation {
@@ -64,16 +77,17 @@ pub fn catch_panic<T>(run: impl FnOnce() -> CheckResult<T>) -> CheckResult<T> {
     catch_unwind(AssertUnwindSafe(run)).unwrap_or_else(|payload| {
         let text = payload.downcast_ref::<String>().map(String::as_str);
         let detail = text.or(payload.downcast_ref().copied()).unwrap_or_default().into();
-        Err(Violation { check: Check::Panic, detail })
+        Err(Violation { check: Check::Panic, detail, template: None })
     })
 }
 
 /// Returns a `Violation` of `$check` from the enclosing function.
 macro_rules! fail {
-    ($check:ident, $($detail:tt)*) => {
+    ($check:ident, $template:literal $($arguments:tt)*) => {
         return Err($crate::violation::Violation {
             check: $crate::violation::Check::$check,
-            detail: format!($($detail)*),
+            detail: format!($template $($arguments)*),
+            template: Some($template),
         })
     };
 }

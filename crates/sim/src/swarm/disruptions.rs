@@ -106,6 +106,10 @@ impl Run {
         let file = *self.simulation.rng.choice(&files).unwrap_or(&FileId::Log);
         let is_first_variant = self.simulation.rng.bool();
         self.simulation.coverage.count_state(disruption.get_name());
+        let entry = self.schedule.record_disruption(disruption);
+        self.simulation
+            .trace
+            .record_line(self.simulation.get_time(), format_args!("DISRUPTION {entry}"));
         match disruption {
             Disruption::CutPower => self.stop_node(Fault::CutPower(node), node),
             Disruption::KillNode => self.stop_node(Fault::KillNode(node), node),

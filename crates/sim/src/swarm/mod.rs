@@ -7,25 +7,33 @@ mod convergence;
 mod degraded;
 mod disk_faults;
 mod disruptions;
+mod focus;
 mod operator;
 mod profile;
 mod registry;
 mod restore;
+mod runner;
+mod schedule;
 mod snapshots;
 
-use std::{collections::BTreeMap, ops::Range, sync::Mutex, time::Duration};
+use std::{collections::BTreeMap, time::Duration};
 
 use fastrand::Rng;
-use rayon::prelude::*;
 
 use self::{
     clients::Client, controller::Controller, profile::Profile, registry::Registry, restore::Backup,
+    schedule::Schedule,
+};
+pub use self::{
+    focus::Focus,
+    runner::{Workload, run_seeds, run_snapshot_seed},
+    schedule::Entry,
 };
 use crate::{
     naming::{NodeIndex, VolumeIndex},
-    simulation::{Coverage, Fault, Simulation},
+    simulation::{Fault, Simulation},
     trace::Trace,
-    violation::{Check, CheckResult, Violation, catch_panic},
+    violation::{CheckResult, Violation, catch_panic},
 };
 
 #[derive(Clone, Debug, PartialEq)]
@@ -37,9 +45,6 @@ pub enum Outcome {
     DocumentedLimit,
     Failed(Violation),
 }
-
-/// `run_seed`, or one of its variants.
-pub type Runner = fn(u64, Trace) -> (Outcome, Coverage);
 
 enum Timer {
     Client(usize),
@@ -67,81 +72,19 @@ struct Run {
     /// Keyed by time, then by the order of insertion.
     timers: BTreeMap<(Duration, u64), Timer>,
     timer_count: u64,
+    schedule: Schedule,
     remaining_disruption_count: u32,
     /// The number of transition messages after which the next disruption strikes early.
     trigger: Option<u32>,
 }
 
-/// Runs `seed`, writing to `trace`. The result depends on nothing else.
-pub fn run_seed(seed: u64, trace: Trace) -> (Outcome, Coverage) {
-    complete_run(Run::new(seed, trace))
-}
-
-/// Like `run_seed`, while snapshots are created, read and deleted.
-pub fn run_snapshot_seed(seed: u64, trace: Trace) -> (Outcome, Coverage) {
-    let mut run = Run::new(seed, trace);
-    run.set_timer(Duration::ZERO, Timer::SnapshotUsers);
-    complete_run(run)
-}
-
-fn complete_run(mut run: Run) -> (Outcome, Coverage) {
-    let result = catch_panic(|| {
-        run.inject_disruptions()?;
-        run.converge_volumes()
-    });
-    let cluster = &run.simulation.cluster;
-    let has_reached_limit = (0..cluster.get_volume_count())
-        .any(|volume| cluster.get_oracle(volume).has_reached_limit());
-    let outcome = match result {
-        Ok(Outcome::Converged) if has_reached_limit => Outcome::DocumentedLimit,
-        Ok(outcome) => outcome,
-        Err(violation) => Outcome::Failed(violation),
-    };
-    run.simulation.coverage.count_state(match outcome {
-        Outcome::Converged => "outcome: converged",
-        Outcome::AllReplicasLost => "outcome: all replicas lost",
-        Outcome::DocumentedLimit => "outcome: documented limit",
-        Outcome::Failed(_) => "outcome: failed",
-    });
-    (outcome, run.simulation.coverage)
-}
-
-/// Runs the disruptions of `seed` while messages are mutated, up to the first violation. The
-/// promises are void then, so only a panic is a failure.
-pub fn fuzz_messages(seed: u64, trace: Trace) -> (Outcome, Coverage) {
-    let mut run = Run::new(seed, trace);
-    run.simulation.mutation_percent = 2;
-    let outcome = match catch_panic(|| run.inject_disruptions()) {
-        Err(violation) if violation.check == Check::Panic => Outcome::Failed(violation),
-        _ => Outcome::DocumentedLimit,
-    };
-    (outcome, run.simulation.coverage)
-}
-
-/// Runs `seeds` on all cores, until `max_failure_count` of them have failed.
-pub fn run_seeds(
-    run_seed: Runner,
-    seeds: Range<u64>,
-    max_failure_count: usize,
-) -> (Vec<(u64, Violation)>, Coverage) {
-    let results = Mutex::new((Vec::new(), Coverage::default()));
-    seeds.par_bridge().any(|seed| {
-        let (outcome, coverage) = run_seed(seed, Trace::default());
-        let (failures, total) = &mut *results.lock().expect("merging does not panic");
-        total.merge_counts(&coverage);
-        if let Outcome::Failed(violation) = outcome {
-            failures.push((seed, violation));
-        }
-        failures.len() >= max_failure_count
-    });
-    results.into_inner().expect("merging does not panic")
-}
-
 impl Run {
-    fn new(seed: u64, trace: Trace) -> Self {
+    fn new(seed: u64, workload: Workload, trace: Trace) -> Self {
         // The generator's output for consecutive seeds is used once, to decorrelate them.
         let mut rng = Rng::with_seed(seed).fork();
-        let (config, profile) = (profile::generate_cluster(&mut rng), Profile::generate(&mut rng));
+        let mut config = profile::generate_cluster(&mut rng);
+        let mut profile = Profile::generate(&mut rng);
+        workload.focus.adjust_parameters(&mut rng, &mut config, &mut profile);
         let timing = profile::generate_timing(&mut rng);
         let storage_config = profile::generate_storage_config(&mut rng);
         trace.record_line(
@@ -158,7 +101,7 @@ impl Run {
         let registry = Registry::generate(&mut rng, config.node_count, profile.lease_duration);
         let mut simulation = Simulation::new(config, timing, rng, trace);
         simulation.storage_config = storage_config;
-        Self {
+        let mut run = Self {
             clients: (0..client_count).map(create_client).collect(),
             controllers,
             registry,
@@ -169,9 +112,36 @@ impl Run {
             timers: BTreeMap::new(),
             timer_count: 0,
             remaining_disruption_count: profile.disruption_count,
+            schedule: Schedule::default(),
             trigger: None,
             profile,
+        };
+        if workload.has_snapshots {
+            run.set_timer(Duration::ZERO, Timer::SnapshotUsers);
         }
+        run
+    }
+
+    fn execute_to_end(&mut self) -> Outcome {
+        let result = catch_panic(|| {
+            self.inject_disruptions()?;
+            self.converge_volumes()
+        });
+        let cluster = &self.simulation.cluster;
+        let has_reached_limit = (0..cluster.get_volume_count())
+            .any(|volume| cluster.get_oracle(volume).has_reached_limit());
+        let outcome = match result {
+            Ok(Outcome::Converged) if has_reached_limit => Outcome::DocumentedLimit,
+            Ok(outcome) => outcome,
+            Err(violation) => Outcome::Failed(violation),
+        };
+        self.simulation.coverage.count_state(match outcome {
+            Outcome::Converged => "outcome: converged",
+            Outcome::AllReplicasLost => "outcome: all replicas lost",
+            Outcome::DocumentedLimit => "outcome: documented limit",
+            Outcome::Failed(_) => "outcome: failed",
+        });
+        outcome
     }
 
     fn sample_duration(&mut self, max: Duration) -> Duration {
@@ -245,7 +215,9 @@ impl Run {
             }
             Timer::Disruption => {
                 // The last period has no disruption of its own: it lets the previous one act.
-                self.remaining_disruption_count -= 1;
+                let index = self.schedule.begin_entry(&mut self.simulation.rng);
+                self.remaining_disruption_count =
+                    index.map_or(0, |index| self.profile.disruption_count - index - 1);
                 self.schedule_disruption();
                 if self.remaining_disruption_count == 0 { Ok(()) } else { self.inject_disruption() }
             }

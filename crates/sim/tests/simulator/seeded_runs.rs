@@ -1,7 +1,7 @@
 //! Random faults and operator commands.
 
 use mirrorvol_sim::{
-    swarm::{fuzz_messages, run_seed, run_seeds},
+    swarm::{Focus, Workload, run_seeds},
     trace::Trace,
 };
 
@@ -48,12 +48,13 @@ const EXPECTED_STATES: &[&str] = &[
 
 fn trace_seed(seed: u64) -> String {
     let trace = Trace::new();
-    run_seed(seed, trace.clone());
+    Workload::default().run_seed(seed, trace.clone());
     trace.take_text()
 }
 
 #[test]
 fn promises_hold_and_volumes_converge() {
+    let run_seed = |seed, trace| Workload::default().run_seed(seed, trace);
     let (failures, coverage) = run_seeds(run_seed, 0..SEED_COUNT, 1);
     if let Some((seed, violation)) = failures.first() {
         let text = trace_seed(*seed);
@@ -78,7 +79,27 @@ fn seed_determines_the_whole_run() {
 }
 
 #[test]
+fn replay_of_all_disruptions_repeats_the_run_and_a_subset_injects_no_other() {
+    let workload = Workload { focus: Focus::DiskFaults, has_snapshots: false };
+    let replay = |seed, entries: &[_]| {
+        let trace = Trace::new();
+        workload.replay_disruptions(seed, entries, trace.clone());
+        trace.take_text()
+    };
+    for seed in 0..10 {
+        let (trace, (_, entries)) = (Trace::new(), workload.list_disruptions(seed));
+        workload.run_seed(seed, trace.clone());
+        assert!(replay(seed, &entries) == trace.take_text(), "the replay of seed {seed} differs");
+
+        let text = replay(seed, &entries[1..3]);
+        let injected = text.lines().filter_map(|line| Some(line.split_once("DISRUPTION ")?.1));
+        assert_eq!(Vec::from_iter(injected), [entries[1].to_string(), entries[2].to_string()]);
+    }
+}
+
+#[test]
 fn mutated_messages_cause_no_panic() {
+    let fuzz_messages = |seed, trace| Workload::default().fuzz_messages(seed, trace);
     let (failures, coverage) = run_seeds(fuzz_messages, 0..SEED_COUNT, 1);
     assert_eq!(failures, [], "`mirrorvol-sim trace --fuzz SEED` prints the trace");
     assert!(coverage.get_count("fuzz: message mutated") > SEED_COUNT);

@@ -1,0 +1,79 @@
+//! The profiles of `sim run --profile`. Each one raises the rate of a few related faults.
+//!
+//! To add a profile, add a variant and its arms here. The command line, the test suite and
+//! `planted-bugs/run` enumerate the variants.
+
+use std::fmt;
+
+use clap::ValueEnum;
+use fastrand::Rng;
+use mirrorvol_core::lineage::WriteQuorum;
+
+use super::{disruptions::Disruption, profile::Profile};
+use crate::cluster::ClusterConfig;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, ValueEnum)]
+pub enum Focus {
+    /// A few kinds of disruption for each seed, out of all kinds.
+    #[default]
+    General,
+    /// Restores of etcd, forced promotions and split owners.
+    Restores,
+    /// Acknowledgement on a majority, with crashes, lagging members and old disks.
+    Majority,
+    /// Full disks, during resyncs and resizes.
+    Space,
+    /// Corrupt, lost and reverted writes, and damaged files.
+    DiskFaults,
+}
+
+impl Focus {
+    /// Returns the disruptions that every seed enables, and those that it enables at random.
+    fn list_disruptions(self) -> (&'static [Disruption], &'static [Disruption]) {
+        use Disruption::*;
+        match self {
+            Self::General => (&[], &[]),
+            Self::Restores => (
+                &[RestoreMetadata, ForcePromote, SplitOwners],
+                &[CutOffMetadata, RestartMetadata, LoseMetadata, DrainNode, WipeDisk, Resolve],
+            ),
+            Self::Majority => (
+                &[StallLink, CrashOwner],
+                &[SlowNode, CutPowerEverywhere, RollBackMembers, RestoreDisk, WipeDisk, Handover],
+            ),
+            Self::Space => (&[FillDisk, FillDisk], &[KillNode, CutPower, WipeDisk, Resize]),
+            Self::DiskFaults => (
+                &[CorruptBlock, LoseWrites],
+                &[IsolateLastCopy, RevertBlocks, DamageFile, RestoreFiles, DrainNode, Scrub],
+            ),
+        }
+    }
+
+    /// Changes the generated parameters of a seed. Its own disruptions stay, as a minority.
+    pub(super) fn adjust_parameters(
+        self,
+        rng: &mut Rng,
+        config: &mut ClusterConfig,
+        profile: &mut Profile,
+    ) {
+        let (required, optional) = self.list_disruptions();
+        if required.is_empty() {
+            return;
+        }
+        let mut focused = required.to_vec();
+        focused.extend(optional.iter().filter(|_| rng.bool()));
+        let weight = (2 * profile.disruptions.len()).div_ceil(focused.len());
+        profile.disruptions.extend(focused.repeat(weight));
+        if self == Self::Majority {
+            for (record, _) in &mut config.volumes {
+                record.write_quorum = WriteQuorum::Majority;
+            }
+        }
+    }
+}
+
+impl fmt::Display for Focus {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.write_str(self.to_possible_value().expect("no variant is skipped").get_name())
+    }
+}
