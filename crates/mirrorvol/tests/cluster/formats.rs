@@ -8,8 +8,13 @@ use std::{
     process::Command,
 };
 
+use mirrorvol_api::{ByteRange, SnapshotStatus};
+
 use crate::{
-    harness::{MIB, NODES, TestCluster, Topology, VolumeState, run_program, wait_until},
+    harness::{
+        Guest, MIB, NODES, TestCluster, Topology, VolumeState, run_program,
+        scenario::assert_same_content, wait_until,
+    },
     inspection::list_tree,
 };
 
@@ -33,6 +38,9 @@ fn replace_cluster_state(cluster: &TestCluster, fixture: &str) {
         command.args(["--cacert=ca-cert.pem", "--cert=cert.pem", "--key=key.pem", "--endpoints"]);
         command.arg(format!("https://{}", cluster.read_manifest_field("etcd-0", "address")));
         command.arg("put").arg(Path::new("/").join(path.strip_prefix(&records).unwrap()));
+        if path.metadata().unwrap().len() == 0 {
+            command.arg("");
+        }
         let output = command.stdin(File::open(path).unwrap()).output().unwrap();
         assert!(output.status.success(), "cannot store {path:?}: {output:?}");
     }
@@ -59,6 +67,56 @@ fn state_of_version_0_1_0_is_recovered_read_and_resynced() {
         (actual == PATTERN_BYTES as u64).then_some(()).ok_or(actual)
     });
     cluster.assert_images_converge(&["vm"]);
+}
+
+/// Returns 4 MiB of zeros with each `(byte, offset_kib, length_kib)` written over them in order.
+fn build_content(writes: &[(u8, usize, usize)]) -> Vec<u8> {
+    let mut content = vec![0; 4 * MIB as usize];
+    for &(byte, offset_kib, length_kib) in writes {
+        content[offset_kib << 10..][..length_kib << 10].fill(byte);
+    }
+    content
+}
+
+#[test]
+fn state_of_format_2_keeps_its_data_snapshots_and_attachments() {
+    let cluster = TestCluster::start(Topology::default());
+    replace_cluster_state(&cluster, "format-2.tar.gz");
+    cluster.start_processes(&["node"]);
+    cluster.start_processes(&["gateway", "controller"]);
+
+    let writes = [(1, 0, 64), (3, 32, 64), (2, 2048, 64), (5, 0, 4)];
+    let assert_contents = || {
+        for (export, write_count) in [("vm", 4), ("vm@first", 1), ("vm@second", 2)] {
+            let actual = cluster.attach(export).read_range(0..4 * MIB);
+            assert_same_content(&actual, &build_content(&writes[..write_count]));
+        }
+    };
+    assert_contents();
+    assert!(cluster.run(&["volume", "limits", "vm", "--json"]).contains(":5000"));
+    let snapshots: Vec<SnapshotStatus> = cluster.query_json(&["snapshot", "list", "vm"]).unwrap();
+    let names: Vec<_> = snapshots.iter().map(|snapshot| snapshot.name.as_str()).collect();
+    assert_eq!((names, snapshots[0].attachments.len()), (vec!["first", "second"], 1));
+    let changes: Vec<ByteRange> =
+        cluster.query_json(&["snapshot", "diff", "vm@first", "vm@second"]).unwrap();
+    assert_eq!(changes, [ByteRange { offset_bytes: 32 << 10, length_bytes: 64 << 10 }]);
+
+    let expected_id = fs::read_to_string(cluster.get_directory().join("attachment-id")).unwrap();
+    // The stored socket path is that of the fixture's cluster, until the gateway replaces it.
+    let uri = wait_until("the attachment has a socket", || {
+        let attachment = cluster.get_status("attached").attachments.remove(0);
+        assert_eq!(attachment.id, expected_id.trim());
+        let has_socket = attachment.socket.as_ref().is_some_and(|path| Path::new(path).exists());
+        attachment.uri.clone().filter(|_| has_socket).ok_or(attachment.socket)
+    });
+    Guest::start(&uri.parse().unwrap()).verify_block(4);
+
+    // The replica that was stale must serve the same snapshots.
+    cluster.wait_for_state("vm", VolumeState::Healthy);
+    cluster.stop(&[NODES[0]]);
+    assert_contents();
+    cluster.start_processes(&[NODES[0]]);
+    cluster.assert_images_converge(&["vm", "attached"]);
 }
 
 #[test]
