@@ -32,6 +32,8 @@ pub(super) struct BlockDamage {
     unsupplied_blocks: BTreeSet<u64>,
     /// Pairs of a surplus node and a block that was corrupt here before the scrub for that node.
     detectable_blocks: BTreeSet<(NodeIndex, u64)>,
+    /// Such pairs of which the disk has yet to show whether the fault made the block corrupt.
+    unverified_blocks: BTreeSet<(NodeIndex, u64)>,
 }
 
 impl Oracle {
@@ -66,10 +68,23 @@ impl Oracle {
         let surplus_nodes = excluded_nodes.chain(scrub.flat_map(|scrub| &scrub.nodes));
         for surplus_node in Vec::from_iter(surplus_nodes.map(get_node_index)) {
             for damage in self.nodes.iter_mut().map(|node| &mut node.damage) {
-                let blocks = damage.changed_blocks.iter().chain(damage.unreadable_blocks.keys());
-                damage.detectable_blocks.extend(blocks.map(|&block| (surplus_node, block)));
+                let create_pair = |&block: &u64| (surplus_node, block);
+                damage.detectable_blocks.extend(damage.unreadable_blocks.keys().map(create_pair));
+                damage.unverified_blocks.extend(damage.changed_blocks.iter().map(create_pair));
             }
         }
+    }
+
+    pub fn has_unverified_blocks(&self, node: NodeIndex) -> bool {
+        !self.nodes[node].damage.unverified_blocks.is_empty()
+    }
+
+    /// `corrupt_blocks` are those that a recovery of a copy of the disk of `node` cannot read. A
+    /// fault leaves a block readable if the log still holds it, or if its bytes are the same.
+    pub fn record_verified_blocks(&mut self, node: NodeIndex, corrupt_blocks: &[u64]) {
+        let damage = &mut self.nodes[node].damage;
+        let pairs = std::mem::take(&mut damage.unverified_blocks).into_iter();
+        damage.detectable_blocks.extend(pairs.filter(|(_, block)| corrupt_blocks.contains(block)));
     }
 
     /// Returns `None` if a forced promotion chose a replica on which `block` was unreadable.

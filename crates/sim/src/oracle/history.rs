@@ -29,6 +29,12 @@ impl History {
         self.images.get(&(position.generation, position.sequence))
     }
 
+    /// Yields the content at `position` and at the later positions of its generation.
+    pub fn iterate_images_from(&self, position: Position) -> impl Iterator<Item = &Image> {
+        let Position { generation, sequence } = position;
+        self.images.range((generation, sequence)..=(generation, u64::MAX)).map(|(_, image)| image)
+    }
+
     pub fn get_newest_image(&self, generation: GenerationId) -> Option<&Image> {
         Some(self.images.range((generation, 0)..=(generation, u64::MAX)).next_back()?.1)
     }

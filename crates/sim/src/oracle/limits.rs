@@ -109,11 +109,13 @@ impl Oracle {
             1 => !has_intact_member,
             _ => has_waited || !has_intact_member,
         };
+        // A later position can be stale although an earlier one is not, since zeros repeat.
         let shows_all_writes = |&(node, position): &(NodeIndex, Position)| {
             position.generation == self.record.get_head_id()
                 && self.iterate_rolled_back_members().all(|member| member != node)
-                && (self.history.get_image(position))
-                    .is_some_and(|image| self.explain_stale(image, 0..image.len()).is_none())
+                && self.history.get_image(position).is_some()
+                && (self.history.iterate_images_from(position))
+                    .all(|image| self.explain_stale(image, 0..image.len()).is_none())
         };
         self.has_reached_limit |= is_rollback_sufficient && !answers.iter().any(shows_all_writes);
     }

@@ -57,6 +57,7 @@ struct NodeModel {
     lost_incarnation: u64,
     rolled_back_incarnation: u64,
     has_file_damage: bool,
+    has_damaged_trailer: bool,
 }
 
 #[derive(Clone, Debug, Hash)]
@@ -201,6 +202,10 @@ impl Oracle {
     /// A file of `node` was replaced or damaged, so any of its blocks may be corrupt.
     pub fn record_file_damage(&mut self, node: NodeIndex) {
         self.nodes[node].has_file_damage = true;
+    }
+
+    pub fn record_damaged_trailer(&mut self, node: NodeIndex) {
+        self.nodes[node].has_damaged_trailer = true;
     }
 
     pub fn record_data_loss(&mut self, node: NodeIndex, loss: DataLoss) {

@@ -111,9 +111,11 @@ impl Oracle {
         incarnation: u64,
         recovered: Option<ReplicaSnapshot>,
     ) -> CheckResult {
+        // A recovery that replays the log over a lost trailer leaves it to the next one to notice.
         // A promotion clears the damage mark without waiting until the damaged file is replaced.
         let is_damaged = recovered.as_ref().is_some_and(|found| found.replica.summary.is_damaged);
-        let is_mark_cleared = self.nodes[node].has_file_damage && self.record.last_forced_epoch > 0;
+        let is_mark_cleared = self.nodes[node].has_file_damage && self.record.last_forced_epoch > 0
+            || self.nodes[node].has_damaged_trailer;
         // Recovery cannot tell a corrupt block of a direct write from an old copy of the image.
         let has_corrupt_block = recovered
             .as_ref()
@@ -396,15 +398,14 @@ impl Oracle {
             StaleReplicaUsed,
             "node {node} answers while resyncing or quarantined"
         );
-        // The owner ignores the answer if it is fenced, or if it has since excluded the node. After
-        // a restore an epoch does not identify the owner, and only the returned data is checked.
+        // The owner ignores the answer if it is fenced, has released the volume, or has since
+        // excluded the node. Only its id identifies it, since epochs repeat after a restore.
         let is_excluded = self.record.head.as_ref().is_some_and(|head| {
             head.epoch == fence.epoch && head.find_member(&get_node_name(node)).is_none()
         });
         if is_client_read
             && !self.has_reached_limit
-            && !self.is_restored
-            && fence.epoch == self.record.epoch
+            && self.record.owner.as_ref().is_some_and(|owner| owner.id == fence.owner_id)
             && !is_excluded
             && let Some(reason) = self.explain_not_current(node)
         {

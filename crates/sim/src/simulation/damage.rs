@@ -74,6 +74,7 @@ impl Simulation {
                     let lengths =
                         self.machines[node].disk.list_files().expect("listing cannot fail");
                     if lengths.get(&file).is_some_and(|&length| range.end + PAGE_BYTES > length) {
+                        self.cluster.get_oracle_mut(volume.0 as usize).record_damaged_trailer(node);
                         self.record_file_damage(node, file);
                     }
                 }
@@ -87,6 +88,19 @@ impl Simulation {
             && let Some(loss) = self.machines[node].pending_loss.take()
         {
             self.cluster.iterate_oracles_mut().for_each(|it| it.record_data_loss(node, loss));
+        }
+    }
+
+    /// Tells the oracles which of the blocks that faults may have changed are corrupt. It must
+    /// precede the next step or fault.
+    pub(super) fn verify_changed_blocks(&mut self) {
+        for volume in 0..self.cluster.get_volume_count() {
+            for node in 0..self.machines.len() {
+                if self.cluster.get_oracle(volume).has_unverified_blocks(node) {
+                    let blocks = self.probe_corrupt_blocks(node, volume).unwrap_or_default();
+                    self.cluster.get_oracle_mut(volume).record_verified_blocks(node, &blocks);
+                }
+            }
         }
     }
 

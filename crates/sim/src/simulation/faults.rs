@@ -60,6 +60,7 @@ pub enum Fault {
 impl Simulation {
     pub fn inject_fault(&mut self, fault: Fault) -> CheckResult {
         self.trace.record_line(self.cluster.now, format_args!("FAULT {fault:?}"));
+        self.verify_changed_blocks();
         match fault {
             Fault::CutPower(node) => self.cut_power(node)?,
             Fault::KillNode(node) => self.kill_node(node)?,

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use mirrorvol_core::{
-    block::{BLOCK_BYTES, Extent, iterate_blocks},
+    block::{BLOCK_BYTES, Blocks, Extent, iterate_blocks},
     id::{ClusterId, VolumeId},
     store::{ReadResult, ReadToken, Store},
 };
@@ -85,19 +85,37 @@ impl Machine {
         }
     }
 
-    fn open_engine(
-        &mut self,
-        node: NodeIndex,
-        config: &StorageConfig,
-        seed: u128,
-    ) -> Result<(Engine, RecoveryReport), OpenError> {
-        let identity = NodeIdentity { cluster: ClusterId(1), node: get_node_name(node) };
-        Engine::open(&mut self.disk, config.clone(), &identity, seed)
-    }
-
     pub fn complete_operation(&mut self) {
         self.scheduled_operation_count -= 1;
         self.disk.complete_random_operation();
+    }
+}
+
+fn open_engine(
+    disk: &mut SimulatedDisk,
+    node: NodeIndex,
+    config: &StorageConfig,
+    seed: u128,
+) -> Result<(Engine, RecoveryReport), OpenError> {
+    let identity = NodeIdentity { cluster: ClusterId(1), node: get_node_name(node) };
+    Engine::open(disk, config.clone(), &identity, seed)
+}
+
+/// Returns the content and the corrupt blocks of `extents`, from an engine that no `Node` uses.
+fn read_blocks(
+    engine: &mut Engine,
+    disk: &mut SimulatedDisk,
+    volume: VolumeId,
+    extents: &[Extent],
+    now: Duration,
+) -> Option<(Blocks, Vec<u64>)> {
+    engine.read_blocks(ReadToken(0), volume, extents);
+    while engine.drive(disk, now) || disk.get_pending_count() > 0 {
+        disk.complete_all_operations();
+    }
+    match engine.poll_read()? {
+        (_, ReadResult::Blocks { blocks, corrupt_blocks }) => Some((blocks, corrupt_blocks)),
+        _ => None,
     }
 }
 
@@ -140,20 +158,22 @@ impl Simulation {
         let lacks_space =
             machine.is_disk_new && machine.disk.get_available_bytes() < DISK_BYTES / 8;
         machine.has_lost_reserve |= lacks_space;
-        let mut engine = match machine.open_engine(node, &self.storage_config, self.rng.u128(..)) {
-            Ok((engine, report)) => {
-                machine.is_disk_new = false;
-                self.trace.record_line(self.cluster.now, format_args!("node {node}: {report:?}"));
-                engine
-            }
-            Err(error) => {
-                let is_explained = is_full || lacks_space || machine.has_file_damage;
-                ensure!(is_explained, LostDurableState, "node {node} does not start: {error}");
-                self.trace.record_line(self.cluster.now, format_args!("node {node}: {error}"));
-                self.coverage.count_state("node: refused to start");
-                return Ok(());
-            }
-        };
+        let mut engine =
+            match open_engine(&mut machine.disk, node, &self.storage_config, self.rng.u128(..)) {
+                Ok((engine, report)) => {
+                    machine.is_disk_new = false;
+                    self.trace
+                        .record_line(self.cluster.now, format_args!("node {node}: {report:?}"));
+                    engine
+                }
+                Err(error) => {
+                    let is_explained = is_full || lacks_space || machine.has_file_damage;
+                    ensure!(is_explained, LostDurableState, "node {node} does not start: {error}");
+                    self.trace.record_line(self.cluster.now, format_args!("node {node}: {error}"));
+                    self.coverage.count_state("node: refused to start");
+                    return Ok(());
+                }
+            };
         let recovered = (0..self.cluster.get_volume_count())
             .map(|volume| self.read_replica(&mut engine, node, volume))
             .collect::<CheckResult<_>>()?;
@@ -168,7 +188,7 @@ impl Simulation {
         let machine = &mut self.machines[node];
         machine.disk.faults.read_error_percent = 0;
         machine.disk.faults.remaining_operation_count = Some(operation_count);
-        if machine.open_engine(node, &self.storage_config, self.rng.u128(..)).is_err() {
+        if open_engine(&mut machine.disk, node, &self.storage_config, self.rng.u128(..)).is_err() {
             self.coverage.count_state("node: recovery interrupted");
         }
         machine.disk.faults.remaining_operation_count = None;
@@ -209,6 +229,22 @@ impl Simulation {
         Ok(())
     }
 
+    /// Recovers a copy of the disk of `node`, and returns the tracked blocks that it cannot read.
+    pub(super) fn probe_corrupt_blocks(
+        &self,
+        node: NodeIndex,
+        volume: VolumeIndex,
+    ) -> Option<Vec<u64>> {
+        let (mut disk, id) = (self.machines[node].disk.clone(), VolumeId(volume as u64));
+        disk.faults = Default::default();
+        disk.set_available_bytes(u64::MAX);
+        disk.kill_process();
+        let (mut engine, _) = open_engine(&mut disk, node, &self.storage_config, 0).ok()?;
+        let block_count = engine.get_replica(id)?.volume.get_block_count();
+        let extents = self.cluster.get_oracle(volume).get_layout().list_extents(block_count);
+        Some(read_blocks(&mut engine, &mut disk, id, &extents, self.cluster.now)?.1)
+    }
+
     /// Reads the tracked blocks through an engine that no `Node` uses yet.
     fn read_replica(
         &mut self,
@@ -222,12 +258,10 @@ impl Simulation {
         };
         let layout = self.cluster.get_oracle(volume).get_layout();
         let extents = layout.list_extents(replica.volume.get_block_count());
-        let disk = &mut self.machines[node].disk;
-        engine.read_blocks(ReadToken(0), replica.volume.id, &extents);
-        while engine.drive(disk, self.cluster.now) || disk.get_pending_count() > 0 {
-            disk.complete_all_operations();
-        }
-        let Some((_, ReadResult::Blocks { blocks, corrupt_blocks })) = engine.poll_read() else {
+        let (disk, now) = (&mut self.machines[node].disk, self.cluster.now);
+        let Some((blocks, corrupt_blocks)) =
+            read_blocks(engine, disk, replica.volume.id, &extents, now)
+        else {
             let health = engine.get_health();
             fail!(LostDurableState, "node {node} cannot read after its recovery: {health:?}");
         };

@@ -169,6 +169,7 @@ impl Simulation {
 
     /// Runs the next step or timer. If none is due by `limit`, advances to it and returns `false`.
     pub fn run_step(&mut self, limit: Duration) -> CheckResult<bool> {
+        self.verify_changed_blocks();
         self.collect_outputs();
         let step_time = self.steps.first_key_value().map_or(Duration::MAX, |(key, _)| key.0);
         let timers = self.cluster.iterate_processes().filter(|&process| !self.is_paused(process));
