@@ -159,6 +159,10 @@ pub enum OwnerRequest {
     DeleteEmpty,
     /// Shows that the owner works, while its registration in the metadata store may have lapsed.
     Heartbeat,
+    /// Like `Confirm`, for the confirmation of the record after a gap in etcd's history.
+    CheckFence {
+        id: u64,
+    },
     Close,
 }
 
@@ -242,6 +246,9 @@ pub enum OwnerReply {
     Contended,
     /// The session has ended.
     Closed(NodeError),
+    FenceChecked {
+        id: u64,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Hash, Serialize, Deserialize)]

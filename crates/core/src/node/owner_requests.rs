@@ -23,6 +23,7 @@ fn may_append_record(request: &OwnerRequest) -> bool {
         OwnerRequest::Read { .. }
             | OwnerRequest::Inspect { .. }
             | OwnerRequest::Confirm { .. }
+            | OwnerRequest::CheckFence { .. }
             | OwnerRequest::Reserve { .. }
             | OwnerRequest::Heartbeat
             | OwnerRequest::LoadRetainedWrites
@@ -134,6 +135,9 @@ impl<S: Store> Node<S> {
             }
             OwnerRequest::Confirm { round } => {
                 self.context.reply_to_owner(owner, OwnerReply::Confirmed { round });
+            }
+            OwnerRequest::CheckFence { id } => {
+                self.context.reply_to_owner(owner, OwnerReply::FenceChecked { id });
             }
             OwnerRequest::Advance { acked_sequence, base_limit } => {
                 self.context
