@@ -36,7 +36,8 @@ impl LostBlocks {
 
 /// Returns whether an earlier owner began a resync of the replica, and did not make it a member. That
 /// owner may not have recorded the blocks which no source could supply. They have their correct
-/// checksums, so no later resync finds them.
+/// checksums, so no later resync finds them. Any scrub by a later owner does, so each such resync
+/// requires one scrub, however many owners find the replica in that state.
 pub fn may_hide_lost_blocks(
     record: &VolumeRecord,
     member: &Member,
@@ -49,8 +50,9 @@ pub fn may_hide_lost_blocks(
     .or(summary.lineage.get_last())
     .filter(|entry| entry.find_member(&member.node).is_none_or(|it| it.instance != member.instance))
     .map(|entry| entry.epoch);
+    let unscrubbed_epochs = record.last_scrub.epoch..record.epoch;
     !summary.is_damaged
-        && summary.resync_epoch.or(finished_epoch).is_some_and(|epoch| epoch < record.epoch)
+        && summary.resync_epoch.or(finished_epoch).is_some_and(|it| unscrubbed_epochs.contains(&it))
 }
 
 /// Covers the ascending, disjoint `runs` with at most `MAX_LOST_EXTENT_COUNT` extents, by closing

@@ -166,6 +166,9 @@ pub struct OwnerReport {
 pub struct ScrubResult {
     /// The value of `scrub_request` at the start of the scrub.
     pub request: u64,
+    /// The epoch of the owner that ran it. Earlier formats have 0.
+    #[serde(default)]
+    pub epoch: u64,
     /// The number of replicas that were read throughout.
     pub replica_count: u64,
     pub repaired_block_count: u64,

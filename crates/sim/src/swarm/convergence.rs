@@ -16,11 +16,11 @@ use super::{Outcome, Run};
 use crate::{
     cluster::Process,
     content::{BLOCK_SECTORS, SECTOR_BYTES},
-    naming::{NodeIndex, VolumeIndex, get_node_index},
+    naming::{VolumeIndex, get_node_index},
     oracle::{Operation, OperationKind},
     simulation::{Fault, Timing},
     trace::describe_record,
-    violation::{CheckResult, ensure},
+    violation::{Check, CheckResult, Violation, ensure},
 };
 
 const CONVERGENCE_TIMEOUT: Duration = Duration::from_secs(25);
@@ -61,11 +61,6 @@ impl Run {
             self.wait_until_healthy(volume, true)?;
             if self.simulation.cluster.get_oracle(volume).has_corruption() {
                 self.wait_until_applied()?;
-                // A scrub does not read a checksum table's page that the engine has in memory.
-                if self.simulation.cluster.get_oracle(volume).has_file_damage() {
-                    self.restart_nodes(Fault::KillNode)?;
-                    self.wait_until_healthy(volume, true)?;
-                }
                 self.simulation.request_scrub(volume)?;
                 self.wait_until_healthy(volume, true)?;
             }
@@ -78,7 +73,10 @@ impl Run {
         self.run_for(POLL_INTERVAL)?;
         self.wait_for_third_members()?;
         // Recovery compares what each disk really holds with the oracle's model of it.
-        self.restart_nodes(Fault::CutPower)?;
+        for node in 0..self.simulation.cluster.get_node_count() {
+            self.simulation.inject_fault(Fault::CutPower(node))?;
+            self.simulation.inject_fault(Fault::StartNode(node))?;
+        }
         for volume in self.simulation.cluster.list_existing_volumes() {
             let oracle = self.simulation.cluster.get_oracle(volume);
             oracle.check_identical_members()?;
@@ -90,12 +88,6 @@ impl Run {
             }
         }
         Ok(Outcome::Converged)
-    }
-
-    fn restart_nodes(&mut self, stop: fn(NodeIndex) -> Fault) -> CheckResult {
-        (0..self.simulation.cluster.get_node_count())
-            .flat_map(|node| [stop(node), Fault::StartNode(node)])
-            .try_for_each(|fault| self.simulation.inject_fault(fault))
     }
 
     fn detach_volume(&mut self, volume: VolumeIndex) -> CheckResult {
@@ -215,12 +207,6 @@ impl Run {
         loop {
             let now = self.simulation.get_time();
             let record = self.simulation.cluster.get_record(volume);
-            ensure!(
-                now < start + CONVERGENCE_TIMEOUT,
-                NoConvergence,
-                "{}",
-                describe_record(record)
-            );
             if self.is_metadata_outdated(volume) {
                 if !self.try_rebuild(volume)? && now > operator_time {
                     return Ok(false);
@@ -239,15 +225,37 @@ impl Run {
             }
             self.run_controller(volume)?;
             self.run_poll_interval()?;
-            if self.is_healthy(volume) && (!is_attached || self.are_clients_idle(volume)?) {
-                return Ok(true);
+            let result = match self.check_health(volume) {
+                Ok(()) if is_attached => {
+                    let is_idle = self.are_clients_idle(volume)?;
+                    self.check_condition(volume, is_idle, "the clients or the owner are not idle")
+                }
+                result => result,
+            };
+            if result.is_ok() || self.simulation.get_time() >= start + CONVERGENCE_TIMEOUT {
+                return result.map(|()| true);
             }
         }
     }
 
-    /// Returns whether the record shows three running replicas in sync, and no work to do. A
-    /// volume with lost blocks may keep more.
-    fn is_healthy(&self, volume: VolumeIndex) -> bool {
+    /// Fails with `problem` as the signature, unless `is_met`.
+    fn check_condition(
+        &self,
+        volume: VolumeIndex,
+        is_met: bool,
+        problem: &'static str,
+    ) -> CheckResult {
+        if is_met {
+            return Ok(());
+        }
+        let record = describe_record(self.simulation.cluster.get_record(volume));
+        let detail = format!("{problem}: {record}");
+        Err(Violation { check: Check::NoConvergence, detail, template: Some(problem) })
+    }
+
+    /// Checks that the record shows three running replicas in sync, and no work to do. A volume
+    /// with lost blocks may keep more.
+    fn check_health(&self, volume: VolumeIndex) -> CheckResult {
         let cluster = &self.simulation.cluster;
         let record = cluster.get_record(volume);
         let members = record.head.iter().flat_map(|head| &head.members);
@@ -257,26 +265,44 @@ impl Run {
         // The controller keeps a surplus replica that has seen a later epoch than a restored record.
         let mut replicas = (0..cluster.get_node_count())
             .filter_map(|node| cluster.get_node(node)?.describe_replica(record.volume.id).ok());
+        let assigned_count = record.assignments.len();
         let is_in_sync = match record.owner {
-            Some(_) => {
-                cluster.find_owner(volume).is_some() && in_sync_count == record.assignments.len()
-            }
+            Some(_) => in_sync_count == assigned_count,
             None => record.is_sealed(),
         };
-        is_in_sync
-            && !self.is_metadata_outdated(volume)
-            && record.scrub_request == record.last_scrub.request
-            && record.quarantined.is_empty()
-            && replicas.all(|details| {
-                record.find_assignment(&details.member.node).is_some()
-                    || is_newer_than_record(record, &details)
-            })
-            && !record.lost_blocks.is_check_pending
-            && record.assignments.len() >= REPLICA_COUNT
-            && (record.assignments.len() == REPLICA_COUNT || record.lost_blocks.block_count > 0)
-            && members.clone().all(|member| record.find_assignment(&member.node).is_some())
-            && members.clone().count() == record.assignments.len()
-            && members.clone().all(|member| cluster.is_member_running(member))
+        let is_unavailable = matches!(record.report.availability, Availability::Unavailable { .. });
+        let are_members_assigned = members.clone().count() == assigned_count
+            && members.clone().all(|member| record.find_assignment(&member.node).is_some());
+        let are_replicas_assigned = replicas.all(|details| {
+            record.find_assignment(&details.member.node).is_some()
+                || is_newer_than_record(record, &details)
+        });
+        let conditions = [
+            (!self.is_metadata_outdated(volume), "the metadata is outdated"),
+            (
+                record.owner.is_none() || cluster.find_owner(volume).is_some(),
+                "the recorded owner has ended",
+            ),
+            (!is_unavailable, "the volume is unavailable"),
+            (record.quarantined.is_empty(), "a replica is quarantined"),
+            (record.scrub_request == record.last_scrub.request, "a scrub is pending"),
+            (!record.lost_blocks.is_check_pending, "the check of lost blocks is pending"),
+            (assigned_count >= REPLICA_COUNT, "too few replicas are assigned"),
+            (
+                assigned_count == REPLICA_COUNT || record.lost_blocks.block_count > 0,
+                "a surplus replica is assigned",
+            ),
+            (are_members_assigned, "the members are not the assigned replicas"),
+            (
+                members.clone().all(|member| cluster.is_member_running(member)),
+                "a member has restarted",
+            ),
+            (is_in_sync, "a replica is not in sync, or the record is not sealed"),
+            (are_replicas_assigned, "an unassigned replica is not deleted"),
+        ];
+        conditions
+            .into_iter()
+            .try_for_each(|(is_met, problem)| self.check_condition(volume, is_met, problem))
     }
 
     fn are_clients_idle(&mut self, volume: VolumeIndex) -> CheckResult<bool> {

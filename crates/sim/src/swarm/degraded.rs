@@ -3,7 +3,11 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use mirrorvol_core::{coordinator::IoError, lineage::Member};
+use mirrorvol_core::{
+    coordinator::IoError,
+    lineage::Member,
+    record::{Assignment, REPLICA_COUNT},
+};
 
 use super::{Run, profile::COLD_BLOCK};
 use crate::{
@@ -31,8 +35,12 @@ impl Run {
         self.run_for(delay)?;
         let faulty_count = 1 + usize::from(self.simulation.rng.u8(..3) == 0);
         let nodes = BTreeSet::from_iter((0..faulty_count).map(|_| self.choose_node(volume)));
+        let mut full_nodes = BTreeSet::new();
         for &node in &nodes {
             let fault = self.choose_lasting_fault(node);
+            if matches!(fault, Fault::SetDiskFull(..)) {
+                full_nodes.insert(node);
+            }
             self.simulation.inject_fault(fault)?;
         }
         if nodes.len() > 1 {
@@ -54,7 +62,7 @@ impl Run {
         }
 
         let deadline = self.simulation.get_time() + SERVICE_TIMEOUT;
-        while self.is_service_expected(volume, &nodes) {
+        while self.is_service_expected(volume, &nodes, &full_nodes) {
             self.connect_clients(volume)?;
             if self.try_requests(volume)? {
                 self.simulation.coverage.count_state(match nodes.len() {
@@ -67,7 +75,7 @@ impl Run {
             ensure!(
                 self.simulation.get_time() < deadline,
                 Unavailable,
-                "{}",
+                "the working nodes serve no write or no read: {}",
                 describe_record(record)
             );
             self.run_for(POLL_INTERVAL)?;
@@ -88,7 +96,12 @@ impl Run {
     }
 
     /// Returns whether the other nodes can prove a replica current, and can form a generation.
-    fn is_service_expected(&self, volume: VolumeIndex, faulty_nodes: &BTreeSet<NodeIndex>) -> bool {
+    fn is_service_expected(
+        &self,
+        volume: VolumeIndex,
+        faulty_nodes: &BTreeSet<NodeIndex>,
+        full_nodes: &BTreeSet<NodeIndex>,
+    ) -> bool {
         let cluster = &self.simulation.cluster;
         let (oracle, record) = (cluster.get_oracle(volume), cluster.get_record(volume));
         let is_working = |&node: &NodeIndex| {
@@ -98,8 +111,22 @@ impl Run {
         let has_not_restarted = |member: &Member| {
             witnesses.contains(&get_node_index(&member.node)) && cluster.is_member_running(member)
         };
-        let assigned = record.assignments.iter().map(|assignment| get_node_index(&assignment.node));
         let members = record.head.iter().flat_map(|head| &head.members);
+        // A member without free space stays in sync, so a retiring replica does not rejoin for it.
+        let is_staying_member = |entry: &&Assignment| {
+            !entry.is_retiring && members.clone().any(|member| member.node == entry.node)
+        };
+        let staying = record
+            .assignments
+            .iter()
+            .filter(is_staying_member)
+            .map(|entry| get_node_index(&entry.node));
+        let is_retiring_surplus =
+            staying.filter(|node| is_working(node) || full_nodes.contains(node)).count()
+                >= REPLICA_COUNT;
+        let usable =
+            record.assignments.iter().filter(|it| !(it.is_retiring && is_retiring_surplus));
+        let assigned = usable.map(|assignment| get_node_index(&assignment.node));
         let running_count = members.filter(|member| has_not_restarted(member)).count();
         let has_proof = if record.has_majority_head() {
             running_count >= 2

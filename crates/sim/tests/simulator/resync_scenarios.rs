@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use mirrorvol_core::{bitmap::REGION_BLOCKS, block::BLOCK_BYTES};
+use mirrorvol_core::{bitmap::REGION_BLOCKS, block::BLOCK_BYTES, message::Request};
 use mirrorvol_sim::{
-    cluster::Process,
+    cluster::{Message, Process},
     content::{BLOCK_SECTORS, Stamp},
     oracle::{Operation, OperationKind},
     simulation::{Corruption, Fault},
@@ -154,4 +154,27 @@ fn owner_that_ends_before_it_records_a_lost_block_leaves_a_scrub_required() {
     script.attach_writer();
     script.wait_until_in_sync(&[C, D]);
     assert!(script.get_record().has_unknown_lost_blocks());
+}
+
+/// A detached volume needs a takeover for each scrub, so a scrub for each takeover would never end.
+#[test]
+fn abandoned_resync_requires_one_scrub_however_many_owners_follow() {
+    let mut script = Script::start_with(1, 2, 4);
+    script.write_block(BLOCKS[0]);
+    script.update_record(|record| record.scrub_request += 1);
+    script.run_for(SECOND);
+    script.hold_messages(|_, message| matches!(message, Message::Request(Request::Peer { .. })));
+    script.assign_node(D);
+    script.run_for(SECOND);
+    assert_eq!(script.get_summary(D).resync_epoch, Some(script.get_record().epoch));
+    script.update_record(|record| record.assignments[D].is_retiring = true);
+    for is_scrub_required in [true, false, false] {
+        script.release_writer();
+        script.attach_writer();
+        script.run_for(SECOND);
+        assert_eq!(script.get_record().has_unknown_lost_blocks(), is_scrub_required);
+        script.update_record(|record| record.scrub_request += 1);
+        script.run_for(SECOND);
+        assert!(!script.get_record().has_unknown_lost_blocks());
+    }
 }

@@ -10,12 +10,12 @@ use mirrorvol_sim::{
         Operation,
         OperationKind::{Read, Write},
     },
-    simulation::{Fault, NodeDelay},
+    simulation::{Corruption, Fault, NodeDelay},
 };
 
 use crate::{
     open_loop::{MILLISECOND, compute_p99},
-    script::{A, B, BLOCKS, C, LONG_RUN_BLOCKS, SECOND, Script},
+    script::{A, B, BLOCKS, C, D, LONG_RUN_BLOCKS, SECOND, Script},
 };
 
 const LATENCY_GOAL: Duration = Duration::from_millis(10);
@@ -76,6 +76,30 @@ fn read_waits_for_an_ejected_follower_that_has_the_only_readable_copy() {
     // The oracle checks the content.
     let reply = script.simulation.wait_for_reply(id).unwrap();
     assert!(matches!(reply, Some(Ok(_))), "reply={reply:?}");
+}
+
+#[test]
+fn ejected_follower_that_never_rejoins_supplies_the_only_readable_copy() {
+    let mut script = Script::start_with(1, 2, 4);
+    let stamp = script.write_block(BLOCKS[0]);
+    script.assign_node(D);
+    script.wait_until_in_sync(&[A, B, C, D]);
+    script.run_for(20 * SECOND);
+    script.inject_fault(Fault::SetPaused(Process::Node(C), true));
+    script.write_block(BLOCKS[1]);
+    script.update_record(|record| record.assignments[C].is_retiring = true);
+    script.run_for(100 * MILLISECOND);
+    script.inject_fault(Fault::SetPaused(Process::Node(C), false));
+    for node in [A, B, D] {
+        let corruption = Corruption::DataBit;
+        script.inject_fault(Fault::CorruptBlock { node, volume: 0, block: BLOCKS[0], corruption });
+    }
+    assert_eq!(script.read_block(BLOCKS[0]), Some(stamp));
+    assert!(script.are_in_sync(&[A, B, D]));
+
+    script.run_for(SECOND);
+    script.cut_power(&[C]);
+    assert_eq!(script.read_block(BLOCKS[0]), Some(stamp), "the members were not repaired");
 }
 
 #[test]

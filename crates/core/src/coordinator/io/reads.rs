@@ -22,7 +22,7 @@ use crate::{
     coordinator::{
         interface::{IoReply, SessionFailure},
         request_timers::TimedRequest,
-        session::{Pace, Session},
+        session::{OpenSession, Pace, Session},
         volume::OwnedVolume,
         window::Serial,
     },
@@ -178,14 +178,16 @@ impl Reads {
         let rotation = (0..count).map(|offset| (round as usize % count + offset) % count);
         let eligible = rotation.filter_map(|index| {
             let session = &volume.sessions[index];
-            let open = volume.get_reader(session)?;
+            let is_retry = !read.excluded_nodes.is_empty();
+            let fallback = || get_trailing_follower(volume, session).filter(|_| is_retry);
+            let open = volume.get_reader(session).or_else(fallback)?;
             // A full replica is sent no writes, so it may lack inherited ones.
             let is_eligible = open.sent_sequence
                 >= min_sequence.max(volume.window.get_inherited_sequence())
                 && !read.attempts.contains(&session.id)
                 && !read.excluded_nodes.contains(&session.node);
             let was_late = open.slow_until > volume.context.get_time();
-            is_eligible.then_some((index, (session.get_pace(), was_late)))
+            is_eligible.then_some((index, (open.is_trailing, session.get_pace(), was_late)))
         });
         eligible.min_by_key(|&(_, cost)| cost).map(|(index, _)| index)
     }
@@ -250,10 +252,9 @@ impl Reads {
         is_repair_ready: impl Fn(u64) -> bool,
     ) -> Option<UnreadableBlock> {
         let read = self.pending.get(&id)?;
-        // A follower that was ejected for its latency has every write, and serves once it rejoins.
+
         let may_have_copy = |session: &Session| {
-            (volume.is_head_member(session)
-                || session.get_follower().is_some_and(|open| open.is_trailing))
+            (volume.is_head_member(session) || get_trailing_follower(volume, session).is_some())
                 && !read.excluded_nodes.contains(&session.node)
                 && !volume.is_waiting_for_resync(session)
         };
@@ -426,6 +427,17 @@ impl Reads {
             volume.record.start_read(self.round, &mut volume.context);
         }
     }
+}
+
+/// Returns the state of a follower that was ejected for its latency. A read reaches it behind every
+/// acknowledged write, so it supplies the blocks that members cannot read. Waiting for it to become
+/// a member would never end if it is retiring, or if its node stays slow.
+fn get_trailing_follower<'a>(
+    volume: &OwnedVolume,
+    session: &'a Session,
+) -> Option<&'a OpenSession> {
+    let acked_sequence = volume.window.get_acked_sequence();
+    session.get_follower().filter(|open| open.is_trailing && open.sent_sequence >= acked_sequence)
 }
 
 impl Read {

@@ -95,8 +95,10 @@ impl Scrubber {
     }
 
     fn run_scrub(&mut self, io: &mut InspectionIo, inspections: &mut Inspections, request: u64) {
-        let block_count = io.volume.record.get_stored().volume.get_block_count();
-        let result = ScrubResult { request, replica_count: u64::MAX, ..ScrubResult::default() };
+        let record = io.volume.record.get_stored();
+        let (block_count, epoch) = (record.volume.get_block_count(), record.epoch);
+        let result =
+            ScrubResult { request, epoch, replica_count: u64::MAX, ..ScrubResult::default() };
         let scrub = self.scrub.get_or_insert(Scrub { result, next_block: 0 });
         while scrub.next_block < block_count && has_capacity(io, inspections) {
             let end = (scrub.next_block + MAX_MESSAGE_BLOCKS).min(block_count);
