@@ -82,6 +82,8 @@ enum Command {
         #[command(flatten)]
         workload: Workload,
     },
+    /// Prints the options of each kind of seeded run, one kind in each line.
+    ListModes,
     /// Explores every interleaving within the given bounds.
     Search(Bounds),
 }
@@ -128,6 +130,11 @@ fn main() -> ExitCode {
             coverage.0.iter().for_each(|(state, count)| println!("{count:>12} {state}"));
             print_failures(&mode, &failures);
             failures.is_empty()
+        }
+        Command::ListModes => {
+            Workload::iterate_all().for_each(|workload| println!("{workload}"));
+            println!("--attachments");
+            true
         }
         Command::Search(bounds) => {
             let result = run_search(bounds);

@@ -2,7 +2,7 @@
 
 use std::{fmt, ops::Range, sync::Mutex};
 
-use clap::Args;
+use clap::{Args, ValueEnum};
 use rayon::prelude::*;
 
 use super::{
@@ -27,6 +27,13 @@ pub struct Workload {
 }
 
 impl Workload {
+    /// Returns each profile without snapshots, and then each one with them.
+    pub fn iterate_all() -> impl Iterator<Item = Self> {
+        [false, true].into_iter().flat_map(|has_snapshots| {
+            Focus::value_variants().iter().map(move |&focus| Self { focus, has_snapshots })
+        })
+    }
+
     /// Runs `seed`, writing to `trace`. The result depends on nothing else.
     pub fn run_seed(self, seed: u64, trace: Trace) -> (Outcome, Coverage) {
         let mut run = Run::new(seed, self, trace);
