@@ -6,9 +6,9 @@ use std::{
 };
 
 use mirrorvol_core::{
-    coordinator::{Action, CloseReason, Coordinator, IoError, RequestId},
+    coordinator::{Action, CloseReason, Coordinator, RequestId},
     id::{Incarnation, OwnerId},
-    message::{OwnerReply, OwnerRequest, Reply, Request},
+    message::{OwnerRequest, Reply, Request},
     node_monitor::NodeMonitor,
     record::{Availability, Owner, OwnerKind, SwapOutcome},
     store::Store,
@@ -253,13 +253,7 @@ impl<S: Store> Cluster<S> {
         }
         match (channel, message) {
             (Channel::Replies(connection), Message::Reply(Reply::Owner { session, body, .. })) => {
-                match &body {
-                    OwnerReply::Opened { summary, .. } => {
-                        knowledge.record_answer(connection.node, summary)
-                    }
-                    OwnerReply::Closed(_) => knowledge.forget_answer(connection.node),
-                    _ => {}
-                }
+                knowledge.record_reply(connection.node, &body);
                 coordinator.handle_reply(&get_node_name(connection.node), session, body, now);
             }
             (Channel::Replies(connection), Message::Closed) => {
@@ -296,14 +290,15 @@ impl<S: Store> Cluster<S> {
     fn perform_action(&mut self, host: HostIndex, action: Action) -> CheckResult {
         let Host { volume, owner, .. } = &mut self.hosts[host];
         let owner = owner.as_mut().expect("the action came from this coordinator");
-        let Volume { oracle, is_deleted, .. } = &mut self.volumes[*volume];
+        let Volume { oracle, is_deleted, outdated_record, .. } = &mut self.volumes[*volume];
         let availability = owner.coordinator.get_availability();
         if matches!(availability, Availability::Writable | Availability::ReadOnly)
             || matches!(&action, Action::Send { request, .. } if implies_proof(request))
         {
             oracle.record_proof(
                 &mut owner.knowledge,
-                owner.coordinator.get_record().get_head_id(),
+                owner.coordinator.get_record(),
+                outdated_record.as_ref().unwrap_or(oracle.get_record()).get_head_id(),
                 self.now >= owner.late_start_deadline,
             );
         }
@@ -335,12 +330,8 @@ impl<S: Store> Cluster<S> {
             Action::Complete { id, .. } if owner.departed_clients.contains(&id.client) => {}
             Action::Complete { id, result } => {
                 owner.requests.remove(&id);
-                if let Err(IoError::Corrupt { block }) = result {
-                    oracle.check_unreadable_reply(&owner.knowledge, id, block)?;
-                }
-                let outcome =
-                    oracle.check_reply(id, &result, availability == Availability::Writable);
-                oracle.excuse_old_data(outcome)?;
+                let is_writable = availability == Availability::Writable;
+                oracle.check_reply(&owner.knowledge, id, &result, is_writable)?;
                 self.notifications.push((host, Notification::Completed { id, result }));
             }
             Action::Report(event) => {
@@ -353,7 +344,7 @@ impl<S: Store> Cluster<S> {
                     CloseReason::Contended
                     | CloseReason::Fenced
                     | CloseReason::MetadataOutdated
-                        if oracle.is_restored() =>
+                        if oracle.is_affected_by_restore(owner.epoch) =>
                     {
                         true
                     }
@@ -361,7 +352,7 @@ impl<S: Store> Cluster<S> {
                     CloseReason::Contended => oracle.get_record().epoch >= owner.epoch,
                     CloseReason::Fenced => oracle.get_record().epoch > owner.epoch,
                     CloseReason::Deleted => *is_deleted,
-                    CloseReason::NewerReplicaFound { .. } => oracle.has_reached_limit(),
+                    CloseReason::NewerReplicaFound { .. } => owner.knowledge.is_exempt(),
                     CloseReason::PromotionFailed { .. } => true,
                     _ => false,
                 };

@@ -98,7 +98,7 @@ impl<S: Store> Cluster<S> {
             u64::from(record.head.as_ref().filter(is_new).is_some_and(needs_witnesses));
         let state = &mut self.volumes[volume];
         state.revision += 1;
-        state.oracle.record_discards(record);
+        state.oracle.record_write(record);
         let is_outdated = state.oracle.is_restored() && state.oracle.is_outdated(record);
         state.outdated_record = is_outdated.then(|| record.clone());
         if !is_outdated {

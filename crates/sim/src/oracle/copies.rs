@@ -184,7 +184,7 @@ impl Oracle {
 
     /// Checks that request `id` found no valid copy of `block` because none of the members that
     /// followed its owner throughout has one.
-    pub fn check_unreadable_reply(
+    pub(super) fn check_unreadable_reply(
         &self,
         knowledge: &OwnerKnowledge,
         id: RequestId,

@@ -29,10 +29,26 @@ impl History {
         self.images.get(&(position.generation, position.sequence))
     }
 
-    /// Yields the content at `position` and at the later positions of its generation.
-    pub fn iterate_images_from(&self, position: Position) -> impl Iterator<Item = &Image> {
-        let Position { generation, sequence } = position;
-        self.images.range((generation, sequence)..=(generation, u64::MAX)).map(|(_, image)| image)
+    pub fn has_later_position(&self, Position { generation, sequence }: Position) -> bool {
+        self.images.range((generation, sequence + 1)..=(generation, u64::MAX)).next().is_some()
+    }
+
+    /// Returns whether the history that leads to `end` passes through `position`.
+    pub fn is_ancestor(&self, position: Position, mut end: Position) -> bool {
+        while end.generation != position.generation {
+            let Some(&(_, fork)) = self.forks.get(&end.generation) else { return false };
+            end = fork;
+        }
+        position.sequence <= end.sequence
+    }
+
+    /// Returns the content at each position that descends from `position`, or belongs to `head`.
+    pub fn list_later_images(&self, position: Position, head: GenerationId) -> Vec<&Image> {
+        let is_later = |&(generation, sequence): &(GenerationId, u64)| {
+            self.is_ancestor(position, Position { generation, sequence })
+                || generation == head && head != position.generation
+        };
+        self.images.iter().filter(|(key, _)| is_later(key)).map(|(_, image)| image).collect()
     }
 
     pub fn get_newest_image(&self, generation: GenerationId) -> Option<&Image> {

@@ -1,30 +1,40 @@
-//! The documented limit: an owner continues from old data because nothing that it could reach
-//! showed the later writes.
+//! The one exemption: an acknowledged write may be lost if faults have erased every trace of it from
+//! the record and from each node that the protocol must consult.
 //!
-//! The run goes on after that. Only the checks for old data are excused, so a surviving copy of
-//! those writes must still be quarantined or saved, and the volume must still converge.
+//! The oracle then resets to the last position that has a trace, and the later writes count as
+//! unacknowledged. No check is disabled, so a surviving copy must still be quarantined or saved.
 
 use std::collections::BTreeSet;
 
 use mirrorvol_core::{
     coordinator::Event,
     lineage::{GenerationId, Member, Position},
+    message::OwnerReply,
+    record::VolumeRecord,
     replica::ReplicaSummary,
 };
 
-use super::Oracle;
+use super::{Oracle, register::Instant};
 use crate::{
     content::Stamp,
     naming::{NodeIndex, get_node_index},
-    violation::{Check, CheckResult},
 };
+
+/// An owner, or a rebuild, has started to treat a position in `head` as current.
+#[derive(Clone, Copy, Debug, Hash)]
+pub(super) struct Adoption {
+    time: Instant,
+    head: GenerationId,
+    epoch: u64,
+}
 
 /// What one owner has been told.
 #[derive(Clone, Debug, Default, Hash)]
 pub struct OwnerKnowledge {
     /// The position in each answer, until the owner has a proof.
     answers: Vec<(NodeIndex, Position)>,
-    has_proof: bool,
+    adoption: Option<Adoption>,
+    is_exempt: bool,
     /// The nodes that it has ejected since it last proposed a generation to them.
     ejected_nodes: BTreeSet<NodeIndex>,
     /// The members of its last generation that it has not ejected, and the last request before it.
@@ -32,6 +42,15 @@ pub struct OwnerKnowledge {
 }
 
 impl OwnerKnowledge {
+    /// Returns whether the oracle was reset to this owner's position.
+    pub fn is_exempt(&self) -> bool {
+        self.is_exempt
+    }
+
+    fn has_answer(&self, node: NodeIndex) -> bool {
+        self.answers.iter().any(|answer| answer.0 == node)
+    }
+
     /// A node that fails before the proof is like an absent one: its later writes may be unacknowledged.
     pub fn forget_answer(&mut self, node: NodeIndex) {
         self.answers.retain(|answer| answer.0 != node);
@@ -42,8 +61,16 @@ impl OwnerKnowledge {
         self.ejected_nodes.remove(&node);
     }
 
-    pub fn record_answer(&mut self, node: NodeIndex, summary: &ReplicaSummary) {
-        if !self.has_proof {
+    pub fn record_reply(&mut self, node: NodeIndex, reply: &OwnerReply) {
+        match reply {
+            OwnerReply::Opened { summary, .. } => self.record_answer(node, summary),
+            OwnerReply::Closed(_) => self.forget_answer(node),
+            _ => {}
+        }
+    }
+
+    fn record_answer(&mut self, node: NodeIndex, summary: &ReplicaSummary) {
+        if self.adoption.is_none() {
             let position = summary.get_position();
             let prepared =
                 summary.prepared.iter().map(|it| Position { generation: it.id, ..position });
@@ -55,16 +82,17 @@ impl OwnerKnowledge {
 
 impl Oracle {
     pub fn has_reached_limit(&self) -> bool {
-        self.has_reached_limit
+        !self.resets.is_empty()
     }
 
-    /// Drops a violation that the documented limit explains.
-    pub fn excuse_old_data(&self, result: CheckResult) -> CheckResult {
-        use Check::{LostWrite, StaleRead, StaleReplicaUsed};
-        match result.as_ref().map_err(|violation| violation.check) {
-            Err(LostWrite | StaleRead | StaleReplicaUsed) if self.has_reached_limit => Ok(()),
-            _ => result,
-        }
+    /// Returns whether a reset has given up the history that the owner serves.
+    pub(super) fn is_superseded(&self, knowledge: &OwnerKnowledge) -> bool {
+        knowledge.adoption.is_some_and(|adoption| {
+            self.resets.iter().any(|reset| {
+                adoption.time < reset.time
+                    && (adoption.head != reset.head || adoption.epoch < reset.epoch)
+            })
+        })
     }
 
     pub fn record_event(&self, knowledge: &mut OwnerKnowledge, event: &Event) {
@@ -84,56 +112,75 @@ impl Oracle {
         }
     }
 
-    /// The owner treats a position in `head` as current. `has_waited` is whether it has given an absent member
-    /// the time to start.
+    /// The owner of `record` treats a position in its head as current. `stored_head` is the head in
+    /// the metadata store. `has_waited` is whether an absent member has had the time to start.
     pub fn record_proof(
         &mut self,
         knowledge: &mut OwnerKnowledge,
-        head: GenerationId,
+        record: &VolumeRecord,
+        stored_head: GenerationId,
         has_waited: bool,
     ) {
-        if std::mem::replace(&mut knowledge.has_proof, true) {
+        if knowledge.adoption.is_some() {
             return;
         }
-        let answers = std::mem::take(&mut knowledge.answers);
-        if self.is_restored && head != self.record.get_head_id() {
-            self.has_reached_limit |=
-                self.may_have_lost_all_copies() || self.is_head_untraceable(head, &answers);
-            return;
+        let head = record.get_head_id();
+        let floor = record.get_head_floor().map(|floor| floor.position);
+        let traces = knowledge.answers.iter().map(|answer| answer.1).chain(floor);
+        let sequence = traces.filter(|it| it.generation == head).map(|it| it.sequence).max();
+        let position = Position { generation: head, sequence: sequence.unwrap_or(0) };
+        knowledge.is_exempt = if head == self.record.get_head_id() {
+            self.history.has_later_position(position)
+                && self.is_rollback_untraceable(knowledge, has_waited)
+        } else {
+            head == stored_head
+                && (self.may_have_lost_all_copies() || self.is_head_untraceable(head, knowledge))
+        };
+        if knowledge.is_exempt {
+            self.reset_to_position(position, record.epoch);
         }
-        let has_intact_member = self.has_provable_head();
-        // Two members are each other's witness. Under a majority, two may be all that hold a write.
-        let is_rollback_sufficient = match self.iterate_rolled_back_members().count() {
-            0 => false,
-            1 if self.record.has_majority_head() => self.may_have_lost_all_copies(),
-            1 => !has_intact_member,
-            _ => has_waited || !has_intact_member,
-        };
-        // A later position can be stale although an earlier one is not, since zeros repeat.
-        let shows_all_writes = |&(node, position): &(NodeIndex, Position)| {
-            position.generation == self.record.get_head_id()
-                && self.iterate_rolled_back_members().all(|member| member != node)
-                && self.history.get_image(position).is_some()
-                && (self.history.iterate_images_from(position))
-                    .all(|image| self.explain_stale(image, 0..image.len()).is_none())
-        };
-        self.has_reached_limit |= is_rollback_sufficient && !answers.iter().any(shows_all_writes);
+        let time = self.advance_clock();
+        knowledge.adoption = Some(Adoption { time, head, epoch: record.epoch });
+        knowledge.answers.clear();
+    }
+
+    /// Makes `position` the last acknowledged one, on behalf of the owner of `epoch`.
+    pub(super) fn reset_to_position(&mut self, position: Position, epoch: u64) {
+        let time = self.advance_clock();
+        self.has_reached_limit = true;
+        self.resets.push(Adoption { time, head: position.generation, epoch });
+        let blank_image = self.layout.create_image();
+        let image = self.history.get_image(position).unwrap_or(&blank_image);
+        let later_images = self.history.list_later_images(position, self.record.get_head_id());
+        for (index, register) in self.registers.iter_mut().enumerate() {
+            register.reset_value(image[index], later_images.iter().map(|it| it[index]), time);
+        }
+    }
+
+    /// Returns whether the answers can lack a write that a quorum of the head has stored.
+    ///
+    /// An intact member that has not answered must be consulted, with one exception: if every
+    /// member stores each write, two answers suffice once the owner has waited for the others.
+    fn is_rollback_untraceable(&self, knowledge: &OwnerKnowledge, has_waited: bool) -> bool {
+        let is_majority = self.record.has_majority_head();
+        let (answered, absent): (Vec<_>, Vec<_>) =
+            self.iterate_intact_members().partition(|&node| knowledge.has_answer(node));
+        let rollback_count =
+            self.iterate_rolled_back_members().filter(|&node| knowledge.has_answer(node)).count();
+        rollback_count > 0
+            && answered.len() <= usize::from(is_majority)
+            && (absent.is_empty() || !is_majority && has_waited && rollback_count >= 2)
     }
 
     /// Without the metadata, only the head's members know of it. So it cannot be found if none of
     /// them is intact, or if the intact ones are absent and the members of `old_head` do not know
     /// of its successor. A rebuild must wait for `min_write_replicas` absent nodes even then.
-    fn is_head_untraceable(
-        &self,
-        old_head: GenerationId,
-        answers: &[(NodeIndex, Position)],
-    ) -> bool {
+    fn is_head_untraceable(&self, old_head: GenerationId, knowledge: &OwnerKnowledge) -> bool {
         let is_found_by_rebuild = self.is_rebuilt
             && self.iterate_intact_members().count() >= self.record.min_write_replicas;
         let is_denied = (self.abandoned_generations.contains(&old_head) && !is_found_by_rebuild)
             || self.nodes.iter().any(|node| node.rolled_back_incarnation > 0);
-        self.iterate_intact_members()
-            .all(|node| is_denied && answers.iter().all(|answer| answer.0 != node))
+        self.iterate_intact_members().all(|node| is_denied && !knowledge.has_answer(node))
     }
 
     /// Returns whether no member is intact or, under a majority, only one that lacks a write.

@@ -14,13 +14,14 @@ mod snapshots;
 use std::collections::{BTreeMap, BTreeSet};
 
 use mirrorvol_core::{
-    lineage::{Generation, GenerationId, Member},
+    lineage::{Generation, GenerationId, Member, Position},
     record::{Branch, ReplicaState, VolumeRecord},
 };
 
 use self::{
     copies::BlockDamage,
     history::History,
+    limits::Adoption,
     register::{Instant, Observer, Register},
     replicas::ReplicaModel,
     requests::PendingRequest,
@@ -79,9 +80,16 @@ pub struct Oracle {
     discards: Vec<Branch>,
     /// The nodes on which each block was corrupted.
     corruptions: BTreeMap<u64, BTreeSet<NodeIndex>>,
+    /// Each time that the exemption was granted.
+    resets: Vec<Adoption>,
+    /// Only for the snapshot checks.
     has_reached_limit: bool,
-    /// The metadata store was lost or restored at some time.
-    is_restored: bool,
+    /// The highest epoch that the metadata store has held.
+    max_epoch: u64,
+    /// `max_epoch` at the last loss or restore of the metadata store.
+    restored_epoch: Option<u64>,
+    /// The first epoch above `restored_epoch` whose owner has committed a generation.
+    recovered_epoch: Option<u64>,
     /// A rebuild has checked the record since the last restore.
     is_rebuilt: bool,
     committed_generations: BTreeSet<GenerationId>,
@@ -106,7 +114,10 @@ impl Oracle {
             discards: Vec::new(),
             corruptions: BTreeMap::new(),
             has_reached_limit: false,
-            is_restored: false,
+            resets: Vec::new(),
+            max_epoch: 0,
+            restored_epoch: None,
+            recovered_epoch: None,
             is_rebuilt: false,
             abandoned_generations: BTreeSet::new(),
             committed_generations: BTreeSet::from([GenerationId::NONE]),
@@ -156,13 +167,15 @@ impl Oracle {
         })
     }
 
-    pub fn record_discards(&mut self, record: &VolumeRecord) {
+    /// Precedes `check_record`, and also gets the records that name an outdated head.
+    pub fn record_write(&mut self, record: &VolumeRecord) {
+        self.max_epoch = self.max_epoch.max(record.epoch);
         self.discards.retain(|branch| !record.discards.contains(branch));
         self.discards.extend_from_slice(&record.discards);
     }
 
     pub fn record_restore(&mut self) {
-        self.is_restored = true;
+        (self.restored_epoch, self.recovered_epoch) = (Some(self.max_epoch), None);
         self.is_rebuilt = false;
     }
 
@@ -171,7 +184,12 @@ impl Oracle {
     }
 
     pub fn is_restored(&self) -> bool {
-        self.is_restored
+        self.restored_epoch.is_some()
+    }
+
+    /// Returns whether the owner of `epoch` may have a record that lacks a change, or share its epoch.
+    pub fn is_affected_by_restore(&self, epoch: u64) -> bool {
+        self.is_restored() && self.recovered_epoch.is_none_or(|recovered| epoch < recovered)
     }
 
     /// Returns whether a later generation has replaced the head of `record`.
@@ -180,10 +198,18 @@ impl Oracle {
             && self.committed_generations.contains(&record.get_head_id())
     }
 
-    /// Returns whether histories may have diverged: by a forced promotion, or because a generation
-    /// without writes was lost with the metadata.
+    /// Returns whether histories may have diverged: by a forced promotion, by the exemption, or
+    /// because a generation without writes was lost with the metadata.
     fn may_diverge(&self) -> bool {
-        self.record.last_forced_epoch > 0 || self.is_restored || self.has_reached_limit
+        self.record.last_forced_epoch > 0 || self.is_restored() || self.has_reached_limit()
+    }
+
+    /// Returns whether a committed generation neither precedes nor continues `position`.
+    fn has_diverged(&self, position: Position) -> bool {
+        self.committed_generations.iter().any(|&generation| {
+            let [start, end] = [0, u64::MAX].map(|sequence| Position { generation, sequence });
+            !self.history.is_ancestor(start, position) && !self.history.is_ancestor(position, end)
+        })
     }
 
     fn iterate_members(&self) -> impl Iterator<Item = &Member> {
@@ -218,20 +244,15 @@ impl Oracle {
 
     /// Checks a successful write to the metadata store.
     pub fn check_record(&mut self, record: &VolumeRecord) -> CheckResult {
-        let result = self.check_record_change(record);
-        self.excuse_old_data(result)
-    }
-
-    fn check_record_change(&mut self, record: &VolumeRecord) -> CheckResult {
         if let Some(head) = &record.head
             && record.owner.is_none()
             && record.head != self.record.head
         {
-            self.record_rebuilt_head(head);
+            self.record_rebuilt_head(head, record.epoch);
         }
         let previous = std::mem::replace(&mut self.record, record.clone());
         // A restored record gives its next owner an epoch that another owner has had.
-        if self.is_restored && record.owner != previous.owner {
+        if self.is_affected_by_restore(record.epoch) && record.owner != previous.owner {
             self.registers.iter_mut().for_each(Register::forget_exposures);
         }
         self.record_snapshot_list(&previous);
@@ -243,6 +264,9 @@ impl Oracle {
             });
             self.abandoned_generations.extend(abandoned.map(|parent| parent.id));
             self.check_commit(head, &previous)?;
+            if self.restored_epoch.is_some_and(|restored| restored < head.epoch) {
+                self.recovered_epoch.get_or_insert(head.epoch);
+            }
         }
         let mut states = record.report.replicas.iter().map(|report| report.state);
         let has_quarantine = !record.quarantined.is_empty()
@@ -261,8 +285,11 @@ impl Oracle {
 
     /// A rebuild may choose an entry that only some of its members have prepared. It cannot find a
     /// head of which no member is intact.
-    fn record_rebuilt_head(&mut self, head: &Generation) {
-        self.has_reached_limit |= self.may_have_lost_all_copies();
+    fn record_rebuilt_head(&mut self, head: &Generation, epoch: u64) {
+        if self.may_have_lost_all_copies() {
+            let start = self.history.insert_generation(head);
+            self.reset_to_position(start, epoch);
+        }
         for node in head.members.iter().map(|member| get_node_index(&member.node)) {
             if !self.nodes[node].replica.has_durable_generation(head) {
                 self.record_data_loss(node, DataLoss::Detectable);
@@ -289,7 +316,7 @@ impl Oracle {
         }
         let previous_id = previous.get_head_id();
         ensure!(
-            head.parent_id == previous_id || self.is_restored,
+            head.parent_id == previous_id || self.is_affected_by_restore(head.epoch),
             LostWrite,
             "{head:?} replaces {previous_id:?}"
         );

@@ -110,6 +110,28 @@ impl Register {
         });
     }
 
+    /// Makes `value` the only acknowledged one. The unfinished writes, and those of `later_values`,
+    /// may still take effect.
+    pub fn reset_value(
+        &mut self,
+        value: Stamp,
+        later_values: impl Iterator<Item = Stamp>,
+        now: Instant,
+    ) {
+        let versions = std::mem::replace(self, Self::new(value)).versions.into_iter();
+        self.versions.extend(versions.filter(|version| {
+            version.earliest_finish == NEVER && (version.value != value || value == Stamp::ZERO)
+        }));
+        for later_value in later_values.filter(|&it| it != value && it != Stamp::UNREADABLE) {
+            // `Stamp::ZERO` identifies the first version.
+            let write = if later_value == Stamp::ZERO { Stamp::INVALID } else { later_value };
+            if self.versions.iter().all(|version| version.write != write) {
+                self.start_write(write, later_value, 0, now);
+                self.abandon_write(write, now);
+            }
+        }
+    }
+
     pub fn forget_exposures(&mut self) {
         self.versions.iter_mut().for_each(|version| version.exposure = None);
     }
@@ -231,6 +253,21 @@ mod tests {
         let mut register = create_register_with_pending_write();
         assert!(register.observe_value(FIRST, Observer { is_permanent: true, ..OWNER }, 2, 2));
         assert!(register.is_stale(Stamp::ZERO));
+    }
+
+    #[test]
+    fn reset_allows_the_adopted_value_and_later_ones_until_the_next_write() {
+        let (third, fourth) = (Stamp(3), Stamp(4));
+        let mut register = Register::new(Stamp::ZERO);
+        for (write, start) in [(FIRST, 1), (SECOND, 3), (third, 5)] {
+            register.start_write(write, write, WRITER_EPOCH, start);
+            register.acknowledge_write(write, start, start + 1);
+        }
+        register.reset_value(SECOND, [SECOND, third].into_iter(), 7);
+        assert_eq!([FIRST, SECOND, third].map(|it| register.is_stale(it)), [true, false, false]);
+        register.start_write(fourth, fourth, OWNER.epoch, 8);
+        register.acknowledge_write(fourth, 8, 9);
+        assert_eq!([SECOND, third, fourth].map(|it| register.is_stale(it)), [true, true, false]);
     }
 
     #[test]

@@ -200,7 +200,12 @@ impl Oracle {
                 }
             }
             ReplicaRecord::Quarantine => {
-                ensure!(self.may_diverge(), FalseQuarantine, "on node {node}");
+                // A resync target's blocks are not those of its position.
+                let summary = &before.replica.summary;
+                let is_explained = self.may_diverge()
+                    && (summary.resync_epoch.is_some()
+                        || self.has_diverged(summary.get_position()));
+                ensure!(is_explained, FalseQuarantine, "on node {node}");
             }
             ReplicaRecord::DiscardHistory => {
                 let branch = Branch::from_summary(get_node_name(node), &before.replica.summary);
@@ -404,7 +409,6 @@ impl Oracle {
             head.epoch == fence.epoch && head.find_member(&get_node_name(node)).is_none()
         });
         if is_client_read
-            && !self.has_reached_limit
             && self.record.owner.as_ref().is_some_and(|owner| owner.id == fence.owner_id)
             && !is_excluded
             && let Some(reason) = self.explain_not_current(node)

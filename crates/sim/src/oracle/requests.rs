@@ -5,7 +5,7 @@ use std::ops::Range;
 use mirrorvol_core::coordinator::{AllocationRun, IoError, IoReply, IoRequest, RequestId};
 
 use super::{
-    Oracle,
+    Oracle, OwnerKnowledge,
     register::{Instant, Observer, Register},
 };
 use crate::{
@@ -98,6 +98,7 @@ impl Oracle {
     /// `is_writable` is the state of the owner that replies.
     pub fn check_reply(
         &mut self,
+        knowledge: &OwnerKnowledge,
         id: RequestId,
         result: &Result<IoReply, IoError>,
         is_writable: bool,
@@ -106,9 +107,13 @@ impl Oracle {
         let Some(request) = self.requests.get(&stamp).cloned() else {
             fail!(UnexpectedError, "{id:?} is not outstanding, but completed");
         };
+        if let Err(IoError::Corrupt { block }) = result {
+            self.check_unreadable_reply(knowledge, id, *block)?;
+        }
         let reply = match result {
             // A forced promotion voids the promises of the owners before it.
             _ if request.epoch < self.record.last_forced_epoch => None,
+            Ok(_) if self.is_superseded(knowledge) => None,
             Ok(reply) => Some(reply),
             Err(IoError::Timeout | IoError::NoSpace) => None,
             Err(error) => {
