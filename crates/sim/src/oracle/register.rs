@@ -34,6 +34,7 @@ struct Version {
     earliest_finish: Instant,
     /// When the client stopped waiting. The write must precede every write that starts later.
     abandoned_at: Instant,
+    is_acknowledged: bool,
     /// The epoch of the last owner that returned this value, and when it first did.
     exposure: Option<(u64, Instant)>,
 }
@@ -58,6 +59,7 @@ impl Version {
         };
         self.earliest_finish < other.latest_start
             || finish < other.write_start
+            || (self.abandoned_at < other.write_start && other.is_acknowledged)
             || other.observations.iter().any(is_binding)
     }
 
@@ -106,6 +108,7 @@ impl Register {
             observations: Vec::new(),
             earliest_finish: NEVER,
             abandoned_at: NEVER,
+            is_acknowledged: false,
             exposure: None,
         });
     }
@@ -144,6 +147,7 @@ impl Register {
 
     pub fn acknowledge_write(&mut self, write: Stamp, start: Instant, now: Instant) {
         for version in &mut self.versions {
+            version.is_acknowledged |= version.write == write;
             if version.write == write || version.abandoned_at < start {
                 version.earliest_finish = version.earliest_finish.min(now);
             }
@@ -276,6 +280,7 @@ mod tests {
         register.abandon_write(FIRST, 2);
         register.start_write(SECOND, SECOND, WRITER_EPOCH, 3);
         register.acknowledge_write(SECOND, 3, 4);
+        assert!(register.is_stale(FIRST));
         assert!(register.observe_value(SECOND, OWNER, 5, 6));
         assert!(!register.observe_value(FIRST, OWNER, 7, 8));
     }
