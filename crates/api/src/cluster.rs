@@ -26,8 +26,19 @@ pub struct ClusterStatus {
     pub write_p99_micros: Option<u64>,
     /// The lowest of the nodes' `latency_target`, or null if all resync at a fixed rate.
     pub latency_target_micros: Option<u64>,
+    /// The builds that the live daemons run, oldest first.
+    pub versions: Vec<VersionStatus>,
     /// Conditions that need an operator, one sentence each.
     pub warnings: Vec<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct VersionStatus {
+    pub release: String,
+    pub etcd_format: u8,
+    pub wire_version: u8,
+    /// Each is `ROLE/NAME`.
+    pub daemons: Vec<String>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]

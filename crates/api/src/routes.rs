@@ -8,6 +8,8 @@ use mirrorvol_core::id::Name;
 
 use crate::*;
 
+/// Every response has this header, whose value is the controller's release.
+pub const VERSION_HEADER: &str = "mirrorvol-version";
 /// The largest request body.
 pub const MAX_BODY_BYTES: usize = 2 << 20;
 /// The most names in one `CreateVolumes`.

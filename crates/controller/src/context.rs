@@ -44,6 +44,8 @@ impl Context {
             && state.view.controllers.get(&self.name) == Some(&self.incarnation)
         {
             Ok(())
+        } else if let Some(error) = self.metadata.get_format_error() {
+            Err(error.to_string())
         } else {
             Err("the controller is not registered in etcd; check that etcd is running".into())
         }

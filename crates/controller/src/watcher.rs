@@ -1,7 +1,7 @@
 //! Keeps the `View` up to date from one watch of etcd, so that it always shows one revision.
 
 use std::{
-    collections::{HashMap, HashSet},
+    collections::{BTreeMap, HashMap, HashSet},
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -14,7 +14,7 @@ use mirrorvol_core::{
 };
 use mirrorvol_metadata::{
     Change, ControllerRegistration, Entry, EtcdHealth, GatewayRegistration, NodeRecord,
-    NodeRegistration, StoreUpdate, Stored,
+    NodeRegistration, StoreUpdate, Stored, Version,
 };
 use mirrorvol_policy::{
     resync_meter::ResyncMeter,
@@ -40,6 +40,8 @@ pub struct WatchedState {
     pub is_etcd_available: bool,
     pub etcd_health: EtcdHealth,
     pub certificate_warning: Option<String>,
+    /// By `ROLE/NAME`.
+    pub daemon_versions: BTreeMap<String, Version>,
     /// 0 until the view is loaded.
     revision: i64,
     /// How often the view was loaded.
@@ -152,6 +154,7 @@ pub async fn follow_metadata(context: Arc<Context>) {
                 state.apply_update::<NodeRegistration>(&update, now);
                 state.apply_update::<GatewayRegistration>(&update, now);
                 state.apply_update::<ControllerRegistration>(&update, now);
+                update.apply_to_versions(&mut state.daemon_versions);
                 state.revision = update.revision;
                 state.load_count += u64::from(update.is_snapshot);
             }

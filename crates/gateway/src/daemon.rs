@@ -190,7 +190,9 @@ impl Gateway {
     }
 
     fn get_health(&self) -> Health {
-        if !self.registration.is_etcd_reachable() {
+        if let Some(error) = self.metadata.get_format_error() {
+            Err(error.to_string())
+        } else if !self.registration.is_etcd_reachable() {
             Err("etcd does not answer, so no volume can attach or fail over".into())
         } else if !self.registration.is_registered() {
             Err("the gateway is not registered in etcd".into())

@@ -15,7 +15,8 @@ use crate::{
     entry::{decode_value, format_entry_prefix},
 };
 
-const REVOCATIONS_KEY: &str = "/mirrorvol/revocations";
+/// An empty value stands for no list.
+pub(crate) const REVOCATIONS_KEY: &str = "/mirrorvol/revocations";
 const RELOAD_INTERVAL: Duration = Duration::from_secs(5);
 
 /// The certificate that a registered daemon presents on new connections.

@@ -12,6 +12,7 @@ use tokio::sync::{mpsc, watch};
 use crate::{
     Entry, Error, Event, NodeRecord, Stored,
     cluster::ClusterMonitor,
+    cluster_format::establish_format,
     entry::{
         HEADER_BYTES, KEY_ROOT, decode_value, encode_value, format_entry_key, format_entry_prefix,
         format_key,
@@ -22,7 +23,7 @@ use crate::{
             CompactionRequest, Compare, KeyValue, RangeRequest, RequestOp, TxnRequest,
             get_prefix_end,
         },
-        transport::{Priority, Transport},
+        transport::{Priority, StartCheck, Transport},
         watch_stream::WatchStream,
     },
     events::start_event_writer,
@@ -60,7 +61,9 @@ pub struct Client {
 impl Client {
     /// Connects on first use. Must be called in a tokio runtime.
     pub fn new(endpoints: &[String], credentials: &Credentials) -> Result<Self, Error> {
-        let transport = Arc::new(Transport::new(endpoints, credentials.build_client_config())?);
+        let start_check: StartCheck = |transport| Box::pin(establish_format(transport));
+        let tls_config = credentials.build_client_config();
+        let transport = Arc::new(Transport::new(endpoints, tls_config, start_check)?);
         let priority = Priority::Urgent;
         let writes = Arc::new(Batcher::start(transport.clone(), priority));
         Ok(Self {

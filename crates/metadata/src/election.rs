@@ -51,10 +51,16 @@ impl Registration<ControllerRegistration> {
 
 async fn follow_election(client: &Client, leader: &watch::Sender<Option<ControllerRegistration>>) {
     let mut updates = client.watch_entries::<ControllerRegistration>();
-    let mut candidates = BTreeMap::new();
+    let (mut candidates, mut versions) = (BTreeMap::new(), BTreeMap::new());
     while let Some(update) = updates.recv().await {
         update.apply_to_table::<ControllerRegistration>(&mut candidates);
-        let oldest = candidates.values().min_by_key(|stored| stored.revision);
+        update.apply_to_versions(&mut versions);
+        // A controller of an older format can register while the format is raised, but cannot work.
+        let is_eligible = |name| {
+            versions.get(&format!("controller/{name}")).is_some_and(|it| !it.has_older_format())
+        };
+        let eligible = candidates.values().filter(|stored| is_eligible(&stored.value.name));
+        let oldest = eligible.min_by_key(|stored| stored.revision);
         leader.send_replace(oldest.map(|stored| stored.value.clone()));
     }
 }

@@ -17,7 +17,7 @@ use crate::{Error, etcd::messages::KeyValue};
 
 pub const KEY_ROOT: &str = "/mirrorvol/";
 pub const ENTRY_ROOT: &str = "/mirrorvol/entries/";
-const FORMAT_VERSION: u8 = 2;
+pub const ETCD_FORMAT: u8 = 3;
 /// The version byte and the hash. Format 1 has no hash.
 pub const HEADER_BYTES: usize = 17;
 
@@ -58,28 +58,36 @@ pub fn format_key(table: &str, name: impl std::fmt::Display) -> String {
 }
 
 pub fn encode_value(value: &impl Serialize) -> Bytes {
-    static HASHER: LazyLock<BlockHasher> = LazyLock::new(|| BlockHasher::new(ChecksumKey(0)));
-    let mut bytes = vec![FORMAT_VERSION; HEADER_BYTES];
-    rmp_serde::encode::write_named(&mut bytes, value).expect("entries are serializable");
-    let hash = HASHER.compute_digest(&bytes[HEADER_BYTES..]);
-    bytes[1..HEADER_BYTES].copy_from_slice(&hash.to_le_bytes());
-    bytes.into()
+    add_header(&rmp_serde::to_vec_named(value).expect("entries are serializable"))
 }
 
 pub fn decode_value<T: DeserializeOwned>(pair: &KeyValue) -> Result<Stored<T>, Error> {
-    let value = match pair.value.split_first() {
-        Some((version @ 1..=FORMAT_VERSION, _)) => {
-            let bytes =
-                pair.value.get(if *version == 1 { 1 } else { HEADER_BYTES }..).unwrap_or_default();
-            rmp_serde::from_slice(bytes).map_err(|error| error.to_string())
-        }
-        Some((version, _)) => Err(format!(
-            "its format version is {version}, and this build reads 1 to {FORMAT_VERSION}"
-        )),
-        None => Err("it is empty".into()),
-    };
-    let value = value.map_err(|reason| Error::InvalidValue { key: pair.key.clone(), reason })?;
+    let value = rmp_serde::from_slice(strip_header(pair)?).map_err(|error| {
+        Error::InvalidValue { key: pair.key.clone(), reason: error.to_string() }
+    })?;
     Ok(Stored { revision: pair.mod_revision, value })
+}
+
+/// Returns the value of `pair` with the same fields and the header of `ETCD_FORMAT`.
+pub fn convert_value(pair: &KeyValue) -> Result<Bytes, Error> {
+    strip_header(pair).map(add_header)
+}
+
+fn add_header(payload: &[u8]) -> Bytes {
+    static HASHER: LazyLock<BlockHasher> = LazyLock::new(|| BlockHasher::new(ChecksumKey(0)));
+    [&[ETCD_FORMAT], &HASHER.compute_digest(payload).to_le_bytes()[..], payload].concat().into()
+}
+
+fn strip_header(pair: &KeyValue) -> Result<&[u8], Error> {
+    let reason = match pair.value.first() {
+        Some(1) => return Ok(&pair.value[1..]),
+        Some(2..=ETCD_FORMAT) => return Ok(pair.value.get(HEADER_BYTES..).unwrap_or_default()),
+        Some(version) => {
+            format!("its format version is {version}, and this build reads 1 to {ETCD_FORMAT}")
+        }
+        None => "it is empty".into(),
+    };
+    Err(Error::InvalidValue { key: pair.key.clone(), reason })
 }
 
 #[cfg(test)]

@@ -4,6 +4,8 @@ use std::{io, path::PathBuf};
 
 use mirrorvol_core::id::Name;
 
+use crate::ETCD_FORMAT;
+
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum Error {
     #[error("invalid etcd endpoint {0:?}: expected https://HOST:PORT")]
@@ -25,6 +27,17 @@ pub enum Error {
          credentials of its own"
     )]
     DuplicateName(Name),
+    #[error(
+        "waiting for the daemons of an older release to stop: {0}. This build changes nothing \
+         until then, because they cannot read format {ETCD_FORMAT}. Stop them, or run their \
+         release here (CHANGELOG.md: \"Upgrade procedure\")"
+    )]
+    OlderDaemons(String),
+    #[error(
+        "the cluster has format {0}, and this build supports formats up to {ETCD_FORMAT}; install \
+         the release that the other machines run"
+    )]
+    LaterFormat(u8),
     #[error("the etcd lease expired")]
     LeaseExpired,
     #[error("the requested etcd revision was compacted")]

@@ -13,20 +13,31 @@ mod text_file;
 use std::{
     io::{self, Write},
     process::ExitCode,
+    sync::LazyLock,
 };
 
 use clap::{Parser, Subcommand};
+use mirrorvol_metadata::Version;
+use mirrorvol_node::DISK_FORMAT;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 /// The exit status of a process that SIGPIPE ended.
 const BROKEN_PIPE_STATUS: u8 = 141;
+
+static VERSION: LazyLock<String> = LazyLock::new(|| {
+    let Version { release, etcd_format, wire_version } = Version::get_current();
+    format!(
+        "{release} (etcd format {etcd_format}, wire version {wire_version}, disk format \
+         {DISK_FORMAT})"
+    )
+});
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// Replicated block storage for virtual machines, served over NBD
 #[derive(Parser)]
-#[command(name = "mirrorvol", version, max_term_width = 100)]
+#[command(name = "mirrorvol", version = VERSION.as_str(), max_term_width = 100)]
 struct Arguments {
     #[command(subcommand)]
     command: Command,

@@ -189,7 +189,7 @@ fn package_holds_a_working_binary_and_the_files_that_the_guide_uses() {
     run_command(Command::new("dpkg-deb").args(["--extract", package.trim()]).arg(&root)).unwrap();
 
     let version = run_command(Command::new(root.join("usr/bin/mirrorvol")).arg("--version"));
-    assert_eq!(version.unwrap().trim(), concat!("mirrorvol ", env!("CARGO_PKG_VERSION")));
+    assert_eq!(version, run_command(Command::new(BINARY).arg("--version")));
     let guide = read_repository_file("docs/deployment.md");
     let example_pattern = Regex::new(r"usr/share/mirrorvol/[\w.]+").unwrap();
     let expected_paths = [

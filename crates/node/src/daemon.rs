@@ -1,7 +1,8 @@
 //! Start-up and shutdown.
 //!
 //! The node listens only after recovery, so that a connect is refused instead of left waiting.
-//! Nothing here waits for etcd, except for a bounded time at shutdown.
+//! Nothing here waits for etcd, except at the first start after an upgrade, and for a bounded time
+//! at shutdown.
 
 use std::{io, path::PathBuf, sync::Arc, time::Duration};
 
@@ -11,7 +12,7 @@ use mirrorvol_core::{
     node::{Node, Pacing},
     store::Store,
 };
-use mirrorvol_metadata::{Client, NodeRegistration, Witness};
+use mirrorvol_metadata::{Client, NodeRegistration, Version, Witness};
 use mirrorvol_storage::{
     DirectoryError, Disk, DiskBatch, Engine, Fault, FileDisk, NodeIdentity, OpenError,
 };
@@ -28,9 +29,9 @@ use tokio::{
 use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
 
 use crate::{
-    Config, ConfigError, driver::Driver, file_size_limit::measure_max_file_bytes,
-    handover::NodeCell, metrics::build_registry, requests::RequestSource, shared_node::SharedNode,
-    status::Status,
+    Config, ConfigError, cluster_format::wait_for_cluster_format, driver::Driver,
+    file_size_limit::measure_max_file_bytes, handover::NodeCell, metrics::build_registry,
+    requests::RequestSource, shared_node::SharedNode, status::Status,
 };
 
 /// In batches, each from one socket read of at most 256 KiB.
@@ -70,7 +71,7 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
     let credentials = Credentials::load_for(&config.credentials_dir, Role::Node, &config.name)?;
     let client = Client::new(&config.etcd_endpoints, &credentials)?;
     // This locks the directory, so a second process fails here and not on a port that is in use.
-    let disk = FileDisk::open(&config.data_dir, config.disk_backend)?;
+    let mut disk = FileDisk::open(&config.data_dir, config.disk_backend)?;
     let wrap_error = |cause| Error::DataDirectory { path: config.data_dir.clone(), cause };
     let data_dir = std::path::absolute(&config.data_dir).map_err(wrap_error)?;
 
@@ -82,6 +83,11 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
         tokio::spawn(Endpoint::bind(address).await?.serve(registry, get_health, shutdown.clone()));
     }
 
+    let is_empty = disk.list_files().is_ok_and(|files| files.is_empty());
+    let upgrade = wait_for_cluster_format(&client, &status, &data_dir, is_empty);
+    if shutdown.run_until_cancelled(upgrade).await.is_none() {
+        return Ok(());
+    }
     let (engine, disk) = recover_engine(&config, &credentials, disk).await?;
     let max_file_bytes = measure_max_file_bytes(&data_dir).map_err(wrap_error)?;
     let listener = Listener::bind(config.listen_address, &credentials)?;
@@ -109,6 +115,7 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
         name = %value.name,
         address = value.address,
         %incarnation,
+        version = %Version::get_current(),
         disk_backend = ?disk.get_backend(),
         "node started"
     );

@@ -1,5 +1,6 @@
 //! The storage node daemon: it connects `core::node::Node` to a disk, sockets and etcd.
 
+mod cluster_format;
 mod config;
 mod daemon;
 mod discarded_writes;
@@ -14,5 +15,5 @@ mod status;
 
 pub use config::{Config, ConfigError};
 pub use daemon::{Error, run};
-pub use mirrorvol_storage::Backend;
+pub use mirrorvol_storage::{Backend, DISK_FORMAT};
 pub use status::RECOVERY_REASON;

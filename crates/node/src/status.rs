@@ -49,6 +49,8 @@ pub(crate) struct Status {
     oldest_operation_time: Mutex<Option<Instant>>,
     health_change: Notify,
     has_registered: AtomicBool,
+    /// Why recovery has not started.
+    startup_error: Mutex<Option<String>>,
 }
 
 impl Status {
@@ -63,6 +65,11 @@ impl Status {
             self.health_change.notify_one();
         }
         std::mem::replace(&mut current, snapshot)
+    }
+
+    /// Returns the previous error.
+    pub fn replace_startup_error(&self, error: Option<String>) -> Option<String> {
+        std::mem::replace(&mut self.startup_error.lock(), error)
     }
 
     pub fn set_oldest_operation_time(&self, time: Option<Instant>) {
@@ -87,7 +94,8 @@ impl Status {
 
     /// Only the first registration counts, because a node keeps serving while etcd is down.
     pub fn get_health(&self) -> Health {
-        match self.find_disk_error() {
+        let startup_error = self.startup_error.lock().clone();
+        match startup_error.or_else(|| self.find_disk_error()) {
             Some(error) => Err(error),
             None if self.is_disk_full() => Err("the file system is full".into()),
             None if self.has_registered.load(Ordering::Relaxed) => Ok(()),

@@ -8,7 +8,7 @@ use std::{
 use axum::{Json, extract::State};
 use futures_util::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use mirrorvol_api::{
-    ClusterStatus, ErrorCode, RebuildCluster, RebuildOutcome, RebuildReport,
+    ClusterStatus, ErrorCode, RebuildCluster, RebuildOutcome, RebuildReport, VersionStatus,
     routes::{GET_CLUSTER, REBUILD_CLUSTER},
 };
 use mirrorvol_core::{
@@ -16,7 +16,7 @@ use mirrorvol_core::{
     message::ReplicaDetails,
     record::{StoredRecord, VolumeRecord},
 };
-use mirrorvol_metadata::{NodeRecord, WriteOutcome};
+use mirrorvol_metadata::{NodeRecord, Version, WriteOutcome};
 use mirrorvol_policy::{
     lineage::Answer,
     rebuild_plan::{FleetSurvey, RebuildStep, plan_rebuild},
@@ -49,6 +49,20 @@ async fn get_cluster(State(context): State<Arc<Context>>) -> Json<ClusterStatus>
     status.warnings.splice(..0, state.etcd_health.list_warnings());
     status.warnings.extend(state.certificate_warning.clone());
     let latency_target_micros = state.find_latency_target_micros();
+    let mut daemons_by_version: BTreeMap<_, Vec<_>> = BTreeMap::new();
+    for (daemon, version) in &state.daemon_versions {
+        daemons_by_version.entry(version.clone()).or_default().push(daemon.clone());
+    }
+    for (version, daemons) in daemons_by_version {
+        if version.has_older_format() {
+            status.warnings.push(format!(
+                "Version {version} cannot work in this cluster. Upgrade {}.",
+                daemons.join(", ")
+            ));
+        }
+        let Version { release, etcd_format, wire_version } = version;
+        status.versions.push(VersionStatus { release, etcd_format, wire_version, daemons });
+    }
     Json(ClusterStatus { elected_controller, latency_target_micros, ..status })
 }
 

@@ -27,7 +27,10 @@ use axum::{
     response::{IntoResponse, Response},
     routing::get,
 };
-use mirrorvol_api::{ErrorCode, routes::MAX_BODY_BYTES};
+use mirrorvol_api::{
+    ErrorCode,
+    routes::{MAX_BODY_BYTES, VERSION_HEADER},
+};
 use mirrorvol_telemetry::serve_http;
 use mirrorvol_wire::{Credentials, credentials::TokenVerifier};
 use tokio::net::TcpListener;
@@ -106,6 +109,13 @@ fn build_router(context: Arc<Context>, verifier: TokenVerifier) -> Router {
         .merge(web::build_router())
         .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
         .layer(middleware::map_response(convert_rejection))
+        .layer(middleware::map_response(add_version_header))
+}
+
+async fn add_version_header(mut response: Response) -> Response {
+    let release = HeaderValue::from_static(env!("CARGO_PKG_VERSION"));
+    response.headers_mut().insert(VERSION_HEADER, release);
+    response
 }
 
 async fn get_health(State(context): State<Arc<Context>>) -> Result<&'static str, Failure> {

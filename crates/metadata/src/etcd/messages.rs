@@ -124,9 +124,15 @@ pub struct Compare {
     mod_revision: Option<i64>,
     #[prost(bytes, optional, tag = 7)]
     value: Option<Vec<u8>>,
+    /// If not empty, the comparison must hold for every key from `key` up to this one.
+    #[prost(string, tag = 64)]
+    range_end: String,
 }
 
 impl Compare {
+    const GREATER: i32 = 1;
+    const LESS: i32 = 2;
+
     /// Requires that `key` was last modified at `mod_revision`, which is 0 for an absent key.
     pub fn new(key: &str, mod_revision: i64) -> Self {
         const TARGET_MOD_REVISION: i32 = 2;
@@ -138,19 +144,29 @@ impl Compare {
         }
     }
 
+    /// Requires that no key under `prefix` was created or modified after `revision`.
+    pub fn for_unmodified_prefix(prefix: &str, revision: i64) -> Self {
+        Self {
+            result: Self::LESS,
+            range_end: get_prefix_end(prefix),
+            ..Self::new(prefix, revision + 1)
+        }
+    }
+
     /// Requires that the value of `key` starts with `prefix`, and continues with a byte below 255.
     pub fn for_value_prefix(key: &str, prefix: &[u8]) -> Vec<Self> {
         const TARGET_VALUE: i32 = 3;
-        const GREATER: i32 = 1;
-        const LESS: i32 = 2;
         let build_bound = |result, value| Self {
             result,
             target: TARGET_VALUE,
             key: key.into(),
-            mod_revision: None,
             value: Some(value),
+            ..Self::default()
         };
-        vec![build_bound(GREATER, prefix.into()), build_bound(LESS, [prefix, &[u8::MAX]].concat())]
+        vec![
+            build_bound(Self::GREATER, prefix.into()),
+            build_bound(Self::LESS, [prefix, &[u8::MAX]].concat()),
+        ]
     }
 }
 
@@ -332,6 +348,8 @@ pub struct WatchEvent {
 
 /// Returns the exclusive end of the keys that start with `prefix`, which ends in `/`.
 pub fn get_prefix_end(prefix: &str) -> String {
-    let stem = prefix.strip_suffix('/').expect("a key prefix ends in '/'");
-    format!("{stem}0")
+    let mut end = prefix.to_owned();
+    let last = end.pop().filter(char::is_ascii_punctuation).expect("a prefix ends in a separator");
+    end.push((last as u8 + 1).into());
+    end
 }

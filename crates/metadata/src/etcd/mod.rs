@@ -2,6 +2,7 @@
 
 pub mod batch;
 pub mod messages;
+pub mod precondition;
 pub mod regression;
 pub mod survey;
 pub mod terms;

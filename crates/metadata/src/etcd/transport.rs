@@ -16,7 +16,7 @@ use std::{
     time::Duration,
 };
 
-use futures_util::{StreamExt, stream::FuturesUnordered};
+use futures_util::{StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use hyper_util::rt::TokioIo;
 use mirrorvol_wire::Role;
 use prometheus_client::{
@@ -38,8 +38,13 @@ use tonic::{
 };
 use tonic_prost::ProstCodec;
 
-use super::{messages::Call, regression::RegressionDetector, terms::TermTracker};
+use super::{
+    messages::Call, precondition::Precondition, regression::RegressionDetector, terms::TermTracker,
+};
 use crate::Error;
+
+/// Starts the check of `Transport::precondition`, which may use only `call_unchecked`.
+pub type StartCheck = fn(&Transport) -> BoxFuture<'_, Result<(), Error>>;
 
 pub const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(4);
@@ -120,13 +125,19 @@ pub struct Transport {
     preferred_index: AtomicUsize,
     /// A moving average over the attempts that were answered.
     mean_latency_micros: AtomicU64,
+    start_check: StartCheck,
+    pub precondition: Precondition,
     pub regressions: RegressionDetector,
     pub terms: Arc<TermTracker>,
     pub metrics: Metrics,
 }
 
 impl Transport {
-    pub fn new(endpoints: &[String], mut tls_config: ClientConfig) -> Result<Self, Error> {
+    pub fn new(
+        endpoints: &[String],
+        mut tls_config: ClientConfig,
+        start_check: StartCheck,
+    ) -> Result<Self, Error> {
         if endpoints.is_empty() {
             return Err(Error::NoEndpoints);
         }
@@ -144,6 +155,8 @@ impl Transport {
             members: members.collect::<Result<_, _>>()?,
             preferred_index: fastrand::usize(..endpoints.len()).into(),
             mean_latency_micros: 0.into(),
+            start_check,
+            precondition: Precondition::default(),
             regressions: RegressionDetector::default(),
             terms,
             metrics: Metrics::default(),
@@ -156,6 +169,7 @@ impl Transport {
         request: C,
         priority: Priority,
     ) -> Result<Answer<C::Response>, Error> {
+        self.check_precondition().await?;
         self.execute_call(request, priority, true).await
     }
 
@@ -164,7 +178,17 @@ impl Transport {
         request: C,
         priority: Priority,
     ) -> Result<Answer<C::Response>, Error> {
+        self.check_precondition().await?;
         self.execute_call(request, priority, false).await
+    }
+
+    /// Like `call_linearizable`, without the precondition.
+    pub async fn call_unchecked<C: Call>(&self, request: C) -> Result<C::Response, Error> {
+        Ok(self.execute_call(request, Priority::Background, true).await?.response)
+    }
+
+    pub async fn check_precondition(&self) -> Result<(), Error> {
+        self.precondition.check_once(|| (self.start_check)(self)).await
     }
 
     async fn execute_call<C: Call>(

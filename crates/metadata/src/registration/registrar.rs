@@ -12,7 +12,7 @@ use super::{
     predecessor::{LeaseObserver, LockId, NameLock},
 };
 use crate::{
-    Client, Error, WriteOutcome,
+    Client, Error, Version, WriteOutcome,
     entry::{decode_value, format_entry_key},
     etcd::{
         add_jitter,
@@ -31,6 +31,8 @@ struct ProcessEntry<T> {
     lock_id: Option<LockId>,
     /// `None` in format 1.
     certificate: Option<CertificateSummary>,
+    /// `None` in formats 1 and 2.
+    version: Option<Version>,
 }
 
 pub struct Registrar<T, P> {
@@ -94,6 +96,7 @@ where
             value: self.value.borrow_and_update().clone(),
             lock_id,
             certificate: Some(certificate.clone()),
+            version: Some(Version::get_current()),
         };
         let key = format_entry_key::<T>(entry.value.get_name());
         let (current, read_revision) = self.client.read_key(&key).await?;

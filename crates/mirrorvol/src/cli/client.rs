@@ -9,7 +9,7 @@ use anyhow::{Context as _, Result, anyhow};
 use futures_util::{StreamExt, stream::FuturesUnordered};
 use mirrorvol_api::{
     ApiError, Empty, ErrorCode,
-    routes::{self, Method, Route},
+    routes::{self, Method, Route, VERSION_HEADER},
 };
 use mirrorvol_core::id::Name;
 use mirrorvol_wire::{Credentials, credentials::ApiToken};
@@ -25,6 +25,19 @@ const READ_TIMEOUT: Duration = Duration::from_secs(600);
 const POLL_OUTAGE_TIMEOUT: Duration = Duration::from_secs(60);
 /// A query goes to each further controller after this much more time.
 const FAILOVER_DELAY: Duration = Duration::from_millis(300);
+
+const OWN_RELEASE: &str = env!("CARGO_PKG_VERSION");
+
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "this command is mirrorvol {OWN_RELEASE}, and the controller at {origin} is {controller}. \
+     Use the binary of the cluster's release, or upgrade the cluster (CHANGELOG.md: \"Upgrade \
+     procedure\")"
+)]
+struct VersionMismatch {
+    origin: String,
+    controller: String,
+}
 
 pub struct ApiClient {
     http: reqwest::Client,
@@ -115,7 +128,14 @@ impl ApiClient {
 
     async fn select_controller(&self) -> Result<&Url> {
         match self.controller_urls.as_slice() {
-            [url] => Ok(url),
+            [url] => {
+                // A controller of another version must not get the change.
+                let mut health_url = url.clone();
+                health_url.set_path("/health");
+                let response = self.http.get(health_url).timeout(QUERY_TIMEOUT).send().await;
+                check_version(&response.map_err(|error| describe_outage(&[(url, error.into())]))?)?;
+                Ok(url)
+            }
             _ => Ok(self.query_controllers(&routes::GET_CLUSTER, &[], &Empty {}).await?.0),
         }
     }
@@ -136,9 +156,16 @@ impl ApiClient {
         while let Some((url, result)) = attempts.next().await {
             match result {
                 Ok(value) => return Ok((url, value)),
-                Err(error) if is_transient(&error) => failures.push((url, error)),
+                Err(error) if is_transient(&error) || error.is::<VersionMismatch>() => {
+                    failures.push((url, error));
+                }
                 Err(error) => return Err(error),
             }
+        }
+        if failures.iter().all(|(_, error)| error.is::<VersionMismatch>())
+            && let Some((_, error)) = failures.pop()
+        {
+            return Err(error);
         }
         Err(describe_outage(&failures))
     }
@@ -164,7 +191,21 @@ impl ApiClient {
 
 /// Returns whether another controller, or a later attempt, may succeed.
 pub fn is_transient(error: &anyhow::Error) -> bool {
-    error.downcast_ref::<ApiError>().is_none_or(|error| error.code == ErrorCode::Unavailable)
+    !error.is::<VersionMismatch>()
+        && error.downcast_ref::<ApiError>().is_none_or(|error| error.code == ErrorCode::Unavailable)
+}
+
+/// Releases with the same major and minor version have the same API.
+fn check_version(response: &Response) -> Result<(), VersionMismatch> {
+    let release = response.headers().get(VERSION_HEADER).and_then(|value| value.to_str().ok());
+    let controller = match release {
+        Some(release) if release.split('.').take(2).eq(OWN_RELEASE.split('.').take(2)) => {
+            return Ok(());
+        }
+        Some(release) => format!("mirrorvol {release}"),
+        None => "older than 0.2, or is another program".into(),
+    };
+    Err(VersionMismatch { origin: response.url().origin().ascii_serialization(), controller })
 }
 
 fn describe_outage(failures: &[(&Url, anyhow::Error)]) -> anyhow::Error {
@@ -178,6 +219,7 @@ fn describe_outage(failures: &[(&Url, anyhow::Error)]) -> anyhow::Error {
 }
 
 async fn check_status(response: Response) -> Result<Response> {
+    check_version(&response)?;
     let status = response.status();
     if status.is_success() {
         return Ok(response);

@@ -6,7 +6,8 @@ use anyhow::{Result, ensure};
 use clap::Subcommand;
 use console::Term;
 use mirrorvol_api::{
-    ClusterEvent, ClusterStatus, EventQuery, RebuildCluster, RebuildReport, ResyncSummary, routes,
+    ClusterEvent, ClusterStatus, EventQuery, RebuildCluster, RebuildReport, ResyncSummary,
+    VersionStatus, routes,
 };
 use mirrorvol_core::id::Name;
 
@@ -126,6 +127,12 @@ fn render_status(status: &ClusterStatus) -> String {
             format!("{used} used, {free} free; {allocated} allocated, {capacity} capacity")
         ],
     ];
+    fields.extend(status.versions.iter().map(|version| {
+        let VersionStatus { release, etcd_format, wire_version, daemons } = version;
+        let count = format_count(daemons.len(), "daemon");
+        let formats = format!("etcd format {etcd_format}, wire version {wire_version}");
+        build_row!["Version:", format!("{release} ({formats}) on {count}")]
+    }));
     fields.extend(status.warnings.iter().map(|warning| build_row!["Warning:", warning]));
 
     let mut racks: Vec<_> = status.racks.iter().collect();

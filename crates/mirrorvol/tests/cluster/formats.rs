@@ -2,6 +2,8 @@
 //!
 //! `scripts/create-format-fixture` wrote the fixtures, and describes their content.
 
+mod mixed_versions;
+
 use std::{
     fs::{self, File},
     path::Path,
@@ -33,17 +35,21 @@ fn replace_cluster_state(cluster: &TestCluster, fixture: &str) {
     cluster.start_processes(&["etcd"]);
     let records = directory.join("records");
     for path in list_tree(&records).iter().filter(|path| path.is_file()) {
-        let mut command = Command::new("etcdctl");
-        command.current_dir(cluster.get_credentials_dir("operator/admin"));
-        command.args(["--cacert=ca-cert.pem", "--cert=cert.pem", "--key=key.pem", "--endpoints"]);
-        command.arg(format!("https://{}", cluster.read_manifest_field("etcd-0", "address")));
-        command.arg("put").arg(Path::new("/").join(path.strip_prefix(&records).unwrap()));
-        if path.metadata().unwrap().len() == 0 {
-            command.arg("");
-        }
-        let output = command.stdin(File::open(path).unwrap()).output().unwrap();
-        assert!(output.status.success(), "cannot store {path:?}: {output:?}");
+        let key = Path::new("/").join(path.strip_prefix(&records).unwrap());
+        store_value(cluster, key.to_str().unwrap(), &fs::read(path).unwrap());
     }
+}
+
+fn store_value(cluster: &TestCluster, key: &str, value: &[u8]) {
+    let mut command = Command::new("etcdctl");
+    command.current_dir(cluster.get_credentials_dir("operator/admin"));
+    command.args(["--cacert=ca-cert.pem", "--cert=cert.pem", "--key=key.pem", "--endpoints"]);
+    command.arg(format!("https://{}", cluster.read_manifest_field("etcd-0", "address")));
+    command.args(["put", key]).args(value.is_empty().then_some(""));
+    let path = cluster.get_scratch_path("value");
+    fs::write(&path, value).unwrap();
+    let output = command.stdin(File::open(path).unwrap()).output().unwrap();
+    assert!(output.status.success(), "cannot store {key}: {output:?}");
 }
 
 #[test]
