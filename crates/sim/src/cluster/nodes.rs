@@ -193,7 +193,10 @@ impl<S: Store> Cluster<S> {
         Ok(())
     }
 
-    fn check_reply(&self, node: NodeIndex, reply: &Reply) -> CheckResult {
+    fn check_reply(&mut self, node: NodeIndex, reply: &Reply) -> CheckResult {
+        if let Reply::Owner { volume, body, .. } = reply {
+            self.get_oracle_mut(volume.0 as usize).check_space_reply(node, body)?;
+        }
         let (volume, is_client_read) = match reply {
             Reply::Owner { volume, body: OwnerReply::Read { .. }, .. } => (volume, true),
             Reply::Peer { volume, body, .. } if !matches!(body, PeerReply::Refused(_)) => {

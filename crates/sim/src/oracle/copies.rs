@@ -12,7 +12,7 @@ use mirrorvol_core::{
     replica::ReplicaRecord,
 };
 
-use super::{Oracle, OwnerKnowledge, ReplicaSnapshot};
+use super::{Oracle, OwnerKnowledge, ReplicaSnapshot, register::Instant};
 use crate::{
     content::{
         BLOCK_SECTORS, BlockStamps, Image, Stamp, UnreadableBlock, encode_block,
@@ -41,6 +41,7 @@ impl Oracle {
     pub fn record_changed_block(&mut self, node: NodeIndex, block: u64) {
         self.record_corruption(node, block);
         self.nodes[node].damage.changed_blocks.insert(block);
+        self.nodes[node].replica.faulty_image_blocks.insert(block);
     }
 
     /// `unreadable_blocks` are all that `node` could not read after its recovery.
@@ -108,6 +109,12 @@ impl Oracle {
         })
     }
 
+    /// Returns whether `block` holds zeros on `node`, although its checksum is that of data.
+    pub(super) fn is_unreadable_hole(&self, node: NodeIndex, block: u64) -> bool {
+        let unreadable = self.nodes[node].damage.unreadable_blocks.get(&block);
+        unreadable.is_some_and(|it| it.stamps.iter().all(|&stamp| stamp == Stamp::ZERO))
+    }
+
     fn is_readable(&self, node: NodeIndex, block: u64) -> bool {
         let BlockDamage { changed_blocks, unreadable_blocks, .. } = &self.nodes[node].damage;
         !changed_blocks.contains(&block) && !unreadable_blocks.contains_key(&block)
@@ -128,6 +135,7 @@ impl Oracle {
             }
             _ => return Ok(()),
         };
+        extents.iter().for_each(|extent| self.record_repair(node, extent.to_range()));
         for (&block, installed) in &unreadable_blocks {
             ensure!(
                 !self.has_valid_copy(node, before, block)
@@ -182,12 +190,13 @@ impl Oracle {
         image
     }
 
-    /// Checks that request `id` found no valid copy of `block` because none of the members that
-    /// followed its owner throughout has one.
+    /// Checks that request `id`, which began at `start`, found no valid copy of `block` because none
+    /// of the members that followed its owner throughout had one.
     pub(super) fn check_unreadable_reply(
         &self,
         knowledge: &OwnerKnowledge,
         id: RequestId,
+        start: Instant,
         block: u64,
     ) -> CheckResult {
         let (followers, last_earlier_request) = &knowledge.followers;
@@ -195,10 +204,9 @@ impl Oracle {
             return Ok(());
         }
         for &node in followers {
-            let is_faulty = self.nodes[node].has_file_damage
+            let is_faulty = self.nodes[node].faults.may_be_unreadable(block, start)
                 || self.record.find_assignment(&get_node_name(node)).is_none()
-                || self.find_intact_snapshot(node).is_none()
-                || self.corruptions.get(&block).is_some_and(|nodes| nodes.contains(&node));
+                || self.find_intact_snapshot(node).is_none();
             ensure!(
                 is_faulty,
                 UnrecoveredBlock,

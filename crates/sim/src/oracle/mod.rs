@@ -4,6 +4,7 @@
 //! append. It shares no decision logic with the protocol.
 
 mod copies;
+mod faults;
 mod history;
 mod limits;
 mod register;
@@ -20,6 +21,7 @@ use mirrorvol_core::{
 
 use self::{
     copies::BlockDamage,
+    faults::NodeFaults,
     history::History,
     limits::Adoption,
     register::{Instant, Observer, Register},
@@ -28,6 +30,7 @@ use self::{
     snapshots::SnapshotModel,
 };
 pub use self::{
+    faults::ALL_BLOCKS,
     limits::OwnerKnowledge,
     replicas::ReplicaSnapshot,
     requests::{Operation, OperationKind},
@@ -57,8 +60,7 @@ struct NodeModel {
     /// The data of incarnations up to this one is gone.
     lost_incarnation: u64,
     rolled_back_incarnation: u64,
-    has_file_damage: bool,
-    has_damaged_trailer: bool,
+    faults: NodeFaults,
 }
 
 #[derive(Clone, Debug, Hash)]
@@ -78,8 +80,7 @@ pub struct Oracle {
     nodes: Vec<NodeModel>,
     /// The histories that the operator has chosen to discard.
     discards: Vec<Branch>,
-    /// The nodes on which each block was corrupted.
-    corruptions: BTreeMap<u64, BTreeSet<NodeIndex>>,
+
     /// Each time that the exemption was granted.
     resets: Vec<Adoption>,
     /// Only for the snapshot checks.
@@ -112,7 +113,7 @@ impl Oracle {
             snapshots: SnapshotModel::default(),
             nodes: vec![NodeModel::default(); node_count],
             discards: Vec::new(),
-            corruptions: BTreeMap::new(),
+
             has_reached_limit: false,
             resets: Vec::new(),
             max_epoch: 0,
@@ -130,33 +131,6 @@ impl Oracle {
 
     pub fn get_layout(&self) -> &Layout {
         &self.layout
-    }
-
-    /// Returns whether any block or file of this volume was corrupted.
-    pub fn has_corruption(&self) -> bool {
-        self.has_file_damage() || !self.corruptions.is_empty()
-    }
-
-    pub fn may_be_corrupt(&self, block: u64) -> bool {
-        self.has_file_damage() || self.corruptions.contains_key(&block)
-    }
-
-    /// Returns whether the faults explain the loss of every copy of `block`. One faulty node cannot.
-    pub fn may_be_lost(&self, block: u64) -> bool {
-        let is_faulty = |&node: &NodeIndex| {
-            let NodeModel { has_file_damage, lost_incarnation, .. } = self.nodes[node];
-            has_file_damage
-                || lost_incarnation > 0
-                || self.corruptions.get(&block).is_some_and(|nodes| nodes.contains(&node))
-        };
-        let has_single_copies =
-            self.record.min_write_replicas == 1 || self.record.last_forced_epoch > 0;
-        self.may_be_corrupt(block)
-            && (has_single_copies || (0..self.nodes.len()).filter(is_faulty).count() > 1)
-    }
-
-    pub fn has_file_damage(&self) -> bool {
-        self.nodes.iter().any(|node| node.has_file_damage)
     }
 
     /// Yields the head's members that still hold everything they stored.
@@ -219,19 +193,6 @@ impl Oracle {
     fn advance_clock(&mut self) -> Instant {
         self.clock += 1;
         self.clock
-    }
-
-    pub fn record_corruption(&mut self, node: NodeIndex, block: u64) {
-        self.corruptions.entry(block).or_default().insert(node);
-    }
-
-    /// A file of `node` was replaced or damaged, so any of its blocks may be corrupt.
-    pub fn record_file_damage(&mut self, node: NodeIndex) {
-        self.nodes[node].has_file_damage = true;
-    }
-
-    pub fn record_damaged_trailer(&mut self, node: NodeIndex) {
-        self.nodes[node].has_damaged_trailer = true;
     }
 
     pub fn record_data_loss(&mut self, node: NodeIndex, loss: DataLoss) {

@@ -1,6 +1,10 @@
 //! The checks on replica state: P1 across restarts, P3, P4 and P5.
 
-use std::{collections::VecDeque, ops::Range, sync::Arc};
+use std::{
+    collections::{BTreeSet, VecDeque},
+    ops::Range,
+    sync::Arc,
+};
 
 use mirrorvol_core::{
     block::{Extent, iterate_blocks},
@@ -66,21 +70,21 @@ pub(super) struct ReplicaModel {
     unsynced: VecDeque<(u64, Option<Arc<ReplicaSnapshot>>)>,
     /// The blocks of a discarded history may remain on this node.
     has_discarded_history: bool,
+    /// The blocks of the image that a fault has changed since the last recovery.
+    pub faulty_image_blocks: BTreeSet<u64>,
+    /// A recovery that replays the log over a lost trailer leaves it to the next one to notice.
+    has_damaged_trailer: bool,
+    /// A promotion has cleared the damage mark without waiting until the damaged file is replaced.
+    has_unmarked_damage: bool,
 }
 
 impl ReplicaModel {
-    fn get_latest(&self) -> Option<&Arc<ReplicaSnapshot>> {
+    pub fn get_latest(&self) -> Option<&Arc<ReplicaSnapshot>> {
         self.unsynced.back().map_or(&self.durable, |(_, snapshot)| snapshot).as_ref()
     }
 
-    /// Returns whether `recovered` cannot read a block that held data when the process ended.
-    fn has_lost_written_block(&self, recovered: &ReplicaSnapshot) -> bool {
-        let states = self.unsynced.iter().map(|(_, snapshot)| snapshot).chain([&self.durable]);
-        let mut stamps =
-            states.flatten().flat_map(|state| state.image.iter().zip(&recovered.image));
-        stamps.any(|(stored, found)| {
-            *found == Stamp::UNREADABLE && ![Stamp::ZERO, Stamp::UNREADABLE].contains(stored)
-        })
+    fn iterate_states(&self) -> impl Iterator<Item = &Option<Arc<ReplicaSnapshot>>> {
+        self.unsynced.iter().map(|(_, snapshot)| snapshot).chain([&self.durable])
     }
 
     pub fn has_durable_generation(&self, entry: &Generation) -> bool {
@@ -104,6 +108,26 @@ impl Oracle {
         }
     }
 
+    pub fn record_damaged_trailer(&mut self, node: NodeIndex) {
+        self.nodes[node].replica.has_damaged_trailer = true;
+    }
+
+    /// Returns whether a fault that did not count as a data loss lets a recovery mark the replica
+    /// as damaged. Recovery cannot tell an old copy of the image from a fault in a direct write,
+    /// which it finds as a corrupt retained write or as a hole.
+    fn has_unnoticed_damage(&self, node: NodeIndex) -> bool {
+        let model = &self.nodes[node].replica;
+        let is_retained = |block: &u64| {
+            let states = model.iterate_states().flatten();
+            let mut writes = states.flat_map(|state| &state.replica.retained_writes);
+            writes.any(|it| it.get_data_bytes() > 0 && it.extent.to_range().contains(block))
+        };
+        let mut blocks = model.faulty_image_blocks.iter();
+        model.has_damaged_trailer
+            || model.has_unmarked_damage
+            || blocks.any(|block| is_retained(block) || self.is_unreadable_hole(node, *block))
+    }
+
     /// Checks what `node` found on its disk when `incarnation` started.
     pub fn check_recovery(
         &mut self,
@@ -111,22 +135,13 @@ impl Oracle {
         incarnation: u64,
         recovered: Option<ReplicaSnapshot>,
     ) -> CheckResult {
-        // A recovery that replays the log over a lost trailer leaves it to the next one to notice.
-        // A promotion clears the damage mark without waiting until the damaged file is replaced.
         let is_damaged = recovered.as_ref().is_some_and(|found| found.replica.summary.is_damaged);
-        let is_mark_cleared = self.nodes[node].has_file_damage && self.record.last_forced_epoch > 0
-            || self.nodes[node].has_damaged_trailer;
-        // Recovery cannot tell a corrupt block of a direct write from an old copy of the image.
-        let has_corrupt_block = recovered
-            .as_ref()
-            .is_some_and(|found| self.nodes[node].replica.has_lost_written_block(found));
-        if is_damaged && (is_mark_cleared || has_corrupt_block) {
+        if is_damaged && self.has_unnoticed_damage(node) {
             self.record_data_loss(node, DataLoss::Detectable);
         }
         let model = &mut self.nodes[node];
         if model.incarnation > model.lost_incarnation {
-            let ReplicaModel { durable, unsynced, .. } = &model.replica;
-            let mut states = unsynced.iter().map(|(_, snapshot)| snapshot).chain([durable]);
+            let (durable, mut states) = (&model.replica.durable, model.replica.iterate_states());
             let is_expected = states.any(|expected| match (expected, &recovered) {
                 (Some(expected), Some(actual)) => expected.matches(actual),
                 (expected, actual) => expected.is_none() && actual.is_none(),
@@ -142,17 +157,20 @@ impl Oracle {
         }
         model.incarnation = incarnation;
         model.replica.unsynced.clear();
+        model.replica.faulty_image_blocks.clear();
+        model.replica.has_unmarked_damage &= !is_damaged;
         model.replica.durable = recovered.map(Arc::new);
         let Some(snapshot) = model.replica.durable.clone() else { return Ok(()) };
-        for (index, _) in
-            snapshot.image.iter().enumerate().filter(|(_, stamp)| **stamp == Stamp::UNREADABLE)
-        {
-            let block = self.layout.get_block(index);
-            ensure!(
-                self.may_be_corrupt(block),
-                LostDurableState,
-                "node {node} cannot read block {block}"
-            );
+        self.set_read_errors(node, false);
+        for block in iterate_blocks(&self.layout.list_extents(u64::MAX)) {
+            let stamps = self.layout.get_block_stamps(&snapshot.image, block);
+            if stamps.is_some_and(|stamps| stamps.contains(&Stamp::UNREADABLE)) {
+                let is_explained = self.nodes[node].faults.has_affected(block);
+                ensure!(is_explained, LostDurableState, "node {node} cannot read block {block}");
+                self.record_corruption(node, block);
+            } else {
+                self.record_repair(node, block..block + 1);
+            }
         }
         self.check_position(node, &snapshot)
     }
@@ -179,6 +197,9 @@ impl Oracle {
             return Ok(());
         };
         self.check_overwrite(node, &before, &record)?;
+        self.nodes[node].replica.has_unmarked_damage |= record == ReplicaRecord::Activate
+            && before.replica.summary.is_damaged
+            && !after.replica.summary.is_damaged;
         if let ReplicaRecord::Write { write, .. } = &record {
             self.record_snapshot_write(write, &after);
         }
@@ -218,6 +239,12 @@ impl Oracle {
             {
                 self.check_discarded_writes(node, &before, "a resync")?;
             }
+            // An operator's promotion marks the snapshots of a partly resynced replica as damaged.
+            ReplicaRecord::Install { extents, .. }
+                if before.replica.summary.prepared.as_ref().is_some_and(Generation::is_forced)
+                    && before.replica.volume.snapshot_area.is_some_and(|area| {
+                        extents.iter().all(|extent| extent.first_block >= area.first_block)
+                    }) => {}
             ReplicaRecord::Write { .. } | ReplicaRecord::Install { .. } => {
                 let is_quarantined = before.replica.summary.is_quarantined;
                 ensure!(!is_quarantined, SilentDiscard, "quarantined node {node} changed blocks");

@@ -107,22 +107,13 @@ impl Oracle {
         let Some(request) = self.requests.get(&stamp).cloned() else {
             fail!(UnexpectedError, "{id:?} is not outstanding, but completed");
         };
-        if let Err(IoError::Corrupt { block }) = result {
-            self.check_unreadable_reply(knowledge, id, *block)?;
+        if let Err(error) = result {
+            self.check_error(knowledge, id, &request, error)?;
         }
-        let reply = match result {
-            // A forced promotion voids the promises of the owners before it.
-            _ if request.epoch < self.record.last_forced_epoch => None,
-            Ok(_) if self.is_superseded(knowledge) => None,
-            Ok(reply) => Some(reply),
-            Err(IoError::Timeout | IoError::NoSpace) => None,
-            Err(error) => {
-                let is_explained =
-                    matches!(error, IoError::Corrupt { block } if self.may_be_lost(*block));
-                ensure!(is_explained, UnexpectedError, "{:?} failed: {error}", request.operation);
-                None
-            }
-        };
+        // A forced promotion voids the promises of the owners before it.
+        let is_void =
+            request.epoch < self.record.last_forced_epoch || self.is_superseded(knowledge);
+        let reply = result.as_ref().ok().filter(|_| !is_void);
         let Some(reply) = reply else {
             self.abandon_request(id);
             return Ok(());
@@ -137,6 +128,38 @@ impl Oracle {
             }
             IoReply::Allocation(runs) => self.check_allocation(&request, runs),
         }
+    }
+
+    /// Every error but a timeout needs the injected fault that explains it.
+    fn check_error(
+        &self,
+
+        knowledge: &OwnerKnowledge,
+        id: RequestId,
+        request: &PendingRequest,
+        error: &IoError,
+    ) -> CheckResult {
+        let Operation { kind, sectors } = &request.operation;
+        let is_write = matches!(kind, OperationKind::Write | OperationKind::WriteZeros { .. });
+        let is_explained = match *error {
+            IoError::Timeout => true,
+            IoError::NoSpace => is_write && self.has_space_refusal(request.epoch, request.start),
+            IoError::Corrupt { block } => {
+                self.check_unreadable_reply(knowledge, id, request.start, block)?;
+                let (start, end) = (block * BLOCK_SECTORS, (block + 1) * BLOCK_SECTORS);
+                let is_overwritten = is_write && sectors.start <= start && end <= sectors.end;
+                let is_needed = start < sectors.end && sectors.start < end && !is_overwritten;
+                // A write first saves the blocks that a snapshot needs.
+                let is_snapshot_copy =
+                    self.record.volume.snapshot_area.is_some_and(|area| {
+                        is_overwritten || is_write && block >= area.first_block
+                    });
+                (is_needed || is_snapshot_copy) && self.may_be_lost(block)
+            }
+            _ => false,
+        };
+        ensure!(is_explained, UnexpectedError, "{:?} failed: {error}", request.operation);
+        Ok(())
     }
 
     fn check_acknowledgement(

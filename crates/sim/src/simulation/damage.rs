@@ -1,5 +1,7 @@
 //! The faults that change what a disk holds, and what the oracle is told about each.
 
+use std::ops::Range;
+
 use mirrorvol_core::{
     block::{BLOCK_BYTES, CHECKSUM_BYTES},
     id::VolumeId,
@@ -10,7 +12,7 @@ use super::Simulation;
 use crate::{
     content::SECTOR_BYTES,
     naming::{NodeIndex, VolumeIndex},
-    oracle::DataLoss,
+    oracle::{ALL_BLOCKS, DataLoss},
     violation::CheckResult,
 };
 
@@ -29,10 +31,16 @@ pub enum Corruption {
     Revert,
 }
 
+/// Returns the blocks whose checksums share a page of a table with `range`. One digest covers a page.
+fn find_table_blocks(range: Range<u64>) -> Range<u64> {
+    let find_block = |page| (page * PAGE_BYTES - TABLE_HEADER_BYTES) / CHECKSUM_BYTES as u64;
+    find_block(range.start / PAGE_BYTES)..find_block(range.end.div_ceil(PAGE_BYTES))
+}
+
 impl Simulation {
     /// Returns whether the next recovery of `node` will find a damaged file.
     pub fn has_pending_loss(&self, node: NodeIndex) -> bool {
-        self.machines[node].pending_loss.is_some()
+        !self.machines[node].damaged_files.is_empty()
     }
 
     pub(super) fn damage_file(
@@ -48,13 +56,17 @@ impl Simulation {
     }
 
     fn record_file_damage(&mut self, node: NodeIndex, file: FileId) {
-        self.cluster.iterate_oracles_mut().for_each(|oracle| oracle.record_file_damage(node));
-        // An old log is an old disk if no checkpoint has run since, and damage at its end looks
-        // like a torn tail.
-        let loss = if file == FileId::Log { DataLoss::Rollback } else { DataLoss::Detectable };
-        let machine = &mut self.machines[node];
-        machine.has_file_damage = true;
-        machine.pending_loss = machine.pending_loss.max(Some(loss));
+        for volume in self.list_affected_volumes(file) {
+            self.cluster.get_oracle_mut(volume).record_block_fault(node, ALL_BLOCKS);
+        }
+        self.machines[node].damaged_files.insert(file);
+    }
+
+    fn list_affected_volumes(&self, file: FileId) -> Range<VolumeIndex> {
+        match file.get_volume() {
+            Some(VolumeId(volume)) => volume as usize..volume as usize + 1,
+            None => 0..self.cluster.get_volume_count(),
+        }
     }
 
     /// Tells the oracles about the writes that the disk of `node` has lost or misdirected. A running
@@ -79,15 +91,22 @@ impl Simulation {
                     }
                 }
                 FileId::Table(volume) if range.start >= TABLE_HEADER_BYTES => {
-                    self.cluster.get_oracle_mut(volume.0 as usize).record_file_damage(node);
+                    let blocks = find_table_blocks(range);
+                    self.cluster.get_oracle_mut(volume.0 as usize).record_block_fault(node, blocks);
                 }
                 _ => self.record_file_damage(node, file),
             }
         }
-        if self.cluster.get_node(node).is_none()
-            && let Some(loss) = self.machines[node].pending_loss.take()
-        {
-            self.cluster.iterate_oracles_mut().for_each(|it| it.record_data_loss(node, loss));
+        if self.cluster.get_node(node).is_some() {
+            return;
+        }
+        for file in std::mem::take(&mut self.machines[node].damaged_files) {
+            // An old log is an old disk if no checkpoint has run since, and damage at its end looks
+            // like a torn tail.
+            let loss = if file == FileId::Log { DataLoss::Rollback } else { DataLoss::Detectable };
+            for volume in self.list_affected_volumes(file) {
+                self.cluster.get_oracle_mut(volume).record_data_loss(node, loss);
+            }
         }
     }
 
@@ -128,7 +147,7 @@ impl Simulation {
                 disk.flip_bit(image, self.rng.u64(data));
                 return oracle.record_changed_block(node, block);
             }
-            Corruption::ChecksumBit => disk.flip_bit(table, self.rng.u64(entry)),
+            Corruption::ChecksumBit => disk.flip_bit(table, self.rng.u64(entry.clone())),
             Corruption::ChecksumValue(value) => {
                 disk.overwrite_bytes(table, entry_offset, &value.to_le_bytes());
             }
@@ -140,9 +159,9 @@ impl Simulation {
             Corruption::Revert => {
                 let Some(backup) = &machine.backup else { return };
                 disk.restore_range(backup, image, data);
-                disk.restore_range(backup, table, entry);
+                disk.restore_range(backup, table, entry.clone());
             }
         }
-        oracle.record_file_damage(node);
+        oracle.record_block_fault(node, find_table_blocks(entry));
     }
 }

@@ -93,10 +93,14 @@ impl Simulation {
             Fault::SetDiskHung(node, is_hung) => self.machines[node].is_disk_hung = is_hung,
             Fault::SetDiskFull(node, is_full) => {
                 self.machines[node].disk.faults.is_full = is_full;
-                self.machines[node].has_lost_reserve = true;
+                self.machines[node].has_lost_reserve |= is_full;
+                self.update_space_shortage(node);
             }
             Fault::SetAvailableBytes(node, available_bytes) => {
-                self.machines[node].disk.set_available_bytes(available_bytes);
+                let machine = &mut self.machines[node];
+                machine.disk.set_available_bytes(available_bytes);
+                machine.has_foreign_data = available_bytes < u64::MAX;
+                self.update_space_shortage(node);
             }
             Fault::FailNextWrite(node) => self.machines[node].disk.faults.fail_next_write = true,
             Fault::FailNextSync(node) => self.machines[node].disk.faults.fail_next_sync = true,
@@ -104,7 +108,7 @@ impl Simulation {
                 self.machines[node].disk.faults.read_error_percent = percent;
                 self.cluster
                     .iterate_oracles_mut()
-                    .for_each(|oracle| oracle.record_file_damage(node));
+                    .for_each(|it| it.set_read_errors(node, percent > 0));
             }
             Fault::CorruptBlock { node, volume, block, corruption } => {
                 self.corrupt_block(node, volume, block, corruption);
@@ -165,6 +169,7 @@ impl Simulation {
             let machine = &mut self.machines[node];
             (machine.is_disk_hung, machine.delay, machine.disk.faults) = Default::default();
             machine.disk.set_available_bytes(u64::MAX);
+            machine.has_foreign_data = false;
             self.measure_space(node)?;
             self.inject_fault(Fault::StartNode(node))?;
             if self.cluster.get_node(node).is_none() {
@@ -209,5 +214,6 @@ impl Simulation {
         disk.set_available_bytes(u64::MAX);
         self.machines[node].disk = disk;
         self.machines[node].is_disk_new = true;
+        self.machines[node].has_foreign_data = false;
     }
 }

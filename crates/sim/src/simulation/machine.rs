@@ -1,6 +1,6 @@
 //! A node's disk, and the driver that joins it to the storage engine.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use mirrorvol_core::{
     block::{BLOCK_BYTES, Blocks, Extent, iterate_blocks},
@@ -17,7 +17,7 @@ use crate::{
     cluster::Process,
     content::{BLOCK_SECTORS, SECTOR_BYTES, Stamp, list_unreadable_blocks},
     naming::{NodeIndex, VolumeIndex, get_node_name},
-    oracle::{DataLoss, ReplicaSnapshot},
+    oracle::ReplicaSnapshot,
     violation::{CheckResult, ensure, fail},
 };
 
@@ -59,10 +59,10 @@ pub(super) struct Machine {
     /// No node has started on this disk yet, so formatting it may need space.
     pub is_disk_new: bool,
     pub delay: NodeDelay,
-    /// The storage engine may refuse to open this disk.
-    pub has_file_damage: bool,
-    /// The data loss that takes effect when the process ends.
-    pub pending_loss: Option<DataLoss>,
+    /// Another program has taken a part of the free space.
+    pub has_foreign_data: bool,
+    /// The damage of these counts as a data loss when the process ends.
+    pub damaged_files: BTreeSet<FileId>,
     /// The pending disk operations that have a step to complete them.
     scheduled_operation_count: usize,
     /// A delivery is parked until the node accepts requests again.
@@ -78,8 +78,8 @@ impl Machine {
             has_lost_reserve: false,
             is_disk_new: true,
             delay: NodeDelay::default(),
-            has_file_damage: false,
-            pending_loss: None,
+            has_foreign_data: false,
+            damaged_files: BTreeSet::new(),
             scheduled_operation_count: 0,
             has_backpressure: false,
         }
@@ -131,6 +131,7 @@ impl Simulation {
             }
         }
         self.check_reserved_space(node)?;
+        self.update_space_shortage(node);
         while let machine = &mut self.machines[node]
             && machine.scheduled_operation_count < machine.disk.get_pending_count()
         {
@@ -167,7 +168,7 @@ impl Simulation {
                     engine
                 }
                 Err(error) => {
-                    let is_explained = is_full || lacks_space || machine.has_file_damage;
+                    let is_explained = is_full || lacks_space;
                     ensure!(is_explained, LostDurableState, "node {node} does not start: {error}");
                     self.trace.record_line(self.cluster.now, format_args!("node {node}: {error}"));
                     self.coverage.count_state("node: refused to start");
@@ -210,7 +211,9 @@ impl Simulation {
             let Some(replica) = self.cluster.get_replica(node, volume) else { continue };
             let oracle = self.cluster.get_oracle(volume);
             let extents = oracle.get_layout().list_extents(replica.volume.get_block_count());
-            for block in iterate_blocks(&extents).filter(|&block| !oracle.may_be_corrupt(block)) {
+            for block in
+                iterate_blocks(&extents).filter(|&block| !oracle.may_be_corrupt(node, block))
+            {
                 let (file, offset) = (FileId::Image(replica.volume.id), block * BLOCK_BYTES as u64);
                 let data = disk.execute_operation(Operation::Read {
                     file,

@@ -1,6 +1,9 @@
 //! The nodes' finite disks, and the check that a node can apply every write that it has logged.
 
-use mirrorvol_core::store::{Store, StoreHealth};
+use mirrorvol_core::{
+    node::Node,
+    store::{Store, StoreHealth},
+};
 
 use super::Simulation;
 use crate::{
@@ -19,6 +22,22 @@ impl Simulation {
         let Some(engine) = self.cluster.get_store_mut(node) else { return Ok(()) };
         engine.request_space_measurement();
         self.request_flush(Process::Node(node))
+    }
+
+    /// Tells the oracles whether `node` may refuse space: during a fault, and afterwards until its
+    /// store has measured ample space.
+    pub(super) fn update_space_shortage(&mut self, node: NodeIndex) {
+        let machine = &self.machines[node];
+        let lacks_space = machine.disk.faults.is_full || machine.has_foreign_data;
+        let has_ample_space =
+            self.cluster.get_node(node).map(Node::get_store).is_some_and(|store| {
+                !store.is_space_low() && *store.get_health() != StoreHealth::Full
+            });
+        if lacks_space || has_ample_space && machine.disk.get_pending_count() == 0 {
+            self.cluster
+                .iterate_oracles_mut()
+                .for_each(|it| it.set_space_shortage(node, lacks_space));
+        }
     }
 
     /// A checkpoint may run out of space only after a fault has taken the node's reserve.

@@ -5,6 +5,7 @@ use std::{collections::BTreeSet, time::Duration};
 
 use mirrorvol_core::{
     coordinator::IoError,
+    id::Name,
     lineage::Member,
     record::{Assignment, REPLICA_COUNT},
 };
@@ -126,7 +127,9 @@ impl Run {
                 >= REPLICA_COUNT;
         let usable =
             record.assignments.iter().filter(|it| !(it.is_retiring && is_retiring_surplus));
-        let assigned = usable.map(|assignment| get_node_index(&assignment.node));
+        let is_quarantined = |node: &Name| record.quarantined.iter().any(|it| it.node == *node);
+        let assigned =
+            usable.filter(|it| !is_quarantined(&it.node)).map(|it| get_node_index(&it.node));
         let running_count = members.filter(|member| has_not_restarted(member)).count();
         let has_proof = if record.has_majority_head() {
             running_count >= 2
@@ -136,10 +139,8 @@ impl Run {
         has_proof
             && assigned.filter(is_working).count() >= record.min_write_replicas
             && record.last_forced_epoch == 0
-            && !oracle.is_restored()
-            && !oracle.has_reached_limit()
+            && !oracle.is_affected_by_restore(record.epoch)
             && cluster.continuity.covers_record(record)
-            && !oracle.has_file_damage()
     }
 
     /// Returns whether the present gateway serves a write and then a read.
@@ -154,10 +155,15 @@ impl Run {
             let result =
                 self.simulation.execute_operation(host, Operation::from_block(kind, block))?;
             self.handle_notifications();
-            // An unreadable block cannot be overwritten while a snapshot needs its content.
-            let is_protected = matches!(result, Some(Err(IoError::Corrupt { .. })))
-                && self.simulation.cluster.get_record(volume).volume.snapshot_area.is_some();
-            if !matches!(result, Some(Ok(_))) && !is_protected {
+            // An unreadable block cannot be overwritten while a snapshot needs its content. The
+            // oracle has checked that a fault has affected that block on every member.
+            if kind == OperationKind::Write
+                && matches!(result, Some(Err(IoError::Corrupt { .. })))
+                && self.simulation.cluster.get_record(volume).volume.snapshot_area.is_some()
+            {
+                break;
+            }
+            if !matches!(result, Some(Ok(_))) {
                 return Ok(false);
             }
         }

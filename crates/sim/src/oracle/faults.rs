@@ -1,0 +1,142 @@
+//! The faults that were injected on each node, and the errors that each of them explains.
+//!
+//! A fault explains only errors of its own node and blocks, and only until they are repaired.
+
+use std::{collections::BTreeSet, ops::Range};
+
+use mirrorvol_core::message::OwnerReply;
+
+use super::{Oracle, register::Instant};
+use crate::{
+    naming::NodeIndex,
+    violation::{CheckResult, ensure},
+};
+
+pub const ALL_BLOCKS: Range<u64> = 0..u64::MAX;
+
+#[derive(Clone, Debug, Hash)]
+struct BlockEvent {
+    time: Instant,
+    blocks: Range<u64>,
+    /// The blocks were rewritten or verified. Otherwise a fault may have made them unreadable.
+    is_repair: bool,
+}
+
+#[derive(Clone, Debug, Default, Hash)]
+pub(super) struct NodeFaults {
+    /// Oldest first. The first one is a fault.
+    block_events: Vec<BlockEvent>,
+    has_read_errors: bool,
+    /// Another program has taken space, and the node has not found it free again.
+    lacks_space: bool,
+    has_lacked_space: bool,
+    /// The time of the last reservation that the node has refused.
+    refusal_time: Option<Instant>,
+    /// The epochs whose last session began while the replica took no writes.
+    refused_epochs: BTreeSet<u64>,
+}
+
+impl NodeFaults {
+    /// Returns whether a fault has ever affected `block`. An old copy of the disk can bring it back.
+    pub fn has_affected(&self, block: u64) -> bool {
+        self.block_events.iter().any(|event| !event.is_repair && event.blocks.contains(&block))
+    }
+
+    /// Returns whether `block` may have been unreadable at any time since `start`.
+    pub fn may_be_unreadable(&self, block: u64, start: Instant) -> bool {
+        let events = self.block_events.iter().filter(|event| event.blocks.contains(&block));
+        let mut events = events.filter(|event| !event.is_repair || event.time < start);
+        events.next_back().is_some_and(|event| !event.is_repair)
+    }
+}
+
+impl Oracle {
+    /// Returns whether a fault has affected any block of this volume.
+    pub fn has_corruption(&self) -> bool {
+        self.nodes.iter().any(|node| !node.faults.block_events.is_empty())
+    }
+
+    /// Returns whether a fault has affected more than single blocks: their checksums, or a file.
+    pub fn has_file_damage(&self) -> bool {
+        let mut events = self.nodes.iter().flat_map(|node| &node.faults.block_events);
+        events.any(|event| !event.is_repair && event.blocks.end - event.blocks.start > 1)
+    }
+
+    pub fn may_be_corrupt(&self, node: NodeIndex, block: u64) -> bool {
+        self.nodes[node].faults.may_be_unreadable(block, Instant::MAX)
+    }
+
+    /// Returns whether the faults explain the loss of every copy of `block`. One faulty node cannot.
+    pub fn may_be_lost(&self, block: u64) -> bool {
+        let nodes = || self.nodes.iter();
+        let faulty_count =
+            nodes().filter(|it| it.lost_incarnation > 0 || it.faults.has_affected(block)).count();
+        let has_single_copies =
+            self.record.min_write_replicas == 1 || self.record.last_forced_epoch > 0;
+        nodes().any(|node| node.faults.has_affected(block))
+            && (has_single_copies || faulty_count > 1)
+    }
+
+    /// A fault may have made `blocks` unreadable on `node`.
+    pub fn record_block_fault(&mut self, node: NodeIndex, blocks: Range<u64>) {
+        let event = BlockEvent { time: self.clock, blocks, is_repair: false };
+        self.nodes[node].faults.block_events.push(event);
+    }
+
+    pub fn record_corruption(&mut self, node: NodeIndex, block: u64) {
+        self.record_block_fault(node, block..block + 1);
+    }
+
+    pub(super) fn record_repair(&mut self, node: NodeIndex, blocks: Range<u64>) {
+        let faults = &mut self.nodes[node].faults;
+        if !faults.block_events.is_empty() && !faults.has_read_errors {
+            faults.block_events.push(BlockEvent { time: self.clock, blocks, is_repair: true });
+        }
+    }
+
+    /// A failed read of a checksum table can lose its checksums, so that fault outlasts the errors.
+    pub fn set_read_errors(&mut self, node: NodeIndex, has_read_errors: bool) {
+        self.nodes[node].faults.has_read_errors = has_read_errors;
+        if has_read_errors {
+            self.record_block_fault(node, ALL_BLOCKS);
+        }
+    }
+
+    pub fn set_space_shortage(&mut self, node: NodeIndex, lacks_space: bool) {
+        let faults = &mut self.nodes[node].faults;
+        faults.lacks_space = lacks_space;
+        faults.has_lacked_space |= lacks_space;
+    }
+
+    /// Checks that `node` refuses writes only for lack of space.
+    pub fn check_space_reply(&mut self, node: NodeIndex, reply: &OwnerReply) -> CheckResult {
+        let epoch = self.nodes[node].replica.get_latest().map_or(0, |it| it.replica.fence.epoch);
+        let faults = &mut self.nodes[node].faults;
+        match reply {
+            OwnerReply::Reserved { grants: Some(grants), .. } if grants.contains(&false) => {
+                ensure!(
+                    faults.lacks_space,
+                    UnexpectedError,
+                    "node {node} has space, but refuses it"
+                );
+                faults.refusal_time = Some(self.clock);
+            }
+            // A node repeats the reservation of a refused write only at intervals.
+            OwnerReply::Opened { is_full: true, .. } if faults.has_lacked_space => {
+                faults.refused_epochs.insert(epoch);
+            }
+            OwnerReply::Opened { .. } if faults.refused_epochs.remove(&epoch) => {
+                faults.refusal_time = Some(self.clock);
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// Returns whether a node has refused space since `start`, or still does so in `epoch`.
+    pub(super) fn has_space_refusal(&self, epoch: u64, start: Instant) -> bool {
+        (self.nodes.iter().map(|node| &node.faults)).any(|faults| {
+            faults.refusal_time >= Some(start) || faults.refused_epochs.contains(&epoch)
+        })
+    }
+}
