@@ -79,6 +79,19 @@ tests:
               summary: "2 volume(s) have blocks that are corrupt on every replica."
   - interval: 1m
     input_series:
+      - series: mirrorvol_volumes_with_discarded_writes
+        values: 0x29 2x30 0x60
+    alert_rule_test:
+      - { alertname: MirrorvolWritesDiscarded, eval_time: 29m }
+      - alertname: MirrorvolWritesDiscarded
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: { severity: critical }
+            exp_annotations:
+              summary: "2 volume(s) dropped writes that their guests may have flushed."
+      - { alertname: MirrorvolWritesDiscarded, eval_time: 62m }
+  - interval: 1m
+    input_series:
       - series: mirrorvol_metadata_outdated
         values: 0x29 1x90
     alert_rule_test:

@@ -36,6 +36,11 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "{{ $value }} volume(s) have blocks that are corrupt on every replica."
+      - alert: MirrorvolWritesDiscarded
+        expr: max(mirrorvol_volumes_with_discarded_writes) > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $value }} volume(s) dropped writes that their guests may have flushed."
       - alert: MirrorvolMetadataOutdated
         expr: max(mirrorvol_metadata_outdated) > 0
         labels: { severity: critical }

@@ -52,6 +52,8 @@ pub struct VolumeCounts {
     pub quarantined: usize,
     /// Volumes with a block that has no valid copy, in any state.
     pub with_lost_blocks: usize,
+    /// Volumes with discarded writes that no operator has acknowledged, in any state.
+    pub with_discarded_writes: usize,
     pub attached: usize,
     /// Volumes with a retiring replica.
     pub moving: usize,

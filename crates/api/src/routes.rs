@@ -76,6 +76,7 @@ define_routes! {
     TAKE_OVER_VOLUME = Post "/v1/volumes/{volume}/takeover", TakeOverVolume => VolumeStatus;
     /// Returns at once. Poll `GET_VOLUME` until `last_scrub.request` reaches the returned one.
     START_SCRUB = Post "/v1/volumes/{volume}/scrub", Empty => StartedScrub;
+    ACKNOWLEDGE_WRITES = Post "/v1/volumes/{volume}/acknowledgement", AcknowledgeWrites => VolumeStatus;
     /// Shows what keeping this replica's history discards, for both of the next two routes.
     PREVIEW_CHOICE = Get "/v1/volumes/{volume}/replicas/{node}/preview", Empty => ChoicePreview;
     FORCE_PROMOTE = Post "/v1/volumes/{volume}/replicas/{node}/promote", ConfirmChoice => VolumeStatus;

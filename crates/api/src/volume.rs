@@ -84,6 +84,25 @@ pub struct VolumeStatus {
     pub lost_block_count: u64,
     /// At most 32 ranges that cover the lost blocks. They may cover intact blocks too.
     pub lost_ranges: Vec<ByteRange>,
+    /// The newest 16 files of writes that the volume has dropped, and that the guest may have
+    /// flushed. The volume needs attention until they are acknowledged.
+    pub discarded_writes: Vec<DiscardedWrites>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct DiscardedWrites {
+    #[schema(value_type = String)]
+    pub node: Name,
+    /// The file on that node that keeps the writes.
+    pub path: String,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct AcknowledgeWrites {
+    /// Entries of the volume's status. One that has appeared since stays.
+    pub discarded_writes: Vec<DiscardedWrites>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]

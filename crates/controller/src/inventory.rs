@@ -4,6 +4,7 @@ use std::{collections::HashMap, sync::Arc, time::Duration};
 
 use futures_util::{StreamExt, stream};
 use mirrorvol_core::{
+    discarded_writes::SavedFile,
     id::{Name, VolumeId},
     message::AdminReply,
     record::VolumeRecord,
@@ -223,6 +224,14 @@ async fn collect_replica(
                     "the surplus replica on {node} holds writes that the members lack after their \
                      restart, and {path} on that node keeps a copy"
                 );
+                let file = SavedFile { node: node.clone(), path };
+                let report_file = |record: &mut VolumeRecord| {
+                    if record.volume.id == id {
+                        record.discarded_writes.add_file(file.clone());
+                    }
+                    Ok(())
+                };
+                context.update_volume(name, report_file).await?;
                 context.publish_volume_event(name, message);
             }
             context.metadata.check_cluster().await?;

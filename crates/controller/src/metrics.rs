@@ -117,6 +117,11 @@ impl Collector for FleetGauges {
                 "Volumes with a block that has no valid copy",
                 corrupt_count as u64,
             ),
+            (
+                "volumes_with_discarded_writes",
+                "Volumes with discarded writes that no operator has acknowledged",
+                volumes.with_discarded_writes as u64,
+            ),
             ("lost_blocks", "Blocks without a valid copy on a replica in sync", lost_counts.sum()),
             (
                 "volumes_in_shared_racks",

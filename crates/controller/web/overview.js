@@ -57,6 +57,11 @@ export function renderOverview(cluster) {
         ...badges,
         volumes.with_lost_blocks > 0 &&
           createBadge("lost_blocks", `${formatNumber(volumes.with_lost_blocks)} with lost blocks`),
+        volumes.with_discarded_writes > 0 &&
+          createBadge(
+            "discarded_writes",
+            `${formatNumber(volumes.with_discarded_writes)} with discarded writes`,
+          ),
       ),
     ),
     createPanel(

@@ -77,6 +77,7 @@ export function createVolumeBadges(volume) {
     { class: "badges" },
     (volume.state !== "healthy" || lostCount === 0) && createBadge(volume.state),
     lostCount > 0 && createBadge("lost_blocks", formatCount(lostCount, "lost block")),
+    volume.discarded_writes.length > 0 && createBadge("discarded_writes"),
     isQuarantined && createBadge("quarantined"),
   );
 }

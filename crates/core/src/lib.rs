@@ -10,6 +10,7 @@ pub mod classification;
 pub mod continuity;
 pub mod coordinator;
 pub mod digest;
+pub mod discarded_writes;
 pub mod id;
 pub mod index_set;
 pub mod lineage;

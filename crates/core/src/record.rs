@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     attachment::Attachments,
     continuity::Term,
+    discarded_writes::SavedFiles,
     id::{Incarnation, InstanceId, Name, OwnerId},
     lineage::{Generation, GenerationId, Position, WriteQuorum},
     lost_blocks::LostBlocks,
@@ -240,6 +241,13 @@ pub struct VolumeRecord {
     pub last_scrub: ScrubResult,
     #[serde(default)]
     pub lost_blocks: LostBlocks,
+    /// The members are known to have equal checksums, apart from `lost_blocks`. It is false in the
+    /// records of earlier formats, whose replicas may have lost a write before they had digests.
+    #[serde(default)]
+    pub are_members_compared: bool,
+    /// The guest may have lost these writes. The controller adds and removes files too.
+    #[serde(default, skip_serializing_if = "SavedFiles::is_empty")]
+    pub discarded_writes: SavedFiles,
     /// The controller adds its requests.
     #[serde(default, skip_serializing_if = "SnapshotList::is_unused")]
     pub snapshots: SnapshotList,
@@ -281,6 +289,8 @@ impl VolumeRecord {
             report: OwnerReport::default(),
             last_scrub: ScrubResult::default(),
             lost_blocks: LostBlocks::default(),
+            are_members_compared: true,
+            discarded_writes: SavedFiles::default(),
             snapshots: SnapshotList::default(),
         }
     }

@@ -60,8 +60,14 @@ pub fn explain_state(view: &View, assessment: &Assessment, status: &mut VolumeSt
             status.options.push(option.into());
             format!("its replicas in sync are in fewer than {REPLICA_COUNT} racks")
         }
-        VolumeState::Healthy => "a diverged replica is quarantined".into(),
+        VolumeState::Healthy if assessment.has_quarantined_replica() => {
+            "a diverged replica is quarantined".into()
+        }
+        VolumeState::Healthy => format!("{REPLICA_COUNT} replicas are in sync"),
     });
+    if !status.discarded_writes.is_empty() {
+        explain_discarded_writes(status);
+    }
     if assessment.has_lost_blocks() {
         explain_lost_blocks(assessment, status);
     }
@@ -128,6 +134,19 @@ fn list_quarantine_options(assessment: &Assessment) -> Vec<String> {
 
 fn needs_space(view: &View, assessment: &Assessment, node: &Name) -> bool {
     is_node_full(view, node) || lacks_space(view, assessment.record, node)
+}
+
+fn explain_discarded_writes(status: &mut VolumeStatus) {
+    let reason = status.reason.take().unwrap_or_default();
+    status.reason =
+        Some(format!("{reason}; writes that the guest may have flushed were discarded"));
+    let files = status.discarded_writes.iter().map(|it| format!("{} on {}", it.path, it.node));
+    status.options.push(format!(
+        "Check the guest's data, and then run `mirrorvol volume acknowledge {}`. The discarded \
+         writes are saved in {} (runbook: \"Discarded writes\").",
+        status.name,
+        files.collect::<Vec<_>>().join(", ")
+    ));
 }
 
 fn explain_lost_blocks(assessment: &Assessment, status: &mut VolumeStatus) {

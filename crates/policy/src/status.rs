@@ -1,8 +1,8 @@
 //! A volume's status as the API reports it, with the reason for each replica's state.
 
 use mirrorvol_api::{
-    AttachmentStatus, ByteRange, ReplicaState, ReplicaStatus, ResyncProgress, ScrubStatus,
-    VolumeLimits, VolumeQuery, VolumeState, VolumeStatus,
+    AttachmentStatus, ByteRange, DiscardedWrites, ReplicaState, ReplicaStatus, ResyncProgress,
+    ScrubStatus, VolumeLimits, VolumeQuery, VolumeState, VolumeStatus,
 };
 use mirrorvol_core::{
     attachment::{Access, Attachment, SocketState},
@@ -39,6 +39,7 @@ pub fn list_volumes(view: &View, query: &VolumeQuery) -> (Vec<VolumeStatus>, usi
             let urgency = (
                 entry.state != VolumeState::Unavailable,
                 !entry.has_lost_blocks(),
+                entry.record.discarded_writes.is_empty(),
                 !entry.has_quarantined_replica(),
                 entry.state,
             );
@@ -86,6 +87,9 @@ pub fn describe_volume(view: &View, assessment: &Assessment) -> VolumeStatus {
         is_shared: record.attachments.is_shared(),
         lost_block_count: record.lost_blocks.block_count,
         lost_ranges: list_lost_ranges(assessment),
+        discarded_writes: (record.discarded_writes.get_files().iter())
+            .map(|file| DiscardedWrites { node: file.node.clone(), path: file.path.clone() })
+            .collect(),
         is_scrub_pending: is_scrub_pending(record),
         last_scrub: (scrub.replica_count > 0).then_some(ScrubStatus {
             request: scrub.request,

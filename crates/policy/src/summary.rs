@@ -206,6 +206,7 @@ fn count_volume(counts: &mut VolumeCounts, assessment: &Assessment) {
     } += 1;
     counts.quarantined += usize::from(assessment.has_quarantined_replica());
     counts.with_lost_blocks += usize::from(assessment.has_lost_blocks());
+    counts.with_discarded_writes += usize::from(!assessment.record.discarded_writes.is_empty());
     counts.attached += usize::from(assessment.get_attached_gateway().is_some());
     counts.moving += usize::from(assessment.is_moving());
 }
@@ -232,6 +233,7 @@ fn list_warnings<'a>(
         attachment.is_active() && !view.gateways.contains_key(&attachment.gateway)
     });
     let outdated = records.clone().filter(|record| is_marked_outdated(record));
+    let discarding = records.clone().filter(|record| !record.discarded_writes.is_empty());
     let corrupt = records.filter(|record| record.lost_blocks.block_count > 0);
     let nearly_full_nodes = view.nodes.iter().filter(|(_, node)| {
         node.is_writable() && !node.space.is_full() && node.space.is_below(SpaceThreshold::Warning)
@@ -243,6 +245,10 @@ fn list_warnings<'a>(
              cluster rebuild`",
         ),
         (corrupt.map(|record| &record.name).collect(), "Volumes with lost blocks"),
+        (
+            discarding.map(|record| &record.name).collect(),
+            "Volumes with discarded writes; see `mirrorvol volume status`",
+        ),
         (
             stranded_attachments.map(|attachment| &attachment.gateway).collect(),
             "Gateways with attached clients that are down or cut off from etcd",

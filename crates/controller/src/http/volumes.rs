@@ -8,14 +8,16 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use mirrorvol_api::{
-    ErrorCode, LineageGraph, RECENT_GENERATION_COUNT, SetWriteQuorum, StartedScrub, VolumeEvent,
-    VolumeLimits, VolumeLineage, VolumeQuery, VolumeState, VolumeStatus,
+    AcknowledgeWrites, DiscardedWrites, ErrorCode, LineageGraph, RECENT_GENERATION_COUNT,
+    SetWriteQuorum, StartedScrub, VolumeEvent, VolumeLimits, VolumeLineage, VolumeQuery,
+    VolumeState, VolumeStatus,
     routes::{
-        GET_LINEAGE, GET_LINEAGE_GRAPH, GET_VOLUME, LIST_EVENTS, LIST_VOLUMES, SET_LIMITS,
-        SET_WRITE_QUORUM, START_SCRUB,
+        ACKNOWLEDGE_WRITES, GET_LINEAGE, GET_LINEAGE_GRAPH, GET_VOLUME, LIST_EVENTS, LIST_VOLUMES,
+        SET_LIMITS, SET_WRITE_QUORUM, START_SCRUB,
     },
 };
 use mirrorvol_core::{
+    discarded_writes::SavedFile,
     id::Name,
     lineage::WriteQuorum,
     record::{IoLimits, REPLICA_COUNT, VolumeRecord},
@@ -46,6 +48,7 @@ pub fn build_routes() -> ApiRouter {
         .routes(routes!(set_limits))
         .routes(routes!(set_write_quorum))
         .routes(routes!(start_scrub))
+        .routes(routes!(acknowledge_writes))
 }
 
 /// Lists the status of the volumes. The header `X-Total-Count` gives their number without `limit`.
@@ -188,6 +191,31 @@ async fn start_scrub(
     let request = context.update_volume(&name, change).await?.record.scrub_request;
     context.publish_volume_event(&name, "scrub requested".into());
     Ok(Json(StartedScrub { request }))
+}
+
+/// Removes entries from the volume's `discarded_writes`. Their files stay on the nodes.
+#[utoipa::path(post, path = ACKNOWLEDGE_WRITES.path, params(("volume" = String, Path)), request_body = AcknowledgeWrites, responses((status = OK, body = VolumeStatus)))]
+async fn acknowledge_writes(
+    State(context): State<Arc<Context>>,
+    Path(name): Path<Name>,
+    Json(AcknowledgeWrites { discarded_writes }): Json<AcknowledgeWrites>,
+) -> Reply<VolumeStatus> {
+    context.metadata.check_cluster().await?;
+    let to_file = |DiscardedWrites { node, path }| SavedFile { node, path };
+    let files: Vec<_> = discarded_writes.into_iter().map(to_file).collect();
+    let mut removed_files = Vec::new();
+    let change = |record: &mut VolumeRecord| {
+        removed_files = record.discarded_writes.get_files().to_vec();
+        removed_files.retain(|file| files.contains(file));
+        record.discarded_writes.remove_files(&files);
+        Ok(())
+    };
+    let stored = context.update_volume(&name, change).await?;
+    for SavedFile { node, path } in removed_files {
+        let message = format!("acknowledged the discarded writes in {path} on {node}");
+        context.publish_volume_event(&name, message);
+    }
+    Ok(Json(context.describe_volume(&stored.record)))
 }
 
 pub fn check_available(context: &Context, record: &VolumeRecord) -> Result<(), Failure> {

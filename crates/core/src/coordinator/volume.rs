@@ -12,6 +12,7 @@ use super::{
 use crate::{
     block::BlockHasher,
     classification::Verdict,
+    discarded_writes::SavedFiles,
     lineage::{Generation, Member},
     lost_blocks::may_hide_lost_blocks,
     message::{NodeError, OwnerReply, OwnerRequest, SessionId},
@@ -54,6 +55,8 @@ pub struct OwnedVolume {
     pub window: Window,
     /// The least value that this owner publishes in the record's field of that name.
     pub required_scrub_request: u64,
+    /// The files of saved writes that the record does not name yet.
+    pub unreported_files: SavedFiles,
     /// The ended sessions whose outstanding reads have not been rescheduled yet.
     ended_sessions: VecDeque<SessionId>,
 }
@@ -67,6 +70,7 @@ impl OwnedVolume {
             sessions: Vec::new(),
             window: Window::default(),
             required_scrub_request: 0,
+            unreported_files: SavedFiles::default(),
             ended_sessions: VecDeque::new(),
         }
     }
@@ -319,6 +323,7 @@ impl OwnedVolume {
 
     /// Keeps one session per assigned replica, open and at the volume's size.
     pub fn update_sessions(&mut self) {
+        self.unreported_files.remove_files(self.record.get_stored().discarded_writes.get_files());
         for index in (0..self.sessions.len()).rev() {
             if self.record.get_stored().find_assignment(&self.sessions[index].node).is_none() {
                 self.restart_session(index);

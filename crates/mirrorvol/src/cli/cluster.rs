@@ -160,6 +160,7 @@ fn describe_volumes(status: &ClusterStatus) -> String {
         (counts.read_only, "read-only"),
         (counts.unavailable, "unavailable"),
         (counts.quarantined, "with a quarantined replica"),
+        (counts.with_discarded_writes, "with discarded writes"),
         (counts.moving, "moving"),
     ];
     let others = others.into_iter().filter(|(count, _)| *count > 0);

@@ -5,8 +5,9 @@ use std::collections::HashSet;
 use anyhow::{Result, ensure};
 use clap::{ArgGroup, Args, Subcommand};
 use mirrorvol_api::{
-    CreateVolumes, CreatedVolumes, DEFAULT_MIN_WRITE_REPLICAS, DeleteVolume, MigrationPermit,
-    ResizeVolume, SetWriteQuorum, TakeOverVolume, VolumeLimits, VolumeQuery, VolumeStatus, routes,
+    AcknowledgeWrites, CreateVolumes, CreatedVolumes, DEFAULT_MIN_WRITE_REPLICAS, DeleteVolume,
+    MigrationPermit, ResizeVolume, SetWriteQuorum, TakeOverVolume, VolumeLimits, VolumeQuery,
+    VolumeStatus, routes,
 };
 use mirrorvol_core::{id::Name, lineage::WriteQuorum};
 
@@ -70,7 +71,7 @@ pub enum VolumeCommand {
     },
     /// List volumes
     List {
-        /// Only volumes that are not healthy or have a quarantined replica, the most urgent first
+        /// Only volumes that are not healthy or need an operator, the most urgent first
         #[arg(long)]
         needs_attention: bool,
         /// Only volumes with a replica on this node
@@ -126,6 +127,8 @@ pub enum VolumeCommand {
         #[arg(long)]
         wait: bool,
     },
+    /// Clear the report of a volume's discarded writes, after you have checked the guest's data
+    Acknowledge { name: Name },
     /// Make a replica current without proof. Acknowledged writes that it lacks are lost
     ForcePromote(ForcePromoteOptions),
     /// Keep one replica's history, and discard the histories that diverged from it
@@ -227,11 +230,24 @@ pub async fn run_command(context: &Context, command: VolumeCommand) -> Result<()
         VolumeCommand::Limits { name, limits } => set_limits(context, &name, limits).await,
         VolumeCommand::Top(options) => print_top(context, options).await,
         VolumeCommand::Scrub { name, wait } => scrub_volume(context, &name, wait).await,
+        VolumeCommand::Acknowledge { name } => acknowledge_writes(context, &name).await,
         VolumeCommand::ForcePromote(options) => choice::force_promote(context, options).await,
         VolumeCommand::Resolve(options) => choice::resolve_volume(context, options).await,
         VolumeCommand::Import(options) => transfer::import_volume(context, options).await,
         VolumeCommand::Export(options) => transfer::export_volume(context, options).await,
     }
+}
+
+async fn acknowledge_writes(context: &Context, name: &Name) -> Result<()> {
+    let status = context.api.fetch_value(routes::GET_VOLUME, &[name]).await?;
+    let request = AcknowledgeWrites { discarded_writes: status.discarded_writes };
+    let status = context.api.call_route(routes::ACKNOWLEDGE_WRITES, &[name], &request).await?;
+    let files = request.discarded_writes.iter().map(|it| format!("\n  {}: {}", it.node, it.path));
+    let files: String = files.collect();
+    context.print_result(&status, |_| match files.as_str() {
+        "" => format!("{name} has no discarded writes to acknowledge."),
+        _ => format!("Acknowledged the discarded writes of {name}. Their files remain:{files}"),
+    })
 }
 
 async fn list_volumes(context: &Context, mut query: VolumeQuery) -> Result<Vec<VolumeStatus>> {
