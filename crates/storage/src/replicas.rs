@@ -58,6 +58,8 @@ pub struct ReplicaState {
     pub frozen: Option<FrozenOverlay>,
     pub stamp_policy: StampPolicy,
     pub table: Arc<Table>,
+    /// The space that the ledger holds for `active`.
+    pub charged_bytes: u64,
     /// The data since the newest checkpoint began that suited direct writes.
     pub hole_write_bytes: u64,
     /// The next checkpoint allows direct writes.
@@ -154,6 +156,7 @@ impl ReplicaMap {
             frozen: None,
             stamp_policy,
             table,
+            charged_bytes: 0,
             hole_write_bytes,
             needs_direct_writes,
             direct_writes,

@@ -426,7 +426,8 @@ impl Store for Engine {
     }
 
     fn append_record(&mut self, volume: VolumeId, record: ReplicaRecord) {
-        self.space.charge_record(volume, &record);
+        let state = self.replicas.states.get_mut(&volume).expect("a record has a replica");
+        self.space.charge_record(state, &record);
         self.append_entry(LogEntry::Record(volume, record));
     }
 

@@ -196,6 +196,7 @@ impl Engine {
         let quota = self.choose_merge_quota();
         for state in self.replicas.states.values_mut() {
             checkpoint.add_replica(state, &self.hasher, quota);
+            state.charged_bytes = 0;
         }
         self.running = Some(RunningCheckpoint {
             checkpoint,

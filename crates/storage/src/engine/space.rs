@@ -22,10 +22,13 @@ use crate::{
     config::StorageConfig,
     disk::{DiskError, Operation},
     read::start_checksum_read,
-    replicas::ReplicaMap,
+    replicas::{ReplicaMap, ReplicaState},
     space::{
         SpaceMeasurement,
-        cost::{compute_extent_costs, estimate_extent_bytes, estimate_write_bytes},
+        cost::{
+            compute_extent_costs, estimate_extent_bytes, estimate_overlay_bytes,
+            estimate_write_bytes,
+        },
         ledger::Ledger,
         reservations::Reservations,
     },
@@ -65,7 +68,9 @@ impl Space {
         };
         let measurement = resize_reserve(None)?;
         let used_bytes = volumes.iter().copied().zip(measurement.used_bytes.clone()).collect();
-        let mut ledger = Ledger::new(config, measurement, replicas.active_bytes > 0);
+        let costs = replicas.states.values().map(|state| estimate_overlay_bytes(&state.active));
+        let replayed_bytes = (replicas.active_bytes > 0).then(|| costs.sum());
+        let mut ledger = Ledger::new(config, measurement, replayed_bytes);
         if let Some(length) = ledger.poll_resize(0, Duration::ZERO) {
             ledger.handle_measurement(resize_reserve(Some(length))?);
         }
@@ -88,12 +93,15 @@ impl Space {
                 .any(|&it| self.reservations.has_grant((volume, it), write.extent))
     }
 
-    /// Charges the cost that was granted for `record`, or else its upper bound.
-    pub(super) fn charge_record(&mut self, volume: VolumeId, record: &ReplicaRecord) {
-        let Self { ledger, reservations, .. } = self;
+    /// Charges the cost that was granted for `record`, or else its upper bound. One checkpoint
+    /// allocates at most the whole replica, however often its blocks are written.
+    pub(super) fn charge_record(&mut self, state: &mut ReplicaState, record: &ReplicaRecord) {
+        let (Self { ledger, reservations, .. }, volume) = (self, state.stored.replica.volume);
+        let max_bytes = estimate_extent_bytes(Extent::from_range(0..volume.get_block_count()));
+        let volume = volume.id;
         let has_zeros =
             |blocks: &Blocks| blocks.data.len() < blocks.checksums.get_count() * BLOCK_BYTES;
-        match record {
+        let (cost_bytes, is_trim) = match record {
             ReplicaRecord::Write { write, .. } => {
                 let take_grant = |it| reservations.take_grant((volume, it), write.extent, ledger);
                 let granted_bytes = WRITE_PURPOSES.into_iter().find_map(take_grant);
@@ -101,17 +109,19 @@ impl Space {
                     Content::Data(blocks) => has_zeros(blocks),
                     Content::Zeros { keep_allocated } => !keep_allocated,
                 };
-                let cost_bytes = granted_bytes.unwrap_or_else(|| estimate_write_bytes(write));
-                ledger.add_charge(cost_bytes, is_trim);
+                (granted_bytes.unwrap_or_else(|| estimate_write_bytes(write)), is_trim)
             }
             ReplicaRecord::Install { extents, blocks } => {
                 let key = (volume, ReservationPurpose::Install);
                 let estimate_bytes = || extents.iter().copied().map(estimate_extent_bytes).sum();
                 let granted_bytes = reservations.remove_reservation(key, ledger);
-                ledger.add_charge(granted_bytes.unwrap_or_else(estimate_bytes), has_zeros(blocks));
+                (granted_bytes.unwrap_or_else(estimate_bytes), has_zeros(blocks))
             }
-            _ => {}
-        }
+            _ => return,
+        };
+        let cost_bytes = cost_bytes.min(max_bytes.saturating_sub(state.charged_bytes));
+        state.charged_bytes += cost_bytes;
+        ledger.add_charge(cost_bytes, is_trim);
     }
 
     pub(super) fn cancel_reservation(&mut self, volume: VolumeId, purpose: ReservationPurpose) {

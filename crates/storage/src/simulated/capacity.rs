@@ -13,8 +13,8 @@ use crate::{
 #[derive(Clone)]
 pub(super) struct Capacity {
     size_bytes: u64,
-    /// The space that other users of the file system occupy.
-    foreign_bytes: u64,
+    /// The space that orphans and other users of the file system occupy.
+    pub foreign_bytes: u64,
     reserve_bytes: u64,
     file_system_id: u64,
 }
@@ -35,6 +35,10 @@ impl SimulatedDisk {
     pub fn set_available_bytes(&mut self, available_bytes: u64) {
         self.capacity.foreign_bytes = 0;
         self.capacity.foreign_bytes = self.get_available_bytes().saturating_sub(available_bytes);
+    }
+
+    pub fn get_reserve_bytes(&self) -> u64 {
+        self.capacity.reserve_bytes
     }
 
     pub fn get_available_bytes(&self) -> u64 {

@@ -6,7 +6,7 @@ use mirrorvol_core::{
     replica::{Content, Write},
 };
 
-use crate::{buffer::PAGE_BYTES, disk::FileId, format::stamp::locate_blocks};
+use crate::{buffer::PAGE_BYTES, disk::FileId, format::stamp::locate_blocks, overlay::Overlay};
 
 /// Returns the cost of writing `extent` if none of its pages is allocated in any file.
 pub fn estimate_extent_bytes(extent: Extent) -> u64 {
@@ -24,6 +24,14 @@ pub fn estimate_write_bytes(write: &Write) -> u64 {
         Content::Data(blocks) if blocks.data.is_empty() => 0,
         _ => estimate_extent_bytes(write.extent),
     }
+}
+
+/// Returns the cost of applying `overlay` if none of its pages is allocated in any file.
+pub fn estimate_overlay_bytes(overlay: &Overlay) -> u64 {
+    let preallocated = overlay.zero_ranges.iter().filter(|(_, keep_allocated)| **keep_allocated);
+    let preallocated = preallocated.map(|(blocks, _)| Extent::from_range(blocks.clone()));
+    let written = Extent::merge_blocks(overlay.blocks.keys().copied());
+    preallocated.chain(written).map(estimate_extent_bytes).sum()
 }
 
 /// Returns the cost of writing each of `extents`, whose present `checksums` are known.

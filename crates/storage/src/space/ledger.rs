@@ -51,6 +51,9 @@ struct Resize {
 
 pub struct Ledger {
     min_reserve_bytes: u64,
+    /// The most that the reserve file keeps beyond its required length. It exceeds the variation
+    /// of the charges under a steady load.
+    max_excess_bytes: u64,
     max_margin_bytes: u64,
     max_write_cost_bytes: u64,
     /// While the reserve file shrinks, this shows the expected result.
@@ -78,22 +81,26 @@ pub struct Ledger {
 }
 
 impl Ledger {
-    /// The charges of a replayed log are unknown, but the reserve file held all of them.
-    pub fn new(config: &StorageConfig, measurement: SpaceMeasurement, has_changes: bool) -> Self {
+    /// `replayed_bytes` bounds the cost of the replayed changes, if there are any. Their charges are
+    /// unknown, but the reserve file held all of them, which is a second bound.
+    pub fn new(
+        config: &StorageConfig,
+        measurement: SpaceMeasurement,
+        replayed_bytes: Option<u64>,
+    ) -> Self {
         let min_reserve_bytes = config.get_min_reserve_bytes();
-        let cost_bytes = measurement.reserve_bytes.saturating_sub(min_reserve_bytes / 2);
+        let held_bytes = measurement.reserve_bytes.saturating_sub(min_reserve_bytes / 2);
+        let charge_replay =
+            |bytes: u64| Charges { cost_bytes: bytes.min(held_bytes), has_trims: true };
         // This extent crosses a page boundary in every file.
         let largest_write = Extent { first_block: (1 << 31) - 1, block_count: MAX_MESSAGE_BLOCKS };
         Self {
             min_reserve_bytes,
+            max_excess_bytes: 3 * config.overlay_bytes.min(config.log_bytes),
             max_margin_bytes: config.max_margin_bytes,
             max_write_cost_bytes: estimate_extent_bytes(largest_write),
             measurement,
-            active: if has_changes {
-                Charges { cost_bytes, has_trims: true }
-            } else {
-                Charges::default()
-            },
+            active: replayed_bytes.map(charge_replay).unwrap_or_default(),
             frozen: None,
             unmeasured_bytes: 0,
             granted_bytes: 0,
@@ -258,6 +265,7 @@ impl Ledger {
         let required_bytes = self.min_reserve_bytes + claimed_bytes;
         // The tolerance and the spare space keep the number of resizes logarithmic in the load.
         let tolerance_bytes = self.min_reserve_bytes / 8;
+        let excess_bytes = reserve_bytes.saturating_sub(required_bytes);
         if reserve_bytes + tolerance_bytes < required_bytes && self.can_grow() {
             let has_spare = claimed_bytes > 0 && !self.is_low();
             let spare_bytes = if has_spare {
@@ -267,12 +275,11 @@ impl Ledger {
             };
             let max_bytes = reserve_bytes.saturating_add(available_bytes - GROWTH_OVERHEAD_BYTES);
             (required_bytes + spare_bytes).min(max_bytes)
-        } else if reserve_bytes > required_bytes + tolerance_bytes
-            && (claimed_bytes == 0
-                || self.is_low()
-                || reserve_bytes - required_bytes > available_bytes / 4)
+        } else if claimed_bytes == 0
+            || excess_bytes > tolerance_bytes
+                && (self.is_low() || excess_bytes > self.max_excess_bytes.min(available_bytes / 4))
         {
-            required_bytes
+            reserve_bytes - excess_bytes
         } else {
             reserve_bytes
         }

@@ -10,7 +10,7 @@ use mirrorvol_core::{
 };
 use mirrorvol_storage::{Engine, FileId, SimulatedDisk, StorageConfig};
 
-use crate::model::TestStore;
+use crate::model::{TestStore, build_default_config};
 
 const VOLUME: VolumeId = VolumeId(0);
 const DISK_BYTES: u64 = 6 << 20;
@@ -147,4 +147,35 @@ fn deletion_frees_space_after_other_records_have_filled_the_log() {
     store.delete_replica(VOLUME);
     store.complete_operations();
     assert_eq!(store.disk.get_allocated_bytes(FileId::Image(VOLUME)), 0);
+}
+
+#[test]
+fn restarts_under_load_do_not_grow_the_reserve_file() {
+    let mut store = TestStore::open(SimulatedDisk::new(1), build_default_config(16 << 20), 1);
+    store.create_replica(VOLUME, 64);
+    for _ in 0..20 {
+        store.write_blocks(VOLUME, 0..8);
+        store.complete_operations();
+        assert!(store.disk.get_reserve_bytes() < 2 * store.config.get_min_reserve_bytes());
+        store = store.recover_copy();
+    }
+}
+
+#[test]
+fn repeated_preallocation_reserves_the_replica_once_and_until_its_checkpoint() {
+    const REPLICA_BYTES: u64 = 64 << 20;
+    let blocks = 0..REPLICA_BYTES / BLOCK_BYTES as u64;
+    let mut store = TestStore::open(SimulatedDisk::new(1), build_default_config(4 << 20), 1);
+    store.create_replica(VOLUME, blocks.end);
+    for _ in 0..10 {
+        assert!(store.reserve_blocks(blocks.clone()));
+        store.write_zeros(blocks.clone(), true);
+        assert!(store.disk.get_reserve_bytes() < 3 * REPLICA_BYTES);
+    }
+    // These writes keep some space charged at every moment.
+    while store.engine.get_statistics().checkpoint_count < 3 {
+        store.write_blocks(VOLUME, 0..8);
+        store.complete_operations();
+    }
+    assert!(store.disk.get_reserve_bytes() < REPLICA_BYTES / 2);
 }
