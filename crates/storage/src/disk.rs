@@ -2,6 +2,7 @@
 //!
 //! Submitted operations run in any order. Nothing is durable until a sync says so: a crash may
 //! keep any subset of the unsynced 512-byte sectors, length changes and directory entries.
+//! `tests/storage/conformance.rs` holds the real backends and the simulated disk to this contract.
 
 use std::{collections::BTreeMap, fmt, ops::Range};
 

@@ -18,6 +18,7 @@ mod field_scenarios;
 mod fleet;
 mod formats;
 mod full_disks;
+mod growth_under_load;
 pub mod harness;
 mod inspection;
 mod interface;

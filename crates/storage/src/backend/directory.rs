@@ -2,27 +2,27 @@
 
 use std::{
     collections::BTreeMap,
-    fs::{self, DirBuilder, File, OpenOptions, TryLockError},
+    fs::{self, DirBuilder, File, TryLockError},
     io::{self, IoSlice},
     ops::Range,
     os::{
         fd::AsRawFd,
-        unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt},
+        unix::fs::{DirBuilderExt, FileExt},
     },
     path::{Path, PathBuf},
-    sync::Arc,
-    time::Duration,
 };
 
 use bytes::{BufMut, Bytes, BytesMut};
 use mirrorvol_core::block::ZERO_BLOCK;
-use parking_lot::RwLock;
 use rustix::{
-    fs::{Advice, FallocateFlags, OFlags, SeekFrom},
+    fs::{FallocateFlags, SeekFrom},
     io::{Errno, ReadWriteFlags},
 };
 
-use super::reserve::ReserveFile;
+use super::{
+    open_files::{OpenFile, OpenFiles},
+    reserve::ReserveFile,
+};
 use crate::{
     buffer::{PAGE_BYTES, allocate_aligned, copy_to_pages},
     disk::{DiskError, FileId, Operation, Segment},
@@ -32,7 +32,6 @@ use crate::{
 pub const MAX_BUFFER_COUNT: usize = libc::UIO_MAXIOV as usize;
 /// The unit in which zeros are written or verified where holes are not supported.
 const ZERO_CHUNK_BYTES: u64 = 1 << 20;
-const DESCRIPTOR_RETRY_DELAY: Duration = Duration::from_millis(50);
 
 #[derive(Debug, thiserror::Error)]
 pub enum DirectoryError {
@@ -62,7 +61,7 @@ pub struct Directory {
     handle: File,
     is_in_memory: bool,
     reserve: ReserveFile,
-    open_files: RwLock<BTreeMap<FileId, Arc<File>>>,
+    pub files: OpenFiles,
 }
 
 impl Directory {
@@ -77,7 +76,7 @@ impl Directory {
             let handle = File::open(&path)?;
             let is_in_memory = rustix::fs::fstatfs(&handle)?.f_type == libc::TMPFS_MAGIC;
             let reserve = ReserveFile::new(&path)?;
-            Ok(Self { handle, is_in_memory, reserve, path, open_files: RwLock::default() })
+            Ok(Self { handle, is_in_memory, reserve, files: OpenFiles::new(path.clone()), path })
         };
         let directory =
             open_directory().map_err(|error| DirectoryError::Open { path: path.into(), error })?;
@@ -96,7 +95,7 @@ impl Directory {
     fn wait_for_earlier_writes(&self) -> io::Result<()> {
         let mut files = self.list_files()?.into_keys();
         files.try_for_each(|file| {
-            File::options().write(true).open(self.path.join(file.to_string()))?.lock()
+            File::options().write(true).open(self.files.get_path(file))?.lock()
         })
     }
 
@@ -120,26 +119,21 @@ impl Directory {
         Ok(lengths)
     }
 
-    /// Does not block.
-    pub fn get_open_file(&self, file: FileId) -> Option<Arc<File>> {
-        self.open_files.read().get(&file).cloned()
-    }
-
     pub fn run_operation(&self, operation: &Operation) -> io::Result<Bytes> {
         match *operation {
             Operation::Read { file, ref range } => {
-                return read_range(&*self.open_file(file, false)?, file, range.clone())
+                return read_range(&*self.files.open_file(file, false)?, file, range.clone())
                     .map(BytesMut::freeze);
             }
             Operation::FindData { file, offset } => {
-                let data_offset = find_data(&*self.open_file(file, false)?, offset);
+                let data_offset = find_data(&*self.files.open_file(file, false)?, offset);
                 return Ok(Bytes::copy_from_slice(&data_offset.to_le_bytes()));
             }
             Operation::FindNonZeroPages { file, ref ranges } => {
-                return Ok(find_non_zero_pages(&*self.open_file(file, false)?, file, ranges));
+                return Ok(find_non_zero_pages(&*self.files.open_file(file, false)?, file, ranges));
             }
             Operation::Write { file, ref segments, is_durable } => {
-                let handle = self.open_file(file, false)?;
+                let handle = self.files.open_file(file, false)?;
                 let flags =
                     if is_durable { ReadWriteFlags::DSYNC } else { ReadWriteFlags::empty() };
                 segments.iter().try_for_each(|segment| write_segment(&handle, segment, flags))?;
@@ -151,78 +145,31 @@ impl Directory {
                 }
             }
             Operation::Zero { file, ref range, keep_allocated } => {
-                zero_range(&*self.open_file(file, false)?, file, range.clone(), keep_allocated)?;
+                zero_range(
+                    &*self.files.open_file(file, false)?,
+                    file,
+                    range.clone(),
+                    keep_allocated,
+                )?;
             }
             Operation::SetLength { file, length, discard } => {
-                let handle = self.open_file(file, true)?;
+                let handle = self.files.open_file(file, true)?;
+                let _guard = handle.length_lock.lock();
                 if discard {
                     handle.set_len(0)?;
                 }
                 handle.set_len(length)?;
             }
-            Operation::Sync(file) => self.open_file(file, false)?.sync_data()?,
+            Operation::Sync(file) => self.files.open_file(file, false)?.sync_data()?,
             Operation::Yield => {}
             Operation::SyncDirectory => self.handle.sync_all()?,
-            Operation::Remove(file) => match fs::remove_file(self.close_file(file)) {
-                Err(error) if error.kind() == io::ErrorKind::NotFound => {}
-                result => result?,
-            },
+            Operation::Remove(file) => self.files.remove_file(file)?,
             Operation::ResizeReserve { length, ref volumes } => {
                 return Ok(self.reserve.resize_and_measure(length, volumes)?.to_bytes());
             }
-            Operation::Orphan(file) => {
-                let path = self.close_file(file);
-                // A rename replaces its target, which may be the only complete copy.
-                let mut target = path.with_added_extension("orphaned");
-                while target.try_exists()? {
-                    target.add_extension("orphaned");
-                }
-                fs::rename(&path, target)?;
-            }
+            Operation::Orphan(file) => self.files.orphan_file(file)?,
         }
         Ok(Bytes::new())
-    }
-
-    /// Returns the file's path.
-    fn close_file(&self, file: FileId) -> PathBuf {
-        let handle = self.open_files.write().remove(&file);
-        drop(handle);
-        self.path.join(file.to_string())
-    }
-
-    fn open_file(&self, file: FileId, create: bool) -> io::Result<Arc<File>> {
-        if let Some(handle) = self.get_open_file(file) {
-            return Ok(handle);
-        }
-        let mut options = OpenOptions::new();
-        options.read(true).write(true).create(create).mode(0o600);
-        let handle = loop {
-            match options.open(self.path.join(file.to_string())) {
-                // A lack of file descriptors says nothing about the disk. While it lasts, the
-                // operation looks like one on a hung disk, from which the node recovers by itself.
-                Err(error)
-                    if matches!(
-                        Errno::from_io_error(&error),
-                        Some(Errno::MFILE | Errno::NFILE)
-                    ) =>
-                {
-                    std::thread::sleep(DESCRIPTOR_RETRY_DELAY);
-                }
-                result => break result?,
-            }
-        };
-        handle.lock_shared()?;
-        if file.is_buffered() {
-            rustix::fs::fadvise(&handle, 0, None, Advice::Random)?;
-        } else {
-            // A file system without direct I/O gives the same guarantees through its cache, once
-            // that has dropped the pages whose write-back failed in an earlier process.
-            match rustix::fs::fcntl_setfl(&handle, OFlags::DIRECT) {
-                Err(Errno::INVAL) => rustix::fs::fadvise(&handle, 0, None, Advice::DontNeed)?,
-                result => result?,
-            }
-        }
-        Ok(self.open_files.write().entry(file).or_insert(Arc::new(handle)).clone())
     }
 }
 
@@ -232,8 +179,9 @@ fn read_range(handle: &File, file: FileId, range: Range<u64>) -> io::Result<Byte
     buffer.resize(length, 0);
     let mut filled_bytes = 0;
     while filled_bytes < buffer.len() {
+        let (remainder, offset) = (&mut buffer[filled_bytes..], range.start + filled_bytes as u64);
         let count =
-            handle.read_at(&mut buffer[filled_bytes..], range.start + filled_bytes as u64)?;
+            rustix::io::retry_on_intr(|| rustix::io::pread(handle, &mut *remainder, offset))?;
         filled_bytes += count;
         // A direct read that ends within a page has reached the end of the file.
         if count == 0 || !file.is_buffered() && count % PAGE_BYTES != 0 {
@@ -310,7 +258,7 @@ fn write_back_range(handle: &File, range: Range<u64>) -> io::Result<()> {
 }
 
 fn zero_range(
-    handle: &File,
+    handle: &OpenFile,
     file: FileId,
     range: Range<u64>,
     keep_allocated: bool,
@@ -318,21 +266,60 @@ fn zero_range(
     let allocate = |flags| {
         let flags = flags | FallocateFlags::KEEP_SIZE;
         rustix::io::retry_on_intr(|| {
-            rustix::fs::fallocate(handle, flags, range.start, range.end - range.start)
+            rustix::fs::fallocate(&**handle, flags, range.start, range.end - range.start)
         })
     };
     let result = allocate(FallocateFlags::PUNCH_HOLE)
         .and_then(|()| if keep_allocated { allocate(FallocateFlags::empty()) } else { Ok(()) });
-    if result != Err(Errno::OPNOTSUPP) {
-        return Ok(result?);
+    match result {
+        Err(Errno::OPNOTSUPP) => write_zeros(handle, file, range, keep_allocated),
+        result => Ok(result?),
     }
-    // Many FUSE file systems have no `fallocate`. Reading first keeps a sparse file sparse.
+}
+
+/// Stands in for `fallocate`, which many FUSE file systems lack. Like that call it keeps the length,
+/// and replaces unreadable sectors. Reading first keeps a sparse file sparse.
+fn write_zeros(
+    handle: &OpenFile,
+    file: FileId,
+    range: Range<u64>,
+    keep_allocated: bool,
+) -> io::Result<()> {
     let zeros = copy_to_pages(&[&vec![0; ZERO_CHUNK_BYTES as usize]]);
-    for offset in range.clone().step_by(zeros.len()) {
-        let data = read_range(handle, file, offset..range.end.min(offset + ZERO_CHUNK_BYTES))?;
-        if data != zeros[..data.len()] {
-            handle.write_all_at(&zeros[..data.len()], offset)?;
+    let _guard = handle.length_lock.lock();
+    let end = range.end.min(handle.metadata()?.len());
+    for offset in (range.start..end).step_by(zeros.len()) {
+        let chunk = offset..end.min(offset + ZERO_CHUNK_BYTES);
+        let zeros = &zeros[..(chunk.end - offset) as usize];
+        if keep_allocated || !read_range(handle, file, chunk).is_ok_and(|data| data == zeros) {
+            handle.write_all_at(zeros, offset)?;
         }
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::fs::MetadataExt;
+
+    use mirrorvol_core::id::VolumeId;
+
+    use super::*;
+
+    #[test]
+    fn zeroing_without_fallocate_keeps_the_length_and_allocates_on_request() {
+        const LENGTH: u64 = (3 << 20) + 16;
+        let (directory, file) = (tempfile::tempdir().unwrap(), FileId::Table(VolumeId(1)));
+        let handle = OpenFiles::new(directory.path().into()).open_file(file, true).unwrap();
+        handle.write_all_at(&[1], LENGTH - 1).unwrap();
+        for keep_allocated in [false, true] {
+            write_zeros(&handle, file, 0..2 * LENGTH, keep_allocated).unwrap();
+            let metadata = handle.metadata().unwrap();
+            assert_eq!(
+                (metadata.len(), metadata.blocks() * 512 >= LENGTH),
+                (LENGTH, keep_allocated)
+            );
+            assert!(read_range(&handle, file, 0..LENGTH).unwrap().iter().all(|&byte| byte == 0));
+        }
+    }
 }

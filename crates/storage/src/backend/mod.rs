@@ -6,6 +6,7 @@
 
 mod allocation;
 mod directory;
+mod open_files;
 mod reserve;
 mod ring;
 
@@ -193,9 +194,10 @@ fn create_notifier() -> io::Result<OwnedFd> {
 impl Shared {
     fn run_operation(&self, operation: Operation) -> Result<Bytes, DiskError> {
         let volume_write = match &operation {
-            Operation::Write { file, segments, .. } if !self.directory.is_in_memory() => {
-                let handle = file.get_volume().and_then(|_| self.directory.get_open_file(*file));
-                handle.map(|handle| (*file, segments, handle))
+            Operation::Write { file, segments, .. }
+                if file.get_volume().is_some() && !self.directory.is_in_memory() =>
+            {
+                Some((*file, segments, self.directory.files.open_file(*file, false)?))
             }
             _ => None,
         };
@@ -211,7 +213,7 @@ impl Shared {
         } else {
             self.directory.run_operation(&operation)?;
         }
-        allocation.map(Allocation::release_reservations).transpose()?;
+        allocation.release_reservations()?;
         Ok(Bytes::new())
     }
 }
@@ -252,7 +254,8 @@ impl Disk for FileDisk {
                 Operation::Write { file: FileId::Log, .. } => Some(FileId::Log),
                 _ => None,
             };
-            let handle = inline_file.and_then(|file| self.shared.directory.get_open_file(file));
+            let handle =
+                inline_file.and_then(|file| self.shared.directory.files.get_open_file(file));
             match (&mut self.ring, handle) {
                 (Some(ring), Some(handle)) => ring.push_operation(id, handle, operation),
                 // A commit must not wait behind reads or a checkpoint.

@@ -71,7 +71,7 @@ impl ReserveFile {
         let old_length = if is_sparse { 0 } else { metadata.len() };
         let mut length = length.unwrap_or(metadata.len());
         if length > old_length
-            && ignore_full_disk(allocate_range(handle, old_length..length))?.is_none()
+            && ignore_full_disk(allocate_durably(handle, old_length..length))?.is_none()
         {
             length = old_length;
         }
@@ -97,6 +97,12 @@ fn ignore_full_disk<T>(result: io::Result<T>) -> io::Result<Option<T>> {
         Err(error) if matches!(error.kind(), StorageFull | QuotaExceeded) => Ok(None),
         result => result.map(Some),
     }
+}
+
+/// A commit is a direct overwrite, which syncs no metadata. It could survive a power loss that
+/// undoes the allocation for its blocks.
+fn allocate_durably(handle: &File, range: Range<u64>) -> io::Result<()> {
+    allocate_range(handle, range).and_then(|()| handle.sync_data())
 }
 
 /// The C library's function also works on file systems without the `fallocate` system call.

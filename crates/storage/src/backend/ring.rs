@@ -6,7 +6,6 @@
 
 use std::{
     collections::VecDeque,
-    fs::File,
     io,
     os::fd::{AsRawFd, OwnedFd},
     sync::Arc,
@@ -16,7 +15,7 @@ use bytes::{Buf, Bytes, BytesMut};
 use io_uring::{Builder, IoUring, Probe, opcode, squeue, types::Fd};
 use slab::Slab;
 
-use super::directory::MAX_BUFFER_COUNT;
+use super::{directory::MAX_BUFFER_COUNT, open_files::OpenFile};
 use crate::{
     buffer::{PAGE_BYTES, allocate_aligned},
     disk::{Completion, DiskError, Operation, OperationId},
@@ -40,7 +39,7 @@ enum Direction {
 /// One contiguous read or write. It is issued again for the remainder after a short result.
 struct Transfer {
     operation_key: usize,
-    file: Arc<File>,
+    file: Arc<OpenFile>,
     offset: u64,
     direction: Direction,
 }
@@ -91,7 +90,7 @@ impl Ring {
     }
 
     /// Queues a read, or a write with at least one segment.
-    pub fn push_operation(&mut self, id: OperationId, file: Arc<File>, operation: Operation) {
+    pub fn push_operation(&mut self, id: OperationId, file: Arc<OpenFile>, operation: Operation) {
         let operation_key = self.operations.vacant_key();
         let mut insert_transfer = |offset, direction| {
             self.transfers.insert(Transfer { operation_key, file: file.clone(), offset, direction })
@@ -124,7 +123,7 @@ impl Ring {
     /// Runs one operation on an idle ring, and waits for it.
     pub fn run_operation(
         &mut self,
-        file: Arc<File>,
+        file: Arc<OpenFile>,
         operation: Operation,
     ) -> Result<Bytes, DiskError> {
         self.push_operation(OperationId(0), file, operation);

@@ -32,6 +32,8 @@ pub struct Faults {
     /// The next sync loses a part of the unsynced data and fails.
     pub fail_next_sync: bool,
     pub read_error_percent: u8,
+    /// The search for data finds no holes, as on a file system without `SEEK_DATA`.
+    pub reports_no_holes: bool,
     /// Every operation after this many more fails without effect. It interrupts recovery.
     pub remaining_operation_count: Option<u64>,
     pub silent: Option<SilentFaults>,
@@ -109,7 +111,11 @@ impl SimulatedDisk {
         self.random.shuffle(&mut pending);
         for (_, mut operation) in pending {
             if let Operation::Write { segments, is_durable, .. } = &mut operation {
-                segments.retain(|_| self.random.u8(0..4) > 0);
+                segments.retain_mut(|segment| match self.random.u8(0..8) {
+                    0 | 1 => false,
+                    2 => shorten_segment(segment, &mut self.random),
+                    _ => true,
+                });
                 *is_durable = false;
             }
             if self.random.bool() {
@@ -217,6 +223,11 @@ impl SimulatedDisk {
         self.next_inode
     }
 
+    fn unlink_file(&mut self, file: FileId) {
+        self.entries.remove(&file);
+        self.unsynced_entries.push((file, None));
+    }
+
     fn sync_directory(&mut self) {
         for (file, inode) in self.unsynced_entries.drain(..) {
             match inode {
@@ -231,9 +242,11 @@ impl SimulatedDisk {
     fn write_segments(
         &mut self,
         file: FileId,
-        segments: Vec<Segment>,
+        mut segments: Vec<Segment>,
         is_durable: bool,
     ) -> Result<(), DiskError> {
+        // io_uring issues the segments concurrently, so an error leaves any subset of them.
+        self.random.shuffle(&mut segments);
         let is_failing = std::mem::take(&mut self.faults.fail_next_write);
         for Segment { mut offset, buffers } in segments {
             for data in buffers {
@@ -273,6 +286,9 @@ impl SimulatedDisk {
             target.apply_change(Change::SetLength(0), false);
             target.set_preallocated(0..u64::MAX, false);
         }
+        if length <= target.visible.length {
+            target.set_preallocated(length..u64::MAX, false);
+        }
         target.apply_change(Change::SetLength(length), false);
         Ok(())
     }
@@ -288,6 +304,18 @@ impl SimulatedDisk {
         target.sync_changes();
         Ok(())
     }
+}
+
+/// A fatal signal ends a write through the page cache after any page. Returns whether one is left.
+fn shorten_segment(segment: &mut Segment, random: &mut Rng) -> bool {
+    let mut remaining_bytes =
+        random.usize(..=segment.get_length() as usize) / PAGE_BYTES * PAGE_BYTES;
+    segment.buffers.retain_mut(|buffer| {
+        buffer.truncate(remaining_bytes);
+        remaining_bytes -= buffer.len();
+        !buffer.is_empty()
+    });
+    !segment.buffers.is_empty()
 }
 
 impl Disk for SimulatedDisk {
@@ -311,7 +339,9 @@ impl Disk for SimulatedDisk {
                 return Ok(self.get_file(file)?.visible.read_range(range));
             }
             Operation::FindData { file, offset } => {
-                let data_offset = self.get_file(file)?.visible.find_data(offset);
+                let content = &self.get_file(file)?.visible;
+                let is_data = self.faults.reports_no_holes && offset < content.length;
+                let data_offset = if is_data { offset } else { content.find_data(offset) };
                 return Ok(Bytes::copy_from_slice(&data_offset.to_le_bytes()));
             }
             Operation::FindNonZeroPages { file, ranges } => {
@@ -340,9 +370,10 @@ impl Disk for SimulatedDisk {
             Operation::Sync(file) => self.sync_file(file)?,
             Operation::Yield => {}
             Operation::SyncDirectory => self.sync_directory(),
-            Operation::Remove(file) | Operation::Orphan(file) => {
-                self.entries.remove(&file);
-                self.unsynced_entries.push((file, None));
+            Operation::Remove(file) => self.unlink_file(file),
+            Operation::Orphan(file) => {
+                self.capacity.foreign_bytes += self.get_file(file)?.get_allocated_bytes();
+                self.unlink_file(file);
             }
         }
         Ok(Bytes::new())

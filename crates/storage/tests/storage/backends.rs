@@ -1,6 +1,7 @@
 //! The engine on real file systems, with each backend.
 
 use std::{
+    collections::BTreeMap,
     fs,
     os::unix::fs::{FileExt, MetadataExt},
     path::Path,
@@ -22,12 +23,15 @@ use crate::model::{TestStore, build_default_config, build_small_config};
 
 const VOLUME: VolumeId = VolumeId(5);
 
-/// Calls `test` with a missing directory on the build's file system and on tmpfs. `Backend::Auto`
-/// is io_uring wherever that is allowed.
-fn run_with_each_backend(test: impl Fn(&Path, &dyn Fn() -> FileDisk)) {
-    for parent in [env!("CARGO_TARGET_TMPDIR"), "/dev/shm"] {
+/// Calls `test` with a missing directory on tmpfs, and on the file systems of the build and of
+/// temporary files, either of which may be a tmpfs too. `Backend::Auto` is io_uring wherever that
+/// is allowed.
+pub fn run_with_each_backend(test: impl Fn(&Path, &dyn Fn() -> FileDisk)) {
+    let parents = [env!("CARGO_TARGET_TMPDIR").into(), std::env::temp_dir(), "/dev/shm".into()];
+    let parents = BTreeMap::from(parents.map(|path| (path.metadata().unwrap().dev(), path)));
+    for parent in parents.values() {
         for backend in [Backend::Auto, Backend::ThreadPool] {
-            println!("{backend:?} in {parent}");
+            println!("{backend:?} in {parent:?}");
             let directory = TempDir::new_in(parent).unwrap();
             let path = directory.path().join("node/data");
             test(&path, &|| FileDisk::open(&path, backend).unwrap());

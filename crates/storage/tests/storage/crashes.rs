@@ -35,6 +35,25 @@ fn repeated_crashes_leave_complete_images() {
 }
 
 #[test]
+fn file_system_that_reports_no_holes_loses_nothing() {
+    for seed in 0..40 {
+        let mut store = TestStore::format(seed);
+        for index in 1..=10 {
+            store.run_random_steps(150);
+            let mut disk = store.crash_copy();
+            disk.faults.reports_no_holes = true;
+            store = TestStore::recover(
+                disk,
+                store.config.clone(),
+                seed + index,
+                store.get_candidates(),
+            );
+        }
+        store.verify_shutdown();
+    }
+}
+
+#[test]
 fn crash_at_every_disk_operation_of_a_shutdown_loses_nothing() {
     for seed in 0..60 {
         let mut store = TestStore::format(seed);

@@ -2,6 +2,7 @@
 
 mod backends;
 mod capacity;
+mod conformance;
 mod crashes;
 mod damage;
 mod direct;
