@@ -7,6 +7,10 @@ use std::time::Duration;
 
 /// The root mean square may rise by 20%.
 const PERMITTED_RATIO: f64 = 1.2 * 1.2;
+/// While there is room below the threshold it may rise by 60%, so that the p99 less than doubles.
+const PERMITTED_RATIO_WITH_ROOM: f64 = 1.6 * 1.6;
+/// An interval belongs to a surge if its root mean square is twice that of the earlier ones.
+const SURGE_RATIO: f64 = 2.0 * 2.0;
 /// The mean over this few requests counts if it exceeds the permitted ratio by `BURST_MULTIPLE`.
 const BURST_MEMORY_COUNT: f64 = 200.0;
 const BURST_MULTIPLE: f64 = 1.5;
@@ -49,6 +53,8 @@ pub struct Baseline {
     /// The mean over the recent requests that met background I/O.
     active_mean_square: f64,
     burst_mean_square: f64,
+    /// The consecutive intervals of the present surge, and `active_mean_square` before them.
+    surge: (u32, f64),
     interval: Sums,
 }
 
@@ -61,6 +67,7 @@ impl Baseline {
             period_request_count: 0.0,
             active_mean_square: 0.0,
             burst_mean_square: 0.0,
+            surge: (0, 0.0),
             interval: Sums::default(),
         }
     }
@@ -98,9 +105,15 @@ impl Baseline {
     }
 
     /// Ends an interval with background I/O. The result is below 1 if that has raised the latency
-    /// by more than is permitted.
+    /// by more than is permitted, and infinite if there is no estimate.
     pub fn take_factor(&mut self) -> f64 {
         let interval = std::mem::take(&mut self.interval);
+        let (count, earlier) =
+            if self.surge.0 > 0 { self.surge } else { (0, self.active_mean_square) };
+        let is_surging = interval.slow_count > 0.0
+            && earlier > 0.0
+            && interval.get_mean_square() > earlier * SURGE_RATIO;
+        self.surge = (if is_surging { count + 1 } else { 0 }, earlier);
         for (mean, memory_count) in [
             (&mut self.active_mean_square, ACTIVE_MEMORY_COUNT),
             (&mut self.burst_mean_square, BURST_MEMORY_COUNT),
@@ -110,9 +123,19 @@ impl Baseline {
         }
         let mean_square = self.active_mean_square.max(self.burst_mean_square / BURST_MULTIPLE);
         let ratio = (mean_square / self.estimate.get_mean_square().max(f64::EPSILON)).max(1.0);
-        (PERMITTED_RATIO / ratio)
+        let permitted_ratio = match self.exceeds_threshold() {
+            true => PERMITTED_RATIO,
+            false if self.estimate.request_count < PAUSE_MEMORY_COUNT => return f64::INFINITY,
+            false => PERMITTED_RATIO_WITH_ROOM,
+        };
+        (permitted_ratio / ratio)
             .powf(GAIN * interval.request_count.min(MAX_REQUEST_COUNT))
             .max(MIN_FACTOR)
+    }
+
+    /// Returns for how many intervals the latency has been far above its earlier level.
+    pub fn get_surge_length(&self) -> u32 {
+        self.surge.0
     }
 
     /// Ignores an interval in which other nodes' background I/O may have raised the latency.

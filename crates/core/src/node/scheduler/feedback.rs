@@ -1,7 +1,8 @@
 //! Chooses the rate of background I/O from the latency of foreground requests.
 //!
 //! The rate settles where a small share of requests exceeds a threshold just below the operator's
-//! target. If the foreground load alone exceeds that, the rate settles where it raises the latency
+//! target, or where a noticeable latency has almost doubled. A sudden surge of the latency resets
+//! the rate. If the foreground load alone exceeds the threshold, the rate settles where it raises the latency
 //! by a small share. While the rate is being held back, short pauses measure the latency without
 //! it, so it yields only to latency that it causes. Rates are costs per second.
 
@@ -25,6 +26,12 @@ const SLOW_MEAN_WEIGHT: f64 = 0.05;
 
 /// The rest of the target covers the time that a request spends outside the gateway's window.
 const THRESHOLD_SHARE: f64 = 0.75;
+/// Below this share of the target, the latency may rise by any multiple.
+const NEGLIGIBLE_SHARE: f64 = 0.25;
+/// A surge that lasts this many intervals is no single stall. It holds the rate at its minimum for
+/// `SURGE_HOLD_DURATION`, in which a pause measures the new baseline. Then the rate ramps up again.
+const MIN_SURGE_LENGTH: u32 = 3;
+const SURGE_HOLD_DURATION: Duration = PAUSE_PERIOD;
 
 /// During the ramp-up each request raises the rate by this share, up to `MAX_RAMP_FACTOR` in one
 /// interval. A node that sees few requests ramps up slowly, because it would notice harm late.
@@ -62,6 +69,9 @@ pub struct Feedback {
     unix_time_origin: Duration,
     baseline: Baseline,
     slow_share: SlowShare,
+    negligible_seconds: f64,
+    /// The requests that exceed `negligible_seconds`.
+    noticeable_share: SlowShare,
     rate: f64,
     foreground_rate: f64,
     /// The mean over the intervals with background work.
@@ -69,6 +79,7 @@ pub struct Feedback {
     required_rate: f64,
     last_demand: Option<Duration>,
     yield_end: Duration,
+    hold_end: Duration,
     /// The pending decrease while the rate ramps up.
     ramp_factor: Option<f64>,
     interval: Interval,
@@ -82,12 +93,15 @@ impl Feedback {
             unix_time_origin,
             baseline: Baseline::new(threshold_seconds),
             slow_share: SlowShare::default(),
+            negligible_seconds: latency_target.as_secs_f64() * NEGLIGIBLE_SHARE,
+            noticeable_share: SlowShare::default(),
             rate: MIN_RATE,
             foreground_rate: 0.0,
             background_rate: 0.0,
             required_rate: 0.0,
             last_demand: None,
             yield_end: Duration::ZERO,
+            hold_end: Duration::ZERO,
             ramp_factor: None,
             interval: Interval::default(),
         }
@@ -131,6 +145,7 @@ impl Feedback {
         let seconds = latency.as_secs_f64();
         self.interval.sample_count += 1;
         self.slow_share.record_request(seconds > self.threshold_seconds);
+        self.noticeable_share.record_request(seconds > self.negligible_seconds);
         self.baseline.record_latency(seconds);
     }
 
@@ -188,13 +203,16 @@ impl Feedback {
             self.update_rate(&interval, now);
         } else {
             self.slow_share.discard_requests();
+            self.noticeable_share.discard_requests();
         }
     }
 
     fn update_rate(&mut self, interval: &Interval, now: Duration) {
         let (absolute, relative) = (self.slow_share.take_factor(), self.baseline.take_factor());
         let is_relative = self.baseline.exceeds_threshold();
-        let mut factor = if is_relative { relative } else { absolute };
+        let noticeable = self.noticeable_share.take_factor();
+        let mut factor =
+            if is_relative { relative } else { absolute.min(relative.max(noticeable)) };
         let ramp_factor = self.ramp_factor.map(|pending| (pending * factor).min(1.0));
         self.ramp_factor = ramp_factor
             .filter(|&pending| pending >= if is_relative { 1.0 } else { RAMP_END_FACTOR });
@@ -206,7 +224,12 @@ impl Feedback {
         } else if interval.was_limiting && (factor < 1.0 || is_relative) {
             self.yield_end = now + YIELD_DURATION;
         }
-        if factor < 1.0 || interval.was_limiting {
+        if self.baseline.get_surge_length() == MIN_SURGE_LENGTH {
+            (self.hold_end, self.yield_end) = (now + SURGE_HOLD_DURATION, now + YIELD_DURATION);
+        }
+        if now < self.hold_end {
+            (self.rate, self.ramp_factor) = (MIN_RATE, Some(1.0));
+        } else if factor < 1.0 || interval.was_limiting {
             self.rate = (self.rate * factor).min(self.background_rate * MAX_HEADROOM);
         }
         self.rate =

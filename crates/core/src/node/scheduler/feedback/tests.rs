@@ -59,21 +59,31 @@ impl Model {
 }
 
 #[test]
-fn rate_uses_the_room_below_the_target() {
+fn p99_stays_below_the_target_and_twice_the_healthy_one() {
     for healthy_p99_ms in [1.5, 3.0, 5.0] {
         let (p99_ms, rate) =
             Model::new(healthy_p99_ms).run_load(30, healthy_p99_ms, Some(400.0 * MIB));
-        assert!((5.0..10.0).contains(&p99_ms), "p99 {p99_ms} from {healthy_p99_ms}");
+        assert!(p99_ms < (2.0 * healthy_p99_ms).min(10.0), "p99 {p99_ms} from {healthy_p99_ms}");
         assert!(rate > 100.0 * MIB, "rate {rate} at a healthy p99 of {healthy_p99_ms}");
     }
 }
 
 #[test]
 fn burst_lowers_the_rate_to_its_minimum_within_a_second() {
-    let mut model = Model::new(2.0);
-    assert!(model.run_load(10, 2.0, Some(1000.0 * MIB)).1 > 100.0 * MIB);
-    model.run_load(1, 2.0, Some(0.5 * MIB));
-    assert_eq!(model.feedback.get_rate(), MIN_RATE);
+    for (burst_p99_ms, doubling_rate) in [(8.0, 1000.0 * MIB), (2.0, 0.5 * MIB)] {
+        let mut model = Model::new(2.0);
+        assert!(model.run_load(10, 2.0, Some(1000.0 * MIB)).1 > 100.0 * MIB);
+        model.run_load(1, burst_p99_ms, Some(doubling_rate));
+        assert_eq!(model.feedback.get_rate(), MIN_RATE, "burst_p99_ms={burst_p99_ms}");
+        let (_, rate) = model.run_load(10, 2.0, Some(1000.0 * MIB));
+        assert!(rate > 100.0 * MIB, "rate {rate} after the burst");
+    }
+}
+
+#[test]
+fn negligible_latency_may_rise_by_any_multiple() {
+    let (p99_ms, rate) = Model::new(0.2).run_load(30, 0.2, Some(400.0 * MIB));
+    assert!(p99_ms < 3.0 && rate > 2000.0 * MIB, "p99 {p99_ms}, rate {rate}");
 }
 
 #[test]
