@@ -8,6 +8,7 @@
 mod admin;
 mod contention;
 mod context;
+mod deferral;
 mod interface;
 mod owner_requests;
 mod read_job;
@@ -26,6 +27,7 @@ pub use verifier::{CheckedRequest, WriteVerifier};
 use self::{
     contention::ContentionDetector,
     context::{Context, DurableAction, OwnerAddress},
+    deferral::DeferredRequests,
     read_job::ReadJob,
     reads::Reads,
     resync::Resyncs,
@@ -47,6 +49,7 @@ pub struct Node<S> {
     reads: Reads,
     resyncs: Resyncs,
     space: SpaceAdmission,
+    deferred: DeferredRequests,
     contention: ContentionDetector,
     /// The store's health when the sessions were last checked against it.
     health: StoreHealth,
@@ -61,6 +64,7 @@ impl<S: Store> Node<S> {
             reads: Reads::default(),
             resyncs: Resyncs::new(config.resync_slot_count),
             space: SpaceAdmission::default(),
+            deferred: DeferredRequests::default(),
             contention: ContentionDetector::default(),
             health: StoreHealth::Ready,
             max_file_bytes: u64::MAX,
@@ -149,6 +153,7 @@ impl<S: Store> Node<S> {
         self.handle_health_change();
         self.context.scheduler.update_rate(self.context.get_time());
         loop {
+            self.run_deferred_requests();
             self.run_durable_actions();
             self.finish_reads();
             for (volume, error) in self.resyncs.advance_resyncs(&mut self.context) {
@@ -208,6 +213,7 @@ impl<S: Store> Node<S> {
     fn cancel_session_work(&mut self, volume: VolumeId) {
         self.resyncs.cancel_resync(&mut self.context, volume);
         self.reads.cancel_scrub(volume);
+        self.deferred.cancel_requests(&mut self.context, volume);
         self.space.cancel_reservations(&mut self.context, volume);
     }
 

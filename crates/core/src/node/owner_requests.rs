@@ -4,6 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use super::{
     DurableAction, Node, OwnerAddress,
+    deferral::SessionRequest,
     interface::SaveRequester,
     read_job::{ReadJob, Requester},
     require,
@@ -66,17 +67,35 @@ impl<S: Store> Node<S> {
             OwnerRequest::Close if !is_open => Ok(()),
             _ if !is_open => Err(self.sessions.explain_closed_session(context, owner)),
             request => {
-                let result = context
-                    .check_disk()
-                    .and_then(|()| self.run_request(owner, request, verified_key));
-                if let Err(error) = result {
-                    self.close_session(owner.volume, Some(error));
+                let request = SessionRequest { owner, request, verified_key };
+                match self.deferred.admit_request(context, request) {
+                    Ok(Some(request)) => self.run_session_request(request),
+                    Ok(None) => {}
+                    Err(error) => self.close_session(owner.volume, Some(error)),
                 }
                 Ok(())
             }
         };
         if let Err(error) = refusal {
             self.context.reply_to_owner(owner, OwnerReply::Closed(error));
+        }
+    }
+
+    pub(super) fn run_deferred_requests(&mut self) {
+        while self.can_accept()
+            && let Some(request) = self.deferred.poll_request(&mut self.context)
+        {
+            self.run_session_request(request);
+        }
+    }
+
+    fn run_session_request(
+        &mut self,
+        SessionRequest { owner, request, verified_key }: SessionRequest,
+    ) {
+        let result = self.context.check_disk();
+        if let Err(error) = result.and_then(|()| self.run_request(owner, request, verified_key)) {
+            self.close_session(owner.volume, Some(error));
         }
     }
 

@@ -14,8 +14,8 @@ const FULL_TOLERANCE_BYTES: u64 = 1 << 20;
 pub enum ReservationPurpose {
     /// Writes that the owner has not sequenced yet.
     Write,
-    /// A sequenced write that the node has refused. It may use the margin, because the owner
-    /// cannot withdraw it.
+    /// A sequenced write that the node has refused or deferred. Outside a resync it may use the
+    /// margin, because the owner cannot withdraw it.
     Resend,
     /// The blocks of the next `Install` record.
     Install,

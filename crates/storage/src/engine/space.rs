@@ -192,7 +192,7 @@ impl Engine {
                 summary.lineage.get_last().is_none() && summary.resync_epoch.is_some();
             let margin_bytes = ledger.get_margin_bytes();
             let min_free_bytes = match purpose {
-                ReservationPurpose::Resend => 0,
+                ReservationPurpose::Resend if summary.resync_epoch.is_none() => 0,
                 _ if is_new_copy => SpaceThreshold::NewReplica.to_bytes(margin_bytes),
                 _ => SpaceThreshold::Allocation.to_bytes(margin_bytes),
             };

@@ -459,3 +459,29 @@ fn unreadable_or_foreign_directory_is_refused_untouched() {
         assert!(disk.get_file_ids().into_iter().all(|file| disk.has_same_file(&store.disk, file)));
     }
 }
+
+/// Without the pending stamp, the replica would count as intact while its image is half changed.
+#[test]
+fn old_log_and_watermark_do_not_hide_a_checkpoint_that_merges_checksums() {
+    let (mut store, image) = (build_store(), FileId::Image(VOLUMES[0]));
+    store.write_blocks(VOLUMES[0], 2..16);
+    store.run_checkpoint();
+    let (old_disk, old_count) =
+        (store.disk.clone(), store.engine.get_statistics().checkpoint_count);
+    store.write_blocks(VOLUMES[0], 0..2);
+    let mut changed_count = 0;
+    while store.engine.get_statistics().checkpoint_count == old_count {
+        store.now += store.config.idle_timeout;
+        store.drive();
+        store.disk.complete_random_operation();
+        let mut disk = store.crash_copy();
+        for file in [FileId::Log, FileId::Watermark, FileId::Checkpoint(0), FileId::Checkpoint(1)] {
+            disk.restore_file(&old_disk, file);
+        }
+        if !disk.has_same_file(&old_disk, image) {
+            changed_count += 1;
+            assert!(list_damaged(&open_disk(disk)).contains(&VOLUMES[0]));
+        }
+    }
+    assert!(changed_count > 3, "changed_count={changed_count}");
+}
