@@ -27,7 +27,7 @@ pub struct StorageConfig {
     pub max_append_bytes: u64,
     /// A log batch is closed once it has this size.
     pub batch_bytes: u64,
-    /// A record whose extents have this mean size is written to holes directly, past the log.
+    /// An install whose extents have this mean size is written to holes directly, past the log.
     pub min_direct_write_bytes: u64,
     /// The most log batches that are written concurrently.
     pub commit_depth: usize,
@@ -112,7 +112,7 @@ impl StorageConfig {
         (self.log_bytes / 8).max(2 * self.max_append_bytes).max(MIN_RESERVE_BYTES)
     }
 
-    /// Returns how much a replica writes into holes before a checkpoint starts early, to allow
+    /// Returns how much a resync installs in holes before a checkpoint starts early, to allow
     /// direct writes.
     pub(crate) fn get_early_checkpoint_bytes(&self) -> u64 {
         self.overlay_bytes / 48

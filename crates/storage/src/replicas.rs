@@ -2,10 +2,7 @@
 //!
 //! `apply_aligned_entry` is the only transition, for new entries and for replayed ones.
 
-use std::{
-    collections::{BTreeMap, VecDeque},
-    sync::Arc,
-};
+use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
 use mirrorvol_core::{
@@ -64,8 +61,9 @@ pub struct ReplicaState {
     pub hole_write_bytes: u64,
     /// The next checkpoint allows direct writes.
     pub needs_direct_writes: bool,
-    /// The direct writes that may be retained, and whose data is only in the image.
-    pub direct_writes: VecDeque<Arc<Write>>,
+    /// The retained writes that the log holds without their data. Only recovery adds any: earlier
+    /// releases of format 2 wrote clients' large writes directly too.
+    pub unlogged_writes: Vec<Arc<Write>>,
     /// Recovery checks that the image has these.
     pub replayed_direct_extents: Vec<Extent>,
     /// The size before any replayed record.
@@ -146,7 +144,7 @@ impl ReplicaMap {
 
     fn insert_replica(&mut self, stored: StoredReplica) {
         let volume = stored.replica.volume.id;
-        let (active, stamp_policy, hole_write_bytes, needs_direct_writes, direct_writes) =
+        let (active, stamp_policy, hole_write_bytes, needs_direct_writes, unlogged_writes) =
             Default::default();
         let table = Arc::new(Table::new(&stored.replica.volume, self.tables.clone()));
         let state = ReplicaState {
@@ -159,7 +157,7 @@ impl ReplicaMap {
             charged_bytes: 0,
             hole_write_bytes,
             needs_direct_writes,
-            direct_writes,
+            unlogged_writes,
             replayed_direct_extents: Vec::new(),
         };
         assert!(self.states.insert(volume, state).is_none(), "replica {volume} already exists");
@@ -174,7 +172,7 @@ impl ReplicaMap {
         replica.apply_record(record);
         state.stored.preallocated.apply_record(record);
         let first_retained = replica.retained_writes.front().map_or(u64::MAX, |it| it.sequence);
-        while state.direct_writes.pop_front_if(|write| write.sequence < first_retained).is_some() {}
+        state.unlogged_writes.retain(|write| write.sequence >= first_retained);
 
         let (old_zero_count, data_bytes) = (overlay.zero_ranges.len(), data.len());
         let mut insert_blocks = |extents, checksums: &Checksums| {

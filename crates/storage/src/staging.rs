@@ -1,4 +1,4 @@
-//! The work on a small write's bytes that needs no engine: the copy into the arena, and the digest
+//! The work on a write's bytes that needs no engine: the copy into the arena, and the digest
 //! for the log. The thread that received the write does it while the bytes are in its cache.
 
 use bytes::{Bytes, BytesMut};
@@ -20,20 +20,18 @@ pub struct StagedBlocks {
 pub struct BlockStager {
     arena: SharedArena,
     hasher: BlockHasher,
-    /// A write of this size may go past the log, through another arena.
-    limit_bytes: u64,
     reserved: BytesMut,
 }
 
 impl BlockStager {
-    pub(crate) fn new(arena: SharedArena, hasher: BlockHasher, limit_bytes: u64) -> Self {
-        Self { arena, hasher, limit_bytes, reserved: BytesMut::new() }
+    pub(crate) fn new(arena: SharedArena, hasher: BlockHasher) -> Self {
+        Self { arena, hasher, reserved: BytesMut::new() }
     }
 
     /// Replaces `data` with a copy in the arena. Returns `None` if the engine must copy it itself.
     pub fn stage_blocks(&mut self, data: &mut Bytes) -> Option<StagedBlocks> {
         let length = data.len();
-        if !(1..self.limit_bytes).contains(&(length as u64)) || !length.is_multiple_of(PAGE_BYTES) {
+        if length == 0 || !length.is_multiple_of(PAGE_BYTES) {
             return None;
         }
         if self.reserved.capacity() == 0 {

@@ -1,4 +1,5 @@
-//! Direct writes: large records store their blocks in holes of the image, and are logged without.
+//! Direct writes: a resync's large installs store their blocks in holes of the image, and are
+//! logged without. Clients' writes always pass through the log.
 //!
 //! A record enters the log only after its blocks are durable, and later entries wait behind it. A
 //! crash before that leaves data in a hole, which `recovery/direct.rs` removes. Whenever waiting is
@@ -7,17 +8,14 @@
 //! Invariant: a direct write changes only regions that are zero in the last durable checkpoint and
 //! in the running one, and only if both allow direct writes for that replica.
 
-use std::{
-    collections::{BTreeMap, VecDeque},
-    sync::Arc,
-};
+use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
 use mirrorvol_core::{
     bitmap::REGION_BLOCKS,
     block::{BLOCK_BYTES, Extent, iterate_blocks},
     id::VolumeId,
-    replica::{ReplicaRecord, Write},
+    replica::ReplicaRecord,
     store::StoreHealth,
 };
 
@@ -90,8 +88,7 @@ impl DirectWrites {
 
 impl Engine {
     pub fn create_stager(&self) -> BlockStager {
-        let (arena, hasher) = (self.replicas.arena.clone(), self.hasher.clone());
-        BlockStager::new(arena, hasher, self.config.min_direct_write_bytes)
+        BlockStager::new(self.replicas.arena.clone(), self.hasher.clone())
     }
 
     /// A record with these blocks is then appended without a copy or a pass over its bytes.
@@ -217,14 +214,11 @@ impl Engine {
             self.replicas.active_bytes -= BLOCK_BYTES as u64 - DIRECT_BLOCK_COST_BYTES;
         }
         self.statistics.direct_bytes += data.len() as u64;
-        if let LogEntry::Record(_, ReplicaRecord::Write { write, .. }) = &entry {
-            state.direct_writes.push_back(write.clone());
-        }
         self.log.append_entry(&entry, Bytes::new());
     }
 
-    /// The image has the only durable copy of a retained direct write, which the next owner may
-    /// need. So its blocks are logged before `entry` can overwrite them.
+    /// Logs the blocks that `entry` overwrites, if only the image would hold them: those of waiting
+    /// installs, and those of `unlogged_writes`, which the next owner may need.
     fn log_overwritten_writes(&mut self, entry: &LogEntry) {
         let Some((volume, extents)) = entry.get_extents() else { return };
         let is_overwritten = |it: &WaitingEntry| {
@@ -238,10 +232,10 @@ impl Engine {
             self.log_waiting_entries();
         }
         let state = self.replicas.states.get_mut(&volume).expect("a record has a replica");
-        let is_overwritten = |write: &Arc<Write>| have_overlap(&[write.extent], extents);
-        let overwritten: Vec<_> =
-            state.direct_writes.iter().filter(|it| is_overwritten(it)).cloned().collect();
-        state.direct_writes.retain(|write| !is_overwritten(write));
+        let overwritten: Vec<_> = state
+            .unlogged_writes
+            .extract_if(.., |it| have_overlap(&[it.extent], extents))
+            .collect();
         for write in overwritten {
             self.log_waiting_entries();
             let entry = LogEntry::RetainedWrite(volume, write);
@@ -253,12 +247,14 @@ impl Engine {
     /// direct writes for its replica.
     fn choose_direct_write(&mut self, entry: &LogEntry) -> bool {
         let data_bytes = entry.get_data().len() as u64;
-        let Some((volume, extents)) = entry.get_extents().filter(|(_, extents)| {
-            data_bytes / extents.len().max(1) as u64 >= self.config.min_direct_write_bytes
-                && iterate_blocks(extents).count() * BLOCK_BYTES == data_bytes as usize
-        }) else {
+        let &LogEntry::Record(volume, ReplicaRecord::Install { ref extents, .. }) = entry else {
             return false;
         };
+        if data_bytes / (extents.len().max(1) as u64) < self.config.min_direct_write_bytes
+            || iterate_blocks(extents).count() * BLOCK_BYTES != data_bytes as usize
+        {
+            return false;
+        }
         let is_read = self.has_block_read(volume, extents);
         let state = self.replicas.states.get_mut(&volume).expect("a record has a replica");
         if !extents.iter().all(|extent| state.table.are_regions_zero(extent.to_range()))
@@ -272,17 +268,9 @@ impl Engine {
         state.needs_direct_writes =
             is_allowed || state.hole_write_bytes >= self.config.get_early_checkpoint_bytes();
         self.is_checkpoint_requested |= state.needs_direct_writes && !is_allowed;
-
-        // One entry can make `log_overwritten_writes` log all of these.
-        let retained_bytes: usize = state.direct_writes.iter().map(|it| it.get_data_bytes()).sum();
-        let is_own = |it: &&WaitingEntry| matches!(it.entry, LogEntry::Record(id, ReplicaRecord::Write { .. }) if id == volume);
-        let waiting_bytes: usize =
-            self.direct.waiting.iter().filter(is_own).map(|it| it.data.len()).sum();
         is_allowed
             && !is_read
             && self.health == StoreHealth::Ready
-            && (retained_bytes + waiting_bytes) as u64 + data_bytes
-                <= self.config.max_append_bytes * 3 / 4
             && extents.iter().all(|&extent| can_write_directly(state, extent))
     }
 

@@ -33,7 +33,7 @@ pub enum LogEntry {
     Delete(VolumeId),
     /// The blocks of a direct write have no data in the log.
     Record(VolumeId, ReplicaRecord),
-    /// Repeats an earlier direct write with its data. It has no `LogIndex`.
+    /// Repeats a client's write that an earlier release logged without its data. It has no `LogIndex`.
     RetainedWrite(VolumeId, Arc<Write>),
 }
 

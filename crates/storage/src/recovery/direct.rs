@@ -1,4 +1,6 @@
 //! Recovery of direct writes, whose blocks are in the image and not in the log.
+//!
+//! This release writes only installs directly. A log of an earlier one has clients' writes too.
 
 use std::sync::Arc;
 
@@ -92,7 +94,7 @@ impl<D: Disk> Recovery<'_, D> {
                 return Ok(false);
             };
             *write = Arc::new(Write { content: Content::Data(loaded), ..**write });
-            state.direct_writes.push_back(write.clone());
+            state.unlogged_writes.push(write.clone());
         }
         Ok(true)
     }

@@ -167,12 +167,8 @@ fn checkpoint_keeps_step_with_writers_and_finishes_without_them() {
     const OVERLAY_BYTES: u64 = 64 << 20;
     const FROZEN_BYTES: u64 = OVERLAY_BYTES / 2;
     const WRITE_BYTES: u64 = MAX_MESSAGE_BLOCKS * BLOCK_BYTES as u64;
-    let config = StorageConfig {
-        overlay_bytes: OVERLAY_BYTES,
-        log_bytes: 96 << 20,
-        min_direct_write_bytes: u64::MAX,
-        ..Default::default()
-    };
+    let config =
+        StorageConfig { overlay_bytes: OVERLAY_BYTES, log_bytes: 96 << 20, ..Default::default() };
     let mut store = TestStore::open(SimulatedDisk::new(1), config, 1);
     store.create_replica(VOLUME, OVERLAY_BYTES / BLOCK_BYTES as u64);
     store.write_blocks(VOLUME, 0..1);

@@ -1,4 +1,4 @@
-//! Large writes into holes are written once, and a crash still keeps a durable prefix.
+//! Large installs into holes are written once, and a crash still keeps a durable prefix.
 
 use mirrorvol_core::{
     bitmap::REGION_BLOCKS,
@@ -25,8 +25,14 @@ fn create_store(seed: u64) -> TestStore {
     };
     let mut store = TestStore::open(SimulatedDisk::new(seed), config, seed);
     store.create_replica(VOLUME, REGION_COUNT * REGION_BLOCKS);
+    store.append_record(VOLUME, ReplicaRecord::BeginResync { stream_start: 0 });
     store.complete_operations();
     store
+}
+
+fn install_blocks(store: &mut TestStore, extent: Extent) {
+    let blocks = store.generate_blocks(VOLUME, &[extent], 0);
+    store.append_record(VOLUME, ReplicaRecord::Install { extents: vec![extent], blocks });
 }
 
 /// Mostly stays in `region`, so that writes, trims and reads overlap running direct writes.
@@ -37,17 +43,18 @@ fn run_step(store: &mut TestStore, region: &mut u64) {
     }
     let first_block = *region * REGION_BLOCKS + store.random.u64(0..USED_BLOCKS - 1);
     let extent = Extent { first_block, block_count: store.random.u64(1..8).min(2) };
-    match store.random.u8(0..10) {
+    match store.random.u8(0..12) {
         0..2 => store.start_read(VOLUME, vec![extent]),
         _ if !store.engine.has_capacity() || !store.engine.has_log_space() => {}
         2 => {
             let extent = Extent { first_block: *region * REGION_BLOCKS, block_count: USED_BLOCKS };
             store.append_write(VOLUME, extent, Content::Zeros { keep_allocated: false });
         }
-        _ => {
+        3 => {
             let blocks = store.generate_blocks(VOLUME, &[extent], 0);
             store.append_write(VOLUME, extent, Content::Data(blocks));
         }
+        _ => install_blocks(store, extent),
     }
     for _ in 0..store.random.u8(0..7) {
         store.drive();
@@ -67,7 +74,7 @@ fn assert_holes_are_zero(store: &mut TestStore) {
 #[test]
 fn crash_at_any_point_of_a_direct_write_keeps_a_durable_prefix() {
     let mut direct_bytes = 0;
-    for seed in 0..40 {
+    for seed in 0..50 {
         let (mut store, mut region) = (create_store(seed), 0);
         for index in 1..=300 {
             // Some seeds fill the file system for a while.
@@ -116,7 +123,7 @@ fn old_copy_of_any_file_hides_no_direct_write() {
 fn slow_direct_write_does_not_replace_a_later_write() {
     let mut store = create_store(1);
     for region in 0..3 {
-        store.write_blocks(VOLUME, region * REGION_BLOCKS..region * REGION_BLOCKS + 2);
+        install_blocks(&mut store, Extent { first_block: region * REGION_BLOCKS, block_count: 2 });
         if region < 2 {
             store.complete_operations();
         }
@@ -140,7 +147,7 @@ fn slow_direct_write_does_not_replace_a_later_write() {
 }
 
 #[test]
-fn import_and_rebuild_write_each_byte_once() {
+fn only_a_rebuild_bypasses_the_log() {
     const BLOCK_COUNT: u64 = 16 << 10;
     for is_rebuild in [false, true] {
         let config = StorageConfig { overlay_bytes: 8 << 20, ..build_default_config(32 << 20) };
@@ -152,22 +159,20 @@ fn import_and_rebuild_write_each_byte_once() {
         for first_block in (0..BLOCK_COUNT).step_by(MAX_MESSAGE_BLOCKS as usize) {
             store.run_until(Engine::has_background_capacity);
             let extent = Extent { first_block, block_count: MAX_MESSAGE_BLOCKS };
-            let blocks = store.generate_blocks(VOLUME, &[extent], 0);
             if is_rebuild {
-                store.append_record(
-                    VOLUME,
-                    ReplicaRecord::Install { extents: vec![extent], blocks },
-                );
+                install_blocks(&mut store, extent);
             } else {
-                store.append_write(VOLUME, extent, Content::Data(blocks));
+                store.write_blocks(VOLUME, extent.to_range());
             }
             store.complete_operations();
         }
-        let committed_bytes = store.engine.get_statistics().committed_bytes;
-        assert!(
-            committed_bytes < BLOCK_COUNT * BLOCK_BYTES as u64 / 8,
-            "committed_bytes={committed_bytes}"
-        );
+        let statistics = store.engine.get_statistics();
+        if is_rebuild {
+            let max_bytes = BLOCK_COUNT * BLOCK_BYTES as u64 / 8;
+            assert!(statistics.committed_bytes < max_bytes, "{statistics:?}");
+        } else {
+            assert_eq!(statistics.direct_bytes, 0);
+        }
         store.recover_copy().verify_shutdown();
     }
 }

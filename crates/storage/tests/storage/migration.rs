@@ -15,6 +15,7 @@ use mirrorvol_storage::{Disk, Engine, FileId, Operation, SimulatedDisk};
 
 use crate::model::{TestStore, build_identity, build_small_config};
 
+const FIXTURE: &[u8] = include_bytes!("fixtures/directories-1.bin");
 /// The volume, the blocks and their byte value. All other blocks are zero.
 const CONTENT: [(u64, Range<u64>, u8); 7] = [
     (0, 0..1, 1),
@@ -29,9 +30,9 @@ const CONTENT: [(u64, Range<u64>, u8); 7] = [
 /// A file's name, its length, and the offset and pool index of each allocated page.
 type FixtureFile = (String, u64, Vec<(u64, usize)>);
 
-fn load_directories() -> Vec<SimulatedDisk> {
+pub fn load_directories(fixture: &[u8]) -> Vec<SimulatedDisk> {
     let (pages, directories): (Vec<Bytes>, Vec<Vec<FixtureFile>>) =
-        rmp_serde::from_slice(include_bytes!("fixtures/directories-1.bin")).unwrap();
+        rmp_serde::from_slice(fixture).unwrap();
     let load_directory = |files: Vec<FixtureFile>| {
         let mut disk = SimulatedDisk::new(1);
         for (name, length, page_indexes) in files {
@@ -75,7 +76,7 @@ fn open_and_verify(disk: SimulatedDisk, seed: u64) -> TestStore {
 
 #[test]
 fn migration_survives_a_crash_at_every_disk_operation() {
-    let directories = load_directories();
+    let directories = load_directories(FIXTURE);
     assert!(directories.len() > 30);
     for (seed, directory) in (0..).zip(directories) {
         for operation_count in 0.. {
@@ -106,7 +107,7 @@ fn migration_survives_a_crash_at_every_disk_operation() {
 
 #[test]
 fn migration_does_not_take_a_zeroed_checksum_for_a_hole() {
-    let mut disk = load_directories().pop().unwrap();
+    let mut disk = load_directories(FIXTURE).pop().unwrap();
     disk.overwrite_bytes(FileId::Table(VolumeId(1)), BLOCK_BYTES as u64, &[0; 512]);
     let mut store = TestStore::open(disk, build_small_config(), 1);
     assert_eq!(store.list_lost_checksums(VolumeId(1), Extent::from_range(0..16)), [7]);
