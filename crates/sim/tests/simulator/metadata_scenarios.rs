@@ -34,6 +34,8 @@ fn takeover_from_an_old_record_is_refused() {
             script.attach_writer();
         }
         script.write_block(BLOCKS[0]);
+        // Without the activation, a takeover rightly adopts the write into the old generation.
+        script.wait_until("the activation", |it| it.get_summary(A).prepared.is_none());
         script.crash_writer();
         script.run_for(SECOND);
         script.simulation.cluster.restore_record(0, backup);
