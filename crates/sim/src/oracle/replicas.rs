@@ -68,8 +68,8 @@ impl ReplicaSnapshot {
 pub(super) struct ReplicaModel {
     durable: Option<Arc<ReplicaSnapshot>>,
     unsynced: VecDeque<(u64, Option<Arc<ReplicaSnapshot>>)>,
-    /// The blocks of a discarded history may remain on this node.
-    has_discarded_history: bool,
+    /// The writes of the histories that an operator has discarded. Their blocks may remain here.
+    discarded_writes: BTreeSet<Stamp>,
     /// The blocks of the image that a fault has changed since the last recovery.
     pub faulty_image_blocks: BTreeSet<u64>,
     /// A recovery that replays the log over a lost trailer leaves it to the next one to notice.
@@ -232,7 +232,7 @@ impl Oracle {
                 let branch = Branch::from_summary(get_node_name(node), &before.replica.summary);
                 let is_chosen = self.discards.contains(&branch);
                 ensure!(is_chosen, SilentDiscard, "no operator chose to discard {branch:?}");
-                self.nodes[node].replica.has_discarded_history = true;
+                self.nodes[node].replica.discarded_writes.extend(&before.image);
             }
             ReplicaRecord::BeginResync { .. }
                 if before.replica.fence.epoch >= self.record.last_forced_epoch =>
@@ -302,13 +302,11 @@ impl Oracle {
         target: &ReplicaSnapshot,
         action: &str,
     ) -> CheckResult {
-        if self.nodes[node].replica.has_discarded_history {
-            return Ok(());
-        }
         for (index, &stamp) in target.image.iter().enumerate() {
             ensure!(
                 !self.acknowledged_writes.contains(&stamp)
                     || self.saved_writes.contains(&stamp)
+                    || self.nodes[node].replica.discarded_writes.contains(&stamp)
                     || self.history.contains_stamp(self.record.get_head_id(), index, stamp),
                 SilentDiscard,
                 "{action} of node {node} discards {stamp:?} in {}",

@@ -27,13 +27,14 @@ impl Simulation {
     /// Tells the oracles whether `node` may refuse space: during a fault, and afterwards until its
     /// store has measured ample space.
     pub(super) fn update_space_shortage(&mut self, node: NodeIndex) {
-        let machine = &self.machines[node];
+        let machine = &mut self.machines[node];
         let lacks_space = machine.disk.faults.is_full || machine.has_foreign_data;
         let has_ample_space =
             self.cluster.get_node(node).map(Node::get_store).is_some_and(|store| {
                 !store.is_space_low() && *store.get_health() != StoreHealth::Full
             });
         if lacks_space || has_ample_space && machine.disk.get_pending_count() == 0 {
+            machine.has_lost_reserve &= lacks_space;
             self.cluster
                 .iterate_oracles_mut()
                 .for_each(|it| it.set_space_shortage(node, lacks_space));

@@ -138,7 +138,6 @@ impl Run {
         };
         has_proof
             && assigned.filter(is_working).count() >= record.min_write_replicas
-            && record.last_forced_epoch == 0
             && !oracle.is_affected_by_restore(record.epoch)
             && cluster.continuity.covers_record(record)
     }
