@@ -98,6 +98,8 @@ impl Simulation {
             }
             Fault::SetAvailableBytes(node, available_bytes) => {
                 let machine = &mut self.machines[node];
+                machine.has_lost_reserve |= machine.disk.is_released_space_unused()
+                    && available_bytes < machine.disk.get_available_bytes();
                 machine.disk.set_available_bytes(available_bytes);
                 machine.has_foreign_data = available_bytes < u64::MAX;
                 self.update_space_shortage(node);

@@ -6,7 +6,7 @@ use mirrorvol_core::id::VolumeId;
 
 use super::SimulatedDisk;
 use crate::{
-    disk::{DiskError, FileId},
+    disk::{DiskError, FileId, Operation},
     space::SpaceMeasurement,
 };
 
@@ -17,11 +17,20 @@ pub(super) struct Capacity {
     pub foreign_bytes: u64,
     reserve_bytes: u64,
     file_system_id: u64,
+    /// The submitted operations that found no space and have not succeeded since, each with the
+    /// length of the reserve file at that time.
+    refused_operations: Vec<(Operation, u64)>,
 }
 
 impl Capacity {
     pub fn new(file_system_id: u64) -> Self {
-        Self { size_bytes: 1 << 50, foreign_bytes: 0, reserve_bytes: 0, file_system_id }
+        Self {
+            size_bytes: 1 << 50,
+            foreign_bytes: 0,
+            reserve_bytes: 0,
+            file_system_id,
+            refused_operations: Vec::new(),
+        }
     }
 }
 
@@ -48,6 +57,20 @@ impl SimulatedDisk {
         if self.faults.is_full { 0 } else { available_bytes }
     }
 
+    /// Returns whether the reserve file has shrunk for an operation that has yet to be repeated.
+    pub fn is_released_space_unused(&self) -> bool {
+        let Capacity { refused_operations, reserve_bytes, .. } = &self.capacity;
+        refused_operations.iter().any(|(_, earlier_bytes)| earlier_bytes > reserve_bytes)
+    }
+
+    pub(super) fn track_refusal(&mut self, operation: Operation, error: Option<&DiskError>) {
+        let Capacity { refused_operations, reserve_bytes, .. } = &mut self.capacity;
+        refused_operations.retain(|(refused, _)| *refused != operation);
+        if error == Some(&DiskError::NoSpace) {
+            refused_operations.push((operation, *reserve_bytes));
+        }
+    }
+
     /// Fails unless the holes of `file` within `range` can be allocated.
     pub(super) fn check_space(&self, file: FileId, range: Range<u64>) -> Result<(), DiskError> {
         match self.get_file(file)?.count_hole_bytes(range) {
@@ -63,6 +86,10 @@ impl SimulatedDisk {
     ) -> SpaceMeasurement {
         let max_bytes = self.capacity.reserve_bytes + self.get_available_bytes();
         if let Some(length) = length.filter(|&length| length <= max_bytes) {
+            // The reserve file grows only after the checkpoint, so the rest is never repeated.
+            if length > self.capacity.reserve_bytes {
+                self.capacity.refused_operations.clear();
+            }
             self.capacity.reserve_bytes = length;
         }
         let measure_replica = |&volume| {

@@ -90,7 +90,8 @@ impl SimulatedDisk {
     /// Runs the pending operation at `index`. The next `Engine::drive` sees its completion.
     pub fn complete_operation(&mut self, index: usize) {
         let (id, operation) = self.pending.remove(index);
-        let result = self.execute_operation(operation);
+        let result = self.execute_operation(operation.clone());
+        self.track_refusal(operation, result.as_ref().err());
         self.completions.push(Completion { id, result });
     }
 
