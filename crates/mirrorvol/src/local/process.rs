@@ -123,10 +123,11 @@ pub async fn stop_processes(processes: &[&Process], method: StopMethod) -> Resul
     let signals: &[_] = match method {
         // A process that SIGSTOP has paused handles SIGTERM only after SIGCONT.
         StopMethod::Terminate => &[Signal::TERM, Signal::CONT],
-        StopMethod::Kill => &[Signal::KILL],
+        // All are paused first, so that none reacts to the end of another.
+        StopMethod::Kill => &[Signal::STOP, Signal::KILL],
     };
-    for (_, handle) in &running {
-        signals.iter().try_for_each(|signal| handle.send_signal(*signal))?;
+    for &signal in signals {
+running.iter().try_for_each(|(_, handle)| handle.send_signal(signal))?;
     }
     let deadline = Instant::now() + STOP_TIMEOUT;
     for (process, handle) in &running {

@@ -217,9 +217,7 @@ impl TestCluster {
     /// Kills every process, and starts all but the nodes.
     #[track_caller]
     pub fn crash_cluster(&self) {
-        // An owner that outlived one node would still commit a generation without it.
-        self.kill(&["controller", "gateway"]);
-        self.kill(&["node", "etcd"]);
+        self.kill(&["gateway", "controller", "node", "etcd"]);
         self.start_processes(&["etcd", "controller", "gateway"]);
     }
 
