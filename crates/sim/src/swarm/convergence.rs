@@ -8,6 +8,7 @@ use std::time::Duration;
 use mirrorvol_core::{
     coordinator::IoError,
     id::VolumeId,
+    lineage::Member,
     record::{Availability, OwnerKind, REPLICA_COUNT, ReplicaState},
 };
 use mirrorvol_policy::lineage::is_newer_than_record;
@@ -350,8 +351,20 @@ impl Run {
         let required_count = if record.has_majority_head() { 2 } else { 1 };
         let is_blocked_by_quarantine =
             usable_count < required_count && oracle.iterate_intact_members().any(is_quarantined);
+        // The oracle's members are those of the newest head, which a restored record may lack.
+        let has_history = |member: &&Member| {
+            let replica = cluster.get_replica(get_node_index(&member.node), volume);
+            replica
+                .is_some_and(|it| it.summary.is_intact() && it.summary.lineage.get_last().is_some())
+        };
+        let is_restored_head_unprovable = record.head.as_ref().is_some_and(|head| {
+            oracle.get_record().get_head_id() != head.id
+                && head.members.iter().filter(has_history).count() < required_count
+        });
         (!is_available || record.assignments.is_empty())
-            && (!oracle.has_provable_head() || is_blocked_by_quarantine)
+            && (!oracle.has_provable_head()
+                || is_blocked_by_quarantine
+                || is_restored_head_unprovable)
     }
 
     fn promote_any_replica(&mut self, volume: VolumeIndex) -> CheckResult<bool> {
