@@ -127,7 +127,7 @@ pub async fn stop_processes(processes: &[&Process], method: StopMethod) -> Resul
         StopMethod::Kill => &[Signal::STOP, Signal::KILL],
     };
     for &signal in signals {
-running.iter().try_for_each(|(_, handle)| handle.send_signal(signal))?;
+        running.iter().try_for_each(|(_, handle)| handle.send_signal(signal))?;
     }
     let deadline = Instant::now() + STOP_TIMEOUT;
     for (process, handle) in &running {

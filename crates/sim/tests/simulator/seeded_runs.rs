@@ -1,12 +1,16 @@
 //! Random faults and operator commands.
 
 use mirrorvol_sim::{
-    swarm::{Focus, Workload, run_seeds},
+    simulation::Coverage,
+    swarm::{Focus, Outcome, Workload, run_seeds},
     trace::Trace,
 };
 
 const SEED_COUNT: u64 = 4000;
+const FOCUSED_SEED_COUNT: u64 = 400;
 const PRINTED_LINE_COUNT: usize = 200;
+/// These are built to erase every trace of a write, which is the documented limit.
+const ERASING_DISRUPTIONS: [&str; 2] = ["injected: RollBackMembers", "injected: RestoreMetadata"];
 
 /// If the seeds stop reaching one of these, the checks no longer cover it.
 const EXPECTED_STATES: &[&str] = &[
@@ -46,35 +50,66 @@ const EXPECTED_STATES: &[&str] = &[
     "verdict: diverged, writes past the fork",
 ];
 
-fn trace_seed(seed: u64) -> String {
+fn trace_seed(workload: Workload, seed: u64) -> String {
     let trace = Trace::new();
-    Workload::default().run_seed(seed, trace.clone());
+    workload.run_seed(seed, trace.clone());
     trace.take_text()
+}
+
+/// Runs the first `seed_count` seeds, and panics with the end of a failed one's trace.
+fn check_seeds(workload: Workload, seed_count: u64) -> Coverage {
+    let run_seed = |seed, trace| {
+        let (outcome, mut coverage) = workload.run_seed(seed, trace);
+        if ERASING_DISRUPTIONS.iter().all(|state| coverage.get_count(state) == 0) {
+            coverage.count_state(match outcome {
+                Outcome::Converged => "other disruptions: converged",
+                _ => "other disruptions: not converged",
+            });
+        }
+        (outcome, coverage)
+    };
+    let (failures, coverage) = run_seeds(run_seed, 0..seed_count, 1);
+    if let Some((seed, violation)) = failures.first() {
+        let text = trace_seed(workload, *seed);
+        let lines: Vec<_> = text.lines().collect();
+        println!("{}", lines[lines.len().saturating_sub(PRINTED_LINE_COUNT)..].join("\n"));
+        panic!(
+            "seed {seed}: {violation}. `mirrorvol-sim trace {seed} {workload}` prints the trace"
+        );
+    }
+    coverage
 }
 
 #[test]
 fn promises_hold_and_volumes_converge() {
-    let run_seed = |seed, trace| Workload::default().run_seed(seed, trace);
-    let (failures, coverage) = run_seeds(run_seed, 0..SEED_COUNT, 1);
-    if let Some((seed, violation)) = failures.first() {
-        let text = trace_seed(*seed);
-        let lines: Vec<_> = text.lines().collect();
-        println!("{}", lines[lines.len().saturating_sub(PRINTED_LINE_COUNT)..].join("\n"));
-        panic!("seed {seed}: {violation}. `mirrorvol-sim trace {seed}` prints the whole trace");
-    }
+    let coverage = check_seeds(Workload::default(), SEED_COUNT);
     for state in EXPECTED_STATES {
         assert!(coverage.get_count(state) > 0, "no seed reached {state:?}");
     }
-    // These runs converge too, but the oracle excuses their old data, so they must stay rare.
+    // A documented limit counts as a failure to converge, unless a disruption aimed at it.
+    let converged_count = coverage.get_count("other disruptions: converged");
+    let other_count = coverage.get_count("other disruptions: not converged");
+    assert!(converged_count > other_count * 99, "{other_count} runs beside {converged_count}");
     let limit_count = coverage.get_count("outcome: documented limit");
-    assert!(limit_count < SEED_COUNT * 2 / 100, "limit_count={limit_count}");
+    assert!(limit_count < SEED_COUNT / 100, "limit_count={limit_count}");
     assert!(coverage.get_count("outcome: converged") + limit_count > SEED_COUNT * 99 / 100);
+}
+
+#[test]
+fn promises_hold_in_each_focused_profile() {
+    for workload in Workload::iterate_all().filter(|workload| workload.focus != Focus::General) {
+        let seed_count =
+            if workload.has_snapshots { FOCUSED_SEED_COUNT / 4 } else { FOCUSED_SEED_COUNT };
+        let converged_count = check_seeds(workload, seed_count).get_count("outcome: converged");
+        assert!(converged_count > seed_count * 4 / 5, "{workload}: {converged_count} converged");
+    }
 }
 
 #[test]
 fn seed_determines_the_whole_run() {
     for seed in 0..20 {
-        assert!(trace_seed(seed) == trace_seed(seed), "two runs of seed {seed} differ");
+        let [first, second] = [seed; 2].map(|seed| trace_seed(Workload::default(), seed));
+        assert!(first == second, "two runs of seed {seed} differ");
     }
 }
 
