@@ -42,6 +42,12 @@ impl NodeFaults {
         self.block_events.iter().any(|event| !event.is_repair && event.blocks.contains(&block))
     }
 
+    /// A crash or an old copy of the disk may have undone any repair.
+    pub fn record_restart(&mut self) {
+        self.block_events.retain(|event| !event.is_repair);
+        self.has_read_errors = false;
+    }
+
     /// Returns whether `block` may have been unreadable at any time since `start`.
     pub fn may_be_unreadable(&self, block: u64, start: Instant) -> bool {
         let events = self.block_events.iter().filter(|event| event.blocks.contains(&block));

@@ -156,12 +156,13 @@ impl Oracle {
             );
         }
         model.incarnation = incarnation;
+        model.faults.record_restart();
         model.replica.unsynced.clear();
         model.replica.faulty_image_blocks.clear();
         model.replica.has_unmarked_damage &= !is_damaged;
         model.replica.durable = recovered.map(Arc::new);
         let Some(snapshot) = model.replica.durable.clone() else { return Ok(()) };
-        self.set_read_errors(node, false);
+
         for block in iterate_blocks(&self.layout.list_extents(u64::MAX)) {
             let stamps = self.layout.get_block_stamps(&snapshot.image, block);
             if stamps.is_some_and(|stamps| stamps.contains(&Stamp::UNREADABLE)) {
