@@ -11,7 +11,7 @@ use mirrorvol_core::{
     store::Store,
 };
 
-use super::{Channel, Cluster, Connection, Message, Process};
+use super::{Channel, Cluster, Connection, Message, Process, Volume};
 use crate::{
     naming::{HostIndex, NodeIndex, VolumeIndex, get_node_index, get_node_name},
     observed_store::ObservedStore,
@@ -213,14 +213,19 @@ impl<S: Store> Cluster<S> {
             return Ok(());
         };
         for change in node.get_store_mut().changes.drain(..) {
-            self.volumes[change.volume.0 as usize].oracle.check_change(index, change)?;
+            let Volume { oracle, is_deleted, .. } = &mut self.volumes[change.volume.0 as usize];
+            if change.replica.is_none() && !*is_deleted {
+                oracle.check_removal(index)?;
+            }
+            oracle.check_change(index, change)?;
         }
         for volume in &mut self.volumes {
             volume.oracle.record_durable_index(index, node.get_store().get_durable_index());
         }
         let count = node.get_statistics().bitmap_audit_mismatch_count;
         if std::mem::replace(audit_mismatch_count, count) < count {
-            let is_explained = self.volumes.iter().any(|volume| volume.oracle.has_corruption());
+            let is_explained =
+                self.volumes.iter().any(|volume| volume.oracle.may_have_wrong_checksums());
             ensure!(is_explained, BitmapAudit, "node {index} counts {count} mismatches");
         }
         Ok(())

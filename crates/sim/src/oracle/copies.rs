@@ -30,6 +30,8 @@ pub(super) struct BlockDamage {
     unreadable_blocks: BTreeMap<u64, UnreadableBlock>,
     /// A resync stored these as unreadable, so the product knows that its sources had no valid copy.
     unsupplied_blocks: BTreeSet<u64>,
+    /// `unsupplied_blocks` has ever had an entry.
+    pub has_stored_unreadable_block: bool,
     /// Pairs of a surplus node and a block that was corrupt here before the scrub for that node.
     detectable_blocks: BTreeSet<(NodeIndex, u64)>,
     /// Such pairs of which the disk has yet to show whether the fault made the block corrupt.
@@ -151,6 +153,7 @@ impl Oracle {
         damage.unsupplied_blocks.retain(is_kept);
         damage.detectable_blocks.retain(|(_, block)| is_kept(block));
         damage.unreadable_blocks.retain(|block, _| is_kept(block));
+        damage.has_stored_unreadable_block |= !unreadable_blocks.is_empty();
         damage.unsupplied_blocks.extend(unreadable_blocks.keys());
         damage.unreadable_blocks.extend(unreadable_blocks);
         Ok(())
@@ -181,6 +184,7 @@ impl Oracle {
                 damage.unsupplied_blocks.remove(&block);
                 indexes.zip(stamps).for_each(|(index, stamp)| image[index] = stamp);
             } else {
+                damage.has_stored_unreadable_block = true;
                 damage.unsupplied_blocks.insert(block);
                 damage.unreadable_blocks.insert(block, UnreadableBlock { stamps, checksum });
                 image[indexes].fill(Stamp::UNREADABLE);
@@ -239,6 +243,13 @@ impl Oracle {
             }
         }
         self.check_discarded_writes(node, snapshot, "the deletion")
+    }
+
+    /// Checks that `node` executes the deletion of a replica of an existing volume.
+    pub fn check_removal(&self, node: NodeIndex) -> CheckResult {
+        let is_member = self.iterate_intact_members().any(|member| member == node);
+        ensure!(!is_member, LastCopyRemoved, "node {node} deletes an intact member of the head");
+        Ok(())
     }
 
     /// Checks an idle, scrubbed volume whose nodes have all just recovered: a block is lost only if

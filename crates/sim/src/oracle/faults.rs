@@ -68,6 +68,12 @@ impl Oracle {
         events.any(|event| !event.is_repair && event.blocks.end - event.blocks.start > 1)
     }
 
+    /// Returns whether replicas may have different checksums for a block that no write has changed.
+    pub fn may_have_wrong_checksums(&self) -> bool {
+        self.has_file_damage()
+            || self.nodes.iter().any(|node| node.damage.has_stored_unreadable_block)
+    }
+
     pub fn may_be_corrupt(&self, node: NodeIndex, block: u64) -> bool {
         self.nodes[node].faults.may_be_unreadable(block, Instant::MAX)
     }
@@ -128,7 +134,12 @@ impl Oracle {
                 faults.refusal_time = Some(self.clock);
             }
             // A node repeats the reservation of a refused write only at intervals.
-            OwnerReply::Opened { is_full: true, .. } if faults.has_lacked_space => {
+            OwnerReply::Opened { is_full: true, .. } => {
+                ensure!(
+                    faults.has_lacked_space,
+                    UnexpectedError,
+                    "node {node} has space, but is full"
+                );
                 faults.refused_epochs.insert(epoch);
             }
             OwnerReply::Opened { .. } if faults.refused_epochs.remove(&epoch) => {

@@ -72,6 +72,8 @@ pub(super) struct ReplicaModel {
     discarded_writes: BTreeSet<Stamp>,
     /// The blocks of the image that a fault has changed since the last recovery.
     pub faulty_image_blocks: BTreeSet<u64>,
+    /// The blocks that a resync has ever copied to this node.
+    installed_blocks: BTreeSet<u64>,
     /// A recovery that replays the log over a lost trailer leaves it to the next one to notice.
     has_damaged_trailer: bool,
     /// A promotion has cleared the damage mark without waiting until the damaged file is replaced.
@@ -113,19 +115,13 @@ impl Oracle {
     }
 
     /// Returns whether a fault that did not count as a data loss lets a recovery mark the replica
-    /// as damaged. Recovery cannot tell an old copy of the image from a fault in a direct write,
-    /// which it finds as a corrupt retained write or as a hole.
+    /// as damaged. A lost install, which bypasses the log, looks like an old copy of the image.
     fn has_unnoticed_damage(&self, node: NodeIndex) -> bool {
         let model = &self.nodes[node].replica;
-        let is_retained = |block: &u64| {
-            let states = model.iterate_states().flatten();
-            let mut writes = states.flat_map(|state| &state.replica.retained_writes);
-            writes.any(|it| it.get_data_bytes() > 0 && it.extent.to_range().contains(block))
-        };
-        let mut blocks = model.faulty_image_blocks.iter();
         model.has_damaged_trailer
             || model.has_unmarked_damage
-            || blocks.any(|block| is_retained(block) || self.is_unreadable_hole(node, *block))
+            || (model.faulty_image_blocks.intersection(&model.installed_blocks))
+                .any(|&block| self.is_unreadable_hole(node, block))
     }
 
     /// Checks what `node` found on its disk when `incarnation` started.
@@ -198,6 +194,9 @@ impl Oracle {
             return Ok(());
         };
         self.check_overwrite(node, &before, &record)?;
+        if let ReplicaRecord::Install { extents, .. } = &record {
+            self.nodes[node].replica.installed_blocks.extend(iterate_blocks(extents));
+        }
         self.nodes[node].replica.has_unmarked_damage |= record == ReplicaRecord::Activate
             && before.replica.summary.is_damaged
             && !after.replica.summary.is_damaged;
