@@ -9,10 +9,10 @@ use mirrorvol_core::{
     block::{BLOCK_LENGTH, MAX_MESSAGE_BLOCKS, cover_bytes},
     coordinator::{AllocationRun, IoError, IoReply, IoRequest},
     record::VolumeRecord,
-    snapshot::{Snapshot, SnapshotName, SnapshotRead, SnapshotScan},
+    snapshot::{Snapshot, SnapshotName, SnapshotRead, SnapshotReadError, SnapshotScan},
 };
 use mirrorvol_nbd::{Export, MAX_EXTENT_COUNT, Refusal, Submission};
-use mirrorvol_owner::{OwnerPool, SnapshotReadError, SnapshotReader};
+use mirrorvol_owner::{OwnerPool, SnapshotReader};
 use mirrorvol_wire::Shard;
 use tokio::{runtime::Handle, sync::Mutex, task::JoinSet};
 use tokio_util::sync::CancellationToken;
@@ -86,12 +86,7 @@ impl SnapshotExport {
             (found.list_earlier_snapshots(), gateway.shards.assign_shard());
         let FoundSnapshot { record, snapshot } = found;
         let group_name = format!("{}@", record.name);
-        let reader = SnapshotReader::new(
-            shard.state.clone(),
-            gateway.metadata.clone(),
-            record,
-            RETRY_DURATION,
-        );
+        let reader = SnapshotReader::new(shard.state.clone(), record, RETRY_DURATION);
         let source = Arc::new(Source { snapshot, reader, connection });
         let (allocation, dirty_bitmaps, requests) = Default::default();
         Self { group_name, source, earlier_snapshots, allocation, dirty_bitmaps, shard, requests }

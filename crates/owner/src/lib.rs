@@ -18,5 +18,5 @@ pub use client::VolumeClients;
 pub use events::describe_availability;
 pub use pool::OwnerPool;
 pub use process::{OwnerIdentity, OwnerProcess};
-pub use snapshot_reader::{SnapshotReadError, SnapshotReader};
+pub use snapshot_reader::SnapshotReader;
 pub use volume::{OwnedVolume, VolumeStatus};

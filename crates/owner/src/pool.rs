@@ -53,6 +53,10 @@ impl OwnerPool {
         &self.0.links
     }
 
+    pub(crate) fn get_process(&self) -> &OwnerProcess {
+        &self.0.process
+    }
+
     /// Starts a takeover. The caller has decided that it may displace `stored.record.owner`.
     pub fn acquire(&self, stored: StoredRecord) -> OwnedVolume {
         self.start_driver(|config, owner, now| Coordinator::new(config, owner, stored, now))

@@ -1,7 +1,8 @@
-//! Runs the queries of one snapshot against its volume's nodes. It needs etcd only after all of
-//! them have failed, to learn of a move, a promotion or the snapshot's deletion.
+//! Drives `QueryRunner`s against real nodes, etcd and time, and reports the corrupt copies that
+//! they find.
 
 use std::{
+    collections::BTreeMap,
     sync::{
         Arc,
         atomic::{AtomicUsize, Ordering},
@@ -10,137 +11,124 @@ use std::{
 };
 
 use mirrorvol_core::{
+    coordinator::Event,
     id::Name,
     record::VolumeRecord,
-    snapshot::{QueryError, Snapshot, SnapshotError, SnapshotQuery},
+    snapshot::{
+        QueryRunner, RecordRead, RunnerStep, Snapshot, SnapshotQuery, SnapshotReadError,
+        request_repair,
+    },
 };
-use mirrorvol_metadata::Client;
-use mirrorvol_wire::{AdminError, credentials::generate_random_bytes};
+use mirrorvol_metadata::{Error, get_unix_time_ms};
+use mirrorvol_wire::credentials::generate_random_bytes;
 use parking_lot::Mutex;
 use tokio::{
     sync::Semaphore,
-    time::{Instant, error::Elapsed, sleep, timeout},
+    time::{Instant, sleep, timeout_at},
 };
 
 use crate::OwnerPool;
 
 /// Bounds what one reader adds to a node's queue of background reads.
 const MAX_RUNNING_QUERIES: usize = 32;
-/// A silent node is skipped after this long. Each round over the nodes waits that much longer.
-const REPLY_TIMEOUT: Duration = Duration::from_secs(1);
 const RETRY_DELAY: Duration = Duration::from_millis(200);
-
-#[derive(Debug, thiserror::Error)]
-pub enum SnapshotReadError {
-    #[error(transparent)]
-    Removed(#[from] SnapshotError),
-    #[error("block {block} is corrupt on every replica")]
-    Corrupt { block: u64 },
-    #[error("no replica served the snapshot: {0}")]
-    Unavailable(String),
-}
-
-#[derive(Debug, thiserror::Error)]
-#[error(transparent)]
-enum AttemptError {
-    Query(#[from] QueryError),
-    Node(#[from] AdminError),
-    Timeout(#[from] Elapsed),
-}
+/// A reader reports each node at most this often. The scrub finds that node's other corrupt blocks.
+const REPORT_INTERVAL: Duration = Duration::from_secs(60);
 
 pub struct SnapshotReader {
     pool: OwnerPool,
-    metadata: Client,
     record: Mutex<Arc<VolumeRecord>>,
     /// For how long a query is repeated.
     retry_duration: Duration,
     /// Selects the assignment that is tried first. It starts at random, to spread the readers.
     preferred_index: AtomicUsize,
     permits: Semaphore,
+    report_times: Mutex<BTreeMap<Name, Instant>>,
 }
 
 impl SnapshotReader {
-    pub fn new(
-        pool: OwnerPool,
-        metadata: Client,
-        record: VolumeRecord,
-        retry_duration: Duration,
-    ) -> Self {
+    pub fn new(pool: OwnerPool, record: VolumeRecord, retry_duration: Duration) -> Self {
         let preferred_index = usize::from(u8::from_le_bytes(generate_random_bytes())).into();
         let (record, permits) = (Mutex::new(record.into()), Semaphore::new(MAX_RUNNING_QUERIES));
-        Self { pool, metadata, record, retry_duration, preferred_index, permits }
+        Self {
+            pool,
+            record,
+            retry_duration,
+            preferred_index,
+            permits,
+            report_times: Mutex::default(),
+        }
     }
 
-    /// Runs the query that `create_query` returns, which reads `snapshots`, on one node after another.
+    /// Runs the query that `create_query` returns, which reads `snapshots`.
     pub async fn run_query<Q: SnapshotQuery>(
         &self,
         snapshots: &[&Snapshot],
-        create_query: impl Fn(&VolumeRecord) -> Q,
+        create_query: impl FnOnce(&VolumeRecord) -> Q,
     ) -> Result<Q::Output, SnapshotReadError> {
         let deadline = Instant::now() + self.retry_duration;
         let _permit = self.permits.acquire().await;
-        let mut reply_timeout = REPLY_TIMEOUT;
+        let record = self.record.lock().clone();
+        let snapshots = snapshots.iter().copied().cloned().collect();
+        let first_index = self.preferred_index.load(Ordering::Relaxed);
+        let mut runner = QueryRunner::new(create_query(&record), record, snapshots, first_index);
+        let mut step = runner.start_round();
         loop {
-            let record = self.record.lock().clone();
-            let (first_index, count) =
-                (self.preferred_index.load(Ordering::Relaxed), record.assignments.len());
-            let (mut causes, mut corrupt_blocks) = (Vec::new(), Vec::new());
-            for index in (first_index..first_index + count).map(|index| index % count) {
-                let node = &record.assignments[index].node;
-                match self.query_node(node, create_query(&record), reply_timeout).await {
-                    Ok(output) => {
-                        self.preferred_index.store(index, Ordering::Relaxed);
-                        return Ok(output);
-                    }
-                    Err(AttemptError::Query(QueryError::Corrupt { block })) => {
-                        corrupt_blocks.push(block);
-                    }
-                    Err(error) => causes.push(format!("{node}: {error}")),
+            step = match step {
+                RunnerStep::CallNode { node, request, timeout } => {
+                    let call = self.pool.get_links().call_admin(&node, request);
+                    runner.handle_reply(match timeout_at(Instant::now() + timeout, call).await {
+                        Ok(reply) => reply.map_err(|error| error.to_string()),
+                        Err(_) => Err(format!("no answer within {timeout:?}")),
+                    })
+                }
+                RunnerStep::ReadRecord => {
+                    sleep(RETRY_DELAY).await;
+                    let metadata = &self.pool.get_process().metadata;
+                    let read = match metadata.read_record(&runner.get_record().name).await {
+                        Ok(Some(stored)) => RecordRead::Found(stored.record.into()),
+                        Ok(None) => RecordRead::Missing,
+                        Err(_) => RecordRead::Failed,
+                    };
+                    let step = runner.handle_record(read, Instant::now() >= deadline);
+                    *self.record.lock() = runner.get_record().clone();
+                    step
+                }
+                RunnerStep::Finish(result) => {
+                    self.preferred_index.store(runner.get_assignment_index(), Ordering::Relaxed);
+                    let copies = runner.take_corrupt_copies();
+                    self.report_corruption(runner.get_record(), copies);
+                    return result;
                 }
             }
-            if let (Some(&block), true) = (corrupt_blocks.first(), causes.is_empty()) {
-                return Err(SnapshotReadError::Corrupt { block });
-            }
-            self.reload_record(&record, snapshots).await?;
-            if Instant::now() >= deadline {
-                return Err(SnapshotReadError::Unavailable(causes.join("; ")));
-            }
-            reply_timeout += REPLY_TIMEOUT;
-            sleep(RETRY_DELAY).await;
         }
     }
 
-    async fn query_node<Q: SnapshotQuery>(
-        &self,
-        node: &Name,
-        mut query: Q,
-        reply_timeout: Duration,
-    ) -> Result<Q::Output, AttemptError> {
-        loop {
-            let call = self.pool.get_links().call_admin(node, query.build_request());
-            if let Some(output) = query.handle_reply(timeout(reply_timeout, call).await??)? {
-                return Ok(output);
+    fn report_corruption(&self, record: &VolumeRecord, mut copies: Vec<(Name, u64)>) {
+        let (now, mut report_times) = (Instant::now(), self.report_times.lock());
+        report_times.retain(|_, time| now < *time + REPORT_INTERVAL);
+        copies.retain(|(node, block)| {
+            !record.lost_blocks.contains_block(*block) && !report_times.contains_key(node)
+        });
+        if copies.is_empty() {
+            return;
+        }
+        let process = self.pool.get_process();
+        let blocks: Vec<_> = copies.iter().map(|&(_, block)| block).collect();
+        for (node, block) in copies {
+            if report_times.insert(node.clone(), now).is_none() {
+                process.events.report_event(&record.name, Event::CorruptionFound { node, block });
             }
         }
-    }
-
-    /// Compares whole snapshots, so that a reused name never leads to other content.
-    async fn reload_record(
-        &self,
-        known: &VolumeRecord,
-        snapshots: &[&Snapshot],
-    ) -> Result<(), SnapshotError> {
-        let Ok(stored) = self.metadata.read_record(&known.name).await else { return Ok(()) };
-        let record = stored.map(|it| it.record).filter(|it| it.volume.id == known.volume.id);
-        for &snapshot in snapshots {
-            let found = record.as_ref().map(|it| it.snapshots.find_readable(&snapshot.name));
-            if found.transpose()? != Some(snapshot) {
-                return Err(SnapshotError::NotFound(snapshot.name.clone()));
+        let (metadata, name) = (process.metadata.clone(), record.name.clone());
+        tokio::spawn(async move {
+            let change = |record: &mut VolumeRecord| {
+                request_repair(record, &blocks, get_unix_time_ms());
+                Ok::<_, Error>(())
+            };
+            if let Err(error) = metadata.update_record(&name, change).await {
+                tracing::warn!(volume = %name, %error, "cannot request a scrub of corrupt blocks");
             }
-        }
-        if let Some(record) = record {
-            *self.record.lock() = record.into();
-        }
-        Ok(())
+        });
     }
 }

@@ -17,12 +17,12 @@ use mirrorvol_core::{
     id::Name,
     record::VolumeRecord,
     snapshot::{
-        Snapshot, SnapshotArea, SnapshotError, SnapshotList, SnapshotRequest, SnapshotScan,
-        request_creation, request_deletion,
+        Snapshot, SnapshotArea, SnapshotError, SnapshotList, SnapshotReadError, SnapshotRequest,
+        SnapshotScan, request_creation, request_deletion,
     },
 };
 use mirrorvol_metadata::{SnapshotAttachment, get_unix_time_ms};
-use mirrorvol_owner::{SnapshotReadError, SnapshotReader};
+use mirrorvol_owner::SnapshotReader;
 use mirrorvol_policy::status::describe_attachment;
 use utoipa_axum::routes;
 
@@ -181,8 +181,7 @@ async fn diff_snapshots(
     }
     let [start, end] =
         [offset_bytes.min(new.size_bytes), new.size_bytes].map(|it| it.div_ceil(BLOCK_LENGTH));
-    let (pool, metadata) = (context.owners.clone(), context.metadata.clone());
-    let reader = SnapshotReader::new(pool, metadata, record, REQUEST_TIMEOUT);
+    let reader = SnapshotReader::new(context.owners.clone(), record, REQUEST_TIMEOUT);
     let create_query = |record: &_| SnapshotScan::for_changes(record, old.id, new.id, start..end);
     let blocks =
         reader.run_query(&[old, new], create_query).await.map_err(|error| match error {

@@ -113,6 +113,11 @@ impl ReadJob {
         }
         let is_intact_read = matches!(self.requester, Requester::Admin { head_epoch: Some(_), .. });
         if let Requester::Admin { head_epoch: Some(epoch), .. } = self.requester {
+            // A replica whose history was discarded keeps its blocks, which may be partly resynced.
+            require(
+                replica.summary.lineage.get_last().is_some(),
+                "the replica must have a history",
+            )?;
             let mut later = replica.summary.lineage.iter().rev().take_while(|it| it.epoch > epoch);
             require(!later.any(|it| it.is_forced()), "head_epoch must cover every promotion")?;
         }

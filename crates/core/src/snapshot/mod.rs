@@ -12,6 +12,7 @@ mod list;
 mod map;
 mod query;
 mod read;
+mod runner;
 mod scan;
 #[cfg(test)]
 mod tests;
@@ -25,6 +26,7 @@ pub use self::{
     },
     query::{QueryError, SnapshotQuery},
     read::SnapshotRead,
+    runner::{QueryRunner, RecordRead, RunnerStep, SnapshotReadError, request_repair},
     scan::SnapshotScan,
 };
 pub(crate) use self::{

@@ -1,7 +1,8 @@
-//! What the readers of snapshots share. They need neither ownership nor a current replica.
+//! What the queries of snapshots share. They need neither ownership nor a current replica.
 //!
-//! An intact replica has the content of some position. A snapshot's id is unique to the write that
-//! created it, so a directory with that id proves that the replica holds the whole snapshot.
+//! The proof of a query has two parts. The node answers only if its replica has a history and the
+//! content of its position. A snapshot's id is unique to the write that created it, so a directory
+//! with that id shows that this position, and each later one, holds the whole snapshot.
 
 use std::collections::BTreeMap;
 
@@ -9,14 +10,13 @@ use bytes::Bytes;
 
 use super::{Directory, SnapshotArea};
 use crate::{
-    block::{BLOCK_BYTES, BlockHasher, Extent},
+    block::{BLOCK_BYTES, BlockHasher, Checksum, Extent},
     lineage::Position,
-    message::{AdminReply, AdminRequest},
-    record::VolumeRecord,
+    message::AdminReply,
     replica::VolumeDescriptor,
 };
 
-/// After any error, the caller may start the query again on another replica.
+/// Why one replica did not answer a query.
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
 pub enum QueryError {
     #[error("the replica does not hold the snapshot")]
@@ -27,87 +27,96 @@ pub enum QueryError {
     Interrupted,
     #[error("the node sent an invalid reply")]
     InvalidReply,
+    /// The node refused a request, or did not answer it.
+    #[error("{0}")]
+    Node(String),
 }
 
-/// A sequence of requests to one replica.
+/// One request of a query.
+pub enum ReplicaRead {
+    /// The indexes are ascending.
+    Blocks(Vec<u64>),
+    Checksums(Extent),
+}
+
+/// A sequence of requests to one replica. `QueryRunner` chooses the replicas.
 pub trait SnapshotQuery {
     type Output;
 
-    fn build_request(&self) -> AdminRequest;
+    /// Forgets all that is specific to one replica.
+    fn restart_query(&mut self);
 
-    /// Returns `None` if another request is needed.
-    fn handle_reply(&mut self, reply: AdminReply) -> Result<Option<Self::Output>, QueryError>;
+    fn get_next_read(&self) -> ReplicaRead;
+
+    /// Returns `None` if another request is needed. After `QueryError::Corrupt`, it may be called
+    /// again with a more complete sample of the same reply.
+    fn handle_blocks(&mut self, sample: &Sample) -> Result<Option<Self::Output>, QueryError>;
+
+    fn handle_checksums(&mut self, _: Position, _: AdminReply) -> Result<(), QueryError> {
+        Err(QueryError::InvalidReply)
+    }
 }
 
-/// The volume that a query reads.
-#[derive(Clone, Hash)]
-pub(super) struct Source {
-    volume: VolumeDescriptor,
-    head_epoch: u64,
-    pub area: SnapshotArea,
-}
-
-/// The valid blocks of one reply, which all belong to `position`.
-pub(super) struct Sample {
-    pub position: Position,
-    pub directory: Directory,
-    blocks: BTreeMap<u64, Bytes>,
+/// The blocks of one reply, which all belong to `position`.
+pub struct Sample {
+    pub(super) position: Position,
+    valid_blocks: BTreeMap<u64, (Checksum, Bytes)>,
+    corrupt_blocks: BTreeMap<u64, Checksum>,
 }
 
 impl Sample {
-    pub fn get_block(&self, block: u64) -> Result<&Bytes, QueryError> {
-        self.blocks.get(&block).ok_or(QueryError::Corrupt { block })
-    }
-}
-
-impl Source {
-    pub fn new(record: &VolumeRecord) -> Self {
-        let (volume, head_epoch) = (record.volume, record.head.as_ref().map_or(0, |it| it.epoch));
-        Self {
-            volume,
-            head_epoch,
-            area: volume.snapshot_area.expect("a volume with a snapshot has an area"),
-        }
-    }
-
-    /// `indexes` are ascending, and include the directory.
-    pub fn build_block_request(&self, indexes: &[u64]) -> AdminRequest {
-        self.build_request(Extent::merge_blocks(indexes.iter().copied()), false)
-    }
-
-    pub fn build_table_request(&self, extent: Extent) -> AdminRequest {
-        self.build_request(vec![extent], true)
-    }
-
-    fn build_request(&self, extents: Vec<Extent>, is_table_read: bool) -> AdminRequest {
-        let (volume, head_epoch) = (self.volume.id, self.head_epoch);
-        AdminRequest::ReadIntact { volume, head_epoch, extents, is_table_read }
-    }
-
-    /// Verifies the reply to `build_block_request(indexes)`.
-    pub fn decode_sample(&self, indexes: &[u64], reply: AdminReply) -> Result<Sample, QueryError> {
-        let AdminReply::Intact { position, content } = reply else {
+    /// Verifies the answer to `ReplicaRead::Blocks(indexes)`.
+    pub(super) fn decode_reply(
+        volume: &VolumeDescriptor,
+        indexes: &[u64],
+        position: Position,
+        content: AdminReply,
+    ) -> Result<Self, QueryError> {
+        let AdminReply::Blocks { blocks, corrupt_blocks: mut invalid_blocks } = content else {
             return Err(QueryError::InvalidReply);
         };
-        let blocks = match *content {
-            AdminReply::Blocks { blocks, corrupt_blocks }
-                if blocks.has_block_count(indexes.len() as u64) =>
-            {
-                let hasher = BlockHasher::new(self.volume.checksum_key);
-                let mismatches = blocks.find_mismatches(&hasher, indexes.iter().copied());
-                let mut data = blocks.to_data();
-                let mut valid: BTreeMap<_, _> =
-                    indexes.iter().map(|&block| (block, data.split_to(BLOCK_BYTES))).collect();
-                for block in corrupt_blocks.iter().chain(&mismatches) {
-                    valid.remove(block);
-                }
-                valid
+        if !blocks.has_block_count(indexes.len() as u64) {
+            return Err(QueryError::InvalidReply);
+        }
+        let hasher = BlockHasher::new(volume.checksum_key);
+        invalid_blocks.extend(blocks.find_mismatches(&hasher, indexes.iter().copied()));
+        let (mut data, mut valid_blocks, mut corrupt_blocks) =
+            (blocks.to_data(), BTreeMap::new(), BTreeMap::new());
+        for (&block, checksum) in indexes.iter().zip(blocks.checksums.iter()) {
+            let content = data.split_to(BLOCK_BYTES);
+            if invalid_blocks.contains(&block) {
+                corrupt_blocks.insert(block, checksum);
+            } else {
+                valid_blocks.insert(block, (checksum, content));
             }
-            _ => return Err(QueryError::InvalidReply),
-        };
-        let mut sample = Sample { position, directory: Directory::default(), blocks };
-        sample.directory =
-            Directory::from_block(&self.area, sample.get_block(self.area.get_directory_block())?);
-        Ok(sample)
+        }
+        Ok(Self { position, valid_blocks, corrupt_blocks })
+    }
+
+    pub(super) fn get_block(&self, block: u64) -> Result<&Bytes, QueryError> {
+        self.valid_blocks.get(&block).map(|(_, data)| data).ok_or(QueryError::Corrupt { block })
+    }
+
+    pub(super) fn read_directory(&self, area: &SnapshotArea) -> Result<Directory, QueryError> {
+        Ok(Directory::from_block(area, self.get_block(area.get_directory_block())?))
+    }
+
+    pub(super) fn list_corrupt_blocks(&self) -> Vec<u64> {
+        self.corrupt_blocks.keys().copied().collect()
+    }
+
+    /// Replaces corrupt blocks by the copies in `other` that are proven equal to them, by an equal
+    /// position or an equal checksum. A zero checksum on a corrupt block proves nothing.
+    pub(super) fn replace_corrupt_blocks(&mut self, other: Self) {
+        for (block, (checksum, data)) in other.valid_blocks {
+            let is_equal = |&expected: &Checksum| {
+                other.position == self.position
+                    || expected == checksum && expected != Checksum::ZERO
+            };
+            if self.corrupt_blocks.get(&block).is_some_and(is_equal) {
+                self.corrupt_blocks.remove(&block);
+                self.valid_blocks.insert(block, (checksum, data));
+            }
+        }
     }
 }

@@ -1,26 +1,27 @@
-//! Reads blocks of a snapshot from one replica, while the volume is being written.
+//! Reads blocks of a snapshot, while the volume is being written.
 //!
-//! The result comes from a single reply, which has the directory, the map pages and the data as of
-//! one position. The replies before it only show which blocks to request.
+//! Each block comes from a single reply, which has the directory, the map pages and the data as of
+//! one position. The replies before it only show which blocks to request. A snapshot's content never
+//! changes, so different blocks may come from different replies and replicas.
 
 use bytes::Bytes;
 
 use super::{
-    MAP_PAGE_ENTRIES, MapPage, QueryError, SavedBlock, SnapshotQuery,
-    query::{Sample, Source},
+    MAP_PAGE_ENTRIES, MapPage, QueryError, SavedBlock, SnapshotArea, SnapshotQuery,
+    query::{ReplicaRead, Sample},
 };
 use crate::{
     block::{Extent, MAX_MESSAGE_BLOCKS, ZERO_BLOCK},
     id::SnapshotId,
-    message::{AdminReply, AdminRequest},
     record::VolumeRecord,
 };
 
-#[derive(Clone, Hash)]
 pub struct SnapshotRead {
-    source: Source,
+    area: SnapshotArea,
     snapshot: SnapshotId,
     extent: Extent,
+    /// One entry for each block of `extent`.
+    contents: Vec<Option<Bytes>>,
     /// The replica's blocks for the next request, ascending.
     indexes: Vec<u64>,
 }
@@ -30,66 +31,98 @@ impl SnapshotRead {
     pub fn new(record: &VolumeRecord, snapshot: SnapshotId, extent: Extent) -> Self {
         let limit = (extent.first_block + 1).next_multiple_of(MAX_MESSAGE_BLOCKS);
         assert!(extent.get_end() <= limit, "{extent:?} crosses block {limit}");
-        let source = Source::new(record);
-        Self { indexes: vec![source.area.get_directory_block()], source, snapshot, extent }
+        let area = record.volume.snapshot_area.expect("a volume with a snapshot has an area");
+        let contents = vec![None; extent.block_count as usize];
+        Self { indexes: vec![area.get_directory_block()], area, snapshot, extent, contents }
     }
 
     fn is_requested(&self, block: &u64) -> bool {
         self.indexes.binary_search(block).is_ok()
     }
 
-    /// Returns the replica's block for each block of `extent`, or `None` where that is zero.
-    fn locate_blocks(
+    fn list_missing_blocks(&self) -> Vec<u64> {
+        let pairs = self.extent.to_range().zip(&self.contents);
+        pairs.filter(|(_, content)| content.is_none()).map(|(block, _)| block).collect()
+    }
+
+    /// Returns the replica's block that holds the snapshot's `block`, or `None` if that is zero.
+    /// `pages` has the index and, if it is valid, the content of each layer's map page.
+    fn locate_block(
         &self,
-        sample: &Sample,
-        map_blocks: &[u64],
-    ) -> Result<Vec<Option<u64>>, QueryError> {
-        let mut addresses: Vec<_> = self.extent.to_range().map(Some).collect();
-        for &map_block in map_blocks.iter().rev() {
-            let page = MapPage::from_block(sample.get_block(map_block)?);
-            for (block, address) in self.extent.to_range().zip(&mut addresses) {
-                match page.get_entry(block) {
-                    None => {}
-                    Some(SavedBlock::Zero) => *address = None,
-                    Some(SavedBlock::Pooled(it)) if self.source.area.get_pool().contains(&it) => {
-                        *address = Some(it);
-                    }
-                    Some(_) => return Err(QueryError::Corrupt { block: map_block }),
+        block: u64,
+        pages: &[(u64, Option<MapPage>)],
+    ) -> Result<Option<u64>, QueryError> {
+        for (map_block, page) in pages {
+            match page.as_ref().map(|page| page.get_entry(block)) {
+                Some(None) => {}
+                Some(Some(SavedBlock::Zero)) => return Ok(None),
+                Some(Some(SavedBlock::Pooled(it))) if self.area.get_pool().contains(&it) => {
+                    return Ok(Some(it));
                 }
+                _ => return Err(QueryError::Corrupt { block: *map_block }),
             }
         }
-        Ok(addresses)
+        Ok(Some(block))
+    }
+
+    /// Stores the blocks that `sample` supplies, and returns the addresses of the others. A corrupt
+    /// block is an error only once all of those addresses have been requested.
+    fn collect_blocks(
+        &mut self,
+        sample: &Sample,
+        map_blocks: &[u64],
+    ) -> Result<Vec<u64>, QueryError> {
+        let decode_page =
+            |&block: &u64| (block, sample.get_block(block).ok().map(|it| MapPage::from_block(it)));
+        let pages: Vec<_> = map_blocks.iter().map(decode_page).collect();
+        let (mut addresses, mut first_error) = (Vec::new(), None);
+        for block in self.list_missing_blocks() {
+            match self.locate_block(block, &pages) {
+                Ok(address) => {
+                    let content = match address {
+                        Some(address) => sample.get_block(address).cloned(),
+                        None => Ok(Bytes::from_static(&ZERO_BLOCK)),
+                    };
+                    addresses.extend(address.filter(|_| content.is_err()));
+                    first_error = first_error.or(content.clone().err());
+                    self.contents[(block - self.extent.first_block) as usize] = content.ok();
+                }
+                Err(error) => first_error = first_error.or(Some(error)),
+            }
+        }
+        let is_final = addresses.iter().all(|address| self.is_requested(address));
+        first_error.filter(|_| is_final).map_or(Ok(addresses), Err)
     }
 }
 
 impl SnapshotQuery for SnapshotRead {
     type Output = Bytes;
 
-    fn build_request(&self) -> AdminRequest {
-        self.source.build_block_request(&self.indexes)
+    fn restart_query(&mut self) {
+        self.indexes = vec![self.area.get_directory_block()];
     }
 
-    fn handle_reply(&mut self, reply: AdminReply) -> Result<Option<Bytes>, QueryError> {
-        let (area, sample) = (self.source.area, self.source.decode_sample(&self.indexes, reply)?);
-        let layers = sample.directory.find_layers(self.snapshot).ok_or(QueryError::NotFound)?;
+    fn get_next_read(&self) -> ReplicaRead {
+        ReplicaRead::Blocks(self.indexes.clone())
+    }
+
+    fn handle_blocks(&mut self, sample: &Sample) -> Result<Option<Bytes>, QueryError> {
+        let directory = sample.read_directory(&self.area)?;
+        let layers = directory.find_layers(self.snapshot).ok_or(QueryError::NotFound)?;
         let page_index = self.extent.first_block / MAP_PAGE_ENTRIES;
         let mut indexes: Vec<_> =
-            layers.iter().map(|layer| area.get_map_block(layer.slot, page_index)).collect();
+            layers.iter().map(|layer| self.area.get_map_block(layer.slot, page_index)).collect();
         if indexes.iter().all(|block| self.is_requested(block)) {
-            let addresses = self.locate_blocks(&sample, &indexes)?;
-            if addresses.iter().flatten().all(|block| self.is_requested(block)) {
-                let get_data = |address: Option<u64>| match address {
-                    Some(block) => sample.get_block(block).map(|data| &data[..]),
-                    None => Ok(&ZERO_BLOCK[..]),
-                };
-                let parts: Result<Vec<_>, _> = addresses.into_iter().map(get_data).collect();
-                return Ok(Some(parts?.concat().into()));
+            let addresses = self.collect_blocks(sample, &indexes)?;
+            if addresses.is_empty() {
+                let parts: Vec<_> = self.contents.iter().flatten().map(|it| &it[..]).collect();
+                return Ok(Some(parts.concat().into()));
             }
-            indexes.extend(addresses.into_iter().flatten());
+            indexes.extend(addresses);
         } else {
-            indexes.extend(self.extent.to_range());
+            indexes.extend(self.list_missing_blocks());
         }
-        indexes.push(area.get_directory_block());
+        indexes.push(self.area.get_directory_block());
         indexes.sort_unstable();
         indexes.dedup();
         self.indexes = indexes;

@@ -5,31 +5,33 @@
 //!
 //! Writes move a block's content from the volume to a map, and merges move it to an earlier map.
 //! The scan visits them in the same order, so it misses no block while the position advances.
+//! That holds only after the snapshot's creation, so the scan begins with the directory.
 
 use std::ops::Range;
 
 use super::{
-    Directory, DirectoryEntry, MAP_PAGE_ENTRIES, MapPage, QueryError, SavedBlock, SnapshotQuery,
-    query::Source,
+    Directory, DirectoryEntry, MAP_PAGE_ENTRIES, MapPage, QueryError, SavedBlock, SnapshotArea,
+    SnapshotQuery,
+    query::{ReplicaRead, Sample},
 };
 use crate::{
     bitmap::BlockSet,
     block::{Checksum, Extent, MAX_CHECKSUM_BLOCKS, MAX_MESSAGE_BLOCKS},
     id::SnapshotId,
     lineage::Position,
-    message::{AdminReply, AdminRequest},
+    message::AdminReply,
     record::VolumeRecord,
 };
 
-#[derive(Clone, Hash)]
 pub struct SnapshotScan {
-    source: Source,
+    area: SnapshotArea,
     snapshot: SnapshotId,
     /// The later snapshot of a search for changes.
     end_snapshot: Option<SnapshotId>,
     blocks: Range<u64>,
+    /// `None` until a reply has shown that the replica holds the snapshots.
     position: Option<Position>,
-    /// `None` while the volume's own blocks are scanned, and until the directory has been read.
+    /// `None` until the volume's own blocks are scanned, and the directory has been read after them.
     layers: Option<Vec<DirectoryEntry>>,
     /// The index in `layers` of the map that is being scanned.
     layer_index: usize,
@@ -48,16 +50,16 @@ impl SnapshotScan {
         new: SnapshotId,
         blocks: Range<u64>,
     ) -> Self {
-        Self { end_snapshot: Some(new), unscanned: 0..0, ..Self::for_data(record, old, blocks) }
+        Self { end_snapshot: Some(new), ..Self::for_data(record, old, blocks) }
     }
 
     /// Finds a superset of those of `blocks` that are not zero in `snapshot`.
     pub fn for_data(record: &VolumeRecord, snapshot: SnapshotId, blocks: Range<u64>) -> Self {
         Self {
-            source: Source::new(record),
+            area: record.volume.snapshot_area.expect("a volume with a snapshot has an area"),
             snapshot,
             end_snapshot: None,
-            unscanned: blocks.clone(),
+            unscanned: 0..0,
             blocks,
             position: None,
             layers: None,
@@ -74,7 +76,7 @@ impl SnapshotScan {
 
     fn list_next_blocks(&self) -> Vec<u64> {
         let pages = self.unread_pages.iterate_from(0).take(MAX_MESSAGE_BLOCKS as usize);
-        [self.source.area.get_directory_block()].into_iter().chain(pages).collect()
+        [self.area.get_directory_block()].into_iter().chain(pages).collect()
     }
 
     /// Within one generation, a later sequence continues the same history.
@@ -85,13 +87,9 @@ impl SnapshotScan {
         if is_continued { Ok(()) } else { Err(QueryError::Interrupted) }
     }
 
-    fn handle_checksums(&mut self, extent: Extent, reply: AdminReply) -> Result<(), QueryError> {
-        let AdminReply::Intact { position, content } = reply else {
-            return Err(QueryError::InvalidReply);
-        };
-        self.check_position(position)?;
+    fn add_checksums(&mut self, extent: Extent, content: AdminReply) -> Result<(), QueryError> {
         let found = if self.layers.is_some() { &mut self.unread_pages } else { &mut self.result };
-        self.unscanned.start = match *content {
+        self.unscanned.start = match content {
             AdminReply::Zeros { hole_block_count } => {
                 extent.get_end().saturating_add(hole_block_count)
             }
@@ -113,11 +111,15 @@ impl SnapshotScan {
         Some(layers[..layers.len().checked_sub(excluded.len())?].to_vec())
     }
 
-    fn handle_pages(&mut self, reply: AdminReply) -> Result<(), QueryError> {
-        let indexes = self.list_next_blocks();
-        let sample = self.source.decode_sample(&indexes, reply)?;
-        self.check_position(sample.position)?;
-        let present = self.select_layers(&sample.directory).ok_or(QueryError::NotFound)?;
+    /// `present` are the layers in the directory of `sample`.
+    fn add_pages(
+        &mut self,
+        sample: &Sample,
+        present: Vec<DirectoryEntry>,
+    ) -> Result<(), QueryError> {
+        let map_blocks = self.list_next_blocks().split_off(1);
+        let pages = map_blocks.iter().map(|&block| sample.get_block(block));
+        let pages: Vec<_> = pages.collect::<Result<_, _>>()?;
         let layers = self.layers.get_or_insert_with(|| {
             self.layer_index = present.len();
             present.clone()
@@ -126,11 +128,10 @@ impl SnapshotScan {
         if !present.starts_with(layers) {
             return Err(QueryError::Interrupted);
         }
-        for &map_block in &indexes[1..] {
+        for (map_block, data) in map_blocks.into_iter().zip(pages) {
             self.unread_pages.remove_range(map_block..map_block + 1);
-            let page_index =
-                map_block - self.source.area.get_map(layers[self.layer_index].slot).start;
-            let page = MapPage::from_block(sample.get_block(map_block)?);
+            let page_index = map_block - self.area.get_map(layers[self.layer_index].slot).start;
+            let page = MapPage::from_block(data);
             for (block, entry) in page.iterate_entries(page_index) {
                 let is_match = self.end_snapshot.is_some() || entry != SavedBlock::Zero;
                 if is_match && self.blocks.contains(&block) {
@@ -147,7 +148,7 @@ impl SnapshotScan {
             && self.unread_pages.is_empty()
             && let Some(layer) = self.layers.as_ref().and_then(|it| it[..self.layer_index].last())
         {
-            let start = self.source.area.get_map(layer.slot).start;
+            let start = self.area.get_map(layer.slot).start;
             self.unscanned = start + self.blocks.start / MAP_PAGE_ENTRIES
                 ..start + self.blocks.end.div_ceil(MAP_PAGE_ENTRIES);
             self.layer_index -= 1;
@@ -158,24 +159,44 @@ impl SnapshotScan {
 impl SnapshotQuery for SnapshotScan {
     type Output = BlockSet;
 
-    fn build_request(&self) -> AdminRequest {
+    fn restart_query(&mut self) {
+        (self.position, self.layers, self.layer_index, self.unscanned) = (None, None, 0, 0..0);
+        (self.unread_pages, self.result) = Default::default();
+    }
+
+    fn get_next_read(&self) -> ReplicaRead {
         match self.find_table_extent() {
-            Some(extent) => self.source.build_table_request(extent),
-            None => self.source.build_block_request(&self.list_next_blocks()),
+            Some(extent) => ReplicaRead::Checksums(extent),
+            None => ReplicaRead::Blocks(self.list_next_blocks()),
         }
     }
 
     /// The last reply has the directory, which validates the checksums before it.
-    fn handle_reply(&mut self, reply: AdminReply) -> Result<Option<BlockSet>, QueryError> {
-        if let Some(extent) = self.find_table_extent() {
-            self.handle_checksums(extent, reply)?;
-        } else {
-            self.handle_pages(reply)?;
-            if self.layer_index == 0 && self.unread_pages.is_empty() {
-                return Ok(Some(std::mem::take(&mut self.result)));
-            }
+    fn handle_blocks(&mut self, sample: &Sample) -> Result<Option<BlockSet>, QueryError> {
+        let directory = sample.read_directory(&self.area)?;
+        let present = self.select_layers(&directory).ok_or(QueryError::NotFound)?;
+        let is_first_reply = self.position.is_none();
+        self.check_position(sample.position)?;
+        if is_first_reply && self.end_snapshot.is_none() {
+            self.unscanned = self.blocks.clone();
+            return Ok(None);
+        }
+        self.add_pages(sample, present)?;
+        if self.layer_index == 0 && self.unread_pages.is_empty() {
+            return Ok(Some(std::mem::take(&mut self.result)));
         }
         self.advance_layer();
         Ok(None)
+    }
+
+    fn handle_checksums(
+        &mut self,
+        position: Position,
+        content: AdminReply,
+    ) -> Result<(), QueryError> {
+        self.check_position(position)?;
+        self.add_checksums(self.find_table_extent().ok_or(QueryError::InvalidReply)?, content)?;
+        self.advance_layer();
+        Ok(())
     }
 }

@@ -8,6 +8,7 @@ mod damage;
 mod faults;
 mod machine;
 mod mutation;
+mod snapshot_reader;
 mod space;
 
 use std::{
@@ -28,6 +29,7 @@ pub use self::{
     faults::Fault,
     machine::DISK_BYTES,
     machine::NodeDelay,
+    snapshot_reader::{Query, QueryOutcome, SnapshotReader},
 };
 use crate::{
     cluster::{Call, Channel, Cluster, ClusterConfig, Message, Notification, Process},

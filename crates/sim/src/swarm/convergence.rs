@@ -213,7 +213,7 @@ impl Run {
                     return Ok(false);
                 }
             } else if record.quarantined.iter().any(|branch| !record.discards.contains(branch)) {
-                self.simulation.discard_quarantined(volume)?;
+                self.resolve_divergence(volume)?;
             } else if now > operator_time && self.is_promotion_needed(volume) {
                 if !self.promote_any_replica(volume)? {
                     return Ok(false);

@@ -221,7 +221,7 @@ impl Run {
                 let kept = self.simulation.cluster.get_record(volume).quarantined.first();
                 match kept.map(|branch| get_node_index(&branch.node)).filter(|_| is_first_variant) {
                     Some(node) => self.force_promote(volume, node),
-                    None => self.simulation.discard_quarantined(volume),
+                    None => self.resolve_divergence(volume),
                 }
             }
             Disruption::RemoveNode => {

@@ -14,6 +14,7 @@ mod registry;
 mod restore;
 mod runner;
 mod schedule;
+mod snapshot_proofs;
 mod snapshots;
 
 use std::{collections::BTreeMap, time::Duration};
@@ -31,7 +32,7 @@ pub use self::{
 };
 use crate::{
     naming::{NodeIndex, VolumeIndex},
-    simulation::{Fault, Simulation},
+    simulation::{Fault, Simulation, SnapshotReader},
     trace::Trace,
     violation::{CheckResult, Violation, catch_panic},
 };
@@ -66,7 +67,7 @@ struct Run {
     /// One per volume, from its first pass on.
     controllers: Vec<Option<Controller>>,
     registry: Registry,
-    snapshot_readers: Vec<snapshots::Reader>,
+    snapshot_readers: Vec<SnapshotReader>,
     connection_count: u64,
     request_count: usize,
     /// Keyed by time, then by the order of insertion.

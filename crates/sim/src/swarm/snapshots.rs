@@ -5,18 +5,15 @@ use std::time::Duration;
 use mirrorvol_core::{
     bitmap::REGION_BLOCKS,
     block::{Extent, MAX_MESSAGE_BLOCKS},
-    id::{SnapshotId, VolumeId},
+    id::VolumeId,
     message::{AdminReply, AdminRequest},
-    snapshot::{
-        QueryError, Snapshot, SnapshotArea, SnapshotQuery, SnapshotRead, SnapshotScan,
-        request_creation, request_deletion,
-    },
+    snapshot::{Snapshot, SnapshotArea, SnapshotReadError, request_creation, request_deletion},
 };
 
 use super::{Run, Timer, profile::MAX_REGION_COUNT};
 use crate::{
     naming::{NodeIndex, VolumeIndex, create_name, get_node_index},
-    oracle::Oracle,
+    simulation::{Query, SnapshotReader},
     violation::{CheckResult, ensure, fail},
 };
 
@@ -26,51 +23,9 @@ const AREA: SnapshotArea = SnapshotArea {
     end_block: (MAX_REGION_COUNT + 2) * REGION_BLOCKS,
     slot_count: 4,
 };
-const REPLY_TIMEOUT: Duration = Duration::from_secs(5);
 const CHECK_TIMEOUT: Duration = Duration::from_secs(120);
 const POLL_INTERVAL: Duration = Duration::from_millis(5);
 const MAX_READER_COUNT: usize = 6;
-
-enum Query {
-    Read(Snapshot, Extent, SnapshotRead),
-    Scan(SnapshotId, Option<SnapshotId>, SnapshotScan),
-}
-
-/// The error is `None` if the node refused a request or did not answer it.
-type QueryOutcome = Result<(), Option<QueryError>>;
-
-impl Query {
-    fn build_request(&self) -> AdminRequest {
-        match self {
-            Self::Read(_, _, query) => query.build_request(),
-            Self::Scan(_, _, query) => query.build_request(),
-        }
-    }
-
-    /// Returns the oracle's verdict once the query has its result.
-    fn handle_reply(
-        &mut self,
-        reply: AdminReply,
-        oracle: &mut Oracle,
-    ) -> Result<Option<CheckResult>, QueryError> {
-        Ok(match self {
-            Self::Read(snapshot, extent, query) => query
-                .handle_reply(reply)?
-                .map(|data| oracle.check_snapshot_read(snapshot, *extent, &data)),
-            Self::Scan(old, new, query) => {
-                query.handle_reply(reply)?.map(|set| oracle.check_snapshot_scan(*old, *new, &set))
-            }
-        })
-    }
-}
-
-pub(super) struct Reader {
-    volume: VolumeIndex,
-    node: NodeIndex,
-    query: Query,
-    /// The id and the deadline of the outstanding request.
-    request: Option<(u64, Duration)>,
-}
 
 impl Run {
     /// Each call takes one step of every reader, so that writes and faults come between its steps.
@@ -78,7 +33,7 @@ impl Run {
         let gap = self.sample_duration(self.profile.max_request_gap / 2);
         self.set_timer(gap + Duration::from_micros(100), Timer::SnapshotUsers);
         for mut reader in std::mem::take(&mut self.snapshot_readers) {
-            if self.poll_reader(&mut reader)?.is_none() {
+            if reader.poll_query(&mut self.simulation)?.is_none() {
                 self.snapshot_readers.push(reader);
             }
         }
@@ -86,12 +41,15 @@ impl Run {
         if self.is_metadata_outdated(volume) {
             return Ok(());
         }
+        self.disturb_resync(volume)?;
         let queries = self.list_queries(volume);
         if let Some(query) = self.simulation.rng.choice(queries)
             && self.snapshot_readers.len() < MAX_READER_COUNT
         {
             let node = self.simulation.rng.usize(..self.simulation.cluster.get_node_count());
-            self.snapshot_readers.push(Reader { volume, node, query, request: None });
+            let only_node = Some(node).filter(|_| self.simulation.rng.u8(..4) > 0);
+            let reader = self.start_reader(volume, query, only_node);
+            self.snapshot_readers.push(reader);
         }
         let count = self.simulation.cluster.get_record(volume).snapshots.published.len();
         match self.simulation.rng.usize(..20) {
@@ -121,7 +79,7 @@ impl Run {
     }
 
     /// Lists every read of tracked blocks, and every scan, of the readable snapshots.
-    fn list_queries(&self, volume: VolumeIndex) -> Vec<Query> {
+    pub(super) fn list_queries(&self, volume: VolumeIndex) -> Vec<Query> {
         let cluster = &self.simulation.cluster;
         let (record, layout) =
             (cluster.get_record(volume), cluster.get_oracle(volume).get_layout());
@@ -129,56 +87,29 @@ impl Run {
         let snapshots = Vec::from_iter(list.published.iter().filter(|it| !list.is_damaged(it)));
         let mut queries = Vec::new();
         for (index, &snapshot) in snapshots.iter().enumerate() {
-            let (id, blocks) = (snapshot.id, 0..AREA.first_block);
-            for tracked in layout.list_extents(blocks.end) {
+            for tracked in layout.list_extents(AREA.first_block) {
                 let indexes = Vec::from_iter(tracked.to_range());
                 for part in indexes.chunk_by(|_, next| next % MAX_MESSAGE_BLOCKS != 0) {
                     let extent = Extent { first_block: part[0], block_count: part.len() as u64 };
-                    let query = SnapshotRead::new(record, id, extent);
-                    queries.push(Query::Read(snapshot.clone(), extent, query));
+                    queries.push(Query::Read(snapshot.clone(), extent));
                 }
             }
-            queries.push(Query::Scan(id, None, SnapshotScan::for_data(record, id, blocks.clone())));
-            for later in &snapshots[index + 1..] {
-                let query = SnapshotScan::for_changes(record, id, later.id, blocks.clone());
-                queries.push(Query::Scan(id, Some(later.id), query));
+            queries.push(Query::FindData(snapshot.clone()));
+            for &later in &snapshots[index + 1..] {
+                queries.push(Query::FindChanges(snapshot.clone(), later.clone()));
             }
         }
         queries
     }
 
-    fn poll_reader(&mut self, reader: &mut Reader) -> CheckResult<Option<QueryOutcome>> {
-        let (host, now) = (self.get_controller(reader.volume), self.simulation.get_time());
-        let (cluster, coverage) = (&mut self.simulation.cluster, &mut self.simulation.coverage);
-        if let Some((id, deadline)) = reader.request {
-            let reply = match cluster.take_admin_reply(reader.node, id) {
-                None if now < deadline => return Ok(None),
-                None | Some(Err(_)) => return Ok(Some(Err(None))),
-                Some(Ok(reply)) => reply,
-            };
-            match reader.query.handle_reply(reply, cluster.get_oracle_mut(reader.volume)) {
-                Ok(None) => {}
-                Ok(Some(verdict)) => {
-                    coverage.count_state(match reader.query {
-                        Query::Read(..) => "snapshot: read",
-                        Query::Scan(..) => "snapshot: scanned",
-                    });
-                    return verdict.map(|()| Some(Ok(())));
-                }
-                Err(error) => {
-                    coverage.count_state(match error {
-                        QueryError::NotFound => "snapshot: not on the replica",
-                        QueryError::Corrupt { .. } => "snapshot: corrupt on the replica",
-                        QueryError::Interrupted => "snapshot: scan interrupted",
-                        QueryError::InvalidReply => fail!(UnexpectedError, "{error}"),
-                    });
-                    return Ok(Some(Err(Some(error))));
-                }
-            }
-        }
-        let id = cluster.send_admin_request(host, reader.node, reader.query.build_request());
-        reader.request = Some((id, now + REPLY_TIMEOUT));
-        Ok(None)
+    fn start_reader(
+        &mut self,
+        volume: VolumeIndex,
+        query: Query,
+        only_node: Option<NodeIndex>,
+    ) -> SnapshotReader {
+        let host = self.get_controller(volume);
+        SnapshotReader::new(&mut self.simulation, (volume, host), query, only_node)
     }
 
     /// Requires every member of a healthy, scrubbed volume to serve every snapshot, also after each
@@ -219,16 +150,12 @@ impl Run {
 
     fn check_member_snapshots(&mut self, volume: VolumeIndex, node: NodeIndex) -> CheckResult {
         for query in self.list_queries(volume) {
-            let mut reader = Reader { volume, node, query, request: None };
-            let outcome = loop {
-                match self.poll_reader(&mut reader)? {
-                    Some(outcome) => break outcome,
-                    None => self.run_for(POLL_INTERVAL)?,
-                }
-            };
+            let reader = self.start_reader(volume, query, Some(node));
+            let outcome = reader.wait_for_outcome(&mut self.simulation)?;
+            self.handle_notifications();
             let oracle = self.simulation.cluster.get_oracle(volume);
             let is_explained = self.simulation.has_failed_disk(node)
-                || matches!(outcome, Err(Some(QueryError::Corrupt { block })) if oracle.may_be_lost(block));
+                || matches!(outcome, Err(SnapshotReadError::Corrupt { block }) if oracle.may_be_lost(block));
             ensure!(outcome.is_ok() || is_explained, WrongSnapshot, "member {node}: {outcome:?}");
         }
         Ok(())

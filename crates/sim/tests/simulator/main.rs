@@ -19,5 +19,6 @@ mod script;
 mod scrub_scenarios;
 mod seeded_runs;
 mod slow_node_scenarios;
+mod snapshot_reader_scenarios;
 mod snapshot_scenarios;
 mod space_scenarios;

@@ -49,7 +49,7 @@ fn get_write(message: &Message) -> Option<&Write> {
 
 impl Script {
     /// Blocks 0 to 2 have data from before the snapshot.
-    fn start_with_snapshot() -> Self {
+    pub fn start_with_snapshot() -> Self {
         let mut script = Self::start(1);
         (0..3).for_each(|block| _ = script.write_block(block));
         script.request_snapshot("first");
@@ -57,7 +57,7 @@ impl Script {
         script
     }
 
-    fn request_snapshot(&mut self, name: &str) {
+    pub fn request_snapshot(&mut self, name: &str) {
         let first_block = self.get_record().volume.get_block_count();
         let area = SnapshotArea { first_block, end_block: 4 * first_block, slot_count: 3 };
         self.update_record(|record| {
@@ -65,11 +65,11 @@ impl Script {
         });
     }
 
-    fn request_snapshot_deletion(&mut self, name: &str) {
+    pub fn request_snapshot_deletion(&mut self, name: &str) {
         self.update_record(|record| _ = request_deletion(record, &name.parse().unwrap()).unwrap());
     }
 
-    fn wait_for_snapshot_count(&mut self, expected: usize) {
+    pub fn wait_for_snapshot_count(&mut self, expected: usize) {
         self.wait_until("the requests are answered", |script| {
             !script.get_record().snapshots.has_work()
         });

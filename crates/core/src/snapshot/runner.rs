@@ -1,0 +1,252 @@
+//! Runs one query against a volume's replicas: it chooses the nodes, replaces corrupt blocks by
+//! other replicas' copies, and decides when the query fails.
+//!
+//! A **round** tries each assigned replica. Only after a failed round does the runner need the
+//! record, to learn of a move, a promotion or the snapshot's deletion.
+
+use std::{sync::Arc, time::Duration};
+
+use super::{
+    QueryError, Snapshot, SnapshotError, SnapshotQuery,
+    query::{ReplicaRead, Sample},
+};
+use crate::{
+    block::Extent,
+    id::Name,
+    message::{AdminReply, AdminRequest},
+    record::VolumeRecord,
+};
+
+/// A silent node is skipped after this long. Each round waits that much longer.
+const REPLY_TIMEOUT: Duration = Duration::from_secs(1);
+
+#[derive(Debug, PartialEq, thiserror::Error)]
+pub enum SnapshotReadError {
+    #[error(transparent)]
+    Removed(#[from] SnapshotError),
+    #[error("block {block} is corrupt on every replica")]
+    Corrupt { block: u64 },
+    #[error("no replica served the snapshot: {}", format_failures(.0))]
+    Unavailable(Vec<(Name, QueryError)>),
+}
+
+fn format_failures(failures: &[(Name, QueryError)]) -> String {
+    Vec::from_iter(failures.iter().map(|(node, error)| format!("{node}: {error}"))).join("; ")
+}
+
+pub enum RunnerStep<T> {
+    /// Requires one call of `handle_reply`.
+    CallNode {
+        node: Name,
+        request: AdminRequest,
+        timeout: Duration,
+    },
+    /// Requires one call of `handle_record`, after a delay that limits the rate of rounds.
+    ReadRecord,
+    Finish(Result<T, SnapshotReadError>),
+}
+
+pub enum RecordRead {
+    Found(Arc<VolumeRecord>),
+    Missing,
+    Failed,
+}
+
+/// A reply that lacks a block which the query needs.
+struct IncompleteSample {
+    sample: Sample,
+    /// The distance in `assignments` from its replica to the one that is asked for copies.
+    donor_offset: usize,
+}
+
+pub struct QueryRunner<Q> {
+    query: Q,
+    record: Arc<VolumeRecord>,
+    /// The snapshots that `query` reads.
+    snapshots: Vec<Snapshot>,
+    first_index: usize,
+    reply_timeout: Duration,
+    /// One for each replica that this round has tried.
+    failures: Vec<(Name, QueryError)>,
+    incomplete: Option<IncompleteSample>,
+    corrupt_copies: Vec<(Name, u64)>,
+}
+
+impl<Q: SnapshotQuery> QueryRunner<Q> {
+    /// Each round begins with assignment `first_index`, modulo their count.
+    pub fn new(
+        query: Q,
+        record: Arc<VolumeRecord>,
+        snapshots: Vec<Snapshot>,
+        first_index: usize,
+    ) -> Self {
+        let (failures, incomplete, corrupt_copies) = Default::default();
+        let reply_timeout = REPLY_TIMEOUT;
+        Self {
+            query,
+            record,
+            snapshots,
+            first_index,
+            reply_timeout,
+            failures,
+            incomplete,
+            corrupt_copies,
+        }
+    }
+
+    pub fn get_record(&self) -> &Arc<VolumeRecord> {
+        &self.record
+    }
+
+    /// Returns the index of the assignment that runs the query, or that has answered it.
+    pub fn get_assignment_index(&self) -> usize {
+        (self.first_index + self.failures.len()) % self.record.assignments.len().max(1)
+    }
+
+    /// Returns the replicas that have failed in the latest round.
+    pub fn list_failures(&self) -> &[(Name, QueryError)] {
+        &self.failures
+    }
+
+    /// Returns the nodes and blocks that replies have shown to be corrupt since the last call.
+    pub fn take_corrupt_copies(&mut self) -> Vec<(Name, u64)> {
+        std::mem::take(&mut self.corrupt_copies)
+    }
+
+    pub fn start_round(&mut self) -> RunnerStep<Q::Output> {
+        self.failures.clear();
+        self.start_attempt()
+    }
+
+    /// The error describes a refusal, a failed link or a timeout.
+    pub fn handle_reply(&mut self, reply: Result<AdminReply, String>) -> RunnerStep<Q::Output> {
+        match self.apply_reply(reply) {
+            Ok(Some(output)) => RunnerStep::Finish(Ok(output)),
+            Ok(None) => self.build_call(),
+            Err(error) => {
+                self.incomplete = None;
+                self.failures.push((self.get_called_node(), error));
+                self.start_attempt()
+            }
+        }
+    }
+
+    /// `is_last_round` ends the query, with the most specific error that `read` allows.
+    pub fn handle_record(
+        &mut self,
+        read: RecordRead,
+        is_last_round: bool,
+    ) -> RunnerStep<Q::Output> {
+        if let Err(error) = self.adopt_record(read) {
+            return RunnerStep::Finish(Err(error.into()));
+        }
+        if is_last_round {
+            return RunnerStep::Finish(Err(SnapshotReadError::Unavailable(self.failures.clone())));
+        }
+        self.reply_timeout += REPLY_TIMEOUT;
+        self.start_round()
+    }
+
+    /// Compares ids, so that a reused name never leads to other content.
+    fn adopt_record(&mut self, read: RecordRead) -> Result<(), SnapshotError> {
+        let record = match read {
+            RecordRead::Failed => return Ok(()),
+            RecordRead::Found(record) if record.volume.id == self.record.volume.id => Some(record),
+            RecordRead::Found(_) | RecordRead::Missing => None,
+        };
+        for snapshot in &self.snapshots {
+            let found = record.as_ref().map(|it| it.snapshots.find_readable(&snapshot.name));
+            if found.transpose()?.is_none_or(|found| found.id != snapshot.id) {
+                return Err(SnapshotError::NotFound(snapshot.name.clone()));
+            }
+        }
+        self.record = record.unwrap_or_else(|| self.record.clone());
+        Ok(())
+    }
+
+    fn start_attempt(&mut self) -> RunnerStep<Q::Output> {
+        if self.failures.len() < self.record.assignments.len() {
+            self.query.restart_query();
+            return self.build_call();
+        }
+        let is_corrupt = |(_, error): &(_, _)| matches!(error, QueryError::Corrupt { .. });
+        match self.failures.last() {
+            Some(&(_, QueryError::Corrupt { block })) if self.failures.iter().all(is_corrupt) => {
+                RunnerStep::Finish(Err(SnapshotReadError::Corrupt { block }))
+            }
+            _ => RunnerStep::ReadRecord,
+        }
+    }
+
+    fn get_called_node(&self) -> Name {
+        let offset = self.incomplete.as_ref().map_or(0, |it| it.donor_offset);
+        let assignments = &self.record.assignments;
+        assignments[(self.get_assignment_index() + offset) % assignments.len()].node.clone()
+    }
+
+    fn get_next_read(&self) -> ReplicaRead {
+        match &self.incomplete {
+            Some(incomplete) => ReplicaRead::Blocks(incomplete.sample.list_corrupt_blocks()),
+            None => self.query.get_next_read(),
+        }
+    }
+
+    fn build_call(&self) -> RunnerStep<Q::Output> {
+        let (extents, is_table_read) = match self.get_next_read() {
+            ReplicaRead::Blocks(indexes) => (Extent::merge_blocks(indexes), false),
+            ReplicaRead::Checksums(extent) => (vec![extent], true),
+        };
+        let volume = self.record.volume.id;
+        let head_epoch = self.record.head.as_ref().map_or(0, |head| head.epoch);
+        let request = AdminRequest::ReadIntact { volume, head_epoch, extents, is_table_read };
+        RunnerStep::CallNode { node: self.get_called_node(), request, timeout: self.reply_timeout }
+    }
+
+    fn apply_reply(
+        &mut self,
+        reply: Result<AdminReply, String>,
+    ) -> Result<Option<Q::Output>, QueryError> {
+        let reply = reply.map_err(QueryError::Node).and_then(|reply| match reply {
+            AdminReply::Intact { position, content } => Ok((position, *content)),
+            _ => Err(QueryError::InvalidReply),
+        });
+        let indexes = match self.get_next_read() {
+            ReplicaRead::Blocks(indexes) => indexes,
+            ReplicaRead::Checksums(_) => {
+                let (position, content) = reply?;
+                return self.query.handle_checksums(position, content).map(|()| None);
+            }
+        };
+        let received = reply.and_then(|(position, content)| {
+            Sample::decode_reply(&self.record.volume, &indexes, position, content)
+        });
+        for block in received.iter().flat_map(Sample::list_corrupt_blocks) {
+            self.corrupt_copies.push((self.get_called_node(), block));
+        }
+        let (sample, donor_offset) = match self.incomplete.take() {
+            None => (received?, 1),
+            Some(IncompleteSample { mut sample, donor_offset }) => {
+                received.into_iter().for_each(|copies| sample.replace_corrupt_blocks(copies));
+                (sample, donor_offset + 1)
+            }
+        };
+        let has_donor = donor_offset < self.record.assignments.len();
+        match self.query.handle_blocks(&sample) {
+            Err(QueryError::Corrupt { block })
+                if has_donor && sample.list_corrupt_blocks().contains(&block) =>
+            {
+                self.incomplete = Some(IncompleteSample { sample, donor_offset });
+                Ok(None)
+            }
+            result => result,
+        }
+    }
+}
+
+/// Requests a scrub, unless all of `corrupt_blocks` are known to be lost. Only the volume's owner
+/// can rewrite a block, and a scrub also finds the other corrupt blocks of that disk.
+pub fn request_repair(record: &mut VolumeRecord, corrupt_blocks: &[u64], unix_millis: u64) {
+    if !corrupt_blocks.iter().all(|&block| record.lost_blocks.contains_block(block)) {
+        record.scrub_request = unix_millis.max(record.scrub_request + 1);
+    }
+}

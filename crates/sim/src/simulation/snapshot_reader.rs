@@ -1,0 +1,213 @@
+//! Drives the production `QueryRunner`, and gives its results to the oracle.
+
+use std::time::Duration;
+
+use mirrorvol_core::{
+    block::Extent,
+    record::{Assignment, VolumeRecord},
+    snapshot::{
+        QueryError, QueryRunner, RecordRead, RunnerStep, Snapshot, SnapshotQuery, SnapshotRead,
+        SnapshotReadError, SnapshotScan, request_repair,
+    },
+};
+
+use super::Simulation;
+use crate::{
+    naming::{HostIndex, NodeIndex, VolumeIndex, get_node_index, get_node_name},
+    oracle::Oracle,
+    violation::{CheckResult, fail},
+};
+
+/// Simulated nodes are slower than real ones, so the runner's timeouts are multiplied by this.
+const TIMEOUT_FACTOR: u32 = 5;
+const POLL_INTERVAL: Duration = Duration::from_millis(5);
+
+#[derive(Clone, Debug)]
+pub enum Query {
+    Read(Snapshot, Extent),
+    FindData(Snapshot),
+    FindChanges(Snapshot, Snapshot),
+}
+
+pub type QueryOutcome = Result<(), SnapshotReadError>;
+
+trait RunningQuery {
+    fn poll_query(&mut self, simulation: &mut Simulation) -> CheckResult<Option<QueryOutcome>>;
+}
+
+pub struct SnapshotReader(Box<dyn RunningQuery>);
+
+impl SnapshotReader {
+    /// With `only_node`, the reader has a record that assigns only that node, makes one round, and
+    /// requests no repair. Otherwise it makes two rounds, and reads the record after each.
+    pub fn new(
+        simulation: &mut Simulation,
+        (volume, host): (VolumeIndex, HostIndex),
+        query: Query,
+        only_node: Option<NodeIndex>,
+    ) -> Self {
+        let mut record = simulation.cluster.get_record(volume).clone();
+        if let Some(node) = only_node {
+            record.assignments = vec![Assignment { node: get_node_name(node), is_retiring: false }];
+        }
+        let blocks = 0..record.volume.snapshot_area.expect("a snapshot has an area").first_block;
+        let first_index = simulation.rng.usize(..record.assignments.len().max(1));
+        let origin = Origin { volume, host, first_index, is_restricted: only_node.is_some() };
+        match query {
+            Query::Read(snapshot, extent) => {
+                let query = SnapshotRead::new(&record, snapshot.id, extent);
+                origin.start_query(
+                    query,
+                    record,
+                    vec![snapshot.clone()],
+                    "snapshot: read",
+                    move |oracle, data| oracle.check_snapshot_read(&snapshot, extent, &data),
+                )
+            }
+            Query::FindData(snapshot) => {
+                let (id, query) =
+                    (snapshot.id, SnapshotScan::for_data(&record, snapshot.id, blocks));
+                origin.start_query(
+                    query,
+                    record,
+                    vec![snapshot],
+                    "snapshot: scanned",
+                    move |oracle, found| oracle.check_snapshot_scan(id, None, &found),
+                )
+            }
+            Query::FindChanges(old, new) => {
+                let (old_id, new_id) = (old.id, new.id);
+                let query = SnapshotScan::for_changes(&record, old_id, new_id, blocks);
+                origin.start_query(
+                    query,
+                    record,
+                    vec![old, new],
+                    "snapshot: scanned",
+                    move |oracle, found| oracle.check_snapshot_scan(old_id, Some(new_id), &found),
+                )
+            }
+        }
+    }
+
+    /// Handles at most one reply, and returns the outcome once there is one.
+    pub fn poll_query(&mut self, simulation: &mut Simulation) -> CheckResult<Option<QueryOutcome>> {
+        self.0.poll_query(simulation)
+    }
+
+    pub fn wait_for_outcome(mut self, simulation: &mut Simulation) -> CheckResult<QueryOutcome> {
+        loop {
+            if let Some(outcome) = self.poll_query(simulation)? {
+                return Ok(outcome);
+            }
+            let limit = simulation.get_time() + POLL_INTERVAL;
+            while simulation.run_step(limit)? {}
+        }
+    }
+}
+
+struct Origin {
+    volume: VolumeIndex,
+    host: HostIndex,
+    first_index: usize,
+    is_restricted: bool,
+}
+
+impl Origin {
+    fn start_query<Q: SnapshotQuery + 'static>(
+        self,
+        query: Q,
+        record: VolumeRecord,
+        snapshots: Vec<Snapshot>,
+        success_state: &'static str,
+        check_output: impl Fn(&mut Oracle, Q::Output) -> CheckResult + 'static,
+    ) -> SnapshotReader {
+        let runner = QueryRunner::new(query, record.into(), snapshots, self.first_index);
+        let is_last_round = self.is_restricted;
+        let origin = self;
+        SnapshotReader(Box::new(Driver {
+            origin,
+            runner,
+            check_output,
+            success_state,
+            is_last_round,
+            call: None,
+        }))
+    }
+}
+
+struct Driver<Q, F> {
+    origin: Origin,
+    runner: QueryRunner<Q>,
+    check_output: F,
+    success_state: &'static str,
+    is_last_round: bool,
+    /// The node, the id and the deadline of the outstanding request.
+    call: Option<(NodeIndex, u64, Duration)>,
+}
+
+impl<Q: SnapshotQuery, F: Fn(&mut Oracle, Q::Output) -> CheckResult> RunningQuery for Driver<Q, F> {
+    fn poll_query(&mut self, simulation: &mut Simulation) -> CheckResult<Option<QueryOutcome>> {
+        let Origin { volume, host, is_restricted, .. } = self.origin;
+        let (now, cluster) = (simulation.get_time(), &mut simulation.cluster);
+        let mut step = match self.call {
+            None => self.runner.start_round(),
+            Some((node, id, deadline)) => match cluster.take_admin_reply(node, id) {
+                None if now < deadline => return Ok(None),
+                None => self.runner.handle_reply(Err("timeout".into())),
+                Some(reply) => self.runner.handle_reply(reply.map_err(|error| error.to_string())),
+            },
+        };
+        loop {
+            match step {
+                RunnerStep::CallNode { node, request, timeout } => {
+                    let node = get_node_index(&node);
+                    let id = cluster.send_admin_request(host, node, request);
+                    self.call = Some((node, id, now + timeout * TIMEOUT_FACTOR));
+                    return Ok(None);
+                }
+                RunnerStep::ReadRecord => {
+                    let read = match is_restricted {
+                        true => RecordRead::Failed,
+                        false => RecordRead::Found(cluster.get_record(volume).clone().into()),
+                    };
+                    let is_last_round = std::mem::replace(&mut self.is_last_round, true);
+                    step = self.runner.handle_record(read, is_last_round);
+                }
+                RunnerStep::Finish(result) => {
+                    return self.finish_query(simulation, result).map(Some);
+                }
+            }
+        }
+    }
+}
+
+impl<Q: SnapshotQuery, F: Fn(&mut Oracle, Q::Output) -> CheckResult> Driver<Q, F> {
+    fn finish_query(
+        &mut self,
+        simulation: &mut Simulation,
+        result: Result<Q::Output, SnapshotReadError>,
+    ) -> CheckResult<QueryOutcome> {
+        let Origin { volume, is_restricted, .. } = self.origin;
+        for (_, error) in self.runner.list_failures() {
+            simulation.coverage.count_state(match error {
+                QueryError::NotFound => "snapshot: not on the replica",
+                QueryError::Corrupt { .. } => "snapshot: corrupt on the replica",
+                QueryError::Interrupted => "snapshot: scan interrupted",
+                QueryError::Node(_) => "snapshot: refused or unanswered",
+                QueryError::InvalidReply => fail!(UnexpectedError, "{error}"),
+            });
+        }
+        let blocks = Vec::from_iter(self.runner.take_corrupt_copies().into_iter().map(|it| it.1));
+        if !is_restricted && !blocks.is_empty() {
+            simulation.coverage.count_state("snapshot: repair requested");
+            simulation
+                .update_record(volume, "repair", |record| request_repair(record, &blocks, 0))?;
+        }
+        let output = match result {
+            Ok(output) => output,
+            Err(error) => return Ok(Err(error)),
+        };
+        simulation.coverage.count_state(self.success_state);
+        (self.check_output)(simulation.cluster.get_oracle_mut(volume), output).map(Ok)
+    }
+}

@@ -1,0 +1,220 @@
+//! The proof that a snapshot read needs, and reads from replicas with corrupt blocks.
+
+use mirrorvol_core::{
+    block::{Extent, MAX_MESSAGE_BLOCKS},
+    lineage::WriteQuorum,
+    message::{OwnerRequest, PeerRequest, Request},
+    snapshot::{QueryError, Snapshot, SnapshotArea, SnapshotReadError},
+};
+use mirrorvol_sim::{
+    cluster::Message,
+    content::BLOCK_SECTORS,
+    naming::{HostIndex, NodeIndex},
+    oracle::{Operation, OperationKind},
+    simulation::{Corruption, Fault, Query, QueryOutcome, SnapshotReader},
+};
+
+use crate::script::{A, B, C, LONG_RUN_BLOCKS, SECOND, Script};
+
+/// No owner of these scenarios runs on it.
+const READER_HOST: HostIndex = 5;
+const FIRST_BLOCKS: Extent = Extent { first_block: 0, block_count: 8 };
+
+impl Script {
+    fn get_snapshot(&self, index: usize) -> Snapshot {
+        self.get_record().snapshots.published[index].clone()
+    }
+
+    fn get_area(&self) -> SnapshotArea {
+        self.get_record().volume.snapshot_area.unwrap()
+    }
+
+    fn start_query(&mut self, query: Query, only_node: Option<NodeIndex>) -> SnapshotReader {
+        SnapshotReader::new(&mut self.simulation, (0, READER_HOST), query, only_node)
+    }
+
+    /// The oracle checks the result.
+    fn run_query(&mut self, query: Query, only_node: Option<NodeIndex>) -> QueryOutcome {
+        let reader = self.start_query(query, only_node);
+        reader.wait_for_outcome(&mut self.simulation).unwrap()
+    }
+
+    fn read_first_snapshot(&mut self, only_node: Option<NodeIndex>) -> QueryOutcome {
+        self.run_query(Query::Read(self.get_snapshot(0), FIRST_BLOCKS), only_node)
+    }
+
+    /// Releases the volume first, starts all nodes, and waits until their logs are applied.
+    fn corrupt_copies(&mut self, copies: &[(NodeIndex, u64)], corruption: Corruption) {
+        self.release_writer();
+        self.start_nodes(&[A, B, C]);
+        self.run_for(60 * SECOND);
+        for &(node, block) in copies {
+            self.inject_fault(Fault::CorruptBlock { node, volume: 0, block, corruption });
+        }
+        // A running node has its checksums in memory.
+        self.cut_power(&[A, B, C]);
+        self.start_nodes(&[A, B, C]);
+        self.run_for(SECOND);
+    }
+
+    /// Returns the pool's block that holds block 0, which was saved first.
+    fn get_first_saved_block(&self) -> u64 {
+        let pool = self.get_area().get_pool();
+        let mut blocks = self.simulation.cluster.get_oracle(0).list_snapshot_blocks();
+        blocks.find(|block| pool.contains(block)).unwrap()
+    }
+
+    fn assert_corrupt_on_each_replica(&mut self) {
+        for node in [A, B, C] {
+            let outcome = self.read_first_snapshot(Some(node));
+            assert!(
+                matches!(outcome, Err(SnapshotReadError::Corrupt { .. })),
+                "{node}: {outcome:?}"
+            );
+        }
+    }
+
+    /// Leaves C with the first snapshot at an earlier position than A and B, which have saved
+    /// the first blocks since.
+    fn start_with_outdated_replica() -> Self {
+        let mut script = Self::start_with_snapshot();
+        script.inject_fault(Fault::ShutDownNode(C));
+        script.wait_until_in_sync(&[A, B]);
+        let sectors = 0..LONG_RUN_BLOCKS * BLOCK_SECTORS;
+        let id =
+            script.submit_operation(script.host, Operation { kind: OperationKind::Write, sectors });
+        assert!(script.wait_for_acknowledgement(id));
+        script
+    }
+}
+
+#[track_caller]
+fn assert_refused(outcome: QueryOutcome, expected: &str) {
+    let message = outcome.unwrap_err().to_string();
+    assert!(message.contains(expected), "{message}");
+}
+
+#[test]
+fn partly_resynced_replica_serves_no_snapshot_before_or_after_its_history_is_discarded() {
+    let mut script = Script::start_with_outdated_replica();
+    script.hold_messages(|_, message| match message {
+        Message::Request(Request::Peer { body: PeerRequest::Pull { extents }, .. }) => {
+            extents[0].first_block >= MAX_MESSAGE_BLOCKS
+        }
+        _ => false,
+    });
+    script.start_nodes(&[C]);
+    script.run_for(2 * SECOND);
+    assert_eq!(script.get_stored_stamp(C, 3), script.get_stored_stamp(A, 3));
+    assert_refused(script.read_first_snapshot(Some(C)), "must be intact");
+
+    script.abandon_writer();
+    script.force_promote(A);
+    script.wait_until_quarantined(&[C]);
+    assert_refused(script.read_first_snapshot(Some(C)), "must be intact");
+
+    script.hold_messages(|_, message| {
+        matches!(
+            message,
+            Message::Request(Request::Owner { body: OwnerRequest::BeginResync(_), .. })
+        )
+    });
+    script.simulation.discard_quarantined(0).unwrap();
+    script.wait_until("C is blank", |script| script.get_summary(C).lineage.get_last().is_none());
+    assert_refused(script.read_first_snapshot(Some(C)), "must have a history");
+    let query = Query::FindData(script.get_snapshot(0));
+    assert_refused(script.run_query(query, Some(C)), "must have a history");
+    assert_eq!(script.read_first_snapshot(None), Ok(()));
+
+    script.release_messages();
+    script.wait_until_in_sync(&[A, B, C]);
+    assert_eq!(script.read_first_snapshot(Some(C)), Ok(()));
+}
+
+/// Block 3 is zero on C at the scan's first request, and C has the snapshot at its second.
+#[test]
+fn lagging_member_reports_no_hole_from_before_the_snapshot() {
+    let mut script = Script::start_with_snapshot();
+    script.update_record(|record| record.write_quorum = WriteQuorum::Majority);
+    script.wait_until("a majority suffices", |script| script.get_record().has_majority_head());
+    script.write_block(0);
+    script.hold_writes([(C, script.get_summary(C).sequence)]);
+    script.write_block(3);
+    script.request_snapshot("second");
+    script.wait_for_snapshot_count(2);
+    let head = script.get_record().get_head_id();
+
+    let mut reader = script.start_query(Query::FindData(script.get_snapshot(1)), Some(C));
+    assert_eq!(reader.poll_query(&mut script.simulation).unwrap(), None);
+    script.run_for(SECOND / 200);
+    script.release_messages();
+    script.wait_until("C has caught up", |it| {
+        it.get_summary(C).sequence == it.get_summary(A).sequence
+    });
+    let outcome = reader.wait_for_outcome(&mut script.simulation).unwrap();
+    assert_eq!(script.get_record().get_head_id(), head);
+    let Err(SnapshotReadError::Unavailable(failures)) = outcome else { panic!("{outcome:?}") };
+    assert_eq!(failures[0].1, QueryError::NotFound);
+}
+
+#[test]
+fn read_assembles_blocks_that_no_replica_has_together_and_requests_their_repair() {
+    // Without its checksum, only an equal position proves that another copy of a block is equal.
+    for has_checksums in [true, false] {
+        let mut script = Script::start_with_snapshot();
+        let copies = [(A, 0), (B, 1), (C, 2)];
+        script.corrupt_copies(&copies, Corruption::DataBit);
+        if !has_checksums {
+            script.corrupt_copies(&copies[..1], Corruption::ChecksumBit);
+        }
+        assert_eq!(
+            script.read_first_snapshot(Some(A)),
+            Err(SnapshotReadError::Corrupt { block: 0 })
+        );
+        for _ in 0..8 {
+            assert_eq!(script.read_first_snapshot(None), Ok(()));
+        }
+        script.attach_writer();
+        script.wait_until("the scrub", |script| {
+            script.get_record().last_scrub.request == script.get_record().scrub_request
+        });
+        for node in [A, B, C] {
+            assert_eq!(script.read_first_snapshot(Some(node)), Ok(()));
+        }
+    }
+}
+
+#[test]
+fn queries_combine_the_directory_the_map_and_the_pool_of_different_replicas() {
+    let mut script = Script::start_with_snapshot();
+    script.write_block(0);
+    script.request_snapshot("second");
+    script.wait_for_snapshot_count(2);
+    let area = script.get_area();
+    let [directory, page, saved] =
+        [area.get_directory_block(), area.get_map(0).start, script.get_first_saved_block()];
+    let copies = [(B, directory), (C, directory), (A, page), (C, page), (A, saved), (B, saved)];
+    script.corrupt_copies(&copies, Corruption::DataBit);
+    script.assert_corrupt_on_each_replica();
+    let [first, second] = [0, 1].map(|index| script.get_snapshot(index));
+    assert_eq!(script.read_first_snapshot(None), Ok(()));
+    assert_eq!(script.run_query(Query::FindData(first.clone()), None), Ok(()));
+    assert_eq!(script.run_query(Query::FindChanges(first, second), None), Ok(()));
+}
+
+/// C's map page is zero, and its blocks 0 to 2 are the snapshot's. On A and B they are in the pool.
+#[test]
+fn read_combines_replicas_at_different_positions_only_by_blocks_of_the_snapshot() {
+    let mut script = Script::start_with_outdated_replica();
+    let saved = script.get_first_saved_block();
+    script.corrupt_copies(&[(A, saved), (B, saved), (C, 1)], Corruption::DataBit);
+    script.assert_corrupt_on_each_replica();
+    for _ in 0..8 {
+        assert_eq!(script.read_first_snapshot(None), Ok(()));
+    }
+
+    let corruption = Corruption::DataBit;
+    script.inject_fault(Fault::CorruptBlock { node: C, volume: 0, block: 0, corruption });
+    let outcome = script.read_first_snapshot(None);
+    assert!(matches!(outcome, Err(SnapshotReadError::Corrupt { .. })), "{outcome:?}");
+}
