@@ -1,6 +1,6 @@
 # Snapshots
 
-A running guest's disk could not be backed up. [docs/snapshots.md](../docs/snapshots.md) describes what was built.
+A running guest's disk could not be backed up. [docs/snapshots.md](../docs/snapshots.md) describes what was built, and [snapshot-damage.md](snapshot-damage.md) the later handling of faults.
 
 ## Who copies the old block
 
@@ -32,5 +32,5 @@ is unique to the write that created it.
 - **Clones.** A clone needs a durable set of the blocks that its guest has changed. A map in its own snapshot area can be that set, written in the same order as the copier's. Reads of
   other blocks would use `SnapshotReader`, and a paced task would write them. The parent's record must then refuse the deletion.
 - The read before a first overwrite is not skipped for holes. Pages of the map are not cached, only their entries.
-- A creation on full nodes fails after 15 s with a general message. The list is outdated from a promotion or a rebuild until the volume is writable.
+- A creation on full nodes fails after 15 s with a general message.
 - The fault runner takes no snapshots.

@@ -4,7 +4,7 @@ use mirrorvol_core::id::Name;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
-use crate::AttachmentStatus;
+use crate::{AttachmentStatus, ByteRange};
 
 /// The most ranges in one response of `DIFF_SNAPSHOTS`.
 pub const MAX_DIFF_RANGE_COUNT: usize = 100_000;
@@ -19,8 +19,12 @@ pub struct SnapshotStatus {
     pub size_bytes: u64,
     /// The Unix time of the request.
     pub created_millis: u64,
-    /// An incomplete replica was promoted since. The snapshot can only be deleted.
+    /// An incomplete replica was promoted since, or the snapshot directory is lost. Nothing of the
+    /// snapshot is readable.
     pub is_damaged: bool,
+    /// They cover the blocks whose reads fail, and may cover intact ones.
+    #[serde(default)]
+    pub lost_ranges: Vec<ByteRange>,
     pub attachments: Vec<AttachmentStatus>,
 }
 

@@ -90,6 +90,7 @@ interface SnapshotStatus {
   size_bytes: number;
   created_millis: number;
   is_damaged: boolean;
+  lost_ranges: { offset_bytes: number; length_bytes: number }[];
 }
 
 interface VolumePage {

@@ -56,7 +56,8 @@ export async function loadVolumeStatus(name) {
     snapshot.name,
     createTime(snapshot.created_millis),
     formatBytes(snapshot.size_bytes),
-    snapshot.is_damaged && createBadge("failing", "damaged"),
+    snapshot.lost_ranges.length > 0 &&
+      createBadge("failing", snapshot.is_damaged ? "damaged" : "incomplete"),
   ]);
   const replicaRows = volume.replicas.map((replica) => [
     replica.node,

@@ -134,8 +134,8 @@ async fn delete_volume(
         };
         if stored.record.snapshots.is_unconfirmed && !request.force {
             let message = format!(
-                "volume {name} may have snapshots that are not listed since the rebuild; wait until \
-                 it is writable, or use --force"
+                "volume {name} may have snapshots that are not listed since a rebuild or a \
+                 promotion; wait until it is readable, or use --force"
             );
             return Err(Failure::new(ErrorCode::Conflict, message));
         }

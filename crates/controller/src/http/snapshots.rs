@@ -13,7 +13,7 @@ use mirrorvol_api::{
     routes::{CREATE_SNAPSHOT, DELETE_SNAPSHOT, DIFF_SNAPSHOTS, LIST_SNAPSHOTS},
 };
 use mirrorvol_core::{
-    block::BLOCK_LENGTH,
+    block::{BLOCK_LENGTH, Extent},
     id::Name,
     record::VolumeRecord,
     snapshot::{
@@ -57,6 +57,13 @@ impl From<SnapshotError> for Failure {
     }
 }
 
+/// The last block of a snapshot of `size_bytes` may be partial.
+fn to_byte_range(extent: Extent, size_bytes: u64) -> ByteRange {
+    let offset_bytes = extent.first_block * BLOCK_LENGTH;
+    let length_bytes = size_bytes.min(extent.get_end() * BLOCK_LENGTH) - offset_bytes;
+    ByteRange { offset_bytes, length_bytes }
+}
+
 fn describe_snapshot(
     list: &SnapshotList,
     snapshot: &Snapshot,
@@ -67,7 +74,10 @@ fn describe_snapshot(
     let attachments = attachments.iter().filter(|entry| entry.snapshot_id == id);
     let attachments =
         attachments.map(|it| describe_attachment(&it.volume, &it.attachment)).collect();
-    SnapshotStatus { name, id: id.to_string(), size_bytes, created_millis, is_damaged, attachments }
+    let to_range = |extent| to_byte_range(extent, size_bytes);
+    let lost_ranges = list.list_lost_extents(snapshot).into_iter().map(to_range).collect();
+    let id = id.to_string();
+    SnapshotStatus { name, id, size_bytes, created_millis, is_damaged, lost_ranges, attachments }
 }
 
 /// Lists a volume's snapshots, oldest first.
@@ -188,10 +198,7 @@ async fn diff_snapshots(
             SnapshotReadError::Removed(cause) => cause.into(),
             error => Failure::new(ErrorCode::Unavailable, error.to_string()),
         })?;
-    let ranges = blocks.iterate_ranges(start..end).take(MAX_DIFF_RANGE_COUNT).map(|run| {
-        let offset_bytes = run.start * BLOCK_LENGTH;
-        let length_bytes = new.size_bytes.min(run.end * BLOCK_LENGTH) - offset_bytes;
-        ByteRange { offset_bytes, length_bytes }
-    });
+    let ranges = blocks.iterate_ranges(start..end).take(MAX_DIFF_RANGE_COUNT);
+    let ranges = ranges.map(|run| to_byte_range(Extent::from_range(run), new.size_bytes));
     Ok(Json(ranges.collect()))
 }

@@ -39,10 +39,8 @@ impl Reporter<'_> {
             if let Some(entry) = entry {
                 if entry.is_forced() {
                     record.last_forced_epoch = entry.epoch;
-                    let mut promoted =
-                        entry.members.iter().filter_map(|it| self.volume.find_open(it));
-                    if promoted.any(|open| open.summary.resync_epoch.is_some()) {
-                        record.snapshots.damaged_epoch = entry.epoch;
+                    if record.volume.snapshot_area.is_some() {
+                        record.snapshots.request_confirmation();
                     }
                 }
                 if let Some(scrub) = &mut record.surplus_scrub {

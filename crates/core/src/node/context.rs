@@ -10,10 +10,12 @@ use super::{
     scheduler::{Permit, Scheduler},
 };
 use crate::{
+    block::{BlockHasher, Extent},
     id::{Incarnation, Name, VolumeId},
     lineage::Member,
     message::{NodeError, OwnerReply, Reply, Request, SessionId},
-    replica::Replica,
+    replica::{Replica, ReplicaRecord},
+    snapshot::DAMAGE_MARKER,
     store::{LogIndex, ReadToken, Store, StoreHealth},
 };
 
@@ -123,6 +125,29 @@ impl<S: Store> Context<S> {
             incarnation: self.incarnation,
             instance: replica.summary.instance,
         }
+    }
+
+    /// Appends the prepared entry, which is committed, to the lineage.
+    ///
+    /// A promotion makes a partly resynced replica intact, but its snapshots mix blocks of different
+    /// positions. The mark precedes that in the log, so the new history never exists without it.
+    pub fn activate_generation(&mut self, volume: VolumeId) -> Result<(), NodeError> {
+        let Replica { volume: descriptor, summary, .. } = self.get_replica(volume)?;
+        let is_forced = summary.prepared.as_ref().is_some_and(|entry| entry.is_forced());
+        if let Some(area) = descriptor.snapshot_area
+            && is_forced
+            && summary.resync_epoch.is_some()
+        {
+            let (hasher, indexes) =
+                (BlockHasher::new(descriptor.checksum_key), area.get_directory_blocks());
+            let build_block =
+                |it| (hasher.compute_checksum(it, &DAMAGE_MARKER), &DAMAGE_MARKER[..]);
+            let blocks = indexes.into_iter().map(build_block).collect();
+            let extents = Extent::merge_blocks(indexes);
+            self.store.append_record(volume, ReplicaRecord::Install { extents, blocks });
+        }
+        self.store.append_record(volume, ReplicaRecord::Activate);
+        Ok(())
     }
 
     pub fn allocate_serial(&mut self) -> u64 {

@@ -167,7 +167,7 @@ impl<S: Store> Node<S> {
             OwnerRequest::Activate(id) => {
                 let prepared_id = replica.summary.prepared.as_ref().map(|entry| entry.id);
                 require(prepared_id == Some(id), "the generation must be prepared")?;
-                self.context.store.append_record(volume, ReplicaRecord::Activate);
+                self.context.activate_generation(volume)?;
             }
             OwnerRequest::AppendGeneration(entry) => {
                 require(

@@ -1,7 +1,8 @@
 //! The addresses within a replica's snapshot area.
 //!
-//! The area has the directory, one header for each slot, one map for each slot, and the pool of
-//! saved blocks, in that order. It is sparse, and a pool block is free exactly if it is zero.
+//! The area has the directory, one header for each slot, one map for each slot, the pool of saved
+//! blocks and a copy of the directory, in that order. It is sparse, and a pool block is free exactly
+//! if it is zero.
 
 use std::ops::Range;
 
@@ -44,6 +45,11 @@ impl SnapshotArea {
         self.first_block
     }
 
+    /// Returns the directory and its copy, which only the owner reads. Format 2 left the copy zero.
+    pub fn get_directory_blocks(&self) -> [u64; 2] {
+        [self.get_directory_block(), self.end_block - 1]
+    }
+
     pub fn get_header_block(&self, slot: u16) -> u64 {
         self.first_block + 1 + u64::from(slot)
     }
@@ -59,11 +65,6 @@ impl SnapshotArea {
     }
 
     pub fn get_pool(&self) -> Range<u64> {
-        self.get_map(self.slot_count).start..self.get_probe_block()
-    }
-
-    /// Returns a block that is always zero, so that a trim of it changes nothing.
-    pub fn get_probe_block(&self) -> u64 {
-        self.end_block - 1
+        self.get_map(self.slot_count).start..self.end_block - 1
     }
 }

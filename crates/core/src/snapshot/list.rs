@@ -3,12 +3,13 @@
 //! The directory on the replicas is the authority. The owner changes it only for a request, never
 //! because it differs from `published`, so an outdated record cannot delete a snapshot.
 
-use std::{fmt, str::FromStr};
+use std::{collections::BTreeMap, fmt, str::FromStr};
 
 use serde::{Deserialize, Serialize};
 
 use super::SnapshotArea;
 use crate::{
+    block::{Extent, cover_bytes},
     id::{Name, NameError, SnapshotId},
     record::VolumeRecord,
 };
@@ -38,12 +39,23 @@ pub struct SnapshotList {
     pub published: Vec<Snapshot>,
     /// Deleted snapshots may still occupy blocks.
     pub is_reclaiming: bool,
-    /// The epoch in which a partly resynced replica was last promoted, or 0. The snapshots from
-    /// before it may mix blocks of different positions.
-    pub damaged_epoch: u64,
-    /// No owner has read the directory since a rebuild, so `published` may lack snapshots.
+    /// Those of `published` of which nothing is readable.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub damaged: Vec<SnapshotId>,
+    /// Ascending extents that cover the unreadable blocks of the others, and maybe intact ones.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub lost_ranges: BTreeMap<SnapshotId, Vec<Extent>>,
+    /// An owner has yet to update `lost_ranges`.
+    #[serde(default)]
+    pub is_loss_scan_pending: bool,
+    /// No owner has read the directory since a rebuild or a promotion, so `published` and `damaged`
+    /// may lack snapshots.
     #[serde(default)]
     pub is_unconfirmed: bool,
+    /// Format 2 kept damage only here: the snapshots of earlier epochs are damaged. The first
+    /// writable owner moves that to the directory and sets this to 0. Nothing raises it.
+    #[serde(default, rename = "damaged_epoch")]
+    pub format_2_damage_epoch: u64,
 }
 
 #[derive(Debug, PartialEq, thiserror::Error)]
@@ -61,8 +73,8 @@ pub enum SnapshotError {
     #[error("the volume has {size_bytes} bytes, and snapshots support at most {max_bytes}")]
     VolumeTooLarge { size_bytes: u64, max_bytes: u64 },
     #[error(
-        "snapshot {0} may be inconsistent, because an incomplete replica was promoted after it was \
-         taken; delete it"
+        "snapshot {0} is damaged, because an incomplete replica was promoted or the snapshot \
+         directory was lost; delete it"
     )]
     Damaged(Name),
 }
@@ -97,11 +109,27 @@ impl SnapshotList {
 
     /// Returns whether the volume needs an owner.
     pub fn has_work(&self) -> bool {
-        self.is_reclaiming || self.is_unconfirmed || !self.requests.is_empty()
+        self.is_reclaiming
+            || self.is_unconfirmed
+            || self.is_loss_scan_pending
+            || self.format_2_damage_epoch > 0
+            || !self.requests.is_empty()
     }
 
     pub fn is_damaged(&self, snapshot: &Snapshot) -> bool {
-        snapshot.epoch < self.damaged_epoch
+        self.damaged.contains(&snapshot.id) || self.is_damaged_in_format_2(snapshot)
+    }
+
+    pub fn is_damaged_in_format_2(&self, snapshot: &Snapshot) -> bool {
+        snapshot.epoch < self.format_2_damage_epoch
+    }
+
+    /// Returns extents that cover the blocks of `snapshot` that no member can read.
+    pub fn list_lost_extents(&self, snapshot: &Snapshot) -> Vec<Extent> {
+        if self.is_damaged(snapshot) {
+            return vec![cover_bytes(&(0..snapshot.size_bytes))];
+        }
+        self.lost_ranges.get(&snapshot.id).cloned().unwrap_or_default()
     }
 
     pub fn find_snapshot(&self, name: &Name) -> Result<&Snapshot, SnapshotError> {
@@ -117,12 +145,15 @@ impl SnapshotList {
         Ok(snapshot)
     }
 
-    /// Drops the requests, which may have been answered since a backup, and requests an owner to
-    /// publish the directory. Nothing shows which replica was promoted in `unknown_forced_epoch`.
-    pub fn note_rebuild(&mut self, unknown_forced_epoch: Option<u64>) {
+    /// Drops the requests, which may have been answered since a backup.
+    pub fn note_rebuild(&mut self, _: Option<u64>) {
         self.requests.clear();
-        self.is_unconfirmed = true;
-        self.damaged_epoch = unknown_forced_epoch.unwrap_or(self.damaged_epoch);
+        self.request_confirmation();
+    }
+
+    /// Requests an owner to publish the directory and the lost ranges.
+    pub fn request_confirmation(&mut self) {
+        (self.is_unconfirmed, self.is_loss_scan_pending) = (true, true);
     }
 
     fn list_requested_names(&self) -> impl Iterator<Item = &Name> {

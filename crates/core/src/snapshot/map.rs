@@ -26,6 +26,11 @@ pub enum SavedBlock {
 pub struct MapPage(Vec<u32>);
 
 impl MapPage {
+    /// Returns the page that replaces an unreadable one.
+    pub fn new_lost() -> Self {
+        Self(vec![LOST_ENTRY; MAP_PAGE_ENTRIES as usize])
+    }
+
     pub fn from_block(data: &[u8]) -> Self {
         assert_eq!(data.len(), BLOCK_BYTES, "a map page is one block");
         Self(data.as_chunks().0.iter().map(|entry| u32::from_le_bytes(*entry)).collect())

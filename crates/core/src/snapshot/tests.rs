@@ -90,7 +90,7 @@ fn creation_is_refused_past_each_limit() {
 fn damaged_snapshot_can_only_be_deleted() {
     let (mut record, name) = (create_record(512), parse_name("ab"));
     record.snapshots.published.push(create_snapshot());
-    record.snapshots.damaged_epoch = 5;
+    record.snapshots.damaged.push(create_snapshot().id);
     assert_eq!(record.snapshots.find_readable(&name), Err(SnapshotError::Damaged(name.clone())));
     let result = request_creation(&mut record, parse_name("new"), 0, AREA);
     assert_eq!(result, Err(SnapshotError::Damaged(name.clone())));

@@ -5,7 +5,7 @@ use std::{fmt, str::FromStr};
 use anyhow::{Result, ensure};
 use clap::Subcommand;
 use mirrorvol_api::{
-    ByteRange, CreateSnapshot, DiffSnapshots, Empty, MAX_DIFF_RANGE_COUNT, routes,
+    ByteRange, CreateSnapshot, DiffSnapshots, Empty, MAX_DIFF_RANGE_COUNT, SnapshotStatus, routes,
 };
 use mirrorvol_core::{
     id::Name,
@@ -81,21 +81,7 @@ pub async fn run_command(context: &Context, command: SnapshotCommand) -> Result<
         }
         SnapshotCommand::List { name } => {
             let snapshots = api.fetch_value(routes::LIST_SNAPSHOTS, &[&name]).await?;
-            context.print_result(&snapshots, |snapshots| {
-                let rows = snapshots.iter().map(|it| {
-                    let attachments =
-                        it.attachments.iter().map(|it| format!("{} on {}", it.id, it.gateway));
-                    let state = if it.is_damaged { "damaged" } else { "ready" };
-                    build_row![
-                        &it.name,
-                        format_bytes(it.size_bytes),
-                        format_time(it.created_millis),
-                        state,
-                        format_list(attachments)
-                    ]
-                });
-                render_table(&["NAME", "SIZE", "CREATED", "STATE", "ATTACHMENTS"], rows)
-            })
+            context.print_result(&snapshots, |snapshots| render_snapshots(snapshots))
         }
         SnapshotCommand::Diff { old, new } => {
             context.print_result(&fetch_changes(context, old, new).await?, |ranges| {
@@ -113,6 +99,27 @@ pub async fn run_command(context: &Context, command: SnapshotCommand) -> Result<
             context.print_result(&response, |_| format!("Deleted {name}."))
         }
     }
+}
+
+fn render_snapshots(snapshots: &[SnapshotStatus]) -> String {
+    let rows = snapshots.iter().map(|it| {
+        let attachments = it.attachments.iter().map(|it| format!("{} on {}", it.id, it.gateway));
+        let state = match (it.is_damaged, it.lost_ranges.is_empty()) {
+            (true, _) => "damaged",
+            (false, false) => "incomplete",
+            (false, true) => "ready",
+        };
+        let (size, time) = (format_bytes(it.size_bytes), format_time(it.created_millis));
+        build_row![&it.name, size, time, state, format_list(attachments)]
+    });
+    let mut text = render_table(&["NAME", "SIZE", "CREATED", "STATE", "ATTACHMENTS"], rows);
+    for snapshot in snapshots.iter().filter(|it| !it.is_damaged && !it.lost_ranges.is_empty()) {
+        text += &format!("\n\nSnapshot {} has unreadable blocks within:", snapshot.name);
+        for ByteRange { offset_bytes, length_bytes } in &snapshot.lost_ranges {
+            text += &format!("\n  {length_bytes} bytes at offset {offset_bytes}");
+        }
+    }
+    text
 }
 
 async fn fetch_changes(

@@ -40,6 +40,7 @@ mod rollback;
 mod rolling_restart;
 mod rotation;
 mod slow_nodes;
+mod snapshot_losses;
 mod snapshots;
 mod status;
 mod takeover;

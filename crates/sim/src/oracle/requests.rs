@@ -149,12 +149,7 @@ impl Oracle {
                 let (start, end) = (block * BLOCK_SECTORS, (block + 1) * BLOCK_SECTORS);
                 let is_overwritten = is_write && sectors.start <= start && end <= sectors.end;
                 let is_needed = start < sectors.end && sectors.start < end && !is_overwritten;
-                // A write first saves the blocks that a snapshot needs.
-                let is_snapshot_copy =
-                    self.record.volume.snapshot_area.is_some_and(|area| {
-                        is_overwritten || is_write && block >= area.first_block
-                    });
-                (is_needed || is_snapshot_copy) && self.may_be_lost(block)
+                is_needed && self.may_be_lost(block)
             }
             _ => false,
         };

@@ -1,5 +1,8 @@
 //! The specification of snapshots. A snapshot has the volume's content at the write that created it,
 //! holds every write acknowledged before its request, and exists until an operator deletes it.
+//!
+//! It is damaged exactly in the histories that promoted a partly resynced replica after its creation,
+//! and may be if the directory is lost. A block of it is lost only if faults explain that.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -7,22 +10,41 @@ use mirrorvol_core::{
     bitmap::BlockSet,
     block::{Extent, iterate_blocks},
     id::SnapshotId,
+    lineage::{Generation, GenerationId, Position},
     record::VolumeRecord,
     replica::{Content, Write},
-    snapshot::{Snapshot, SnapshotRequest},
+    snapshot::{Snapshot, SnapshotArea, SnapshotRequest},
 };
 
 use super::{Operation, OperationKind, Oracle, ReplicaSnapshot, register::Register};
 use crate::{
     content::{BLOCK_SECTORS, BlockStamps, Image, SECTOR_BYTES, Stamp},
+    naming::get_node_index,
     violation::{CheckResult, ensure, fail},
 };
 
 /// A directory entry starts with its id.
 const DIRECTORY_ENTRY_BYTES: usize = 11;
 
+/// One page of a map describes this many blocks.
+const PAGE_BLOCKS: u64 = 1024;
+
+/// A generation that the record has named.
+#[derive(Clone, Debug, Hash)]
+struct Head {
+    fork: Position,
+    epoch: u64,
+    /// The snapshots that existed at its commit, if it is forced.
+    inherited: Option<BTreeSet<SnapshotId>>,
+    /// Its first member was partly resynced then. A damaged file can also make it so afterwards.
+    is_partial: bool,
+}
+
 #[derive(Clone, Debug, Default, Hash)]
 pub(super) struct SnapshotModel {
+    heads: BTreeMap<GenerationId, Head>,
+    /// The epoch of the owner that sequenced each creating write.
+    creation_epochs: BTreeMap<SnapshotId, u64>,
     /// The sequence of the creating write, and the content then. `Stamp::UNREADABLE` marks a sector
     /// that no replica has shown yet.
     creations: BTreeMap<SnapshotId, (u64, Image)>,
@@ -33,6 +55,8 @@ pub(super) struct SnapshotModel {
     deletion_requests: BTreeSet<SnapshotId>,
     /// An owner has confirmed their deletion.
     deleted: BTreeSet<SnapshotId>,
+    /// The count of the oracle's resets that `requests` and `deleted` reflect.
+    reset_count: usize,
     /// The blocks of the snapshot area that some write has filled.
     written_blocks: BTreeSet<u64>,
     /// A write to these failed, or was in flight at a creation. So they may have been saved for a
@@ -41,6 +65,27 @@ pub(super) struct SnapshotModel {
 }
 
 impl SnapshotModel {
+    /// Yields `head` and its ancestors, each with its last position in that history.
+    fn iterate_ancestry(&self, head: GenerationId) -> impl Iterator<Item = (Position, &Head)> {
+        let find_head = |end: Position| Some((end, self.heads.get(&end.generation)?));
+        let newest = find_head(Position { generation: head, sequence: u64::MAX });
+        std::iter::successors(newest, move |(_, head)| find_head(head.fork))
+    }
+
+    /// A history has been given up, perhaps with acknowledged writes and deletions.
+    fn forget_acknowledgements(&mut self) {
+        self.requests.values_mut().for_each(|(_, registers)| registers.clear());
+        self.deleted.clear();
+    }
+
+    fn is_created_in(&self, id: SnapshotId, head: GenerationId) -> bool {
+        let Some(&(sequence, _)) = self.creations.get(&id) else { return false };
+        self.iterate_ancestry(head).any(|(end, head)| {
+            head.epoch == self.creation_epochs[&id]
+                && (head.fork.sequence + 1..=end.sequence).contains(&sequence)
+        })
+    }
+
     pub fn record_unfinished_operation(&mut self, Operation { kind, sectors }: &Operation) {
         if matches!(kind, OperationKind::Write | OperationKind::WriteZeros { .. })
             && !self.creations.is_empty()
@@ -75,6 +120,7 @@ impl Oracle {
         let entries = blocks.data.chunks_exact(DIRECTORY_ENTRY_BYTES);
         let ids = entries.filter_map(|entry| entry.first_chunk().copied().map(u64::from_le_bytes));
         for id in ids.take_while(|&id| id != 0).map(SnapshotId) {
+            self.snapshots.creation_epochs.entry(id).or_insert(after.replica.fence.epoch);
             let create_entry = || (write.sequence, vec![Stamp::UNREADABLE; after.image.len()]);
             let (sequence, image) = self.snapshots.creations.entry(id).or_insert_with(create_entry);
             if *sequence == write.sequence && after.replica.summary.resync_epoch.is_none() {
@@ -84,7 +130,31 @@ impl Oracle {
         }
     }
 
+    fn follow_resets(&mut self) {
+        if std::mem::replace(&mut self.snapshots.reset_count, self.resets.len()) < self.resets.len()
+        {
+            self.snapshots.forget_acknowledgements();
+        }
+    }
+
+    fn describe_head(&self, head: &Generation) -> Head {
+        let node = get_node_index(&head.members[0].node);
+        let summary = self.find_intact_snapshot(node).map(|it| &it.replica.summary);
+        Head {
+            fork: Position { generation: head.parent_id, sequence: head.start_sequence },
+            epoch: head.epoch,
+            inherited: head.is_forced().then(|| self.snapshots.creations.keys().copied().collect()),
+            is_partial: summary.is_some_and(|it| it.resync_epoch.is_some()),
+        }
+    }
+
     pub(super) fn record_snapshot_list(&mut self, previous: &VolumeRecord) {
+        if let Some(head) = &self.record.head
+            && !self.snapshots.heads.contains_key(&head.id)
+        {
+            self.snapshots.heads.insert(head.id, self.describe_head(head));
+        }
+        self.follow_resets();
         let (model, list) = (&mut self.snapshots, &self.record.snapshots);
         for request in &list.requests {
             match *request {
@@ -99,8 +169,7 @@ impl Oracle {
         }
         if self.record.last_forced_epoch > previous.last_forced_epoch {
             // The operator has given up the history that the promoted replica lacks.
-            model.requests.values_mut().for_each(|(_, registers)| registers.clear());
-            (model.required, model.deleted) = Default::default();
+            model.forget_acknowledgements();
         } else if previous.owner.is_some()
             && previous.epoch == self.record.epoch
             && previous.version < self.record.version
@@ -115,16 +184,89 @@ impl Oracle {
         model.required.retain(|id| !model.deletion_requests.contains(id));
     }
 
+    fn find_area(&self) -> SnapshotArea {
+        self.record.volume.snapshot_area.expect("a volume with a snapshot has an area")
+    }
+
+    fn must_be_damaged(&self, id: SnapshotId) -> bool {
+        let mut ancestry = self.snapshots.iterate_ancestry(self.record.get_head_id());
+        ancestry.any(|(_, head)| {
+            head.is_partial && head.inherited.as_ref().is_some_and(|it| it.contains(&id))
+        })
+    }
+
+    fn may_be_damaged(&self, id: SnapshotId) -> bool {
+        let mut ancestry = self.snapshots.iterate_ancestry(self.record.get_head_id());
+        let [directory, copy] = self.find_area().get_directory_blocks();
+        // A marked directory gets the record's names, also those from the replaced history.
+        let is_foreign = !self.snapshots.is_created_in(id, self.record.get_head_id());
+        let may_be_partial = |head: &Head| head.is_partial || self.has_file_damage();
+        let is_affected =
+            |head: &Head| head.inherited.as_ref().is_some_and(|it| is_foreign || it.contains(&id));
+        ancestry.any(|(_, head)| may_be_partial(head) && is_affected(head))
+            || self.may_be_lost(directory)
+                && (self.may_be_lost(copy) || !self.snapshots.written_blocks.contains(&copy))
+    }
+
+    fn may_have_lost_page(&self, block: u64) -> bool {
+        let area = self.find_area();
+        let mut slots = 0..area.slot_count;
+        slots.any(|slot| self.may_be_lost(area.get_map_block(slot, block / PAGE_BLOCKS)))
+    }
+
+    /// Returns whether the faults explain that no member can read `block` of some snapshot.
+    pub fn may_lose_snapshot_block(&self, block: u64) -> bool {
+        self.may_be_lost(block)
+            || self.may_have_lost_page(block)
+            || self.find_area().get_pool().any(|address| self.may_be_lost(address))
+    }
+
+    /// Checks the faults that the record reports. This holds at any time.
+    pub fn check_snapshot_faults(&self) -> CheckResult {
+        let list = &self.record.snapshots;
+        for snapshot in list.published.iter().filter(|_| !list.is_unconfirmed) {
+            let id = snapshot.id;
+            if list.is_damaged(snapshot) {
+                ensure!(self.may_be_damaged(id), WrongSnapshot, "the intact {id:?} is damaged");
+                continue;
+            }
+            ensure!(
+                !self.must_be_damaged(id),
+                WrongSnapshot,
+                "{id:?} is ready, although a partly resynced replica was promoted"
+            );
+            for extent in list.list_lost_extents(snapshot) {
+                let ends = [extent.first_block, extent.get_end() - 1];
+                let is_explained = ends.iter().all(|&block| self.may_lose_snapshot_block(block));
+                ensure!(is_explained, WrongSnapshot, "no fault explains {extent:?} of {id:?}");
+            }
+        }
+        Ok(())
+    }
+
     /// Checks the list of a volume whose owner has published its directory.
     pub fn check_snapshot_list(&self) -> CheckResult {
-        let published = BTreeSet::from_iter(self.record.snapshots.published.iter().map(|it| it.id));
-        let SnapshotModel { required, deleted, .. } = &self.snapshots;
-        ensure!(
-            self.has_reached_limit
-                || required.is_subset(&published) && deleted.is_disjoint(&published),
-            WrongSnapshot,
-            "{published:?} exist, but {required:?} were created and {deleted:?} were deleted"
-        );
+        self.check_snapshot_faults()?;
+        let (model, list, head) =
+            (&self.snapshots, &self.record.snapshots, self.record.get_head_id());
+        // A damaged snapshot is listed from its header, which may be lost or outdated.
+        for snapshot in list.published.iter().filter(|it| !list.is_damaged(it)) {
+            ensure!(
+                model.is_created_in(snapshot.id, head) && !model.deleted.contains(&snapshot.id),
+                WrongSnapshot,
+                "{snapshot:?} was deleted, or belongs to another history"
+            );
+        }
+        let has_other_histories = self.record.last_forced_epoch > 0 || self.has_reached_limit();
+        for &id in &model.required {
+            ensure!(
+                list.published.iter().any(|snapshot| snapshot.id == id)
+                    || has_other_histories && !model.is_created_in(id, head)
+                    || (has_other_histories || self.is_restored()) && self.may_be_damaged(id),
+                WrongSnapshot,
+                "{id:?} is missing, although no operator has deleted it"
+            );
+        }
         Ok(())
     }
 
@@ -134,6 +276,7 @@ impl Oracle {
         extent: Extent,
         data: &[u8],
     ) -> CheckResult {
+        self.follow_resets();
         let SnapshotModel { creations, requests, .. } = &mut self.snapshots;
         let Some((_, image)) = creations.get_mut(&snapshot.id) else {
             fail!(WrongSnapshot, "no write has created {snapshot:?}");
@@ -161,7 +304,7 @@ impl Oracle {
                 .filter(|(last, _)| (Stamp(1)..=*last).contains(&actual));
             let register = request.zip(index).and_then(|((_, registers), it)| registers.get(it));
             ensure!(
-                self.has_reached_limit || register.is_none_or(|it| !it.is_stale(actual)),
+                register.is_none_or(|it| !it.is_stale(actual)),
                 WrongSnapshot,
                 "sector {sector} of {snapshot:?} is {actual:?}, which was replaced before its request"
             );
@@ -196,14 +339,18 @@ impl Oracle {
                     before != after
                         || before.contains(&Stamp::ZERO)
                         || self.snapshots.uncertain_blocks.contains(block)
+                        || self.may_be_lost(block)
+                        || self.may_have_lost_page(block)
                 }
                 false => before == after,
             };
             ensure!(is_valid, WrongSnapshot, "{old:?} to {new:?}: block {block} in {found:?}");
         }
-        // A lost checksum counts as data.
-        let is_explained = untracked.is_empty() || new.is_none() && self.has_corruption();
-        ensure!(is_explained, WrongSnapshot, "no write has changed the blocks {untracked:?}");
+        // A lost checksum counts as data, and each block of a lost page as changed.
+        let is_explained =
+            |block| new.is_none() && self.has_corruption() || self.may_have_lost_page(block);
+        let unexplained = untracked.iterate_from(0).find(|&block| !is_explained(block));
+        ensure!(unexplained.is_none(), WrongSnapshot, "no write has changed block {unexplained:?}");
         Ok(())
     }
 }

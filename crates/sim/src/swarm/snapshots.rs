@@ -41,6 +41,7 @@ impl Run {
         if self.is_metadata_outdated(volume) {
             return Ok(());
         }
+        self.simulation.cluster.get_oracle(volume).check_snapshot_faults()?;
         self.disturb_resync(volume)?;
         let queries = self.list_queries(volume);
         if let Some(query) = self.simulation.rng.choice(queries)
@@ -122,14 +123,6 @@ impl Run {
             let members = record.head.iter().flat_map(|head| &head.members);
             let nodes = Vec::from_iter(members.map(|member| get_node_index(&member.node)));
             let oracle = self.simulation.cluster.get_oracle(volume);
-            let is_lost = |block| {
-                oracle.may_be_lost(block)
-                    && record.lost_blocks.extents.iter().any(|it| it.to_range().contains(&block))
-            };
-            if (AREA.first_block..AREA.get_pool().start).any(is_lost) {
-                self.simulation.coverage.count_state("snapshot: metadata lost on every replica");
-                return Ok(());
-            }
             if record.snapshots.has_work() {
                 ensure!(
                     self.simulation.get_time() < deadline,
@@ -140,6 +133,9 @@ impl Run {
                 continue;
             }
             oracle.check_snapshot_list()?;
+            let (list, coverage) = (&record.snapshots, &mut self.simulation.coverage);
+            list.damaged.iter().for_each(|_| coverage.count_state("snapshot: damaged"));
+            list.lost_ranges.keys().for_each(|_| coverage.count_state("snapshot: lost range"));
             if record.snapshots.published.is_empty() {
                 return nodes.into_iter().try_for_each(|node| self.check_empty_area(volume, node));
             }
@@ -148,15 +144,29 @@ impl Run {
         }
     }
 
+    /// A read must fail exactly if the record reports a lost range in it.
     fn check_member_snapshots(&mut self, volume: VolumeIndex, node: NodeIndex) -> CheckResult {
         for query in self.list_queries(volume) {
-            let reader = self.start_reader(volume, query, Some(node));
+            let reader = self.start_reader(volume, query.clone(), Some(node));
             let outcome = reader.wait_for_outcome(&mut self.simulation)?;
             self.handle_notifications();
-            let oracle = self.simulation.cluster.get_oracle(volume);
-            let is_explained = self.simulation.has_failed_disk(node)
-                || matches!(outcome, Err(SnapshotReadError::Corrupt { block }) if oracle.may_be_lost(block));
-            ensure!(outcome.is_ok() || is_explained, WrongSnapshot, "member {node}: {outcome:?}");
+            let cluster = &self.simulation.cluster;
+            let (oracle, list) =
+                (cluster.get_oracle(volume), &cluster.get_record(volume).snapshots);
+            let is_reported = matches!(&query, Query::Read(snapshot, extent)
+                if list.list_lost_extents(snapshot).iter().any(|it| it.overlaps(*extent)));
+            let is_expected = match (&outcome, &query) {
+                (Ok(()), _) => !is_reported,
+                (Err(SnapshotReadError::Corrupt { .. }), Query::Read(..)) => is_reported,
+                (Err(SnapshotReadError::Corrupt { block }), _) => oracle.may_be_lost(*block),
+                (Err(_), _) => false,
+            };
+            ensure!(
+                is_expected || self.simulation.has_failed_disk(node),
+                WrongSnapshot,
+                "member {node} answers {outcome:?} to {query:?}, with {:?}",
+                list.lost_ranges
+            );
         }
         Ok(())
     }

@@ -19,6 +19,7 @@ mod script;
 mod scrub_scenarios;
 mod seeded_runs;
 mod slow_node_scenarios;
+mod snapshot_loss_scenarios;
 mod snapshot_reader_scenarios;
 mod snapshot_scenarios;
 mod space_scenarios;

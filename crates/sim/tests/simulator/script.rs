@@ -53,7 +53,7 @@ impl Drop for Script {
     }
 }
 
-fn expect_no_violation<T>(result: CheckResult<T>) -> T {
+pub fn expect_no_violation<T>(result: CheckResult<T>) -> T {
     result.unwrap_or_else(|violation| panic!("{violation}"))
 }
 

@@ -21,11 +21,11 @@ const READER_HOST: HostIndex = 5;
 const FIRST_BLOCKS: Extent = Extent { first_block: 0, block_count: 8 };
 
 impl Script {
-    fn get_snapshot(&self, index: usize) -> Snapshot {
+    pub fn get_snapshot(&self, index: usize) -> Snapshot {
         self.get_record().snapshots.published[index].clone()
     }
 
-    fn get_area(&self) -> SnapshotArea {
+    pub fn get_area(&self) -> SnapshotArea {
         self.get_record().volume.snapshot_area.unwrap()
     }
 
@@ -34,17 +34,17 @@ impl Script {
     }
 
     /// The oracle checks the result.
-    fn run_query(&mut self, query: Query, only_node: Option<NodeIndex>) -> QueryOutcome {
+    pub fn run_query(&mut self, query: Query, only_node: Option<NodeIndex>) -> QueryOutcome {
         let reader = self.start_query(query, only_node);
         reader.wait_for_outcome(&mut self.simulation).unwrap()
     }
 
-    fn read_first_snapshot(&mut self, only_node: Option<NodeIndex>) -> QueryOutcome {
+    pub fn read_first_snapshot(&mut self, only_node: Option<NodeIndex>) -> QueryOutcome {
         self.run_query(Query::Read(self.get_snapshot(0), FIRST_BLOCKS), only_node)
     }
 
     /// Releases the volume first, starts all nodes, and waits until their logs are applied.
-    fn corrupt_copies(&mut self, copies: &[(NodeIndex, u64)], corruption: Corruption) {
+    pub fn corrupt_copies(&mut self, copies: &[(NodeIndex, u64)], corruption: Corruption) {
         self.release_writer();
         self.start_nodes(&[A, B, C]);
         self.run_for(60 * SECOND);
@@ -58,7 +58,7 @@ impl Script {
     }
 
     /// Returns the pool's block that holds block 0, which was saved first.
-    fn get_first_saved_block(&self) -> u64 {
+    pub fn get_first_saved_block(&self) -> u64 {
         let pool = self.get_area().get_pool();
         let mut blocks = self.simulation.cluster.get_oracle(0).list_snapshot_blocks();
         blocks.find(|block| pool.contains(block)).unwrap()
@@ -76,7 +76,7 @@ impl Script {
 
     /// Leaves C with the first snapshot at an earlier position than A and B, which have saved
     /// the first blocks since.
-    fn start_with_outdated_replica() -> Self {
+    pub fn start_with_outdated_replica() -> Self {
         let mut script = Self::start_with_snapshot();
         script.inject_fault(Fault::ShutDownNode(C));
         script.wait_until_in_sync(&[A, B]);

@@ -10,9 +10,8 @@ use mirrorvol_core::{
 };
 use mirrorvol_sim::{
     cluster::{Channel, Message},
-    content::BLOCK_SECTORS,
     oracle::{Operation, OperationKind},
-    simulation::{Corruption, DISK_BYTES, Fault},
+    simulation::{DISK_BYTES, Fault},
     swarm::{run_seeds, run_snapshot_seed},
 };
 
@@ -32,6 +31,8 @@ const EXPECTED_STATES: &[&str] = &[
     "resolve: history discarded",
     "snapshot: area freed",
     "snapshot: corrupt on the replica",
+    "snapshot: damaged",
+    "snapshot: lost range",
     "snapshot: not on the replica",
     "snapshot: read",
     "snapshot: scan interrupted",
@@ -108,33 +109,6 @@ fn write_that_reaches_a_new_owner_before_the_first_snapshot_saves_its_block() {
     let pool = script.get_record().volume.snapshot_area.unwrap().get_pool();
     let written_blocks = script.simulation.cluster.get_oracle(0).list_snapshot_blocks();
     assert_eq!(written_blocks.filter(|block| pool.contains(block)).count(), 1);
-}
-
-#[test]
-fn lost_block_can_be_overwritten_only_if_it_is_saved() {
-    let mut script = Script::start_with_snapshot();
-    script.write_block(1);
-    script.release_writer();
-    script.run_for(30 * SECOND);
-    for node in [A, B, C] {
-        for block in [1, 2] {
-            script.inject_fault(Fault::CorruptBlock {
-                node,
-                volume: 0,
-                block,
-                corruption: Corruption::DataBit,
-            });
-        }
-    }
-    script.attach_writer();
-    let operation = Operation { kind: OperationKind::Write, sectors: 0..2 * BLOCK_SECTORS };
-    let id = script.submit_operation(script.host, operation);
-    assert!(script.wait_for_acknowledgement(id));
-    let id = script.submit_write(2);
-    assert_eq!(
-        script.simulation.wait_for_reply(id).unwrap(),
-        Some(Err(IoError::Corrupt { block: 2 }))
-    );
 }
 
 /// A second trim could destroy the block after a later snapshot has reused it.

@@ -1,6 +1,9 @@
 //! Inspections ask every member for the checksums of an extent. They serve allocation queries and
 //! scrubs. A hole that follows the extent on every member is skipped, so the time that a scan takes
 //! depends on the data and not on the size of the volume.
+//!
+//! A hole search is the owner's own allocation query. Like a read, it trusts one member. It needs no
+//! proof that the owner is not fenced, since only the owner's later writes depend on it.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -18,7 +21,7 @@ use super::{
 use crate::{
     block::{BLOCK_BYTES, CHECKSUM_BYTES, Checksum, Checksums, Extent, MAX_CHECKSUM_BLOCKS},
     coordinator::{
-        interface::{AllocationRun, IoReply, SessionFailure},
+        interface::{AllocationRun, IoError, IoReply, SessionFailure},
         volume::OwnedVolume,
         window::Serial,
     },
@@ -50,6 +53,7 @@ pub struct Inspection {
     hole_end_block: u64,
     /// The request and its range, for an allocation query.
     query: Option<(Serial, Range<u64>)>,
+    is_hole_search: bool,
     deadline: Duration,
     waiting: Vec<SessionId>,
     answers: Vec<(Name, Vec<StoredCopy>)>,
@@ -110,16 +114,31 @@ impl Inspection {
         self.written.iter().any(|extent| extent.to_range().contains(&block))
     }
 
-    /// Reports a block as zero only if every member does, so that one damaged table hides no data.
+    /// Returns whether no answer so far has the checksum of `block`.
+    fn lacks_checksum(&self, block: u64) -> bool {
+        self.list_copies(block).all(|(_, copy)| !copy.is_valid)
+    }
+
+    fn is_finished(&self) -> bool {
+        self.waiting.is_empty()
+            || (self.is_hole_search && !self.extent.to_range().any(|it| self.lacks_checksum(it)))
+    }
+
+    /// A client is told of a zero block only if every member reports one, so that one damaged table
+    /// hides no data.
+    fn is_zero(&self, block: u64) -> bool {
+        let copies = self.list_copies(block).filter(|(_, it)| it.is_valid || !self.is_hole_search);
+        !self.is_incomplete
+            && !self.is_written(block)
+            && copies.map(|(_, copy)| copy.checksum == Checksum::ZERO).min() == Some(true)
+    }
+
     fn build_runs(&self, bytes: Range<u64>) -> Vec<AllocationRun> {
         let [extent_end, hole_end] = [self.extent.get_end(), self.get_hole_end()]
             .map(|block| bytes.end.min(block * BLOCK_BYTES as u64));
-        let parts = split_bytes(bytes.start..extent_end, 1).enumerate().map(|(index, part)| {
-            let is_zero = !self.is_incomplete
-                && self.answers.iter().all(|(_, copies)| copies[index].checksum == Checksum::ZERO)
-                && !self.is_written(self.extent.first_block + index as u64);
-            (part, is_zero)
-        });
+        let parts = split_bytes(bytes.start..extent_end, 1)
+            .enumerate()
+            .map(|(index, part)| (part, self.is_zero(self.extent.first_block + index as u64)));
         let hole = (extent_end < hole_end).then_some((extent_end..hole_end, true));
         let mut runs: Vec<AllocationRun> = Vec::new();
         for (part, is_zero) in parts.chain(hole) {
@@ -147,6 +166,8 @@ pub struct InspectionIo<'a> {
 pub struct Inspections {
     next_id: u64,
     queries: VecDeque<(Serial, Range<u64>)>,
+    /// They never wait for `queries`, which may be waiting for a silent member.
+    hole_searches: Vec<(Serial, Range<u64>)>,
     /// The bytes that the last answer to a query described.
     answered_bytes: Range<u64>,
     /// The most checksums that the last query read.
@@ -170,6 +191,11 @@ impl Inspections {
         }
         self.queries.push_back((serial, bytes));
         1
+    }
+
+    /// `bytes` must not be empty. The request fails if no member answers.
+    pub fn queue_hole_search(&mut self, serial: Serial, bytes: Range<u64>) {
+        self.hole_searches.push((serial, bytes));
     }
 
     /// Returns the blocks whose checksums a query reads. QEMU uses only the first run of an answer
@@ -205,11 +231,22 @@ impl Inspections {
 
     /// Answers and starts allocation queries. Returns the verifications that have ended.
     pub fn run_inspections(&mut self, io: &mut InspectionIo) -> Vec<Inspection> {
-        let is_finished = |_: &u64, inspection: &mut Inspection| inspection.waiting.is_empty();
+        let is_finished = |_: &u64, inspection: &mut Inspection| inspection.is_finished();
         let finished: Vec<_> = self.running.extract_if(.., is_finished).collect();
         let finished = finished.into_iter().map(|(_, inspection)| inspection);
-        let verifications =
-            finished.filter(|inspection| !self.answer_query(io, inspection)).collect();
+        let verifications = finished.filter_map(|it| self.answer_query(io, it)).collect();
+        for search in std::mem::take(&mut self.hole_searches) {
+            let extent = cover_bytes(&search.1);
+            let extent =
+                Extent { block_count: extent.block_count.min(MAX_CHECKSUM_BLOCKS), ..extent };
+            let inspection = self.start_inspection(io, extent, Some(search));
+            inspection.is_hole_search = true;
+            // One member's valid copy of such a block proves nothing.
+            let conflicts = io.losses.get_conflicting_blocks();
+            for run in conflicts.iterate_ranges(extent.first_block..u64::MAX) {
+                inspection.note_write(Extent::from_range(run));
+            }
+        }
         while self.running.len() < MAX_INSPECTION_COUNT
             && !io.state.is_changing()
             && let Some(query) = self.queries.pop_front()
@@ -230,13 +267,14 @@ impl Inspections {
         io: &mut InspectionIo,
         extent: Extent,
         query: Option<(Serial, Range<u64>)>,
-    ) {
+    ) -> &mut Inspection {
         let verify = query.is_none();
         let block_count = io.volume.record.get_stored().volume.get_block_count();
         let mut inspection = Inspection {
             extent,
             hole_end_block: block_count,
             query,
+            is_hole_search: false,
             deadline: io.volume.context.get_time()
                 + if verify { SCRUB_TIMEOUT } else { ALLOCATION_TIMEOUT },
             waiting: Vec::new(),
@@ -263,19 +301,37 @@ impl Inspections {
                     .send_request(session, OwnerRequest::Inspect { id, extent, verify });
             }
         }
-        self.running.insert(id, inspection);
+        self.running.entry(id).or_insert(inspection)
     }
 
-    /// Returns whether `inspection` belongs to an allocation query.
-    fn answer_query(&mut self, io: &mut InspectionIo, inspection: &Inspection) -> bool {
-        let Some((serial, bytes)) = inspection.query.clone() else { return false };
+    /// Returns `inspection` if it is a verification.
+    fn answer_query(
+        &mut self,
+        io: &mut InspectionIo,
+        mut inspection: Inspection,
+    ) -> Option<Inspection> {
+        let Some((serial, bytes)) = inspection.query.clone() else { return Some(inspection) };
+        if inspection.is_hole_search {
+            if inspection.answers.is_empty() {
+                io.requests.fail_request(serial, IoError::Timeout, &mut io.volume.context);
+                return None;
+            }
+            inspection.is_incomplete = false;
+            for block in inspection.extent.to_range().filter(|&it| inspection.lacks_checksum(it)) {
+                if !io.losses.has_suspect_block(block..block + 1) {
+                    io.losses.mark_suspect(Extent::from_block(block));
+                }
+            }
+        }
         let runs = inspection.build_runs(bytes.clone());
-        let length_bytes: u64 = runs.iter().map(|run| run.length_bytes).sum();
-        self.answered_bytes = bytes.start..bytes.start + length_bytes;
+        if !inspection.is_hole_search {
+            let length_bytes: u64 = runs.iter().map(|run| run.length_bytes).sum();
+            self.answered_bytes = bytes.start..bytes.start + length_bytes;
+        }
         io.requests.complete_part(serial, &mut io.volume.context, |reply| {
             *reply = IoReply::Allocation(runs)
         });
-        true
+        None
     }
 
     pub fn handle_inspected(

@@ -3,7 +3,7 @@
 //! A suspect block may lack a valid copy on some member. It stops being suspect only when a write
 //! to it is acknowledged, or when it is verified on `REPLICA_COUNT` members.
 
-use std::time::Duration;
+use std::{ops::Range, time::Duration};
 
 use crate::{
     bitmap::BlockSet,
@@ -74,6 +74,14 @@ impl LossTracker {
         self.lost_blocks.contains(block)
     }
 
+    pub fn get_lost_blocks(&self) -> &BlockSet {
+        &self.lost_blocks
+    }
+
+    pub fn has_suspect_block(&self, blocks: Range<u64>) -> bool {
+        self.suspect_blocks.count_in_range(blocks) > 0
+    }
+
     pub fn get_conflicting_blocks(&self) -> &BlockSet {
         &self.conflicting_blocks
     }
@@ -112,7 +120,7 @@ impl LossTracker {
 
     /// Notes that `extent` is valid on every member. Returns whether any of it was suspect.
     pub fn clear_extent(&mut self, extent: Extent) -> bool {
-        let is_suspect = self.suspect_blocks.count_in_range(extent.to_range()) > 0;
+        let is_suspect = self.has_suspect_block(extent.to_range());
         if is_suspect {
             let Self { suspect_blocks, lost_blocks, conflicting_blocks, unchecked_blocks, .. } =
                 self;

@@ -78,10 +78,10 @@ impl Io {
 
     pub fn has_background_work(&self, volume: &OwnedVolume) -> bool {
         let record = volume.record.get_stored();
-        let has_snapshot_work =
-            record.volume.snapshot_area.is_some() && self.snapshots.has_work(&record.snapshots);
+        let has_snapshot_work = record.volume.snapshot_area.is_some()
+            && self.snapshots.has_work(&record.snapshots, &self.state);
         self.scrubber.is_scrubbing()
-            || (has_snapshot_work && matches!(self.state, IoState::Writable))
+            || has_snapshot_work
             || (self.losses.is_check_pending() && matches!(self.state, IoState::Writable))
             || self.writes.get_repair_count() > 0
     }
@@ -266,9 +266,9 @@ impl Io {
         self.losses.follow_record(volume.record.get_stored());
         self.acknowledge_writes(volume);
         if let Some(area) = volume.record.get_stored().volume.snapshot_area {
-            let Self { state, requests, reads, writes, inspections, snapshots, .. } = self;
-            let io = &mut SnapshotIo { area, volume, requests, reads, writes, inspections };
-            snapshots.run_operations(io, matches!(state, IoState::Writable));
+            let Self { state, requests, reads, writes, inspections, losses, snapshots, .. } = self;
+            let io = &mut SnapshotIo { area, volume, requests, reads, writes, inspections, losses };
+            snapshots.run_operations(io, state);
         } else {
             while let Some((serial, request)) = self.snapshots.pop_held_write() {
                 let part_count =

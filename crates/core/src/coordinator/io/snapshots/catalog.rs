@@ -1,22 +1,47 @@
-//! The directory with its headers, and the change that the record's requests need next.
+//! The directory with its headers, and the change that they or the record's requests need next.
 
-use super::reclaimer::Goal;
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
+
+use super::{
+    operations::{build_trim, build_write},
+    reclaimer::Goal,
+};
 use crate::{
-    block::BLOCK_BYTES,
+    bitmap::BlockSet,
+    block::{Extent, ZERO_BLOCK},
+    coordinator::interface::IoRequest,
     id::{Name, SnapshotId},
     record::VolumeRecord,
     snapshot::{
         Directory, DirectoryEntry, Snapshot, SnapshotArea, SnapshotList, SnapshotRequest,
-        decode_header,
+        encode_header,
     },
 };
 
+/// Bounds the work and the writes of one repair. Client writes wait for them.
+const MAX_EXAMINED_COUNT: usize = 1024;
+
+#[derive(Clone, Copy, PartialEq, Hash)]
+pub enum Source {
+    Stored,
+    /// No member has a valid directory, so every snapshot counts as damaged. An absent replica may
+    /// have one, so that is not made permanent until a client's write or a request needs it.
+    Lost,
+}
+
 #[derive(Clone, Hash)]
 pub struct Catalog {
+    area: SnapshotArea,
     pub directory: Directory,
     /// One for each entry that is not deleted.
     snapshots: Vec<Snapshot>,
-    slot_count: u16,
+    pub source: Source,
+    /// Only a creation adds the directory's copy, so that a deletion needs no space.
+    has_copy: bool,
+    /// The blocks whose stored content is not that of `build_block`.
+    stale_blocks: BTreeSet<u64>,
 }
 
 pub enum Change {
@@ -28,45 +53,105 @@ pub enum Change {
     Delete(SnapshotId),
     /// Removes a deleted entry whose map is empty.
     FreeSlot(u16),
+    RewriteDirectory,
+    RewriteStaleBlocks,
 }
 
 impl Catalog {
-    /// `headers` has a block for each entry that is not deleted. A header is missing only after the
-    /// promotion of a partly resynced replica. Such a snapshot has no name, and counts as deleted.
-    pub fn new(area: &SnapshotArea, mut directory: Directory, headers: &[u8]) -> Self {
-        let entries = directory.0.iter_mut().filter(|entry| !entry.is_deleted);
-        let snapshots = entries.zip(headers.chunks(BLOCK_BYTES)).filter_map(|(entry, header)| {
-            let snapshot = decode_header(header).filter(|snapshot| snapshot.id == entry.id);
-            entry.is_deleted = snapshot.is_none();
-            snapshot
-        });
-        Self { snapshots: snapshots.collect(), directory, slot_count: area.slot_count }
+    pub fn new(
+        area: SnapshotArea,
+        directory: Directory,
+        snapshots: Vec<Snapshot>,
+        source: Source,
+        has_copy: bool,
+    ) -> Self {
+        Self { area, directory, snapshots, source, has_copy, stale_blocks: BTreeSet::new() }
+    }
+
+    pub fn list_snapshots(&self) -> &[Snapshot] {
+        &self.snapshots
+    }
+
+    /// Returns the content that `block` must have, unless it belongs to a used map or to the pool.
+    fn build_block(&self, block: u64) -> Option<Bytes> {
+        let (area, entries) = (&self.area, &self.directory.0);
+        let [directory_block, copy_block] = area.get_directory_blocks();
+        if block == directory_block || (block == copy_block && self.has_copy) {
+            return Some(self.directory.to_block());
+        }
+        let entry = entries.iter().find(|entry| area.get_header_block(entry.slot) == block);
+        let snapshot = entry.and_then(|entry| self.snapshots.iter().find(|it| it.id == entry.id));
+        let is_used = |entry: &DirectoryEntry| {
+            area.get_map(entry.slot).contains(&block) || area.get_pool().contains(&block)
+        };
+        let zeros = (!entries.iter().any(is_used)).then(|| Bytes::from_static(&ZERO_BLOCK));
+        snapshot.map(encode_header).or(zeros)
+    }
+
+    /// Notes the stored `content` of `block`, which is `None` if it is lost.
+    pub fn compare_block(&mut self, block: u64, content: Option<Bytes>) {
+        if self.build_block(block).is_some_and(|expected| Some(expected) != content) {
+            self.stale_blocks.insert(block);
+        }
+    }
+
+    /// Schedules a repair of those `lost_blocks` whose content the catalog determines.
+    pub fn note_lost_blocks(&mut self, lost_blocks: &BlockSet) {
+        let [_, copy_block] = self.area.get_directory_blocks();
+        let examined = lost_blocks.iterate_from(self.area.first_block).take(MAX_EXAMINED_COUNT);
+        for block in examined.chain(lost_blocks.iterate_from(copy_block)) {
+            self.compare_block(block, None);
+        }
+    }
+
+    /// No block of the volume or of a map may change while this is false.
+    pub fn is_directory_stored(&self) -> bool {
+        self.area.get_directory_blocks().iter().all(|block| !self.stale_blocks.contains(block))
+    }
+
+    pub fn needs_repair(&self) -> bool {
+        self.source == Source::Stored && !self.stale_blocks.is_empty()
     }
 
     /// A damaged map may name free pool blocks, which its deletion would trim under a new snapshot.
     /// So a creation is refused until all damaged snapshots are deleted and the area is swept.
-    fn is_answered(&self, list: &SnapshotList, request: &SnapshotRequest) -> bool {
+    fn is_answered(&self, request: &SnapshotRequest) -> bool {
         match request {
             SnapshotRequest::Create { name, .. } => {
-                self.snapshots.len() >= self.slot_count.into()
-                    || self.snapshots.iter().any(|it| it.name == *name || list.is_damaged(it))
+                self.snapshots.len() >= self.area.slot_count.into()
+                    || self.snapshots.iter().any(|it| it.name == *name)
+                    || self.list_damaged().next().is_some()
             }
             SnapshotRequest::Delete(id) => self.snapshots.iter().all(|it| it.id != *id),
         }
     }
 
+    fn list_damaged(&self) -> impl Iterator<Item = SnapshotId> {
+        self.directory.0.iter().filter(|it| it.is_damaged && !it.is_deleted).map(|it| it.id)
+    }
+
     pub fn publish_snapshots(&self, list: &mut SnapshotList) {
-        let mut requests = std::mem::take(&mut list.requests);
-        requests.retain(|request| !self.is_answered(list, request));
-        (list.requests, list.is_unconfirmed) = (requests, false);
         list.published.clone_from(&self.snapshots);
+        (list.damaged, list.is_unconfirmed) = (self.list_damaged().collect(), false);
+        list.lost_ranges.retain(|&id, _| self.directory.find_layers(id).is_some());
+    }
+
+    pub fn remove_answered_requests(&self, list: &mut SnapshotList) {
+        list.requests.retain(|request| !self.is_answered(request));
     }
 
     /// `reached_goal` is the goal of the reclaimer, if that has finished.
-    pub fn choose_change(&self, list: &SnapshotList, reached_goal: Option<Goal>) -> Option<Change> {
+    pub fn choose_change(
+        &self,
+        list: &SnapshotList,
+        reached_goal: Option<Goal>,
+        has_client_writes: bool,
+    ) -> Option<Change> {
         let entries = &self.directory.0;
-        if let Some(entry) = entries.first().filter(|_| self.snapshots.is_empty()) {
-            return Some(Change::Delete(entry.id));
+        let mut requests = list.requests.iter().filter(|it| !self.is_answered(it)).peekable();
+        if !self.is_directory_stored() {
+            let is_needed = self.needs_repair() || has_client_writes || requests.peek().is_some();
+            return is_needed.then_some(Change::RewriteDirectory);
         }
         if let Some(Goal::Merge { slot, .. }) = reached_goal {
             return Some(Change::FreeSlot(slot));
@@ -74,52 +159,55 @@ impl Catalog {
         // A new snapshot needs an empty map.
         let is_swept = !entries.is_empty() || reached_goal == Some(Goal::Sweep);
         let is_free = |&slot: &u16| is_swept && entries.iter().all(|entry| entry.slot != slot);
-        let mut requests = list.requests.iter().filter(|request| !self.is_answered(list, request));
-        requests.find_map(|request| match request.clone() {
+        let requested = requests.find_map(|request| match request.clone() {
             SnapshotRequest::Create { name, created_millis } => Some(Change::Create {
                 name,
                 created_millis,
-                slot: (0..self.slot_count).find(is_free)?,
+                slot: (0..self.area.slot_count).find(is_free)?,
             }),
             SnapshotRequest::Delete(id) => Some(Change::Delete(id)),
-        })
+        });
+        requested.or(self.needs_repair().then_some(Change::RewriteStaleBlocks))
     }
 
-    /// Returns the slot and the snapshot that a creation adds, which gets `new_id`.
+    /// Returns the writes that store the change. A created snapshot gets `new_id`.
     pub fn apply_change(
         &mut self,
         change: Change,
         record: &VolumeRecord,
         new_id: SnapshotId,
-    ) -> Option<(u16, &Snapshot)> {
-        let entries = &mut self.directory.0;
+    ) -> Vec<IoRequest> {
+        let (area, entries) = (self.area, &mut self.directory.0);
+        let mut blocks = area.get_directory_blocks().to_vec();
         match change {
             Change::Create { name, created_millis, slot } => {
-                let (size_bytes, epoch) = (record.volume.size_bytes, record.epoch);
-                entries.push(DirectoryEntry {
-                    id: new_id,
-                    slot,
-                    is_deleted: false,
-                    is_damaged: false,
-                });
-                self.snapshots.push(Snapshot {
-                    id: new_id,
-                    name,
-                    size_bytes,
-                    created_millis,
-                    epoch,
-                });
-                return Some(slot).zip(self.snapshots.last());
+                let (id, size_bytes, epoch) = (new_id, record.volume.size_bytes, record.epoch);
+                entries.push(DirectoryEntry { id, slot, is_deleted: false, is_damaged: false });
+                self.snapshots.push(Snapshot { id, name, size_bytes, created_millis, epoch });
+                self.has_copy = true;
+                blocks.insert(0, area.get_header_block(slot));
+                // This is the last time at which all of them are known to be unused.
+                blocks.splice(..0, self.stale_blocks.iter().copied());
             }
             Change::Delete(id) => {
                 self.snapshots.retain(|snapshot| snapshot.id != id);
-                entries.iter_mut().for_each(|entry| entry.is_deleted |= entry.id == id);
+                for entry in entries.iter_mut().filter(|entry| entry.id == id) {
+                    entry.is_deleted = true;
+                    blocks.push(area.get_header_block(entry.slot));
+                }
                 if self.snapshots.is_empty() {
                     entries.clear();
                 }
             }
             Change::FreeSlot(slot) => entries.retain(|entry| entry.slot != slot),
+            Change::RewriteDirectory => self.source = Source::Stored,
+            Change::RewriteStaleBlocks => blocks = self.stale_blocks.iter().copied().collect(),
         }
-        None
+        self.stale_blocks.retain(|block| !blocks.contains(block));
+        let build_request = |block| match self.build_block(block) {
+            Some(data) if data[..] != ZERO_BLOCK => build_write(block, data),
+            _ => build_trim(Extent::from_block(block)),
+        };
+        blocks.into_iter().map(build_request).collect()
     }
 }

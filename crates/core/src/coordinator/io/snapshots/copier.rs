@@ -8,15 +8,16 @@ use std::{collections::BTreeMap, ops::Range};
 use bytes::Bytes;
 
 use super::{
+    block_read::{BlockRead, Contents},
     held_writes::HeldWrites,
     operations::{SnapshotIo, build_trim, build_write},
-    pool::{MIN_FREE_BLOCKS, Pool},
+    pool::{Exhaustion, MIN_FREE_BLOCKS, Pool},
 };
 use crate::{
     bitmap::BlockSet,
-    block::{BLOCK_BYTES, Extent, ZERO_BLOCK},
+    block::{Extent, ZERO_BLOCK},
     coordinator::{interface::IoError, window::Serial},
-    snapshot::{DirectoryEntry, MAP_PAGE_ENTRIES, MapPage, SavedBlock, SnapshotArea},
+    snapshot::{DirectoryEntry, MAP_PAGE_ENTRIES, MapPage, SavedBlock},
 };
 
 /// The most blocks in one copy. A longer write of zeros first searches for holes.
@@ -33,27 +34,13 @@ type Claims = Vec<(Serial, Range<u64>)>;
 #[derive(Clone, Hash)]
 enum Stage {
     /// It reads the page of each layer, and then the claimed blocks.
-    Reading(Serial),
-    /// The claimed `block` has no valid copy. The pages alone show whether it is saved already.
-    ReadingPages {
-        serial: Serial,
-        block: u64,
-    },
-    Allocating {
-        page: MapPage,
-        old_blocks: BTreeMap<u64, Bytes>,
-    },
+    Reading(BlockRead),
+    /// The content of a lost block is `None`.
+    Allocating { page: MapPage, old_blocks: BTreeMap<u64, Option<Bytes>> },
     /// `serial` completes as soon as it is sequenced.
-    Writing {
-        serial: Serial,
-        blocks: Vec<u64>,
-        addresses: Vec<u64>,
-    },
+    Writing { serial: Serial, blocks: Vec<u64>, addresses: Vec<u64>, has_lost_entries: bool },
     /// The map was not written, so nothing else would free the blocks that reached the pool.
-    Reverting {
-        serial: Serial,
-        error: IoError,
-    },
+    Reverting { serial: Serial, error: IoError },
 }
 
 #[derive(Clone, Hash)]
@@ -62,16 +49,42 @@ struct PageCopy {
     stage: Stage,
 }
 
-fn list_pages(
-    area: SnapshotArea,
-    layers: &[DirectoryEntry],
-    page_index: u64,
-) -> impl Iterator<Item = Extent> {
-    layers.iter().map(move |layer| Extent::from_block(area.get_map_block(layer.slot, page_index)))
-}
-
 fn count_blocks(claims: &Claims) -> u64 {
     claims.iter().map(|(_, blocks)| blocks.end - blocks.start).sum()
+}
+
+fn list_pooled_blocks(
+    old_blocks: &BTreeMap<u64, Option<Bytes>>,
+) -> impl Iterator<Item = (u64, &[u8])> {
+    let readable = old_blocks.iter().filter_map(|(&block, data)| Some((block, data.as_deref()?)));
+    readable.filter(|(_, data)| **data != ZERO_BLOCK)
+}
+
+/// `addresses` has one item for each of `list_pooled_blocks`, or is empty if those become lost.
+fn write_blocks(
+    io: &mut SnapshotIo,
+    map_block: u64,
+    page: &mut MapPage,
+    old_blocks: &BTreeMap<u64, Option<Bytes>>,
+    addresses: Vec<u64>,
+) -> Stage {
+    for (&block, data) in old_blocks {
+        let is_zero = data.as_deref() == Some(&ZERO_BLOCK);
+        page.set_entry(block, Some(if is_zero { SavedBlock::Zero } else { SavedBlock::Lost }));
+    }
+    for ((block, _), &address) in list_pooled_blocks(old_blocks).zip(&addresses) {
+        assert!(io.area.get_pool().contains(&address), "block {address} is outside the pool");
+        page.set_entry(block, Some(SavedBlock::Pooled(address)));
+    }
+    let mut contents = list_pooled_blocks(old_blocks).map(|(_, data)| data);
+    let writes = Extent::merge_blocks(addresses.iter().copied()).into_iter().map(|extent| {
+        let parts: Vec<_> = contents.by_ref().take(extent.block_count as usize).collect();
+        build_write(extent.first_block, parts.concat().into())
+    });
+    let serial = io.start_writes(writes.chain([build_write(map_block, page.to_block())]));
+    let blocks = Vec::from_iter(old_blocks.keys().copied());
+    let has_lost_entries = blocks.iter().any(|&it| page.get_entry(it) == Some(SavedBlock::Lost));
+    Stage::Writing { serial, blocks, addresses, has_lost_entries }
 }
 
 /// The `layers` of its methods start with the newest snapshot. They change only while it is idle.
@@ -85,8 +98,8 @@ pub struct Copier {
     saved_blocks: BlockSet,
     /// The size of `saved_blocks`, which takes long to count.
     saved_count: u64,
-    /// These saved blocks are unreadable in the volume, so a claim must end before them.
-    lost_blocks: BlockSet,
+    /// A `SavedBlock::Lost` was written since the last `poll_new_loss`.
+    has_new_loss: bool,
     pool: Pool,
 }
 
@@ -105,7 +118,11 @@ impl Copier {
     }
 
     pub fn forget_saved_blocks(&mut self) {
-        (self.saved_blocks, self.saved_count, self.lost_blocks) = Default::default();
+        (self.saved_blocks, self.saved_count) = Default::default();
+    }
+
+    pub fn poll_new_loss(&mut self) -> bool {
+        std::mem::take(&mut self.has_new_loss)
     }
 
     fn cache_blocks(&mut self, blocks: impl IntoIterator<Item = u64>) {
@@ -177,40 +194,26 @@ impl Copier {
     ) -> Option<Result<(), IoError>> {
         loop {
             *stage = match stage {
-                Stage::Reading(serial) => match io.poll_read(*serial)? {
-                    Ok(data) => self.select_blocks(layers.len(), held, page_index, claims, data),
-                    Err(IoError::Corrupt { block }) if block < io.area.first_block => {
-                        let pages = list_pages(io.area, layers, page_index);
-                        Stage::ReadingPages { serial: io.start_read(pages), block }
-                    }
+                Stage::Reading(read) => match read.poll_contents(io)? {
+                    Ok(contents) => self.plan_copy(io, layers, held, page_index, claims, contents),
                     Err(error) => return Some(Err(error)),
                 },
-                &mut Stage::ReadingPages { serial, block } => {
-                    let data = io.poll_read(serial)?.unwrap_or_default();
-                    let mut pages = data.chunks(BLOCK_BYTES).map(MapPage::from_block);
-                    let is_saved = pages.any(|page| page.get_entry(block).is_some());
-                    if is_saved {
-                        self.cache_blocks([block]);
-                        self.lost_blocks.insert_range(block..block + 1);
-                    }
-                    // The writes that do not fail claim their blocks again.
-                    for (serial, blocks) in claims {
-                        if !is_saved && blocks.contains(&block) {
-                            held.fail_write(io, *serial, &IoError::Corrupt { block });
-                        }
-                        blocks.end = blocks.start;
-                    }
-                    return Some(Ok(()));
-                }
                 Stage::Allocating { old_blocks, .. } if old_blocks.is_empty() => {
                     return Some(Ok(()));
                 }
                 Stage::Allocating { page, old_blocks } => {
+                    let count = list_pooled_blocks(old_blocks).count();
+                    let addresses = match self.pool.poll_allocation(count as u64)? {
+                        Ok(addresses) => addresses,
+                        Err(Exhaustion::Full) => return Some(Err(IoError::NoSpace)),
+                        Err(Exhaustion::Unreadable) => Vec::new(),
+                    };
                     let map_block = io.area.get_map_block(layers[0].slot, page_index);
-                    self.write_blocks(io, map_block, page, old_blocks)?
+                    write_blocks(io, map_block, page, old_blocks, addresses)
                 }
-                Stage::Writing { serial, blocks, addresses } => {
+                Stage::Writing { serial, blocks, addresses, has_lost_entries } => {
                     let result = io.poll_writes(*serial)?;
+                    self.has_new_loss |= *has_lost_entries;
                     self.pool.finish_allocation(addresses);
                     let Err(error) = result else {
                         self.cache_blocks(blocks.drain(..));
@@ -228,56 +231,56 @@ impl Copier {
     }
 
     /// Selects the claimed blocks that change and have no entry. No write has changed those since
-    /// the snapshot, so `data` has the snapshot's content for them.
-    fn select_blocks(
+    /// the snapshot, so `contents` has the snapshot's content for them.
+    fn plan_copy(
         &mut self,
-        layer_count: usize,
+        io: &mut SnapshotIo,
+        layers: &[DirectoryEntry],
         held: &mut HeldWrites,
         page_index: u64,
         claims: &Claims,
-        mut data: Bytes,
+        contents: Contents,
     ) -> Stage {
-        let page_data = data.split_to(layer_count * BLOCK_BYTES);
-        let mut pages: Vec<_> = page_data.chunks(BLOCK_BYTES).map(MapPage::from_block).collect();
+        let mut contents = contents.into_iter();
+        let (mut pages, mut lost_page_writes) = (Vec::new(), Vec::new());
+        for (layer, content) in layers.iter().zip(&mut contents) {
+            let map_block = io.area.get_map_block(layer.slot, page_index);
+            match content {
+                Some(data) => pages.push(MapPage::from_block(&data)),
+                None => {
+                    lost_page_writes.push(build_write(map_block, MapPage::new_lost().to_block()))
+                }
+            }
+        }
         for page in &pages {
             self.cache_blocks(page.iterate_entries(page_index).map(|(block, _)| block));
         }
         let mut old_blocks = BTreeMap::new();
-        for (serial, blocks) in claims {
-            for block in blocks.clone() {
-                let content = data.split_to(BLOCK_BYTES);
-                if pages.iter().all(|page| page.get_entry(block).is_none())
-                    && held.find_write(*serial).is_some_and(|it| it.changes_block(block, &content))
-                {
-                    old_blocks.insert(block, content);
+        let claimed = claims.iter().flat_map(|(serial, it)| it.clone().map(|it| (*serial, it)));
+        for ((serial, block), content) in claimed.zip(contents) {
+            let is_unsaved = pages.iter().all(|page| page.get_entry(block).is_none());
+            let Some(write) = held.find_write(serial).filter(|_| is_unsaved) else { continue };
+            match content {
+                Some(data) if !write.changes_block(block, &data) => {}
+                // The write cannot succeed, so the block remains recoverable for the snapshots.
+                None if !write.covers_block(block) => {
+                    held.fail_write(io, serial, &IoError::Corrupt { block })
                 }
+                content => _ = old_blocks.insert(block, content),
             }
         }
-        Stage::Allocating { page: pages.swap_remove(0), old_blocks }
-    }
-
-    /// Returns `None` while the pool has too few known free blocks.
-    fn write_blocks(
-        &mut self,
-        io: &mut SnapshotIo,
-        map_block: u64,
-        page: &mut MapPage,
-        old_blocks: &BTreeMap<u64, Bytes>,
-    ) -> Option<Stage> {
-        let pooled: Vec<_> = old_blocks.iter().filter(|(_, data)| data[..] != ZERO_BLOCK).collect();
-        let addresses = self.pool.allocate_blocks(pooled.len() as u64)?;
-        old_blocks.keys().for_each(|&block| page.set_entry(block, Some(SavedBlock::Zero)));
-        for (&(&block, _), &address) in pooled.iter().zip(&addresses) {
-            assert!(io.area.get_pool().contains(&address), "block {address} is outside the pool");
-            page.set_entry(block, Some(SavedBlock::Pooled(address)));
+        if lost_page_writes.is_empty() {
+            return Stage::Allocating { page: pages.swap_remove(0), old_blocks };
         }
-        let mut contents = pooled.iter().map(|(_, data)| &data[..]);
-        let writes = Extent::merge_blocks(addresses.iter().copied()).into_iter().map(|extent| {
-            let parts: Vec<_> = contents.by_ref().take(extent.block_count as usize).collect();
-            build_write(extent.first_block, parts.concat().into())
-        });
-        let serial = io.start_writes(writes.chain([build_write(map_block, page.to_block())]));
-        Some(Stage::Writing { serial, blocks: old_blocks.keys().copied().collect(), addresses })
+        // Nothing shows whether the blocks are saved. A lost page that became readable again might
+        // lack their entries, and the snapshots would then have the new content.
+        lost_page_writes.retain(|_| !old_blocks.is_empty());
+        Stage::Writing {
+            has_lost_entries: !lost_page_writes.is_empty(),
+            serial: io.start_writes(lost_page_writes),
+            blocks: old_blocks.into_keys().collect(),
+            addresses: Vec::new(),
+        }
     }
 
     /// Starts one copy for the held writes of each map page, except `merged_page`.
@@ -300,16 +303,16 @@ impl Copier {
                 write.is_claimed = true;
             } else if is_page_free && room > 0 && running_count < MAX_RUNNING_BLOCKS {
                 let end = end.min((page_index + 1) * MAP_PAGE_ENTRIES).min(start + room);
-                let end = self.lost_blocks.iterate_from(start + 1).take(1).fold(end, u64::min);
                 new_claims.entry(page_index).or_default().push((serial, start..end));
                 running_count += end - start;
                 write.is_claimed = true;
             }
         }
         for (page_index, claims) in new_claims {
-            let pages = list_pages(io.area, layers, page_index);
-            let extents = claims.iter().map(|(_, blocks)| Extent::from_range(blocks.clone()));
-            let stage = Stage::Reading(io.start_read(pages.chain(extents)));
+            let area = io.area;
+            let pages = layers.iter().map(|layer| area.get_map_block(layer.slot, page_index));
+            let blocks = claims.iter().flat_map(|(_, blocks)| blocks.clone());
+            let stage = Stage::Reading(BlockRead::start(io, pages.chain(blocks)));
             self.copies.insert(page_index, PageCopy { claims, stage });
         }
     }

@@ -34,6 +34,11 @@ impl HeldWrite {
         Self { request, unsaved, is_claimed: false, data_end_block }
     }
 
+    pub fn covers_block(&self, block: u64) -> bool {
+        let bytes = self.request.get_bytes();
+        bytes.start <= block * BLOCK_LENGTH && (block + 1) * BLOCK_LENGTH <= bytes.end
+    }
+
     /// Returns whether the write changes `block`, if that has `content`.
     pub fn changes_block(&self, block: u64, content: &[u8]) -> bool {
         let (bytes, block_start) = (self.request.get_bytes(), block * BLOCK_LENGTH);
@@ -88,12 +93,6 @@ impl HeldWrites {
     pub fn fail_write(&mut self, io: &mut SnapshotIo, serial: Serial, error: &IoError) {
         if self.0.remove(&serial).is_some() {
             io.requests.fail_request(serial, error.clone(), &mut io.volume.context);
-        }
-    }
-
-    pub fn fail_all(&mut self, io: &mut SnapshotIo, error: &IoError) {
-        while let Some((&serial, _)) = self.0.first_key_value() {
-            self.fail_write(io, serial, error);
         }
     }
 

@@ -1,12 +1,18 @@
 //! The owner's part of snapshots: it loads and changes the directory, saves blocks before client
 //! writes change them, and frees the blocks of deleted snapshots.
 //!
-//! Invariant: no client write is queued, and no copy or merge runs, while the directory is unknown or
-//! being written. So each of them is ordered entirely before or after a change of the directory.
+//! Invariants:
+//! - No client write is queued, and no copy or merge starts, while the directory is unknown, stale
+//!   or being written. So each of them is ordered entirely before or after a change of the directory.
+//! - No lost block fails a client write that covers it. If the write's old content cannot be saved,
+//!   the snapshots' loss is sequenced before the write, so no later recovery gives wrong data.
 
+mod block_read;
 mod catalog;
 mod copier;
 mod held_writes;
+mod loader;
+mod loss_scan;
 mod operations;
 mod pool;
 mod reclaimer;
@@ -15,21 +21,20 @@ use std::time::Duration;
 
 pub use self::operations::SnapshotIo;
 use self::{
-    catalog::{Catalog, Change},
+    catalog::{Catalog, Source},
     copier::Copier,
     held_writes::HeldWrites,
-    operations::build_write,
+    loader::Loader,
+    loss_scan::LossScan,
     reclaimer::Reclaimer,
 };
-use super::requests::Requests;
+use super::{requests::Requests, state::IoState};
 use crate::{
+    bitmap::BlockSet,
     block::Extent,
-    coordinator::{
-        interface::{IoError, IoRequest},
-        window::Serial,
-    },
+    coordinator::{interface::IoRequest, window::Serial},
     id::SnapshotId,
-    snapshot::{Directory, SnapshotList, SnapshotRequest, encode_header},
+    snapshot::SnapshotList,
 };
 
 /// Follows a failed read or write of the directory.
@@ -37,30 +42,40 @@ const RETRY_DELAY: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Hash)]
 enum State {
-    Unknown { retry_time: Duration },
-    ReadingDirectory(Serial),
-    ReadingHeaders(Serial, Directory),
+    Unknown {
+        retry_time: Duration,
+    },
+    /// `is_final` implies that this owner had committed the head. Before that, a late member can
+    /// still add writes of the previous owner, which may change the directory.
+    Loading {
+        loader: Loader,
+        is_final: bool,
+    },
+    /// It was loaded while the volume was read-only, and serves only the record's list.
+    Provisional(Catalog),
     Known(Catalog),
     Writing(Serial, Catalog),
 }
 
-#[derive(Clone, Hash)]
+impl Default for State {
+    fn default() -> Self {
+        Self::Unknown { retry_time: Duration::ZERO }
+    }
+}
+
+#[derive(Clone, Default, Hash)]
 pub struct Snapshots {
     state: State,
     held: HeldWrites,
     copier: Copier,
     reclaimer: Option<Reclaimer>,
+    loss_scan: LossScan,
+    /// The `LossTracker`'s lost blocks and the last scrub, when they were last examined.
+    lost_blocks: BlockSet,
+    scrub_request: Option<u64>,
     next_change_time: Duration,
     /// The last read or write of the directory failed.
     has_failed: bool,
-}
-
-impl Default for Snapshots {
-    fn default() -> Self {
-        let (held, copier, reclaimer, next_change_time, has_failed) = Default::default();
-        let state = State::Unknown { retry_time: Duration::ZERO };
-        Self { state, held, copier, reclaimer, next_change_time, has_failed }
-    }
 }
 
 impl Snapshots {
@@ -87,123 +102,168 @@ impl Snapshots {
     }
 
     /// Work that has failed does not count, since it may be waiting for space or for an operator.
-    pub fn has_work(&self, list: &SnapshotList) -> bool {
+    pub fn has_work(&self, list: &SnapshotList, io_state: &IoState) -> bool {
         let has_failed =
             self.has_failed || self.reclaimer.as_ref().is_some_and(Reclaimer::is_retrying);
-        !has_failed && (list.has_work() || !matches!(self.state, State::Known(_)))
+        match (io_state, &self.state) {
+            _ if has_failed => false,
+            (IoState::ReadOnly, _) => list.is_unconfirmed,
+            (IoState::Writable, State::Known(catalog)) if catalog.source == Source::Lost => {
+                list.is_unconfirmed || !list.requests.is_empty()
+            }
+            (IoState::Writable, State::Known(catalog)) => {
+                list.has_work() || catalog.needs_repair() || self.loss_scan.is_pending()
+            }
+            (IoState::Writable, _) => true,
+            _ => false,
+        }
     }
 
     pub fn publish_snapshots(&self, list: &mut SnapshotList) {
-        if let State::Known(catalog) = &self.state {
-            catalog.publish_snapshots(list);
-            list.is_reclaiming = catalog.directory.0.iter().any(|entry| entry.is_deleted)
-                || self.reclaimer.as_ref().is_some_and(|it| !it.is_finished());
+        match &self.state {
+            State::Provisional(catalog) => catalog.publish_snapshots(list),
+            State::Known(catalog) if catalog.is_directory_stored() || !catalog.needs_repair() => {
+                self.loss_scan.publish_ranges(list);
+                catalog.publish_snapshots(list);
+                catalog.remove_answered_requests(list);
+                list.is_reclaiming = catalog.directory.0.iter().any(|entry| entry.is_deleted)
+                    || self.reclaimer.as_ref().is_some_and(|it| !it.is_finished());
+                if catalog.source == Source::Stored {
+                    list.format_2_damage_epoch = 0;
+                }
+            }
+            _ => {}
         }
     }
 
-    /// `is_writable` implies that this owner has committed the head. Before that, a late member can
-    /// still add writes of the previous owner, which may change the directory.
-    pub fn run_operations(&mut self, io: &mut SnapshotIo, is_writable: bool) {
+    pub fn run_operations(&mut self, io: &mut SnapshotIo, io_state: &IoState) {
+        let is_writable = matches!(io_state, IoState::Writable);
         let may_start = is_writable && !io.volume.record.is_draining();
-        if let Some(state) = self.poll_next_state(io, is_writable) {
+        while let Some(state) = self.poll_next_state(io, io_state) {
             self.state = state;
         }
-        let Self { state: State::Known(catalog), held, copier, reclaimer, .. } = self else {
+        self.follow_losses(io);
+        let Self { state: State::Known(catalog), held, copier, reclaimer, loss_scan, .. } = self
+        else {
             return;
         };
-        let layers = catalog.directory.find_newest_layers();
+        let (layers, is_stored) =
+            (catalog.directory.find_newest_layers(), catalog.is_directory_stored());
         copier.advance_copies(io, layers.unwrap_or_default(), held);
-        held.release_writes(io, |write| layers.is_none() || write.unsaved.is_empty());
+        held.release_writes(io, |write| {
+            is_stored && (layers.is_none() || write.unsaved.is_empty())
+        });
         reclaimer.iter_mut().for_each(|reclaimer| reclaimer.advance_step(io));
+        if copier.poll_new_loss() {
+            loss_scan.request_scan();
+            io.volume.context.request_control();
+        }
+        loss_scan.advance_scan(io, catalog, may_start);
 
         let reached_goal =
             reclaimer.as_ref().filter(|it| it.is_finished()).map(Reclaimer::get_goal);
         let list = &io.volume.record.get_stored().snapshots;
-        if let Some(change) = catalog.choose_change(list, reached_goal)
-            && may_start
+        if let Some(change) = catalog.choose_change(list, reached_goal, !held.is_empty())
+            && (may_start || (is_writable && !is_stored))
             && io.volume.context.poll_deadline(self.next_change_time)
         {
             if copier.is_idle() && reclaimer.as_ref().is_none_or(Reclaimer::is_idle) {
-                self.state = start_change(io, catalog.clone(), change);
+                let (mut catalog, new_id) = (catalog.clone(), SnapshotId(io.generate_number()));
+                let writes = catalog.apply_change(change, io.volume.record.get_stored(), new_id);
+                self.state = State::Writing(io.start_writes(writes), catalog);
             }
             return;
         }
-        if let Some(reclaimer) = reclaimer.as_mut().filter(|_| may_start) {
+        if let Some(reclaimer) = reclaimer.as_mut().filter(|_| may_start && is_stored) {
             reclaimer.start_step(io, |page_index| copier.is_using_page(page_index));
         }
-        if let Some(layers) = layers.filter(|_| is_writable) {
+        if let Some(layers) = layers.filter(|_| is_writable && is_stored) {
             let merged_page = reclaimer.as_ref().and_then(Reclaimer::get_merged_page);
             copier.start_copies(io, layers, held, merged_page);
         }
     }
 
-    fn poll_next_state(&mut self, io: &mut SnapshotIo, is_writable: bool) -> Option<State> {
-        let (area, now) = (io.area, io.volume.context.get_time());
-        let result = match &self.state {
-            State::Known(_) => return None,
-            State::Unknown { retry_time } => {
-                let is_due = is_writable && io.volume.context.poll_deadline(*retry_time);
-                let extent = Extent::from_block(area.get_directory_block());
-                return is_due.then(|| State::ReadingDirectory(io.start_read([extent])));
+    /// A scan follows each scrub too, since an owner may have crashed before it published a loss.
+    fn follow_losses(&mut self, io: &mut SnapshotIo) {
+        let State::Known(catalog) = &mut self.state else { return };
+        let (lost_blocks, record) = (io.losses.get_lost_blocks(), io.volume.record.get_stored());
+        let has_changed = self.lost_blocks != *lost_blocks;
+        if has_changed {
+            self.lost_blocks.clone_from(lost_blocks);
+            catalog.note_lost_blocks(lost_blocks);
+        }
+        let is_due = match self.scrub_request.replace(record.last_scrub.request) {
+            Some(request) => request != record.last_scrub.request,
+            None => {
+                record.snapshots.is_loss_scan_pending || !record.snapshots.lost_ranges.is_empty()
             }
-            State::ReadingDirectory(serial) => io.poll_read(*serial)?.map(|data| {
-                let directory = Directory::from_block(&area, &data);
-                let entries = directory.0.iter().filter(|entry| !entry.is_deleted);
-                let headers = entries.map(|entry| area.get_header_block(entry.slot));
-                State::ReadingHeaders(io.start_read(Extent::merge_blocks(headers)), directory)
-            }),
-            State::ReadingHeaders(serial, directory) => io
-                .poll_read(*serial)?
-                .map(|headers| State::Known(Catalog::new(&area, directory.clone(), &headers))),
+        };
+        if has_changed || is_due {
+            self.loss_scan.request_scan();
+            io.volume.context.request_control();
+        }
+    }
+
+    fn poll_next_state(&mut self, io: &mut SnapshotIo, io_state: &IoState) -> Option<State> {
+        let (now, is_writable) =
+            (io.volume.context.get_time(), matches!(io_state, IoState::Writable));
+        let is_recovered = |block| self.lost_blocks.contains(block) && !io.losses.is_lost(block);
+        let is_recovered = io.area.get_directory_blocks().into_iter().any(is_recovered);
+        Some(match &mut self.state {
+            State::Unknown { retry_time } => {
+                let is_needed = is_writable
+                    || (matches!(io_state, IoState::ReadOnly)
+                        && io.volume.record.get_stored().snapshots.is_unconfirmed);
+                if !is_needed || !io.volume.context.poll_deadline(*retry_time) {
+                    return None;
+                }
+                State::Loading { loader: Loader::start(io), is_final: is_writable }
+            }
+            State::Loading { loader, is_final } => match loader.poll_catalog(io)? {
+                Ok(catalog) if *is_final => self.adopt_catalog(io, catalog),
+                Ok(catalog) => {
+                    io.volume.context.request_control();
+                    State::Provisional(catalog)
+                }
+                Err(_) => {
+                    self.has_failed = true;
+                    State::Unknown { retry_time: now + RETRY_DELAY }
+                }
+            },
+            State::Provisional(_) if is_writable => State::default(),
+            State::Known(catalog) if catalog.source == Source::Lost && is_recovered => {
+                State::default()
+            }
+            State::Provisional(_) | State::Known(_) => return None,
             State::Writing(serial, catalog) => match io.poll_writes(*serial)? {
-                Ok(()) => Ok(State::Known(catalog.clone())),
+                Ok(()) => {
+                    let catalog = catalog.clone();
+                    self.adopt_catalog(io, catalog)
+                }
                 // The outcome is unknown, and only a read of the directory shows it.
                 Err(_) => {
                     (self.next_change_time, self.has_failed) = (now + RETRY_DELAY, true);
-                    io.volume.context.request_io();
-                    Ok(State::Unknown { retry_time: now })
+                    State::default()
                 }
             },
-        };
-        if let Ok(State::Known(catalog)) = &result {
-            self.has_failed = now < self.next_change_time;
-            self.held.restart_writes();
-            self.copier.forget_saved_blocks();
-            self.reclaimer = Reclaimer::new(&area, &catalog.directory);
-            io.volume.context.request_control();
-        }
-        Some(result.unwrap_or_else(|error| self.handle_load_failure(io, error)))
+        })
     }
 
-    /// Without its directory a volume takes no writes, until an operator deletes all its snapshots.
-    fn handle_load_failure(&mut self, io: &mut SnapshotIo, error: IoError) -> State {
-        self.has_failed = true;
-        if matches!(error, IoError::Corrupt { .. }) {
-            let SnapshotList { requests, published, .. } = &io.volume.record.get_stored().snapshots;
-            if !published.is_empty()
-                && published.iter().all(|it| requests.contains(&SnapshotRequest::Delete(it.id)))
-            {
-                let empty = Catalog::new(&io.area, Directory::default(), &[]);
-                return write_catalog(io, None, empty);
-            }
-            self.held.fail_all(io, &error);
+    fn adopt_catalog(&mut self, io: &mut SnapshotIo, mut catalog: Catalog) -> State {
+        if catalog.source == Source::Lost {
+            // The tracker reads it again from time to time, and on each new member.
+            io.losses.mark_lost(Extent::from_block(io.area.get_directory_block()));
         }
-        let retry_time = io.volume.context.get_time() + RETRY_DELAY;
-        io.volume.context.schedule_control(retry_time);
-        State::Unknown { retry_time }
+        catalog.note_lost_blocks(io.losses.get_lost_blocks());
+        if self.lost_blocks != *io.losses.get_lost_blocks() {
+            self.lost_blocks.clone_from(io.losses.get_lost_blocks());
+            self.loss_scan.request_scan();
+        }
+        self.has_failed = io.volume.context.get_time() < self.next_change_time;
+        self.held.restart_writes();
+        self.copier.forget_saved_blocks();
+        self.reclaimer = Reclaimer::new(&io.area, &catalog.directory);
+        io.volume.context.request_control();
+        State::Known(catalog)
     }
-}
-
-fn start_change(io: &mut SnapshotIo, mut catalog: Catalog, change: Change) -> State {
-    let new_id = SnapshotId(io.generate_number());
-    let created = catalog.apply_change(change, io.volume.record.get_stored(), new_id);
-    let header_write = created.map(|(slot, snapshot)| {
-        build_write(io.area.get_header_block(slot), encode_header(snapshot))
-    });
-    write_catalog(io, header_write, catalog)
-}
-
-fn write_catalog(io: &mut SnapshotIo, header_write: Option<IoRequest>, catalog: Catalog) -> State {
-    let write = build_write(io.area.get_directory_block(), catalog.directory.to_block());
-    State::Writing(io.start_writes(header_write.into_iter().chain([write])), catalog)
 }

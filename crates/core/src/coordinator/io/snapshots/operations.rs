@@ -11,6 +11,7 @@ use crate::{
         interface::{IoError, IoReply, IoRequest},
         io::{
             inspection::Inspections,
+            loss_tracker::LossTracker,
             reads::Reads,
             requests::{BLOCK_LENGTH, Requests, split_bytes},
             writes::Writes,
@@ -37,6 +38,7 @@ pub struct SnapshotIo<'a> {
     pub reads: &'a mut Reads,
     pub writes: &'a mut Writes,
     pub inspections: &'a mut Inspections,
+    pub losses: &'a mut LossTracker,
 }
 
 fn to_bytes(blocks: Range<u64>) -> Range<u64> {
@@ -88,10 +90,11 @@ impl SnapshotIo<'_> {
         Some(self.requests.take_own_result(serial)?.map(drop))
     }
 
+    /// One member's answer suffices, so the query waits for no slow member.
     pub fn start_query(&mut self, blocks: Range<u64>) -> Serial {
         let serial = self.requests.allocate_serial();
-        let part_count = self.inspections.queue_allocation(serial, to_bytes(blocks));
-        self.insert_request(serial, part_count, IoReply::Allocation(Vec::new()))
+        self.inspections.queue_hole_search(serial, to_bytes(blocks));
+        self.insert_request(serial, 1, IoReply::Allocation(Vec::new()))
     }
 
     /// `first_block` is the start of the query. The answer to a failed one describes no block.
@@ -105,6 +108,11 @@ impl SnapshotIo<'_> {
             }
         }
         Some(answer)
+    }
+
+    /// Returns whether every assigned replica serves reads, so that none holds an unseen copy.
+    pub fn has_all_replicas(&self) -> bool {
+        self.volume.sessions.iter().all(|session| self.volume.get_reader(session).is_some())
     }
 
     /// Returns a number that no other call returns, in this owner or another. It is never 0.

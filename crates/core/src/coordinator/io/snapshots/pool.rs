@@ -2,16 +2,15 @@
 //!
 //! Each owner starts at a random address. The pool is sparse, so it need not pass the used blocks.
 
-use std::time::Duration;
-
-use super::operations::{SnapshotIo, build_trim};
-use crate::{bitmap::BlockSet, block::Extent, coordinator::window::Serial};
+use super::operations::SnapshotIo;
+use crate::{bitmap::BlockSet, coordinator::window::Serial};
 
 const QUERY_BLOCKS: u64 = 2048;
 /// The next query starts below this, so that a copy rarely waits for it.
 pub const MIN_FREE_BLOCKS: u64 = 512;
-/// Follows a query that found nothing.
-const RETRY_DELAY: Duration = Duration::from_millis(5);
+/// An allocation fails after this many answers without a hole, each from a random address. A pool
+/// that is 80% full gives that result with a probability below one in a million.
+const MAX_MISS_COUNT: u32 = 64;
 
 #[derive(Clone, Hash)]
 struct Query {
@@ -21,6 +20,12 @@ struct Query {
     claimed_blocks: BlockSet,
 }
 
+pub enum Exhaustion {
+    Full,
+    /// Some of the searched blocks are unreadable, so nothing shows whether they are free.
+    Unreadable,
+}
+
 #[derive(Clone, Default, Hash)]
 pub struct Pool {
     free_blocks: BlockSet,
@@ -28,18 +33,26 @@ pub struct Pool {
     unwritten_blocks: BlockSet,
     next_block: Option<u64>,
     query: Option<Query>,
-    /// A query needs every member's answer, but only a write ejects a member whose disk is hung.
-    probe_write: Option<Serial>,
-    retry_time: Duration,
+    /// The answers without a hole since an allocation began to wait, or `None` if none waits.
+    miss_count: Option<u32>,
+    /// One of them had a suspect block.
+    has_met_suspect_block: bool,
 }
 
 impl Pool {
-    /// Returns `count` ascending addresses, or `None` if too few are known.
-    pub fn allocate_blocks(&mut self, count: u64) -> Option<Vec<u64>> {
-        let addresses =
-            (self.free_blocks.get_count() >= count).then(|| self.free_blocks.pop_first(count))?;
-        addresses.iter().for_each(|&it| self.unwritten_blocks.insert_range(it..it + 1));
-        Some(addresses)
+    /// Returns `count` ascending addresses, or `None` while the search for them continues.
+    pub fn poll_allocation(&mut self, count: u64) -> Option<Result<Vec<u64>, Exhaustion>> {
+        let result = if self.free_blocks.get_count() >= count {
+            let addresses = self.free_blocks.pop_first(count);
+            addresses.iter().for_each(|&it| self.unwritten_blocks.insert_range(it..it + 1));
+            Ok(addresses)
+        } else if *self.miss_count.get_or_insert(0) < MAX_MISS_COUNT {
+            return None;
+        } else {
+            Err(if self.has_met_suspect_block { Exhaustion::Unreadable } else { Exhaustion::Full })
+        };
+        (self.miss_count, self.has_met_suspect_block) = (None, false);
+        Some(result)
     }
 
     /// The writes to `addresses` are sequenced, or never will be.
@@ -48,29 +61,29 @@ impl Pool {
     }
 
     pub fn finish_query(&mut self, io: &mut SnapshotIo) {
-        self.probe_write.take_if(|serial| io.poll_writes(*serial).is_some());
         let Some(query) = &self.query else { return };
         let Some(answer) = io.poll_query(query.serial, query.first_block) else { return };
-        let mut found = BlockSet::default();
+        let (searched, mut found) = (query.first_block..answer.end_block, BlockSet::default());
         answer.holes.into_iter().for_each(|hole| found.insert_range(hole));
         found.remove_all(&query.claimed_blocks);
         self.free_blocks.insert_all(&found);
-        self.next_block = Some(answer.end_block).filter(|&block| block < io.area.end_block);
-        if found.is_empty() {
-            (self.next_block, self.retry_time) = (None, io.volume.context.get_time() + RETRY_DELAY);
+        self.next_block =
+            Some(searched.end).filter(|it| !found.is_empty() && io.area.get_pool().contains(it));
+        if let Some(count) = &mut self.miss_count
+            && found.is_empty()
+            && !searched.is_empty()
+        {
+            *count += 1;
+            self.has_met_suspect_block |= io.losses.has_suspect_block(searched);
         }
         self.query = None;
     }
 
     pub fn refill_blocks(&mut self, io: &mut SnapshotIo) {
-        if self.query.is_some()
-            || self.free_blocks.get_count() >= MIN_FREE_BLOCKS
-            || !io.volume.context.poll_deadline(self.retry_time)
-        {
+        if self.query.is_some() || self.free_blocks.get_count() >= MIN_FREE_BLOCKS {
             return;
         }
-        let (pool, probe) = (io.area.get_pool(), Extent::from_block(io.area.get_probe_block()));
-        self.probe_write.get_or_insert_with(|| io.start_writes([build_trim(probe)]));
+        let pool = io.area.get_pool();
         let first_block = (self.next_block)
             .unwrap_or_else(|| pool.start + io.generate_number() % (pool.end - pool.start));
         let serial = io.start_query(first_block..pool.end.min(first_block + QUERY_BLOCKS));

@@ -6,10 +6,13 @@
 
 use std::{ops::Range, time::Duration};
 
-use super::operations::{SnapshotIo, build_trim, build_write};
+use super::{
+    block_read::{BlockRead, Contents},
+    operations::{SnapshotIo, build_trim, build_write},
+};
 use crate::{
     bitmap::BlockSet,
-    block::{BLOCK_BYTES, Extent},
+    block::Extent,
     coordinator::{interface::IoRequest, window::Serial},
     snapshot::{Directory, MapPage, SavedBlock, SnapshotArea},
 };
@@ -40,16 +43,16 @@ impl Goal {
     fn get_blocks(self, area: &SnapshotArea) -> Range<u64> {
         match self {
             Self::Merge { slot, .. } => area.get_map(slot),
-            Self::Sweep => area.get_header_block(0)..area.end_block,
+            Self::Sweep => area.get_header_block(0)..area.get_pool().end,
         }
     }
 }
 
-#[derive(Clone, Copy, Hash)]
+#[derive(Clone, Hash)]
 enum Stage {
     Paused { resume_time: Duration },
     Searching(Serial),
-    Reading { serial: Serial, page_index: u64 },
+    Reading { read: BlockRead, page_index: u64 },
     Writing { serial: Serial, page_index: Option<u64> },
     Finished,
 }
@@ -112,7 +115,9 @@ impl Reclaimer {
 
     /// Handles the running operation's result.
     pub fn advance_step(&mut self, io: &mut SnapshotIo) {
-        self.stage = self.poll_next_stage(io).unwrap_or(self.stage);
+        if let Some(stage) = self.poll_next_stage(io) {
+            self.stage = stage;
+        }
     }
 
     fn poll_next_stage(&mut self, io: &mut SnapshotIo) -> Option<Stage> {
@@ -132,13 +137,14 @@ impl Reclaimer {
                 }
                 return Some(Stage::Paused { resume_time: Duration::ZERO });
             }
-            Stage::Reading { serial, page_index } => match io.poll_read(serial)? {
-                Ok(data) => {
-                    let writes = self.merge_page(&io.area, page_index, &data);
+            Stage::Reading { ref mut read, page_index } => match read.poll_contents(io)? {
+                // No client waits for a merge, so it gives up no page that an absent replica may have.
+                Ok(pages) if pages.iter().all(Option::is_some) || io.has_all_replicas() => {
+                    let writes = self.merge_page(&io.area, page_index, pages);
                     let (serial, page_index) = (io.start_writes(writes), Some(page_index));
                     return Some(Stage::Writing { serial, page_index });
                 }
-                Err(_) => self.has_failed = true,
+                _ => self.has_failed = true,
             },
             Stage::Writing { serial, page_index } => {
                 if io.poll_writes(serial)?.is_err() {
@@ -152,22 +158,27 @@ impl Reclaimer {
         Some(Stage::Paused { resume_time: io.volume.context.get_time() + STEP_PAUSE })
     }
 
-    /// `data` has the pages of the deleted snapshot, its predecessor and `successors`. An entry is
+    /// `pages` has the pages of the deleted snapshot, its predecessor and `successors`. An entry is
     /// added before it is removed, and removed before its block is trimmed, so every prefix of the
-    /// result is safe.
-    fn merge_page(&mut self, area: &SnapshotArea, page_index: u64, data: &[u8]) -> Vec<IoRequest> {
+    /// result is safe. The pool blocks that a lost page named stay allocated until the sweep.
+    fn merge_page(
+        &mut self,
+        area: &SnapshotArea,
+        page_index: u64,
+        pages: Contents,
+    ) -> Vec<IoRequest> {
         let Goal::Merge { slot, predecessor } = self.goal else {
             unreachable!("a sweep reads no page")
         };
         let source_block = area.get_map_block(slot, page_index);
-        let mut pages = data.chunks(BLOCK_BYTES).map(MapPage::from_block);
+        let mut pages = pages
+            .iter()
+            .map(|it| it.as_deref().map_or_else(MapPage::new_lost, MapPage::from_block));
         let mut source = pages.next().expect("the read starts with the merged page");
         let mut target = predecessor.and_then(|_| pages.next());
         let later_pages: Vec<_> = pages.collect();
         let entries: Vec<_> = source.iterate_entries(page_index).collect();
         if entries.is_empty() {
-            // A query that some member did not answer reports every page. The next one is exact.
-            (self.unsearched.start, self.unmerged_pages) = (source_block + 1, BlockSet::default());
             return Vec::new();
         }
         let mut freed: Vec<Extent> = Vec::new();
@@ -210,10 +221,9 @@ impl Reclaimer {
             let page_index = block - area.get_map(slot).start;
             if !is_page_used(page_index) {
                 self.unmerged_pages.remove_range(block..block + 1);
-                let to_extent = |slot| Extent::from_block(area.get_map_block(slot, page_index));
                 let slots = [slot].into_iter().chain(predecessor).chain(self.successors.clone());
-                let serial = io.start_read(slots.map(to_extent));
-                self.stage = Stage::Reading { serial, page_index };
+                let read = BlockRead::start(io, slots.map(|it| area.get_map_block(it, page_index)));
+                self.stage = Stage::Reading { read, page_index };
             }
         } else if !self.unsearched.is_empty() {
             self.stage = Stage::Searching(io.start_query(self.unsearched.clone()));

@@ -1,0 +1,58 @@
+//! A read of several blocks that succeeds although some of them have no valid copy.
+
+use bytes::Bytes;
+
+use super::operations::SnapshotIo;
+use crate::{
+    block::{BLOCK_BYTES, Extent},
+    coordinator::{interface::IoError, window::Serial},
+};
+
+/// The content of each requested block, or `None` if no member has a valid copy of it.
+pub type Contents = Vec<Option<Bytes>>;
+
+#[derive(Clone, Hash)]
+pub enum BlockRead {
+    Combined {
+        serial: Serial,
+        blocks: Vec<u64>,
+    },
+    /// The combined read has met a lost block, so each block has a read of its own.
+    Separate {
+        serials: Vec<Serial>,
+        results: Vec<Result<Option<Bytes>, IoError>>,
+    },
+}
+
+impl BlockRead {
+    pub fn start(io: &mut SnapshotIo, blocks: impl IntoIterator<Item = u64>) -> Self {
+        let blocks = Vec::from_iter(blocks);
+        Self::Combined { serial: io.start_read(Extent::merge_blocks(blocks.clone())), blocks }
+    }
+
+    /// The error is never `IoError::Corrupt`.
+    pub fn poll_contents(&mut self, io: &mut SnapshotIo) -> Option<Result<Contents, IoError>> {
+        match self {
+            Self::Combined { serial, blocks } => match io.poll_read(*serial)? {
+                Ok(mut data) => {
+                    Some(Ok(blocks.iter().map(|_| Some(data.split_to(BLOCK_BYTES))).collect()))
+                }
+                Err(IoError::Corrupt { .. }) => {
+                    let serials = blocks.iter().map(|&it| io.start_read([Extent::from_block(it)]));
+                    *self = Self::Separate { serials: serials.collect(), results: Vec::new() };
+                    None
+                }
+                Err(error) => Some(Err(error)),
+            },
+            Self::Separate { serials, results } => {
+                while let Some(&serial) = serials.get(results.len()) {
+                    results.push(match io.poll_read(serial)? {
+                        Err(IoError::Corrupt { .. }) => Ok(None),
+                        result => result.map(Some),
+                    });
+                }
+                Some(results.drain(..).collect())
+            }
+        }
+    }
+}

@@ -1,0 +1,129 @@
+//! Loads the catalog from the directory, its copy, the headers and the record, whichever are readable.
+
+use super::{
+    block_read::{BlockRead, Contents},
+    catalog::{Catalog, Source},
+    operations::SnapshotIo,
+};
+use crate::{
+    block::ZERO_BLOCK,
+    coordinator::interface::IoError,
+    id::SnapshotId,
+    record::VolumeRecord,
+    snapshot::{
+        DAMAGE_MARKER, Directory, DirectoryEntry, Snapshot, SnapshotArea, SnapshotList,
+        decode_header,
+    },
+};
+
+#[derive(Clone, Hash)]
+pub struct Loader {
+    /// The contents of `SnapshotArea::get_directory_blocks`, once they are read.
+    directory_blocks: Option<Contents>,
+    read: BlockRead,
+}
+
+/// Returns `None` if neither block shows which maps form the snapshots.
+///
+/// The copy is written second, and nothing relies on a change until both are written. So a copy
+/// that is one change behind is as valid as the directory. A zero copy may never have been written.
+fn decode_directory(area: &SnapshotArea, blocks: &Contents) -> Option<Directory> {
+    let data = blocks[0].as_ref().or(blocks[1].as_ref().filter(|it| it[..] != ZERO_BLOCK))?;
+    (data[..] != DAMAGE_MARKER).then(|| Directory::from_block(area, data))
+}
+
+/// Returns the slots whose headers are needed.
+fn list_slots(area: &SnapshotArea, directory: Option<&Directory>) -> Vec<u16> {
+    match directory {
+        Some(directory) => {
+            directory.0.iter().filter(|it| !it.is_deleted).map(|it| it.slot).collect()
+        }
+        None => (0..area.slot_count).collect(),
+    }
+}
+
+impl Loader {
+    pub fn start(io: &mut SnapshotIo) -> Self {
+        Self { directory_blocks: None, read: BlockRead::start(io, io.area.get_directory_blocks()) }
+    }
+
+    pub fn poll_catalog(&mut self, io: &mut SnapshotIo) -> Option<Result<Catalog, IoError>> {
+        let area = io.area;
+        let contents = match self.read.poll_contents(io)? {
+            Ok(contents) => contents,
+            Err(error) => return Some(Err(error)),
+        };
+        let Some(blocks) = self.directory_blocks.take() else {
+            let slots = list_slots(&area, decode_directory(&area, &contents).as_ref());
+            self.read = BlockRead::start(io, slots.into_iter().map(|it| area.get_header_block(it)));
+            self.directory_blocks = Some(contents);
+            return None;
+        };
+        let record = io.volume.record.get_stored();
+        let stored = decode_directory(&area, &blocks);
+        let slots = list_slots(&area, stored.as_ref());
+        let is_lost = stored.is_none() && blocks.iter().flatten().all(|it| it[..] != DAMAGE_MARKER);
+        let (directory, snapshots) = match stored {
+            Some(directory) => join_headers(record, directory, &contents),
+            None => list_damaged_snapshots(&record.snapshots, &contents),
+        };
+        let source = if is_lost && !snapshots.is_empty() { Source::Lost } else { Source::Stored };
+        let has_copy = blocks[1].as_ref().is_none_or(|it| it[..] != ZERO_BLOCK);
+        let mut catalog = Catalog::new(area, directory, snapshots, source, has_copy);
+        let headers = slots.into_iter().map(|slot| area.get_header_block(slot)).zip(contents);
+        for (block, content) in area.get_directory_blocks().into_iter().zip(blocks).chain(headers) {
+            catalog.compare_block(block, content);
+        }
+        Some(Ok(catalog))
+    }
+}
+
+/// `headers` has one item for each entry that is not deleted. A lost header costs no data.
+fn join_headers(
+    record: &VolumeRecord,
+    mut directory: Directory,
+    headers: &Contents,
+) -> (Directory, Vec<Snapshot>) {
+    let (mut snapshots, mut damaged_count) = (Vec::new(), 0);
+    let entries = directory.0.iter().enumerate().filter(|(_, entry)| !entry.is_deleted);
+    for ((index, entry), header) in entries.zip(headers) {
+        let decoded = header.as_deref().and_then(decode_header).filter(|it| it.id == entry.id);
+        // A valid block with another header shows blocks of different positions.
+        let is_mismatch = header.is_some() && decoded.is_none();
+        let published = record.snapshots.published.iter().find(|it| it.id == entry.id).cloned();
+        let snapshot = decoded.or(published).unwrap_or_else(|| name_snapshot(record, entry.id));
+        if is_mismatch || record.snapshots.is_damaged_in_format_2(&snapshot) {
+            damaged_count = index + 1;
+        }
+        snapshots.push(snapshot);
+    }
+    directory.0[..damaged_count].iter_mut().for_each(|entry| entry.is_damaged = true);
+    (directory, snapshots)
+}
+
+/// Describes a snapshot whose header and record are both lost. It is zero past its former size.
+fn name_snapshot(record: &VolumeRecord, id: SnapshotId) -> Snapshot {
+    let name = format!("recovered-{id}").parse().expect("an id forms a valid name");
+    Snapshot { id, name, size_bytes: record.volume.size_bytes, created_millis: 0, epoch: 0 }
+}
+
+/// Builds a directory of damaged entries, so that the operator learns which snapshots are gone.
+/// `headers` has one item for each slot.
+fn list_damaged_snapshots(list: &SnapshotList, headers: &Contents) -> (Directory, Vec<Snapshot>) {
+    let headers = Vec::from_iter(headers.iter().map(|it| it.as_deref().and_then(decode_header)));
+    let mut snapshots = list.published.clone();
+    // Format 2 left the header of a deleted snapshot in place, so a confirmed list is preferred.
+    for header in headers.iter().flatten().filter(|_| list.is_unconfirmed) {
+        if snapshots.len() < headers.len() && snapshots.iter().all(|it| it.name != header.name) {
+            snapshots.push(header.clone());
+        }
+    }
+    let is_free = |&slot: &usize| headers[slot].as_ref().is_none_or(|it| !snapshots.contains(it));
+    let mut free_slots = (0..headers.len()).filter(is_free);
+    let entries = snapshots.iter().filter_map(|snapshot| {
+        let slot = headers.iter().position(|header| header.as_ref() == Some(snapshot));
+        let slot = slot.or_else(|| free_slots.next())? as u16;
+        Some(DirectoryEntry { id: snapshot.id, slot, is_deleted: false, is_damaged: true })
+    });
+    (Directory(entries.collect()), snapshots)
+}

@@ -1,0 +1,381 @@
+//! Damaged snapshots, lost blocks of the snapshot area, and the guest's independence of both.
+
+use mirrorvol_core::{
+    block::{Extent, MAX_MESSAGE_BLOCKS},
+    coordinator::IoError,
+    message::{PeerRequest, Request},
+    record::Availability,
+    snapshot::SnapshotReadError,
+};
+use mirrorvol_sim::{
+    cluster::{Message, Process},
+    content::BLOCK_SECTORS,
+    oracle::{Operation, OperationKind},
+    simulation::{Corruption, Fault, Query},
+};
+
+use crate::script::{A, B, C, SECOND, Script, expect_no_violation};
+
+/// The blocks that the first page of a map describes.
+const FIRST_PAGE: Extent = Extent { first_block: 0, block_count: 1024 };
+
+impl Script {
+    /// Corrupts `blocks` on every node, and attaches a new writer.
+    fn lose_blocks(&mut self, blocks: &[u64]) {
+        let copies = blocks.iter().flat_map(|&block| [A, B, C].map(|node| (node, block)));
+        self.corrupt_copies(&Vec::from_iter(copies), Corruption::DataBit);
+        self.attach_writer();
+        self.wait_until_in_sync(&[A, B, C]);
+    }
+
+    fn scrub_volume(&mut self) {
+        self.update_record(|record| record.scrub_request += 1);
+        self.wait_until("the scrub", |script| {
+            script.get_record().last_scrub.request == script.get_record().scrub_request
+        });
+    }
+
+    /// Returns the reported extents of each snapshot, once the owner is idle.
+    fn list_lost_extents(&mut self) -> Vec<Vec<Extent>> {
+        self.run_for(SECOND);
+        let list = &self.get_record().snapshots;
+        assert!(!list.is_unconfirmed, "{list:?}");
+        expect_no_violation(self.simulation.cluster.get_oracle(0).check_snapshot_list());
+        list.published.iter().map(|snapshot| list.list_lost_extents(snapshot)).collect()
+    }
+
+    fn list_damage(&mut self) -> Vec<bool> {
+        self.list_lost_extents();
+        let list = &self.get_record().snapshots;
+        list.published.iter().map(|snapshot| list.is_damaged(snapshot)).collect()
+    }
+
+    /// Returns whether each of blocks 0 to 2 of the snapshot is readable. The oracle checks the data.
+    fn list_readable_blocks(&mut self, index: usize) -> [bool; 3] {
+        [0, 1, 2].map(|block| {
+            let query = Query::Read(self.get_snapshot(index), Extent::from_block(block));
+            match self.run_query(query, None) {
+                Ok(()) => true,
+                Err(SnapshotReadError::Corrupt { .. }) => false,
+                Err(error) => panic!("block {block}: {error}"),
+            }
+        })
+    }
+
+    /// Deletes the only snapshot. The volume then has no lost block, and its next snapshot is whole.
+    fn assert_deletion_recovers(&mut self) {
+        let name = self.get_snapshot(0).name;
+        self.request_snapshot_deletion(name.as_str());
+        self.wait_for_snapshot_count(0);
+        self.assert_next_snapshot_is_whole();
+    }
+
+    fn assert_next_snapshot_is_whole(&mut self) {
+        self.request_snapshot("next");
+        self.wait_for_snapshot_count(1);
+        (0..3).for_each(|block| _ = self.write_block(block));
+        self.scrub_volume();
+        assert_eq!(self.list_lost_extents(), [[]]);
+        assert_eq!(self.list_readable_blocks(0), [true; 3]);
+        assert_eq!(self.get_record().lost_blocks.extents, []);
+    }
+
+    /// Crashes the writer, and replaces the record with one that only the replicas determine.
+    fn rebuild_lost_record(&mut self) {
+        self.crash_writer();
+        self.update_record(|record| record.snapshots = Default::default());
+        self.update_record(|record| record.snapshots.note_rebuild(None));
+        self.attach_writer();
+    }
+
+    /// Leaves only C running, with the volume's new blocks but without their saved content.
+    fn start_with_partial_replica() -> Self {
+        let mut script = Self::start_with_outdated_replica();
+        script.hold_messages(|_, message| match message {
+            Message::Request(Request::Peer { body: PeerRequest::Pull { extents }, .. }) => {
+                extents[0].first_block >= MAX_MESSAGE_BLOCKS
+            }
+            _ => false,
+        });
+        script.start_nodes(&[C]);
+        script.run_for(2 * SECOND);
+        script.cut_power(&[A, B]);
+        script.abandon_writer();
+        script
+    }
+}
+
+#[test]
+fn damage_survives_a_repeated_promotion_and_a_rebuild() {
+    let mut script = Script::start_with_partial_replica();
+    let snapshot = script.get_snapshot(0);
+    script.force_promote(C);
+    script.wait_until("C is intact", |script| script.get_summary(C).is_intact());
+    script.crash_writer();
+    script.run_for(SECOND);
+    script.inject_fault(Fault::KillNode(C));
+    script.start_nodes(&[C]);
+    let query = Query::Read(snapshot, Extent::from_block(0));
+    assert!(script.run_query(query, Some(C)).is_err());
+
+    script.force_promote(C);
+    assert_eq!(script.list_damage(), [true]);
+    script.rebuild_lost_record();
+    assert_eq!(script.list_damage(), [true]);
+
+    script.start_nodes(&[A, B]);
+    script.wait_until_quarantined(&[A, B]);
+    expect_no_violation(script.simulation.discard_quarantined(0));
+    script.wait_until_in_sync(&[A, B, C]);
+    script.write_block(0);
+    script.rebuild_lost_record();
+    assert_eq!(script.list_damage(), [true]);
+    script.assert_deletion_recovers();
+}
+
+#[test]
+fn damage_leaves_with_the_discarded_history() {
+    let mut script = Script::start_with_partial_replica();
+    script.force_promote(C);
+    assert_eq!(script.list_damage(), [true]);
+    script.start_nodes(&[A, B]);
+    script.wait_until_quarantined(&[A, B]);
+    script.crash_writer();
+    script.force_promote(A);
+    assert_eq!(script.list_damage(), [false]);
+
+    script.wait_until_quarantined(&[B, C]);
+    expect_no_violation(script.simulation.discard_quarantined(0));
+    script.wait_until_in_sync(&[A, B, C]);
+    assert_eq!(script.read_first_snapshot(Some(C)), Ok(()));
+}
+
+#[test]
+fn damage_in_a_record_of_format_2_moves_to_the_directory() {
+    let mut script = Script::start_with_snapshot();
+    script.release_writer();
+    script.attach_writer();
+    script.request_snapshot("second");
+    script.wait_for_snapshot_count(2);
+    script.release_writer();
+    let list_damage = |script: &Script| {
+        let list = &script.get_record().snapshots;
+        Vec::from_iter(list.published.iter().map(|snapshot| list.is_damaged(snapshot)))
+    };
+    script.update_record(|record| record.snapshots.format_2_damage_epoch = record.epoch);
+    assert_eq!(list_damage(&script), [true, false]);
+
+    script.attach_writer();
+    script.wait_for_snapshot_count(2);
+    assert_eq!(script.get_record().snapshots.format_2_damage_epoch, 0);
+    script.rebuild_lost_record();
+    script.wait_for_snapshot_count(2);
+    assert_eq!(list_damage(&script), [true, false]);
+    script.write_block(0);
+    script.request_snapshot_deletion("first");
+    script.wait_for_snapshot_count(1);
+    assert_eq!(script.list_readable_blocks(0), [true; 3]);
+}
+
+#[test]
+fn read_only_volume_lists_its_snapshots_after_a_rebuild() {
+    let mut script = Script::start_with_snapshot();
+    script.release_writer();
+    script.cut_power(&[B, C]);
+    script.rebuild_lost_record();
+    assert_eq!(script.list_damage(), [false]);
+    assert_eq!(script.get_record().report.availability, Availability::ReadOnly);
+    assert_eq!(script.list_readable_blocks(0), [true; 3]);
+}
+
+#[test]
+fn lost_directory_and_header_are_restored() {
+    let mut script = Script::start_with_snapshot();
+    script.write_block(0);
+    let (area, expected) = (script.get_area(), script.get_snapshot(0));
+    script.lose_blocks(&[area.get_directory_block(), area.get_header_block(0)]);
+    script.write_block(1);
+    script.rebuild_lost_record();
+    assert_eq!(script.list_lost_extents(), [[]]);
+    assert_eq!(script.get_snapshot(0), expected);
+    assert_eq!(script.list_readable_blocks(0), [true; 3]);
+}
+
+#[test]
+fn snapshot_without_header_and_record_keeps_its_content() {
+    let mut script = Script::start_with_snapshot();
+    let block = script.get_area().get_header_block(0);
+    script.corrupt_copies(&[A, B, C].map(|node| (node, block)), Corruption::DataBit);
+    script.rebuild_lost_record();
+    script.write_block(1);
+    assert_eq!(script.list_lost_extents(), [[]]);
+    assert!(script.get_snapshot(0).name.as_str().starts_with("recovered-"));
+    assert_eq!(script.list_readable_blocks(0), [true; 3]);
+}
+
+#[test]
+fn writes_continue_without_the_directory_and_its_copy() {
+    let mut script = Script::start_with_snapshot();
+    script.lose_blocks(&script.get_area().get_directory_blocks());
+    assert_eq!(script.list_damage(), [true]);
+    script.write_block(0);
+    script.rebuild_lost_record();
+    assert_eq!(script.list_damage(), [true]);
+    script.assert_deletion_recovers();
+}
+
+#[test]
+fn snapshot_can_be_deleted_without_the_directory_and_its_copy() {
+    let mut script = Script::start_with_snapshot();
+    script.lose_blocks(&script.get_area().get_directory_blocks());
+    script.assert_deletion_recovers();
+}
+
+#[test]
+fn directory_that_is_lost_after_the_last_deletion_stops_no_write() {
+    let mut script = Script::start_with_snapshot();
+    script.request_snapshot_deletion("first");
+    script.wait_for_snapshot_count(0);
+    let block = script.get_area().get_directory_block();
+    script.corrupt_copies(&[A, B, C].map(|node| (node, block)), Corruption::ChecksumSector);
+    script.attach_writer();
+    script.write_block(0);
+    script.assert_next_snapshot_is_whole();
+}
+
+/// C is absent, and holds the only valid copies of `blocks`.
+fn start_with_absent_copies(list_blocks: impl Fn(&Script) -> Vec<u64>) -> Script {
+    let mut script = Script::start_with_snapshot();
+    script.write_block(0);
+    let copies = list_blocks(&script).into_iter().flat_map(|it| [(A, it), (B, it)]);
+    script.corrupt_copies(&Vec::from_iter(copies), Corruption::DataBit);
+    script.cut_power(&[C]);
+    script.attach_writer();
+    script.wait_until_in_sync(&[A, B]);
+    script
+}
+
+#[test]
+fn lost_directory_is_recovered_unless_a_write_has_needed_it() {
+    for has_write in [false, true] {
+        let mut script = start_with_absent_copies(|it| it.get_area().get_directory_blocks().into());
+        assert_eq!(script.list_damage(), [true]);
+        if has_write {
+            script.write_block(1);
+        }
+        script.start_nodes(&[C]);
+        script.wait_until_in_sync(&[A, B, C]);
+        assert_eq!(script.list_damage(), [has_write]);
+        assert_eq!(script.read_first_snapshot(None).is_err(), has_write);
+    }
+}
+
+/// The page on C lacks the entry for block 1, so its recovery would expose the new content.
+#[test]
+fn write_under_a_lost_page_makes_the_loss_permanent() {
+    let mut script = start_with_absent_copies(|it| vec![it.get_area().get_map_block(0, 0)]);
+    script.write_block(1);
+    script.start_nodes(&[C]);
+    script.wait_until_in_sync(&[A, B, C]);
+    script.scrub_volume();
+    assert_eq!(script.list_readable_blocks(0), [false; 3]);
+    assert_eq!(script.list_lost_extents(), [[FIRST_PAGE]]);
+    script.assert_deletion_recovers();
+}
+
+#[test]
+fn deletion_passes_a_lost_page_to_the_earlier_snapshot() {
+    let mut script = Script::start_with_snapshot();
+    script.write_block(0);
+    script.request_snapshot("second");
+    script.wait_for_snapshot_count(2);
+    script.write_block(1);
+    script.lose_blocks(&[script.get_area().get_map_block(1, 0)]);
+    script.scrub_volume();
+    let unsaved = Extent::from_range(1..FIRST_PAGE.get_end());
+    assert_eq!(script.list_lost_extents(), [[unsaved], [FIRST_PAGE]]);
+
+    script.request_snapshot_deletion("second");
+    script.wait_for_snapshot_count(1);
+    assert_eq!(script.list_lost_extents(), [[unsaved]]);
+    assert_eq!(script.list_readable_blocks(0), [true, false, false]);
+    script.assert_deletion_recovers();
+}
+
+#[test]
+fn lost_pool_block_is_reported_in_the_snapshots_that_need_it() {
+    let mut script = Script::start_with_snapshot();
+    script.request_snapshot("second");
+    script.wait_for_snapshot_count(2);
+    script.write_block(1);
+    script.request_snapshot("third");
+    script.wait_for_snapshot_count(3);
+    script.lose_blocks(&[script.get_first_saved_block()]);
+    script.scrub_volume();
+    script.write_block(1);
+    let lost = vec![Extent::from_block(1)];
+    assert_eq!(script.list_lost_extents(), [lost.clone(), lost, Vec::new()]);
+    assert_eq!(script.list_readable_blocks(0), [true, false, true]);
+    assert_eq!(script.list_readable_blocks(2), [true; 3]);
+}
+
+#[test]
+fn overwrite_of_a_lost_block_loses_only_that_block_of_the_snapshot() {
+    let mut script = Script::start_with_snapshot();
+    script.write_block(1);
+    script.lose_blocks(&[1, 2]);
+    let sectors = 2 * BLOCK_SECTORS..2 * BLOCK_SECTORS + 1;
+    let id =
+        script.submit_operation(script.host, Operation { kind: OperationKind::Write, sectors });
+    let result = expect_no_violation(script.simulation.wait_for_reply(id));
+    assert_eq!(result, Some(Err(IoError::Corrupt { block: 2 })));
+
+    let operation = Operation { kind: OperationKind::Write, sectors: 0..3 * BLOCK_SECTORS };
+    let id = script.submit_operation(script.host, operation);
+    assert!(script.wait_for_acknowledgement(id));
+    assert_eq!(script.list_lost_extents(), [[Extent::from_block(2)]]);
+    script.rebuild_lost_record();
+    assert_eq!(script.list_lost_extents(), [[Extent::from_block(2)]]);
+    assert_eq!(script.list_readable_blocks(0), [true, true, false]);
+    script.assert_deletion_recovers();
+}
+
+#[test]
+fn write_continues_if_no_block_of_the_pool_is_known_to_be_free() {
+    let mut script = Script::start_with_snapshot();
+    let area = script.get_area();
+    // A table page has 256 checksums. The first one also covers the directory and the maps.
+    let blocks = (area.first_block..area.end_block).step_by(256).skip(1);
+    let copies = Vec::from_iter(blocks.flat_map(|block| [A, B, C].map(|node| (node, block))));
+    script.corrupt_copies(&copies, Corruption::ChecksumSector);
+    script.attach_writer();
+    script.write_block(0);
+    script.assert_deletion_recovers();
+}
+
+/// An allocation query that needs every member takes a second of simulated time.
+#[test]
+fn saving_a_block_does_not_wait_for_a_paused_member() {
+    let mut script = Script::start_with_snapshot();
+    script.inject_fault(Fault::SetPaused(Process::Node(C), true));
+    let trim = OperationKind::WriteZeros { keep_allocated: false };
+    for (kind, block_count) in [(OperationKind::Write, 1), (trim, 1024)] {
+        let start_time = script.simulation.get_time();
+        let operation = Operation { kind, sectors: 0..block_count * BLOCK_SECTORS };
+        let id = script.submit_operation(script.host, operation);
+        assert!(script.wait_for_acknowledgement(id));
+        assert!(script.simulation.get_time() - start_time < SECOND / 2);
+    }
+    assert_eq!(script.list_readable_blocks(0), [true; 3]);
+}
+
+#[test]
+fn copy_of_the_directory_has_every_snapshot() {
+    let mut script = Script::start_with_snapshot();
+    script.request_snapshot("second");
+    script.wait_for_snapshot_count(2);
+    script.write_block(0);
+    script.lose_blocks(&[script.get_area().get_directory_block()]);
+    assert_eq!(script.list_damage(), [false; 2]);
+    assert_eq!(script.list_readable_blocks(0), [true; 3]);
+}
