@@ -69,3 +69,16 @@ processes of killed runs remained. So the latencies are not comparable, and this
 
 The demo was then repeated on a fresh machine, at `4845a73`: 3.4, 2.5 and 3.3 s against 14.9, 17.1 and 33.7 s. The manual has those runs. On 8 cores an
 earlier commit had ratios of 1.0 to 1.2, and a resync p99 of 7.2, 15.9 and 40.5 ms.
+
+## The pacer's earlier bounds
+
+Commit ce65745 let a healthy p99 of 1.5 ms rise to the target, and gave the burst test another workload. Both tests of 0.1.0 are back, beside the newer workload and the newer minimum rate.
+The root mean square may now rise by 60% once the tail exceeds a quarter of the target, and a surge of 150 ms resets the rate. In the tests' model, where 400 MiB/s doubles the latency:
+
+| healthy p99 | p99 with the resync | rate |
+| --- | --- | --- |
+| 1.5 ms | 2.98 ms | 362 MiB/s |
+| 3 ms | 4.7 ms | 211 MiB/s |
+| 5 ms | 6.2 ms | 104 MiB/s |
+
+The price is a slower resync on machines that are far below the target. It has not been measured on a cluster.

@@ -56,3 +56,14 @@ Nine nodes on loop devices, about 64% used by twelve half-written 100 MiB volume
 | the other six nodes, peak | 85% | 76% |
 | all nodes after 90 s | 69% to 78% | 72% to 75% |
 | other volumes that then took an overwrite and a new block | 12 of 12 | 12 of 12 |
+
+## Preallocations from the window
+
+An owner reserves a `NO_HOLE` zero write only on the replicas that it has at that time. A later resync target got the write from the window, refused it, and then reserved that one extent. With two such
+writes each attempt used the grant for one and failed on the other.
+
+| option | result |
+| --- | --- |
+| Store the zeros as a hole | The target then acknowledges the write without its space |
+| Stop accepting all requests until the space is reserved | Delays every volume on the node, for a whole checkpoint if space is low |
+| Defer only that session's requests | Kept. It also covers a rejoin and a new owner's inherited writes |

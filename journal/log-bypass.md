@@ -124,3 +124,20 @@ much cheaper for them. So the rebuild is at about 90% of the device, and the hal
 | --- | --- | --- |
 | No release of ext4's reservations after a sequential write | 666, 683, 718 | No: strided writes would hold several times their size, which once gave ENOSPC |
 | That, with writes of 512 KiB instead of 1 MiB | 500, 658, 668 | No |
+
+## Clients' direct writes are deleted
+
+Commit a8a0650 is the last release with them. They gained between -16% and +18% (above), held every volume's log entries behind one image write, and put client data beside a checkpoint's
+`SetLength`, which [truncated growing images](disk-conformance.md). Only installs bypass the log now. Clients' large writes are staged in the arena like small ones. I made no new measurement.
+
+A released log must still recover, with retained writes whose only copy is in the image.
+
+| option | result |
+| --- | --- |
+| Start a checkpoint at recovery, which stores their data | Rejected by reading. After a second crash, that checkpoint also applies a later overwrite, and a third crash finds the data gone |
+| Log all their data at recovery | Rejected by reading. It is up to 2.6 MiB for each replica, which can exceed the log |
+| Log one when a later entry overlaps it, as before | Kept: about ten lines, and only recovery fills the list |
+
+The released code wrote `fixtures/directories-2.bin`: 14 crashed directories with direct, torn and overwritten writes.
+
+**Left.** Entries still wait behind a direct install, so the rebuild of a blank replica can delay other volumes' commits on that node.
