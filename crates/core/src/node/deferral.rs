@@ -76,9 +76,14 @@ impl DeferredRequests {
         request
     }
 
+    /// Ends the reservation for a polled request, which may not have needed it after all.
+    pub fn finish_request(&self, context: &mut Context<impl Store>, volume: VolumeId) {
+        context.store.cancel_reservation(volume, ReservationPurpose::Resend);
+    }
+
     pub fn cancel_requests(&mut self, context: &mut Context<impl Store>, volume: VolumeId) {
         if self.queues.remove(&volume).is_some() {
-            context.store.cancel_reservation(volume, ReservationPurpose::Resend);
+            self.finish_request(context, volume);
         }
     }
 }

@@ -85,7 +85,9 @@ impl<S: Store> Node<S> {
         while self.can_accept()
             && let Some(request) = self.deferred.poll_request(&mut self.context)
         {
+            let volume = request.owner.volume;
             self.run_session_request(request);
+            self.deferred.finish_request(&mut self.context, volume);
         }
     }
 
