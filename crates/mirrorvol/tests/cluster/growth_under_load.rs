@@ -34,6 +34,6 @@ fn growth_beside_writes_into_holes_loses_no_block() {
     cluster.start_processes(&["node"]);
     cluster.attach(VOLUME).verify_writes();
     for node in NODES {
-        assert_eq!(cluster.read_metric(node, "mirrorvol_node_corrupt_blocks_total"), 0, "{node}");
+        assert_eq!(cluster.read_metric(node, "mirrorvol_corrupt_blocks_total"), 0, "{node}");
     }
 }
