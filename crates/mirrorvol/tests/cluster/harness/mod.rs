@@ -134,8 +134,8 @@ impl TestCluster {
     pub fn start_with_options(topology: Topology, options: &[&str]) -> Self {
         let permit = ClusterPermit::acquire();
         let directory = TempDir::with_prefix("mirrorvol-").unwrap();
-        // Several shards, however few cores the machine has.
-        let settings = ["node.log_bytes=16MiB", "node.shard_count=3", "gateway.shard_count=3"];
+        // A gateway has several shards on a production machine, however few cores this one has.
+        let settings = ["node.log_bytes=16MiB", "gateway.shard_count=3"];
         let options = [settings.map(|setting| ["--set", setting]).as_flattened(), options].concat();
         let cluster = LocalCluster::start(
             Path::new(BINARY),
