@@ -10,6 +10,7 @@ mod lost_block_scenarios;
 mod majority_scenarios;
 mod metadata_scenarios;
 mod open_loop;
+mod oracle_checks;
 mod preallocation_scenarios;
 mod protocol_scenarios;
 mod regression_scenarios;

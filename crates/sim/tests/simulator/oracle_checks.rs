@@ -1,0 +1,110 @@
+//! A copy of the oracle gets forged results, which it must reject unless a fault explains them.
+
+use mirrorvol_core::{
+    block::Extent,
+    coordinator::{IoError, IoReply, RequestId},
+};
+use mirrorvol_sim::{
+    content::Stamp,
+    oracle::{Operation, OperationKind, OwnerKnowledge, ReplicaSnapshot},
+    simulation::{Corruption, Fault},
+    violation::Check,
+};
+
+use crate::script::{A, B, BLOCKS, C, SECOND, Script};
+
+/// Returns the check that fails if the owner answers a request for `block` with `result`.
+fn forge_reply(
+    script: &Script,
+    kind: OperationKind,
+    block: u64,
+    result: Result<IoReply, IoError>,
+) -> Option<Check> {
+    let mut oracle = script.simulation.cluster.get_oracle(0).clone();
+    let (tag, _) =
+        oracle.start_request(Operation::from_block(kind, block), script.get_record().epoch);
+    let (knowledge, id) = (OwnerKnowledge::default(), RequestId { client: 0, tag });
+    oracle.check_reply(&knowledge, id, &result, true).err().map(|violation| violation.check)
+}
+
+fn forge_read(script: &Script, block: u64, stamp: Stamp) -> Option<Check> {
+    let data = stamp.encode_sectors(Operation::from_block(OperationKind::Read, block).sectors);
+    forge_reply(script, OperationKind::Read, block, Ok(IoReply::Data(vec![data])))
+}
+
+#[test]
+fn exemption_covers_only_the_erased_writes() {
+    let mut script = Script::start(1);
+    let [replaced, kept] = [(); 2].map(|()| script.write_block(BLOCKS[0]));
+    [A, B, C].into_iter().for_each(|node| script.inject_fault(Fault::BackUpDisk(node)));
+    let erased = script.write_block(BLOCKS[0]);
+    script.crash_writer();
+    [A, B, C].into_iter().for_each(|node| script.restart_from_backup(node));
+    assert_eq!(forge_read(&script, BLOCKS[0], kept), Some(Check::StaleRead));
+
+    script.attach_writer();
+    script.assert_converged(&[(BLOCKS[0], kept)]);
+    assert_eq!(forge_read(&script, BLOCKS[0], kept), None);
+    assert_eq!(forge_read(&script, BLOCKS[0], replaced), Some(Check::StaleRead));
+
+    script.write_block(BLOCKS[0]);
+    for stamp in [kept, erased] {
+        assert_eq!(forge_read(&script, BLOCKS[0], stamp), Some(Check::StaleRead));
+    }
+}
+
+#[test]
+fn lack_of_space_needs_a_refusal_during_the_request() {
+    let mut script = Script::start(1);
+    let forge_write = |script: &Script| {
+        forge_reply(script, OperationKind::Write, BLOCKS[0], Err(IoError::NoSpace))
+    };
+    assert_eq!(forge_write(&script), Some(Check::UnexpectedError));
+
+    for available_bytes in [0, u64::MAX] {
+        for node in [A, B, C] {
+            script.inject_fault(Fault::SetAvailableBytes(node, available_bytes));
+            script.simulation.measure_space(node).unwrap();
+        }
+        script.run_for(SECOND);
+        let id = script.submit_write(BLOCKS[1]);
+        assert_eq!(script.wait_for_acknowledgement(id), available_bytes > 0);
+    }
+    assert_eq!(forge_write(&script), Some(Check::UnexpectedError));
+}
+
+#[test]
+fn corrupt_checksum_explains_only_the_blocks_of_its_page() {
+    let mut script = Script::start(1);
+    for node in [A, B, C] {
+        let (volume, block, corruption) = (0, BLOCKS[0], Corruption::ChecksumBit);
+        script.inject_fault(Fault::CorruptBlock { node, volume, block, corruption });
+    }
+    let forge_error = |read_block, block| {
+        forge_reply(&script, OperationKind::Read, read_block, Err(IoError::Corrupt { block }))
+    };
+    assert_eq!(forge_error(BLOCKS[0], BLOCKS[0]), None);
+    assert_eq!(forge_error(BLOCKS[1], BLOCKS[1]), Some(Check::UnexpectedError));
+    assert_eq!(forge_error(BLOCKS[1], BLOCKS[0]), Some(Check::UnexpectedError));
+}
+
+#[test]
+fn corrupt_block_explains_no_damaged_recovery_and_no_other_node() {
+    let mut script = Script::start(1);
+    script.write_block(BLOCKS[0]);
+    let (node, volume, block, corruption) = (A, 0, BLOCKS[0], Corruption::DataBit);
+    script.inject_fault(Fault::CorruptBlock { node, volume, block, corruption });
+    let forge_recovery = |node, is_damaged| {
+        let mut oracle = script.simulation.cluster.get_oracle(0).clone();
+        let (mut replica, layout) = (script.get_replica(node).clone(), oracle.get_layout());
+        let mut image = layout.create_image();
+        layout.fill_extent(&mut image, Extent::from_block(block), Stamp::UNREADABLE);
+        replica.summary.is_damaged = is_damaged;
+        let result =
+            oracle.check_recovery(node, u64::MAX, Some(ReplicaSnapshot { replica, image }));
+        result.err().map(|violation| violation.check)
+    };
+    assert_eq!(forge_recovery(A, false), None);
+    assert_eq!(forge_recovery(A, true), Some(Check::LostDurableState));
+    assert_eq!(forge_recovery(B, false), Some(Check::LostDurableState));
+}
