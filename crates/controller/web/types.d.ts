@@ -9,6 +9,7 @@ interface ClusterStatus {
     | "unavailable"
     | "quarantined"
     | "attached"
+    | "with_discarded_writes"
     | "with_lost_blocks",
     number
   >;
@@ -73,6 +74,7 @@ interface VolumeStatus {
   options: string[];
   used_bytes: number;
   lost_block_count: number;
+  discarded_writes: { node: string; path: string }[];
   lost_ranges: { offset_bytes: number; length_bytes: number }[];
   attachments: AttachmentStatus[];
   fenced_clients: AttachmentStatus[];

@@ -11,6 +11,7 @@ use super::{
 };
 use crate::{
     classification::{Verdict, is_member_at_head},
+    discarded_writes::SavedFile,
     lineage::Lineage,
     message::{OwnerReply, OwnerRequest, Priority, ResyncPlan, ResyncSource},
     proof::is_fork_exact,
@@ -102,6 +103,7 @@ fn has_unique_writes(volume: &OwnedVolume, target: &OpenSession) -> bool {
     let sequence = target.summary.sequence.min(volume.window.get_issued_sequence());
     let mut followers = volume.sessions.iter().filter_map(Session::get_writable_follower);
     target.is_saving_writes
+        || volume.unreported_files.get_files().iter().any(|file| file.node == target.member.node)
         || (is_at_head && followers.any(|follower| follower.durable_sequence < sequence))
 }
 
@@ -172,6 +174,9 @@ pub fn handle_resync_reply(
         (_, OwnerReply::RetainedWritesSaved { path }) => {
             if let (true, Some(path)) = (std::mem::take(&mut open.is_saving_writes), path) {
                 let node = open.member.node.clone();
+                volume
+                    .unreported_files
+                    .add_file(SavedFile { node: node.clone(), path: path.clone() });
                 volume.context.report_event(Event::WritesDiscarded { node, path });
             }
         }

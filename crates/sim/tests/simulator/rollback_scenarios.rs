@@ -3,7 +3,12 @@
 use std::time::Duration;
 
 use mirrorvol_core::record::ReplicaState;
-use mirrorvol_sim::{content::Stamp, naming::NodeIndex, simulation::Fault};
+use mirrorvol_sim::{
+    cluster::{Channel, Message},
+    content::Stamp,
+    naming::NodeIndex,
+    simulation::Fault,
+};
 use mirrorvol_storage::FileId;
 
 use crate::{
@@ -102,6 +107,33 @@ fn count_saves_of_unacknowledged_write(mut script: Script, stopped_nodes: &[Node
     script.start_nodes(&[C]);
     script.assert_converged(&[(BLOCKS[0], Stamp::ZERO)]);
     script.get_count(SAVED_WRITES_STATE)
+}
+
+#[test]
+fn saved_writes_are_discarded_only_after_the_record_reports_them() {
+    let (mut script, stamp) = start_with_rollback(&[A, B], Duration::ZERO);
+    script.attach_writer();
+    script.wait_until_in_sync(&[A, B]);
+    let first_host = script.host;
+    script.hold_messages(move |channel, message| match (channel, message) {
+        (Channel::MetadataRequest(call), Message::SwapRecord { record, .. }) => {
+            call.host == first_host && !record.discarded_writes.is_empty()
+        }
+        _ => false,
+    });
+    script.start_nodes(&[C]);
+    script.wait_until("the save", |script| script.get_count(SAVED_WRITES_STATE) > 0);
+    script.run_for(SECOND);
+    assert_eq!(script.get_summary(C).resync_epoch, None);
+    assert_eq!(script.get_stored_stamp(C, BLOCKS[0]), stamp);
+
+    script.crash_writer();
+    script.attach_writer();
+    script.wait_until_in_sync(&[A, B, C]);
+    assert_eq!(script.get_record().discarded_writes.get_files().len(), 1);
+    script.update_record(|record| record.discarded_writes = Default::default());
+    script.assert_converged(&[(BLOCKS[0], Stamp::ZERO)]);
+    assert!(script.get_record().discarded_writes.is_empty());
 }
 
 #[test]
