@@ -67,6 +67,10 @@ impl Reporter<'_> {
         if let Some(lost_blocks) = self.io.summarize_lost_blocks() {
             record.lost_blocks = lost_blocks;
         }
+        record.are_members_compared |= self.io.has_compared_members();
+        for file in self.volume.unreported_files.get_files() {
+            record.discarded_writes.add_file(file.clone());
+        }
         if self.takeover.is_adopted() {
             self.record_quarantines(&mut record);
         }

@@ -6,6 +6,7 @@ mod mixed_versions;
 
 use std::{
     fs::{self, File},
+    os::unix::fs::FileExt,
     path::Path,
     process::Command,
 };
@@ -14,8 +15,9 @@ use mirrorvol_api::{ByteRange, SnapshotStatus};
 
 use crate::{
     harness::{
-        Guest, MIB, NODES, TestCluster, Topology, VolumeState, run_program,
-        scenario::assert_same_content, wait_until,
+        BLOCK_BYTES, Disk, Guest, MIB, NODES, TestCluster, Topology, VolumeState, run_program,
+        scenario::{assert_contains, assert_same_content},
+        wait_until,
     },
     inspection::list_tree,
 };
@@ -73,6 +75,47 @@ fn state_of_version_0_1_0_is_recovered_read_and_resynced() {
         (actual == PATTERN_BYTES as u64).then_some(()).ok_or(actual)
     });
     cluster.assert_images_converge(&["vm"]);
+}
+
+#[test]
+fn block_whose_write_a_disk_lost_under_version_0_1_0_is_never_returned() {
+    let mut cluster = TestCluster::start(Topology::default());
+    cluster.has_damaged_files = true;
+    replace_cluster_state(&cluster, "0.1.0.tar.gz");
+    let overwrite_file = |extension: &str, offset_bytes, data: &[u8]| {
+        let paths = list_tree(cluster.get_process(NODES[0]).get_data_dir());
+        let path = paths.iter().find(|path| path.extension().is_some_and(|it| it == extension));
+        let file = File::options().write(true).open(path.unwrap()).unwrap();
+        file.write_all_at(data, offset_bytes).unwrap();
+    };
+    // Block 0 and its checksum are zero again. Block 1 has only a wrong checksum.
+    overwrite_file("img", 0, &[0; BLOCK_BYTES as usize]);
+    overwrite_file("checksums", BLOCK_BYTES, &[[0; 16], [9; 16]].concat());
+    cluster.start_processes(&["node"]);
+    cluster.start_processes(&["gateway"]);
+
+    let disk = cluster.attach("vm");
+    let expected = build_content(&[(1, 0, 64), (2, 2048, 64)]);
+    // Reads take turns among the replicas.
+    for _ in 0..6 {
+        let output = Command::new("qemu-io")
+            .args(["-r", "-f", "raw", "-c", "read 0 4k"])
+            .arg(cluster.get_uri("gateway-0", "vm").to_string())
+            .output()
+            .unwrap();
+        assert_contains(&String::from_utf8_lossy(&output.stdout), "Input/output error");
+    }
+    assert_same_content(&disk.read_range(BLOCK_BYTES..4 * MIB), &expected[BLOCK_BYTES as usize..]);
+    cluster.start_processes(&["controller"]);
+    cluster.wait_for_status("vm", "has one lost block", |status| status.lost_block_count == 1);
+    wait_until("the comparison is recorded", || {
+        let stored = Disk::block_on(cluster.connect_etcd().read_record(&"vm".parse().unwrap()));
+        stored.unwrap().unwrap().record.are_members_compared.then_some(()).ok_or(())
+    });
+
+    disk.fill_range(0..BLOCK_BYTES, 1);
+    assert_same_content(&disk.read_range(0..4 * MIB), &expected);
+    cluster.wait_for_status("vm", "has no lost block", |status| status.lost_block_count == 0);
 }
 
 /// Returns 4 MiB of zeros with each `(byte, offset_kib, length_kib)` written over them in order.

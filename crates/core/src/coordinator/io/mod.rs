@@ -1,6 +1,7 @@
 //! Client I/O: the queues of requests, reads, writes and inspections, and the calls between them.
 
 mod bulk_pacer;
+mod comparison;
 mod inspection;
 mod loss_tracker;
 mod read_assembly;
@@ -18,6 +19,7 @@ use bytes::Bytes;
 pub use state::IoState;
 
 use self::{
+    comparison::Comparison,
     inspection::{InspectionIo, Inspections},
     loss_tracker::LossTracker,
     reads::{Reads, UnreadableBlock},
@@ -52,6 +54,7 @@ pub struct Io {
     inspections: Inspections,
     scrubber: Scrubber,
     losses: LossTracker,
+    comparison: Comparison,
     snapshots: Snapshots,
 }
 
@@ -81,6 +84,7 @@ impl Io {
         let has_snapshot_work = record.volume.snapshot_area.is_some()
             && self.snapshots.has_work(&record.snapshots, &self.state);
         self.scrubber.is_scrubbing()
+            || self.comparison.is_running()
             || has_snapshot_work
             || (self.losses.is_check_pending() && matches!(self.state, IoState::Writable))
             || self.writes.get_repair_count() > 0
@@ -92,6 +96,10 @@ impl Io {
 
     pub fn get_last_read_block(&self) -> Option<u64> {
         self.reads.get_last_block()
+    }
+
+    pub fn has_compared_members(&self) -> bool {
+        self.comparison.is_finished()
     }
 
     pub fn get_scrub_result(&self) -> Option<ScrubResult> {
@@ -217,6 +225,16 @@ impl Io {
         blocks: Blocks,
         corrupt_blocks: Vec<u64>,
     ) -> Result<(), SessionFailure> {
+        if Comparison::is_own_request(id) {
+            let session = volume.sessions[index].id;
+            return self.comparison.handle_answer(
+                session,
+                id,
+                &blocks.checksums,
+                &corrupt_blocks,
+                0,
+            );
+        }
         let conflicts = self.losses.get_conflicting_blocks();
         let findings =
             self.reads.handle_read_reply(volume, index, id, blocks, corrupt_blocks, conflicts)?;
@@ -240,6 +258,16 @@ impl Io {
         corrupt_blocks: Vec<u64>,
         hole_block_count: u64,
     ) -> Result<(), SessionFailure> {
+        if Comparison::is_own_request(id) {
+            let session = volume.sessions[index].id;
+            return self.comparison.handle_answer(
+                session,
+                id,
+                &checksums,
+                &corrupt_blocks,
+                hole_block_count,
+            );
+        }
         self.inspections.handle_inspected(
             volume,
             index,
@@ -321,7 +349,9 @@ impl Io {
     }
 
     fn dispatch_reads(&mut self, volume: &mut OwnedVolume) {
-        for id in self.reads.send_reads(volume).into_iter().rev() {
+        self.comparison.run_comparisons(volume, &mut self.losses, self.reads.list_unsent_extents());
+        let can_read = |extent| self.comparison.can_read(extent);
+        for id in self.reads.send_reads(volume, can_read).into_iter().rev() {
             match self.reads.defer_read(volume, id, |block| self.writes.is_repair_ready(block)) {
                 None => {}
                 Some(UnreadableBlock::Client { serial, block }) => {
@@ -348,6 +378,7 @@ impl Io {
     ) {
         self.writes.update_blocks(&write, &mut self.reads);
         self.inspections.note_write(write.extent);
+        self.comparison.note_write(write.extent);
         volume.window.push_write(write, origin, volume.context.get_time());
         for session in &mut volume.sessions {
             volume.window.send_writes(session, &mut volume.context);

@@ -105,6 +105,10 @@ impl Reads {
         self.last_block
     }
 
+    pub fn list_unsent_extents(&self) -> impl Iterator<Item = Extent> {
+        self.unsent.iter().filter_map(|id| Some(self.pending.get(id)?.extent))
+    }
+
     pub fn queue_client_read(&mut self, serial: Serial, part_index: usize, bytes: Range<u64>) {
         let start = (bytes.start % BLOCK_LENGTH) as usize;
         let indexes = start..start + (bytes.end - bytes.start) as usize;
@@ -193,13 +197,22 @@ impl Reads {
     }
 
     /// Sends the unsent reads as one round. Returns the ids of those that no member can serve now.
-    pub fn send_reads(&mut self, volume: &mut OwnedVolume) -> Vec<u64> {
+    /// A read stays unsent until `can_read` accepts its extent.
+    pub fn send_reads(
+        &mut self,
+        volume: &mut OwnedVolume,
+        can_read: impl Fn(Extent) -> bool,
+    ) -> Vec<u64> {
         let round = self.round + 1;
         // The sessions that serve this round's client reads, as a bit mask.
         let mut readers = 0u64;
-        let mut unserved_ids = Vec::new();
+        let (mut unserved_ids, mut held_ids) = (Vec::new(), Vec::new());
         while let Some(id) = self.unsent.pop_front() {
             let Some(read) = self.pending.get(&id) else { continue };
+            if !can_read(read.extent) {
+                held_ids.push(id);
+                continue;
+            }
             if read.round == 0 && self.sent_block_count >= MAX_SENT_BLOCKS {
                 self.unsent.push_front(id);
                 break;
@@ -231,6 +244,7 @@ impl Reads {
                 readers |= 1 << index.min(63);
             }
         }
+        held_ids.into_iter().rev().for_each(|id| self.unsent.push_front(id));
         if readers != 0 {
             self.round = round;
         }

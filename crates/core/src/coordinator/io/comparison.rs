@@ -1,0 +1,302 @@
+//! Compares the members' checksums, once for each volume that an earlier format has written.
+//!
+//! Disk format 1 had no digests, so a replica that lost a block's write together with its checksum
+//! holds an old copy that passes every local check. Only another member shows the difference.
+//!
+//! Invariant: while the record lacks `are_members_compared`, no block is read before all present
+//! readers have been compared on it. The chunks that reads wait for go first, and a scan does the rest.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use super::loss_tracker::LossTracker;
+use crate::{
+    bitmap::BlockSet,
+    block::{Checksum, Checksums, Extent, MAX_CHECKSUM_BLOCKS, MAX_MESSAGE_BLOCKS},
+    coordinator::{interface::SessionFailure, session::Session, volume::OwnedVolume},
+    message::{OwnerRequest, SessionId},
+};
+
+const CHUNK_BLOCKS: u64 = MAX_CHECKSUM_BLOCKS;
+const MAX_RUNNING_COUNT: usize = 4;
+/// Reads wait for every member's answer, so this is far below their own timeout.
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(5);
+/// No read or inspection has an id this high.
+const FIRST_REQUEST_ID: u64 = 1 << 63;
+
+/// The comparison of one chunk: of its checksums, and then of the blocks whose checksums differ.
+/// A copy that does not match its own checksum is merely corrupt, and contradicts no other.
+#[derive(Clone, Hash)]
+struct ChunkComparison {
+    /// `None` while the checksums are read.
+    differing_blocks: Option<Vec<u64>>,
+    /// The end of the hole that follows the chunk on every member.
+    hole_end_block: u64,
+    /// The writes that some answers may include and others not. They make the copies equal.
+    written: Vec<Extent>,
+    request: Request,
+}
+
+#[derive(Clone, Hash)]
+struct Request {
+    id: u64,
+    extent: Extent,
+    deadline: Duration,
+    /// An invalid copy has `Checksum::LOST`.
+    answers: Vec<(SessionId, Vec<Checksum>)>,
+}
+
+impl ChunkComparison {
+    fn list_differences(&self) -> impl Iterator<Item = u64> {
+        let Request { extent, answers, .. } = &self.request;
+        extent.to_range().filter(move |&block| {
+            let copies = answers.iter().map(|(_, it)| it[(block - extent.first_block) as usize]);
+            let mut checksums = copies.filter(|&checksum| checksum != Checksum::LOST);
+            checksums.next().is_some_and(|first| checksums.any(|other| other != first))
+                && !self.written.iter().any(|write| write.to_range().contains(&block))
+        })
+    }
+}
+
+#[derive(Clone, Default, Hash)]
+pub struct Comparison {
+    gate: Gate,
+    readers: Vec<SessionId>,
+    /// The indexes of the chunks on which `readers` have been compared.
+    compared_chunks: BlockSet,
+    /// Every earlier chunk is in `compared_chunks`.
+    next_scan_chunk: u64,
+    /// By chunk index.
+    running: BTreeMap<u64, ChunkComparison>,
+    request_count: u64,
+    /// The last write that was issued before the scan ended. Blocks that it changes were skipped.
+    final_sequence: Option<u64>,
+    is_finished: bool,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Hash)]
+enum Gate {
+    /// A member is about to answer.
+    #[default]
+    Closed,
+    ComparedChunks,
+    /// There is nothing to compare.
+    Open,
+}
+
+fn cover_chunks(extent: Extent) -> std::ops::Range<u64> {
+    extent.first_block / CHUNK_BLOCKS..extent.get_end().div_ceil(CHUNK_BLOCKS)
+}
+
+impl Comparison {
+    pub fn is_own_request(id: u64) -> bool {
+        id >= FIRST_REQUEST_ID
+    }
+
+    /// Returns whether this owner has compared all members of a head on the whole volume.
+    pub fn is_finished(&self) -> bool {
+        self.is_finished
+    }
+
+    pub fn is_running(&self) -> bool {
+        !self.running.is_empty()
+    }
+
+    pub fn can_read(&self, extent: Extent) -> bool {
+        match self.gate {
+            Gate::Closed => false,
+            Gate::ComparedChunks => {
+                cover_chunks(extent).all(|it| self.compared_chunks.contains(it))
+            }
+            Gate::Open => true,
+        }
+    }
+
+    pub fn note_write(&mut self, extent: Extent) {
+        for (chunk, comparison) in &mut self.running {
+            if cover_chunks(extent).contains(chunk) {
+                comparison.written.push(extent);
+            }
+        }
+    }
+
+    /// Call this before sending reads. `waiting_reads` are their extents.
+    pub fn run_comparisons(
+        &mut self,
+        volume: &mut OwnedVolume,
+        losses: &mut LossTracker,
+        waiting_reads: impl Iterator<Item = Extent>,
+    ) {
+        if self.is_finished || volume.record.get_stored().are_members_compared {
+            self.running.clear();
+            self.gate = Gate::Open;
+            return;
+        }
+        self.follow_readers(volume);
+        self.handle_complete_requests(volume, losses);
+        if self.gate == Gate::ComparedChunks {
+            for chunk in waiting_reads.flat_map(cover_chunks) {
+                self.start_chunk(volume, chunk);
+            }
+        }
+        // An ejected follower rejoins by replay. Any other replica needs a resync, which compares it.
+        let followers = volume.sessions.iter().filter_map(Session::get_follower);
+        let member_count = volume.record.get_stored().head.as_ref().map(|head| head.members.len());
+        if member_count == Some(self.readers.len()) && followers.count() == self.readers.len() {
+            self.continue_scan(volume);
+        }
+        self.expire_requests(volume);
+    }
+
+    fn follow_readers(&mut self, volume: &OwnedVolume) {
+        let readers = volume.sessions.iter().filter(|it| volume.get_reader(it).is_some());
+        let readers: Vec<_> = readers.map(|session| session.id).collect();
+        if readers.iter().any(|reader| !self.readers.contains(reader)) {
+            *self = Self { request_count: self.request_count, ..Self::default() };
+        } else if readers != self.readers {
+            self.running.clear();
+        }
+        self.readers = readers;
+        let is_expected = |session: &Session| {
+            volume.is_head_member(session)
+                && session.get_open().is_none()
+                && session.is_answer_expected(volume.context.get_time())
+        };
+        self.gate = match self.readers.len() {
+            2.. => Gate::ComparedChunks,
+            _ if volume.sessions.iter().any(is_expected) => Gate::Closed,
+            _ => Gate::Open,
+        };
+    }
+
+    /// The scan has one request at a time, which bounds its share of the nodes' disks.
+    fn continue_scan(&mut self, volume: &mut OwnedVolume) {
+        let block_count = volume.record.get_stored().volume.get_block_count();
+        let chunks = self.next_scan_chunk..u64::MAX;
+        if let Some(run) = self.compared_chunks.iterate_ranges(chunks).next()
+            && run.start == self.next_scan_chunk
+        {
+            self.next_scan_chunk = run.end;
+        }
+        if self.next_scan_chunk * CHUNK_BLOCKS < block_count {
+            return self.start_chunk(volume, self.next_scan_chunk);
+        }
+        let sequence = *self.final_sequence.get_or_insert(volume.window.get_issued_sequence());
+        if volume.window.get_acked_sequence() >= sequence {
+            self.is_finished = true;
+            volume.context.request_control();
+        }
+    }
+
+    fn start_chunk(&mut self, volume: &mut OwnedVolume, chunk: u64) {
+        if self.compared_chunks.contains(chunk)
+            || self.running.contains_key(&chunk)
+            || self.running.len() == MAX_RUNNING_COUNT
+        {
+            return;
+        }
+        let block_count = volume.record.get_stored().volume.get_block_count();
+        let first_block = chunk * CHUNK_BLOCKS;
+        let extent = Extent::from_range(first_block..block_count.min(first_block + CHUNK_BLOCKS));
+        let comparison = ChunkComparison {
+            differing_blocks: None,
+            hole_end_block: block_count,
+            written: volume.window.list_overlapping(extent).map(|write| write.extent).collect(),
+            request: self.send_request(volume, extent, |id| OwnerRequest::Inspect {
+                id,
+                extent,
+                verify: false,
+            }),
+        };
+        self.running.insert(chunk, comparison);
+    }
+
+    fn send_request(
+        &mut self,
+        volume: &mut OwnedVolume,
+        extent: Extent,
+        build_request: impl Fn(u64) -> OwnerRequest,
+    ) -> Request {
+        let id = FIRST_REQUEST_ID + self.request_count;
+        self.request_count += 1;
+        for session in volume.sessions.iter().filter(|it| self.readers.contains(&it.id)) {
+            volume.context.send_request(session, build_request(id));
+        }
+        let deadline = volume.context.get_time() + ANSWER_TIMEOUT;
+        Request { id, extent, deadline, answers: Vec::new() }
+    }
+
+    fn handle_complete_requests(&mut self, volume: &mut OwnedVolume, losses: &mut LossTracker) {
+        let is_complete =
+            |_: &u64, it: &mut ChunkComparison| it.request.answers.len() == self.readers.len();
+        for (chunk, mut comparison) in Vec::from_iter(self.running.extract_if(.., is_complete)) {
+            let differences: Vec<_> = comparison.list_differences().collect();
+            let blocks = match &mut comparison.differing_blocks {
+                None => comparison.differing_blocks.insert(differences),
+                Some(blocks) => {
+                    differences.into_iter().for_each(|block| losses.mark_conflicting(block));
+                    volume.context.request_control();
+                    blocks.retain(|&block| block >= comparison.request.extent.get_end());
+                    blocks
+                }
+            };
+            if let (Some(&first), Some(&last)) = (blocks.first(), blocks.last()) {
+                let extent = Extent::from_range(first..(last + 1).min(first + MAX_MESSAGE_BLOCKS));
+                comparison.request =
+                    self.send_request(volume, extent, |id| OwnerRequest::Read { id, extent });
+                self.running.insert(chunk, comparison);
+            } else {
+                let end = (comparison.hole_end_block / CHUNK_BLOCKS).max(chunk + 1);
+                self.compared_chunks.insert_range(chunk..end);
+            }
+        }
+    }
+
+    fn expire_requests(&mut self, volume: &mut OwnedVolume) {
+        for ChunkComparison { request, .. } in self.running.values() {
+            if !volume.context.poll_deadline(request.deadline) {
+                continue;
+            }
+            let is_silent = |&&id: &&SessionId| request.answers.iter().all(|answer| answer.0 != id);
+            for &id in self.readers.iter().filter(is_silent) {
+                if let Some(index) = volume.find_session(id)
+                    && volume.sessions[index].get_open().is_some()
+                {
+                    volume.fail_session(index, SessionFailure::Lagged(ANSWER_TIMEOUT));
+                }
+            }
+        }
+    }
+
+    /// Empty `checksums` stand for all zeros.
+    pub fn handle_answer(
+        &mut self,
+        session: SessionId,
+        id: u64,
+        checksums: &Checksums,
+        corrupt_blocks: &[u64],
+        hole_block_count: u64,
+    ) -> Result<(), SessionFailure> {
+        let Some(comparison) = self.running.values_mut().find(|it| it.request.id == id) else {
+            return Ok(());
+        };
+        let Request { extent, answers, .. } = &mut comparison.request;
+        let mut checksums: Vec<_> = checksums.iter().collect();
+        if checksums.is_empty() {
+            checksums.resize(extent.block_count as usize, Checksum::ZERO);
+        }
+        if checksums.len() as u64 != extent.block_count
+            || !self.readers.contains(&session)
+            || answers.iter().any(|answer| answer.0 == session)
+        {
+            return Err(SessionFailure::InvalidReply);
+        }
+        for block in corrupt_blocks {
+            let checksum = checksums.get_mut(block.wrapping_sub(extent.first_block) as usize);
+            *checksum.ok_or(SessionFailure::InvalidReply)? = Checksum::LOST;
+        }
+        answers.push((session, checksums));
+        let hole_end_block = extent.get_end().saturating_add(hole_block_count);
+        comparison.hole_end_block = comparison.hole_end_block.min(hole_end_block);
+        Ok(())
+    }
+}
