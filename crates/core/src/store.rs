@@ -107,6 +107,11 @@ pub trait Store {
     /// Reads and verifies the blocks of `extents`, which are ascending and disjoint.
     fn read_blocks(&mut self, token: ReadToken, volume: VolumeId, extents: &[Extent]);
 
+    /// Like `read_blocks`, but reads the checksums from their files even if they are cached.
+    fn verify_blocks(&mut self, token: ReadToken, volume: VolumeId, extents: &[Extent]) {
+        self.read_blocks(token, volume, extents);
+    }
+
     /// Reads the checksum table entries of `extents`, which are ascending and disjoint.
     fn read_checksums(&mut self, token: ReadToken, volume: VolumeId, extents: &[Extent]);
 

@@ -133,6 +133,10 @@ impl<S: Store> Store for ObservedStore<S> {
         self.inner.read_blocks(token, volume, extents);
     }
 
+    fn verify_blocks(&mut self, token: ReadToken, volume: VolumeId, extents: &[Extent]) {
+        self.inner.verify_blocks(token, volume, extents);
+    }
+
     fn read_checksums(&mut self, token: ReadToken, volume: VolumeId, extents: &[Extent]) {
         self.inner.read_checksums(token, volume, extents);
     }

@@ -17,7 +17,7 @@ use crate::{
     format::stamp::locate_blocks,
     job::Job,
     replicas::ReplicaState,
-    table::TableView,
+    table::{TableAccess, TableView},
 };
 
 pub type ReadJob = Job<ReadResult>;
@@ -31,9 +31,9 @@ struct Slot {
 
 /// Reads and verifies the blocks of `extents`. A block with a zero checksum is verified too, since
 /// the image must be a correct raw image.
-pub fn start_block_read(state: &ReplicaState, extents: &[Extent]) -> ReadJob {
+pub fn start_block_read(state: &ReplicaState, extents: &[Extent], uses_cache: bool) -> ReadJob {
     let mut slots = copy_overlays(state, extents);
-    let view = TableView::for_extents(state.access_table(), extents);
+    let view = TableView::for_extents(TableAccess { uses_cache, ..state.access_table() }, extents);
     Job::new(view.access.disk.clone(), async move {
         let (table, disk) = (&view.access.table, &view.access.disk);
         let file = FileId::Image(table.volume);
@@ -43,7 +43,7 @@ pub fn start_block_read(state: &ReplicaState, extents: &[Extent]) -> ReadJob {
             reads.push((run, disk.submit_operation(Operation::Read { file, range })));
         }
         // Scattered extents come from a resync, which reads each page once.
-        let checksums = read_missing_checksums(&view, &slots, reads.len() == 1).await;
+        let checksums = read_missing_checksums(&view, &slots, uses_cache && reads.len() == 1).await;
         for (run, read) in reads {
             let Ok(mut data) = read.await else { continue };
             let index = slots.partition_point(|slot| slot.block < run.first_block);

@@ -130,6 +130,8 @@ impl Reads {
             context.store.read_digests(token, volume, *level, indexes.clone());
         } else if job.is_table_read() {
             context.store.read_checksums(token, volume, &job.extents);
+        } else if let Requester::Inspection { .. } = job.requester {
+            context.store.verify_blocks(token, volume, &job.extents);
         } else {
             context.store.read_blocks(token, volume, &job.extents);
         }

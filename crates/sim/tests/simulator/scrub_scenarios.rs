@@ -1,4 +1,4 @@
-//! A scrub of copies that all pass their checksums, but differ.
+//! Scrubs of damage that no read reveals.
 
 use mirrorvol_core::{
     block::{BlockHasher, Blocks, Extent},
@@ -9,6 +9,7 @@ use mirrorvol_core::{
 use mirrorvol_sim::{
     content::{BLOCK_SECTORS, Stamp},
     naming::NodeIndex,
+    simulation::{Corruption, Fault},
 };
 
 use crate::script::{A, B, BLOCKS, C, SECOND, Script, get_owner_request};
@@ -67,4 +68,37 @@ fn scrub_does_not_outvote_the_only_current_copy() {
     let rewritten = script.write_block(BLOCK);
     script.wait_until("the recovery", |script| script.get_record().lost_blocks.block_count == 0);
     assert_eq!(script.read_block(BLOCK), Some(rewritten));
+}
+
+#[test]
+fn scrub_repairs_a_table_page_that_is_cached() {
+    let count_invalid_pages = |script: &Script| {
+        let node = script.simulation.cluster.get_node(A).expect("the node is running");
+        node.get_store().inner.get_statistics().invalid_page_count
+    };
+    let scrub_volume = |script: &mut Script, request| {
+        script.update_record(|record| record.scrub_request = request);
+        script.wait_until("the scrub", |script| script.get_record().last_scrub.request == request);
+    };
+    let mut script = Script::start(1);
+    script.write_block(BLOCK);
+    // A clean stop merges the backlog of checksums into the table.
+    script.inject_fault(Fault::ShutDownNode(A));
+    script.start_nodes(&[A]);
+    script.wait_until_in_sync(&[A, B, C]);
+    // The reads rotate among the members, and cache the page on each.
+    (0..6).for_each(|_| _ = script.read_block(BLOCK));
+    let corruption = Corruption::ChecksumBit;
+    script.inject_fault(Fault::CorruptBlock { node: A, volume: 0, block: BLOCK, corruption });
+    (0..6).for_each(|_| _ = script.read_block(BLOCK));
+    assert_eq!(count_invalid_pages(&script), 0, "the page is not cached");
+    scrub_volume(&mut script, 1);
+    assert!(count_invalid_pages(&script) > 0);
+
+    script.run_for(30 * SECOND);
+    script.cut_power(&[A]);
+    script.start_nodes(&[A]);
+    script.wait_until_in_sync(&[A, B, C]);
+    scrub_volume(&mut script, 2);
+    assert_eq!(count_invalid_pages(&script), 0);
 }

@@ -354,6 +354,20 @@ impl Engine {
             }
         }
     }
+
+    fn begin_block_read(
+        &mut self,
+        token: ReadToken,
+        volume: VolumeId,
+        extents: &[Extent],
+        uses_cache: bool,
+    ) {
+        let bounds = extents.first().zip(extents.last());
+        let span = bounds
+            .map(|(first, last)| (volume, Extent::from_range(first.first_block..last.get_end())));
+        let job = start_block_read(&self.replicas.states[&volume], extents, uses_cache);
+        self.begin_read(Some(token), span, job);
+    }
 }
 
 impl Store for Engine {
@@ -440,14 +454,11 @@ impl Store for Engine {
     }
 
     fn read_blocks(&mut self, token: ReadToken, volume: VolumeId, extents: &[Extent]) {
-        let bounds = extents.first().zip(extents.last());
-        let span = bounds
-            .map(|(first, last)| (volume, Extent::from_range(first.first_block..last.get_end())));
-        self.begin_read(
-            Some(token),
-            span,
-            start_block_read(&self.replicas.states[&volume], extents),
-        );
+        self.begin_block_read(token, volume, extents, true);
+    }
+
+    fn verify_blocks(&mut self, token: ReadToken, volume: VolumeId, extents: &[Extent]) {
+        self.begin_block_read(token, volume, extents, false);
     }
 
     fn read_checksums(&mut self, token: ReadToken, volume: VolumeId, extents: &[Extent]) {

@@ -29,7 +29,7 @@ use std::{
 
 use mirrorvol_core::{
     block::{BlockHasher, Checksum},
-    digest::GROUP_BLOCKS,
+    digest::{GROUP_BLOCKS, Page},
     id::VolumeId,
     replica::VolumeDescriptor,
 };
@@ -164,11 +164,17 @@ pub struct TableAccess {
     pub disk: JobDisk,
     /// The size of the volume.
     pub block_count: u64,
+    /// A scrub does not, because a cached page would hide the corruption of the stored one.
+    pub uses_cache: bool,
 }
 
 impl TableAccess {
     pub fn new(table: Arc<Table>, block_count: u64) -> Self {
-        Self { table, disk: JobDisk::default(), block_count }
+        Self { table, disk: JobDisk::default(), block_count, uses_cache: true }
+    }
+
+    fn find_cached_page(&self, digest: u128) -> Option<Arc<Page>> {
+        self.uses_cache.then(|| self.table.shared.cache.find_page(digest))?
     }
 
     fn build_reader<'a>(&'a self, index: u64, group: &'a Group) -> GroupReader<'a> {

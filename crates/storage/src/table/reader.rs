@@ -58,13 +58,15 @@ impl GroupReader<'_> {
         let Some(blob) = &self.group.digest_page else {
             return LoadedPage::new(Page::ZERO, PageSource::Blank);
         };
-        if let Some(page) = table.shared.cache.find_page(blob.address.digest) {
+        if let Some(page) = self.access.find_cached_page(blob.address.digest) {
             return LoadedPage { page, source: PageSource::Stored };
         }
         match blob.address.read_blob(&self.access.disk, &table.hasher).await {
             Some(bytes) => {
                 let loaded = LoadedPage::new(Page::from_bytes(&bytes), PageSource::Stored);
-                table.shared.cache.insert_page(blob.address.digest, loaded.page.clone());
+                if self.access.uses_cache {
+                    table.shared.cache.insert_page(blob.address.digest, loaded.page.clone());
+                }
                 loaded
             }
             None => Box::pin(self.rebuild_digests()).await,
@@ -144,7 +146,7 @@ impl GroupReader<'_> {
             self.group.apply_backlog(region, Arc::make_mut(&mut loaded.page));
             return Some(loaded);
         }
-        let page = self.access.table.shared.cache.find_page(digest.0)?;
+        let page = self.access.find_cached_page(digest.0)?;
         Some(LoadedPage { page, source: PageSource::Stored })
     }
 
@@ -182,7 +184,7 @@ impl GroupReader<'_> {
     /// Replaces wrong entries of `page` with the checksums of the image's blocks, if that gives the
     /// `expected` digest, and otherwise all entries with `Checksum::LOST`.
     async fn rebuild_page(&self, region: u8, page: &mut Page, expected: Checksum) -> PageSource {
-        let TableAccess { table, disk, block_count } = self.access;
+        let TableAccess { table, disk, block_count, .. } = self.access;
         table.shared.count_invalid_page();
         let blocks = self.get_blocks(&[region]);
         let (file, blocks) =
