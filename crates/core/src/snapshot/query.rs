@@ -13,7 +13,7 @@ use crate::{
     block::{BLOCK_BYTES, BlockHasher, Checksum, Extent},
     lineage::Position,
     message::AdminReply,
-    replica::VolumeDescriptor,
+    record::VolumeRecord,
 };
 
 /// Why one replica did not answer a query.
@@ -65,9 +65,10 @@ pub struct Sample {
 }
 
 impl Sample {
-    /// Verifies the answer to `ReplicaRead::Blocks(indexes)`.
+    /// Verifies the answer to `ReplicaRead::Blocks(indexes)`. No copy of a block on which the members
+    /// disagree is valid.
     pub(super) fn decode_reply(
-        volume: &VolumeDescriptor,
+        record: &VolumeRecord,
         indexes: &[u64],
         position: Position,
         content: AdminReply,
@@ -78,7 +79,10 @@ impl Sample {
         if !blocks.has_block_count(indexes.len() as u64) {
             return Err(QueryError::InvalidReply);
         }
-        let hasher = BlockHasher::new(volume.checksum_key);
+        let hasher = BlockHasher::new(record.volume.checksum_key);
+        for extent in &record.lost_blocks.conflicting_extents {
+            invalid_blocks.extend(indexes.iter().filter(|block| extent.to_range().contains(block)));
+        }
         invalid_blocks.extend(blocks.find_mismatches(&hasher, indexes.iter().copied()));
         let (mut data, mut valid_blocks, mut corrupt_blocks) =
             (blocks.to_data(), BTreeMap::new(), BTreeMap::new());

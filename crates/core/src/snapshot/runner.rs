@@ -218,7 +218,7 @@ impl<Q: SnapshotQuery> QueryRunner<Q> {
             }
         };
         let received = reply.and_then(|(position, content)| {
-            Sample::decode_reply(&self.record.volume, &indexes, position, content)
+            Sample::decode_reply(&self.record, &indexes, position, content)
         });
         for block in received.iter().flat_map(Sample::list_corrupt_blocks) {
             self.corrupt_copies.push((self.get_called_node(), block));
