@@ -6,7 +6,7 @@ commit `dbac4f4`. No check of the oracle was changed.
 | seed | check | cause | state |
 | --- | --- | --- | --- |
 | 3432812 | `MissingSpace` | disk model: truncation kept preallocated pages | fixed |
-| 3306286 | `MissingSpace` | documented limit that the oracle does not recognize | open |
+| 3306286 | `MissingSpace` | documented limit that the oracle did not recognize | [fixed](strict-oracle.md) |
 | 3567352 | `LostWrite` | **product: a displaced owner commits on a restored record** | open |
 | 3962147 | `UnpreparedCommit` | the same | open |
 | 3704984 | `SilentDiscard` | a rebuild reverts a forced promotion, and the oracle keeps the forced head | open |

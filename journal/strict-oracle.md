@@ -1,0 +1,61 @@
+# One exemption, and one fault for each error
+
+## Problem
+
+The oracle was wrong in both directions (issues 13 and 24). Of 69 traced failures in 325,000 seeds, 52 were its own false alarms. And its exemptions never ended:
+
+| state | set by | disabled |
+| --- | --- | --- |
+| `has_reached_limit` | a proof after rollbacks | `LostWrite`, `StaleRead`, `StaleReplicaUsed`, `Unavailable`, two snapshot checks |
+| `is_restored` | any restore of etcd | the parent of a commit, stale readers, an owner's reason to close, `Unavailable` |
+| `has_file_damage` | one checksum bit, on any node | every unreadable block on every node, the raw images, `Unavailable` |
+| `has_discarded_history` | one `resolve` | `SilentDiscard` on that node |
+| `has_lost_reserve` | one full disk | `MissingSpace` on that node |
+
+Any `NoSpace` passed, and any unreadable block explained a damaged recovery.
+
+## False alarms
+
+| seeds | cause | fix |
+| --- | --- | --- |
+| 4002812 and 7 more | A lagging member answered a read after its owner had released | The check applies only if the fence's owner id is the record's. That also works after a restore |
+| 4007703 and 7 more | A lost write left its block readable, since the log still held it or the bytes were equal | When a scrub is requested for a deletion, recover a copy of each suspect disk and read it |
+| 4150637 and 4 more | The first recovery replayed the log over a lost trailer, and only the second noticed | A fault in a trailer explains any later damage mark |
+| 4014846, 4934228, 4739176, 4225324 | Whether an answer showed the lost writes was judged by content, and zeros repeat | Positions, below |
+| 3306286 | Another program took the reserve between its release and the retry | The simulated disk tracks the refused operations |
+
+The copy of the disk cannot be recovered when the fault strikes. A lost write of a checkpoint is still in the log then, and becomes corrupt only when the checkpoint ends.
+
+The change for 3306286 was written after other changes had altered that seed's run, so the seed does not test it.
+
+## The exemption
+
+| option | result |
+| --- | --- |
+| Excuse old data from the proof until the next commit | Not built. A read-only volume never commits, and any old value would pass meanwhile |
+| Require all later positions to be current by content | Cleared two of the four seeds. In 4225324 a pending zero write made the erased block look current, and 4739176 failed too |
+| Reset to the highest position that has a trace | Chosen. It cleared all four, and no check has a disabled state |
+
+The reset keeps the later values as unacknowledged writes, because a late member may still raise the adopted position. It happens only if some replica has
+reached a later position, so 0.7% of the seeds now end as `documented limit`, where 1.5% did.
+
+The unit test of the reset found one more gap. A register ordered an abandoned write before a later acknowledged one only once a read had returned the latter.
+
+## Errors
+
+Each node has a log of faults and repairs by block range. A write or a recovery is a repair. With that log, file damage and promotions no longer excuse unavailability either.
+
+The stricter checks found:
+
+- **Product.** A node with ample space reported a full disk, in 13 of 8,000 seeds. The traced ones had an allocating zero write that reached a trailing member without a reservation.
+  It was the fault that the design knew only from resyncs, and `node/deferral.rs` fixes both.
+- **Oracle.** A quarantined replica counted towards `min_write_replicas` (6855). An old disk undid the repair of an untracked block (187 of `--profile restores`).
+
+By reading: the deletion of a member's replica counted as an injected fault, so the controller could have caused an excused loss. It is now `LastCopyRemoved`.
+
+## What is still wide
+
+- A timeout needs no fault. `Unavailable` and `NoConvergence` check liveness only at the end of a run.
+- A fault in a block of the snapshot area counts for the rest of the run, for the snapshot checks. The oracle does not track those blocks' content.
+- A resync target may be quarantined after any promotion, restore or reset, since its blocks are not those of its position.
+- A fault in a trailer explains a damage mark for the rest of the run.
