@@ -1,0 +1,42 @@
+# Liveness failures of the seeds, and the checks that had hidden others
+
+## Endless scrubs
+
+An owner that finds an earlier owner's unfinished resync requires a scrub before any deletion. A retiring replica is never resynced, so every
+takeover found it again, and each scrub of a detached volume needs a takeover.
+
+| option | result |
+| --- | --- |
+| Delete `required_scrub_request`, and rely on the scrub before each deletion | Rejected by reading. That scrub may predate the abandoned resync or a rebuild, and a read-only volume's partial copy is deleted without one |
+| Discard the surplus scrub at each change of members | Rejected by reading. A slow node that is ejected every few seconds would restart a scrub of hours |
+| A scrub records its owner's epoch, and covers the resyncs of all earlier epochs | Chosen. Seeds 4014695, 4040106, 4121135, 4187350 and 4210927 converge |
+
+## A read that waits for an ejected follower
+
+In seed 4010859 no member could read a block, and the read waited for an ejected follower to rejoin. That follower was retiring. Not waiting for
+surplus replicas clears the seed, but fails a read whose block is intact, and still waits for a node that stays slow. The follower receives every write
+in order, so the read now goes to it once a member has failed.
+
+## Harness faults
+
+- Seed 4208947 expected a retiring replica to stand in for a member without free space. Such a member stays in sync, so the replica stays surplus.
+- In seeds 4215841 and 107170 the restored record's head acknowledged on a majority, and had one survivor. The modelled operator judged the newest head instead, and never promoted.
+
+## Weakened checks
+
+| check | strict version | what it found |
+| --- | --- | --- |
+| Nodes restarted before the final scrub | No restart | No failure in 35,000 seeds. But the reason for the restart was a real fault: a cached table page hid the corrupt stored one from a scrub. A scrub now bypasses the engine's cache. The kernel's page cache can still hide it |
+| `crash_cluster` killed the owners first | One command | `local kill` signalled the processes in turn, so an owner could outlive a node. It now pauses all of them first |
+| The space scenario freed space before convergence | See below | A replica that missed the writes which filled its peers stayed behind |
+| Documented limits in 2% of runs | 1%. Runs without the two disruptions that aim at the limit must converge in 99% | Nothing |
+
+Peers grant their last blocks above the margin to the guest, so a replica that was absent needs about as much as its node has, and a little more
+was refused. Its resync may now use half of the margin, but only while a source is low on space too. Without that condition it would spend the margin
+of a node that the volume's next write ejects again. Nothing helps if another program takes all free space while a replica is behind.
+
+## Minimizing a seed
+
+The disruptions draw from the same random generator as all delays, so removing one would change every later one. Separate generators would have changed all
+known seeds. Instead a run records the generator's state at each disruption, and a replay restores it. Timing still shifts, so a failure that needs an exact
+interleaving shrinks little: seed 107170 kept 8 disruptions.
