@@ -42,6 +42,40 @@ assumes that there is no such key and checks that in its transaction, so it need
   socket. A model-labelled review then found the reverse fault: a restored snapshot revived a guest that had
   been detached since. A rebuild now fences the entries of a record that has missed an owner.
 
+## Five faults that aimed scenarios found at a8a0650
+
+Eleven tests on real processes failed on that commit.
+
+**A socket's writer was known only by its open connection.** An idle QEMU does not reconnect, so after a restart of the
+gateway the next process became the writer. The attachment now lists its writers' processes.
+
+- Waiting for the swap before the handshake would keep a guest from restarting while etcd is down, which works today.
+- Admitting it in memory alone brings the fault back if the gateway crashes during that outage.
+- Chosen: the change takes effect at once, and a file beside the sockets holds it until the record does.
+  It needs no sync, because the processes that it names do not survive the host.
+
+**A TCP client's second connection.** Its first write used to close the earlier connections, so two QEMUs with one
+identity took turns. NBD has nothing that tells a second client from a reconnection, but TCP does: a second client's
+rival answers a keepalive probe, and a lost connection is reset or silent. A read-only export after a fixed delay was
+rejected, since a reconnecting QEMU with `auto-read-only` would stay read-only. What remains is that a second client is
+taken for the first while that is disconnected. A fence was also looked up by gateway and client; it now holds everywhere.
+
+**A detach counted any finished takeover as a fence**, even one that no node had answered, and a repeated detach saw an
+owner that was already gone from the record. Ended attachments now stay in the record as revocations until their gateway
+confirms them, a later owner commits a generation, or a takeover reaches a member of every write quorum.
+
+**Every detach fenced the owner, also a reader's.** A takeover that was fenced in turn reported `Unavailable`, and the
+manager closed the connections of any ownership that had never been writable. That rule protects reads of unacknowledged
+writes, so it now applies only if a read was answered. A reader's detach waits for the gateway and never fences a writer.
+
+**Socket names could be listed** although the directory has mode 0711: `/proc/net/unix` shows the path of each `bind`.
+The gateway binds a numbered name and links it. The libvirt set-up with one user per guest was not run under libvirt.
+
+The extended simulation found one more fault of a8a0650, in 2 of 50,000 seeds. A suspended process that moved to another
+gateway had its entry replaced, and if that connection was then refused, it had neither an attachment nor a fence. It
+also found one in the new code: a second TCP client's clean close ended the attachment of a suspended first one.
+Reading found that `share --revoke` left two writers on one socket.
+
 ## Simulation
 
 The replication's simulator has one oracle per volume id, and this fault spans two volumes of one name. So

@@ -37,6 +37,8 @@ because NBD has no unsolicited message. So TCP uses option 2, deferred to the ne
 write so that read-only tools disturb nobody, and does not advertise multi-conn. `tcp_multi_conn`
 turns this off for sites whose TCP clients never resend. Its gain in throughput was not measured.
 
+That let two clients with one identity write in turns. `attachments.md` has its replacement, a TCP keepalive probe.
+
 ## Release
 
 A delay before the release would save a generation for tools that reconnect, but makes `owner` stale

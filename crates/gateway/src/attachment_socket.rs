@@ -6,21 +6,19 @@ use std::{
     io,
     os::unix::fs::{FileTypeExt, PermissionsExt},
     path::{Path, PathBuf},
-    sync::{Arc, Weak},
+    sync::Arc,
 };
 
 use mirrorvol_core::{
-    attachment::{Attachment, ClientConnection, ClientIdentity, SocketState},
+    attachment::{Attachment, ClientIdentity, SocketState},
     id::{AttachmentId, Name, SnapshotId},
 };
-use mirrorvol_wire::ConnectionSource;
-use parking_lot::Mutex;
 use tokio::sync::mpsc;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::{
-    connection::Connection,
     socket::{GROUP_SOCKET_MODE, SocketError, SocketFile},
+    writer_file::WriterFile,
 };
 
 /// Any user can reach a socket whose name it knows, but cannot list the others.
@@ -36,31 +34,12 @@ pub struct AttachedExport {
     pub snapshot: Option<(Name, SnapshotId)>,
     /// Cancelled when the attachment ends.
     pub removal: CancellationToken,
-    /// The connections that got a writable export, each with its peer process.
-    writers: Mutex<Vec<(ConnectionSource, Weak<Connection>)>>,
 }
 
 impl AttachedExport {
     pub fn new(volume: &Name, attachment: &Attachment) -> Self {
-        let (snapshot, removal, writers) = Default::default();
-        Self { volume: volume.clone(), attachment: attachment.clone(), snapshot, removal, writers }
-    }
-
-    /// Returns whether `connection` may write, which it may not while another process does. A copy
-    /// of a guest's definition has the same socket, and would otherwise overwrite that guest's data.
-    pub fn admit_writer(
-        &self,
-        peer: ConnectionSource,
-        connection: &Arc<Connection>,
-        is_shared: bool,
-    ) -> bool {
-        let mut writers = self.writers.lock();
-        writers.retain(|(_, writer)| writer.upgrade().is_some_and(|it| !it.is_disconnected()));
-        let is_admitted = is_shared || writers.iter().all(|&(other, _)| other == peer);
-        if is_admitted {
-            writers.push((peer, Arc::downgrade(connection)));
-        }
-        is_admitted
+        let (snapshot, removal) = Default::default();
+        Self { volume: volume.clone(), attachment: attachment.clone(), snapshot, removal }
     }
 
     pub fn format_name(&self) -> String {
@@ -104,11 +83,16 @@ impl SocketDirectory {
         Ok((Self { path: path.transpose()?, listeners }, receiver))
     }
 
+    pub fn get_writer_file(&self, volume: &Name) -> Option<WriterFile> {
+        self.path.as_deref().map(|directory| WriterFile::new(directory, volume))
+    }
+
     async fn start_listener(&self, export: AttachedExport) -> Result<(String, DropGuard), String> {
         let directory = self.path.as_ref().ok_or("the gateway has no nbd_socket")?;
         let path = directory.join(format!("{}.sock", export.attachment.id));
         let mode = export.get_owner_uid().map_or(GROUP_SOCKET_MODE, |_| OWNED_SOCKET_MODE);
-        let socket = SocketFile::bind(&path, mode).await.map_err(|error| error.to_string())?;
+        let socket =
+            SocketFile::bind_unlisted(&path, mode).await.map_err(|error| error.to_string())?;
         let removal = export.removal.clone();
         let listener = AttachmentListener { socket, export: export.into() };
         self.listeners.send(listener).ok();

@@ -1,12 +1,14 @@
 //! One NBD connection, as the owner of its volume sees it.
 
 use std::{
-    io::ErrorKind,
-    os::fd::OwnedFd,
+    io::{self, ErrorKind},
+    mem::MaybeUninit,
+    os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd},
     sync::{
         Arc, OnceLock,
         atomic::{AtomicBool, AtomicU64, Ordering},
     },
+    time::Duration,
 };
 
 use mirrorvol_core::{
@@ -17,7 +19,7 @@ use mirrorvol_nbd::{ConnectionError, ReplyQueue};
 use rustix::{
     event::{PollFd, PollFlags, Timespec, poll},
     io::retry_on_intr,
-    net::sockopt::socket_error,
+    net::sockopt::{set_tcp_keepidle, socket_error},
 };
 
 static NEXT_ID: AtomicU64 = AtomicU64::new(0);
@@ -57,6 +59,23 @@ fn classify_socket_error(kind: ErrorKind) -> CloseCause {
     }
 }
 
+/// Returns an upper bound on the time since the peer of the TCP `socket` last sent an ACK.
+#[expect(unsafe_code, reason = "rustix has no wrapper for TCP_INFO")]
+fn read_acknowledgement_age(socket: BorrowedFd) -> io::Result<Duration> {
+    /// The kernel measures the age in ticks, which last 10 ms at most.
+    const MAX_ERROR: Duration = Duration::from_millis(20);
+    let mut info = MaybeUninit::<libc::tcp_info>::zeroed();
+    let mut length = size_of::<libc::tcp_info>() as libc::socklen_t;
+    let (level, option, buffer) = (libc::IPPROTO_TCP, libc::TCP_INFO, info.as_mut_ptr().cast());
+    // SAFETY: the kernel writes at most `length` bytes, which is the size of `info`.
+    if unsafe { libc::getsockopt(socket.as_raw_fd(), level, option, buffer, &mut length) } != 0 {
+        return Err(io::Error::last_os_error());
+    }
+    // SAFETY: `info` was zeroed, and all its fields are integers.
+    let info = unsafe { info.assume_init() };
+    Ok(Duration::from_millis(info.tcpi_last_ack_recv.into()) + MAX_ERROR)
+}
+
 impl Connection {
     pub fn new(
         client: ClientIdentity,
@@ -71,6 +90,12 @@ impl Connection {
 
     pub fn is_closed(&self) -> bool {
         self.is_closed.load(Ordering::SeqCst)
+    }
+
+    /// Makes the kernel probe the client's host every second. Returns the time since its last answer.
+    pub fn probe_client(&self) -> io::Result<Duration> {
+        set_tcp_keepidle(&self.socket, Duration::from_secs(1))?;
+        read_acknowledgement_age(self.socket.as_fd())
     }
 
     pub fn close_if_disconnected(&self) {
@@ -124,10 +149,6 @@ impl ClientConnection for Connection {
 
     fn is_disconnected(&self) -> bool {
         self.is_closed() || self.poll_hangup()
-    }
-
-    fn get_exclusive_client(&self) -> Option<&ClientIdentity> {
-        (!self.transport.can_multi_conn()).then_some(&self.client)
     }
 
     fn close_connection(&self, reason: &str) {

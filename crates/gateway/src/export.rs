@@ -7,7 +7,7 @@ use std::{
 };
 
 use mirrorvol_core::{
-    attachment::{Access, ClientConnection, ClientIdentity, CloseCause},
+    attachment::{Access, ClientConnection, ClientIdentity, CloseCause, WriterScope},
     id::Name,
     record::{IoLimits, VolumeRecord},
     snapshot::SnapshotName,
@@ -23,7 +23,7 @@ use crate::{
     attachment_socket::AttachedExport,
     connection::{Connection, Transport},
     daemon::Gateway,
-    process::identify_process,
+    process::{identify_peer, identify_process},
     quota::ConnectionQuota,
     refusal::{describe_missing_volume, describe_refusal},
     snapshot_export::{FoundSnapshot, SnapshotExport},
@@ -114,6 +114,19 @@ impl VolumeProvider {
         })
     }
 
+    async fn select_writer_scope(&self, name: &Name) -> Result<WriterScope, Refusal> {
+        Ok(match (&self.scope, self.peer) {
+            (ExportScope::Attachment(_), ConnectionSource::Process(pid)) => {
+                let process = identify_peer(pid.unwrap_or(0)).await.map_err(|cause| {
+                    describe_refusal(name, format!("cannot identify the client: {cause}"))
+                });
+                WriterScope::Process(process?)
+            }
+            _ if self.transport.can_multi_conn() => WriterScope::Attachment,
+            _ => WriterScope::Connection,
+        })
+    }
+
     fn build_info(&self, size_bytes: u64, is_read_only: bool) -> ExportInfo {
         ExportInfo { size_bytes, can_multi_conn: self.transport.can_multi_conn(), is_read_only }
     }
@@ -197,21 +210,14 @@ impl ExportProvider for VolumeProvider {
         }
         let (name, client) = self.resolve_export(export_name).await?;
         let connection = Connection::new(client, self.socket.clone(), self.transport, replies);
+        let scope = self.select_writer_scope(&name).await?;
         let (opened, volume) =
-            VolumeConnection::open_volume(&self.gateway, &name, connection.into()).await?;
+            VolumeConnection::open_volume(&self.gateway, &name, connection.into(), scope).await?;
         // A refused client may or may not try again, like one whose connection has timed out.
         (self.quota.charge_volume(name.as_str(), self.socket.as_fd()))
             .inspect_err(|_| opened.connection.note_close_cause(CloseCause::Timeout))?;
         let record = opened.volume.record.subscribe();
-        let is_shared = record.borrow().as_ref().is_some_and(|it| it.attachments.is_shared());
-        let is_writer = volume.access == Access::ReadWrite
-            && match &self.scope {
-                ExportScope::AllVolumes(_) => true,
-                ExportScope::Attachment(export) => {
-                    export.admit_writer(self.peer, &opened.connection, is_shared)
-                }
-            };
-        let info = self.build_info(volume.size_bytes, !is_writer);
+        let info = self.build_info(volume.size_bytes, volume.access == Access::ReadOnly);
         let opened = self.opened.get_or_init(|| opened.into()).clone();
         let export = VolumeExport { name, opened, record, size_bytes: volume.size_bytes };
         Ok((info, GatewayExport::Volume(export)))

@@ -15,6 +15,7 @@ mod snapshot_sockets;
 mod socket;
 mod volume;
 mod volume_list;
+mod writer_file;
 
 pub use config::{Config, TlsMode};
 pub use daemon::{Error, run};

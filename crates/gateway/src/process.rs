@@ -1,11 +1,15 @@
 //! The identity and the exit of a client process, from `/proc`.
 
-use mirrorvol_core::{
-    attachment::{Attachment, ClientIdentity, ProcessIdentity},
-    id::AttachmentId,
-};
+use mirrorvol_core::attachment::ProcessIdentity;
 use procfs::{ProcError, ProcResult, process::Process, sys::kernel::random};
+use rustix::{
+    io::Errno,
+    process::{Pid, test_kill_process},
+};
 use tokio::task::spawn_blocking;
+
+/// The `start_ticks` of a process that `/proc` does not show.
+const UNKNOWN_START_TICKS: u64 = 0;
 
 /// Returns `None` if no running process has `pid`.
 fn read_identity(pid: i32) -> ProcResult<Option<ProcessIdentity>> {
@@ -28,18 +32,32 @@ pub async fn identify_process(pid: i32) -> Result<ProcessIdentity, String> {
     }
 }
 
-/// Returns the attachments whose clients are processes that have certainly exited.
-pub async fn list_exited(attachments: Vec<Attachment>) -> Vec<AttachmentId> {
-    let has_exited = |entry: &Attachment| match &entry.client {
-        ClientIdentity::Process(process) => {
-            read_identity(process.pid).is_ok_and(|present| present.as_ref() != Some(process))
-        }
-        ClientIdentity::Explicit { .. } | ClientIdentity::Network { .. } => false,
+/// Like `identify_process`, and also accepts a peer that `/proc` hides. Those outside the gateway's
+/// PID namespace all have the pid 0, and so one identity.
+pub async fn identify_peer(pid: i32) -> Result<ProcessIdentity, String> {
+    let identify = move || match read_identity(pid) {
+        Ok(Some(identity)) => Ok(identity),
+        Ok(None) | Err(ProcError::PermissionDenied(_)) => random::boot_id()
+            .map(|boot_id| ProcessIdentity { boot_id, pid, start_ticks: UNKNOWN_START_TICKS }),
+        Err(error) => Err(error),
     };
-    if attachments.is_empty() {
+    let result = spawn_blocking(identify).await.map_err(|error| error.to_string())?;
+    result.map_err(|error| error.to_string())
+}
+
+fn has_exited(process: &ProcessIdentity) -> bool {
+    if process.start_ticks != UNKNOWN_START_TICKS {
+        return read_identity(process.pid).is_ok_and(|present| present.as_ref() != Some(process));
+    }
+    random::boot_id().is_ok_and(|boot_id| boot_id != process.boot_id)
+        || Pid::from_raw(process.pid).is_some_and(|pid| test_kill_process(pid) == Err(Errno::SRCH))
+}
+
+/// Returns the `processes` that have certainly exited.
+pub async fn list_exited(processes: Vec<ProcessIdentity>) -> Vec<ProcessIdentity> {
+    if processes.is_empty() {
         return Vec::new();
     }
-    let list_ids =
-        move || attachments.into_iter().filter(has_exited).map(|entry| entry.id).collect();
-    spawn_blocking(list_ids).await.unwrap_or_default()
+    let select_exited = move || processes.into_iter().filter(has_exited).collect();
+    spawn_blocking(select_exited).await.unwrap_or_default()
 }

@@ -23,6 +23,7 @@ pub fn explain_refusal(name: &Name, gateway: &Name, refusal: &attachment::Refusa
         Unavailable(availability) => format!("{}; {status}", describe_availability(availability)),
         Fenced => format!("{refusal}; restart it, or see `mirrorvol volume unfence {name}`"),
         InUse(_) => format!("{refusal}; detach its clients, or {takeover}"),
+        EarlierConnection => format!("{refusal}; try again after the gateway's tcp_timeout"),
         Reserved(_) => format!("{refusal}; connect there, or {takeover}"),
         Detached | TooManyAttachments => format!("{refusal}; {status}"),
         _ => refusal.to_string(),

@@ -3,8 +3,12 @@
 use std::{
     fs::{self, Permissions},
     io::{self, ErrorKind},
-    os::unix::fs::{FileTypeExt, PermissionsExt},
+    os::unix::{
+        fs::{FileTypeExt, PermissionsExt},
+        net::SocketAddr,
+    },
     path::{Path, PathBuf},
+    sync::atomic::{AtomicU64, Ordering},
 };
 
 use tokio::net::{UnixListener, UnixSocket, UnixStream};
@@ -30,6 +34,22 @@ pub struct SocketFile {
 }
 
 impl SocketFile {
+    /// Like `bind`, and keeps the file's name out of `/proc/net/unix`, which every user can read.
+    /// That table shows the name at the time of the `bind` call.
+    pub async fn bind_unlisted(path: &Path, mode: u32) -> Result<Self, SocketError> {
+        static NEXT_NUMBER: AtomicU64 = AtomicU64::new(0);
+        let wrap_error = |cause| SocketError::Io(path.to_owned(), cause);
+        // A client could not connect to a longer path than `bind` accepts.
+        SocketAddr::from_pathname(path).map_err(wrap_error)?;
+        let temporary_name = format!("{}.new", NEXT_NUMBER.fetch_add(1, Ordering::Relaxed));
+        let mut socket = Self::bind(&path.with_file_name(temporary_name), mode).await?;
+        // Unlike a rename, this fails if another listener has `path`.
+        fs::hard_link(&socket.path, path).map_err(wrap_error)?;
+        let temporary_path = std::mem::replace(&mut socket.path, path.to_owned());
+        fs::remove_file(temporary_path).map_err(wrap_error)?;
+        Ok(socket)
+    }
+
     /// Replaces a socket file on which nothing listens.
     pub async fn bind(path: &Path, mode: u32) -> Result<Self, SocketError> {
         let wrap_error = |cause| SocketError::Io(path.to_owned(), cause);

@@ -62,14 +62,15 @@ impl VolumeClients {
         });
     }
 
-    /// Takes the unanswered requests back from an ownership that has closed.
-    pub fn recall_requests(&self) {
+    /// Takes the unanswered requests back from an ownership that has closed. Returns whether that
+    /// one has answered a read.
+    pub fn recall_requests(&self) -> bool {
         let mut location = self.location.lock();
-        if let Location::Owned(driver) = &*location {
-            let mut requests = driver.apply_input(|state, _| std::mem::take(&mut state.requests));
-            requests.recall_requests();
-            *location = Location::Unowned(requests);
-        }
+        let Location::Owned(driver) = &*location else { return false };
+        let mut requests = driver.apply_input(|state, _| std::mem::take(&mut state.requests));
+        let has_answered_read = requests.recall_requests();
+        *location = Location::Unowned(requests);
+        has_answered_read
     }
 
     /// Fails the requests that have waited for an ownership for the I/O timeout. Returns when the

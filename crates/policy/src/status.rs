@@ -118,7 +118,7 @@ pub fn describe_attachment(volume: &Name, attachment: &Attachment) -> Attachment
     AttachmentStatus {
         id: attachment.id.to_string(),
         gateway: attachment.gateway.clone(),
-        client: attachment.client.to_string(),
+        client: attachment.describe_client(),
         is_read_only: attachment.access == Access::ReadOnly,
         uri: socket.map(|path| {
             format!("nbd+unix:///{export}?socket={}", utf8_percent_encode(path, ESCAPED))

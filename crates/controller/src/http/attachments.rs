@@ -15,9 +15,8 @@ use mirrorvol_api::{
 };
 use mirrorvol_core::{
     attachment::{Access, Attachment, ClientIdentity, CommandError, SocketState},
-    coordinator::CloseReason,
     id::{AttachmentId, Name, join_names},
-    record::{Availability, StoredRecord, VolumeRecord},
+    record::VolumeRecord,
 };
 use mirrorvol_metadata::GatewayRegistration;
 use mirrorvol_policy::status::describe_attachment;
@@ -25,8 +24,11 @@ use mirrorvol_wire::credentials::generate_random_bytes;
 use tokio::time::timeout;
 use utoipa_axum::routes;
 
-use super::{ApiRouter, Reply, lifecycle::DETACH_TIMEOUT, volumes::read_status};
-use crate::{context::Context, failure::Failure, ownership::Ownership};
+use super::{
+    ApiRouter, Reply, lifecycle::DETACH_TIMEOUT, revocations::enforce_revocations,
+    volumes::read_status,
+};
+use crate::{context::Context, failure::Failure};
 
 /// How long a gateway gets to listen on a new attachment's socket.
 pub const SOCKET_TIMEOUT: Duration = Duration::from_secs(10);
@@ -87,7 +89,7 @@ pub async fn create_attachment(
     Ok(Attachment::new(id, gateway, client, access))
 }
 
-/// Ends attachments. When it returns, their clients can neither read nor write.
+/// Ends attachments. When it succeeds, their clients can neither read nor write.
 #[utoipa::path(delete, path = DETACH_VOLUME.path, params(("volume" = String, Path), DetachVolume), responses((status = OK, body = VolumeStatus)))]
 async fn detach_volume(
     State(context): State<Arc<Context>>,
@@ -96,11 +98,7 @@ async fn detach_volume(
 ) -> Reply<VolumeStatus> {
     let id = parse_id(&name, request.attachment)?;
     change_clients(&context, &name, |record| record.detach_clients(id)).await?;
-    // An earlier call may have ended the attachments, and failed before it fenced their gateway.
-    let stored = context.read_volume(&name).await?;
-    if stored.record.has_unattached_owner() {
-        fence_owner(&context, stored).await?;
-    }
+    enforce_revocations(&context, &name, id).await??;
     let subject = id.map_or("all attachments".into(), |id| format!("attachment {id}"));
     report_change(&context, &name, format!("an operator ended {subject}")).await
 }
@@ -131,6 +129,9 @@ async fn set_sharing(
         Ok(())
     };
     change_clients(&context, &name, share).await?;
+    if !request.is_enabled {
+        enforce_revocations(&context, &name, None).await??;
+    }
     let message = if request.is_enabled { "sharing permitted" } else { "sharing revoked" };
     report_change(&context, &name, message.into()).await
 }
@@ -162,6 +163,7 @@ async fn set_migration(
         |record: &VolumeRecord| record.find_unpermitted_gateways(&gateways).is_none().then_some(());
     wait_for_record(&context, &name, DETACH_TIMEOUT, is_permitted).await;
     change_clients(&context, &name, |record| record.set_migration_permit(gateways.clone())).await?;
+    enforce_revocations(&context, &name, None).await??;
     let message = match join_names(&gateways).as_str() {
         "" => "migration permit revoked".into(),
         names => format!("migration permitted between {names}"),
@@ -184,6 +186,7 @@ async fn take_over_volume(
         Ok(())
     };
     change_clients(&context, &name, reserve).await?;
+    enforce_revocations(&context, &name, None).await??;
     report_change(&context, &name, format!("an operator reserved it for {gateway}")).await
 }
 
@@ -201,36 +204,15 @@ async fn report_change(context: &Context, name: &Name, message: String) -> Reply
     read_status(context, name).await
 }
 
-/// Applies `command` to the record, and fences an owner that may not learn of the change in time.
+/// Applies `command` to the record. Clients that it ends need `enforce_revocations` too.
 pub async fn change_clients(
-    context: &Arc<Context>,
+    context: &Context,
     name: &Name,
     command: impl Fn(&mut VolumeRecord) -> Result<(), CommandError>,
 ) -> Result<(), Failure> {
     context.metadata.check_cluster().await?;
-    let mut needs_fence = false;
-    let change = |record: &mut VolumeRecord| {
-        let previous = record.attachments.clone();
-        command(record).map_err(|error| explain_error(name, &error))?;
-        needs_fence = record.needs_owner_fence(&previous);
-        Ok(())
-    };
-    let stored = context.update_volume(name, change).await?;
-    if needs_fence { fence_owner(context, stored).await } else { Ok(()) }
-}
-
-/// The gateway takes the volume back for the clients that it still has.
-async fn fence_owner(context: &Arc<Context>, stored: StoredRecord) -> Result<(), Failure> {
-    let ownership = Ownership::acquire(context, stored);
-    let result = ownership
-        .wait_for_step("the takeover", |status| status.availability != Availability::Starting)
-        .await?;
-    ownership.release().await;
-    match result {
-        Err(reason @ (CloseReason::Deleted | CloseReason::MetadataOutdated)) => Err(reason.into()),
-        // Any later owner has fenced the former one too.
-        _ => Ok(()),
-    }
+    let change = |record: &mut _| command(record).map_err(|error| explain_error(name, &error));
+    context.update_volume(name, change).await.map(drop)
 }
 
 fn explain_error(name: &Name, error: &CommandError) -> Failure {

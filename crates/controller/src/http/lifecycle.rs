@@ -22,8 +22,8 @@ use tokio::time::{Instant, sleep};
 use utoipa_axum::routes;
 
 use super::{
-    ApiRouter, Reply, attachments::change_clients, snapshot_attachments::remove_attachments,
-    volumes::read_status,
+    ApiRouter, Reply, attachments::change_clients, revocations::enforce_revocations,
+    snapshot_attachments::remove_attachments, volumes::read_status,
 };
 use crate::{
     context::Context,
@@ -128,6 +128,9 @@ async fn delete_volume(
                 if record.volume.id == id { record.detach_clients(None) } else { Ok(()) }
             };
             change_clients(&context, &name, detach).await?;
+            // The deletion must work while the gateway and the nodes are down. A client that is
+            // still served reaches only the replicas that are about to be deleted.
+            enforce_revocations(&context, &name, None).await?.ok();
             context.read_volume(&name).await?
         } else {
             read_detached_volume(&context, &name).await?

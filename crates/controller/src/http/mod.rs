@@ -12,6 +12,7 @@ mod limits;
 mod load;
 mod maintenance;
 mod nodes;
+mod revocations;
 mod snapshot_attachments;
 mod snapshots;
 mod volumes;

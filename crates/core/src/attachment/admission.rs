@@ -24,6 +24,8 @@ pub enum Refusal {
     GatewayRestarting(Name),
     #[error("it is reserved for gateway {0}")]
     Reserved(Name),
+    #[error("an earlier connection from this address neither answers nor has timed out")]
+    EarlierConnection,
     #[error("it is being handed to another gateway")]
     HandoverPending,
     #[error("it has {MAX_ATTACHMENT_COUNT} attachments and fenced clients, which is the limit")]
@@ -96,6 +98,7 @@ pub(super) fn admit_client(
         (Some(AttachmentState::Active), _) => {}
         (Some(AttachmentState::Suspended), Some(other)) => return Err(Refusal::Reserved(other)),
         (Some(AttachmentState::Suspended), None) => record.attachments.resume_entries(gateway),
+        (None, _) if record.attachments.is_fenced(client) => return Err(Refusal::Fenced),
         (None, _) if is_explicit => return Err(Refusal::Detached),
         (None, Some(other)) if is_live(live_gateways, &other) => {
             return Err(Refusal::Reserved(other));
@@ -140,9 +143,11 @@ impl VolumeRecord {
     pub(super) fn insert_attachment(&mut self, attachment: Attachment) {
         let gateway = attachment.gateway.clone();
         self.reserved_gateway.take_if(|reserved| *reserved != gateway);
-        self.attachments.insert_entry(attachment);
-        let permit = &self.migration_gateways;
-        self.attachments.fence_entries(|entry| !can_coexist(permit, &entry.gateway, &gateway));
+        let permit = &self.migration_gateways.clone();
+        self.revoke_attachments(|attachments| {
+            attachments.insert_entry(attachment);
+            attachments.fence_entries(|entry| !can_coexist(permit, &entry.gateway, &gateway));
+        });
     }
 }
 

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use super::{
     admission::{can_coexist, get_owning_gateway},
-    table::{Access, Attachment, AttachmentState, Attachments, MAX_ATTACHMENT_COUNT},
+    table::{Access, Attachment, AttachmentState, MAX_ATTACHMENT_COUNT},
 };
 use crate::{
     id::{AttachmentId, Name, join_names},
@@ -55,10 +55,15 @@ impl VolumeRecord {
 
     /// `volume detach`: fences the client of attachment `id`, or all clients.
     pub fn detach_clients(&mut self, id: Option<AttachmentId>) -> Result<(), CommandError> {
-        if let Some(id) = id.filter(|&id| self.attachments.find_by_id(id).is_none()) {
+        // A command that has failed to enforce the revocation can be repeated.
+        let is_known = |id| {
+            self.attachments.find_by_id(id).is_some()
+                || self.attachments.revocations.iter().any(|revocation| revocation.id == id)
+        };
+        if let Some(id) = id.filter(|&id| !is_known(id)) {
             return Err(CommandError::UnknownAttachment(id));
         }
-        self.attachments.fence_entries(|entry| id.is_none_or(|id| entry.id == id));
+        self.revoke_attachments(|it| it.fence_entries(|entry| id.is_none_or(|id| entry.id == id)));
         Ok(())
     }
 
@@ -69,16 +74,12 @@ impl VolumeRecord {
 
     /// `volume share`. Revoking it fences all but the oldest writer of each gateway.
     pub fn set_shared(&mut self, is_shared: bool) {
-        self.attachments.is_shared = is_shared;
-        let mut gateways = BTreeSet::new();
-        let surplus_ids: Vec<_> = (self.attachments.iter_all())
-            .filter(|entry| {
-                entry.state != AttachmentState::Fenced && entry.access == Access::ReadWrite
-            })
-            .filter(|entry| !is_shared && !gateways.insert(&entry.gateway))
-            .map(|entry| entry.id)
-            .collect();
-        self.attachments.fence_entries(|entry| surplus_ids.contains(&entry.id));
+        self.revoke_attachments(|attachments| {
+            attachments.is_shared = is_shared;
+            if !is_shared {
+                attachments.fence_surplus_writers();
+            }
+        });
     }
 
     /// `volume takeover`. `is_owner` tells whether the running process of `gateway` is the owner.
@@ -86,7 +87,7 @@ impl VolumeRecord {
         self.reserved_gateway = (!is_owner).then(|| gateway.clone());
         (self.migration_gateways, self.handover_request) = (Vec::new(), None);
         self.attachments.resume_entries(gateway);
-        self.attachments.suspend_entries(|entry| entry.gateway != *gateway);
+        self.revoke_attachments(|it| it.suspend_entries(|entry| entry.gateway != *gateway));
     }
 
     /// `volume migration`, with two `gateways` or none. If that ends a migration whose gateways
@@ -97,27 +98,12 @@ impl VolumeRecord {
             else {
                 return Err(CommandError::AmbiguousMigration(attached));
             };
-            self.attachments.fence_entries(|entry| entry.gateway != owner);
+            self.revoke_attachments(|it| it.fence_entries(|entry| entry.gateway != owner));
         }
         self.handover_request.take_if(|gateway| !gateways.contains(gateway));
         self.reserved_gateway.take_if(|_| !gateways.is_empty());
         self.migration_gateways = gateways;
         Ok(())
-    }
-
-    /// Returns whether a command that changed the attachments from `previous` has to fence the
-    /// owner. A gateway that is cut off from the metadata store would otherwise go on serving.
-    pub fn needs_owner_fence(&self, previous: &Attachments) -> bool {
-        let Some(owner) = get_owning_gateway(self) else { return false };
-        let has_ended = |id| !self.attachments.find_by_id(id).is_some_and(Attachment::is_active);
-        self.reserved_gateway.as_ref().is_some_and(|reserved| reserved != owner)
-            || previous.iter_active().any(|entry| entry.gateway == *owner && has_ended(entry.id))
-    }
-
-    pub fn has_unattached_owner(&self) -> bool {
-        get_owning_gateway(self).is_some_and(|owner| {
-            !self.attachments.iter_on_gateway(owner).any(Attachment::is_active)
-        })
     }
 
     /// Returns the gateways with active attachments, unless they can coexist under `permit`.

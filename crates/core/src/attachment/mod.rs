@@ -7,14 +7,17 @@
 //! Invariants:
 //! - A connection is served only under an active attachment that the metadata store has held.
 //! - A client that another has displaced is fenced. It reaches neither the volume nor a later
-//!   volume of that name, until it has exited or an operator removes the fence.
+//!   volume of that name, through any gateway, until it has exited or an operator removes the fence.
 //! - The active attachments are on one gateway, or on the two gateways of a migration permit.
-//! - Each gateway has one writing attachment at most, unless the volume is shared.
+//! - Each gateway has one writing attachment at most, unless the volume is shared. So has each
+//!   socket of `volume attach` one writing process. A TCP client has one writing connection.
+//! - A command that ends an attachment succeeds only once no gateway can serve its client.
 
 mod admission;
 mod commands;
 mod manager;
 mod requests;
+mod revocation;
 mod table;
 #[cfg(test)]
 mod tests;
@@ -22,9 +25,11 @@ mod tests;
 pub use admission::{Refusal, list_competitors};
 pub use commands::CommandError;
 pub use manager::{
-    Action, AttachmentManager, CloseCause, ConnectionId, MetadataFailure, Observation, StoredVolume,
+    Action, AttachmentManager, CloseCause, ConnectionId, MetadataFailure, Observation,
+    StoredVolume, WriterChange, WriterScope,
 };
 pub use requests::{ClientConnection, FinishedRequest, RequestSink, RequestTable};
+pub use revocation::{Enforcement, Revocation};
 pub use table::{
     Access, Attachment, AttachmentState, Attachments, ClientIdentity, ProcessIdentity, SocketState,
 };

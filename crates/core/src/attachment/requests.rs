@@ -8,16 +8,17 @@
 //! - for all connections, when an ownership begins, since another gateway may have served their
 //!   clients before it;
 //! - for every batch, once the volume has had several connections at a time.
+//!
+//! A TCP socket may not show that its connection is lost. `WriterScope::Connection` covers that.
 
 use std::{collections::BTreeMap, ops::Deref, time::Duration};
 
 use slab::Slab;
 
-use super::{ClientIdentity, ConnectionId};
+use super::ConnectionId;
 use crate::coordinator::{Coordinator, IoError, IoReply, IoRequest, RequestId};
 
 const DISCONNECTED: &str = "the client closed the connection";
-const REPLACED: &str = "a newer TCP connection wrote to the volume; see the option tcp_multi_conn";
 
 /// Receives a client's results. The volume's lock is held during each call, so none may block.
 pub trait ClientConnection {
@@ -25,10 +26,6 @@ pub trait ClientConnection {
 
     /// Returns whether the client has closed its socket, even if unread requests remain in it.
     fn is_disconnected(&self) -> bool;
-
-    /// Returns the client if the connection can be lost without `is_disconnected` showing it, as in
-    /// a network partition. The first write of such a connection closes that client's earlier ones.
-    fn get_exclusive_client(&self) -> Option<&ClientIdentity>;
 
     /// Ends the connection. Its outstanding requests get no result.
     fn close_connection(&self, reason: &str);
@@ -76,7 +73,6 @@ struct PendingRequest {
 struct ConnectionState<C> {
     connection: C,
     requests: Slab<PendingRequest>,
-    has_written: bool,
 }
 
 /// Every `sink` argument is the present owner of the volume.
@@ -86,6 +82,7 @@ pub struct RequestTable<C> {
     /// Requests from this serial on wait for the next ownership. `None` while all are forwarded.
     first_waiting_serial: Option<u64>,
     has_had_several_connections: bool,
+    has_answered_read: bool,
 }
 
 impl<C> Default for RequestTable<C> {
@@ -95,6 +92,7 @@ impl<C> Default for RequestTable<C> {
             next_serial: 0,
             first_waiting_serial: Some(0),
             has_had_several_connections: false,
+            has_answered_read: false,
         }
     }
 }
@@ -106,7 +104,7 @@ fn is_write(request: &IoRequest) -> bool {
 impl<C: Deref<Target: ClientConnection>> RequestTable<C> {
     /// Withdraws the requests of all connections that their clients have closed.
     pub fn add_connection(&mut self, id: ConnectionId, connection: C, sink: &mut dyn RequestSink) {
-        let state = ConnectionState { connection, requests: Slab::new(), has_written: false };
+        let state = ConnectionState { connection, requests: Slab::new() };
         self.connections.insert(id, state);
         self.close_disconnected(sink);
         self.has_had_several_connections |= self.connections.len() > 1;
@@ -128,11 +126,9 @@ impl<C: Deref<Target: ClientConnection>> RequestTable<C> {
     ) {
         let Some(state) = self.connections.get_mut(&id) else { return };
         if self.has_had_several_connections && state.connection.is_disconnected() {
-            return self.close_connections(sink, DISCONNECTED, |other, _| other == id);
+            return self.close_connections(sink, |other, _| other == id);
         }
-        let had_written = state.has_written;
         for (tag, request) in requests {
-            state.has_written |= is_write(&request);
             let entry = state.requests.vacant_entry();
             if self.first_waiting_serial.is_none() {
                 let request_id = RequestId { client: id.0, tag: entry.key() as u64 };
@@ -146,15 +142,6 @@ impl<C: Deref<Target: ClientConnection>> RequestTable<C> {
             });
             self.next_serial += 1;
         }
-        // The sink sequences nothing before this input ends.
-        if state.has_written
-            && !had_written
-            && let Some(client) = state.connection.get_exclusive_client().cloned()
-        {
-            self.close_connections(sink, REPLACED, |other, connection| {
-                other < id && connection.get_exclusive_client() == Some(&client)
-            });
-        }
     }
 
     pub fn complete_request(
@@ -167,6 +154,7 @@ impl<C: Deref<Target: ClientConnection>> RequestTable<C> {
         let PendingRequest { tag, request, start_time, .. } =
             state.requests.remove(id.tag as usize);
         let error = result.as_ref().err().cloned();
+        self.has_answered_read |= error.is_none() && !is_write(&request);
         state.connection.complete_request(tag, result);
         FinishedRequest { request, start_time, error }
     }
@@ -191,8 +179,10 @@ impl<C: Deref<Target: ClientConnection>> RequestTable<C> {
     }
 
     /// Keeps all unanswered requests for the next owner, because the present one has closed.
-    pub fn recall_requests(&mut self) {
+    /// Returns whether that one has answered a read.
+    pub fn recall_requests(&mut self) -> bool {
         self.first_waiting_serial = Some(0);
+        std::mem::take(&mut self.has_answered_read)
     }
 
     pub fn is_forwarding(&self) -> bool {
@@ -236,19 +226,18 @@ impl<C: Deref<Target: ClientConnection>> RequestTable<C> {
     }
 
     fn close_disconnected(&mut self, sink: &mut dyn RequestSink) {
-        self.close_connections(sink, DISCONNECTED, |_, connection| connection.is_disconnected());
+        self.close_connections(sink, |_, connection| connection.is_disconnected());
     }
 
     fn close_connections(
         &mut self,
         sink: &mut dyn RequestSink,
-        reason: &str,
         is_selected: impl Fn(ConnectionId, &C) -> bool,
     ) {
         let selected = self.connections.extract_if(.., |&id, it| is_selected(id, &it.connection));
         for (id, state) in selected {
             sink.cancel_client(id.0);
-            state.connection.close_connection(reason);
+            state.connection.close_connection(DISCONNECTED);
         }
     }
 }

@@ -1,9 +1,10 @@
 //! The attachments and client fences in a volume's record.
 
-use std::{fmt, net::IpAddr};
+use std::{collections::BTreeSet, fmt, net::IpAddr};
 
 use serde::{Deserialize, Serialize};
 
+use super::revocation::Revocation;
 use crate::id::{AttachmentId, Name};
 
 /// Bounds the size of a volume's record. Fences count too.
@@ -18,6 +19,14 @@ pub struct ProcessIdentity {
     pub start_ticks: u64,
 }
 
+/// A process that got a writable export from the socket of an explicit attachment.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct SocketWriter {
+    pub process: ProcessIdentity,
+    /// It lost the volume when `volume share` was revoked.
+    pub is_fenced: bool,
+}
+
 /// What a gateway recognizes when a client reconnects.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum ClientIdentity {
@@ -27,6 +36,15 @@ pub enum ClientIdentity {
     Process(ProcessIdentity),
     /// A TCP peer. Its exit cannot be observed.
     Network { address: IpAddr, certificate: Option<Name> },
+}
+
+impl ClientIdentity {
+    pub fn get_process(&self) -> Option<&ProcessIdentity> {
+        match self {
+            Self::Process(process) => Some(process),
+            Self::Explicit { .. } | Self::Network { .. } => None,
+        }
+    }
 }
 
 impl fmt::Display for ClientIdentity {
@@ -75,11 +93,31 @@ pub struct Attachment {
     pub access: Access,
     pub state: AttachmentState,
     pub socket: Option<SocketState>,
+    /// Oldest first. Each stays until it has closed its last connection, or has exited without one.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub writers: Vec<SocketWriter>,
 }
 
 impl Attachment {
     pub fn new(id: AttachmentId, gateway: Name, client: ClientIdentity, access: Access) -> Self {
-        Self { id, gateway, client, access, state: AttachmentState::Active, socket: None }
+        let state = AttachmentState::Active;
+        Self { id, gateway, client, access, state, socket: None, writers: Vec::new() }
+    }
+
+    /// Describes the client, and the processes that write through its socket.
+    pub fn describe_client(&self) -> String {
+        let writers = self.writers.iter().filter(|writer| !writer.is_fenced);
+        let suffixes = writers.map(|writer| format!(", process {}", writer.process.pid));
+        format!("{}{}", self.client, suffixes.collect::<String>())
+    }
+
+    /// Returns the processes whose exits change this entry.
+    pub fn iter_processes(&self) -> impl Iterator<Item = &ProcessIdentity> {
+        self.client.get_process().into_iter().chain(self.writers.iter().map(|it| &it.process))
+    }
+
+    pub fn has_exited(&self, exited_processes: &[ProcessIdentity]) -> bool {
+        self.client.get_process().is_some_and(|process| exited_processes.contains(process))
     }
 
     pub fn is_active(&self) -> bool {
@@ -118,6 +156,8 @@ pub struct Attachments {
     /// The epoch of the last rebuild, or 0. Any entry of a lower epoch may have been lost.
     #[serde(default)]
     pub(super) last_rebuild_epoch: u64,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub(super) revocations: Vec<Revocation>,
 }
 
 impl Attachments {
@@ -140,6 +180,12 @@ impl Attachments {
 
     pub fn find_by_client(&self, gateway: &Name, client: &ClientIdentity) -> Option<&Attachment> {
         self.entries.iter().find(|entry| entry.gateway == *gateway && entry.client == *client)
+    }
+
+    /// A client that is fenced on one gateway may be able to reach any other.
+    pub(super) fn is_fenced(&self, client: &ClientIdentity) -> bool {
+        let mut entries = self.entries.iter();
+        entries.any(|entry| entry.client == *client && entry.state == AttachmentState::Fenced)
     }
 
     pub fn is_empty(&self) -> bool {
@@ -219,6 +265,23 @@ impl Attachments {
             entry.state = AttachmentState::Fenced;
             !entry.is_explicit() && !remaining_processes.contains(&entry.client)
         });
+    }
+
+    /// Fences all writers but the oldest, on each gateway and on each socket.
+    pub(super) fn fence_surplus_writers(&mut self) {
+        let mut gateways = BTreeSet::new();
+        let surplus_ids: Vec<_> = (self.entries.iter())
+            .filter(|entry| {
+                entry.state != AttachmentState::Fenced && entry.access == Access::ReadWrite
+            })
+            .filter(|entry| !gateways.insert(&entry.gateway))
+            .map(|entry| entry.id)
+            .collect();
+        self.fence_entries(|entry| surplus_ids.contains(&entry.id));
+        for entry in &mut self.entries {
+            let writers = entry.writers.iter_mut().filter(|writer| !writer.is_fenced);
+            writers.skip(1).for_each(|writer| writer.is_fenced = true);
+        }
     }
 
     /// Fences the selected attachments instead if another client can write meanwhile.

@@ -9,8 +9,9 @@ use super::{
 };
 use crate::{
     block::ChecksumKey,
-    id::{AttachmentId, Incarnation, Name, OwnerId, VolumeId},
-    record::{Owner, OwnerKind, VolumeRecord},
+    id::{AttachmentId, DiskId, Incarnation, InstanceId, Name, OwnerId, VolumeId},
+    lineage::{ChangeReason, Generation, Member, WriteQuorum},
+    record::{Availability, Owner, OwnerKind, VolumeRecord},
     replica::VolumeDescriptor,
 };
 
@@ -129,4 +130,43 @@ fn attached_client_is_still_admitted_when_the_table_is_full() {
     assert_eq!(admit_process(&mut record, "local", -1), Err(Refusal::TooManyAttachments));
     assert_eq!(admit_process(&mut record, "local", 0), Ok(Access::ReadWrite));
     assert_eq!(admit_process(&mut record, "local", 1), Ok(Access::ReadOnly));
+}
+
+#[test]
+fn takeover_fences_former_owners_only_with_a_member_of_every_write_quorum() {
+    let nodes = ["a", "b", "c"].map(parse_name);
+    let members = nodes.clone().map(|node| Member {
+        node,
+        disk_id: DiskId(1),
+        incarnation: Incarnation(1),
+        instance: InstanceId(1),
+    });
+    let head = Generation::new(None, 0, 1, members.into(), ChangeReason::Created, 0);
+    let volume = build_record(None).volume;
+    let mut record = VolumeRecord::new(parse_name("volume"), volume, 2, nodes.clone());
+    for (quorum, absent_count, expected) in [
+        (WriteQuorum::All, 2, true),
+        (WriteQuorum::All, 3, false),
+        (WriteQuorum::Majority, 1, true),
+        (WriteQuorum::Majority, 2, false),
+    ] {
+        record.head = Some(Generation { quorum, ..head.clone() });
+        let availability = Availability::Unavailable { waiting_for: nodes[..absent_count].into() };
+        assert_eq!(record.has_fenced_former_owners(&availability), expected, "{availability:?}");
+    }
+}
+
+#[test]
+fn attachments_of_format_2_are_read_and_written_unchanged() {
+    let text = concat!(
+        r#"{"entries":[{"id":7,"gateway":"local","client":{"Explicit":{"id":7,"owner_uid":64055}},"#,
+        r#""access":"ReadWrite","state":"Active","socket":{"Listening":{"path":"/7.sock"}}}],"#,
+        r#""is_shared":false,"rebuild_epoch":null,"last_rebuild_epoch":0}"#
+    );
+    let attachments: Attachments = serde_json::from_str(text).unwrap();
+    assert_eq!(
+        attachments.find_exclusive_writer(&parse_name("local")).unwrap().id,
+        AttachmentId(7)
+    );
+    assert_eq!(serde_json::to_string(&attachments).unwrap(), text);
 }

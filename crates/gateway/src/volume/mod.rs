@@ -6,7 +6,7 @@ mod task;
 use std::{collections::HashMap, sync::Arc};
 
 use mirrorvol_core::{
-    attachment::{Access, ConnectionId},
+    attachment::{Access, ConnectionId, WriterScope},
     id::Name,
     record::VolumeRecord,
 };
@@ -41,7 +41,7 @@ pub struct VolumeHandle {
 type OpenReply = oneshot::Sender<Result<OpenedVolume, Refusal>>;
 
 enum Message {
-    Open(Arc<Connection>, OpenReply),
+    Open(Arc<Connection>, WriterScope, OpenReply),
     Close(ConnectionId),
     /// The volume's key in this gateway's index has this revision. The token is dropped after the
     /// next read of the volume, which starts its attachments' sockets.
@@ -85,9 +85,11 @@ impl VolumeConnection {
         gateway: &Arc<Gateway>,
         name: &Name,
         connection: Arc<Connection>,
+        scope: WriterScope,
     ) -> Result<(Self, OpenedVolume), Refusal> {
         let (sender, receiver) = oneshot::channel();
-        let volume = send_message(gateway, name.clone(), Message::Open(connection.clone(), sender));
+        let volume =
+            send_message(gateway, name.clone(), Message::Open(connection.clone(), scope, sender));
         let connection = Self { connection, volume };
         let reply = receiver.await.map_err(|_| describe_refusal(name, "the client disconnected"));
         Ok((connection, reply??))

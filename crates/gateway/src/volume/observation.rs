@@ -1,12 +1,13 @@
 //! Reads what the attachment manager decides on: the record, registrations and clients' exits.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::HashSet, sync::Arc, time::Duration};
 
 use mirrorvol_core::{
     attachment::{
-        Attachment, Attachments, MetadataFailure, Observation, StoredVolume, list_competitors,
+        Attachment, Attachments, MetadataFailure, Observation, ProcessIdentity, StoredVolume,
+        list_competitors,
     },
-    id::{AttachmentId, Name},
+    id::Name,
     record::Owner,
 };
 use mirrorvol_metadata::{Error, GatewayRegistration, OrphanedFences, Stored, WriteOutcome};
@@ -20,12 +21,12 @@ const REGISTRATION_TIMEOUT: Duration = Duration::from_millis(250);
 pub type ReadResult = Result<(StoredVolume, Observation), MetadataFailure>;
 
 /// `owner` is this gateway's present ownership of the volume, if it has one. `known` are the
-/// entries that its manager has cached.
+/// processes that its manager knows.
 pub async fn observe_volume(
     gateway: Arc<Gateway>,
     name: Name,
     owner: Option<Owner>,
-    known: Vec<Attachment>,
+    known: Vec<ProcessIdentity>,
 ) -> ReadResult {
     read_volume(&gateway, &name, owner, known).await.map_err(|error| MetadataFailure {
         is_transient: matches!(error, Error::Unavailable(_)),
@@ -37,7 +38,7 @@ async fn read_volume(
     gateway: &Gateway,
     name: &Name,
     owner: Option<Owner>,
-    known: Vec<Attachment>,
+    known: Vec<ProcessIdentity>,
 ) -> Result<(StoredVolume, Observation), Error> {
     let Gateway { metadata, registration, .. } = gateway;
     timeout(REGISTRATION_TIMEOUT, registration.wait_until_registered()).await.ok();
@@ -52,7 +53,7 @@ async fn read_volume(
     }
     let mut observation = Observation { rebuilt_at_ms, ..Observation::default() };
     let Some(stored) = stored else {
-        observation.exited_ids = list_exited(known).await;
+        observation.exited_processes = list_exited(known).await;
         return Ok((
             StoredVolume::Missing(prune_orphaned_fences(gateway, name).await?),
             observation,
@@ -62,14 +63,20 @@ async fn read_volume(
         let entry = metadata.get_entry::<GatewayRegistration>(competitor).await?;
         observation.live_gateways.extend(entry.map(|it| (it.value.name, it.value.incarnation)));
     }
-    observation.exited_ids = list_own_exited(gateway, &stored.record.attachments).await;
+    observation.exited_processes =
+        list_own_exited(gateway, &stored.record.attachments, known).await;
     observation.is_registered = registration.is_registered();
     Ok((StoredVolume::Present(stored.into()), observation))
 }
 
-async fn list_own_exited(gateway: &Gateway, attachments: &Attachments) -> Vec<AttachmentId> {
-    let own_attachments = attachments.iter_on_gateway(&gateway.name).cloned().collect();
-    list_exited(own_attachments).await
+async fn list_own_exited(
+    gateway: &Gateway,
+    attachments: &Attachments,
+    known: Vec<ProcessIdentity>,
+) -> Vec<ProcessIdentity> {
+    let recorded = attachments.iter_on_gateway(&gateway.name).flat_map(Attachment::iter_processes);
+    let processes: HashSet<_> = recorded.cloned().chain(known).collect();
+    list_exited(Vec::from_iter(processes)).await
 }
 
 /// Removes this gateway's exited clients from a deleted volume's fences, and returns the rest.
@@ -78,10 +85,13 @@ async fn prune_orphaned_fences(gateway: &Gateway, name: &Name) -> Result<Attachm
     let Some(Stored { revision, value }) = metadata.get_entry::<OrphanedFences>(name).await? else {
         return Ok(Attachments::default());
     };
-    let (exited_ids, mut pruned) = (list_own_exited(gateway, &value.fences).await, value.clone());
-    pruned.fences.remove_entries(|entry| exited_ids.contains(&entry.id));
+    let exited = list_own_exited(gateway, &value.fences, Vec::new()).await;
+    let mut pruned = value.clone();
+    pruned
+        .fences
+        .remove_entries(|entry| entry.gateway == gateway.name && entry.has_exited(&exited));
     let outcome = match () {
-        () if exited_ids.is_empty() || !gateway.registration.is_registered() => {
+        () if exited.is_empty() || !gateway.registration.is_registered() => {
             return Ok(value.fences);
         }
         () if pruned.fences.is_empty() => metadata.delete_entry(name, revision).await?,

@@ -10,8 +10,7 @@ use std::{
 
 use mirrorvol_core::{
     attachment::{
-        Action, Attachment, AttachmentManager, ClientConnection, ClientIdentity, ConnectionId,
-        StoredVolume,
+        Action, AttachmentManager, ClientConnection, ConnectionId, StoredVolume, WriterScope,
     },
     id::{AttachmentId, Name},
     record::{StoredRecord, SwapOutcome, VolumeRecord},
@@ -39,6 +38,8 @@ use crate::{
 
 /// How soon the exit of a client without a connection ends its attachment or fence.
 const EXIT_POLL_INTERVAL: Duration = Duration::from_millis(500);
+/// How soon a new TCP connection notices that an earlier one has answered a probe.
+const PROBE_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 enum CallResult {
     Read(ReadResult),
@@ -54,6 +55,12 @@ struct IndexKey {
     startup_token: Option<TaskTrackerToken>,
 }
 
+struct PendingOpen {
+    reply: OpenReply,
+    /// Names the client in the log.
+    client_description: String,
+}
+
 pub struct VolumeTask {
     gateway: Arc<Gateway>,
     name: Name,
@@ -63,7 +70,7 @@ pub struct VolumeTask {
     /// The origin of the manager's time.
     start_time: Instant,
     /// Each has its reply channel until it is accepted.
-    connections: BTreeMap<ConnectionId, (Arc<Connection>, Option<OpenReply>)>,
+    connections: BTreeMap<ConnectionId, (Arc<Connection>, Option<PendingOpen>)>,
     ownership: Option<(OwnedVolume, watch::Receiver<VolumeStatus>)>,
     /// An ownership has its own watch, so this exists only without one.
     record_watch: Option<EntryWatch<VolumeRecord>>,
@@ -71,6 +78,7 @@ pub struct VolumeTask {
     sockets: VolumeSockets,
     index_key: Option<IndexKey>,
     exit_poll_time: Instant,
+    probe_time: Instant,
 }
 
 /// Waits forever if there is no `future`.
@@ -93,12 +101,14 @@ impl VolumeTask {
             record: Default::default(),
             limiter: Default::default(),
         });
+        let writer_file = gateway.socket_directory.get_writer_file(name);
+        let writer_changes = writer_file.map(|file| file.load_changes()).unwrap_or_default();
         let task = Self {
             gateway: gateway.clone(),
             name: name.clone(),
             handle: handle.clone(),
             messages,
-            manager: AttachmentManager::new(gateway.name.clone()),
+            manager: AttachmentManager::new(gateway.name.clone(), writer_changes),
             start_time: Instant::now(),
             connections: BTreeMap::new(),
             ownership: None,
@@ -107,6 +117,7 @@ impl VolumeTask {
             sockets: VolumeSockets::default(),
             index_key: None,
             exit_poll_time: Instant::now() + EXIT_POLL_INTERVAL,
+            probe_time: Instant::now(),
         };
         gateway.tasks.spawn_on(task.run_until_finished(), &handle.shard.runtime);
         handle
@@ -145,39 +156,63 @@ impl VolumeTask {
     }
 
     async fn handle_next_input(&mut self, deadline: Option<Instant>) {
-        let is_process = |entry: &&Attachment| matches!(entry.client, ClientIdentity::Process(_));
-        let unconnected: Vec<_> =
-            self.manager.iter_unconnected().filter(is_process).cloned().collect();
+        let has_unconnected = !self.manager.list_unconnected_processes().is_empty();
+        let has_rivals = !self.manager.list_rivals().is_empty();
         tokio::select! {
             biased;
             _ = wait_if_present(self.ownership.as_mut().map(|(_, status)| status.changed())) => {
                 self.handle_owner_status();
             }
             result = wait_if_present(self.call.as_mut()) => self.handle_call_result(result).await,
-            Some(message) = self.messages.recv() => self.handle_message(message),
+            Some(message) = self.messages.recv() => self.handle_message(message).await,
             Some(entry) = wait_if_present(self.record_watch.as_mut().map(EntryWatch::recv)) => {
                 let record = entry.map(|entry| entry.value);
                 self.manager.handle_record_change(record.as_ref(), self.get_time());
             }
-            () = sleep_until(self.exit_poll_time.into()), if !unconnected.is_empty() => {
-                self.exit_poll_time = Instant::now() + EXIT_POLL_INTERVAL;
-                if !list_exited(unconnected).await.is_empty() {
-                    self.manager.schedule_read(self.get_time());
-                }
+            () = sleep_until(self.exit_poll_time.into()), if has_unconnected => {
+                self.report_exits().await;
             }
+            () = sleep_until(self.probe_time.into()), if has_rivals => self.probe_rivals(),
             () = self.handle.waiting_requests.notified() => {}
             () = wait_if_present(deadline.map(|time| sleep_until(time.into()))) => {}
             () = self.gateway.shutdown.cancelled(), if self.manager.is_released() => {}
         }
     }
 
-    fn handle_message(&mut self, message: Message) {
+    async fn report_exits(&mut self) {
+        self.exit_poll_time = Instant::now() + EXIT_POLL_INTERVAL;
+        let exited_processes = list_exited(self.manager.list_unconnected_processes()).await;
+        self.manager.handle_process_exits(&exited_processes, self.get_time());
+    }
+
+    fn probe_rivals(&mut self) {
+        self.probe_time = Instant::now() + PROBE_POLL_INTERVAL;
+        for id in self.manager.list_rivals() {
+            let now = self.get_time();
+            match self.connections[&id].0.probe_client() {
+                Ok(age) => self.manager.handle_probe_answer(id, now.saturating_sub(age)),
+                Err(error) => tracing::warn!(volume = %self.name, %error, "cannot probe a client"),
+            }
+        }
+        // The packet that closes a connection is an answer too.
+        self.remove_predecessors();
+    }
+
+    async fn handle_message(&mut self, message: Message) {
         match message {
-            Message::Open(connection, reply) => {
+            Message::Open(connection, scope, reply) => {
                 let new_id = AttachmentId(u64::from_le_bytes(generate_random_bytes()));
                 let (id, client) = (connection.id, connection.client.clone());
-                self.manager.open_connection(id, client, new_id, self.get_time());
-                self.connections.insert(id, (connection, Some(reply)));
+                let client_description = match &scope {
+                    WriterScope::Process(process) => format!("process {} on {client}", process.pid),
+                    WriterScope::Attachment | WriterScope::Connection => client.to_string(),
+                };
+                self.manager.open_connection(id, client, scope, new_id, self.get_time());
+                self.connections
+                    .insert(id, (connection, Some(PendingOpen { reply, client_description })));
+                // Without etcd no read would show that the new client's predecessor is gone.
+                self.remove_predecessors();
+                self.report_exits().await;
             }
             Message::Close(id) => self.remove_connection(id),
             Message::Indexed(revision, startup_token) => {
@@ -207,8 +242,8 @@ impl VolumeTask {
             receiver.borrow_and_update().clone();
         if let Some(reason) = close_reason {
             self.ownership = None;
-            self.handle.clients.recall_requests();
-            self.manager.handle_owner_close(reason, self.get_time());
+            let has_answered_read = self.handle.clients.recall_requests();
+            self.manager.handle_owner_close(reason, has_answered_read, self.get_time());
         } else {
             self.manager.handle_owner_status(record, availability, self.get_time());
         }
@@ -297,7 +332,7 @@ impl VolumeTask {
             Action::ReadVolume => {
                 self.index_key.iter_mut().for_each(|key| key.is_read_started = true);
                 let owner = volume.and_then(|volume| volume.get_status().record.owner.clone());
-                let known = self.manager.iter_attachments().cloned().collect();
+                let known = self.manager.list_known_processes();
                 let read = observe_volume(gateway.clone(), name.clone(), owner, known);
                 self.call = Some(Box::pin(async { CallResult::Read(read.await) }));
             }
@@ -319,22 +354,24 @@ impl VolumeTask {
                 handle.clients.start_forwarding(volume.expect("it is owned"))
             }
             Action::Release => volume.expect("it is owned").release(),
+            Action::SaveWriterChanges(changes) => {
+                if let Some(file) = gateway.socket_directory.get_writer_file(name) {
+                    file.save_changes(&changes);
+                }
+            }
             Action::Accept { connection: id, size_bytes, access } => {
                 let (connection, reply) = self.connections.get_mut(&id).expect("it is opening");
                 handle.clients.add_connection(id, connection.clone());
-                reply
-                    .take()
-                    .expect("it is opening")
-                    .send(Ok(OpenedVolume { size_bytes, access }))
-                    .ok();
+                let PendingOpen { reply, .. } = reply.take().expect("it is opening");
+                reply.send(Ok(OpenedVolume { size_bytes, access })).ok();
             }
             Action::Close { connection: id, refusal } => {
                 let (connection, reply) = self.connections.remove(&id).expect("it is open");
                 connection.close_connection(&refusal.to_string());
                 handle.clients.remove_connection(id);
-                if let Some(reply) = reply {
+                if let Some(PendingOpen { reply, client_description }) = reply {
                     let refusal = explain_refusal(name, &gateway.name, &refusal);
-                    tracing::warn!(volume = %name, client = %connection.client, "refused a client: {refusal}");
+                    tracing::warn!(volume = %name, client = %client_description, "refused a client: {refusal}");
                     reply.send(Err(refusal)).ok();
                 }
             }

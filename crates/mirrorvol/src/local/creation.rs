@@ -3,8 +3,7 @@
 //! The manifest is written last, and no process starts before it exists.
 
 use std::{
-    fs::{self, DirBuilder},
-    os::unix::fs::DirBuilderExt,
+    fs,
     path::{Path, PathBuf},
 };
 
@@ -17,9 +16,10 @@ use mirrorvol_wire::{
 use toml::{Table, Value, toml};
 
 use super::{
+    directories::{PRIVATE_MODE, SEARCHABLE_MODE, create_directories, open_socket_directory},
     etcd,
     manifest::{self, Manifest, Process, Topology, lock_directory},
-    ports::{open_state_directory, reserve_ports},
+    ports::reserve_ports,
 };
 use crate::{
     credentials::{self, DEFAULT_OPERATOR, Subject},
@@ -86,7 +86,7 @@ impl Options {
 
 pub fn open_or_create_cluster(directory: &Path, options: &Options) -> Result<Manifest> {
     etcd::find_executable()?;
-    let directory = create_directory(directory)?.canonicalize()?;
+    let directory = create_directory(directory, SEARCHABLE_MODE)?.canonicalize()?;
     ensure!(directory.to_str().is_some(), "{directory:?} is not UTF-8: choose another directory");
     let _lock = lock_directory(&directory)?;
     if directory.join(manifest::FILE_NAME).exists() {
@@ -113,9 +113,10 @@ pub fn open_or_create_cluster(directory: &Path, options: &Options) -> Result<Man
     })
 }
 
-fn create_directory(path: &Path) -> Result<&Path> {
-    let result = DirBuilder::new().recursive(true).mode(0o700).create(path);
-    result.map(|()| path).with_context(|| format!("cannot create the directory {path:?}"))
+fn create_directory(path: &Path, mode: u32) -> Result<&Path> {
+    create_directories(path, mode)
+        .map(|()| path)
+        .with_context(|| format!("cannot create the directory {path:?}"))
 }
 
 fn create_cluster(directory: &Path, options: &Options) -> Result<Manifest> {
@@ -129,7 +130,8 @@ fn create_cluster(directory: &Path, options: &Options) -> Result<Manifest> {
          --nodes-per-rack"
     );
     for name in SUBDIRECTORIES {
-        create_directory(&directory.join(name))?;
+        let mode = if name == "run" { SEARCHABLE_MODE } else { PRIVATE_MODE };
+        create_directory(&directory.join(name), mode)?;
     }
     let manifest = plan_cluster(directory, topology)?;
     for process in &manifest.processes {
@@ -217,7 +219,7 @@ fn choose_socket_path(directory: &Path, name: &str, reserved_port: u16) -> Resul
     if path.as_os_str().len() <= MAX_SOCKET_PATH_BYTES {
         return Ok(path);
     }
-    Ok(open_state_directory()?.join(format!("{reserved_port}.sock")))
+    Ok(open_socket_directory()?.join(format!("{reserved_port}.sock")))
 }
 
 fn build_config(manifest: &Manifest, process: &Process, node_count: u64) -> Result<Table> {

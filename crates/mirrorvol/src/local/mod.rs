@@ -3,6 +3,7 @@
 //! There is no supervisor. Each command finds the processes through the files in the directory.
 
 mod creation;
+mod directories;
 mod etcd;
 mod manifest;
 mod ports;

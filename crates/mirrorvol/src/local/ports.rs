@@ -5,30 +5,17 @@
 
 use std::{
     collections::{BTreeMap, HashMap, HashSet},
-    fs::{self, DirBuilder, File},
+    fs::{self, File},
     io::{BufRead, BufReader},
     net::{Ipv4Addr, TcpListener},
-    os::unix::fs::{DirBuilderExt, MetadataExt},
     path::{Path, PathBuf},
 };
 
 use anyhow::{Context, Result, ensure};
 
-use super::manifest::lock_directory;
+use super::{directories::open_state_directory, manifest::lock_directory};
 
 const FIRST_PORT: u16 = 10_000;
-
-/// Returns a private directory with a short path, which all of this user's clusters share.
-pub fn open_state_directory() -> Result<PathBuf> {
-    let user_id = rustix::process::geteuid().as_raw();
-    let path = PathBuf::from(format!("/var/tmp/mirrorvol-{user_id}"));
-    let created = DirBuilder::new().recursive(true).mode(0o700).create(&path);
-    created.with_context(|| format!("cannot create {path:?}"))?;
-    let metadata = fs::symlink_metadata(&path)?;
-    let is_private = metadata.is_dir() && metadata.uid() == user_id && metadata.mode() & 0o077 == 0;
-    ensure!(is_private, "{path:?} is not a private directory of user {user_id}: remove it");
-    Ok(path)
-}
 
 /// Reserves `count` ports for as long as the path `holder` exists.
 pub fn reserve_ports(holder: &Path, count: usize) -> Result<Vec<u16>> {

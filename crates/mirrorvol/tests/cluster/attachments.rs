@@ -2,21 +2,21 @@
 
 use std::{
     fs,
-    io::{Read, Write},
-    net::TcpStream,
+    io::Write,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering},
     },
 };
 
+use mirrorvol_api::AttachmentStatus;
 use mirrorvol_core::record::VolumeRecord;
 use mirrorvol_metadata::OrphanedFences;
 use mirrorvol_nbd::protocol::*;
-use socket2::{SockFilter, SockRef};
 use zerocopy::IntoBytes;
 
 use crate::{
+    attachments_tcp::open_partitioned_connection,
     harness::{Disk, Guest, MIB, TestCluster, Topology, wait_until},
     metadata_loss::{REBUILD, replace_etcd, wait_for_nodes},
     raw_nbd::{LOOPBACK_TCP_OPTION, RawClient},
@@ -42,15 +42,15 @@ impl TestCluster {
         self.run(&["volume", "unfence", volume, "--yes"]);
     }
 
-    fn restart_gateway(&self, gateway: &str) {
+    pub fn restart_gateway(&self, gateway: &str) {
         self.stop(&[gateway]);
         self.start_processes(&[gateway]);
     }
 
     /// SIGSTOP is asynchronous, and a thread that still ran would serve the next request.
-    fn pause_gateway(&self, gateway: &str) {
-        self.pause(&[gateway]);
-        let directory = format!("/proc/{}/task", self.get_process(gateway).read_pid().unwrap());
+    pub fn pause_all_threads(&self, name: &str) {
+        self.pause(&[name]);
+        let directory = format!("/proc/{}/task", self.get_process(name).read_pid().unwrap());
         wait_until("all threads have stopped", || {
             let threads = fs::read_dir(&directory).unwrap().flatten();
             let mut statuses = threads.flat_map(|it| fs::read_to_string(it.path().join("status")));
@@ -60,7 +60,7 @@ impl TestCluster {
 
     /// Waits until `gateway-0` next refuses `guest` as fenced.
     #[track_caller]
-    fn wait_for_refusal(&self, guest: &Guest) {
+    pub fn wait_for_refusal(&self, guest: &Guest) {
         let count_refusals = || {
             let log = fs::read_to_string(&self.get_process("gateway-0").log_file).unwrap();
             let refusals = log.lines().filter(|line| line.contains("this client is fenced"));
@@ -79,7 +79,7 @@ fn displaced_guest_stays_fenced_if_etcd_lost_the_fence_before_its_gateway_read_i
     let cluster = TestCluster::start_for_guests();
     let former = cluster.start_guest("gateway-0");
     former.write_block(1);
-    cluster.pause_gateway("gateway-0");
+    cluster.pause_all_threads("gateway-0");
     former.start_write(2);
     cluster.run(&["volume", "takeover", "vm", "--gateway", "gateway-1"]);
     let successor = cluster.start_guest("gateway-1");
@@ -119,7 +119,7 @@ fn displaced_guest_never_resends_its_write_over_that_of_its_successor() {
         let cluster = TestCluster::start_for_guests();
         let former = cluster.start_guest("gateway-0");
         former.write_block(1);
-        cluster.pause_gateway("gateway-0");
+        cluster.pause_all_threads("gateway-0");
         former.start_write(2);
         if uses_command {
             cluster.run(&["volume", "takeover", "vm", "--gateway", "gateway-1"]);
@@ -244,7 +244,7 @@ fn second_client_of_a_gateway_writes_only_while_the_volume_is_shared() {
 }
 
 /// Returns a cluster, and the switch of the link from `gateway-0` to etcd.
-fn start_with_etcd_proxy() -> (TestCluster, Arc<AtomicBool>) {
+pub fn start_with_etcd_proxy() -> (TestCluster, Arc<AtomicBool>) {
     let cluster = TestCluster::start_for_guests();
     let is_reachable = Arc::new(AtomicBool::new(true));
     let endpoint = cluster.start_etcd_proxy({
@@ -291,8 +291,9 @@ fn detach_stops_a_guest_whose_gateway_cannot_reach_etcd() {
 
 #[test]
 fn gateway_takes_its_volume_back_from_the_controller_without_closing_connections() {
-    let cluster = TestCluster::start_for_guests();
+    let (cluster, is_reachable) = start_with_etcd_proxy();
     let disk = cluster.attach("vm");
+    cluster.run(&["volume", "share", "vm"]);
     let (first_epoch, is_finished) = (cluster.get_status("vm").epoch, AtomicBool::new(false));
     std::thread::scope(|scope| {
         scope.spawn(|| {
@@ -301,11 +302,16 @@ fn gateway_takes_its_volume_back_from_the_controller_without_closing_connections
                 disk.verify_writes();
             }
         });
-        // Each detach of a read-only attachment makes the controller fence the gateway.
+        // The controller fences a gateway that does not confirm the detach of a writer.
         let commands = scope.spawn(|| {
             for _ in 0..5 {
-                let (id, _) = cluster.create_attachment("vm", "gateway-0", &["--read-only"]);
+                // The gateway's lease may have expired in the previous round.
+                let attach = ["volume", "attach", "vm", "--gateway=gateway-0"];
+                let AttachmentStatus { id, .. } =
+                    wait_until("the gateway is registered", || cluster.query_json(&attach));
+                is_reachable.store(false, Ordering::SeqCst);
                 cluster.run(&["volume", "detach", "vm", "--attachment", &id]);
+                is_reachable.store(true, Ordering::SeqCst);
                 disk.write(MIB..MIB + 512);
             }
         });
@@ -319,25 +325,13 @@ fn gateway_takes_its_volume_back_from_the_controller_without_closing_connections
 
 #[test]
 fn tcp_client_that_dies_with_an_unacknowledged_reply_loses_its_volume() {
-    /// The classic BPF instruction that returns a constant: here 0 bytes of each packet to keep.
-    const BPF_RETURN: u16 = 6;
     let options = [LOOPBACK_TCP_OPTION, "--set=gateway.tcp_timeout=3s"];
     let cluster = TestCluster::start_with_options(Topology::default(), &options);
     cluster.create_volume("vm", 16 * MIB);
     let address = cluster.get_tcp_address("gateway-0");
-    let mut stream = TcpStream::connect(address).unwrap();
-    let flags = u32::from(FLAG_FIXED_NEWSTYLE | FLAG_NO_ZEROES).to_be_bytes();
-    let option = OptionHeader {
-        magic: OPTION_MAGIC.into(),
-        option: OPT_EXPORT_NAME.into(),
-        length: 2.into(),
-    };
-    stream.write_all(&[&flags, option.as_bytes(), b"vm"].concat()).unwrap();
-    stream.read_exact(&mut [0; size_of::<Greeting>() + size_of::<ExportDetails>()]).unwrap();
+    let mut stream = open_partitioned_connection(address);
     assert_eq!(cluster.get_status("vm").attachments[0].client, "host 127.0.0.1");
 
-    // The client's socket drops every packet from now on, so it never acknowledges the reply.
-    SockRef::from(&stream).attach_filter(&[SockFilter::new(BPF_RETURN, 0, 0, 0)]).unwrap();
     stream.write_all(RawClient::build_request(CMD_READ, 0, 0, 4096).as_bytes()).unwrap();
     cluster
         .wait_for_status("vm", "is released", |it| it.owner.is_none() && it.attachments.is_empty());

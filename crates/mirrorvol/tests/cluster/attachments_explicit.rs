@@ -1,10 +1,6 @@
 //! `volume attach` gives a guest a socket that reaches one volume and nothing else.
 
-use std::{
-    fs::{self, Permissions},
-    os::unix::{fs::PermissionsExt, process::CommandExt},
-    path::Path,
-};
+use std::path::Path;
 
 use mirrorvol_api::AttachmentStatus;
 use mirrorvol_bench::client::{Address, NbdUri};
@@ -30,7 +26,7 @@ impl TestCluster {
     }
 }
 
-fn get_socket(uri: &NbdUri) -> &Path {
+pub fn get_socket(uri: &NbdUri) -> &Path {
     let Address::Unix(path) = &uri.address else { panic!("{uri} names no Unix socket") };
     path
 }
@@ -186,23 +182,4 @@ fn backup_of_etcd_does_not_revive_an_attachment_that_was_detached_since() {
     assert_eq!(cluster.create_attachment("vm", "gateway-1", &["--id", &id]).1, uri);
     successor.verify_block(2);
     former.assert_request_waits();
-}
-
-#[test]
-fn only_its_owner_can_use_an_attachment() {
-    let cluster = TestCluster::start_for_guests();
-    // Root may use every socket, so it runs the guests as an unprivileged user.
-    let uid = Some(rustix::process::getuid().as_raw()).filter(|&uid| uid != 0).unwrap_or(60_000);
-    for (owner_uid, is_served) in [(uid, true), (uid + 1, false)] {
-        let (_, uri) =
-            cluster.create_attachment("vm", "gateway-0", &["--owner", &owner_uid.to_string()]);
-        let root = cluster.get_scratch_path("");
-        for directory in get_socket(&uri).ancestors().skip(2).take_while(|it| it.starts_with(&root))
-        {
-            fs::set_permissions(directory, Permissions::from_mode(0o711)).unwrap();
-        }
-        let result = Guest::try_start(&uri, |command| command.uid(uid)).map(|it| it.write_block(1));
-        assert_eq!(result.is_ok(), is_served, "owner_uid={owner_uid}: {result:?}");
-        cluster.run(&["volume", "detach", "vm"]);
-    }
 }

@@ -218,7 +218,7 @@ fn waiting_requests_of_a_closed_connection_never_take_effect() {
 }
 
 #[test]
-fn first_write_on_a_tcp_connection_closes_the_earlier_ones() {
+fn only_one_tcp_connection_of_a_client_writes_at_a_time() {
     let cluster = TestCluster::start_with_options(Topology::default(), &[LOOPBACK_TCP_OPTION]);
     cluster.create_volume("vm", SIZE_BYTES);
     let uri = format!("nbd://{}/vm", cluster.get_tcp_address("gateway-0")).parse().unwrap();
@@ -227,8 +227,7 @@ fn first_write_on_a_tcp_connection_closes_the_earlier_ones() {
         let new_client = Client::connect(&uri, Duration::ZERO).await.unwrap();
         new_client.read(0, 512).await.unwrap();
         old_client.write(0, vec![1; 512].into()).await.unwrap();
-        new_client.write(0, vec![2; 512].into()).await.unwrap();
-        old_client.write(0, vec![3; 512].into()).await.unwrap_err();
-        assert_eq!(new_client.read(0, 512).await.unwrap(), vec![2; 512]);
+        new_client.write(0, vec![2; 512].into()).await.unwrap_err();
+        assert_eq!(new_client.read(0, 512).await.unwrap(), vec![1; 512]);
     });
 }

@@ -3,7 +3,11 @@
 mod access;
 mod advice;
 mod attachments;
+mod attachments_detach;
 mod attachments_explicit;
+mod attachments_isolation;
+mod attachments_tcp;
+mod attachments_writer;
 mod background_work;
 mod bad_input;
 mod clients;

@@ -1,12 +1,16 @@
 //! Faults, operator commands, and guests that start and stop.
 
 use mirrorvol_core::{
-    attachment::{Access, Attachment, ClientIdentity, CommandError, ProcessIdentity},
+    attachment::{Access, Attachment, ClientIdentity, CommandError},
     id::{AttachmentId, VolumeId},
     record::VolumeRecord,
 };
 
-use super::{GATEWAY_COUNT, Run, guest::Guest};
+use super::{
+    GATEWAY_COUNT, Run,
+    controller::{Promise, permits_several_writers},
+    guest::{Guest, Socket, build_process},
+};
 
 const MAX_GUEST_COUNT: usize = 4;
 
@@ -14,6 +18,12 @@ const MAX_GUEST_COUNT: usize = 4;
 enum Disruption {
     StartGuest,
     AttachGuest,
+    JoinSocket,
+    DuplicateTcpClient,
+    MoveGuest,
+    BlockNodes,
+    RestartController,
+    RepeatDetach,
     StopGuest,
     ToggleIdleGuest,
     AbandonConnection,
@@ -35,7 +45,13 @@ enum Disruption {
     CreateVolume,
 }
 
-const WEIGHTS: [(Disruption, u32); 21] = [
+const WEIGHTS: [(Disruption, u32); 27] = [
+    (Disruption::JoinSocket, 12),
+    (Disruption::DuplicateTcpClient, 8),
+    (Disruption::MoveGuest, 10),
+    (Disruption::BlockNodes, 8),
+    (Disruption::RestartController, 8),
+    (Disruption::RepeatDetach, 4),
     (Disruption::StartGuest, 20),
     (Disruption::AttachGuest, 10),
     (Disruption::StopGuest, 16),
@@ -64,6 +80,7 @@ impl Run {
         for index in 0..GATEWAY_COUNT {
             self.apply_disruption(Disruption::HealGateway, index);
         }
+        self.apply_disruption(Disruption::RestartController, 0);
         self.apply_disruption(Disruption::CreateVolume, 0);
     }
 
@@ -78,22 +95,25 @@ impl Run {
         let gateway_index = rng.usize(..GATEWAY_COUNT);
         self.world.record_line(format_args!("{disruption:?}, gateway{gateway_index}"));
         self.apply_disruption(disruption, gateway_index);
-        let is_permitted = |record: &VolumeRecord| {
-            record.attachments.is_shared() || !record.migration_gateways.is_empty()
-        };
-        if self.world.metadata.get_record().is_some_and(is_permitted) {
-            self.world.oracle.permit_running_writers();
+        let world = &mut self.world;
+        let Some(record) = world.metadata.get_record() else { return };
+        let is_revoking = record.iter_pending_revocations(None).next().is_some();
+        world.is_sharing_in_effect =
+            record.attachments.is_shared() || (world.is_sharing_in_effect && is_revoking);
+        world.has_had_sharing |= world.is_sharing_in_effect;
+        if world.is_sharing_in_effect || permits_several_writers(record) {
+            world.oracle.permit_running_writers();
         }
     }
 
     fn apply_disruption(&mut self, disruption: Disruption, gateway_index: usize) {
         let next_name = self.gateways[(gateway_index + 1) % GATEWAY_COUNT].name.clone();
-        let Self { world, gateways, guests } = self;
+        let Self { world, controller, gateways, guests, .. } = self;
         let gateway = &mut gateways[gateway_index];
         let (name, guest_index) = (gateway.name.clone(), world.rng.choice(0..guests.len()));
         match disruption {
-            Disruption::StartGuest | Disruption::AttachGuest if guests.len() == MAX_GUEST_COUNT => {
-            }
+            Disruption::StartGuest | Disruption::AttachGuest | Disruption::JoinSocket
+                if guests.len() == MAX_GUEST_COUNT => {}
             Disruption::StartGuest => self.start_guest(gateway_index, None),
             Disruption::AttachGuest => {
                 let id = world.generate_attachment_id();
@@ -103,6 +123,48 @@ impl Run {
                 let attachment = Attachment::new(id, name, client.clone(), access);
                 if self.run_command(|record| record.add_explicit_attachment(attachment)) {
                     self.start_guest(gateway_index, Some(client));
+                    let guest = self.guests.last_mut().expect("it has just started");
+                    guest.keeps_last_connection = self.world.rng.bool();
+                }
+            }
+            Disruption::JoinSocket => {
+                let is_joinable = |guest: &&Guest| {
+                    guest.keeps_last_connection && guest.identity.get_process().is_none()
+                };
+                if let Some(guest) = guest_index.map(|index| &guests[index]).filter(is_joinable) {
+                    let (gateway_index, client) = (guest.gateway_index, guest.identity.clone());
+                    self.start_guest(gateway_index, Some(client));
+                    self.guests.last_mut().expect("it has just started").keeps_last_connection =
+                        true;
+                }
+            }
+            Disruption::DuplicateTcpClient => {
+                for guest in guests.iter().filter(|guest| guest.has_sockets()) {
+                    if let ClientIdentity::Network { .. } = guest.identity {
+                        let id = world.generate_id() as i32;
+                        let socket = Socket::new(id, guest.identity.clone(), true);
+                        gateways[guest.gateway_index].connect_socket(socket);
+                    }
+                }
+            }
+            // A client with several addresses tries the next one after a refusal.
+            Disruption::MoveGuest => {
+                let attachments = world.metadata.get_attachments();
+                for guest in guests.iter_mut().filter(|guest| !guest.has_sockets()) {
+                    let mut entries =
+                        attachments.iter_all().filter(|it| it.client == guest.identity);
+                    if entries.clone().any(|it| !it.is_explicit())
+                        && !entries.any(|it| it.is_active())
+                    {
+                        guest.gateway_index = gateway_index;
+                    }
+                }
+            }
+            Disruption::BlockNodes => controller.are_nodes_blocked = true,
+            Disruption::RestartController => *controller = Default::default(),
+            Disruption::RepeatDetach => {
+                if let Some((id, access, promise)) = self.last_detach.clone() {
+                    self.run_detach(id, access, promise);
                 }
             }
             Disruption::StopGuest => {
@@ -129,7 +191,7 @@ impl Run {
                     world.metadata.swap_record(revision, record);
                 }
             }
-            Disruption::ControllerTakeover => self.fence_owner(),
+            Disruption::ControllerTakeover => controller.fence_owner(world),
             Disruption::Takeover => {
                 world.has_had_takeover = true;
                 let incarnation = world.metadata.registrations.get(&name).copied();
@@ -140,6 +202,7 @@ impl Run {
                     record.reserve_for_gateway(&name, is_owner);
                     Ok(())
                 });
+                self.controller.start_enforcement(None, None, Promise::None, &self.world);
             }
             Disruption::DetachAll => self.detach_clients(None),
             Disruption::DetachOne => {
@@ -157,8 +220,12 @@ impl Run {
                     record.set_shared(!record.attachments.is_shared());
                     Ok(())
                 });
+                if !self.world.metadata.get_attachments().is_shared() {
+                    self.controller.start_enforcement(None, None, Promise::Unshared, &self.world);
+                }
             }
             Disruption::ToggleMigration => {
+                world.has_had_migration = true;
                 self.run_command(|record| {
                     let is_revoked = !record.migration_gateways.is_empty();
                     record.set_migration_permit(if is_revoked {
@@ -167,9 +234,15 @@ impl Run {
                         vec![name, next_name]
                     })
                 });
+                self.controller.start_enforcement(None, None, Promise::None, &self.world);
             }
             Disruption::DeleteVolume => {
                 self.detach_clients(None);
+                self.controller = Default::default();
+                self.controller.fence_owner(&mut self.world);
+                if let Some((.., Promise::Detached(guests))) = self.last_detach.take() {
+                    self.world.oracle.note_detach(&guests);
+                }
                 self.world.metadata.delete_volume();
             }
             Disruption::CreateVolume => {
@@ -181,10 +254,9 @@ impl Run {
 
     fn start_guest(&mut self, gateway_index: usize, explicit_client: Option<ClientIdentity>) {
         let pid = self.world.generate_id() as i32;
-        let process = ProcessIdentity { boot_id: String::new(), pid, start_ticks: 0 };
         let identity = explicit_client.unwrap_or(match self.world.rng.u8(..3) {
             0 => ClientIdentity::Network { address: pid.to_be_bytes().into(), certificate: None },
-            _ => ClientIdentity::Process(process),
+            _ => ClientIdentity::Process(build_process(pid)),
         });
         self.world.record_line(format_args!("guest {pid} starts as {identity:?}"));
         self.world.oracle.running_guests.insert(pid);
@@ -200,33 +272,35 @@ impl Run {
     }
 
     pub(super) fn detach_clients(&mut self, id: Option<AttachmentId>) {
-        if self.run_command(|record| record.detach_clients(id)) && id.is_none() {
-            self.world.oracle.note_detach();
+        let attachments = self.world.metadata.get_attachments();
+        let entry = id.and_then(|id| attachments.find_by_id(id));
+        let guests = match entry {
+            None => self.world.oracle.list_served_guests(),
+            Some(entry) => {
+                let mut others = attachments.iter_all().filter(|other| other.id != entry.id);
+                let is_sole_entry = !others.any(|other| other.client == entry.client);
+                let guests = self.guests.iter().filter(|guest| guest.identity == entry.client);
+                guests.map(|guest| guest.id).filter(|_| is_sole_entry).collect()
+            }
+        };
+        self.run_detach(id, entry.map(|entry| entry.access), Promise::Detached(guests));
+    }
+
+    fn run_detach(&mut self, id: Option<AttachmentId>, access: Option<Access>, promise: Promise) {
+        if self.run_command(|record| record.detach_clients(id)) {
+            self.last_detach = Some((id, access, promise.clone()));
+            self.controller.start_enforcement(id, access, promise, &self.world);
         }
     }
 
-    /// Runs a command as the controller does, and returns whether it succeeded.
+    /// Changes the record as the controller does, and returns whether that succeeded.
     fn run_command(
         &mut self,
         command: impl FnOnce(&mut VolumeRecord) -> Result<(), CommandError>,
     ) -> bool {
-        let result = self.world.metadata.update_record(|record| {
-            let previous = record.attachments.clone();
-            command(record).map(|()| record.needs_owner_fence(&previous))
-        });
-        if result == Some(Ok(true)) {
-            self.fence_owner();
-        }
+        let result = self.world.metadata.update_record(command);
         self.world
             .record_line(format_args!("{result:?}: {:?}", self.world.metadata.get_attachments()));
-        matches!(result, Some(Ok(_)))
-    }
-
-    /// The controller acquires the volume, fences the replicas and releases it.
-    fn fence_owner(&mut self) {
-        self.world.metadata.update_record(|record| {
-            (record.epoch, record.owner, record.handover_request) = (record.epoch + 1, None, None);
-            self.world.oracle.raise_fence(record.volume.id, record.epoch);
-        });
+        result == Some(Ok(()))
     }
 }

@@ -8,9 +8,9 @@ use std::{
 
 use mirrorvol_core::{
     attachment::{
-        Action, AttachmentManager, ClientIdentity, CloseCause, ConnectionId, MetadataFailure,
-        Observation, Refusal, RequestSink, RequestTable, SocketState, StoredVolume,
-        list_competitors,
+        Access, Action, Attachment, AttachmentManager, CloseCause, ConnectionId, MetadataFailure,
+        Observation, ProcessIdentity, Refusal, RequestSink, RequestTable, SocketState,
+        StoredVolume, WriterChange, list_competitors,
     },
     coordinator::IoReply,
     id::{Incarnation, Name, OwnerId},
@@ -20,6 +20,7 @@ use mirrorvol_core::{
 use super::{
     World,
     guest::Socket,
+    is_attached,
     owner::{ModelOwner, OwnerEvent},
 };
 use crate::{
@@ -42,6 +43,8 @@ pub struct Gateway {
     pub is_paused: bool,
     pub is_metadata_blocked: bool,
     process: Option<GatewayProcess>,
+    /// The file on the gateway's host, while no process runs.
+    saved_writer_changes: Vec<WriterChange>,
 }
 
 struct GatewayProcess {
@@ -54,12 +57,19 @@ struct GatewayProcess {
     owner: Option<ModelOwner>,
     call: Option<Call>,
     watched_revision: i64,
+    saved_writer_changes: Vec<WriterChange>,
 }
 
 impl Gateway {
     pub fn new(index: usize) -> Self {
         let name = create_name(format!("gateway{index}"));
-        Self { name, is_paused: false, is_metadata_blocked: false, process: None }
+        Self {
+            name,
+            is_paused: false,
+            is_metadata_blocked: false,
+            process: None,
+            saved_writer_changes: Vec::new(),
+        }
     }
 
     pub fn has_sockets(&self) -> bool {
@@ -75,7 +85,8 @@ impl Gateway {
         self.process.get_or_insert_with(|| GatewayProcess {
             name: self.name.clone(),
             incarnation: Incarnation(world.generate_id()),
-            manager: AttachmentManager::new(self.name.clone()),
+            manager: AttachmentManager::new(self.name.clone(), self.saved_writer_changes.clone()),
+            saved_writer_changes: self.saved_writer_changes.clone(),
             requests: RequestTable::default(),
             backlog: VecDeque::new(),
             sockets: BTreeMap::new(),
@@ -87,6 +98,7 @@ impl Gateway {
 
     pub fn kill_process(&mut self, world: &mut World) {
         let Some(process) = self.process.take() else { return };
+        self.saved_writer_changes = process.saved_writer_changes;
         let sockets = process.sockets.values().chain(&process.backlog);
         sockets.for_each(|socket| socket.close_socket(CloseCause::Gateway));
         if let Some(Call::Swap(revision, record)) = process.call {
@@ -139,8 +151,18 @@ impl GatewayProcess {
     fn serve_sockets(&mut self, world: &mut World) {
         if let Some(socket) = self.backlog.pop_front() {
             let (id, new_id) = (ConnectionId(world.generate_id()), world.generate_attachment_id());
-            self.manager.open_connection(id, socket.client.clone(), new_id, world.now);
+            self.manager.open_connection(
+                id,
+                socket.client.clone(),
+                socket.get_writer_scope(),
+                new_id,
+                world.now,
+            );
             self.sockets.insert(id, socket);
+            self.report_exits(world);
+        }
+        for id in self.manager.list_rivals().into_iter().filter(|id| self.sockets[id].is_held()) {
+            self.manager.handle_probe_answer(id, world.now);
         }
         for (id, socket) in self.sockets.clone() {
             // The requests in an abandoned socket arrive late, after their resent copies.
@@ -160,6 +182,11 @@ impl GatewayProcess {
                 self.remove_socket(id);
             }
         }
+    }
+
+    fn report_exits(&mut self, world: &World) {
+        let exited_processes = select_exited(self.manager.list_unconnected_processes(), world);
+        self.manager.handle_process_exits(&exited_processes, world.now);
     }
 
     fn remove_socket(&mut self, id: ConnectionId) {
@@ -183,8 +210,8 @@ impl GatewayProcess {
                     world.coverage.count_state("gateway: requests recalled");
                 }
                 self.owner = None;
-                self.requests.recall_requests();
-                self.manager.handle_owner_close(reason, world.now);
+                let has_answered_read = self.requests.recall_requests();
+                self.manager.handle_owner_close(reason, has_answered_read, world.now);
             }
         }
     }
@@ -233,10 +260,8 @@ impl GatewayProcess {
             }
             Some(Call::SwapAnswer(outcome)) => self.manager.handle_swap_outcome(outcome, now),
         }
-        if self.call.is_none()
-            && self.manager.iter_unconnected().any(|it| has_exited(&it.client, world))
-        {
-            self.manager.schedule_read(now);
+        if self.call.is_none() {
+            self.report_exits(world);
         }
     }
 
@@ -246,6 +271,8 @@ impl GatewayProcess {
         let find_registration =
             |name: &Name| Some((name.clone(), *metadata.registrations.get(name)?));
         let iter_own = || metadata.get_attachments().iter_on_gateway(&self.name);
+        let mut processes = self.manager.list_known_processes();
+        processes.extend(iter_own().flat_map(Attachment::iter_processes).cloned());
         let socket = SocketState::Listening { path: String::new() };
         Observation {
             rebuilt_at_ms: Some(0),
@@ -255,10 +282,7 @@ impl GatewayProcess {
                 .flatten()
                 .filter_map(find_registration)
                 .collect(),
-            exited_ids: iter_own()
-                .filter(|it| has_exited(&it.client, world))
-                .map(|it| it.id)
-                .collect(),
+            exited_processes: select_exited(processes, world),
             sockets: iter_own()
                 .filter(|it| it.is_explicit())
                 .map(|it| (it.id, socket.clone()))
@@ -298,10 +322,36 @@ impl GatewayProcess {
                 self.requests.stop_forwarding();
                 self.owner.as_mut().expect("the volume is owned").is_releasing = true;
             }
+            Action::SaveWriterChanges(changes) => self.saved_writer_changes = changes,
             Action::Accept { connection, access, .. } => {
                 let socket = self.sockets[&connection].clone();
-                world.record_line(format_args!("{name}: accept {} {access:?}", socket.client));
+                world.record_line(format_args!("{name}: accept {} {access:?}", socket.guest));
+                // A duplicate shares its guest's permits to write beside other clients.
+                let writers = (self.sockets.values().filter(|other| other.is_writable()))
+                    .filter(|other| !socket.is_duplicate || other.client == socket.client);
+                world.oracle.check_export(
+                    socket.guest,
+                    &name,
+                    access,
+                    writers.map(|it| it.guest),
+                )?;
                 socket.access.set(Some(access));
+                if socket.is_duplicate {
+                    // With a writable export it took the guest's role, which the gateway cannot notice.
+                    let is_second = access == Access::ReadOnly
+                        && self
+                            .sockets
+                            .values()
+                            .any(|it| it.client == socket.client && it.is_writable());
+                    if is_second {
+                        world.coverage.count_state("guest: second TCP client");
+                    }
+                    socket.close_socket(if is_second {
+                        CloseCause::Client
+                    } else {
+                        CloseCause::Gateway
+                    });
+                }
                 self.edit_requests(|table, sink| table.add_connection(connection, socket, sink));
             }
             Action::Close { connection, refusal } => {
@@ -315,16 +365,23 @@ impl GatewayProcess {
     /// No fault of the metadata store or the controller may close an attached client's connection.
     fn check_closure(&self, socket: &Socket, refusal: &Refusal, world: &mut World) -> CheckResult {
         let (name, client) = (&self.name, &socket.client);
-        world.record_line(format_args!("{name}: close {client}: {refusal}"));
+        world.record_line(format_args!("{name}: close {}: {refusal}", socket.guest));
         if *refusal == Refusal::Fenced {
             world.coverage.count_state("guest: fenced");
         }
-        let is_attached =
-            world.metadata.get_attachments().iter_active().any(|it| it.client == *client);
+        let is_attached = is_attached(world.metadata.get_attachments(), name, client, socket.guest);
         let is_accepted = socket.access.get().is_some();
         let was_suspended = world.has_had_takeover && *refusal == Refusal::Fenced;
+        // The gateway fences a second writer of a socket itself if the record did not name it yet.
+        let entry = world.metadata.get_attachments().find_by_client(name, client);
+        let is_unrecorded_writer = socket.access.get() == Some(Access::ReadWrite)
+            && entry.is_some_and(|entry| {
+                entry.is_explicit() && entry.iter_processes().all(|it| it.pid != socket.guest)
+            });
+        let has_lost_sharing =
+            world.has_had_sharing && is_unrecorded_writer && *refusal == Refusal::Fenced;
         ensure!(
-            !(is_accepted && is_attached) || was_suspended,
+            !(is_accepted && is_attached) || was_suspended || has_lost_sharing,
             Unavailable,
             "{name} closed {client}: {refusal}"
         );
@@ -332,6 +389,7 @@ impl GatewayProcess {
     }
 }
 
-fn has_exited(client: &ClientIdentity, world: &World) -> bool {
-    matches!(client, ClientIdentity::Process(it) if !world.oracle.running_guests.contains(&it.pid))
+fn select_exited(mut processes: Vec<ProcessIdentity>, world: &World) -> Vec<ProcessIdentity> {
+    processes.retain(|process| !world.oracle.running_guests.contains(&process.pid));
+    processes
 }

@@ -9,7 +9,9 @@ use std::{
 };
 
 use mirrorvol_core::{
-    attachment::{Access, ClientConnection, ClientIdentity, CloseCause},
+    attachment::{
+        Access, ClientConnection, ClientIdentity, CloseCause, ProcessIdentity, WriterScope,
+    },
     coordinator::{IoError, IoReply, IoRequest},
 };
 
@@ -24,6 +26,7 @@ const BLOCK_COUNT: u64 = 3;
 
 /// One connection. A request's tag is its block.
 pub struct Socket {
+    pub guest: GuestId,
     pub client: ClientIdentity,
     pub unread_requests: RefCell<VecDeque<(u64, IoRequest)>>,
     replies: RefCell<Vec<(u64, Result<IoReply, IoError>)>>,
@@ -31,11 +34,46 @@ pub struct Socket {
     pub access: Cell<Option<Access>>,
     pub close_cause: Cell<Option<CloseCause>>,
     pub is_abandoned: Cell<bool>,
-    /// The guest may abandon the connection without the gateway noticing, as over TCP.
-    can_be_lost: bool,
+    /// A second TCP client with the identity of a guest. It disconnects once it has an export.
+    pub is_duplicate: bool,
+}
+
+pub fn build_process(pid: GuestId) -> ProcessIdentity {
+    ProcessIdentity { boot_id: String::new(), pid, start_ticks: 0 }
 }
 
 impl Socket {
+    pub fn new(guest: GuestId, client: ClientIdentity, is_duplicate: bool) -> Self {
+        let (unread_requests, replies, access, close_cause, is_abandoned) = Default::default();
+        Self {
+            guest,
+            client,
+            unread_requests,
+            replies,
+            access,
+            close_cause,
+            is_abandoned,
+            is_duplicate,
+        }
+    }
+
+    pub fn get_writer_scope(&self) -> WriterScope {
+        match self.client {
+            ClientIdentity::Explicit { .. } => WriterScope::Process(build_process(self.guest)),
+            ClientIdentity::Process(_) => WriterScope::Attachment,
+            ClientIdentity::Network { .. } => WriterScope::Connection,
+        }
+    }
+
+    /// Returns whether the guest holds the connection, and may write on it.
+    pub fn is_writable(&self) -> bool {
+        self.access.get() == Some(Access::ReadWrite) && self.is_held()
+    }
+
+    pub fn is_held(&self) -> bool {
+        !self.is_disconnected() && !self.is_abandoned.get()
+    }
+
     pub fn close_socket(&self, cause: CloseCause) {
         self.close_cause.set(self.close_cause.get().or(Some(cause)));
     }
@@ -48,10 +86,6 @@ impl ClientConnection for Socket {
 
     fn is_disconnected(&self) -> bool {
         self.close_cause.get().is_some()
-    }
-
-    fn get_exclusive_client(&self) -> Option<&ClientIdentity> {
-        self.can_be_lost.then_some(&self.client)
     }
 
     fn close_connection(&self, _: &str) {
@@ -87,6 +121,8 @@ pub struct Guest {
     pub identity: ClientIdentity,
     pub gateway_index: usize,
     pub is_idle: bool,
+    /// Closing the last connection would give its attachment, or its socket, to another guest.
+    pub keeps_last_connection: bool,
     pub last_reply_time: Duration,
     /// The first carries the requests. A second is a spare, as the kernel's client may have.
     sockets: VecDeque<Rc<Socket>>,
@@ -106,6 +142,7 @@ impl Guest {
         let can_lose_connection = matches!(identity, ClientIdentity::Network { .. });
         Self {
             id,
+            keeps_last_connection: matches!(identity, ClientIdentity::Process(_)),
             identity,
             gateway_index,
             is_idle: false,
@@ -117,17 +154,19 @@ impl Guest {
         }
     }
 
+    pub fn has_sockets(&self) -> bool {
+        self.sockets.iter().any(|socket| socket.is_held())
+    }
+
     pub fn close_sockets(&mut self) {
         self.sockets.drain(..).for_each(|socket| socket.close_socket(CloseCause::Client));
     }
 
-    /// Gives the first connection up, as after a timeout. A process keeps its last one, because
-    /// closing that ends its attachment.
+    /// Gives the first connection up, as after a timeout.
     pub fn abandon_connection(&mut self) {
         let is_open =
             |socket: &Rc<Socket>| socket.access.get().is_some() && !socket.is_disconnected();
-        let is_process = matches!(self.identity, ClientIdentity::Process(_));
-        if (!is_process || self.sockets.get(1).is_some_and(is_open))
+        if (!self.keeps_last_connection || self.sockets.get(1).is_some_and(is_open))
             && let Some(socket) = self.remove_first_socket()
             && !self.can_lose_connection
         {
@@ -152,17 +191,7 @@ impl Guest {
         }
         let needs_spare = self.sockets.len() < self.connection_count && world.rng.u8(..50) == 0;
         if self.sockets.is_empty() || needs_spare {
-            let (unread_requests, replies, access, close_cause, is_abandoned) = Default::default();
-            let (client, can_be_lost) = (self.identity.clone(), self.can_lose_connection);
-            let socket = Socket {
-                client,
-                unread_requests,
-                replies,
-                access,
-                close_cause,
-                is_abandoned,
-                can_be_lost,
-            };
+            let socket = Socket::new(self.id, self.identity.clone(), false);
             self.sockets.extend(gateway.connect_socket(socket));
         }
         let Some(socket) = self.sockets.front().cloned() else { return Ok(()) };

@@ -69,7 +69,8 @@ impl Metadata {
     pub fn create_volume(&mut self, id: VolumeId) {
         let StoredVolume::Missing(attachments) = self.volume.clone() else { return };
         let volume = VolumeDescriptor::new(id, 1 << 20, ChecksumKey(1));
-        let record = VolumeRecord::new(create_name("volume".into()), volume, 2, []);
+        let nodes = (0..3).map(|index| create_name(format!("node{index}")));
+        let record = VolumeRecord::new(create_name("volume".into()), volume, 2, nodes);
         self.swap_record(self.revision, VolumeRecord { attachments, ..record });
     }
 

@@ -4,6 +4,7 @@
 //! the production commands. The replication below them is a model, `owner::ModelOwner`, with the
 //! guarantees that `swarm` checks for the production coordinator.
 
+mod controller;
 mod disruptions;
 mod gateway;
 mod guest;
@@ -14,9 +15,19 @@ mod owner;
 use std::time::Duration;
 
 use fastrand::Rng;
-use mirrorvol_core::{attachment::ClientIdentity, id::AttachmentId, record::VolumeRecord};
+use mirrorvol_core::{
+    attachment::{Access, Attachments, ClientIdentity},
+    id::{AttachmentId, Name},
+    record::VolumeRecord,
+};
 
-use self::{gateway::Gateway, guest::Guest, metadata::Metadata, oracle::Oracle};
+use self::{
+    controller::{Controller, Promise},
+    gateway::Gateway,
+    guest::Guest,
+    metadata::Metadata,
+    oracle::{GuestId, Oracle},
+};
 use crate::{
     simulation::Coverage,
     swarm::Outcome,
@@ -38,6 +49,10 @@ struct World {
     oracle: Oracle,
     /// A gateway may then see an attachment as suspended that is active again.
     has_had_takeover: bool,
+    has_had_migration: bool,
+    has_had_sharing: bool,
+    /// From `volume share` until its revocation has taken effect.
+    is_sharing_in_effect: bool,
     last_id: u64,
 }
 
@@ -58,8 +73,11 @@ impl World {
 
 struct Run {
     world: World,
+    controller: Controller,
     gateways: Vec<Gateway>,
     guests: Vec<Guest>,
+    /// The attachment, its access and the promise of the last `volume detach`.
+    last_detach: Option<(Option<AttachmentId>, Option<Access>, Promise)>,
 }
 
 /// Runs `seed`, writing to `trace`. The result depends on nothing else.
@@ -72,10 +90,19 @@ pub fn run_attachment_seed(seed: u64, trace: Trace) -> (Outcome, Coverage) {
         metadata: Metadata::default(),
         oracle: Oracle::default(),
         has_had_takeover: false,
+        has_had_migration: false,
+        has_had_sharing: false,
+        is_sharing_in_effect: false,
         last_id: 0,
     };
     let gateways = (0..GATEWAY_COUNT).map(Gateway::new).collect();
-    let mut run = Run { world, gateways, guests: Vec::new() };
+    let mut run = Run {
+        world,
+        controller: Controller::default(),
+        gateways,
+        guests: Vec::new(),
+        last_detach: None,
+    };
     let result = catch_panic(|| {
         run.run_with_disruptions()?;
         run.check_recovery()
@@ -97,7 +124,8 @@ impl Run {
     }
 
     fn run_step(&mut self) -> CheckResult {
-        let Self { world, gateways, guests } = self;
+        let Self { world, controller, gateways, guests, .. } = self;
+        controller.run_step(world)?;
         world.now += Duration::from_millis(world.rng.u64(..20));
         if guests.is_empty() || world.rng.u8(..4) > 0 {
             let index = world.rng.usize(..GATEWAY_COUNT);
@@ -125,7 +153,7 @@ impl Run {
         })?;
         self.run_until("no exited process has an attachment or a fence", |run| {
             let mut attachments = run.world.metadata.get_attachments().iter_all();
-            !attachments.any(|entry| matches!(entry.client, ClientIdentity::Process(_)))
+            attachments.all(|entry| entry.iter_processes().next().is_none())
         })?;
         self.detach_clients(None);
         self.world.metadata.update_record(VolumeRecord::remove_client_fences);
@@ -143,7 +171,18 @@ impl Run {
     }
 
     fn has_active_attachment(&self, guest: &Guest) -> bool {
-        let mut attachments = self.world.metadata.get_attachments().iter_active();
-        attachments.any(|entry| entry.client == guest.identity)
+        let gateway = &self.gateways[guest.gateway_index].name;
+        is_attached(self.world.metadata.get_attachments(), gateway, &guest.identity, guest.id)
     }
+}
+
+fn is_attached(
+    attachments: &Attachments,
+    gateway: &Name,
+    client: &ClientIdentity,
+    guest: GuestId,
+) -> bool {
+    attachments.find_by_client(gateway, client).is_some_and(|entry| {
+        entry.is_active() && !entry.writers.iter().any(|it| it.is_fenced && it.process.pid == guest)
+    })
 }

@@ -4,7 +4,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use mirrorvol_core::id::VolumeId;
+use mirrorvol_core::{
+    attachment::Access,
+    id::{Name, VolumeId},
+};
 
 use crate::violation::{CheckResult, ensure};
 
@@ -28,6 +31,8 @@ pub struct Oracle {
     /// The volume that each guest has reached.
     guest_volumes: BTreeMap<GuestId, VolumeId>,
     writers: BTreeSet<GuestId>,
+    /// The gateways from which each guest has had a writable export.
+    writable_exports: BTreeSet<(GuestId, Name)>,
     /// Guests after whom another has written without a permit, or whom the operator has detached.
     displaced_guests: BTreeSet<GuestId>,
     /// Guests for which the operator has run `volume unfence`, and so waived the checks.
@@ -52,9 +57,45 @@ impl Oracle {
         }
     }
 
-    /// `volume detach` has returned, so no guest that has used the volume may reach it again.
-    pub fn note_detach(&mut self) {
-        self.displaced_guests.extend(self.guest_volumes.keys());
+    /// `volume share --revoke` has succeeded, so the next guest that writes is the only writer.
+    pub fn forget_permits(&mut self) {
+        self.permitted_pairs.clear();
+        self.writers.clear();
+    }
+
+    pub fn list_served_guests(&self) -> Vec<GuestId> {
+        self.guest_volumes.keys().copied().collect()
+    }
+
+    /// `volume detach` has succeeded for `guests`.
+    pub fn note_detach(&mut self, guests: &[GuestId]) {
+        self.displaced_guests.extend(guests);
+    }
+
+    /// `gateway` gives `guest` an export, while `connected_writers` hold writable ones there.
+    pub fn check_export(
+        &mut self,
+        guest: GuestId,
+        gateway: &Name,
+        access: Access,
+        mut connected_writers: impl Iterator<Item = GuestId>,
+    ) -> CheckResult {
+        if access == Access::ReadOnly {
+            ensure!(
+                !self.writable_exports.contains(&(guest, gateway.clone()))
+                    || self.unfenced_guests.contains(&guest)
+                    || self.exited_guests.contains(&guest),
+                Unavailable,
+                "guest {guest} was a writer, and got a read-only export"
+            );
+            return Ok(());
+        }
+        self.writable_exports.insert((guest, gateway.clone()));
+        let is_rival =
+            |&other: &_| other != guest && !self.permitted_pairs.contains(&(guest, other));
+        let rival = connected_writers.find(is_rival);
+        ensure!(rival.is_none(), ForeignAccess, "guests {guest} and {rival:?} can both write");
+        Ok(())
     }
 
     pub fn note_unfence(&mut self) {

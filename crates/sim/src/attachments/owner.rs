@@ -1,12 +1,14 @@
-//! A model of the coordinator: it acquires the record, fences the replicas, and then executes
-//! requests in order until a later epoch fences it.
+//! A model of the coordinator: it acquires the record, fences the replicas, commits a generation, and
+//! then executes requests in order until a later epoch fences it.
 
 use std::{collections::VecDeque, time::Duration};
 
 use mirrorvol_core::{
     attachment::RequestSink,
     coordinator::{CloseReason, IoRequest, RequestId},
-    record::{Availability, Owner, SwapOutcome, VolumeRecord},
+    id::{DiskId, Incarnation, InstanceId},
+    lineage::{ChangeReason, Generation, Member, Position},
+    record::{Assignment, Availability, Floor, Owner, SwapOutcome, VolumeRecord},
 };
 
 use super::{World, guest::decode_request};
@@ -25,9 +27,34 @@ pub struct ModelOwner {
     pub is_releasing: bool,
     /// The revision that the acquiring swap expects, until it has succeeded.
     pub expected_revision: Option<i64>,
+    has_fenced_replicas: bool,
     unsequenced: VecDeque<(RequestId, IoRequest)>,
     /// Requests that have taken effect, and have no reply yet.
     unacknowledged: VecDeque<RequestId>,
+}
+
+fn owns_head(record: &VolumeRecord) -> bool {
+    record.head.as_ref().is_some_and(|head| head.epoch == record.epoch)
+}
+
+fn commit_generation(record: &mut VolumeRecord) {
+    let build_member = |Assignment { node, .. }: &Assignment| Member {
+        node: node.clone(),
+        disk_id: DiskId(1),
+        incarnation: Incarnation(1),
+        instance: InstanceId(1),
+    };
+    let (parent, members) = (record.head.as_ref(), record.assignments.iter().map(build_member));
+    let reason = ChangeReason::Created;
+    record.head = Some(Generation::new(parent, 0, record.epoch, members.collect(), reason, 0));
+}
+
+fn release_record(record: &mut VolumeRecord) {
+    record.owner = None;
+    if owns_head(record) {
+        let position = Position { generation: record.get_head_id(), sequence: 0 };
+        record.floor = Floor { position, is_sealed: true };
+    }
 }
 
 impl RequestSink for ModelOwner {
@@ -51,6 +78,7 @@ impl ModelOwner {
             availability: Availability::Starting,
             is_releasing: false,
             expected_revision: Some(expected_revision),
+            has_fenced_replicas: false,
             unsequenced: VecDeque::new(),
             unacknowledged: VecDeque::new(),
         }
@@ -75,8 +103,14 @@ impl ModelOwner {
                 OwnerEvent::Closed(CloseReason::Fenced)
             }
             Some(_) if self.is_releasing && !self.is_busy() => {
-                metadata.update_record(|record| record.owner = None);
+                metadata.update_record(release_record);
                 OwnerEvent::Closed(CloseReason::Released)
+            }
+            Some(record) if self.has_fenced_replicas && !owns_head(record) => {
+                metadata.update_record(commit_generation);
+                self.record.clone_from(metadata.get_record().expect("it was just written"));
+                self.availability = Availability::Writable;
+                OwnerEvent::Status
             }
             Some(record) => {
                 self.record.clone_from(record);
@@ -88,11 +122,19 @@ impl ModelOwner {
     /// Performs one exchange with the replicas, after the acquiring swap.
     pub fn contact_replicas(&mut self, world: &mut World) -> CheckResult<OwnerEvent> {
         let (volume, epoch) = (self.record.volume.id, self.record.epoch);
+        // Nodes that are slow, or that a successor has fenced, leave a takeover without a proof.
+        if self.availability == Availability::Starting && world.rng.u8(..20) == 0 {
+            self.availability = Availability::Unavailable { waiting_for: Vec::new() };
+            return Ok(OwnerEvent::Status);
+        }
         world.oracle.raise_fence(volume, epoch);
         if world.oracle.fence_epochs[&volume] > epoch {
             return Ok(OwnerEvent::Closed(CloseReason::Fenced));
         }
-        self.availability = Availability::Writable;
+        self.has_fenced_replicas = true;
+        if self.availability != Availability::Writable {
+            return Ok(OwnerEvent::Status);
+        }
         if world.rng.bool() {
             return Ok(self
                 .unacknowledged

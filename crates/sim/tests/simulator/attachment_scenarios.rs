@@ -5,7 +5,7 @@ use std::time::Duration;
 use mirrorvol_core::{
     attachment::{
         Action, AttachmentManager, ClientIdentity, CloseCause, ConnectionId, Observation,
-        StoredVolume,
+        StoredVolume, WriterScope,
     },
     block::ChecksumKey,
     id::{AttachmentId, Incarnation, Name, OwnerId, VolumeId},
@@ -25,12 +25,23 @@ fn no_guest_reaches_a_volume_that_it_has_lost() {
         );
     }
     for state in [
+        "controller: revocation unconfirmed",
+        "guest: second TCP client",
         "gateway: requests recalled",
         "guest: fenced",
         "guest: read-only",
         "guest: requests resent",
     ] {
         assert!(coverage.get_count(state) > SEED_COUNT / 10, "too few seeds reached {state:?}");
+    }
+}
+
+#[test]
+fn seeds_that_reach_rare_states_pass() {
+    // They revoke the sharing of a socket, and refuse a process that moves to another gateway.
+    for seed in [11_881, 47_085] {
+        let (failures, _) = run_seeds(run_attachment_seed, seed..seed + 1, 1);
+        assert!(failures.is_empty(), "{failures:?}");
     }
 }
 
@@ -53,8 +64,14 @@ fn client_is_not_accepted_while_a_delayed_swap_can_end_its_attachment() {
     let (name, now): (Name, _) = ("gateway".parse().unwrap(), Duration::ZERO);
     let volume = VolumeDescriptor::new(VolumeId(1), 4096, ChecksumKey(1));
     let client = ClientIdentity::Network { address: [127, 0, 0, 1].into(), certificate: None };
-    let mut manager = AttachmentManager::new(name.clone());
-    manager.open_connection(ConnectionId(1), client.clone(), AttachmentId(1), now);
+    let mut manager = AttachmentManager::new(name.clone(), Vec::new());
+    manager.open_connection(
+        ConnectionId(1),
+        client.clone(),
+        WriterScope::Connection,
+        AttachmentId(1),
+        now,
+    );
     let action = answer_read(&mut manager, &VolumeRecord::new(name.clone(), volume, 2, []), now);
     let Some(Action::Acquire { record, .. }) = action else { panic!("{action:?}") };
     let owner =
@@ -67,7 +84,7 @@ fn client_is_not_accepted_while_a_delayed_swap_can_end_its_attachment() {
     manager.close_connection(ConnectionId(1), CloseCause::Client, now);
     assert!(matches!(answer_read(&mut manager, &record, now), Some(Action::SwapRecord { .. })));
     manager.handle_swap_outcome(SwapOutcome::Unknown, now);
-    manager.open_connection(ConnectionId(2), client, AttachmentId(2), now);
+    manager.open_connection(ConnectionId(2), client, WriterScope::Connection, AttachmentId(2), now);
     // The read shows the attachment, but only a write keeps the delayed swap from succeeding.
     assert!(matches!(answer_read(&mut manager, &record, now), Some(Action::SwapRecord { .. })));
     let now = Duration::from_secs(5);

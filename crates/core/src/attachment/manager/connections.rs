@@ -2,9 +2,15 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use super::{CloseCause, ConnectionId};
+use super::{
+    CloseCause, ConnectionId, WriterScope,
+    writers::{WriterChanges, WriterEvent},
+};
 use crate::{
-    attachment::{Attachment, AttachmentState, Attachments, ClientIdentity, Refusal},
+    attachment::{
+        Access, Attachment, AttachmentState, Attachments, ClientIdentity, ProcessIdentity, Refusal,
+        table::MAX_ATTACHMENT_COUNT,
+    },
     id::{AttachmentId, Name},
 };
 
@@ -32,7 +38,10 @@ pub enum Stage {
 /// A connection that is neither accepted nor refused yet.
 pub struct Opening {
     pub client: ClientIdentity,
+    pub scope: WriterScope,
     pub new_id: AttachmentId,
+    /// The client has had an entry on another gateway, which that of `new_id` may replace.
+    pub is_moving: bool,
     pub stage: Stage,
     /// From this time on, the cached record may stand in for a read.
     pub refresh_deadline: Duration,
@@ -44,10 +53,17 @@ pub struct Opening {
 }
 
 impl Opening {
-    pub fn new(client: ClientIdentity, new_id: AttachmentId, now: Duration) -> Self {
+    pub fn new(
+        client: ClientIdentity,
+        scope: WriterScope,
+        new_id: AttachmentId,
+        now: Duration,
+    ) -> Self {
         Self {
             client,
+            scope,
             new_id,
+            is_moving: false,
             stage: Stage::Arrived,
             refresh_deadline: now + REFRESH_TIMEOUT,
             deadline: now + OPEN_TIMEOUT,
@@ -81,11 +97,20 @@ impl Opening {
     }
 }
 
+struct AcceptedConnection {
+    attachment_id: AttachmentId,
+    scope: WriterScope,
+    access: Access,
+    /// The latest time at which the client's host is known to have held the connection.
+    answer_time: Duration,
+}
+
 #[derive(Default)]
 pub struct Connections {
     pub openings: BTreeMap<ConnectionId, Opening>,
-    accepted: BTreeMap<ConnectionId, AttachmentId>,
-    /// Attachments without a connection that the record still has to end or suspend.
+    pub writer_changes: WriterChanges,
+    accepted: BTreeMap<ConnectionId, AcceptedConnection>,
+    /// How the attachments without a connection lost it. The record ends or suspends some of them.
     departures: BTreeMap<AttachmentId, CloseCause>,
 }
 
@@ -99,55 +124,189 @@ impl Connections {
     }
 
     pub fn is_connected(&self, attachment: &Attachment) -> bool {
-        self.accepted.values().any(|&id| id == attachment.id)
+        self.accepted.values().any(|accepted| accepted.attachment_id == attachment.id)
             || self.openings.values().any(|opening| opening.client == attachment.client)
     }
 
-    pub fn accept_connection(&mut self, connection: ConnectionId, id: AttachmentId) {
-        self.openings.remove(&connection);
-        self.accepted.insert(connection, id);
-        self.departures.remove(&id);
+    fn has_writable_connection(&self, id: AttachmentId, process: &ProcessIdentity) -> bool {
+        self.find_writable(id, &WriterScope::Process(process.clone())).is_some()
+    }
+
+    fn find_writable(
+        &self,
+        id: AttachmentId,
+        scope: &WriterScope,
+    ) -> Option<(&ConnectionId, &AcceptedConnection)> {
+        let expected = (id, scope, Access::ReadWrite);
+        self.accepted.iter().find(|(_, it)| (it.attachment_id, &it.scope, it.access) == expected)
+    }
+
+    /// Returns the writers of the socket of `entry` that have no writable connection.
+    pub fn list_unconnected_writers(
+        &self,
+        entry: &Attachment,
+        is_shared: bool,
+    ) -> Vec<ProcessIdentity> {
+        let writers = self.writer_changes.list_writers(entry, is_shared).into_iter();
+        let processes = writers.map(|writer| writer.process);
+        processes.filter(|process| !self.has_writable_connection(entry.id, process)).collect()
+    }
+
+    /// Returns the writable connection whose end or answer decides the access of `opening`.
+    pub fn find_rival(&self, opening: &Opening, entry: &Attachment) -> Option<ConnectionId> {
+        let rival = self.find_writable(entry.id, &WriterScope::Connection);
+        rival.filter(|_| opening.scope == WriterScope::Connection).map(|(&id, _)| id)
+    }
+
+    pub fn note_answer(&mut self, connection: ConnectionId, time: Duration) {
+        if let Some(accepted) = self.accepted.get_mut(&connection) {
+            accepted.answer_time = time;
+        }
+    }
+
+    /// `Err(EarlierConnection)` may end without an operator.
+    pub fn decide_access(
+        &self,
+        opening: &Opening,
+        entry: &Attachment,
+        is_shared: bool,
+    ) -> Result<Access, Refusal> {
+        if let Some(rival) = self.find_rival(opening, entry) {
+            // QEMU would stay read-only if the rival were its own lost connection.
+            let is_held = self.accepted[&rival].answer_time > opening.start_time;
+            return is_held.then_some(Access::ReadOnly).ok_or(Refusal::EarlierConnection);
+        }
+        let WriterScope::Process(process) = &opening.scope else { return Ok(entry.access) };
+        let writers = self.writer_changes.list_writers(entry, is_shared);
+        match writers.iter().find(|writer| writer.process == *process) {
+            Some(writer) if writer.is_fenced => Err(Refusal::Fenced),
+            None if !is_shared && writers.iter().any(|it| !it.is_fenced) => Ok(Access::ReadOnly),
+            None if writers.len() >= MAX_ATTACHMENT_COUNT => Err(Refusal::TooManyAttachments),
+            _ => Ok(entry.access),
+        }
+    }
+
+    /// Returns whether the record needs a change.
+    pub fn accept_connection(
+        &mut self,
+        connection: ConnectionId,
+        entry: &Attachment,
+        access: Access,
+    ) -> bool {
+        let Opening { scope, .. } = self.openings.remove(&connection).expect("it is opening");
+        if access == entry.access {
+            self.departures.remove(&entry.id);
+        }
+        let mut is_new_writer = false;
+        if let (WriterScope::Process(process), Access::ReadWrite) = (&scope, access) {
+            let writers = self.writer_changes.list_writers(entry, true);
+            is_new_writer = writers.iter().all(|writer| writer.process != *process);
+            if is_new_writer {
+                self.writer_changes.add_change(entry.id, process.clone(), WriterEvent::Admitted);
+            }
+        }
+        let (attachment_id, answer_time) = (entry.id, Duration::ZERO);
+        let accepted = AcceptedConnection { attachment_id, scope, access, answer_time };
+        self.accepted.insert(connection, accepted);
+        is_new_writer
     }
 
     /// Returns whether the record may need a change.
     pub fn remove_connection(&mut self, connection: ConnectionId, cause: CloseCause) -> bool {
         if let Some(opening) = self.openings.remove(&connection) {
-            // If an attachment was created for this connection, its client never got the volume.
-            return self.note_departure(opening.new_id, CloseCause::Client);
+            // An attachment that was created for this connection ends, unless it is all that would
+            // fence a client that has used the volume through another gateway.
+            let cause = if opening.is_moving { CloseCause::Gateway } else { CloseCause::Client };
+            return self.note_departure(opening.new_id, cause);
         }
-        self.accepted.remove(&connection).is_some_and(|id| self.note_departure(id, cause))
+        let Some(AcceptedConnection { attachment_id: id, scope, access, .. }) =
+            self.accepted.remove(&connection)
+        else {
+            return false;
+        };
+        match scope {
+            // The connections may be those of two clients, of which one will come back.
+            WriterScope::Connection => {
+                let noted = self.departures.entry(id).or_insert(cause);
+                *noted = cause.max(*noted);
+            }
+            WriterScope::Process(process)
+                if (access, cause) == (Access::ReadWrite, CloseCause::Client)
+                    && !self.has_writable_connection(id, &process) =>
+            {
+                self.writer_changes.add_change(id, process, WriterEvent::Disconnected);
+                return true;
+            }
+            WriterScope::Process(_) | WriterScope::Attachment => {}
+        }
+        self.note_departure(id, cause)
     }
 
     fn note_departure(&mut self, id: AttachmentId, cause: CloseCause) -> bool {
-        let is_last = self.accepted.values().all(|&other| other != id);
+        let is_last = self.accepted.values().all(|other| other.attachment_id != id);
         if is_last {
             self.departures.entry(id).or_insert(cause);
         }
         is_last
     }
 
-    /// Removes and returns the accepted connections whose attachments are no longer active.
+    /// `nbd-client` exits once the kernel has its sockets, so a connection outweighs an exit.
+    pub fn note_writer_exits(
+        &mut self,
+        attachments: &Attachments,
+        gateway: &Name,
+        exited_processes: &[ProcessIdentity],
+    ) {
+        for entry in attachments.iter_on_gateway(gateway) {
+            let writers = self.list_unconnected_writers(entry, attachments.is_shared());
+            for process in writers.into_iter().filter(|it| exited_processes.contains(it)) {
+                self.writer_changes.add_change(entry.id, process, WriterEvent::Exited);
+            }
+        }
+    }
+
+    /// Removes and returns the accepted connections that `attachments` do not permit.
     pub fn remove_detached(&mut self, attachments: &Attachments) -> Vec<(ConnectionId, Refusal)> {
-        let find_state = |id| attachments.find_by_id(id).map(|entry| entry.state);
-        let detached =
-            self.accepted.extract_if(.., |_, id| find_state(*id) != Some(AttachmentState::Active));
-        let find_refusal = |id| find_state(id).map_or(Refusal::Detached, |_| Refusal::Fenced);
-        detached.map(|(connection, id)| (connection, find_refusal(id))).collect()
+        let find_refusal = |accepted: &AcceptedConnection| {
+            let Some(entry) = attachments.find_by_id(accepted.attachment_id) else {
+                return Some(Refusal::Detached);
+            };
+            let WriterScope::Process(process) = &accepted.scope else {
+                return (!entry.is_active()).then_some(Refusal::Fenced);
+            };
+            let writers = self.writer_changes.list_writers(entry, attachments.is_shared());
+            let writer = writers.iter().find(|writer| writer.process == *process);
+            if !entry.is_active() || writer.is_some_and(|writer| writer.is_fenced) {
+                Some(Refusal::Fenced)
+            } else {
+                // `volume attach --id` has created the attachment again.
+                (accepted.access == Access::ReadWrite && writer.is_none())
+                    .then_some(Refusal::Detached)
+            }
+        };
+        let detached: Vec<_> = (self.accepted.iter())
+            .filter_map(|(&connection, accepted)| Some((connection, find_refusal(accepted)?)))
+            .collect();
+        for (connection, _) in &detached {
+            self.remove_connection(*connection, CloseCause::Gateway);
+        }
+        detached
     }
 
-    /// Requires that no swap can still add an attachment to `attachments`.
-    pub fn forget_departures(&mut self, attachments: &Attachments) {
+    /// Requires that no swap can still change `attachments`.
+    pub fn forget_recorded_changes(&mut self, attachments: &Attachments) {
         self.departures.retain(|&id, _| attachments.find_by_id(id).is_some());
+        self.writer_changes.forget_recorded(attachments);
     }
 
-    /// Ends the attachments of clients that have left, and drops the fences of exited clients.
+    /// Ends the attachments of clients that have left, and drops the fences of exited clients. As in
+    /// `note_writer_exits`, a connection outweighs an exit.
     pub fn apply_departures(
         &self,
         attachments: &mut Attachments,
         gateway: &Name,
-        exited_ids: &[AttachmentId],
+        exited_processes: &[ProcessIdentity],
     ) {
-        // `nbd-client` exits once the kernel has its sockets, so a connection outweighs an exit.
         let is_idle = |entry: &Attachment| {
             entry.gateway == *gateway && !entry.is_explicit() && !self.is_connected(entry)
         };
@@ -156,7 +315,7 @@ impl Connections {
         };
         attachments.remove_entries(|entry| {
             is_idle(entry)
-                && (exited_ids.contains(&entry.id) || has_left(entry, CloseCause::Client))
+                && (entry.has_exited(exited_processes) || has_left(entry, CloseCause::Client))
         });
         attachments.suspend_entries(|entry| is_idle(entry) && has_left(entry, CloseCause::Timeout));
     }

@@ -1,7 +1,8 @@
 //! The attachment manager's inputs and outputs.
 
+pub use super::writers::WriterChange;
 use crate::{
-    attachment::{Access, Attachments, Refusal, SocketState},
+    attachment::{Access, Attachments, ProcessIdentity, Refusal, SocketState},
     id::{AttachmentId, Incarnation, Name},
     record::{StoredRecord, VolumeRecord},
 };
@@ -10,15 +11,28 @@ use crate::{
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ConnectionId(pub u64);
 
-/// Decides what becomes of an implicit attachment when its last connection ends.
-#[derive(Clone, Copy, Debug, PartialEq)]
+/// Which connections of a writing attachment get a writable export.
+#[derive(Clone, Debug, PartialEq)]
+pub enum WriterScope {
+    /// All of them, because the client's identity names one client.
+    Attachment,
+    /// Those of one process. This one has connected to the socket of an explicit attachment.
+    Process(ProcessIdentity),
+    /// One at a time. Another TCP connection with the same identity may be a second client's, or
+    /// replace a lost connection that can still deliver an old write.
+    Connection,
+}
+
+/// Decides what becomes of an implicit attachment when its last connection ends. A greater cause
+/// keeps more of the client's rights.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum CloseCause {
     /// The client is finished with the volume, and its attachment ends.
     Client,
-    /// The client will reconnect and resend, and its attachment stays.
-    Gateway,
     /// The client's host is dead or cut off, and its attachment is suspended.
     Timeout,
+    /// The client will reconnect and resend, and its attachment stays.
+    Gateway,
 }
 
 #[derive(Clone, Debug)]
@@ -44,8 +58,8 @@ pub struct Observation {
     pub is_registered: bool,
     /// The registered gateways among `list_competitors`.
     pub live_gateways: Vec<(Name, Incarnation)>,
-    /// This gateway's attachments whose processes have exited.
-    pub exited_ids: Vec<AttachmentId>,
+    /// Those that have exited, among `list_known_processes` and this gateway's entries.
+    pub exited_processes: Vec<ProcessIdentity>,
     /// The sockets of this gateway's explicit attachments.
     pub sockets: Vec<(AttachmentId, SocketState)>,
     /// Identifies the last `cluster rebuild`. `None` while the metadata store is not trusted.
@@ -77,6 +91,9 @@ pub enum Action {
     /// The former owner is fenced, so the connections' requests can go to this one.
     StartForwarding,
     Release,
+    /// Replaces what the next `AttachmentManager::new` for this volume gets, even after a crash of
+    /// the gateway. It need not survive a restart of the host.
+    SaveWriterChanges(Vec<WriterChange>),
     Accept {
         connection: ConnectionId,
         size_bytes: u64,

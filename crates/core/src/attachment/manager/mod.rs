@@ -11,6 +11,7 @@ mod cache;
 mod connections;
 mod interface;
 mod reconciliation;
+mod writers;
 
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
@@ -19,9 +20,10 @@ pub use interface::*;
 use self::{
     cache::{RecordCache, is_older},
     connections::{Connections, OPEN_TIMEOUT, Opening, Stage},
+    writers::WriterChanges,
 };
 use super::{
-    Attachment, ClientIdentity, Refusal,
+    Access, Attachment, ClientIdentity, ProcessIdentity, Refusal,
     admission::{get_owning_gateway, is_handover_requested},
 };
 use crate::{
@@ -72,12 +74,15 @@ pub struct AttachmentManager {
 }
 
 impl AttachmentManager {
-    pub fn new(gateway: Name) -> Self {
+    /// `writer_changes` are those of the last `Action::SaveWriterChanges` for the volume.
+    pub fn new(gateway: Name, writer_changes: Vec<WriterChange>) -> Self {
+        let mut connections = Connections::default();
+        connections.writer_changes = WriterChanges::new(writer_changes);
         Self {
             gateway,
             cache: RecordCache::default(),
             rebuilt_at_ms: 0,
-            connections: Connections::default(),
+            connections,
             ownership: Ownership::None,
             call: Call::None,
             read_time: None,
@@ -92,10 +97,11 @@ impl AttachmentManager {
         &mut self,
         connection: ConnectionId,
         client: ClientIdentity,
+        scope: WriterScope,
         new_id: AttachmentId,
         now: Duration,
     ) {
-        self.connections.openings.insert(connection, Opening::new(client, new_id, now));
+        self.connections.openings.insert(connection, Opening::new(client, scope, new_id, now));
         self.schedule_read(now);
     }
 
@@ -103,6 +109,32 @@ impl AttachmentManager {
         if self.connections.remove_connection(connection, cause) {
             self.schedule_read(now);
         }
+    }
+
+    /// Returns the connections that a new one waits for. The caller probes their clients' hosts.
+    pub fn list_rivals(&self) -> Vec<ConnectionId> {
+        let openings = self.connections.openings.values();
+        openings
+            .filter_map(|it| self.connections.find_rival(it, self.find_attachment(it)?))
+            .collect()
+    }
+
+    /// The client's host has acknowledged a packet of `connection` at `time` or later.
+    pub fn handle_probe_answer(&mut self, connection: ConnectionId, time: Duration) {
+        self.connections.note_answer(connection, time);
+    }
+
+    /// Handles the exits of some of `list_unconnected_processes`.
+    pub fn handle_process_exits(&mut self, processes: &[ProcessIdentity], now: Duration) {
+        if processes.is_empty() {
+            return;
+        }
+        // An owner serves a restarted guest even while the metadata store is down.
+        if let Ownership::Serving { .. } = self.ownership {
+            let attachments = self.cache.get_attachments();
+            self.connections.note_writer_exits(attachments, &self.gateway, processes);
+        }
+        self.schedule_read(now);
     }
 
     /// Tells whether requests wait for an ownership, and so for a handover during a migration.
@@ -113,7 +145,7 @@ impl AttachmentManager {
         self.has_waiting_requests = has_waiting_requests;
     }
 
-    /// Reads the volume no later than `time`, for example because a client has exited.
+    /// Reads the volume no later than `time`.
     pub fn schedule_read(&mut self, time: Duration) {
         self.read_time = Some(self.read_time.map_or(time, |earlier| earlier.min(time)));
     }
@@ -134,7 +166,9 @@ impl AttachmentManager {
         if get_owning_gateway(&record) == Some(&self.gateway)
             && self.cache.get_record().is_some_and(|known| is_older(known, &record))
         {
-            if self.has_unbound_socket(&record) {
+            if self.has_unbound_socket(&record)
+                || record.attachments.has_revocation_for(&self.gateway)
+            {
                 self.schedule_read(now);
             }
             self.adopt_record(record);
@@ -158,12 +192,19 @@ impl AttachmentManager {
         }
     }
 
-    pub fn handle_owner_close(&mut self, reason: CloseReason, now: Duration) {
+    /// `has_answered_read` is the result of `RequestTable::recall_requests`.
+    pub fn handle_owner_close(
+        &mut self,
+        reason: CloseReason,
+        has_answered_read: bool,
+        now: Duration,
+    ) {
         let ownership = std::mem::replace(&mut self.ownership, Ownership::None);
         // An owner without a generation of its own may have returned unacknowledged writes that
         // its successor drops. Its clients must not see that on one connection.
         let is_history_uncertain = matches!(reason, CloseReason::NewerReplicaFound { .. })
-            || matches!(ownership, Ownership::Serving { was_writable: false, .. });
+            || (has_answered_read
+                && matches!(ownership, Ownership::Serving { was_writable: false, .. }));
         if is_history_uncertain {
             for (connection, _) in self.connections.remove_detached(&Default::default()) {
                 let refusal = Refusal::OwnershipEnded(reason.clone());
@@ -183,9 +224,23 @@ impl AttachmentManager {
         self.cache.get_attachments().iter_on_gateway(&self.gateway)
     }
 
-    /// Returns the entries that end when their clients exit. The caller then schedules a read.
-    pub fn iter_unconnected(&self) -> impl Iterator<Item = &Attachment> {
-        self.iter_attachments().filter(|entry| !self.connections.is_connected(entry))
+    /// Returns the processes that the cache names, or that the next swap adds.
+    pub fn list_known_processes(&self) -> Vec<ProcessIdentity> {
+        let recorded = self.iter_attachments().flat_map(Attachment::iter_processes);
+        recorded.chain(self.connections.writer_changes.iter_admitted()).cloned().collect()
+    }
+
+    /// Returns the processes whose exits the caller reports to `handle_process_exits`.
+    pub fn list_unconnected_processes(&self) -> Vec<ProcessIdentity> {
+        let is_shared = self.cache.get_attachments().is_shared();
+        let list_processes = |entry: &Attachment| {
+            let client =
+                entry.client.get_process().filter(|_| !self.connections.is_connected(entry));
+            let mut processes = self.connections.list_unconnected_writers(entry, is_shared);
+            processes.extend(client.cloned());
+            processes
+        };
+        self.iter_attachments().flat_map(list_processes).collect()
     }
 
     /// Returns whether the volume has neither a connection nor an ownership on this gateway.
@@ -199,6 +254,8 @@ impl AttachmentManager {
             && self.actions.is_empty()
             && self.cache.is_settled()
             && self.iter_attachments().next().is_none()
+            && self.connections.writer_changes.is_empty()
+            && !self.cache.get_attachments().has_revocation_for(&self.gateway)
     }
 
     /// Returns when `poll_action` is due next, after it has returned `None` at `now`.
@@ -221,7 +278,8 @@ impl AttachmentManager {
         if self.actions.is_empty() {
             self.start_read(now);
         }
-        self.actions.pop_front()
+        let unsaved_changes = self.connections.writer_changes.take_unsaved();
+        unsaved_changes.map(Action::SaveWriterChanges).or_else(|| self.actions.pop_front())
     }
 
     fn has_unbound_socket(&self, record: &VolumeRecord) -> bool {
@@ -267,7 +325,7 @@ impl AttachmentManager {
             self.read_time = Some(Duration::ZERO);
         }
         if self.cache.is_settled() {
-            self.connections.forget_departures(attachments);
+            self.connections.forget_recorded_changes(attachments);
         }
     }
 
@@ -276,10 +334,13 @@ impl AttachmentManager {
         for connection in ids {
             match self.decide_opening(&self.connections.openings[&connection], now) {
                 None => {}
-                Some(Ok(&Attachment { id, access, .. })) => {
+                Some(Ok((id, access))) => {
                     let record = self.cache.get_record().expect("the attachment is in a record");
+                    let entry = record.attachments.find_by_id(id).expect("it was just found");
                     let size_bytes = record.volume.size_bytes;
-                    self.connections.accept_connection(connection, id);
+                    if self.connections.accept_connection(connection, entry, access) {
+                        self.schedule_read(now);
+                    }
                     self.actions.push_back(Action::Accept { connection, size_bytes, access });
                 }
                 Some(Err(refusal)) => {
@@ -290,34 +351,47 @@ impl AttachmentManager {
         }
     }
 
+    fn find_attachment(&self, opening: &Opening) -> Option<&Attachment> {
+        (self.cache.get_attachments().find_by_client(&self.gateway, &opening.client))
+            .filter(|entry| entry.is_active() && !self.cache.may_have_ended(entry.id))
+    }
+
     /// Returns `None` while the connection has to wait.
     fn decide_opening(
         &self,
         opening: &Opening,
         now: Duration,
-    ) -> Option<Result<&Attachment, Refusal>> {
-        let attachment =
-            (self.cache.get_attachments().find_by_client(&self.gateway, &opening.client))
-                .filter(|entry| entry.is_active() && !self.cache.may_have_ended(entry.id));
-        // The cached record lets an attached client reconnect while the metadata store is down.
-        let is_refreshed = opening.stage == Stage::Admitted || opening.refresh_deadline <= now;
-        match (attachment, &self.ownership) {
-            (Some(attachment), _) if opening.stage == Stage::AdmittedWithoutOwnership => {
-                return Some(Ok(attachment));
-            }
-            (Some(attachment), Ownership::Serving { availability, .. }) if is_refreshed => {
-                match availability {
-                    Availability::Starting => {}
-                    Availability::Writable | Availability::ReadOnly => return Some(Ok(attachment)),
-                    other => return Some(Err(Refusal::Unavailable(other.clone()))),
-                }
-            }
-            _ => {}
-        }
-        let timeout = match self.ownership {
-            Ownership::Acquiring => Refusal::TakeoverTimeout(OPEN_TIMEOUT),
-            _ => Refusal::MetadataTimeout(OPEN_TIMEOUT),
+    ) -> Option<Result<(AttachmentId, Access), Refusal>> {
+        let decision = self.find_servable_attachment(opening, now).map(|result| {
+            let (entry, is_shared) = (result?, self.cache.get_attachments().is_shared());
+            Ok((entry.id, self.connections.decide_access(opening, entry, is_shared)?))
+        });
+        let timeout = match (decision, &self.ownership) {
+            (Some(Err(refusal @ Refusal::EarlierConnection)), _) => refusal,
+            (Some(decision), _) => return Some(decision),
+            (None, Ownership::Acquiring) => Refusal::TakeoverTimeout(OPEN_TIMEOUT),
+            (None, _) => Refusal::MetadataTimeout(OPEN_TIMEOUT),
         };
         (opening.deadline <= now).then(|| Err(opening.last_refusal.clone().unwrap_or(timeout)))
+    }
+
+    /// Returns `None` until the client is attached, and the volume's availability is known.
+    fn find_servable_attachment(
+        &self,
+        opening: &Opening,
+        now: Duration,
+    ) -> Option<Result<&Attachment, Refusal>> {
+        let attachment = self.find_attachment(opening)?;
+        // The cached record lets an attached client reconnect while the metadata store is down.
+        let is_refreshed = opening.stage == Stage::Admitted || opening.refresh_deadline <= now;
+        match &self.ownership {
+            _ if opening.stage == Stage::AdmittedWithoutOwnership => Some(Ok(attachment)),
+            Ownership::Serving { availability, .. } if is_refreshed => match availability {
+                Availability::Starting => None,
+                Availability::Writable | Availability::ReadOnly => Some(Ok(attachment)),
+                other => Some(Err(Refusal::Unavailable(other.clone()))),
+            },
+            _ => None,
+        }
     }
 }

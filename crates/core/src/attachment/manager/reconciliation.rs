@@ -109,7 +109,7 @@ impl AttachmentManager {
             }
         };
         let mut known = self.cache.get_attachments().clone();
-        known.remove_entries(|entry| observation.exited_ids.contains(&entry.id));
+        known.remove_entries(|entry| entry.has_exited(&observation.exited_processes));
         if is_deleted && attachments.fence_missing_clients(&known, &self.gateway) {
             return Some(attachments);
         }
@@ -210,7 +210,14 @@ impl AttachmentManager {
         // clients' processes exists.
         if observation.is_registered {
             let attachments = &mut record.attachments;
-            self.connections.apply_departures(attachments, &self.gateway, &observation.exited_ids);
+            let exited_processes = &observation.exited_processes;
+            self.connections.apply_departures(attachments, &self.gateway, exited_processes);
+            self.connections.note_writer_exits(attachments, &self.gateway, exited_processes);
+            if self.cache.is_settled() {
+                self.connections.forget_recorded_changes(&stored.record.attachments);
+            }
+            self.connections.writer_changes.apply_changes(attachments);
+            attachments.confirm_revocations(&self.gateway);
             for (id, state) in &observation.sockets {
                 if let Some(entry) = attachments.edit_entry(*id) {
                     entry.socket = Some(state.clone());
@@ -259,6 +266,8 @@ impl AttachmentManager {
     ) {
         let openings = self.connections.openings.values_mut();
         for opening in openings.filter(|opening| opening.stage != Stage::Arrived) {
+            opening.is_moving |= (record.attachments.iter_all())
+                .any(|entry| entry.client == opening.client && entry.gateway != self.gateway);
             let applicant = Applicant {
                 gateway: &self.gateway,
                 client: &opening.client,

@@ -26,17 +26,25 @@ impl Guest {
         Self::try_start(uri, |command| command).unwrap()
     }
 
+    #[track_caller]
+    pub fn start_reader(uri: &NbdUri) -> Self {
+        Self::try_start(uri, |command| command.arg("--read-only")).unwrap()
+    }
+
     /// Returns the output of a process that cannot open `uri`.
     pub fn try_start(
         uri: &NbdUri,
         configure: impl FnOnce(&mut Command) -> &mut Command,
     ) -> Result<Self, String> {
-        let Address::Unix(socket) = &uri.address else { panic!("{uri} names no Unix socket") };
-        let options = format!(
-            "driver=nbd,server.type=unix,server.path={},export={},reconnect-delay=120",
-            socket.display(),
-            uri.export
-        );
+        let server = match &uri.address {
+            Address::Unix(socket) => format!("server.type=unix,server.path={}", socket.display()),
+            Address::Tcp(address) => {
+                let (host, port) = address.rsplit_once(':').unwrap();
+                format!("server.type=inet,server.host={host},server.port={port}")
+            }
+            _ => panic!("{uri} requires TLS"),
+        };
+        let options = format!("driver=nbd,{server},export={},reconnect-delay=120", uri.export);
         let (reader, writer) = io::pipe().unwrap();
         let process = configure(&mut Command::new("qemu-io"))
             .args(["--image-opts", &options])
@@ -81,6 +89,10 @@ impl Guest {
         writeln!(self.process.stdin.as_ref().unwrap(), "write -P {byte} 0 4k").unwrap();
     }
 
+    pub fn start_read(&self, expected: u8) {
+        writeln!(self.process.stdin.as_ref().unwrap(), "read -P {expected} 0 4k").unwrap();
+    }
+
     #[track_caller]
     pub fn finish_request(&self) {
         let output = self.outputs.recv_timeout(TIMEOUT).expect("the request hung").unwrap();
@@ -100,7 +112,7 @@ impl Guest {
 
     #[track_caller]
     pub fn verify_block(&self, expected: u8) {
-        writeln!(self.process.stdin.as_ref().unwrap(), "read -P {expected} 0 4k").unwrap();
+        self.start_read(expected);
         self.finish_request();
     }
 }

@@ -1,0 +1,149 @@
+//! When the end of an attachment has taken effect.
+//!
+//! A gateway that is cut off from the metadata store serves its clients whatever the record says.
+//! So the record lists each ended attachment until its gateway confirms that it has closed the
+//! connections, or until the replicas refuse every owner that may not know of the end.
+
+use serde::{Deserialize, Serialize};
+
+use super::{
+    admission::get_owning_gateway,
+    table::{Access, Attachment, Attachments},
+};
+use crate::{
+    id::{AttachmentId, Name},
+    record::{Availability, VolumeRecord},
+};
+
+/// Clients of attachment `id` have lost the volume, and `gateway` has not confirmed that yet.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Revocation {
+    pub id: AttachmentId,
+    pub gateway: Name,
+    pub access: Access,
+    /// Every owner of a later epoch has read the revocation.
+    epoch: u64,
+}
+
+/// What a command must do before it reports that its clients have lost the volume.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Enforcement {
+    Complete,
+    /// A takeover would interrupt the remaining clients. It may follow a timeout if `can_fence`.
+    AwaitGateway {
+        can_fence: bool,
+    },
+    FenceOwner,
+}
+
+impl VolumeRecord {
+    /// Applies `change`, and adds a revocation for each attachment that it ends.
+    pub(super) fn revoke_attachments(&mut self, change: impl FnOnce(&mut Attachments)) {
+        let previous = self.attachments.clone();
+        change(&mut self.attachments);
+        let present = &self.attachments;
+        // The socket's gateway may have admitted writers that the record does not name yet.
+        let has_lost_sharing = |entry: &Attachment| {
+            previous.is_shared
+                && !present.is_shared
+                && entry.is_explicit()
+                && entry.is_active_writer()
+        };
+        let has_ended = |id| !present.find_by_id(id).is_some_and(Attachment::is_active);
+        let added: Vec<_> = (previous.iter_active())
+            .filter(|entry| has_ended(entry.id) || has_lost_sharing(entry))
+            .map(|Attachment { id, gateway, access, .. }| Revocation {
+                id: *id,
+                gateway: gateway.clone(),
+                access: *access,
+                epoch: self.epoch,
+            })
+            .collect();
+        let revocations = (present.revocations.iter())
+            .filter(|earlier| !added.iter().any(|later| later.has_same_subject(earlier)))
+            .chain(&added)
+            .filter(|revocation| self.is_revocation_pending(revocation));
+        self.attachments.revocations = revocations.cloned().collect();
+    }
+
+    /// Only the owner that committed the head acknowledges writes. It has stopped if it has sealed
+    /// the head, or if a successor has committed another one.
+    fn is_revocation_pending(&self, revocation: &Revocation) -> bool {
+        let is_owner =
+            get_owning_gateway(self) == Some(&revocation.gateway) && self.epoch == revocation.epoch;
+        let has_unfenced_predecessor = self.head.as_ref().is_some_and(|head| {
+            head.epoch <= revocation.epoch && head.epoch < self.epoch && !self.is_sealed()
+        });
+        is_owner || has_unfenced_predecessor
+    }
+
+    /// Returns the revocations of attachment `id`, or of all, whose clients may still be served.
+    pub fn iter_pending_revocations(
+        &self,
+        id: Option<AttachmentId>,
+    ) -> impl Iterator<Item = &Revocation> + Clone {
+        let revocations = self.attachments.revocations.iter();
+        revocations
+            .filter(move |it| id.is_none_or(|id| it.id == id) && self.is_revocation_pending(it))
+    }
+
+    /// Decides how the revocation of attachment `id`, or all of them, can take effect.
+    pub fn plan_enforcement(&self, id: Option<AttachmentId>) -> Enforcement {
+        let mut pending = self.iter_pending_revocations(id).peekable();
+        let owner = get_owning_gateway(self);
+        let is_owner_displaced = (owner.zip(self.reserved_gateway.as_ref()))
+            .is_some_and(|(owner, reserved)| id.is_none() && owner != reserved);
+        if is_owner_displaced {
+            return Enforcement::FenceOwner;
+        }
+        if pending.peek().is_none() {
+            return Enforcement::Complete;
+        }
+        let mut remaining = self.attachments.iter_active();
+        let can_fence = pending.any(|revocation| revocation.access == Access::ReadWrite)
+            || !remaining.clone().any(Attachment::is_active_writer);
+        if can_fence && !remaining.any(|entry| owner == Some(&entry.gateway)) {
+            Enforcement::FenceOwner
+        } else {
+            Enforcement::AwaitGateway { can_fence }
+        }
+    }
+
+    /// Returns whether the takeover of this record's owner has reached a member of every write
+    /// quorum, so that no earlier owner can acknowledge a write.
+    pub fn has_fenced_former_owners(&self, availability: &Availability) -> bool {
+        match (availability, &self.head) {
+            (Availability::Starting | Availability::MetadataOutdated { .. }, _) => false,
+            (Availability::Unavailable { waiting_for }, Some(head)) => {
+                let nodes = head.members.iter().map(|member| &member.node);
+                let fenced_nodes = nodes.filter(|node| {
+                    self.find_assignment(node).is_some() && !waiting_for.contains(node)
+                });
+                fenced_nodes.count() >= head.count_takeover_quorum()
+            }
+            _ => true,
+        }
+    }
+}
+
+impl Revocation {
+    fn has_same_subject(&self, other: &Self) -> bool {
+        (self.id, &self.gateway, self.access) == (other.id, &other.gateway, other.access)
+    }
+}
+
+impl Attachments {
+    pub(super) fn has_revocation_for(&self, gateway: &Name) -> bool {
+        self.revocations.iter().any(|revocation| revocation.gateway == *gateway)
+    }
+
+    /// Requires that `gateway` has closed the connections that these attachments do not permit.
+    pub(super) fn confirm_revocations(&mut self, gateway: &Name) {
+        self.revocations.retain(|revocation| revocation.gateway != *gateway);
+    }
+
+    /// Requires `has_fenced_former_owners` for the owner of `epoch`.
+    pub fn confirm_revocations_before(&mut self, epoch: u64) {
+        self.revocations.retain(|revocation| revocation.epoch >= epoch);
+    }
+}

@@ -1,0 +1,43 @@
+//! Guests that run as users of their own reach their own sockets, and cannot find the others.
+
+use std::{
+    fs::{self, Permissions},
+    os::unix::{fs::PermissionsExt, process::CommandExt},
+};
+
+use crate::{
+    attachments_explicit::get_socket,
+    harness::{Guest, TestCluster},
+};
+
+#[test]
+fn only_its_owner_can_use_an_attachment() {
+    let cluster = TestCluster::start_for_guests();
+    // Root may use every socket, so it runs the guests as an unprivileged user.
+    let uid = Some(rustix::process::getuid().as_raw()).filter(|&uid| uid != 0).unwrap_or(60_000);
+    // The test created this directory, and `local up` those below it.
+    fs::set_permissions(cluster.get_scratch_path(""), Permissions::from_mode(0o711)).unwrap();
+    for (owner_uid, is_served) in [(uid, true), (uid + 1, false)] {
+        let (_, uri) =
+            cluster.create_attachment("vm", "gateway-0", &["--owner", &owner_uid.to_string()]);
+        // Other users may search the directories, and may not list them.
+        for directory in get_socket(&uri).ancestors().skip(1).take(2) {
+            let mode = fs::metadata(directory).unwrap().permissions().mode();
+            assert_eq!(mode & 0o777, 0o711, "{directory:?}");
+        }
+        let result = Guest::try_start(&uri, |command| command.uid(uid)).map(|it| it.write_block(1));
+        assert_eq!(result.is_ok(), is_served, "owner_uid={owner_uid}: {result:?}");
+        cluster.run(&["volume", "detach", "vm"]);
+    }
+}
+
+#[test]
+fn socket_table_of_the_kernel_does_not_show_the_name_of_an_attachment() {
+    let cluster = TestCluster::start_for_guests();
+    let (id, uri) = cluster.create_attachment("vm", "gateway-0", &[]);
+    let guest = Guest::start(&uri);
+    guest.write_block(1);
+    let table = fs::read_to_string("/proc/net/unix").unwrap();
+    assert!(table.contains(get_socket(&uri).parent().unwrap().to_str().unwrap()));
+    assert!(!table.contains(&id));
+}

@@ -1,0 +1,103 @@
+//! TCP clients, which the gateway knows only by their address and certificate.
+
+use std::{
+    io::{Read, Write},
+    net::{SocketAddr, TcpStream},
+    time::Duration,
+};
+
+use mirrorvol_bench::client::{Client, NbdUri};
+use mirrorvol_nbd::protocol::*;
+use socket2::{SockFilter, SockRef};
+use zerocopy::IntoBytes;
+
+use crate::{
+    harness::{Disk, Guest, MIB, TestCluster, Topology, wait_until},
+    raw_nbd::LOOPBACK_TCP_OPTION,
+};
+
+/// Returns a cluster with the volume `vm`, and its TCP URI on each of two gateways.
+fn start_cluster(options: &[&str]) -> (TestCluster, [NbdUri; 2]) {
+    let topology = Topology { gateways: 2, ..Topology::default() };
+    let options = [&[LOOPBACK_TCP_OPTION], options].concat();
+    let cluster = TestCluster::start_with_options(topology, &options);
+    cluster.create_volume("vm", 16 * MIB);
+    let format_uri = |gateway| format!("nbd://{}/vm", cluster.get_tcp_address(gateway));
+    let uris = ["gateway-0", "gateway-1"].map(|gateway| format_uri(gateway).parse().unwrap());
+    (cluster, uris)
+}
+
+/// Opens `vm` on a connection whose client drops every later packet, as in a network partition.
+pub fn open_partitioned_connection(address: SocketAddr) -> TcpStream {
+    /// The classic BPF instruction that returns a constant: here 0 bytes of each packet to keep.
+    const BPF_RETURN: u16 = 6;
+    let mut stream = TcpStream::connect(address).unwrap();
+    let flags = u32::from(FLAG_FIXED_NEWSTYLE | FLAG_NO_ZEROES).to_be_bytes();
+    let option = OptionHeader {
+        magic: OPTION_MAGIC.into(),
+        option: OPT_EXPORT_NAME.into(),
+        length: 2.into(),
+    };
+    stream.write_all(&[&flags, option.as_bytes(), b"vm"].concat()).unwrap();
+    stream.read_exact(&mut [0; size_of::<Greeting>() + size_of::<ExportDetails>()]).unwrap();
+    SockRef::from(&stream).attach_filter(&[SockFilter::new(BPF_RETURN, 0, 0, 0)]).unwrap();
+    stream
+}
+
+#[test]
+fn fenced_tcp_client_is_refused_by_every_gateway() {
+    let (cluster, uris) = start_cluster(&[]);
+    let former = Guest::start(&uris[0]);
+    former.write_block(1);
+    cluster.run(&["volume", "takeover", "vm", "--gateway", "gateway-1"]);
+    Guest::start(&cluster.get_uri("gateway-1", "vm")).write_block(2);
+    cluster.wait_for_status("vm", "is detached", |status| status.attachments.is_empty());
+    for uri in &uris {
+        Guest::assert_refused(uri, "this client is fenced");
+    }
+    drop(former);
+    cluster.run(&["volume", "unfence", "vm", "--yes"]);
+    Guest::start(&uris[1]).verify_block(2);
+}
+
+#[test]
+fn second_tcp_client_of_one_address_reads_until_the_first_has_left() {
+    let (_cluster, [uri, _]) = start_cluster(&[]);
+    let first = Guest::start(&uri);
+    first.write_block(1);
+    Guest::assert_read_only(&uri);
+    let reader = Guest::start_reader(&uri);
+    first.write_block(2);
+    reader.verify_block(2);
+    drop(first);
+    Guest::start(&uri).write_block(3);
+    reader.verify_block(3);
+}
+
+#[test]
+fn tcp_client_that_lost_its_connection_gets_a_writable_one_after_that_has_ended() {
+    let (cluster, [uri, _]) = start_cluster(&["--set=gateway.tcp_timeout=3s"]);
+    let _lost_stream = open_partitioned_connection(cluster.get_tcp_address("gateway-0"));
+    let guest = wait_until("the client reconnects", || {
+        let result = Guest::try_start(&uri, |command| command);
+        result.inspect_err(|output| assert!(output.contains("earlier connection"), "{output}"))
+    });
+    guest.write_block(1);
+    wait_until("the lost connection is closed", || {
+        let count = cluster.read_metric("gateway-0", "mirrorvol_nbd_connections");
+        (count == 1).then_some(()).ok_or(count)
+    });
+}
+
+#[test]
+fn all_connections_of_a_tcp_client_write_if_multi_conn_is_advertised() {
+    let (_cluster, [uri, _]) = start_cluster(&["--set=gateway.tcp_multi_conn=true"]);
+    Disk::block_on(async {
+        let first = Client::connect(&uri, Duration::ZERO).await.unwrap();
+        let second = Client::connect(&uri, Duration::ZERO).await.unwrap();
+        for (byte, writer, reader) in [(1, &second, &first), (2, &first, &second)] {
+            writer.write(0, vec![byte; 512].into()).await.unwrap();
+            assert_eq!(reader.read(0, 512).await.unwrap(), vec![byte; 512]);
+        }
+    });
+}
