@@ -26,8 +26,6 @@ Any `NoSpace` passed, and any unreadable block explained a damaged recovery.
 
 The copy of the disk cannot be recovered when the fault strikes. A lost write of a checkpoint is still in the log then, and becomes corrupt only when the checkpoint ends.
 
-The change for 3306286 was written after other changes had altered that seed's run, so the seed does not test it.
-
 ## The exemption
 
 | option | result |

@@ -105,3 +105,27 @@ impl SimulatedDisk {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::disk::{Disk, OperationId};
+
+    fn run_operation(disk: &mut SimulatedDisk, operation: Operation) -> bool {
+        disk.submit_operations([(OperationId(0), operation)].into_iter());
+        disk.complete_operation(0);
+        disk.is_released_space_unused()
+    }
+
+    #[test]
+    fn released_space_is_unused_from_the_release_until_the_retry() {
+        let (mut disk, file, length) = (SimulatedDisk::new(1), FileId::Log, 1 << 16);
+        let resize = |length| Operation::ResizeReserve { length: Some(length), volumes: vec![] };
+        run_operation(&mut disk, Operation::SetLength { file, length, discard: false });
+        run_operation(&mut disk, resize(length));
+        disk.set_available_bytes(0);
+        let zero = Operation::Zero { file, range: 0..length, keep_allocated: true };
+        let states = [zero.clone(), resize(0), zero].map(|it| run_operation(&mut disk, it));
+        assert_eq!(states, [false, true, false]);
+    }
+}
