@@ -10,7 +10,7 @@ use crate::harness::{
 fn many_scrubs_do_not_fail_a_resync() {
     let cluster = TestCluster::start_with_settings(
         Topology::default(),
-        &["node.resync_bytes_per_second=1MiB", "gateway.eject_timeout=1min"],
+        &["node.resync_bytes_per_second=1MiB"],
     );
     let names: Vec<_> = (0..40).map(|index| format!("scrubbed-{index}")).collect();
     cluster.create_volumes(&names, 4 * MIB).unwrap();

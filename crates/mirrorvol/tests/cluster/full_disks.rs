@@ -142,7 +142,9 @@ fn full_cluster_is_reported_and_recovers_when_a_volume_is_deleted() {
     let (disk, other) = (cluster.attach(VOLUME), cluster.attach("other"));
     disk.write(0..77 * MIB);
     cluster.wait_for_warning("Nodes that are nearly full");
-    assert_eq!(cluster.get_status(VOLUME).state, VolumeState::Healthy);
+    assert!(cluster.list_node_statuses().iter().all(|node| node.state != NodeState::DiskFull));
+    // On a loaded machine the write can eject a slow node, which must then rejoin.
+    cluster.wait_for_state(VOLUME, VolumeState::Healthy);
 
     let end_bytes = fill_volume(&disk, 77 * MIB);
     assert_no_space(&other, 0);
@@ -198,9 +200,10 @@ fn volume_that_fits_on_no_node_fills_no_other_node() {
     let cluster = SmallCluster::start(topology, FileSystem::Tmpfs, DISK_BYTES, &settings);
     let names: Vec<_> = (0..12).map(|index| format!("tenant-{index}")).collect();
     names.iter().for_each(|name| cluster.create_volume(name, 24 * MIB));
+    // It precedes the writes, which can make a node slow, and so start moves that take its room.
+    cluster.create_volume(VOLUME, 100 * MIB);
     let disks: Vec<_> = names.iter().map(|name| cluster.attach(name)).collect();
     disks.iter().for_each(|disk| disk.write(0..12 * MIB));
-    cluster.create_volume(VOLUME, 100 * MIB);
 
     // The volume takes the space that the moves of other volumes free on its nodes.
     // Without them it has at most 36 MiB, and each of the two other nodes of a rack can take 12.

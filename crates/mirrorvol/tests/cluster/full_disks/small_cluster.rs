@@ -10,10 +10,7 @@ use std::{
 use mirrorvol_bench::client::ClientError;
 use rustix::{fs::FallocateFlags, io::Errno};
 
-use crate::harness::{
-    Disk, MIB, TestCluster, Topology, rollback::NO_EJECTION, run_program, scenario::VOLUME,
-    wait_until,
-};
+use crate::harness::{Disk, MIB, TestCluster, Topology, run_program, scenario::VOLUME, wait_until};
 
 #[derive(Clone, Copy)]
 pub enum FileSystem {
@@ -35,7 +32,7 @@ impl SmallCluster {
         size_bytes: u64,
         settings: &[&str],
     ) -> Self {
-        let defaults = ["node.log_bytes=4MiB", "controller.policy.overcommit_ratio=2", NO_EJECTION];
+        let defaults = ["node.log_bytes=4MiB", "controller.policy.overcommit_ratio=2"];
         let cluster = TestCluster::start_with_settings(topology, &[&defaults, settings].concat());
         let nodes: Vec<_> =
             cluster.list_node_statuses().iter().map(|it| it.name.to_string()).collect();
