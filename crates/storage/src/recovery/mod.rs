@@ -46,11 +46,14 @@ use crate::{
         stamp::{WATERMARK_SLOT_COUNT, Watermark},
     },
     replicas::{ReplicaMap, StampPolicy},
+    space::SpaceMeasurement,
 };
 
 /// The size of the reads and writes that cover the whole log.
 /// Larger transfers delay the commits of other nodes on the same device by tens of milliseconds.
 const LOG_CHUNK_BYTES: u64 = 128 << 10;
+/// What the reserve file gives up each time that an operation finds the file system full.
+const RESERVE_STEP_BYTES: u64 = 64 << 10;
 
 #[derive(Debug, thiserror::Error)]
 pub enum OpenError {
@@ -168,8 +171,26 @@ struct Recovery<'a, D> {
 
 impl<D: Disk> Recovery<'_, D> {
     fn run_operation(&mut self, operation: Operation) -> Result<Bytes, OpenError> {
-        let result = self.disk.execute_operation(operation.clone());
+        let result = self.execute_with_reserve(&operation);
         result.map_err(|error| OpenError::Disk { operation: operation.to_string(), error })
+    }
+
+    /// Like a checkpoint, takes the space from the reserve file if the file system is full.
+    fn execute_with_reserve(&mut self, operation: &Operation) -> Result<Bytes, DiskError> {
+        loop {
+            let result = self.disk.execute_operation(operation.clone());
+            if result != Err(DiskError::NoSpace) || operation.is_sync() {
+                return result;
+            }
+            let mut resize_reserve = |length| {
+                let resize = Operation::ResizeReserve { length, volumes: Vec::new() };
+                self.disk.execute_operation(resize).map(SpaceMeasurement::from_bytes)
+            };
+            match resize_reserve(None)?.reserve_bytes {
+                0 => return result,
+                length => resize_reserve(Some(length.saturating_sub(RESERVE_STEP_BYTES)))?,
+            };
+        }
     }
 
     /// Returns `None` if the file is missing or its data is lost.

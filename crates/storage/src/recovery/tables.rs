@@ -85,7 +85,7 @@ impl<D: Disk> Recovery<'_, D> {
                 return Ok(result);
             }
             for (key, operation) in operations {
-                match self.disk.execute_operation(operation.clone()) {
+                match self.execute_with_reserve(&operation) {
                     // It says nothing about the stored data, so it must not count as damage.
                     Err(error @ DiskError::Other(_)) => {
                         return Err(OpenError::Disk { operation: operation.to_string(), error });

@@ -179,3 +179,17 @@ fn repeated_preallocation_reserves_the_replica_once_and_until_its_checkpoint() {
     }
     assert!(store.disk.get_reserve_bytes() < REPLICA_BYTES / 2);
 }
+
+#[test]
+fn recovery_replaces_a_lost_file_from_the_reserve_on_a_full_disk() {
+    for file in [FileId::Index, FileId::Watermark] {
+        let mut store = build_store(6);
+        store.write_blocks(VOLUME, 0..8);
+        store.assert_log_is_applied();
+        store.disk.remove_file(file);
+        store.disk.set_available_bytes(0);
+        let mut store = TestStore::open(store.disk, store.config, 7);
+        assert_eq!(store.report.damaged_volumes, [VOLUME]);
+        store.assert_log_is_applied();
+    }
+}
