@@ -28,12 +28,15 @@ in order, so the read now goes to it once a member has failed.
 | --- | --- | --- |
 | Nodes restarted before the final scrub | No restart | No failure in 35,000 seeds. But the reason for the restart was a real fault: a cached table page hid the corrupt stored one from a scrub. A scrub now bypasses the engine's cache. The kernel's page cache can still hide it |
 | `crash_cluster` killed the owners first | One command | `local kill` signalled the processes in turn, so an owner could outlive a node. It now pauses all of them first |
-| The space scenario freed space before convergence | See below | A replica that missed the writes which filled its peers stayed behind |
+| The space scenario freed space before convergence | Only if a fault took all space from a replica that was behind | A replica that missed the writes which filled its peers stayed behind |
 | Documented limits in 2% of runs | 1%. Runs without the two disruptions that aim at the limit must converge in 99% | Nothing |
 
 Peers grant their last blocks above the margin to the guest, so a replica that was absent needs about as much as its node has, and a little more
 was refused. Its resync may now use half of the margin, but only while a source is low on space too. Without that condition it would spend the margin
 of a node that the volume's next write ejects again. Nothing helps if another program takes all free space while a replica is behind.
+The scenario's 24 seeds pass without any freed space, but its seed 25 is that case. So it frees space then, and only then.
+
+Its seed 42 shows an open limit: a resync copies preallocated zeros as holes, so the resynced member of a full node refuses their overwrite.
 
 ## Minimizing a seed
 

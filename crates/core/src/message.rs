@@ -182,6 +182,8 @@ pub struct ResyncPlan {
     pub stream_start: u64,
     /// The last write that both hold. `None` makes all regions dirty.
     pub common_sequence: Option<u64>,
+    /// A source's node is low on space, so the volume is about to stop growing.
+    pub is_source_space_low: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Hash, Serialize, Deserialize)]

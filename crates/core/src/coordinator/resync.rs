@@ -151,6 +151,7 @@ fn begin_resync(volume: &mut OwnedVolume, index: usize) {
         current_replica_count,
         stream_start: volume.window.get_acked_sequence(),
         common_sequence: get_common_sequence(volume, open),
+        is_source_space_low: list_sources(volume).any(|source| source.is_space_low),
     };
     let stream = Stream::new(plan.sources.clone(), plan.priority, volume.context.get_time());
     let session = &mut volume.sessions[index];

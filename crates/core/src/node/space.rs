@@ -193,12 +193,13 @@ impl RefusedWrite {
 pub fn poll_install_space(
     context: &mut Context<impl Store>,
     volume: VolumeId,
+    purpose: ReservationPurpose,
     extents: &[Extent],
     blocks: &Blocks,
 ) -> Option<bool> {
     let checksums = iterate_blocks(extents).zip(blocks.checksums.iter());
     let stored = checksums.filter_map(|(block, it)| (it != Checksum::ZERO).then_some(block));
     let extents = Extent::merge_blocks(stored);
-    let grants = context.store.poll_reservation(volume, ReservationPurpose::Install, &extents)?;
+    let grants = context.store.poll_reservation(volume, purpose, &extents)?;
     Some(grants.into_iter().all(|is_granted| is_granted))
 }

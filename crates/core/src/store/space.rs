@@ -19,6 +19,14 @@ pub enum ReservationPurpose {
     Resend,
     /// The blocks of the next `Install` record.
     Install,
+    /// Like `Install`, for a replica that has missed the writes which filled the other members'
+    /// nodes. It may use half of the margin, since those nodes granted their last blocks to them.
+    /// A volume that can still grow gets no margin: its next write would eject the replica again.
+    CatchUp,
+}
+
+impl ReservationPurpose {
+    pub const INSTALLS: [Self; 2] = [Self::Install, Self::CatchUp];
 }
 
 /// An amount of free space. The discriminant is the number of margins.

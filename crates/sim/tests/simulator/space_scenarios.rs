@@ -85,9 +85,13 @@ fn only_requests_that_allocate_are_refused_while_disks_fill_and_nodes_restart() 
         let (mut script, mut rng) = (Script::start_tracking_all(seed), Rng::with_seed(seed));
         let mut allocated_chunks = BTreeSet::new();
         script.set_available_bytes(&[A, B, C], MARGIN_BYTES + rng.u64(4..14) * CHUNK_BYTES);
+        let mut has_lost_space_while_behind = false;
         for _ in 0..40 {
             match rng.u8(..16) {
-                0 => script.set_available_bytes(&[A, B, C], 0),
+                0 => {
+                    has_lost_space_while_behind |= !script.are_in_sync(&[A, B, C]);
+                    script.set_available_bytes(&[A, B, C], 0);
+                }
                 1 => {
                     script.cut_power(&[A, B, C]);
                     script.start_nodes(&[A, B, C]);
@@ -115,8 +119,10 @@ fn only_requests_that_allocate_are_refused_while_disks_fill_and_nodes_restart() 
         }
         assert!(script.try_chunks(OperationKind::Read, 0..CHUNK_COUNT));
         script.run_for(2 * SECOND);
-        // A replica that missed allocating writes needs their space to rejoin.
-        script.set_available_bytes(&[A, B, C], DISK_BYTES);
+        if has_lost_space_while_behind && !script.are_in_sync(&[A, B, C]) {
+            // Another program took even the margin, so the missed blocks have nowhere to go.
+            script.set_available_bytes(&[A, B, C], DISK_BYTES);
+        }
         script.assert_converged(&[]);
     }
     assert!(refusal_count > 200 && overwrite_count > 200, "{refusal_count}, {overwrite_count}");
@@ -235,6 +241,22 @@ fn full_member_is_ejected_and_rejoins_once_a_trim_has_made_room() {
     assert!(script.simulation.get_available_bytes(C) > MARGIN_BYTES - CHUNK_BYTES);
     assert!(script.try_chunks(TRIM, 20..CHUNK_COUNT));
     script.assert_converged(&[]);
+}
+
+#[test]
+fn replica_that_misses_the_writes_which_fill_its_peers_rejoins() {
+    let mut script = Script::start_tracking_all(5);
+    script.write_chunks(0..2);
+    script.run_for(5 * SECOND);
+    script.set_available_bytes(&[A, B], MARGIN_BYTES + 12 * CHUNK_BYTES);
+    script.set_available_bytes(&[C], MARGIN_BYTES + 9 * CHUNK_BYTES);
+    script.cut_power(&[C]);
+    let refused_chunk =
+        (2..CHUNK_COUNT).find(|&chunk| !script.try_chunks(OperationKind::Write, chunk..chunk + 1));
+    assert!(refused_chunk > Some(2 + 9), "refused_chunk={refused_chunk:?}");
+    script.start_nodes(&[C]);
+    script.assert_converged(&[]);
+    assert!(script.simulation.get_available_bytes(C) >= MARGIN_BYTES / 2);
 }
 
 #[test]

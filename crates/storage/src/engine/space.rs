@@ -112,9 +112,9 @@ impl Space {
                 (granted_bytes.unwrap_or_else(|| estimate_write_bytes(write)), is_trim)
             }
             ReplicaRecord::Install { extents, blocks } => {
-                let key = (volume, ReservationPurpose::Install);
+                let take_grant = |it| reservations.remove_reservation((volume, it), ledger);
                 let estimate_bytes = || extents.iter().copied().map(estimate_extent_bytes).sum();
-                let granted_bytes = reservations.remove_reservation(key, ledger);
+                let granted_bytes = ReservationPurpose::INSTALLS.into_iter().find_map(take_grant);
                 (granted_bytes.unwrap_or_else(estimate_bytes), has_zeros(blocks))
             }
             _ => return,
@@ -130,7 +130,7 @@ impl Space {
 
     pub(super) fn remove_replica(&mut self, volume: VolumeId) {
         self.used_bytes.remove(&volume);
-        for purpose in WRITE_PURPOSES.into_iter().chain([ReservationPurpose::Install]) {
+        for purpose in WRITE_PURPOSES.into_iter().chain(ReservationPurpose::INSTALLS) {
             self.cancel_reservation(volume, purpose);
         }
     }
@@ -194,6 +194,7 @@ impl Engine {
             let min_free_bytes = match purpose {
                 ReservationPurpose::Resend if summary.resync_epoch.is_none() => 0,
                 _ if is_new_copy => SpaceThreshold::NewReplica.to_bytes(margin_bytes),
+                ReservationPurpose::CatchUp => margin_bytes / 2,
                 _ => SpaceThreshold::Allocation.to_bytes(margin_bytes),
             };
             let number = self.next_read_number;

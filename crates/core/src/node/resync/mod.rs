@@ -100,7 +100,9 @@ impl Resyncs {
     pub fn cancel_resync(&mut self, context: &mut Context<impl Store>, volume: VolumeId) {
         if let Some(resync) = self.remove_resync(volume) {
             resync.return_permits(&mut context.scheduler);
-            context.store.cancel_reservation(volume, ReservationPurpose::Install);
+            for purpose in ReservationPurpose::INSTALLS {
+                context.store.cancel_reservation(volume, purpose);
+            }
         }
     }
 

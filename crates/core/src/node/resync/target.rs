@@ -99,7 +99,7 @@ impl Resync {
             sources: Sources::new(owner.volume, &plan),
             scan: Scan::new(replica),
             comparisons: Comparisons::new(replica.volume),
-            pulls: Pulls::new(owner, replica.volume),
+            pulls: Pulls::new(owner, replica.volume, plan.is_source_space_low),
             current_replica_count: plan.current_replica_count,
             missed_write_count: missed_write_count.unwrap_or(u64::MAX),
             has_started: false,

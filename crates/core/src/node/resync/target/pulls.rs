@@ -25,7 +25,7 @@ use crate::{
     },
     record::ResyncProgress,
     replica::{ReplicaRecord, VolumeDescriptor},
-    store::Store,
+    store::{Store, space::ReservationPurpose},
 };
 
 /// No pull starts while this many reports of corrupt blocks are unanswered.
@@ -64,15 +64,20 @@ pub struct Pulls {
     /// An install was refused for lack of space. The attempt fails, but first copies the source's
     /// zero blocks: they may free the space for the next attempt.
     lacks_space: bool,
+    space_purpose: ReservationPurpose,
     estimated_block_count: u64,
     finished_block_count: u64,
     copied_bytes: u64,
 }
 
 impl Pulls {
-    pub fn new(owner: OwnerAddress, volume: VolumeDescriptor) -> Self {
+    pub fn new(owner: OwnerAddress, volume: VolumeDescriptor, is_source_space_low: bool) -> Self {
         Self {
             owner,
+            space_purpose: match is_source_space_low {
+                true => ReservationPurpose::CatchUp,
+                false => ReservationPurpose::Install,
+            },
             hasher: BlockHasher::new(volume.checksum_key),
             streamed_blocks: BlockSet::default(),
             unrequested_blocks: BlockSet::default(),
@@ -236,7 +241,13 @@ impl Pulls {
         else {
             return Ok(true);
         };
-        match poll_install_space(context, self.owner.volume, &pull.extents, blocks) {
+        match poll_install_space(
+            context,
+            self.owner.volume,
+            self.space_purpose,
+            &pull.extents,
+            blocks,
+        ) {
             Some(false) => {}
             is_granted => return Ok(is_granted.is_some()),
         }
@@ -424,7 +435,13 @@ impl Pulls {
                     .iter()
                     .map(|(block, data)| (self.hasher.compute_checksum(*block, data), &data[..]))
                     .collect();
-                match poll_install_space(context, self.owner.volume, &extents, &blocks) {
+                match poll_install_space(
+                    context,
+                    self.owner.volume,
+                    self.space_purpose,
+                    &extents,
+                    &blocks,
+                ) {
                     None => break,
                     Some(false) => self.note_refusal(context)?,
                     Some(true) => {
