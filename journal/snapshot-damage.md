@@ -49,6 +49,9 @@ A crash between a `Lost` entry and the next swap leaves that range unreported un
 With one replica paused, a first overwrite of 1 MiB on real processes took 80 ms (one run, debug build, loaded machine). It was reported as 1 to 3 s before.
 In seed 5054 the checksums of the simulator's small pool were lost, so no block counted as a hole. Such a pool now gives `Lost` entries, and a pool that is really full gives ENOSPC.
 
+A later seed showed a second wait: the read of a corrupt block waited for an ejected, paused replica, which might have had the last copy. The two invariants conflict there.
+The owner's own reads now wait 500 ms for a replica that writes do without, and only after another copy has proved corrupt.
+
 ## The oracle
 
 It had accepted any `damaged` snapshot, stopped checking once snapshot metadata was lost, and forgot all snapshots at a promotion. Now damage must match the promotions in the head's ancestry,

@@ -53,7 +53,8 @@ pub struct SnapshotList {
     #[serde(default)]
     pub is_unconfirmed: bool,
     /// Format 2 kept damage only here: the snapshots of earlier epochs are damaged. The first
-    /// writable owner moves that to the directory and sets this to 0. Nothing raises it.
+    /// writable owner moves that to the directory and sets this to 0. Nothing raises it. It is always
+    /// stored, since format 2 requires the field.
     #[serde(default, rename = "damaged_epoch")]
     pub format_2_damage_epoch: u64,
 }

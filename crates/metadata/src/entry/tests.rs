@@ -83,3 +83,26 @@ fn later_format_and_truncated_value_are_refused() {
     let message = rewrite_value("cluster", &value).unwrap_err().to_string();
     assert!(message.contains("format version is 4"), "{message}");
 }
+
+#[test]
+fn snapshot_that_format_2_marks_as_damaged_stays_damaged() {
+    let build_map = |fields: Vec<(&str, Value)>| {
+        Value::Map(fields.into_iter().map(|(name, value)| (name.into(), value)).collect())
+    };
+    let build_snapshot = |epoch: u64| {
+        let integers = ["id", "size_bytes", "created_millis", "epoch"].map(|it| (it, epoch.into()));
+        build_map([integers.to_vec(), vec![("name", format!("s{epoch}").into())]].concat())
+    };
+    let stored = build_map(vec![
+        ("requests", Value::Array(Vec::new())),
+        ("published", Value::Array(vec![build_snapshot(4), build_snapshot(5)])),
+        ("is_reclaiming", false.into()),
+        ("damaged_epoch", 5.into()),
+        ("is_unconfirmed", false.into()),
+    ]);
+    let mut bytes = Vec::new();
+    rmpv::encode::write_value(&mut bytes, &stored).unwrap();
+    let list: mirrorvol_core::snapshot::SnapshotList = rmp_serde::from_slice(&bytes).unwrap();
+    assert_eq!(Vec::from_iter(list.published.iter().map(|it| list.is_damaged(it))), [true, false]);
+    assert!(list.has_work(), "an owner must move the damage to the directory");
+}

@@ -37,7 +37,8 @@ struct Head {
     /// The snapshots that existed at its commit, if it is forced.
     inherited: Option<BTreeSet<SnapshotId>>,
     /// Its first member was partly resynced then. A damaged file can also make it so afterwards.
-    is_partial: bool,
+    /// `None` if a fault has made that member's state unknown.
+    is_partial: Option<bool>,
 }
 
 #[derive(Clone, Debug, Default, Hash)]
@@ -144,7 +145,7 @@ impl Oracle {
             fork: Position { generation: head.parent_id, sequence: head.start_sequence },
             epoch: head.epoch,
             inherited: head.is_forced().then(|| self.snapshots.creations.keys().copied().collect()),
-            is_partial: summary.is_some_and(|it| it.resync_epoch.is_some()),
+            is_partial: summary.map(|it| it.resync_epoch.is_some()),
         }
     }
 
@@ -191,7 +192,8 @@ impl Oracle {
     fn must_be_damaged(&self, id: SnapshotId) -> bool {
         let mut ancestry = self.snapshots.iterate_ancestry(self.record.get_head_id());
         ancestry.any(|(_, head)| {
-            head.is_partial && head.inherited.as_ref().is_some_and(|it| it.contains(&id))
+            head.is_partial == Some(true)
+                && head.inherited.as_ref().is_some_and(|it| it.contains(&id))
         })
     }
 
@@ -200,7 +202,7 @@ impl Oracle {
         let [directory, copy] = self.find_area().get_directory_blocks();
         // A marked directory gets the record's names, also those from the replaced history.
         let is_foreign = !self.snapshots.is_created_in(id, self.record.get_head_id());
-        let may_be_partial = |head: &Head| head.is_partial || self.has_file_damage();
+        let may_be_partial = |head: &Head| head.is_partial != Some(false) || self.has_file_damage();
         let is_affected =
             |head: &Head| head.inherited.as_ref().is_some_and(|it| is_foreign || it.contains(&id));
         ancestry.any(|(_, head)| may_be_partial(head) && is_affected(head))

@@ -4,7 +4,6 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use mirrorvol_core::{
-    coordinator::IoError,
     id::Name,
     lineage::Member,
     record::{Assignment, REPLICA_COUNT},
@@ -154,14 +153,6 @@ impl Run {
             let result =
                 self.simulation.execute_operation(host, Operation::from_block(kind, block))?;
             self.handle_notifications();
-            // An unreadable block cannot be overwritten while a snapshot needs its content. The
-            // oracle has checked that a fault has affected that block on every member.
-            if kind == OperationKind::Write
-                && matches!(result, Some(Err(IoError::Corrupt { .. })))
-                && self.simulation.cluster.get_record(volume).volume.snapshot_area.is_some()
-            {
-                break;
-            }
             if !matches!(result, Some(Ok(_))) {
                 return Ok(false);
             }

@@ -4,13 +4,13 @@ use std::time::Duration;
 
 use mirrorvol_core::{
     bitmap::REGION_BLOCKS,
-    block::{Extent, MAX_MESSAGE_BLOCKS},
+    block::{BLOCK_LENGTH, Extent, MAX_MESSAGE_BLOCKS},
     id::VolumeId,
     message::{AdminReply, AdminRequest},
     snapshot::{Snapshot, SnapshotArea, SnapshotReadError, request_creation, request_deletion},
 };
 
-use super::{Run, Timer, profile::MAX_REGION_COUNT};
+use super::{Run, Timer, disruptions::Disruption, profile::MAX_REGION_COUNT};
 use crate::{
     naming::{NodeIndex, VolumeIndex, create_name, get_node_index},
     simulation::{Query, SnapshotReader},
@@ -43,6 +43,7 @@ impl Run {
         }
         self.simulation.cluster.get_oracle(volume).check_snapshot_faults()?;
         self.disturb_resync(volume)?;
+        self.damage_snapshots(volume)?;
         let queries = self.list_queries(volume);
         if let Some(query) = self.simulation.rng.choice(queries)
             && self.snapshot_readers.len() < MAX_READER_COUNT
@@ -56,6 +57,37 @@ impl Run {
         match self.simulation.rng.usize(..20) {
             0..4 => self.create_snapshot(volume),
             choice if choice < 4 + count => self.delete_any_snapshot(volume),
+            _ => Ok(()),
+        }
+    }
+
+    /// Sometimes promotes a replica during its resync, or corrupts one block on every node.
+    fn damage_snapshots(&mut self, volume: VolumeIndex) -> CheckResult {
+        let node = self.choose_node(volume);
+        let (cluster, disruptions) = (&self.simulation.cluster, &self.profile.disruptions);
+        let replica = cluster.get_replica(node, volume);
+        let is_resyncing = replica.is_some_and(|it| it.summary.resync_epoch.is_some());
+        let mut blocks = Vec::from_iter(cluster.get_oracle(volume).list_snapshot_blocks());
+        let rng = &mut self.simulation.rng;
+        match rng.u8(..100) {
+            0..10 if is_resyncing && disruptions.contains(&Disruption::ForcePromote) => {
+                self.force_promote(volume, node)
+            }
+            10 if !blocks.is_empty() && disruptions.contains(&Disruption::IsolateLastCopy) => {
+                rng.shuffle(&mut blocks);
+                let blocks = match rng.u8(..4) {
+                    0 => AREA.get_directory_blocks().to_vec(),
+                    1 => vec![self.choose_block(volume)],
+                    _ => blocks[..1].to_vec(),
+                };
+                for node in 0..self.simulation.cluster.get_node_count() {
+                    for &block in &blocks {
+                        let fault = self.generate_corruption(node, volume, block);
+                        self.simulation.inject_fault(fault)?;
+                    }
+                }
+                Ok(())
+            }
             _ => Ok(()),
         }
     }
@@ -157,7 +189,12 @@ impl Run {
                 if list.list_lost_extents(snapshot).iter().any(|it| it.overlaps(*extent)));
             let is_expected = match (&outcome, &query) {
                 (Ok(()), _) => !is_reported,
-                (Err(SnapshotReadError::Corrupt { .. }), Query::Read(..)) => is_reported,
+                // No client can read past the snapshot's size, so the ranges end there.
+                (Err(SnapshotReadError::Corrupt { .. }), Query::Read(snapshot, extent))
+                    if extent.get_end() <= snapshot.size_bytes.div_ceil(BLOCK_LENGTH) =>
+                {
+                    is_reported
+                }
                 (Err(SnapshotReadError::Corrupt { block }), _) => oracle.may_be_lost(*block),
                 (Err(_), _) => false,
             };

@@ -1,15 +1,19 @@
 //! Damaged snapshots, lost blocks of the snapshot area, and the guest's independence of both.
 
+use std::collections::BTreeSet;
+
 use mirrorvol_core::{
     block::{Extent, MAX_MESSAGE_BLOCKS},
     coordinator::IoError,
     message::{PeerRequest, Request},
+    rebuild::{RebuildInput, rebuild_record},
     record::Availability,
     snapshot::SnapshotReadError,
 };
 use mirrorvol_sim::{
     cluster::{Message, Process},
     content::BLOCK_SECTORS,
+    naming::get_node_name,
     oracle::{Operation, OperationKind},
     simulation::{Corruption, Fault, Query},
 };
@@ -131,6 +135,56 @@ fn damage_survives_a_repeated_promotion_and_a_rebuild() {
     script.rebuild_lost_record();
     assert_eq!(script.list_damage(), [true]);
     script.assert_deletion_recovers();
+}
+
+/// The owner has no session with C when it repeats the swap that commits the promotion.
+#[test]
+fn damage_is_recorded_although_etcd_and_the_node_restart_during_the_promotion() {
+    let mut script = Script::start_with_partial_replica();
+    script.host += 1;
+    expect_no_violation(script.simulation.start_owner(script.host, Some(C)));
+    script.wait_until("the proposal", |script| script.get_summary(C).prepared.is_some());
+    script.cut_off_host(script.host, &[Process::Metadata]);
+    script.run_for(SECOND / 10);
+    script.inject_fault(Fault::KillNode(C));
+    script.simulation.cluster.restart_metadata();
+    script.run_for(10 * SECOND);
+    script.reconnect_host(script.host, &[Process::Metadata]);
+    script.run_for(5 * SECOND);
+    script.start_nodes(&[C]);
+    script.run_for(5 * SECOND);
+    assert!(script.get_record().last_forced_epoch > 0);
+    script.crash_writer();
+    script.force_promote(C);
+    assert_eq!(script.list_damage(), [true]);
+}
+
+#[test]
+fn snapshot_stays_intact_in_a_rebuild_past_the_retained_generations() {
+    let mut script = Script::start_with_snapshot();
+    script.release_writer();
+    script.attach_writer();
+    script.wait_until_in_sync(&[A, B, C]);
+    script.release_writer();
+    let replicas = [A, B, C].map(|node| {
+        let node = script.simulation.cluster.get_node(node).unwrap();
+        let mut details = node.describe_replica(script.get_record().volume.id).unwrap();
+        // This is the lineage after 4,096 generations, which would take seconds to simulate.
+        details.summary.lineage = details.summary.lineage.iter().skip(1).cloned().collect();
+        details
+    });
+    let input = RebuildInput {
+        record: None,
+        replicas: &replicas,
+        answered_nodes: &[A, B, C].map(get_node_name).into(),
+        absent_nodes: &BTreeSet::new(),
+        lost_nodes: &BTreeSet::new(),
+    };
+    let rebuilt = rebuild_record(&input).unwrap();
+    script.update_record(|record| record.snapshots = rebuilt.snapshots);
+    script.attach_writer();
+    assert_eq!(script.list_damage(), [false]);
+    assert_eq!(script.list_readable_blocks(0), [true; 3]);
 }
 
 #[test]
@@ -367,6 +421,16 @@ fn saving_a_block_does_not_wait_for_a_paused_member() {
         assert!(script.simulation.get_time() - start_time < SECOND / 2);
     }
     assert_eq!(script.list_readable_blocks(0), [true; 3]);
+}
+
+#[test]
+fn overwrite_of_a_lost_block_does_not_wait_for_a_paused_replica() {
+    let mut script = Script::start_with_snapshot();
+    script.lose_blocks(&[1]);
+    script.inject_fault(Fault::SetPaused(Process::Node(C), true));
+    script.write_block(0);
+    script.write_block(1);
+    assert_eq!(script.list_lost_extents(), [[Extent::from_block(1)]]);
 }
 
 #[test]

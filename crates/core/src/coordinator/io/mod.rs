@@ -352,7 +352,10 @@ impl Io {
         self.comparison.run_comparisons(volume, &mut self.losses, self.reads.list_unsent_extents());
         let can_read = |extent| self.comparison.can_read(extent);
         for id in self.reads.send_reads(volume, can_read).into_iter().rev() {
-            match self.reads.defer_read(volume, id, |block| self.writes.is_repair_ready(block)) {
+            match self
+                .reads
+                .defer_read(volume, id, &self.requests, |block| self.writes.is_repair_ready(block))
+            {
                 None => {}
                 Some(UnreadableBlock::Client { serial, block }) => {
                     self.fail_request(volume, serial, IoError::Corrupt { block });

@@ -34,6 +34,9 @@ use crate::{
 const MAX_SENT_BLOCKS: u64 = 2048;
 /// For how long reads avoid a replica after it was slow to answer one.
 const SLOW_REPLICA_DELAY: Duration = Duration::from_secs(2);
+/// For how long the owner's own read of a corrupt block waits for a replica that writes do without.
+/// That may have the last copy, but a client's write is waiting for the read.
+const LAGGING_REPLICA_TIMEOUT: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Hash)]
 enum Purpose {
@@ -59,6 +62,8 @@ struct Read {
     assembly: ReadAssembly,
     /// Every member has failed once, and is being asked again.
     is_last_pass: bool,
+    /// When an answer was invalid, and no other member could be asked.
+    exhaustion_time: Option<Duration>,
 }
 
 /// A block of which no member has a valid copy, and what needed it.
@@ -135,6 +140,7 @@ impl Reads {
             excluded_nodes: excluded_nodes.to_vec(),
             assembly: ReadAssembly::default(),
             is_last_pass: false,
+            exhaustion_time: None,
         };
         self.pending.insert(self.next_id, read);
         self.unsent.push_back(self.next_id);
@@ -263,14 +269,24 @@ impl Reads {
         &mut self,
         volume: &mut OwnedVolume,
         id: u64,
+        requests: &Requests,
         is_repair_ready: impl Fn(u64) -> bool,
     ) -> Option<UnreadableBlock> {
-        let read = self.pending.get(&id)?;
-
+        let (read, now) = (self.pending.get_mut(&id)?, volume.context.get_time());
+        if !read.excluded_nodes.is_empty() {
+            read.exhaustion_time.get_or_insert(now);
+        }
+        let is_overdue = read.exhaustion_time.is_some_and(|it| now >= it + LAGGING_REPLICA_TIMEOUT)
+            && matches!(read.purpose, Purpose::Client { serial, .. } if requests.is_own(serial));
+        let is_needed_by_writes = |session: &Session| {
+            !volume.can_acknowledge()
+                || volume.get_reader(session).is_some() && volume.is_awaited(session)
+        };
         let may_have_copy = |session: &Session| {
             (volume.is_head_member(session) || get_trailing_follower(volume, session).is_some())
                 && !read.excluded_nodes.contains(&session.node)
                 && !volume.is_waiting_for_resync(session)
+                && (!is_overdue || is_needed_by_writes(session))
         };
         if read.excluded_nodes.is_empty() || volume.sessions.iter().any(may_have_copy) {
             self.unsent.push_front(id);

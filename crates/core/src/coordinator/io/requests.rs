@@ -34,6 +34,11 @@ impl Requests {
         self.pending.contains_key(&serial)
     }
 
+    /// Returns whether the request is the owner's own, and not a client's.
+    pub fn is_own(&self, serial: Serial) -> bool {
+        self.pending.get(&serial).is_some_and(|request| request.id.is_none())
+    }
+
     pub fn list_writes(&self) -> Vec<Serial> {
         let writes = self.pending.iter().filter(|(_, request)| request.reply == IoReply::Written);
         writes.map(|(&serial, _)| serial).collect()

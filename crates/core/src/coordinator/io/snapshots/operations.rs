@@ -110,9 +110,10 @@ impl SnapshotIo<'_> {
         Some(answer)
     }
 
-    /// Returns whether every assigned replica serves reads, so that none holds an unseen copy.
+    /// Returns whether every assigned replica serves reads promptly, so that none holds an unseen copy.
     pub fn has_all_replicas(&self) -> bool {
-        self.volume.sessions.iter().all(|session| self.volume.get_reader(session).is_some())
+        let volume = &*self.volume;
+        volume.sessions.iter().all(|it| volume.get_reader(it).is_some() && volume.is_awaited(it))
     }
 
     /// Returns a number that no other call returns, in this owner or another. It is never 0.

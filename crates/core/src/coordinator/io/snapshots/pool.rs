@@ -80,7 +80,9 @@ impl Pool {
     }
 
     pub fn refill_blocks(&mut self, io: &mut SnapshotIo) {
-        if self.query.is_some() || self.free_blocks.get_count() >= MIN_FREE_BLOCKS {
+        // Only a waiting allocation starts at a new address, so that every search ends.
+        let is_needed = self.miss_count.is_some() || self.next_block.is_some();
+        if !is_needed || self.query.is_some() || self.free_blocks.get_count() >= MIN_FREE_BLOCKS {
             return;
         }
         let pool = io.area.get_pool();
