@@ -4,12 +4,17 @@
 //! exactly. etcd cannot tell a restart of all its members from a restore of their data directories,
 //! so each such restart is a **gap** in its history. A record from before the last gap proves
 //! nothing until the volume's own nodes have confirmed it.
+//!
+//! Invariants:
+//! - No commit and no confirmation reaches an etcd on the other side of a gap.
+//! - A blank, damaged or rolled-back replica confirms nothing.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
 use crate::{
+    classification::settle_prepared,
     id::Name,
     lineage::{ChangeReason, Generation},
     record::{REPLICA_COUNT, VolumeRecord},
@@ -74,45 +79,56 @@ impl TermHistory {
 pub struct Continuity {
     /// From the last gap to the present. It starts at `Term::default()` if there was no gap.
     pub terms: TermRange,
-    /// Nodes in two racks, or else all nodes, have verified their witness counters since the last
-    /// gap. That excludes a restore unless its copy is newer than those counters.
-    pub is_attested: bool,
 }
 
 impl Continuity {
-    pub fn needs_attestation(&self) -> bool {
-        self.terms.first > Term::default() && !self.is_attested
-    }
-
     /// Returns whether no gap has followed the last confirmation of `record`.
     pub fn covers_record(&self, record: &VolumeRecord) -> bool {
         self.terms.first <= record.confirmed_term
     }
 }
 
-/// What one node's answer says about generations after the record's head. A node that holds such a
-/// generation has already stopped the takeover, with `Verdict::MetadataOutdated`.
+/// Returns whether a swap from `previous` to `next` may reach only an etcd whose continuity covers
+/// `next`. A restore can bring back the value that a displaced owner's swap expects. Any other swap
+/// leaves a restored record as unconfirmed as it was.
+pub fn needs_continuity(previous: &VolumeRecord, next: &VolumeRecord) -> bool {
+    next.head != previous.head || next.confirmed_term != previous.confirmed_term
+}
+
+/// What one node's answer says about generations after the record's head.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum NodeHistory {
     /// The node has not answered.
     Unknown,
     /// The node's replica is blank, rolled back or damaged, so it may have lost a later generation.
     Lost,
-    /// The node was a member of no later generation.
+    /// The node has activated no later generation.
     Intact,
+    /// The node has activated a generation that the record should name, and does not.
+    Later,
 }
 
 impl NodeHistory {
     /// `summary` is the answer of `node`, after `settle_prepared`.
-    pub fn from_summary(record: &VolumeRecord, node: &Name, summary: &ReplicaSummary) -> Self {
-        let has_expected_history = match &record.head {
-            // A wiped member of generation 1 looks like a node that has never had a replica.
-            None => false,
-            Some(head) if head.find_member(node).is_some() => summary.lineage.contains(head),
-            Some(_) => summary.lineage.get_last().is_some(),
+    fn from_summary(record: &VolumeRecord, node: &Name, summary: &ReplicaSummary) -> Self {
+        // A wiped member of generation 1 looks like a node that has never had a replica.
+        let Some(head) = &record.head else { return Self::Lost };
+        let is_later = |entry: &Generation| {
+            entry.epoch > head.epoch
+                || (entry.is_forced() && entry.epoch > record.last_forced_epoch)
         };
-        // A prepared entry may have been committed, and other members may have continued from it.
-        if has_expected_history && !summary.is_damaged && summary.prepared.is_none() {
+        let has_expected_history = if head.find_member(node).is_some() {
+            // A member of a majority may lag behind the floor without a rollback.
+            let floor = record.get_head_floor().filter(|_| !head.has_majority_quorum());
+            summary.lineage.contains(head)
+                && floor.is_none_or(|floor| summary.sequence >= floor.position.sequence)
+        } else {
+            // The target of a first copy has no lineage yet, but knows what was acknowledged.
+            summary.lineage.get_last().is_some() || summary.resync_epoch.is_some()
+        };
+        if !summary.is_quarantined && summary.lineage.iter().any(is_later) {
+            Self::Later
+        } else if has_expected_history && !summary.is_damaged {
             Self::Intact
         } else {
             Self::Lost
@@ -120,53 +136,93 @@ impl NodeHistory {
     }
 }
 
-/// Why no generation after the record's head has acknowledged a write that still exists.
+/// How well the nodes exclude a generation after the record's head.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Confirmation {
-    /// etcd has run without a gap since the record was last confirmed.
-    Continuous,
-    /// The nodes without an intact history cannot have formed a writable generation.
-    IntactHistories,
-    /// An operator has removed every node without an intact history.
-    RemovedNodes,
-    /// No node remains to wait for, and the witness counters attest to etcd.
-    Attested,
+    /// Every assigned node has answered, and each member has its history.
+    Complete,
+    /// The other nodes cannot have formed a writable generation by themselves, or an operator has
+    /// removed them. They could have with a node that was assigned after the backup, so the owner
+    /// first gives them, and the witness counters, time to show that.
+    Sufficient,
 }
 
-/// Returns `None` while `record` may come from a restored copy. No replica is proven until then.
-pub fn confirm_record(
-    record: &VolumeRecord,
-    continuity: Option<Continuity>,
-    get_history: impl Fn(&Name) -> NodeHistory,
-) -> Option<Confirmation> {
-    if continuity.is_some_and(|continuity| continuity.covers_record(record)) {
-        return Some(Confirmation::Continuous);
+/// The answers of a volume's nodes since the last gap, for an owner or a rebuild.
+pub struct NodeSurvey<'a> {
+    record: &'a VolumeRecord,
+    histories: BTreeMap<&'a Name, NodeHistory>,
+    /// The members of the head's prepared children. A restore may hide the commit of such an entry,
+    /// and any of its members may have continued from it.
+    successors: BTreeSet<&'a Name>,
+}
+
+impl<'a> NodeSurvey<'a> {
+    pub fn new(record: &'a VolumeRecord) -> Self {
+        Self { record, histories: BTreeMap::new(), successors: BTreeSet::new() }
     }
-    let members = record.head.iter().flat_map(|head| &head.members).map(|member| &member.node);
-    let nodes = members.clone().chain(record.assignments.iter().map(|assignment| &assignment.node));
-    let uncertain_nodes: BTreeSet<_> =
-        nodes.filter(|node| get_history(node) != NodeHistory::Intact).collect();
-    // A later generation has a member of the head, and `min_write_replicas` members in all. The
-    // bounds of 2 make a second replica, and so a second rack, necessary for every volume.
-    let has_all_members =
-        members.clone().count() >= 2 && members.clone().all(|node| !uncertain_nodes.contains(node));
-    if has_all_members || uncertain_nodes.len() < record.min_write_replicas.min(2) {
-        return Some(Confirmation::IntactHistories);
+
+    pub fn add_answer(&mut self, node: &'a Name, summary: &'a ReplicaSummary) {
+        let head_id = self.record.get_head_id();
+        let child = summary.prepared.iter().filter(|entry| entry.parent_id == head_id);
+        self.successors.extend(child.flat_map(|entry| &entry.members).map(|member| &member.node));
+        let mut settled = summary.clone();
+        settle_prepared(self.record, None, &mut settled);
+        self.add_history(node, NodeHistory::from_summary(self.record, node, &settled));
     }
-    let assigned_nodes =
-        uncertain_nodes.into_iter().filter(|node| record.find_assignment(node).is_some());
-    let histories: Vec<_> = assigned_nodes.map(get_history).collect();
-    if histories.is_empty() {
-        return Some(Confirmation::RemovedNodes);
+
+    pub fn add_history(&mut self, node: &'a Name, history: NodeHistory) {
+        self.histories.insert(node, history);
     }
-    let is_attested = continuity.is_some_and(|continuity| continuity.is_attested);
-    (is_attested && !histories.contains(&NodeHistory::Unknown)).then_some(Confirmation::Attested)
+
+    fn get_history(&self, node: &Name) -> NodeHistory {
+        self.histories.get(node).copied().unwrap_or(NodeHistory::Unknown)
+    }
+
+    fn iterate_members(&self) -> impl Iterator<Item = &'a Name> + use<'a> {
+        self.record.head.iter().flat_map(|head| &head.members).map(|member| &member.node)
+    }
+
+    /// Returns a node whose answer shows that the record is outdated.
+    pub fn find_later_node(&self) -> Option<&'a Name> {
+        self.histories.iter().find(|entry| *entry.1 == NodeHistory::Later).map(|entry| *entry.0)
+    }
+
+    /// Returns the head's members that may have been members of a later generation.
+    pub fn list_uncertain_members(&self) -> BTreeSet<Name> {
+        let members = self.iterate_members();
+        members.filter(|node| self.get_history(node) != NodeHistory::Intact).cloned().collect()
+    }
+
+    /// Returns `None` while a generation after the head may have acknowledged a write.
+    pub fn confirm_record(&self) -> Option<Confirmation> {
+        let record = self.record;
+        let assigned = || record.assignments.iter().map(|assignment| &assignment.node);
+        let have_all_answered = assigned().all(|node| self.histories.contains_key(node));
+        if record.head.is_none() {
+            return have_all_answered.then_some(Confirmation::Complete);
+        }
+        let continuing = || self.iterate_members().chain(self.successors.iter().copied());
+        let uncertain_nodes: BTreeSet<_> = (continuing().chain(assigned()))
+            .filter(|node| self.get_history(node) != NodeHistory::Intact)
+            .collect();
+        // A later generation has a node of its parent, and `min_write_replicas` members in all. The
+        // bounds of 2 make a second replica, and so a second rack, necessary for every volume.
+        let has_all_members = self.iterate_members().count() >= 2
+            && continuing().all(|node| !uncertain_nodes.contains(node));
+        if uncertain_nodes.is_empty() || (has_all_members && have_all_answered) {
+            return Some(Confirmation::Complete);
+        }
+        let is_sufficient = has_all_members
+            || uncertain_nodes.len() < record.min_write_replicas.min(2)
+            || uncertain_nodes.iter().all(|node| record.find_assignment(node).is_none());
+        is_sufficient.then_some(Confirmation::Sufficient)
+    }
 }
 
 /// Returns whether `generation` may leave behind two members of an earlier head. Those would confirm
 /// a restored record to each other, so other nodes have to remember that it is outdated.
 pub fn needs_witnesses(generation: &Generation) -> bool {
-    generation.is_forced()
+    generation.members.len() == 1
         || (generation.reason == ChangeReason::MemberAdded
             && generation.members.len() < REPLICA_COUNT)
 }

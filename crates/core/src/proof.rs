@@ -106,10 +106,11 @@ pub fn find_proof(evidence: &Evidence, candidate: Answer) -> Option<Proof> {
     } else if is_later_write_unavailable {
         None
     } else if head.has_majority_quorum() {
-        // One of two answers may come from a rolled-back disk and the other from a member that lagged.
-        // So the third member must have answered too.
+        // A write may be on two members only. If one of them was rolled back, the other must still
+        // have its position, and no answer shows which member that is. So all must have theirs.
         let is_highest = position_holders.clone().all(|answer| answer.summary.sequence <= sequence);
-        (second_sequence.is_some() && is_highest && others.clone().all(|other| other.is_some()))
+        let have_all_positions = position_holders.count() == others.clone().count() + 1;
+        (second_sequence.is_some() && is_highest && have_all_positions)
             .then_some(Proof::HighestOfSeveral)
     } else if second_sequence.is_some_and(|second_sequence| sequence >= second_sequence) {
         Some(Proof::HighestOfSeveral)

@@ -2,14 +2,19 @@
 //!
 //! The head is the newest generation that may have been committed. The record gets no seal, so
 //! the next owner must prove a replica current in the usual way, and its epoch is above every
-//! fence. Where a node that did not answer could hold a newer generation, nothing is written.
+//! fence. Nothing is written where a node that did not answer could hold a newer generation, or
+//! where the replicas hold divergent branches.
+
+mod head;
 
 use std::collections::BTreeSet;
 
+use self::head::{Candidate, list_heads};
 use crate::{
     block::Extent,
+    continuity::{NodeSurvey, Term},
     id::{Name, OwnerId, join_names},
-    lineage::{Generation, Lineage, Position},
+    lineage::Position,
     message::ReplicaDetails,
     record::{Assignment, Branch, Floor, OwnerReport, REPLICA_COUNT, VolumeRecord},
 };
@@ -22,16 +27,16 @@ pub enum RebuildRefusal {
     )]
     AbsentNodes(BTreeSet<Name>),
     #[error(
-        "{} lost their copy of the newest known generation and may have shared later writes with \
-         a replacement; start every node and rebuild again, or name each with --lost-node to \
+        "{} have no intact copy of the newest known generation and may have shared later writes \
+         with a replacement; start every node and rebuild again, or name each with --lost-node to \
          continue from the remaining replicas", join_names(.0)
     )]
     BlankMembers(BTreeSet<Name>),
     #[error(
-        "its replicas hold two different newest generations; stop the nodes of the side to discard \
-         and name them with --lost-node"
+        "its histories have diverged: {}; rebuild again, and name the nodes of each other history \
+         with --lost-node to quarantine it", describe_branches(.0)
     )]
-    AmbiguousHead,
+    DivergentBranches(Vec<DivergentBranch>),
     #[error(
         "no replica that answered has a history; start its nodes and rebuild again, or delete it"
     )]
@@ -46,6 +51,24 @@ pub enum RebuildRefusal {
     UnfencedOwner { epoch: u64 },
 }
 
+#[derive(Debug, PartialEq)]
+pub struct DivergentBranch {
+    pub generation_number: u64,
+    pub acked_sequence: u64,
+    pub nodes: BTreeSet<Name>,
+}
+
+fn describe_branches(branches: &[DivergentBranch]) -> String {
+    let descriptions = branches.iter().map(|branch| {
+        let DivergentBranch { generation_number, acked_sequence, nodes } = branch;
+        format!(
+            "generation {generation_number} with write {acked_sequence} on {}",
+            join_names(nodes)
+        )
+    });
+    Vec::from_iter(descriptions).join(", and ")
+}
+
 pub struct RebuildInput<'a> {
     /// The stored record, if there is one with this volume id.
     pub record: Option<&'a VolumeRecord>,
@@ -57,37 +80,68 @@ pub struct RebuildInput<'a> {
     pub absent_nodes: &'a BTreeSet<Name>,
     /// The nodes whose former data the operator has given up.
     pub lost_nodes: &'a BTreeSet<Name>,
+    /// etcd's term when the nodes were asked.
+    pub term: Term,
 }
 
 pub fn rebuild_record(input: &RebuildInput) -> Result<VolumeRecord, RebuildRefusal> {
-    let RebuildInput { record, replicas, answered_nodes, absent_nodes, lost_nodes } = *input;
-    let (head, is_committed) = select_head(input)?;
-    let newest =
-        replicas.iter().max_by_key(|details| details.fence.epoch).expect("a replica exists");
-    let history = replicas
-        .iter()
-        .map(|details| &details.summary.lineage)
-        .find(|lineage| lineage.contains(head) || lineage.can_append(head));
-
-    check_absent_nodes(input, head, history)?;
+    let head = select_head(input)?;
+    let mut rebuilt = build_record(input, head);
+    check_members(input, &rebuilt)?;
     // An owner that still runs could abandon or replace an entry that it has only prepared.
-    if !is_committed && replicas.iter().any(|details| details.fence.owner_id != OwnerId::NONE) {
-        return Err(RebuildRefusal::UnfencedOwner { epoch: newest.fence.epoch + 1 });
+    if !head.is_committed && input.replicas.iter().any(|it| it.fence.owner_id != OwnerId::NONE) {
+        let epoch = input.replicas.iter().map(|details| details.fence.epoch).fold(0, u64::max) + 1;
+        return Err(RebuildRefusal::UnfencedOwner { epoch });
     }
-    let members: BTreeSet<_> = head.members.iter().map(|member| member.node.clone()).collect();
-    let holders = replicas.iter().filter(|details| holds_generation(details, head));
-    let acked_sequence =
-        holders.clone().map(|details| details.summary.acked_sequence).max().unwrap_or(0);
-    let holders: BTreeSet<_> = holders.map(|details| details.member.node.clone()).collect();
-    let without_head = &members - &holders;
-    // One member and a replacement on any other node suffice for a later generation.
-    if !without_head.is_subset(lost_nodes) {
-        return Err(RebuildRefusal::BlankMembers(&without_head - lost_nodes));
+    let sequence = find_acked_sequence(input, head);
+    rebuilt.floor =
+        Floor { position: Position { generation: head.entry.id, sequence }, is_sealed: false };
+    Ok(rebuilt)
+}
+
+fn select_head<'a>(input: &RebuildInput<'a>) -> Result<Candidate<'a>, RebuildRefusal> {
+    let heads = list_heads(input);
+    heads.iter().try_for_each(|&head| check_absent_nodes(input, head))?;
+    let describe_branch = |&head: &Candidate<'a>| DivergentBranch {
+        generation_number: head.entry.number,
+        acked_sequence: find_acked_sequence(input, head).max(head.entry.start_sequence),
+        nodes: head.list_nodes(input),
+    };
+    match heads[..] {
+        [] => Err(RebuildRefusal::NoHistory),
+        [head] => Ok(head),
+        _ => Err(RebuildRefusal::DivergentBranches(heads.iter().map(describe_branch).collect())),
     }
-    if !without_head.is_empty() && !absent_nodes.is_subset(lost_nodes) {
+}
+
+fn find_acked_sequence<'a>(input: &RebuildInput<'a>, head: Candidate<'a>) -> u64 {
+    head.iterate_holders(input).map(|details| details.summary.acked_sequence).max().unwrap_or(0)
+}
+
+/// One member and a replacement on any other node suffice for a later generation. So unlike an
+/// owner, whose record names the replacements, a rebuild needs every member.
+fn check_members(input: &RebuildInput, rebuilt: &VolumeRecord) -> Result<(), RebuildRefusal> {
+    let RebuildInput { replicas, absent_nodes, lost_nodes, .. } = *input;
+    let mut survey = NodeSurvey::new(rebuilt);
+    replicas.iter().for_each(|details| survey.add_answer(&details.member.node, &details.summary));
+    let uncertain_members = survey.list_uncertain_members();
+    if !uncertain_members.is_subset(lost_nodes) {
+        return Err(RebuildRefusal::BlankMembers(&uncertain_members - lost_nodes));
+    }
+    if !uncertain_members.is_empty() && !absent_nodes.is_subset(lost_nodes) {
         return Err(RebuildRefusal::AbsentNodes(absent_nodes - lost_nodes));
     }
+    Ok(())
+}
 
+/// Keeps the stored floor. The replicas of a running owner answered at different times, so one may
+/// be below what another knows to be acknowledged without having been rolled back.
+fn build_record(input: &RebuildInput, head: Candidate) -> VolumeRecord {
+    let RebuildInput { record, replicas, answered_nodes, term, .. } = *input;
+    let Candidate { entry: head, history, .. } = head;
+    let newest =
+        replicas.iter().max_by_key(|details| details.fence.epoch).expect("a replica exists");
+    let members: BTreeSet<_> = head.members.iter().map(|member| member.node.clone()).collect();
     let label = &newest.label;
     let base = record.cloned().unwrap_or_else(|| {
         let record =
@@ -119,10 +173,7 @@ pub fn rebuild_record(input: &RebuildInput) -> Result<VolumeRecord, RebuildRefus
         owner: None,
         head: Some(head.clone()),
         last_forced_epoch: forced_epochs.fold(base.last_forced_epoch, u64::max),
-        floor: Floor {
-            position: Position { generation: head.id, sequence: acked_sequence },
-            is_sealed: false,
-        },
+        confirmed_term: term,
         quarantined: quarantined
             .map(|entry| Branch::from_summary(entry.member.node.clone(), &entry.summary))
             .collect(),
@@ -149,16 +200,13 @@ pub fn rebuild_record(input: &RebuildInput) -> Result<VolumeRecord, RebuildRefus
         rebuilt.lost_blocks.extents = vec![Extent::from_range(0..rebuilt.volume.get_block_count())];
         rebuilt.lost_blocks.is_check_pending = true;
     }
-    Ok(rebuilt)
+    rebuilt
 }
 
 /// Fails if a node that did not answer may hold a generation after `head`.
-fn check_absent_nodes(
-    input: &RebuildInput,
-    head: &Generation,
-    history: Option<&Lineage>,
-) -> Result<(), RebuildRefusal> {
-    let RebuildInput { record, replicas, answered_nodes, absent_nodes, lost_nodes } = *input;
+fn check_absent_nodes(input: &RebuildInput, head: Candidate) -> Result<(), RebuildRefusal> {
+    let RebuildInput { record, replicas, answered_nodes, absent_nodes, lost_nodes, .. } = *input;
+    let Candidate { entry: head, history, .. } = head;
     // A replica that was ejected recently may have been promoted since, so it counts too.
     let mut involved = BTreeSet::new();
     for entry in
@@ -172,8 +220,8 @@ fn check_absent_nodes(
         record.iter().flat_map(|record| &record.assignments).map(|entry| entry.node.clone()),
     );
     let prepared = replicas.iter().filter_map(|details| details.summary.prepared.as_ref());
-    let siblings = prepared.filter(|entry| entry.parent_id == head.parent_id);
-    involved.extend(siblings.flat_map(|entry| &entry.members).map(|member| member.node.clone()));
+    let attempts = prepared.filter(|entry| entry.number >= head.number);
+    involved.extend(attempts.flat_map(|entry| &entry.members).map(|member| member.node.clone()));
     let absent = &(&involved - answered_nodes) - lost_nodes;
     if !absent.is_empty() {
         return Err(RebuildRefusal::AbsentNodes(absent));
@@ -184,68 +232,16 @@ fn check_absent_nodes(
     let min_write_replicas =
         record.map_or(replicas[0].label.min_write_replicas, |record| record.min_write_replicas);
     let possible_member_count = absent_nodes.union(lost_nodes).count();
-    if possible_member_count >= min_write_replicas && !absent_nodes.is_subset(lost_nodes) {
+    // A promotion needs only one. It leaves a fence or a quarantine on the replicas that it reaches.
+    let known_epoch = record.map_or(0, |record| record.epoch).max(head.epoch);
+    let may_be_promoted = replicas.iter().any(|ReplicaDetails { fence, summary, .. }| {
+        (fence.epoch > known_epoch && fence.owner_id != OwnerId::NONE)
+            || (summary.is_quarantined && summary.lineage.contains(head))
+    });
+    if (possible_member_count >= min_write_replicas || may_be_promoted)
+        && !absent_nodes.is_subset(lost_nodes)
+    {
         return Err(RebuildRefusal::AbsentNodes(absent_nodes - lost_nodes));
     }
     Ok(())
-}
-
-/// Returns whether the replica shows that `entry` was never committed: it is a member that has every
-/// earlier write but not the entry, or the owner that prepared the entry sent it later writes in the
-/// parent generation. A member that lacks earlier writes may have been rolled back.
-///
-/// It also does so if it holds another child of the parent: an owner with a restored record has then
-/// prepared `entry`, in a later epoch but without the writes of that child.
-fn disproves_commit(details: &ReplicaDetails, entry: &Generation) -> bool {
-    let ReplicaDetails { member, summary, .. } = details;
-    let is_member =
-        entry.find_member(&member.node).is_some_and(|named| named.instance == member.instance);
-    let is_in_parent = summary
-        .lineage
-        .get_last()
-        .is_some_and(|last| (last.id, last.epoch) == (entry.parent_id, entry.epoch));
-    let has_parent = entry.number == 1 || summary.lineage.iter().any(|it| it.id == entry.parent_id);
-    let has_earlier_writes =
-        has_parent && summary.sequence >= entry.start_sequence && !summary.is_damaged;
-    let is_sibling = |other: &Generation| {
-        other.parent_id == entry.parent_id && other.id != entry.id && !other.is_forced()
-    };
-    (!entry.is_forced() && summary.lineage.iter().any(is_sibling))
-        || (is_member && has_earlier_writes && !holds_generation(details, entry))
-        || (is_in_parent && summary.sequence > entry.start_sequence)
-}
-
-fn holds_generation(details: &ReplicaDetails, entry: &Generation) -> bool {
-    details.summary.lineage.contains(entry) || details.summary.prepared.as_ref() == Some(entry)
-}
-
-/// A forced generation has a higher epoch than the history that it replaces, and within one epoch
-/// numbers ascend. A prepared entry counts unless a replica disproves it: it may have been
-/// committed, and writes may have been acknowledged because of that. Also returns whether the head
-/// is known to be committed.
-fn select_head<'a>(input: &RebuildInput<'a>) -> Result<(&'a Generation, bool), RebuildRefusal> {
-    let replicas = input.replicas;
-    let is_torn =
-        |entry: &Generation| replicas.iter().any(|details| disproves_commit(details, entry));
-    let active = replicas.iter().filter_map(|details| details.summary.lineage.get_last());
-    let committed = active.chain(input.record.and_then(|record| record.head.as_ref()));
-    let prepared = replicas.iter().filter_map(|details| details.summary.prepared.as_ref());
-    let candidates: Vec<_> = committed
-        .map(|entry| (entry, true))
-        .chain(prepared.filter(|entry| !is_torn(entry)).map(|entry| (entry, false)))
-        .collect();
-    let get_rank =
-        |&(entry, is_committed): &(&Generation, bool)| (entry.epoch, entry.number, is_committed);
-    let best = candidates
-        .iter()
-        .max_by_key(|candidate| (get_rank(candidate), candidate.0.start_sequence))
-        .ok_or(RebuildRefusal::NoHistory)?;
-    // Prepared attempts of one owner hold no writes, and the later start includes the earlier.
-    let is_rival = |other: &Generation| {
-        if best.1 { other.id != best.0.id } else { other.parent_id != best.0.parent_id }
-    };
-    if candidates.iter().any(|other| get_rank(other) == get_rank(best) && is_rival(other.0)) {
-        return Err(RebuildRefusal::AmbiguousHead);
-    }
-    Ok(*best)
 }

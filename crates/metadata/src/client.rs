@@ -56,6 +56,8 @@ pub struct Client {
     reads: Arc<Batcher>,
     writes: Arc<Batcher>,
     pub(crate) priority: Priority,
+    /// Applies to conditional writes without a lease. See `Transport::call_guarded`.
+    guard: Option<u64>,
 }
 
 impl Client {
@@ -76,6 +78,7 @@ impl Client {
             writes,
             transport,
             priority,
+            guard: None,
         })
     }
 
@@ -84,6 +87,10 @@ impl Client {
         let priority = Priority::Background;
         let start_batcher = || Arc::new(Batcher::start(self.transport.clone(), priority));
         Self { reads: start_batcher(), writes: start_batcher(), priority, ..self.clone() }
+    }
+
+    pub(crate) fn create_guarded_client(&self, change_count: u64) -> Self {
+        Self { guard: Some(change_count), ..self.clone() }
     }
 
     /// Adds counters whose names start with `etcd_`, and the certificate's expiry.
@@ -314,7 +321,7 @@ impl Client {
         success.push(RequestOp::new_put(key, value.clone(), lease));
         let txn = TxnRequest { compare, success, failure: vec![RequestOp::new_get(key)] };
         let (mut response, revision, is_repeated) = if lease == 0 {
-            let result = self.writes.execute_operation(RequestOp::new_txn(txn)).await?;
+            let result = self.writes.execute_guarded(RequestOp::new_txn(txn), self.guard).await?;
             (result.response.txn.unwrap_or_default(), result.revision, result.is_repeated)
         } else {
             // An expired lease would fail every other operation of a batch.

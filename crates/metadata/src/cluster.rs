@@ -55,10 +55,17 @@ impl Client {
 
     /// Checks the cluster again unless the last check covers `record`. Another process may have
     /// shown since then that an election was no gap.
-    pub async fn refresh_continuity(&self, record: &VolumeRecord) {
+    pub async fn refresh_continuity(&self, record: &VolumeRecord) -> Result<(), Error> {
         if !self.get_continuity().is_some_and(|continuity| continuity.covers_record(record)) {
-            let _ = self.check_cluster().await;
+            self.check_cluster().await?;
         }
+        Ok(())
+    }
+
+    /// Returns a client whose writes reach only an etcd that covers `record`, if the present one does.
+    pub(crate) fn create_continuous_client(&self, record: &VolumeRecord) -> Option<Self> {
+        let (change_count, continuity) = self.cluster_monitor.get_last_check()?;
+        continuity.covers_record(record).then(|| self.create_guarded_client(change_count))
     }
 
     /// Marks the metadata as outdated, and returns once the mark is stored.

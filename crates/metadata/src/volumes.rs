@@ -1,6 +1,9 @@
 //! Volume records, in the types that the coordinator uses.
 
+use std::borrow::Cow;
+
 use mirrorvol_core::{
+    continuity::needs_continuity,
     id::Name,
     record::{Owner, OwnerKind, StoredRecord, SwapOutcome, VolumeRecord},
 };
@@ -34,13 +37,19 @@ impl Client {
     }
 
     /// Like `swap_record`, if the stored record equals `previous`. `record` may add attachments.
+    /// A swap that `needs_continuity` is not sent unless the last check of the cluster covers `record`.
     pub async fn replace_record(
         &self,
         expected_revision: i64,
         previous: &VolumeRecord,
         record: &VolumeRecord,
     ) -> SwapOutcome {
-        convert_outcome(record, self.replace_entry(expected_revision, previous, record).await)
+        let client = match needs_continuity(previous, record) {
+            true => self.create_continuous_client(record).map(Cow::Owned),
+            false => Some(Cow::Borrowed(self)),
+        };
+        let Some(client) = client else { return SwapOutcome::Unknown };
+        convert_outcome(record, client.replace_entry(expected_revision, previous, record).await)
     }
 
     /// Like `update_entry`, and increments the record's version if `change` modifies it.

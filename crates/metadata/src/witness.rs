@@ -5,7 +5,6 @@
 //! writes the counter, so later activity cannot hide a rollback.
 
 use std::{
-    collections::HashMap,
     fs::{self, File},
     io::{self, ErrorKind, Write},
     path::{Path, PathBuf},
@@ -13,7 +12,7 @@ use std::{
     time::Duration,
 };
 
-use mirrorvol_core::{continuity::Term, id::Name};
+use mirrorvol_core::id::Name;
 use serde::{Deserialize, Serialize};
 use tempfile::NamedTempFile;
 use tokio::{
@@ -23,9 +22,9 @@ use tokio::{
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
-    Client, Entry, Error, NodeRecord, WriteOutcome,
+    Client, Error, WriteOutcome,
     cluster::{CLUSTER_KEY, ClusterRecord, require_trusted},
-    entry::{encode_value, format_key, format_prefix},
+    entry::{encode_value, format_key},
     etcd::{
         add_jitter,
         messages::{Compare, RequestOp},
@@ -52,9 +51,6 @@ struct WitnessFile {
     /// From the cluster record. A later rebuild makes `counter` irrelevant.
     rebuilt_at_ms: u64,
     counter: u64,
-    /// The term of the counter's first advance.
-    #[serde(default)]
-    first_term: Term,
 }
 
 impl Client {
@@ -74,7 +70,6 @@ pub struct Witness {
 struct SharedState {
     client: Client,
     node: Name,
-    rack: Name,
     path: PathBuf,
     state: Mutex<CounterState>,
     advance_request: Notify,
@@ -91,10 +86,10 @@ struct CounterState {
 
 impl Witness {
     /// `data_dir` must exist, and be locked by the caller.
-    pub fn start(client: &Client, node: Name, rack: Name, data_dir: &Path) -> Self {
+    pub fn start(client: &Client, node: Name, data_dir: &Path) -> Self {
         let path = data_dir.join(FILE_NAME);
         let file = read_file(&path).unwrap_or_else(|error| {
-            tracing::warn!(%error, "this node cannot attest to etcd's earlier state");
+            tracing::warn!(%error, "this node cannot detect an earlier rollback of etcd");
             WitnessFile::default()
         });
         let client = client.create_background_client();
@@ -102,7 +97,6 @@ impl Witness {
         let shared = Arc::new(SharedState {
             client,
             node,
-            rack,
             path,
             state,
             advance_request: Notify::new(),
@@ -115,6 +109,7 @@ impl Witness {
                 _ = tokio::join!(
                     shared.run_advances(),
                     shared.follow_requests(),
+                    shared.follow_gaps(),
                     shared.follow_creations()
                 )
             }
@@ -152,31 +147,39 @@ impl Witness {
 /// The counter and the cluster record, as they were when both agreed with the file.
 #[derive(Clone, Copy)]
 struct VerifiedCounter {
-    term: Term,
+    rebuilt_at_ms: u64,
     cluster_revision: i64,
     counter: u64,
     revision: i64,
 }
 
 impl SharedState {
-    /// Requests an advance when another process asks for one, and when a gap lacks attestations.
+    /// Requests an advance when another process asks for one.
     async fn follow_requests(&self) {
         let mut requests = self.client.watch_value::<()>(REQUEST_KEY.into());
-        let mut continuity = self.client.cluster_monitor.continuity.subscribe();
         let mut last_request = None;
-        loop {
-            let is_requested = tokio::select! {
-                Some(request) = requests.recv() => {
-                    let is_new = last_request.replace(request.clone()).is_some_and(|last| last != request);
-                    if is_new {
-                        tracing::info!("an owner asked for a witness advance");
-                    }
-                    is_new
-                }
-                _ = continuity.changed() => continuity.borrow().is_some_and(|it| it.needs_attestation()),
-            };
-            if is_requested {
+        while let Some(request) = requests.recv().await {
+            if last_request.replace(request.clone()).is_some_and(|last| last != request) {
+                tracing::info!("an owner asked for a witness advance");
                 self.advance_request.notify_one();
+            }
+        }
+    }
+
+    /// Checks the counter after each gap, without the pause between advances: an owner that lacks
+    /// some node's answer waits only a few seconds for a mark.
+    async fn follow_gaps(&self) {
+        let mut continuity = self.client.cluster_monitor.continuity.subscribe();
+        let mut first_term = None;
+        loop {
+            let latest = continuity.borrow_and_update().map(|it| it.terms.first);
+            if latest.is_some_and(|term| first_term.replace(term).is_some_and(|it| it != term))
+                && self.verify_counter(&self.state.lock().await.file).await.is_err()
+            {
+                self.advance_request.notify_one();
+            }
+            if continuity.changed().await.is_err() {
+                return;
             }
         }
     }
@@ -224,16 +227,13 @@ impl SharedState {
         let add_evidence = |record: &mut ClusterRecord| {
             if (record.rebuilt_at_ms, counter) < (file.rebuilt_at_ms, file.counter) {
                 record.mark_outdated(format!("node {} has seen a later state of it", self.node));
-            } else if file.counter > 0 {
-                record.add_attestation(&self.rack, file.first_term);
             }
         };
         let cluster = self.client.update_cluster_record(add_evidence).await?;
         let _ = self.first_check.set(());
         let cluster = require_trusted(cluster)?;
-        let continuity = cluster.value.get_continuity().expect("a trusted record has a history");
         Ok(VerifiedCounter {
-            term: continuity.terms.last,
+            rebuilt_at_ms: cluster.value.rebuilt_at_ms,
             cluster_revision: cluster.revision,
             counter: counter.max(file.counter),
             revision,
@@ -268,43 +268,16 @@ impl SharedState {
         if advanced.is_none() {
             advanced = self.increment_counter(self.verify_counter(&state.file).await?).await?;
         }
-        let Some(VerifiedCounter { term, counter, .. }) = advanced else {
+        let Some(VerifiedCounter { rebuilt_at_ms, counter, .. }) = advanced else {
             let key = self.format_counter_key();
             return Err(Error::Rejected(format!("{key} or {CLUSTER_KEY} changed concurrently")));
         };
-        let first_term = if state.file.counter == 0 { term } else { state.file.first_term };
-        let file = WitnessFile {
-            format_version: FORMAT_VERSION,
-            rebuilt_at_ms: term.rebuilt_at_ms,
-            counter,
-            first_term,
-        };
+        let file = WitnessFile { format_version: FORMAT_VERSION, rebuilt_at_ms, counter };
         *state = CounterState { file, last_advance: advanced };
         let path = self.path.clone();
         let result = tokio::task::spawn_blocking(move || write_file(&path, &file)).await;
         let result = result.unwrap_or_else(|error| Err(error.into()));
-        result.map_err(|error| Error::from_witness_file(&self.path, error))?;
-        if self.client.get_continuity().is_some_and(|it| it.needs_attestation()) {
-            self.report_oldest_advance().await?;
-        }
-        Ok(())
-    }
-
-    /// Completes the attestation of a cluster in which all racks but one have lost their counters.
-    async fn report_oldest_advance(&self) -> Result<(), Error> {
-        let (counters, _) = self.client.list_prefix(&format_prefix(TABLE), true).await?;
-        let revisions: HashMap<_, _> =
-            counters.into_iter().map(|pair| (pair.key, pair.mod_revision)).collect();
-        let get_revision = |node: NodeRecord| {
-            revisions.get(&format_key(TABLE, node.get_name())).copied().unwrap_or(0)
-        };
-        let nodes =
-            self.client.list_entries::<NodeRecord>().await?.into_iter().map(|stored| stored.value);
-        let revision = nodes.filter(|node| !node.is_removed).map(get_revision).min().unwrap_or(0);
-        self.client
-            .update_cluster_record(|record| record.note_oldest_advance(revision))
-            .await
-            .map(drop)
+        result.map_err(|error| Error::from_witness_file(&self.path, error))
     }
 }
 

@@ -120,8 +120,7 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
         "node started"
     );
 
-    let witness =
-        Arc::new(Witness::start(&client, config.name.clone(), config.rack.clone(), &data_dir));
+    let witness = Arc::new(Witness::start(&client, config.name.clone(), &data_dir));
     let (mut drivers, (batch_sender, batches)) =
         (Vec::new(), mpsc::channel(BATCH_CHANNEL_CAPACITY));
     let mut first_disk = Some(disk);

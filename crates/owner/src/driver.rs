@@ -13,11 +13,12 @@ use std::{
 };
 
 use mirrorvol_core::{
-    continuity::is_record_rolled_back,
+    continuity::{is_record_rolled_back, needs_continuity},
     coordinator::{Action, CloseReason, Coordinator},
     id::{Name, OwnerId},
     record::{StoredRecord, SwapOutcome, VolumeRecord},
 };
+use mirrorvol_metadata::Error as MetadataError;
 use mirrorvol_wire::PollingPolicy;
 use parking_lot::{Mutex, RwLock};
 use tokio::{
@@ -219,8 +220,22 @@ impl Driver {
 
     async fn swap_record(self: Arc<Self>, known: StoredRecord, record: Box<VolumeRecord>) {
         let StoredRecord { revision, record: known } = known;
-        let mut outcome =
-            self.pool.process.metadata.replace_record(revision, &known, &record).await;
+        let metadata = &self.pool.process.metadata;
+        let check = if record.confirmed_term != known.confirmed_term {
+            // A node may have marked the cluster while the owner waited for the absent ones.
+            metadata.check_cluster().await.map(drop)
+        } else if needs_continuity(&known, &record) {
+            metadata.refresh_continuity(&record).await
+        } else {
+            Ok(())
+        };
+        let mut outcome = match check {
+            Ok(()) => metadata.replace_record(revision, &known, &record).await,
+            Err(error) => {
+                delay_if_outdated(&error).await;
+                SwapOutcome::Unknown
+            }
+        };
         if let SwapOutcome::Conflict(stored) = &outcome
             && self.is_record_lost(&known, stored.as_deref()).await
         {
@@ -228,7 +243,7 @@ impl Driver {
         }
         // No write waits for the swap that acquires the record.
         if record.epoch > known.epoch && outcome != SwapOutcome::Unknown {
-            self.pool.process.metadata.refresh_continuity(&record).await;
+            let _ = metadata.refresh_continuity(&record).await;
         }
         self.apply_answer(|coordinator, now| coordinator.handle_swap_outcome(outcome, now));
     }
@@ -243,6 +258,11 @@ impl Driver {
             && self.is_record_lost(&known, stored.as_ref()).await
         {
             result = Err(());
+        }
+        if result.is_ok()
+            && let Err(error) = self.pool.process.metadata.refresh_continuity(&known).await
+        {
+            delay_if_outdated(&error).await;
         }
         self.apply_answer(|coordinator, now| coordinator.handle_record_read(result, now));
     }
@@ -269,6 +289,13 @@ impl Driver {
             sleep(LOST_RECORD_RETRY_DELAY).await;
         }
         is_lost
+    }
+}
+
+/// The coordinator repeats its call until the cluster is rebuilt, which takes an operator.
+async fn delay_if_outdated(error: &MetadataError) {
+    if let MetadataError::Outdated(_) | MetadataError::Uninitialized = error {
+        sleep(LOST_RECORD_RETRY_DELAY).await;
     }
 }
 

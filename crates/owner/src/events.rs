@@ -168,6 +168,7 @@ fn describe_status_change(previous: &VolumeStatus, current: &VolumeStatus) -> Op
         let (kind, level) = match reason {
             CloseReason::Released | CloseReason::Deleted => ("ownership_released", None),
             CloseReason::Contended => ("takeover_contended", None),
+            CloseReason::MetadataRestarted => ("ownership_released", Some(EventLevel::Warning)),
             CloseReason::Fenced => ("owner_fenced", Some(EventLevel::Warning)),
             _ => ("ownership_failed", Some(EventLevel::Error)),
         };

@@ -5,7 +5,7 @@
 
 use mirrorvol_api::{ReplicaState, VolumeState};
 use mirrorvol_core::{
-    continuity::{Continuity, NodeHistory, confirm_record},
+    continuity::{NodeHistory, NodeSurvey},
     id::Name,
     lineage::WriteQuorum,
     record::{self, Availability, OwnerKind, REPLICA_COUNT, ReplicaReport, VolumeRecord},
@@ -219,25 +219,28 @@ fn assess_replica(
 
 /// Returns whether the next owner can expect to show that the record is not from a restored etcd.
 fn can_confirm_record(view: &View, record: &VolumeRecord) -> bool {
-    let predict_history = |node: &Name| match view.find_live_process(node) {
-        None => NodeHistory::Unknown,
-        Some(_) if has_changed_disk(view, record, node) => NodeHistory::Lost,
-        Some(_) => NodeHistory::Intact,
-    };
-    // Live nodes attest within moments of their start.
-    let continuity = Continuity { is_attested: true, ..view.continuity };
-    confirm_record(record, Some(continuity), predict_history).is_some()
+    if view.continuity.covers_record(record) {
+        return true;
+    }
+    let mut survey = NodeSurvey::new(record);
+    let nodes = record.assignments.iter().map(|assignment| &assignment.node);
+    for node in nodes.filter(|node| view.find_live_process(node).is_some()) {
+        let is_lost = has_changed_disk(view, record, node);
+        survey.add_history(node, if is_lost { NodeHistory::Lost } else { NodeHistory::Intact });
+    }
+    survey.confirm_record().is_some()
 }
 
 /// Returns whether the next owner can expect to prove one of the head's members current.
 fn has_witness(view: &View, record: &VolumeRecord) -> bool {
     let Some(head) = &record.head else { return true };
-    let (mut running_count, mut holder_count, mut absent_count) = (0, 0, 0);
+    let (mut running_count, mut holder_count, mut blank_count, mut absent_count) = (0, 0, 0, 0);
     for member in head.members.iter().filter(|entry| record.find_assignment(&entry.node).is_some())
     {
         match view.find_live_process(&member.node) {
             Some(process) if process.incarnation == member.incarnation => running_count += 1,
-            Some(process) => holder_count += usize::from(process.disk_id == member.disk_id),
+            Some(process) if process.disk_id == member.disk_id => holder_count += 1,
+            Some(_) => blank_count += 1,
             None => absent_count += 1,
         }
     }
@@ -247,7 +250,7 @@ fn has_witness(view: &View, record: &VolumeRecord) -> bool {
         || running_count >= head.count_takeover_quorum()
         || match head.quorum {
             WriteQuorum::All => has_second_holder || have_all_answered,
-            WriteQuorum::Majority => has_second_holder && have_all_answered,
+            WriteQuorum::Majority => has_second_holder && have_all_answered && blank_count == 0,
         }
 }
 

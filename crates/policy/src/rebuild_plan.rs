@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use mirrorvol_core::{
+    continuity::Term,
     id::{MAX_NAME_LENGTH, Name, VolumeId},
     message::{AdminRequest, ReplicaDetails},
     rebuild::{RebuildInput, RebuildRefusal, rebuild_record},
@@ -23,6 +24,8 @@ pub struct FleetSurvey {
     pub answered_nodes: BTreeSet<Name>,
     pub absent_nodes: BTreeSet<Name>,
     pub lost_nodes: BTreeSet<Name>,
+    /// etcd's term before the first node was asked.
+    pub term: Term,
 }
 
 pub struct RebuildStep {
@@ -87,8 +90,9 @@ fn derive_record(
     record: Option<&VolumeRecord>,
     replicas: &[ReplicaDetails],
 ) -> Result<VolumeRecord, RebuildRefusal> {
-    let FleetSurvey { answered_nodes, absent_nodes, lost_nodes, .. } = survey;
-    let input = RebuildInput { record, replicas, answered_nodes, absent_nodes, lost_nodes };
+    let FleetSurvey { answered_nodes, absent_nodes, lost_nodes, term, .. } = survey;
+    let input =
+        RebuildInput { record, replicas, answered_nodes, absent_nodes, lost_nodes, term: *term };
     rebuild_record(&input)
 }
 
@@ -175,6 +179,7 @@ mod tests {
             answered_nodes: fleet.view.nodes.keys().cloned().collect(),
             absent_nodes: BTreeSet::new(),
             lost_nodes: BTreeSet::new(),
+            term: Term::default(),
         }
     }
 

@@ -3,6 +3,7 @@
 use std::{collections::BTreeSet, ops::Range};
 
 use mirrorvol_core::{
+    continuity::Term,
     id::{Name, OwnerId},
     lineage::{ChangeReason, Generation},
     message::ReplicaDetails,
@@ -37,6 +38,7 @@ fn rebuild_with_absent_nodes(
         answered_nodes,
         absent_nodes: &parse_names(absent_nodes),
         lost_nodes: &parse_names(lost_nodes),
+        term: Term::default(),
     })
 }
 
@@ -204,4 +206,80 @@ fn entry_that_a_restored_owner_prepared_is_not_the_head_beside_a_committed_sibli
     let rebuilt = rebuild_from_replicas(&replicas, &[]).unwrap();
     assert_eq!(rebuilt.head, committed);
     assert!(rebuilt.has_unknown_lost_blocks());
+}
+
+/// Appends a child of the last generation in `epoch`, whose only member is the replica itself.
+fn append_generation(details: &mut ReplicaDetails, epoch: u64, reason: ChangeReason) -> Generation {
+    let (parent, members) = (details.summary.lineage.get_last(), vec![details.member.clone()]);
+    let entry = Generation::new(parent, 7, epoch, members, reason, 0);
+    details.summary.lineage.append_generation(entry.clone());
+    entry
+}
+
+#[test]
+fn divergent_branches_are_refused_until_one_is_given_up() {
+    for forced_epoch in [4, 5, 6] {
+        let (_, mut replicas) = build_replicas();
+        append_generation(&mut replicas[0], 5, ChangeReason::MemberRemoved);
+        let old = append_generation(&mut replicas[0], 5, ChangeReason::MemberRestarted);
+        let forced = append_generation(&mut replicas[1], forced_epoch, ChangeReason::Forced);
+        let refusal = rebuild_from_replicas(&replicas, &[]).unwrap_err().to_string();
+        for branch in
+            ["generation 3 with write 7 on node-0-0", "generation 2 with write 7 on node-1-0"]
+        {
+            assert!(refusal.contains(branch), "forced_epoch={forced_epoch}: {refusal}");
+        }
+        assert_eq!(rebuild_from_replicas(&replicas, &["node-1-0"]).unwrap().head, Some(old));
+        assert_eq!(
+            rebuild_from_replicas(&replicas, &["node-0-0"]).unwrap().head.as_ref(),
+            Some(&forced)
+        );
+        replicas[0].summary.is_quarantined = true;
+        assert_eq!(rebuild_from_replicas(&replicas, &[]).unwrap().head, Some(forced));
+    }
+}
+
+#[test]
+fn trace_of_a_promotion_makes_the_rebuild_wait_for_every_node() {
+    let traces: [fn(&mut ReplicaDetails); 2] = [
+        |details| details.summary.is_quarantined = true,
+        |details| details.fence = Fence { epoch: 9, owner_id: OwnerId(1) },
+    ];
+    for add_trace in traces {
+        let (_, mut replicas) = build_replicas();
+        add_trace(&mut replicas[0]);
+        let expected = RebuildRefusal::AbsentNodes(parse_names(&["node-3-0"]));
+        assert_eq!(rebuild_with_absent_nodes(&replicas, &["node-3-0"], &[]), Err(expected));
+    }
+}
+
+#[test]
+fn damaged_member_does_not_confirm_the_head() {
+    let (_, mut replicas) = build_replicas();
+    replicas[0].summary.is_damaged = true;
+    let expected = RebuildRefusal::BlankMembers(parse_names(&["node-0-0"]));
+    assert_eq!(rebuild_from_replicas(&replicas, &[]), Err(expected));
+}
+
+#[test]
+fn restored_first_generation_that_no_replica_holds_yields_to_their_own() {
+    let record = Fleet::with_one_volume(3, 1).get_record().clone();
+    let (lost, mut replicas) = build_replicas();
+    let prepared = Generation::new(None, 0, 1, lost.members, ChangeReason::Created, 99);
+    for details in &mut replicas {
+        let instance = details.summary.instance;
+        details.summary =
+            ReplicaSummary { instance, prepared: Some(prepared.clone()), ..Default::default() };
+        details.fence.owner_id = OwnerId::NONE;
+    }
+    let nodes = &replicas.iter().map(|details| details.member.node.clone()).collect();
+    let input = RebuildInput {
+        record: Some(&record),
+        replicas: &replicas,
+        answered_nodes: nodes,
+        absent_nodes: &BTreeSet::new(),
+        lost_nodes: nodes,
+        term: Term::default(),
+    };
+    assert_eq!(rebuild_record(&input).unwrap().head, Some(prepared));
 }

@@ -136,6 +136,7 @@ async fn attempt_rebuild(
 async fn survey_fleet(context: &Context, lost_nodes: Vec<Name>) -> Result<FleetSurvey, Failure> {
     context.refresh_view().await?;
     let is_outdated = context.watcher.read_state().view.outdated_reason.is_some();
+    let term = context.watcher.read_state().view.continuity.terms.last;
     let records = context.metadata.list_entries::<VolumeRecord>().await?;
     let tombstones = context.metadata.list_entries::<Tombstone>().await?;
     let nodes = context.metadata.list_entries::<NodeRecord>().await?.into_iter();
@@ -149,6 +150,7 @@ async fn survey_fleet(context: &Context, lost_nodes: Vec<Name>) -> Result<FleetS
         answered_nodes: BTreeSet::new(),
         absent_nodes: BTreeSet::new(),
         lost_nodes: removed.chain(lost_nodes).collect(),
+        term,
     };
     let deleted_keys: BTreeSet<_> = tombstones.into_iter().map(|stored| stored.value.key).collect();
     let recorded_ids: BTreeSet<_> =

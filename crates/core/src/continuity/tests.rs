@@ -2,7 +2,7 @@ use super::{Confirmation::*, NodeHistory::*, *};
 use crate::{
     block::ChecksumKey,
     id::VolumeId,
-    lineage::{ChangeReason, Generation, Member},
+    lineage::{ChangeReason, Generation, Lineage, Member, Position},
     replica::VolumeDescriptor,
 };
 
@@ -44,56 +44,97 @@ fn ranges_are_joined_only_if_they_share_a_term() {
     }
 }
 
+/// Returns the confirmation if the assigned nodes of `record` have `histories`.
+fn confirm_histories(record: &VolumeRecord, histories: &[NodeHistory]) -> Option<Confirmation> {
+    let mut survey = NodeSurvey::new(record);
+    for (assignment, &history) in record.assignments.iter().zip(histories) {
+        if history != Unknown {
+            survey.add_history(&assignment.node, history);
+        }
+    }
+    survey.confirm_record()
+}
+
+fn build_summary(record: &VolumeRecord) -> ReplicaSummary {
+    ReplicaSummary { lineage: record.head.iter().cloned().collect(), ..ReplicaSummary::default() }
+}
+
 #[test]
-fn lone_replica_is_trusted_only_without_a_gap() {
-    let confirm = |terms: Option<TermRange>| {
-        let continuity = terms.map(|terms| Continuity { terms, is_attested: true });
-        let get_history = |node: &Name| if node.as_str() == "a" { Intact } else { Unknown };
-        confirm_record(&build_record(2, 3), continuity, get_history)
-    };
-    assert_eq!(confirm(Some(build_range(3, 9))), Some(Continuous));
-    assert_eq!(confirm(Some(build_range(4, 9))), None);
-    assert_eq!(confirm(None), None);
+fn record_is_covered_only_without_a_gap() {
+    let is_covered = |terms| Continuity { terms }.covers_record(&build_record(2, 3));
+    assert!(is_covered(build_range(3, 9)));
+    assert!(!is_covered(build_range(4, 9)));
 }
 
 #[test]
 fn record_from_before_a_gap_needs_its_nodes() {
-    // Each row has `min_write_replicas`, the history of each assigned node, and `is_attested`.
-    let rows: [(usize, &[NodeHistory], bool, Option<Confirmation>); 11] = [
-        (2, &[Intact, Intact, Unknown], false, Some(IntactHistories)),
-        (2, &[Intact, Lost, Unknown], true, None),
-        (2, &[Intact, Lost, Lost], false, None),
-        (2, &[Intact, Lost, Lost], true, Some(Attested)),
-        (2, &[Intact, Intact, Lost, Unknown], true, None),
-        (2, &[Intact, Unknown], true, None),
-        (2, &[Intact], false, Some(RemovedNodes)),
-        (1, &[Intact, Intact, Unknown], true, None),
-        (1, &[Intact, Intact, Intact], false, Some(IntactHistories)),
-        (3, &[Intact, Unknown, Unknown], true, None),
-        (3, &[Intact, Intact, Unknown], false, Some(IntactHistories)),
+    // Each row has `min_write_replicas`, and the history of each assigned node.
+    let rows: [(usize, &[NodeHistory], Option<Confirmation>); 14] = [
+        (2, &[Intact, Intact, Unknown], Some(Sufficient)),
+        (2, &[Intact, Intact, Lost], Some(Sufficient)),
+        (2, &[Intact, Unknown, Unknown], None),
+        (2, &[Intact, Lost, Unknown], None),
+        (2, &[Intact, Lost, Lost], None),
+        (2, &[Intact, Intact, Lost, Unknown], None),
+        (2, &[Intact, Unknown], None),
+        (2, &[Intact], Some(Sufficient)),
+        (1, &[Intact, Intact, Unknown], None),
+        (1, &[Intact, Intact, Intact], Some(Complete)),
+        (1, &[Intact, Intact, Intact, Lost], Some(Complete)),
+        (1, &[Intact, Intact, Intact, Unknown], Some(Sufficient)),
+        (3, &[Intact, Unknown, Unknown], None),
+        (3, &[Intact, Intact, Unknown], Some(Sufficient)),
     ];
-    for row @ (min_write_replicas, histories, is_attested, expected) in rows {
+    for row @ (min_write_replicas, histories, expected) in rows {
         let record = build_record(min_write_replicas, histories.len());
-        let get_history = |node: &Name| {
-            let index = NODES.iter().position(|name| *name == node.as_str()).unwrap();
-            histories.get(index).copied().unwrap_or(Unknown)
-        };
-        let continuity = Continuity { terms: build_range(4, 4), is_attested };
-        assert_eq!(confirm_record(&record, Some(continuity), get_history), expected, "{row:?}");
+        assert_eq!(confirm_histories(&record, histories), expected, "{row:?}");
     }
 }
 
 #[test]
-fn all_members_confirm_a_record_whatever_its_other_nodes_lack() {
-    let get_history = |node: &Name| if node.as_str() == "d" { Lost } else { Intact };
-    assert_eq!(confirm_record(&build_record(1, 4), None, get_history), Some(IntactHistories));
+fn record_without_a_head_needs_an_answer_from_every_node() {
+    let record = VolumeRecord { head: None, ..build_record(2, 3) };
+    assert_eq!(confirm_histories(&record, &[Lost, Lost, Unknown]), None);
+    assert_eq!(confirm_histories(&record, &[Lost, Lost, Lost]), Some(Complete));
 }
 
 #[test]
-fn wiped_member_has_lost_its_history_although_its_resync_has_begun() {
-    let summary = ReplicaSummary { resync_epoch: Some(1), ..ReplicaSummary::default() };
-    assert_eq!(
-        NodeHistory::from_summary(&build_record(2, 3), &"b".parse().unwrap(), &summary),
-        Lost
-    );
+fn members_of_a_prepared_child_must_be_intact_too() {
+    let record = build_record(1, 4);
+    let head = record.head.as_ref().unwrap();
+    let added = Member { node: "d".parse().unwrap(), ..head.members[0].clone() };
+    let members = vec![head.members[0].clone(), added];
+    let child = Generation::new(Some(head), 0, 1, members, ChangeReason::MemberAdded, 0);
+    for (prepared, expected) in [(None, Some(Sufficient)), (Some(child), None)] {
+        let summary = ReplicaSummary { prepared, ..build_summary(&record) };
+        let mut survey = NodeSurvey::new(&record);
+        head.members.iter().for_each(|member| survey.add_answer(&member.node, &summary));
+        assert_eq!(survey.confirm_record(), expected);
+    }
+}
+
+#[test]
+fn history_follows_the_decision_table() {
+    let mut record = build_record(2, 4);
+    let head = record.head.clone().unwrap();
+    record.floor.position = Position { generation: head.id, sequence: 5 };
+    let current = ReplicaSummary { sequence: 5, ..build_summary(&record) };
+    let first_copy = ReplicaSummary { resync_epoch: Some(1), ..ReplicaSummary::default() };
+    let forced = Generation::new(None, 0, 1, head.members.clone(), ChangeReason::Forced, 0);
+    let promoted = ReplicaSummary { lineage: Lineage::from_iter([forced]), ..current.clone() };
+    // Node b is a member, and node d is not.
+    let rows = [
+        ("b", current.clone(), Intact),
+        ("b", ReplicaSummary { sequence: 4, ..current.clone() }, Lost),
+        ("b", ReplicaSummary { is_damaged: true, ..current }, Lost),
+        ("b", first_copy.clone(), Lost),
+        ("d", first_copy, Intact),
+        ("d", ReplicaSummary::default(), Lost),
+        ("d", promoted.clone(), Later),
+        ("d", ReplicaSummary { is_quarantined: true, ..promoted }, Intact),
+    ];
+    for (node, summary, expected) in rows {
+        let actual = NodeHistory::from_summary(&record, &node.parse().unwrap(), &summary);
+        assert_eq!(actual, expected, "node={node}, summary={summary:?}");
+    }
 }

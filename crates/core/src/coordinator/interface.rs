@@ -38,6 +38,14 @@ impl Default for CoordinatorConfig {
     }
 }
 
+impl CoordinatorConfig {
+    /// Returns how long evidence that is not exact waits for absent nodes. After a power loss they
+    /// start seconds apart, and one may hold writes that the other disks or etcd have lost.
+    pub fn get_absent_node_timeout(&self) -> Duration {
+        12 * self.takeover_timeout
+    }
+}
+
 /// Chosen by the caller. `client` identifies a connection, and `tag` a request on it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct RequestId {
@@ -115,7 +123,8 @@ pub enum Action {
         node: Name,
         request: Request,
     },
-    /// Requires exactly one call of `handle_swap_outcome`. At most one is outstanding.
+    /// Requires exactly one call of `handle_swap_outcome`. At most one is outstanding. If it
+    /// `needs_continuity`, it must not reach a metadata store that does not cover `record`.
     SwapRecord {
         expected_revision: i64,
         record: Box<VolumeRecord>,
@@ -178,6 +187,8 @@ pub enum CloseReason {
     Deleted,
     #[error("the volume record is older than the replicas; run `mirrorvol cluster rebuild`")]
     MetadataOutdated,
+    #[error("all of etcd has restarted, so the volume must be acquired again")]
+    MetadataRestarted,
     #[error("the replica on {node} holds acknowledged writes that the other members have lost")]
     NewerReplicaFound { node: Name },
     #[error("the replica on {node} cannot be promoted: {reason}")]

@@ -13,6 +13,7 @@
 //! and `Io` each own one state machine, and no module imports one that imports it.
 
 mod backlog;
+mod confirmation;
 mod context;
 mod failure_detector;
 mod interface;
@@ -51,7 +52,7 @@ use crate::{
     id::Name,
     message::{NodeError, OwnerReply, OwnerRequest, SessionId},
     node_monitor::NodeMonitor,
-    record::{Availability, Owner, StoredRecord, SwapOutcome, VolumeRecord},
+    record::{Availability, Owner, OwnerReport, StoredRecord, SwapOutcome, VolumeRecord},
 };
 
 /// The resolution of the failure detector and of request timeouts.
@@ -156,7 +157,7 @@ impl Coordinator {
 
     /// Describes the metadata store that gives the next answer. `None` trusts no record by itself.
     pub fn set_continuity(&mut self, continuity: Option<Continuity>) {
-        self.takeover.set_continuity(continuity);
+        self.volume.record.set_continuity(continuity, &mut self.volume.context);
     }
 
     pub fn submit_request(&mut self, id: RequestId, request: IoRequest, now: Duration) {
@@ -310,6 +311,10 @@ impl Coordinator {
                 self.io.handle_corrupt_source(&mut self.volume, index, extents, is_lost)?;
             }
             OwnerReply::Probed { .. } => {}
+            OwnerReply::FenceChecked { id } => {
+                let session = self.volume.sessions[index].id;
+                self.takeover.handle_fence_checked(&mut self.volume, session, id);
+            }
             OwnerReply::Contended => self.set_contended(true),
             OwnerReply::Prepared(id) => {
                 open.prepared_id = Some(id);
@@ -355,6 +360,11 @@ impl Coordinator {
                 }
                 self.volume.context.report_event(Event::GenerationCommitted(entry));
             }
+            // No replica may have this owner's fence, so a rebuild may never exceed its epoch.
+            RecordUpdate::RolledBack if !self.takeover.is_adopted() => {
+                self.close(CloseReason::MetadataOutdated);
+            }
+            RecordUpdate::RolledBack => {}
             RecordUpdate::OwnershipEnded(reason) => self.close(reason),
         }
         self.volume.context.request_control();
@@ -366,6 +376,7 @@ impl Coordinator {
             self.volume.update_sessions();
             latency::schedule_probes(&mut self.volume);
             self.membership.abort_broken_change(&mut self.volume);
+            self.abort_change_after_gap();
             if !self.membership.is_changing() {
                 self.membership.classify_sessions(&mut self.volume);
             }
@@ -379,6 +390,21 @@ impl Coordinator {
         self.finish_draining();
         self.write_record();
         self.io.set_state(self.derive_io_state());
+    }
+
+    /// A commit that was sent before a gap may be part of a history that a restore has erased, so
+    /// neither the head nor the entry can be served. A new takeover asks the members of both.
+    fn abort_change_after_gap(&mut self) {
+        let record = &mut self.volume.record;
+        let Some(entry) = self.membership.get_proposal().filter(|it| !record.can_commit(it)) else {
+            return;
+        };
+        if self.membership.get_unsettled_entry().is_none() && !entry.is_forced() {
+            self.membership.abandon_change();
+        } else if record.get_continuity().is_some() {
+            let floor = record.get_stored().floor;
+            record.start_release(floor, OwnerReport::default(), CloseReason::MetadataRestarted);
+        }
     }
 
     fn run_takeover(&mut self) {
@@ -400,7 +426,9 @@ impl Coordinator {
         let volume = &mut self.volume;
         roles::assign_roles(volume);
         resync::drive_resyncs(volume);
-        self.membership.propose_members(volume);
+        if volume.record.is_confirmed() {
+            self.membership.propose_members(volume);
+        }
         if !self.membership.is_changing() && volume.window.poll_advance(&mut volume.context) {
             volume.send_advance();
         }
@@ -425,11 +453,11 @@ impl Coordinator {
         let (mut record, floor) = (reporter.build_record(), reporter.compute_floor(false));
         let is_progress_report = reporter.is_progress_report(&record.report);
         let OwnedVolume { record: access, context, .. } = &mut self.volume;
+        access.add_confirmation(&mut record);
         if access.poll_swap(&record, self.io.get_read_round(), context)
             && !(is_progress_report && access.defer_progress(&record, context))
         {
             self.membership.note_swap(record.head.as_ref());
-            self.takeover.record_confirmation(&mut record);
             access.start_swap(record, floor, context);
         }
     }

@@ -2,6 +2,9 @@
 //!
 //! Every write is a compare-and-swap on a revision at which this owner held the record. So a swap
 //! with an unknown outcome is settled by any later revision: it is either included or dead.
+//!
+//! A restore of the metadata store breaks that, since it may have erased a commit and a successor.
+//! So after a gap the record settles no commit and confirms no read, until its nodes confirm it.
 
 use std::time::Duration;
 
@@ -10,6 +13,7 @@ use super::{
     interface::{Action, CloseReason},
 };
 use crate::{
+    continuity::{Continuity, Term},
     id::Name,
     lineage::Generation,
     record::{Availability, Floor, OwnerReport, StoredRecord, SwapOutcome, VolumeRecord},
@@ -47,6 +51,8 @@ pub enum RecordUpdate {
     HeadKept,
     /// The proposed generation is the head.
     HeadCommitted,
+    /// The metadata store has lost this owner's version of the record.
+    RolledBack,
     OwnershipEnded(CloseReason),
 }
 
@@ -59,6 +65,8 @@ struct RecordRead {
     min_version: u64,
     /// The last round of client reads that began before this read.
     round: u64,
+    /// As it was when the read began. If it changes, the answer may come from a restored copy.
+    continuity: Option<Continuity>,
 }
 
 #[derive(Clone, Hash)]
@@ -69,6 +77,14 @@ pub struct RecordAccess {
     changed_record: Option<Box<VolumeRecord>>,
     /// The record that the outstanding swap writes.
     swap: Option<VolumeRecord>,
+    /// `continuity` as it was when the last swap began.
+    swap_continuity: Option<Continuity>,
+    /// `None` while the metadata store is marked as outdated, or has not been checked.
+    continuity: Option<Continuity>,
+    /// The first term in which this owner held the record.
+    acquired_term: Option<Term>,
+    /// The last term in which the nodes have confirmed the record to this owner.
+    confirmed_term: Option<Term>,
     read: Option<RecordRead>,
     confirmed_round: u64,
     /// The previous operation got no usable answer. The next one waits until this time.
@@ -88,6 +104,10 @@ impl RecordAccess {
             stored,
             changed_record: None,
             swap: None,
+            swap_continuity: None,
+            continuity: None,
+            acquired_term: None,
+            confirmed_term: None,
             read: None,
             confirmed_round: 0,
             retry_time: None,
@@ -112,6 +132,57 @@ impl RecordAccess {
     /// Returns the last round of client reads after whose start the record still named this owner.
     pub fn get_confirmed_round(&self) -> u64 {
         self.confirmed_round
+    }
+
+    pub fn get_continuity(&self) -> Option<Continuity> {
+        self.continuity
+    }
+
+    pub fn set_continuity(&mut self, continuity: Option<Continuity>, context: &mut Context) {
+        if std::mem::replace(&mut self.continuity, continuity) != continuity {
+            context.request_control();
+        }
+        self.note_acquired_term();
+    }
+
+    fn note_acquired_term(&mut self) {
+        if self.is_acquired() {
+            self.acquired_term = self.acquired_term.or(self.continuity.map(|it| it.terms.last));
+        }
+    }
+
+    /// Returns whether the stored record is known not to come from a restored copy.
+    pub fn is_confirmed(&self) -> bool {
+        self.continuity.is_some_and(|continuity| continuity.covers_record(&self.stored.record))
+    }
+
+    /// Makes the next swap record that the nodes have confirmed the record.
+    pub fn note_confirmation(&mut self) {
+        self.confirmed_term = self.continuity.map(|continuity| continuity.terms.last);
+    }
+
+    /// Returns `term` if no gap has followed it.
+    fn filter_continuous_term(&self, term: Option<Term>) -> Option<Term> {
+        term.filter(|&term| self.continuity.is_some_and(|it| it.terms.first <= term))
+    }
+
+    /// A forced generation needs no confirmation, unless a gap has followed the operator's command.
+    pub fn can_commit(&self, entry: &Generation) -> bool {
+        self.is_confirmed()
+            || (entry.is_forced() && self.filter_continuous_term(self.acquired_term).is_some())
+    }
+
+    /// Raises `record.confirmed_term` if the nodes have confirmed it, or if it commits a promotion.
+    pub fn add_confirmation(&self, record: &mut VolumeRecord) {
+        let is_promotion = record.head != self.stored.record.head
+            && record.head.as_ref().is_some_and(Generation::is_forced);
+        let term = if is_promotion { self.acquired_term } else { self.confirmed_term };
+        if let Some(term) = self.filter_continuous_term(term)
+            && self.is_serving()
+            && !self.is_confirmed()
+        {
+            record.confirmed_term = term;
+        }
     }
 
     pub fn is_idle(&self) -> bool {
@@ -203,7 +274,8 @@ impl RecordAccess {
         proposal: Option<&Generation>,
         context: &Context,
     ) -> Option<RecordUpdate> {
-        let RecordRead { min_version, round } = self.read.take().expect("a read is outstanding");
+        let RecordRead { min_version, round, continuity } =
+            self.read.take().expect("a read is outstanding");
         let update = match result {
             Ok(stored) => self.handle_answer(stored, min_version, proposal, context),
             Err(()) => {
@@ -213,7 +285,7 @@ impl RecordAccess {
         };
         if self.is_failing() {
             self.is_read_needed = true;
-        } else {
+        } else if self.is_confirmed() && continuity == self.continuity {
             self.confirmed_round = round;
         }
         update
@@ -270,13 +342,15 @@ impl RecordAccess {
         };
         match result {
             Ok(update) => {
-                (self.retry_time, self.last_answer) = (None, Some(context.get_time()));
+                self.last_answer = Some(context.get_time());
+                self.retry_time =
+                    self.continuity.is_none().then(|| context.get_time() + RETRY_DELAY);
                 update
             }
             // The members still fence this owner, so the present generation can keep serving.
             Err(RolledBack) if self.is_serving() => {
                 self.retry_time = Some(context.get_time() + OUTDATED_RETRY_DELAY);
-                None
+                Some(RecordUpdate::RolledBack)
             }
             Err(RolledBack) => Some(RecordUpdate::OwnershipEnded(CloseReason::MetadataOutdated)),
         }
@@ -296,6 +370,7 @@ impl RecordAccess {
             Phase::Closed => return Ok(None),
             Phase::Acquiring if is_owner => {
                 (self.phase, self.changed_record) = (Phase::Owning, None);
+                self.note_acquired_term();
                 self.schedule_floor(context);
                 Some(RecordUpdate::Acquired)
             }
@@ -321,7 +396,10 @@ impl RecordAccess {
             _ if !is_owner || theirs.epoch > ours.epoch => {
                 return end_ownership(CloseReason::Fenced);
             }
-            _ if theirs.head == ours.head => Some(RecordUpdate::HeadKept),
+            _ if theirs.head == ours.head => {
+                let is_continuous = self.is_confirmed() && self.continuity == self.swap_continuity;
+                is_continuous.then_some(RecordUpdate::HeadKept)
+            }
             _ if proposal.is_some() && proposal == theirs.head.as_ref() => {
                 Some(RecordUpdate::HeadCommitted)
             }
@@ -347,11 +425,18 @@ impl RecordAccess {
         is_recent
     }
 
-    /// Starts a linearizable read, which confirms the client reads up to `round`.
+    /// Starts a linearizable read, if that can confirm the client reads up to `round`.
     pub fn start_read(&mut self, round: u64, context: &mut Context) {
+        if self.is_confirmed() {
+            self.send_read(round, context);
+        }
+    }
+
+    fn send_read(&mut self, round: u64, context: &mut Context) {
         if self.read.is_none() && self.retry_time.is_none_or(|time| context.poll_deadline(time)) {
             self.is_read_needed = false;
-            self.read = Some(RecordRead { min_version: self.stored.record.version, round });
+            let (min_version, continuity) = (self.stored.record.version, self.continuity);
+            self.read = Some(RecordRead { min_version, round, continuity });
             context.push_action(Action::ReadRecord);
         }
     }
@@ -390,8 +475,9 @@ impl RecordAccess {
         context.poll_deadline(self.next_floor_time);
         self.is_write_needed = *record != self.stored.record;
         // After a failure, some operation must succeed before a generation change can start.
-        if self.is_read_needed || (self.is_failing() && !self.is_write_needed) {
-            self.start_read(read_round, context);
+        let is_answer_needed = self.is_failing() || self.continuity.is_none();
+        if self.is_read_needed || (is_answer_needed && !self.is_write_needed) {
+            self.send_read(read_round, context);
         }
         self.is_write_needed
             && self.swap.is_none()
@@ -415,7 +501,7 @@ impl RecordAccess {
     /// Every swap of a serving owner also publishes `floor`, which postpones the periodic one.
     pub fn start_swap(&mut self, mut record: VolumeRecord, floor: Floor, context: &mut Context) {
         assert!(self.swap.is_none(), "a swap is already outstanding");
-        self.progress_time = None;
+        (self.progress_time, self.swap_continuity) = (None, self.continuity);
         if self.is_serving() {
             record.floor = floor;
             self.schedule_floor(context);

@@ -3,15 +3,15 @@
 use std::{sync::Arc, time::Duration};
 
 use super::{
+    confirmation::RecordConfirmation,
     interface::{CloseReason, SessionFailure},
     session::{OpenSession, Role, Session},
     volume::OwnedVolume,
 };
 use crate::{
     classification::Verdict,
-    continuity::{Continuity, NodeHistory, confirm_record},
     id::Name,
-    lineage::{Generation, Position},
+    lineage::Position,
     message::{OwnerRequest, SessionId},
     proof::{Answer, Evidence, Proof, compute_floor, find_proof},
     record::VolumeRecord,
@@ -19,9 +19,6 @@ use crate::{
 };
 
 const LOAD_TIMEOUT: Duration = Duration::from_secs(2);
-/// A proof that is not exact waits this many `takeover_timeout`s for the head's absent members. After
-/// a power loss they start seconds apart, and one may hold writes that the others' disks lost.
-const ABSENT_MEMBER_TIMEOUT_COUNT: u32 = 12;
 
 #[derive(Clone, PartialEq, Hash)]
 enum State {
@@ -53,55 +50,29 @@ pub struct Takeover {
     state: State,
     /// The highest acknowledged position seen so far. It outlives the session that reported it.
     floor: Position,
-    continuity: Option<Continuity>,
-}
-
-/// Returns whether every member of the prepared `entry` has answered, intact and still at the head.
-/// Even if a restore has hidden its commit, no member then wrote under it or continued from it.
-fn is_entry_unused(volume: &OwnedVolume, entry: &Generation) -> bool {
-    let Some(head) = &volume.record.get_stored().head else { return false };
-    entry.members.iter().all(|member| {
-        volume.sessions.iter().filter_map(Session::get_open).any(|open| {
-            (&open.member.node, open.member.instance) == (&member.node, member.instance)
-                && open.summary.is_intact()
-                && open.summary.lineage.get_last_id() == head.id
-        })
-    })
+    confirmation: RecordConfirmation,
 }
 
 impl Takeover {
     pub fn new(promotion: Option<Name>) -> Self {
-        Self { state: State::Acquiring { promotion }, floor: Position::default(), continuity: None }
+        Self {
+            state: State::Acquiring { promotion },
+            floor: Position::default(),
+            confirmation: RecordConfirmation::default(),
+        }
     }
 
-    pub fn set_continuity(&mut self, continuity: Option<Continuity>) {
-        self.continuity = continuity;
+    pub fn handle_fence_checked(&mut self, volume: &mut OwnedVolume, session: SessionId, id: u64) {
+        self.confirmation.handle_fence_checked(session, id, &mut volume.context);
     }
 
     /// Returns whether the record is known not to come from a restored copy of the metadata store.
     pub fn is_record_confirmed(&self, volume: &OwnedVolume) -> bool {
-        let record = volume.record.get_stored();
-        let get_history = |node: &Name| {
-            let session = volume.sessions.iter().find(|session| session.node == *node);
-            session.and_then(Session::get_open).map_or(NodeHistory::Unknown, |open| {
-                match &open.summary.prepared {
-                    Some(entry) if is_entry_unused(volume, entry) => NodeHistory::Intact,
-                    _ => NodeHistory::from_summary(record, node, &open.summary),
-                }
-            })
-        };
-        self.is_adopted()
-            || volume.owns_head()
-            || confirm_record(record, self.continuity, get_history).is_some()
+        volume.record.is_confirmed()
     }
 
-    /// Lets the next owner trust `record` without asking its nodes, until the next gap.
-    pub fn record_confirmation(&self, record: &mut VolumeRecord) {
-        if let Some(continuity) = self.continuity.filter(|_| self.is_adopted())
-            && !continuity.covers_record(record)
-        {
-            record.confirmed_term = continuity.terms.last;
-        }
+    fn is_confirmation_pending(&self, volume: &OwnedVolume) -> bool {
+        !volume.record.is_confirmed() && !self.confirmation.is_refused()
     }
 
     pub fn is_adopted(&self) -> bool {
@@ -128,7 +99,9 @@ impl Takeover {
             State::Acquiring { .. }
             | State::Promoting { .. }
             | State::AwaitingAbsentMembers { .. } => true,
-            State::Collecting { .. } => self.is_collecting_answers(volume),
+            State::Collecting { .. } => {
+                self.is_collecting_answers(volume) || self.is_confirmation_pending(volume)
+            }
             State::Loading { was_adopted, .. } => !was_adopted,
             State::Adopted => false,
         }
@@ -172,16 +145,20 @@ impl Takeover {
     /// raise it, until this owner has committed a generation: otherwise it would lose its eligibility.
     pub fn prove_replicas(&mut self, volume: &mut OwnedVolume) -> Result<(), CloseReason> {
         self.raise_floor(volume)?;
+        self.confirmation.confirm_record(volume, self.state == State::Adopted)?;
         if self.poll_loading(volume) || self.is_collecting_answers(volume) {
             return Ok(());
         }
-        let is_confirmed = self.is_record_confirmed(volume);
+        let is_confirmed = volume.record.is_confirmed();
         if is_confirmed && volume.record.get_stored().head.is_none() {
             self.state = State::Adopted;
             return Ok(());
         }
-        if is_confirmed && let Some(selection) = self.select_member(volume) {
-            if selection.is_proof_exact || !self.await_absent_members(volume) {
+        // The wait for absent members overlaps that of the confirmation.
+        if let Some(selection) = self.select_member(volume)
+            && !self.confirmation.is_refused()
+        {
+            if (selection.is_proof_exact || !self.await_absent_members(volume)) && is_confirmed {
                 self.adopt_position(volume, selection);
             }
         } else if let State::AwaitingAbsentMembers { .. } = self.state {
@@ -235,7 +212,7 @@ impl Takeover {
         let context = &mut volume.context;
         let deadline = match self.state {
             State::AwaitingAbsentMembers { deadline } => deadline,
-            _ => context.get_time() + context.config.takeover_timeout * ABSENT_MEMBER_TIMEOUT_COUNT,
+            _ => context.get_time() + context.config.get_absent_node_timeout(),
         };
         self.state = State::AwaitingAbsentMembers { deadline };
         !context.poll_deadline(deadline)

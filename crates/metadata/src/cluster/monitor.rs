@@ -89,8 +89,13 @@ impl ClusterMonitor {
 
     /// Returns `None` if etcd may have been restored since the last read of the record.
     pub fn get_continuity(&self) -> Option<Continuity> {
+        self.get_last_check().map(|(_, continuity)| continuity)
+    }
+
+    /// Like `get_continuity`, with the `TermTracker`'s change count for which it is valid.
+    pub fn get_last_check(&self) -> Option<(u64, Continuity)> {
         let state = self.state.lock();
-        let is_valid = state.checked_count == Some(self.transport.terms.get_change_count());
-        self.continuity.borrow().filter(|_| is_valid)
+        let change_count = self.transport.terms.get_change_count();
+        state.checked_count.filter(|&count| count == change_count).zip(*self.continuity.borrow())
     }
 }

@@ -10,8 +10,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::etcd::survey::MemberAnswer;
 
-const ATTESTING_RACK_COUNT: usize = 2;
-
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct ClusterRecord {
     /// The Unix time of the last rebuild, or 0. It increases with each rebuild.
@@ -33,24 +31,16 @@ pub struct Rollback {
 pub struct EtcdHistory {
     start: LogPosition,
     terms: TermHistory,
+    #[serde(default)]
     attestation: Attestation,
 }
 
-/// The nodes' evidence that the last gap was no restore.
+/// Unused. A daemon of format 2 requires the field, and reads this record during an upgrade.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 struct Attestation {
-    /// A revision after the gap. A witness counter that changed later has been verified since.
     gap_revision: i64,
-    /// Racks with a node that has verified a counter from before the gap.
     racks: BTreeSet<Name>,
-    /// Every node has verified its counter, so no further rack can attest.
     has_all_nodes: bool,
-}
-
-impl Attestation {
-    fn new(gap_revision: i64) -> Self {
-        Self { gap_revision, ..Self::default() }
-    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -71,11 +61,7 @@ impl LogPosition {
 impl EtcdHistory {
     /// `start.revision` must have been read linearizably, and after `start.raft_index`.
     pub fn new(start: LogPosition, terms: TermRange) -> Self {
-        Self {
-            start,
-            terms: TermHistory::new(terms),
-            attestation: Attestation::new(start.revision),
-        }
+        Self { start, terms: TermHistory::new(terms), attestation: Attestation::default() }
     }
 }
 
@@ -87,9 +73,7 @@ impl ClusterRecord {
     /// Returns `None` if the metadata is outdated.
     pub fn get_continuity(&self) -> Option<Continuity> {
         let history = self.history.as_ref().filter(|_| self.rollback.is_none())?;
-        let Attestation { racks, has_all_nodes, .. } = &history.attestation;
-        let is_attested = racks.len() >= if *has_all_nodes { 1 } else { ATTESTING_RACK_COUNT };
-        Some(Continuity { terms: history.terms.get_latest(), is_attested })
+        Some(Continuity { terms: history.terms.get_latest() })
     }
 
     /// Extends the history by the member's terms, or marks the record if its log was replaced.
@@ -112,25 +96,7 @@ impl ClusterRecord {
             last: build_term(terms.end()),
         });
         if history.terms.get_latest().first != previous.first {
-            history.attestation = Attestation::new(position.revision);
-        }
-    }
-
-    /// Counts a verified witness counter, if it has existed since `first_term` and that precedes the
-    /// last gap. A counter that was created after the gap cannot have noticed a restore.
-    pub fn add_attestation(&mut self, rack: &Name, first_term: Term) {
-        if let Some(history) = &mut self.history
-            && first_term < history.terms.get_latest().first
-            && history.attestation.racks.len() < ATTESTING_RACK_COUNT
-        {
-            history.attestation.racks.insert(rack.clone());
-        }
-    }
-
-    /// Records that every node has advanced its witness counter at `revision` or later.
-    pub fn note_oldest_advance(&mut self, revision: i64) {
-        if let Some(EtcdHistory { attestation, .. }) = &mut self.history {
-            attestation.has_all_nodes |= revision > attestation.gap_revision;
+            history.attestation = Attestation::default();
         }
     }
 }

@@ -44,6 +44,8 @@ pub struct OperationResult {
 
 struct Pending {
     operation: RequestOp,
+    /// See `Transport::call_guarded`.
+    guard: Option<u64>,
     reply: oneshot::Sender<Result<OperationResult, Error>>,
 }
 
@@ -59,9 +61,17 @@ impl Batcher {
     }
 
     pub async fn execute_operation(&self, operation: RequestOp) -> Result<OperationResult, Error> {
+        self.execute_guarded(operation, None).await
+    }
+
+    pub async fn execute_guarded(
+        &self,
+        operation: RequestOp,
+        guard: Option<u64>,
+    ) -> Result<OperationResult, Error> {
         let (reply, receiver) = oneshot::channel();
         let overloaded = Error::Overloaded(MAX_QUEUED_OPERATIONS);
-        self.queue.try_send(Pending { operation, reply }).map_err(|_| overloaded)?;
+        self.queue.try_send(Pending { operation, guard, reply }).map_err(|_| overloaded)?;
         receiver.await.map_err(|_| Error::Unavailable("the transaction was abandoned".into()))?
     }
 }
@@ -130,16 +140,29 @@ async fn send_batch(
     mut batch: Vec<Pending>,
 ) -> Result<(), Error> {
     transport.metrics.batched_operations.inc_by(batch.len() as u64);
-    let success = batch.iter_mut().map(|pending| std::mem::take(&mut pending.operation)).collect();
-    let request = TxnRequest { success, ..TxnRequest::default() };
-    let answer = match transport.call_linearizable(request, priority).await {
-        Ok(answer) => answer,
-        Err(error) => {
-            fail_operations(batch, &error);
-            return Err(error);
+    let mut is_resent = false;
+    let answer = loop {
+        let guard = batch.iter().filter_map(|pending| pending.guard).min();
+        let success = batch.iter().map(|pending| pending.operation.clone()).collect();
+        let request = TxnRequest { success, ..TxnRequest::default() };
+        match transport.call_guarded(request, priority, guard).await {
+            Ok(answer) => break answer,
+            Err(error) if transport.is_guard_expired(guard) => {
+                let is_expired = |pending: &mut Pending| transport.is_guard_expired(pending.guard);
+                fail_operations(batch.extract_if(.., is_expired), &error);
+                if batch.is_empty() {
+                    return Ok(());
+                }
+                is_resent = true;
+            }
+            Err(error) => {
+                fail_operations(batch, &error);
+                return Err(error);
+            }
         }
     };
-    let (revision, is_repeated) = (answer.response.header.revision, answer.is_repeated);
+    let (revision, is_repeated) =
+        (answer.response.header.revision, answer.is_repeated || is_resent);
     for (pending, response) in batch.into_iter().zip(answer.response.responses) {
         let _ = pending.reply.send(Ok(OperationResult { response, revision, is_repeated }));
     }

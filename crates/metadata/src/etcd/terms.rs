@@ -46,6 +46,15 @@ impl TermTracker {
         *self.change_count.borrow()
     }
 
+    /// Returns whether the member's present connection was known at `change_count`, and nothing has
+    /// changed since. A new connection counts as a change, so that the next check includes it.
+    pub fn check_connection(&self, member_index: usize, change_count: u64) -> bool {
+        if self.connections.lock()[member_index].is_none() {
+            self.change_count.send_modify(|count| *count += 1);
+        }
+        self.get_change_count() == change_count
+    }
+
     pub fn subscribe_to_changes(&self) -> watch::Receiver<u64> {
         self.change_count.subscribe()
     }

@@ -7,6 +7,7 @@
 
 use std::{
     error::Error as _,
+    future::ready,
     io,
     ops::RangeInclusive,
     sync::{
@@ -16,7 +17,11 @@ use std::{
     time::Duration,
 };
 
-use futures_util::{StreamExt, future::BoxFuture, stream::FuturesUnordered};
+use futures_util::{
+    StreamExt,
+    future::BoxFuture,
+    stream::{self, FuturesUnordered},
+};
 use hyper_util::rt::TokioIo;
 use mirrorvol_wire::Role;
 use prometheus_client::{
@@ -170,7 +175,23 @@ impl Transport {
         priority: Priority,
     ) -> Result<Answer<C::Response>, Error> {
         self.check_precondition().await?;
-        self.execute_call(request, priority, true).await
+        self.execute_call(request, priority, true, None).await
+    }
+
+    /// Like `call_linearizable`. With a `guard`, which is a change count of `terms`, the request is
+    /// sent only on the connections that existed at that count, and so never to a restored etcd.
+    pub async fn call_guarded<C: Call>(
+        &self,
+        request: C,
+        priority: Priority,
+        guard: Option<u64>,
+    ) -> Result<Answer<C::Response>, Error> {
+        self.check_precondition().await?;
+        self.execute_call(request, priority, true, guard).await
+    }
+
+    pub fn is_guard_expired(&self, guard: Option<u64>) -> bool {
+        guard.is_some_and(|change_count| change_count != self.terms.get_change_count())
     }
 
     pub async fn call<C: Call>(
@@ -179,12 +200,12 @@ impl Transport {
         priority: Priority,
     ) -> Result<Answer<C::Response>, Error> {
         self.check_precondition().await?;
-        self.execute_call(request, priority, false).await
+        self.execute_call(request, priority, false, None).await
     }
 
     /// Like `call_linearizable`, without the precondition.
     pub async fn call_unchecked<C: Call>(&self, request: C) -> Result<C::Response, Error> {
-        Ok(self.execute_call(request, Priority::Background, true).await?.response)
+        Ok(self.execute_call(request, Priority::Background, true, None).await?.response)
     }
 
     pub async fn check_precondition(&self) -> Result<(), Error> {
@@ -196,6 +217,7 @@ impl Transport {
         request: C,
         priority: Priority,
         is_linearizable: bool,
+        guard: Option<u64>,
     ) -> Result<Answer<C::Response>, Error> {
         let (start, baseline) = (Instant::now(), self.regressions.get_baseline());
         let first_index = self.preferred_index.load(Relaxed);
@@ -210,9 +232,14 @@ impl Transport {
                 return Err(Error::Unavailable(cause));
             }
             if now >= next_attempt {
+                if self.is_guard_expired(guard) {
+                    return Err(Error::Unavailable("it has restarted or elected a leader".into()));
+                }
                 let index = (first_index + attempt_count) % self.members.len();
                 let request = request.clone();
-                attempts.push(async move { (index, now, self.send_request(index, request).await) });
+                attempts.push(async move {
+                    (index, now, self.send_request(index, request, guard).await)
+                });
                 attempt_count += 1;
                 next_attempt =
                     now + priority.get_repeat_interval(now - start, self.get_mean_latency());
@@ -251,7 +278,8 @@ impl Transport {
         index: usize,
         request: C,
     ) -> Option<(C::Response, RangeInclusive<u64>)> {
-        let response = timeout(CALL_TIMEOUT, self.send_request(index, request)).await.ok()?.ok()?;
+        let response =
+            timeout(CALL_TIMEOUT, self.send_request(index, request, None)).await.ok()?.ok()?;
         let terms = self.terms.record_term(index, C::get_header(&response).raft_term);
         Some((response, terms))
     }
@@ -269,10 +297,21 @@ impl Transport {
         self.mean_latency_micros.store((3 * mean_micros + latency.as_micros() as u64) / 4, Relaxed);
     }
 
-    async fn send_request<C: Call>(&self, index: usize, request: C) -> Result<C::Response, Status> {
+    async fn send_request<C: Call>(
+        &self,
+        index: usize,
+        request: C,
+        guard: Option<u64>,
+    ) -> Result<C::Response, Status> {
         let mut grpc = self.prepare_call(index, C::PATH).await?;
         let path = PathAndQuery::from_static(C::PATH);
-        Ok(grpc.unary(require_leader(request), path, ProstCodec::default()).await?.into_inner())
+        // The channel reconnects by itself, and polls the body only once it has a connection. So
+        // this check covers the connection that carries the request. etcd rejects an empty body.
+        let terms = self.terms.clone();
+        let body = stream::iter([request])
+            .filter(move |_| ready(guard.is_none_or(|count| terms.check_connection(index, count))));
+        let call = grpc.client_streaming(require_leader(body), path, ProstCodec::default());
+        Ok(call.await?.into_inner())
     }
 
     pub async fn prepare_call(

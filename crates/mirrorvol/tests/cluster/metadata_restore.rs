@@ -105,13 +105,17 @@ fn writes_on_absent_nodes_that_no_lineage_names_block_the_rebuild() {
         };
         if !nodes.is_empty() && nodes.iter().all(is_expected) { Ok(()) } else { Err(nodes) }
     });
+    // No running process has a trace of the new nodes, so the old ones start a branch of their own.
+    cluster.wait_for_state(VOLUME, VolumeState::Healthy);
     for options in [&["--restored"][..], &["--lost-node", new_nodes[0]]] {
         cluster.assert_refused(&[&REBUILD[..], options].concat(), "refused 1 volume");
         assert_not_served(&cluster);
     }
     cluster.start_processes(&new_nodes);
     wait_for_nodes(&cluster, 6);
-    cluster.run(&REBUILD);
+    cluster.assert_refused(&REBUILD, "refused 1 volume");
+    assert_not_served(&cluster);
+    cluster.run(&[&REBUILD[..], &old_nodes.map(|node| ["--lost-node", node]).concat()].concat());
     cluster.attach(VOLUME).verify_writes();
 }
 

@@ -6,6 +6,7 @@ use std::{
 };
 
 use mirrorvol_core::{
+    continuity::Term,
     coordinator::{Action, CloseReason, Coordinator, RequestId},
     id::{Incarnation, OwnerId},
     message::{OwnerRequest, Reply, Request},
@@ -36,6 +37,8 @@ struct ActiveOwner {
     id: OwnerId,
     /// The epoch that it has acquired or tries to acquire.
     epoch: u64,
+    /// The metadata store's term at its start. Only a gap or a rebuild starts another.
+    first_term: Term,
     is_releasing: bool,
     awaited_calls: BTreeMap<u32, CallKind>,
     requests: BTreeSet<RequestId>,
@@ -112,7 +115,8 @@ impl<S: Store> Cluster<S> {
         host: HostIndex,
         promoted_node: Option<NodeIndex>,
     ) -> CheckResult {
-        let stored = self.read_record(self.hosts[host].volume);
+        let (stored, continuity) =
+            (self.read_record(self.hosts[host].volume), self.check_continuity());
         let state = &mut self.hosts[host];
         assert!(state.owner.is_none(), "host {host} already has a coordinator");
         state.owner_count += 1;
@@ -125,11 +129,12 @@ impl<S: Store> Cluster<S> {
             Some(node) => Coordinator::new_promotion(config, owner, stored, node, self.now),
             None => Coordinator::new(config, owner, stored, self.now),
         };
-        coordinator.set_continuity(Some(self.continuity));
+        coordinator.set_continuity(continuity);
         state.owner = Some(ActiveOwner {
             coordinator,
             id,
             epoch,
+            first_term: self.continuity.terms.last,
             is_releasing: false,
             awaited_calls: BTreeMap::new(),
             requests: BTreeSet::new(),
@@ -242,6 +247,7 @@ impl<S: Store> Cluster<S> {
     }
 
     pub(super) fn deliver_to_host(&mut self, host: HostIndex, channel: Channel, message: Message) {
+        let continuity = self.check_continuity();
         let Some(ActiveOwner { coordinator, awaited_calls, knowledge, .. }) =
             &mut self.hosts[host].owner
         else {
@@ -249,7 +255,7 @@ impl<S: Store> Cluster<S> {
         };
         let now = self.now;
         if channel.get_ends().0 == Process::Metadata {
-            coordinator.set_continuity(Some(self.continuity));
+            coordinator.set_continuity(continuity);
         }
         match (channel, message) {
             (Channel::Replies(connection), Message::Reply(Reply::Owner { session, body, .. })) => {
@@ -347,6 +353,9 @@ impl<S: Store> Cluster<S> {
                         if oracle.is_affected_by_restore(owner.epoch) =>
                     {
                         true
+                    }
+                    CloseReason::MetadataRestarted => {
+                        owner.first_term != self.continuity.terms.last
                     }
                     CloseReason::Released => owner.is_releasing,
                     CloseReason::Contended => oracle.get_record().epoch >= owner.epoch,

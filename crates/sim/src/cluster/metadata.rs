@@ -1,7 +1,7 @@
 //! The metadata store: one linearizable register per volume, with compare-and-swap and watches.
 
 use mirrorvol_core::{
-    continuity::{Continuity, Term, TermRange, needs_witnesses},
+    continuity::{Continuity, Term, TermRange, needs_continuity, needs_witnesses},
     lineage::Generation,
     record::{StoredRecord, SwapOutcome, VolumeRecord},
     store::Store,
@@ -37,20 +37,21 @@ impl<S: Store> Cluster<S> {
 
     /// A rebuild has checked or marked every record, so no earlier gap matters.
     pub fn finish_rebuild(&mut self) {
+        self.is_marked_outdated = false;
+        self.restart_metadata();
         self.continuity.terms.first = Term::default();
         self.volumes.iter_mut().for_each(|volume| volume.oracle.record_rebuild());
     }
 
-    /// Starts a term after a gap. The witness counters are too old to have noticed any restore.
+    /// Starts a term after a gap.
     pub fn restart_metadata(&mut self) {
         let term = Term { raft_term: self.continuity.terms.last.raft_term + 1, ..Term::default() };
-        self.continuity =
-            Continuity { terms: TermRange { first: term, last: term }, is_attested: true };
+        self.continuity = Continuity { terms: TermRange { first: term, last: term } };
     }
 
-    /// Models the time after a restart in which the nodes have yet to verify their counters.
-    pub fn clear_attestation(&mut self) {
-        self.continuity.is_attested = false;
+    /// Returns what a check of the cluster record gives an owner.
+    pub(super) fn check_continuity(&self) -> Option<Continuity> {
+        (!self.is_marked_outdated).then_some(self.continuity)
     }
 
     pub fn read_record(&self, volume: VolumeIndex) -> StoredRecord {
@@ -122,6 +123,12 @@ impl<S: Store> Cluster<S> {
     pub(super) fn execute_call(&mut self, call: Call, message: Message) -> CheckResult {
         let volume = self.get_host_volume(call.host);
         let reply = match message {
+            Message::SwapRecord { expected, record }
+                if needs_continuity(&expected, &record)
+                    && !self.check_continuity().is_some_and(|it| it.covers_record(&record)) =>
+            {
+                Message::SwapOutcome(SwapOutcome::Unknown)
+            }
             Message::SwapRecord { expected, record }
                 if *expected == *self.get_record(volume) && !self.is_deleted(volume) =>
             {

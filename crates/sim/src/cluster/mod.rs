@@ -91,6 +91,8 @@ pub struct Cluster<S: Store> {
     pub notifications: Vec<(HostIndex, Notification)>,
     coordinator_config: CoordinatorConfig,
     pub continuity: Continuity,
+    /// Some process has found that the store was restored, and no rebuild has finished since.
+    pub is_marked_outdated: bool,
     /// The commits after which every node advances its witness counter.
     pub witness_request_count: u64,
     node_config: NodeConfig,
@@ -119,6 +121,7 @@ impl<S: Store> Cluster<S> {
         };
         Self {
             continuity: Continuity::default(),
+            is_marked_outdated: false,
             witness_request_count: 0,
             now: Duration::ZERO,
             network: Network::default(),

@@ -161,13 +161,20 @@ impl Oracle {
     ///
     /// An intact member that has not answered must be consulted, with one exception: if every
     /// member stores each write, two answers suffice once the owner has waited for the others.
+    /// Under a majority, every assigned member must answer with the head.
     fn is_rollback_untraceable(&self, knowledge: &OwnerKnowledge, has_waited: bool) -> bool {
         let is_majority = self.record.has_majority_head();
         let (answered, absent): (Vec<_>, Vec<_>) =
             self.iterate_intact_members().partition(|&node| knowledge.has_answer(node));
         let rollback_count =
             self.iterate_rolled_back_members().filter(|&node| knowledge.has_answer(node)).count();
+        let holds_head = |member: &Member| {
+            let answer = (get_node_index(&member.node), self.record.get_head_id());
+            self.record.find_assignment(&member.node).is_none()
+                || knowledge.answers.iter().any(|it| (it.0, it.1.generation) == answer)
+        };
         rollback_count > 0
+            && (!is_majority || self.iterate_members().all(holds_head))
             && answered.len() <= usize::from(is_majority)
             && (absent.is_empty() || !is_majority && has_waited && rollback_count >= 2)
     }

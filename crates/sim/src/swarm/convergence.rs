@@ -364,6 +364,7 @@ impl Run {
         (!is_available || record.assignments.is_empty())
             && (!oracle.has_provable_head()
                 || is_blocked_by_quarantine
+                || self.lacks_intact_histories(volume)
                 || is_restored_head_unprovable)
     }
 

@@ -21,8 +21,6 @@ use crate::{
 pub(super) struct Registry {
     /// Without the volumes.
     view: View,
-    /// A process has found that etcd lost writes, and no rebuild has followed.
-    pub is_marked_outdated: bool,
     lease_duration: Duration,
     lease_deadlines: BTreeMap<Process, Duration>,
     /// The disk of each node's last registration.
@@ -56,7 +54,6 @@ impl Registry {
         };
         Self {
             view: View { nodes: (0..node_count).map(generate_node).collect(), ..View::default() },
-            is_marked_outdated: false,
             lease_duration,
             lease_deadlines: BTreeMap::new(),
             disk_ids: BTreeMap::new(),
@@ -78,7 +75,7 @@ impl Registry {
         });
         View {
             volumes: records.collect(),
-            outdated_reason: self.is_marked_outdated.then(String::new),
+            outdated_reason: cluster.is_marked_outdated.then(String::new),
             continuity: cluster.continuity,
             ..self.view.clone()
         }

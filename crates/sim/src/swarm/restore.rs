@@ -3,7 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use mirrorvol_core::{
-    continuity::is_record_rolled_back, id::VolumeId, record::StoredRecord, store::Store,
+    continuity::is_record_rolled_back,
+    id::{Name, VolumeId},
+    record::{Assignment, StoredRecord},
+    store::Store,
 };
 use mirrorvol_policy::{
     assessment::is_marked_outdated,
@@ -73,7 +76,7 @@ impl Run {
         }
         self.controllers.fill_with(|| None);
         if is_detected {
-            self.registry.is_marked_outdated = true;
+            self.simulation.cluster.is_marked_outdated = true;
             let delay = self.sample_duration(self.profile.max_disruption_gap);
             self.set_timer(delay, Timer::RebuildMetadata);
         }
@@ -121,24 +124,72 @@ impl Run {
             let stored = self.simulation.cluster.read_record(volume);
             self.simulation.cluster.restore_record(volume, stored);
         }
-        self.registry.is_marked_outdated = true;
+        self.simulation.cluster.is_marked_outdated = true;
         self.simulation.coverage.count_state("metadata: lost");
         self.apply_rebuild(steps)
     }
 
     pub(super) fn is_metadata_outdated(&self, volume: VolumeIndex) -> bool {
-        self.registry.is_marked_outdated
+        self.simulation.cluster.is_marked_outdated
             || is_marked_outdated(self.simulation.cluster.get_record(volume))
     }
 
-    /// With `accepts_blank_members`, the operator gives up whatever the running nodes have lost.
+    /// Returns whether only a promotion can end the wait for a proof: too many replicas have lost
+    /// their history to confirm a record from before a gap, or a member of a majority has.
+    pub(super) fn lacks_intact_histories(&self, volume: VolumeIndex) -> bool {
+        let cluster = &self.simulation.cluster;
+        let (record, oracle) = (cluster.get_record(volume), cluster.get_oracle(volume));
+        let Some(head) = &record.head else { return false };
+        let is_blank_spare = |assignment: &&Assignment| {
+            let replica = cluster.get_replica(get_node_index(&assignment.node), volume);
+            head.find_member(&assignment.node).is_none()
+                && replica.is_none_or(|replica| {
+                    replica.summary.is_damaged || replica.summary.lineage.get_last().is_none()
+                })
+        };
+        let intact_count =
+            if oracle.is_outdated(record) { 0 } else { oracle.iterate_intact_members().count() };
+        let lost_member_count = head.members.len() - intact_count;
+        let lost_count =
+            lost_member_count + record.assignments.iter().filter(is_blank_spare).count();
+        (head.has_majority_quorum() && lost_member_count > 0)
+            || (!cluster.continuity.covers_record(record)
+                && lost_count >= record.min_write_replicas.min(2))
+    }
+
+    /// With `accepts_blank_members`, the operator gives up whatever the running nodes have lost, and
+    /// chooses the newest of divergent histories.
     pub(super) fn rebuild_metadata(&mut self, accepts_blank_members: bool) -> CheckResult {
         let mut survey = self.survey_fleet();
-        if accepts_blank_members {
-            survey.lost_nodes.extend(survey.answered_nodes.clone());
+        if !accepts_blank_members {
+            return self.apply_rebuild(plan_rebuild(&survey).0);
         }
-        let (steps, _) = plan_rebuild(&survey);
+        survey.lost_nodes.extend(survey.answered_nodes.clone());
+        let (mut steps, _) = plan_rebuild(&survey);
+        let is_refused = |step: &RebuildStep| step.result.is_err() && step.fences.is_empty();
+        for step in steps.iter_mut().filter(|step| is_refused(step)) {
+            for node in self.rank_nodes(&step.volume) {
+                let is_lost = survey.lost_nodes.remove(&node);
+                let (choices, _) = plan_rebuild(&survey);
+                survey.lost_nodes.extend(is_lost.then_some(node));
+                let mut choices = choices.into_iter().filter(|it| it.volume == step.volume);
+                if let Some(choice) = choices.find(|choice| !is_refused(choice)) {
+                    self.simulation.coverage.count_state("operator: history chosen for a rebuild");
+                    *step = choice;
+                    break;
+                }
+            }
+        }
         self.apply_rebuild(steps)
+    }
+
+    /// Returns the intact members of the last commit of the volume `name`, and then all nodes.
+    fn rank_nodes(&self, name: &Name) -> Vec<Name> {
+        let cluster = &self.simulation.cluster;
+        let volumes = cluster.list_existing_volumes().into_iter();
+        let members = (volumes.filter(|&volume| cluster.get_record(volume).name == *name))
+            .flat_map(|volume| cluster.get_oracle(volume).iterate_intact_members());
+        members.chain(0..cluster.get_node_count()).map(get_node_name).collect()
     }
 
     /// A node answers only with durable state, so one that is syncing counts as absent.
@@ -167,17 +218,18 @@ impl Run {
             };
         }
         FleetSurvey {
-            is_outdated: self.registry.is_marked_outdated,
+            is_outdated: self.simulation.cluster.is_marked_outdated,
             records: view.volumes.values().map(|stored| StoredRecord::clone(stored)).collect(),
             replicas,
             answered_nodes,
             absent_nodes,
             lost_nodes,
+            term: cluster.continuity.terms.last,
         }
     }
 
     fn apply_rebuild(&mut self, steps: Vec<RebuildStep>) -> CheckResult {
-        if std::mem::take(&mut self.registry.is_marked_outdated) {
+        if self.simulation.cluster.is_marked_outdated {
             self.simulation.cluster.finish_rebuild();
         }
         for RebuildStep { write, result, fences, .. } in steps {

@@ -74,6 +74,18 @@ fn rolled_back_member_and_lagging_member_do_not_prove_each_other() {
 }
 
 #[test]
+fn rolled_back_member_and_lagging_member_are_refused_beside_a_blank_one() {
+    let (mut script, _) = start_with_lagging_member();
+    script.cut_power(&[C]);
+    script.inject_fault(Fault::WipeDisk(B));
+    script.restart_from_backup(A);
+    script.start_nodes(&[B, C]);
+    script.attach_writer();
+    script.run_for(10 * SECOND);
+    script.assert_unavailable();
+}
+
+#[test]
 fn two_running_members_continue_with_the_write_that_one_lacks() {
     let (mut script, stamp) = start_with_lagging_member();
     script.cut_power(&[B]);

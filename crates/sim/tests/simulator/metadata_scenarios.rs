@@ -1,16 +1,16 @@
 //! A metadata store that is unreachable, or restored from an old backup.
 
 use mirrorvol_core::{
-    message::{OwnerReply, Reply},
+    message::{OwnerReply, OwnerRequest, Reply},
     record::Availability,
 };
 use mirrorvol_policy::assessment::is_marked_outdated;
 use mirrorvol_sim::{
-    cluster::{Message, Process},
+    cluster::{Channel, Message, Process},
     simulation::Fault,
 };
 
-use crate::script::{A, B, BLOCKS, C, SECOND, Script};
+use crate::script::{A, B, BLOCKS, C, D, SECOND, Script, get_owner_request};
 
 #[test]
 fn healthy_volume_serves_io_without_the_metadata_store() {
@@ -173,7 +173,145 @@ fn torn_generation_does_not_block_a_takeover_after_a_restart_of_the_metadata_sto
     script.crash_writer();
     script.release_messages();
     script.simulation.cluster.restart_metadata();
-    script.simulation.cluster.clear_attestation();
     script.attach_writer();
     assert_eq!(script.read_block(BLOCKS[0]), Some(stamp));
+}
+
+/// D is assigned when the backup is taken. The owner then keeps only A and
+/// B, and a successor commits C and D and writes. With `is_commit_sent`, the owner has tried to commit.
+fn restore_beside_a_displaced_owner(is_commit_sent: bool) -> Script {
+    let mut script = Script::start_with(1, 2, 4);
+    script.write_block(BLOCKS[0]);
+    let old_host = script.host;
+    script.cut_off_host(old_host, &[Process::Node(D)]);
+    script.assign_node(D);
+    script.run_for(20 * SECOND);
+    let backup = script.simulation.cluster.read_record(0);
+    script.cut_off_host(old_host, &[Process::Node(C)]);
+    if is_commit_sent {
+        script.hold_messages(|_, message| {
+            matches!(message, Message::SwapRecord { expected, record } if expected.head != record.head)
+        });
+        script.submit_write(BLOCKS[1]);
+        script.run_for(5 * SECOND);
+        assert!(script.get_summary(A).prepared.is_some());
+        assert_eq!(script.get_record(), &backup.record);
+    }
+    script.cut_off_host(old_host, &[Process::Metadata]);
+    script.hold_messages(move |channel, _| channel == Channel::Watch(old_host));
+    script.cut_off_host(old_host + 1, &[Process::Node(A), Process::Node(B)]);
+    script.attach_writer();
+    script.write_block(BLOCKS[0]);
+    script.simulation.cluster.restore_record(0, backup);
+    script.reconnect_host(old_host, &[Process::Metadata]);
+    script.host = old_host;
+    script
+}
+
+#[test]
+fn displaced_owner_neither_commits_nor_reads_after_a_restore() {
+    for is_commit_sent in [true, false] {
+        let mut script = restore_beside_a_displaced_owner(is_commit_sent);
+        let head = script.get_record().head.clone();
+        assert_eq!(script.read_block(BLOCKS[0]), None);
+        if script.simulation.cluster.get_coordinator(script.host).is_some() {
+            let id = script.submit_write(BLOCKS[2]);
+            assert!(!script.wait_for_acknowledgement(id));
+        }
+        script.run_for(20 * SECOND);
+        assert_eq!(script.get_record().owner, None, "is_commit_sent={is_commit_sent}");
+
+        // The gateway's next takeover reaches the same nodes.
+        script.host += 1;
+        script.cut_off_host(script.host + 1, &[Process::Node(C), Process::Node(D)]);
+        script.attach_writer();
+        script.run_for(20 * SECOND);
+        script.assert_unavailable();
+        assert_eq!(script.get_record().head, head);
+    }
+}
+
+#[test]
+fn stale_replica_and_two_blank_ones_do_not_confirm_a_restored_record() {
+    let mut script = Script::start(1);
+    script.write_block(BLOCKS[0]);
+    script.release_writer();
+    let backup = script.simulation.cluster.read_record(0);
+    script.cut_power(&[A]);
+    script.attach_writer();
+    script.write_block(BLOCKS[0]);
+    script.crash_writer();
+    [B, C].into_iter().for_each(|node| script.inject_fault(Fault::WipeDisk(node)));
+    script.simulation.cluster.restore_record(0, backup);
+    script.start_nodes(&[A, B, C]);
+    script.attach_writer();
+    script.run_for(20 * SECOND);
+    script.assert_unavailable();
+}
+
+#[test]
+fn two_members_confirm_a_record_without_an_operator() {
+    for has_owner_crashed in [true, false] {
+        let mut script = Script::start(1);
+        let stamp = script.write_block(BLOCKS[0]);
+        script.cut_off_host(script.host, &[Process::Metadata]);
+        script.cut_power(&[C]);
+        script.simulation.cluster.restart_metadata();
+        if has_owner_crashed {
+            script.crash_writer();
+            script.cut_power(&[A, B]);
+            script.start_nodes(&[A, B]);
+        } else {
+            script.run_for(SECOND);
+            script.reconnect_host(script.host, &[Process::Metadata]);
+            script.wait_until("the release", |script| script.get_record().owner.is_none());
+        }
+        let start = script.simulation.get_time();
+        script.attach_writer();
+        script.wait_until_in_sync(&[A, B]);
+        assert!(script.simulation.get_time() < start + 7 * SECOND, "it waited twice for C");
+        assert_eq!(script.read_block(BLOCKS[0]), Some(stamp));
+    }
+}
+
+#[test]
+fn serving_owner_confirms_its_record_without_a_new_generation() {
+    let mut script = Script::start(1);
+    let head = script.get_record().head.clone();
+    script.simulation.cluster.restart_metadata();
+    script.hold_messages(|channel, message| {
+        let request = get_owner_request(channel, message, &[B, C]);
+        matches!(request, Some(OwnerRequest::CheckFence { .. }))
+    });
+    let is_confirmed =
+        |script: &Script| script.simulation.cluster.continuity.covers_record(script.get_record());
+    script.update_record(|_| {});
+    script.run_for(20 * SECOND);
+    assert!(!is_confirmed(&script), "answers from before the gap were used");
+    script.release_messages();
+    script.wait_until("the confirmation", is_confirmed);
+    assert_eq!(script.get_record().head, head);
+    script.cut_power(&[C]);
+    script.write_block(BLOCKS[0]);
+}
+
+/// A and B match the restored record, and C's promotion forks before its head.
+#[test]
+fn replica_with_a_lost_promotion_marks_the_record_although_its_epoch_is_reached() {
+    let mut script = Script::start(1);
+    script.cut_power(&[C]);
+    script.write_block(BLOCKS[0]);
+    script.release_writer();
+    let mut backup = script.simulation.cluster.read_record(0);
+    script.cut_power(&[A, B]);
+    script.start_nodes(&[C]);
+    script.force_promote(C);
+    script.run_for(SECOND);
+    script.crash_writer();
+    // Failed takeovers raise the epoch like this.
+    backup.record.epoch += 2;
+    script.simulation.cluster.restore_record(0, backup);
+    script.start_nodes(&[A, B]);
+    script.attach_writer();
+    script.wait_until("the mark", |script| is_marked_outdated(script.get_record()));
 }

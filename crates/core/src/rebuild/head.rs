@@ -1,0 +1,156 @@
+//! The generation that a rebuild makes the head.
+//!
+//! Branches are never ranked. Epochs repeat after a restore, so neither they nor the generation
+//! numbers show which of two branches an operator's promotion has replaced.
+
+use std::collections::BTreeSet;
+
+use super::RebuildInput;
+use crate::{
+    id::Name,
+    lineage::{Generation, GenerationId, Lineage},
+    message::ReplicaDetails,
+};
+
+#[derive(Clone, Copy)]
+pub struct Candidate<'a> {
+    pub entry: &'a Generation,
+    /// Otherwise it is only prepared, and may have been committed.
+    pub is_committed: bool,
+    /// A lineage with its ancestors, if a replica has one.
+    pub history: Option<&'a Lineage>,
+}
+
+impl<'a> Candidate<'a> {
+    fn new(input: &RebuildInput<'a>, entry: &'a Generation, is_committed: bool) -> Self {
+        let mut lineages = input.replicas.iter().map(|details| &details.summary.lineage);
+        let history = lineages.find(|lineage| lineage.contains(entry) || lineage.can_append(entry));
+        Self { entry, is_committed, history }
+    }
+
+    /// Beyond the known history, every generation of an earlier epoch counts as an ancestor. The
+    /// next owner quarantines such a replica if a promotion may lie in between.
+    fn descends_from(&self, ancestor: &Generation) -> bool {
+        let first = self.history.and_then(Lineage::get_first).unwrap_or(self.entry);
+        if ancestor.number >= self.entry.number {
+            false
+        } else if ancestor.number >= first.number {
+            self.history.is_some_and(|lineage| lineage.contains(ancestor))
+        } else if ancestor.number + 1 == first.number {
+            ancestor.id == first.parent_id
+        } else {
+            ancestor.epoch <= first.epoch
+        }
+    }
+
+    pub fn iterate_holders(
+        &self,
+        input: &RebuildInput<'a>,
+    ) -> impl Iterator<Item = &'a ReplicaDetails> + use<'a> {
+        let entry = self.entry;
+        input.replicas.iter().filter(move |details| holds_generation(details, entry))
+    }
+
+    /// Returns the nodes that hold the entry or, if none does, its members.
+    pub fn list_nodes(&self, input: &RebuildInput<'a>) -> BTreeSet<Name> {
+        let holders: BTreeSet<_> =
+            self.iterate_holders(input).map(|details| details.member.node.clone()).collect();
+        if holders.is_empty() {
+            self.entry.members.iter().map(|member| member.node.clone()).collect()
+        } else {
+            holders
+        }
+    }
+
+    /// Returns whether only the record names the entry, and the operator has given up its members.
+    fn is_erased(&self, input: &RebuildInput<'a>) -> bool {
+        self.iterate_holders(input).next().is_none()
+            && self.list_nodes(input).is_subset(input.lost_nodes)
+    }
+}
+
+/// Returns the newest generation of each branch that neither an owner nor the operator has rejected.
+pub fn list_heads<'a>(input: &RebuildInput<'a>) -> Vec<Candidate<'a>> {
+    let mut tips = list_tips(input);
+    // An erased first generation has no ancestor that the operator could promote instead.
+    tips.retain(|tip| tip.entry.number > 1 || !tip.is_erased(input));
+    let is_held_only_by = |tip: &Candidate<'a>, is_rejected: &dyn Fn(&ReplicaDetails) -> bool| {
+        tip.iterate_holders(input).next().is_some() && tip.iterate_holders(input).all(is_rejected)
+    };
+    let is_quarantined = |details: &ReplicaDetails| details.summary.is_quarantined;
+    let is_given_up = |details: &ReplicaDetails| {
+        is_quarantined(details) || input.lost_nodes.contains(&details.member.node)
+    };
+    reject_tips(&mut tips, |tip| tip.is_erased(input));
+    // The replica of a prepared promotion stays quarantined until it activates the entry.
+    reject_tips(&mut tips, |tip| tip.is_committed && is_held_only_by(tip, &is_quarantined));
+    reject_tips(&mut tips, |tip| {
+        tip.list_nodes(input).is_subset(input.lost_nodes)
+            || (tip.is_committed && is_held_only_by(tip, &is_given_up))
+    });
+    if tips.is_empty() {
+        return Vec::from_iter(find_prepared_child(input, GenerationId::NONE));
+    }
+    tips.iter().map(|tip| find_prepared_child(input, tip.entry.id).unwrap_or(*tip)).collect()
+}
+
+/// Removes the tips for which `is_rejected` holds, unless it holds for all.
+fn reject_tips<'a>(tips: &mut Vec<Candidate<'a>>, is_rejected: impl Fn(&Candidate<'a>) -> bool) {
+    if !tips.iter().all(&is_rejected) {
+        tips.retain(|tip| !is_rejected(tip));
+    }
+}
+
+/// Returns the committed generations and prepared promotions that have no descendant among them.
+fn list_tips<'a>(input: &RebuildInput<'a>) -> Vec<Candidate<'a>> {
+    let summaries = || input.replicas.iter().map(|details| &details.summary);
+    let committed = (summaries().filter_map(|summary| summary.lineage.get_last()))
+        .chain(input.record.and_then(|record| record.head.as_ref()));
+    let promotions =
+        summaries().filter_map(|summary| summary.prepared.as_ref()).filter(|it| it.is_forced());
+    let mut candidates: Vec<_> = (committed.map(|entry| Candidate::new(input, entry, true)))
+        .chain(promotions.map(|entry| Candidate::new(input, entry, false)))
+        .collect();
+    candidates.sort_by_key(|candidate| (candidate.entry.id, !candidate.is_committed));
+    candidates.dedup_by_key(|candidate| candidate.entry.id);
+    let is_tip = |tip: &&Candidate| !candidates.iter().any(|other| other.descends_from(tip.entry));
+    candidates.iter().filter(is_tip).copied().collect()
+}
+
+/// A prepared entry counts unless a replica disproves it: it may have been committed, and writes
+/// may have been acknowledged because of that. Prepared children of one parent hold no writes of
+/// their own, so they do not diverge, and the later attempt includes what the earlier acknowledged.
+fn find_prepared_child<'a>(
+    input: &RebuildInput<'a>,
+    parent_id: GenerationId,
+) -> Option<Candidate<'a>> {
+    let is_torn =
+        |entry: &Generation| input.replicas.iter().any(|details| disproves_commit(details, entry));
+    (input.replicas.iter().filter_map(|details| details.summary.prepared.as_ref()))
+        .filter(|entry| entry.parent_id == parent_id && !entry.is_forced())
+        .filter(|entry| !is_torn(entry))
+        .max_by_key(|entry| (entry.epoch, entry.start_sequence))
+        .map(|entry| Candidate::new(input, entry, false))
+}
+
+/// Returns whether the replica shows that `entry` was never committed: it is a member that has every
+/// earlier write but not the entry, or the owner that prepared the entry sent it later writes in the
+/// parent generation. A member that lacks earlier writes may have been rolled back.
+fn disproves_commit(details: &ReplicaDetails, entry: &Generation) -> bool {
+    let ReplicaDetails { member, summary, .. } = details;
+    let is_member =
+        entry.find_member(&member.node).is_some_and(|named| named.instance == member.instance);
+    let is_in_parent = summary
+        .lineage
+        .get_last()
+        .is_some_and(|last| (last.id, last.epoch) == (entry.parent_id, entry.epoch));
+    let has_parent = entry.number == 1 || summary.lineage.iter().any(|it| it.id == entry.parent_id);
+    let has_earlier_writes =
+        has_parent && summary.sequence >= entry.start_sequence && !summary.is_damaged;
+    (is_member && has_earlier_writes && !holds_generation(details, entry))
+        || (is_in_parent && summary.sequence > entry.start_sequence)
+}
+
+fn holds_generation(details: &ReplicaDetails, entry: &Generation) -> bool {
+    details.summary.lineage.contains(entry) || details.summary.prepared.as_ref() == Some(entry)
+}
