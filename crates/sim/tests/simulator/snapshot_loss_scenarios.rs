@@ -174,6 +174,7 @@ fn snapshot_stays_intact_in_a_rebuild_past_the_retained_generations() {
         details
     });
     let input = RebuildInput {
+        term: Default::default(),
         record: None,
         replicas: &replicas,
         answered_nodes: &[A, B, C].map(get_node_name).into(),
