@@ -75,6 +75,7 @@ impl<'a> Assessment<'a> {
     pub fn needs_attention(&self, view: &View) -> bool {
         self.state != VolumeState::Healthy
             || self.has_lost_blocks()
+            || !self.record.discarded_writes.is_empty()
             || self.has_quarantined_replica()
             || self.lacks_rack_diversity(view)
     }

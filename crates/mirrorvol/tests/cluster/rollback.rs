@@ -133,5 +133,26 @@ fn assert_write_saved(cluster: &TestCluster, node: &str, expected: &[u8]) {
     fs::write(&block_path, expected).unwrap();
     assert_eq!(saved["data_base64"], run_program("base64", &["--wrap=0", &block_path]).trim_end());
     wait_for_event(cluster, &path);
+    assert_reported_until_acknowledged(cluster, &path);
     cluster.assert_images_converge(&[VOLUME]);
+}
+
+fn assert_reported_until_acknowledged(cluster: &TestCluster, path: &str) {
+    const METRIC: &str = "mirrorvol_volumes_with_discarded_writes";
+    cluster.kill(&["gateway", "controller"]);
+    cluster.start_processes(&["gateway", "controller"]);
+    let status = cluster.wait_for_state(VOLUME, VolumeState::Healthy);
+    assert_eq!(Vec::from_iter(status.discarded_writes.iter().map(|it| &it.path)), [path]);
+    cluster.wait_for_status_text(path);
+    let list_volumes = || cluster.run(&["volume", "list", "--needs-attention", "--json"]);
+    assert!(list_volumes().contains("the guest may have flushed"));
+    assert_eq!(cluster.read_metric("controller-0", METRIC), 1);
+
+    assert!(cluster.run(&["volume", "acknowledge", VOLUME]).contains(path));
+    wait_until("no volume needs attention", || {
+        let volumes = list_volumes();
+        (volumes.trim() == "[]").then_some(()).ok_or(volumes)
+    });
+    assert_eq!(cluster.read_metric("controller-0", METRIC), 0);
+    assert!(fs::exists(path).unwrap());
 }
