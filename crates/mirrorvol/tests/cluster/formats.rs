@@ -15,7 +15,7 @@ use mirrorvol_api::{ByteRange, SnapshotStatus};
 
 use crate::{
     harness::{
-        BLOCK_BYTES, Disk, Guest, MIB, NODES, TestCluster, Topology, VolumeState, run_program,
+        BLOCK_BYTES, Guest, MIB, NODES, TestCluster, Topology, VolumeState, run_program,
         scenario::{assert_contains, assert_same_content},
         wait_until,
     },
@@ -97,24 +97,26 @@ fn block_whose_write_a_disk_lost_under_version_0_1_0_is_never_returned() {
     let disk = cluster.attach("vm");
     let expected = build_content(&[(1, 0, 64), (2, 2048, 64)]);
     // Reads take turns among the replicas.
-    for _ in 0..6 {
-        let output = Command::new("qemu-io")
-            .args(["-r", "-f", "raw", "-c", "read 0 4k"])
-            .arg(cluster.get_uri("gateway-0", "vm").to_string())
-            .output()
-            .unwrap();
-        assert_contains(&String::from_utf8_lossy(&output.stdout), "Input/output error");
-    }
+    let assert_first_block_fails = |export| {
+        for _ in 0..6 {
+            let output = Command::new("qemu-io")
+                .args(["-r", "-f", "raw", "-c", "read 0 4k"])
+                .arg(cluster.get_uri("gateway-0", export).to_string())
+                .output()
+                .unwrap();
+            assert_contains(&String::from_utf8_lossy(&output.stdout), "Input/output error");
+        }
+    };
+    assert_first_block_fails("vm");
     assert_same_content(&disk.read_range(BLOCK_BYTES..4 * MIB), &expected[BLOCK_BYTES as usize..]);
     cluster.start_processes(&["controller"]);
     cluster.wait_for_status("vm", "has one lost block", |status| status.lost_block_count == 1);
-    wait_until("the comparison is recorded", || {
-        let stored = Disk::block_on(cluster.connect_etcd().read_record(&"vm".parse().unwrap()));
-        stored.unwrap().unwrap().record.are_members_compared.then_some(()).ok_or(())
-    });
+    cluster.run(&["snapshot", "create", "vm@first"]);
+    assert_first_block_fails("vm@first");
 
     disk.fill_range(0..BLOCK_BYTES, 1);
     assert_same_content(&disk.read_range(0..4 * MIB), &expected);
+    cluster.run(&["snapshot", "delete", "vm@first", "--yes"]);
     cluster.wait_for_status("vm", "has no lost block", |status| status.lost_block_count == 0);
 }
 

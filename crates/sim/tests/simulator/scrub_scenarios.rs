@@ -1,7 +1,7 @@
 //! Scrubs of damage that no read reveals.
 
 use mirrorvol_core::{
-    block::{BlockHasher, Blocks, Extent},
+    block::{BLOCK_BYTES, BlockHasher, Blocks, Extent},
     message::OwnerRequest,
     replica::ReplicaRecord,
     store::Store,
@@ -12,7 +12,7 @@ use mirrorvol_sim::{
     simulation::{Corruption, Fault},
 };
 
-use crate::script::{A, B, BLOCKS, C, SECOND, Script, get_owner_request};
+use crate::script::{A, B, BLOCKS, C, FAR_BLOCKS, SECOND, Script, get_owner_request};
 
 const BLOCK: u64 = BLOCKS[0];
 
@@ -101,4 +101,81 @@ fn scrub_repairs_a_table_page_that_is_cached() {
     script.wait_until_in_sync(&[A, B, C]);
     scrub_volume(&mut script, 2);
     assert_eq!(count_invalid_pages(&script), 0);
+}
+
+/// Returns a large, detached volume of an earlier format, whose `node` has lost a write to `BLOCK`.
+/// Also returns the stamp of `FAR_BLOCKS[1]`.
+fn start_with_migrated_volume(node: NodeIndex) -> (Script, Stamp) {
+    let mut script = Script::start(1);
+    let size_bytes = (FAR_BLOCKS[2] + 1) * BLOCK_BYTES as u64;
+    script.update_record(|record| record.volume.size_bytes = size_bytes);
+    let old = script.write_block(BLOCK);
+    script.write_block(BLOCK);
+    script.run_for(SECOND);
+    let far = script.write_block(FAR_BLOCKS[1]);
+    script.run_for(3 * SECOND);
+    script.release_writer();
+    install_verified_block(&mut script, node, old);
+    // No process can know which copy is current, so the oracle must accept a failed read.
+    for node in [A, B, C] {
+        script.simulation.cluster.get_oracle_mut(0).record_corruption(node, BLOCK);
+    }
+    script.update_record(|record| record.are_members_compared = false);
+    (script, far)
+}
+
+fn hold_comparisons(script: &mut Script, node: NodeIndex) {
+    script.hold_messages(move |channel, message| {
+        let request = get_owner_request(channel, message, &[node]);
+        matches!(request, Some(OwnerRequest::Inspect { verify: false, .. }))
+    });
+}
+
+#[test]
+fn no_read_precedes_the_comparison_of_migrated_members() {
+    for node in [A, B, C] {
+        let (mut script, far) = start_with_migrated_volume(node);
+        script.attach_writer();
+        assert_eq!(script.read_block(BLOCK), None, "node={node}");
+        assert_eq!(script.read_block(FAR_BLOCKS[1]), Some(far));
+        script.wait_until("the comparison", |script| script.get_record().are_members_compared);
+        assert_eq!(script.get_record().lost_blocks.block_count, 1);
+    }
+}
+
+#[test]
+fn member_that_does_not_answer_the_comparison_stops_no_read() {
+    let (mut script, far) = start_with_migrated_volume(A);
+    hold_comparisons(&mut script, C);
+    script.attach_writer();
+    script.wait_until("the comparison", |script| script.get_record().are_members_compared);
+    assert_eq!((script.read_block(BLOCK), script.read_block(FAR_BLOCKS[1])), (None, Some(far)));
+}
+
+#[test]
+fn ejected_member_is_compared_when_it_rejoins_by_replay() {
+    let (mut script, _) = start_with_migrated_volume(C);
+    script.update_record(|record| record.are_members_compared = true);
+    script.attach_writer();
+    script.wait_until_in_sync(&[A, B, C]);
+    script.hold_writes([(C, 0)]);
+    script.write_block(BLOCKS[1]);
+    script.update_record(|record| record.are_members_compared = false);
+    script.run_for(SECOND / 10);
+    script.release_messages();
+    script.wait_until_in_sync(&[A, B, C]);
+    script.wait_until("the comparison", |script| script.get_record().are_members_compared);
+    assert_eq!((script.get_count("resync: started"), script.read_block(BLOCK)), (0, None));
+}
+
+#[test]
+fn no_snapshot_precedes_the_comparison_of_migrated_members() {
+    let mut script = Script::start(1);
+    script.write_block(BLOCK);
+    hold_comparisons(&mut script, C);
+    script.update_record(|record| record.are_members_compared = false);
+    script.run_for(SECOND / 10);
+    script.request_snapshot("first");
+    script.wait_for_snapshot_count(1);
+    assert!(script.get_record().are_members_compared);
 }

@@ -21,7 +21,7 @@ use std::time::Duration;
 
 pub use self::operations::SnapshotIo;
 use self::{
-    catalog::{Catalog, Source},
+    catalog::{Catalog, Change, Source},
     copier::Copier,
     held_writes::HeldWrites,
     loader::Loader,
@@ -162,8 +162,10 @@ impl Snapshots {
 
         let reached_goal =
             reclaimer.as_ref().filter(|it| it.is_finished()).map(Reclaimer::get_goal);
-        let list = &io.volume.record.get_stored().snapshots;
-        if let Some(change) = catalog.choose_change(list, reached_goal, !held.is_empty())
+        let record = io.volume.record.get_stored();
+        if let Some(change) = catalog.choose_change(&record.snapshots, reached_goal, !held.is_empty())
+            // A snapshot is read from one replica, so the record must list every conflict first.
+            && (record.are_members_compared || !matches!(change, Change::Create { .. }))
             && (may_start || (is_writable && !is_stored))
             && io.volume.context.poll_deadline(self.next_change_time)
         {
