@@ -26,14 +26,16 @@ Comparing root digests needs equal positions, which a volume under load does not
 It reads 0.4% of the data once for each volume. Holding all reads for that scan would exceed the I/O timeout on a large volume, so reads wait only for their own 64 MiB.
 
 Differing checksums alone are no conflict: a copy that has lost only its checksum is corrupt, and can be repaired. So the differing blocks are read from each member. A
-verifying `Inspect` would do that too, but it waits behind resyncs. The majority does not win, for the reason in `lost-blocks.md`.
+verifying `Inspect` would do that too, but it waits behind resyncs. A snapshot is read from one replica, so its creation waits for the scan, and its readers refuse the conflicts in the record.
+The majority does not win, for the reason in `lost-blocks.md`.
 
 ## A full etcd
 
 `costTxnReq` in etcd's `quota.go` counted only top-level puts until July 2026 (3.5.33). Every swap is nested in a batch, so the 3.4.23 of the tests never refused one.
 A put in the batch's failure branch, which never runs, makes all releases behave alike. The price is that old releases no longer fail over while they are full.
 
-With real refusals, a replica that returned stopped its volume: reads of etcd worked, so the owner began a generation change, and took each refusal for an unknown outcome.
+With real refusals, one briefly silent member stopped its volume until etcd had space: reads of etcd worked, so the owner began the ejection, and took each refusal for an unknown outcome.
+Wrong guess: a returning replica would show it too. Its report is refused first, and the owner then starts no change.
 A refusal is not final by itself: `quotaApplierV3` applies the transaction and then returns the error, and an earlier attempt may be in flight. So a swap counts as refused only after
 one attempt and a read of the unchanged record, and the change is abandoned only if that was its first swap.
 

@@ -347,4 +347,6 @@ pub enum SwapOutcome {
     Conflict(Option<Box<StoredRecord>>),
     /// A timeout or a connection error. The swap may have happened, or may still happen.
     Unknown,
+    /// The metadata store is full. The swap has not happened, and never will.
+    Refused,
 }

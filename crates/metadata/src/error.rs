@@ -17,6 +17,7 @@ pub enum Error {
     Unavailable(String),
     #[error("etcd rejected the request: {0}")]
     Rejected(String),
+    /// The write will not happen later. The one that exceeds the quota may have been applied.
     #[error(
         "etcd has exceeded its space quota and refuses writes; compact and defragment it, and run \
          `etcdctl alarm disarm` (runbook: \"etcd is full\")"
@@ -60,6 +61,14 @@ pub enum Error {
 }
 
 impl Error {
+    /// Returns the error of a request whose earlier attempt has got no answer.
+    pub(crate) fn into_unknown_outcome(self) -> Self {
+        match self {
+            Self::NoSpace => Self::Unavailable(self.to_string()),
+            error => error,
+        }
+    }
+
     pub(crate) fn from_witness_file(path: impl Into<PathBuf>, error: impl Into<io::Error>) -> Self {
         Self::WitnessFile { path: path.into(), reason: error.into().to_string() }
     }

@@ -49,7 +49,13 @@ impl Client {
             false => Some(Cow::Borrowed(self)),
         };
         let Some(client) = client else { return SwapOutcome::Unknown };
-        convert_outcome(record, client.replace_entry(expected_revision, previous, record).await)
+        let result = client.replace_entry(expected_revision, previous, record).await;
+        // etcd applies the transaction that exceeds its quota, and fails it nevertheless.
+        let is_refused = matches!(result, Err(Error::NoSpace))
+            && (client.get_entry::<VolumeRecord>(&record.name).await)
+                .is_ok_and(|stored| stored.is_some_and(|stored| stored.value == *previous));
+        let outcome = convert_outcome(record, result);
+        if is_refused { SwapOutcome::Refused } else { outcome }
     }
 
     /// Like `update_entry`, and increments the record's version if `change` modifies it.

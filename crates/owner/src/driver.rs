@@ -242,7 +242,9 @@ impl Driver {
             outcome = SwapOutcome::Unknown;
         }
         // No write waits for the swap that acquires the record.
-        if record.epoch > known.epoch && outcome != SwapOutcome::Unknown {
+        if record.epoch > known.epoch
+            && !matches!(outcome, SwapOutcome::Unknown | SwapOutcome::Refused)
+        {
             let _ = metadata.refresh_continuity(&record).await;
         }
         self.apply_answer(|coordinator, now| coordinator.handle_swap_outcome(outcome, now));

@@ -29,6 +29,8 @@ struct Change {
     /// The sessions that were sent the entry.
     sessions: Vec<SessionId>,
     start_time: Duration,
+    /// The swaps that have started since the state became `Committing`, including that one.
+    swap_count: u64,
 }
 
 #[derive(Clone, Default, Hash)]
@@ -104,9 +106,22 @@ impl Membership {
     /// Notes a compare-and-swap that writes `head`.
     pub fn note_swap(&mut self, head: Option<&Generation>) {
         self.state = match std::mem::take(&mut self.state) {
-            State::Preparing(change) if head == Some(&*change.entry) => State::Committing(change),
+            State::Preparing(change) if head == Some(&*change.entry) => {
+                State::Committing(Change { swap_count: 1, ..change })
+            }
+            State::Committing(change) => {
+                State::Committing(Change { swap_count: change.swap_count + 1, ..change })
+            }
             state => state,
         };
+    }
+
+    /// Notes that the last swap has no effect. The present head then keeps working, unless an
+    /// earlier swap may still commit the entry.
+    pub fn note_refusal(&mut self) {
+        if !matches!(&self.state, State::Committing(change) if change.swap_count > 1) {
+            self.state = State::Stable;
+        }
     }
 
     /// Notes a later version of the record with the old head, which no earlier swap can replace.
@@ -183,6 +198,7 @@ impl Membership {
         // A commit that the metadata store does not answer blocks writes until it does. Without
         // one, an absent member can still return, and a working head keeps working.
         if volume.record.is_failing()
+            || !volume.record.poll_refusal_end(&mut volume.context)
             || (volume.can_acknowledge() && !volume.record.probe_store(volume.context.get_time()))
         {
             return;
@@ -276,7 +292,12 @@ impl Membership {
         }
         let sessions = sessions().map(|session| session.id).collect();
         let start_time = volume.context.get_time();
-        self.state = State::Preparing(Change { entry: Arc::new(entry), sessions, start_time });
+        self.state = State::Preparing(Change {
+            entry: Arc::new(entry),
+            sessions,
+            start_time,
+            swap_count: 0,
+        });
     }
 
     /// Abandons an uncommitted change that has lost a session, that waits for a replica that it can do

@@ -351,6 +351,7 @@ impl Coordinator {
         match update {
             RecordUpdate::Acquired => self.takeover.note_acquisition(&self.volume),
             RecordUpdate::HeadKept => self.membership.note_head_kept(),
+            RecordUpdate::SwapRefused => self.membership.note_refusal(),
             RecordUpdate::HeadCommitted => {
                 let entry = self.membership.activate_change(&mut self.volume);
                 if entry.is_forced() {

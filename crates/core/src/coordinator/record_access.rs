@@ -22,6 +22,8 @@ use crate::{
 const RETRY_DELAY: Duration = Duration::from_millis(20);
 /// Applies while the metadata store holds an older record than this owner has seen.
 const OUTDATED_RETRY_DELAY: Duration = Duration::from_secs(1);
+/// Applies while the metadata store is full. Each refused commit delays writes briefly.
+const REFUSAL_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// An answer this recent shows that the metadata store is working.
 const PROBE_VALIDITY: Duration = Duration::from_millis(100);
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(500);
@@ -51,6 +53,8 @@ pub enum RecordUpdate {
     HeadKept,
     /// The proposed generation is the head.
     HeadCommitted,
+    /// The last swap has no effect.
+    SwapRefused,
     /// The metadata store has lost this owner's version of the record.
     RolledBack,
     OwnershipEnded(CloseReason),
@@ -89,6 +93,8 @@ pub struct RecordAccess {
     confirmed_round: u64,
     /// The previous operation got no usable answer. The next one waits until this time.
     retry_time: Option<Duration>,
+    /// No swap starts before this time. Reads continue, since a full store answers them.
+    refusal_end_time: Duration,
     last_answer: Option<Duration>,
     next_floor_time: Duration,
     progress_time: Option<Duration>,
@@ -111,6 +117,7 @@ impl RecordAccess {
             read: None,
             confirmed_round: 0,
             retry_time: None,
+            refusal_end_time: Duration::ZERO,
             last_answer: None,
             next_floor_time: Duration::ZERO,
             progress_time: None,
@@ -193,6 +200,11 @@ impl RecordAccess {
         self.retry_time.is_some()
     }
 
+    /// Returns false for a while after a refused swap.
+    pub fn poll_refusal_end(&self, context: &mut Context) -> bool {
+        context.poll_deadline(self.refusal_end_time)
+    }
+
     pub fn is_acquired(&self) -> bool {
         self.phase != Phase::Acquiring
     }
@@ -260,6 +272,10 @@ impl RecordAccess {
             }
             SwapOutcome::Conflict(stored) => {
                 self.handle_answer(stored.map(|stored| *stored), record.version, proposal, context)
+            }
+            SwapOutcome::Refused => {
+                self.refusal_end_time = context.get_time() + REFUSAL_RETRY_DELAY;
+                Some(RecordUpdate::SwapRefused)
             }
             SwapOutcome::Unknown => {
                 self.retry_time = Some(context.get_time() + RETRY_DELAY);
@@ -481,6 +497,7 @@ impl RecordAccess {
         }
         self.is_write_needed
             && self.swap.is_none()
+            && self.poll_refusal_end(context)
             && self.retry_time.is_none_or(|time| context.poll_deadline(time))
     }
 

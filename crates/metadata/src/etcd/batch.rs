@@ -10,6 +10,7 @@ use std::{
     time::Duration,
 };
 
+use bytes::Bytes;
 use futures_util::{StreamExt, stream::FuturesUnordered};
 use prost::Message;
 use tokio::{
@@ -34,6 +35,8 @@ const MAX_BATCH_TIMEOUT: Duration = Duration::from_millis(700);
 const MAX_BATCH_OPERATIONS: usize = 120;
 /// etcd allows 1.5 MiB per request by default.
 const MAX_BATCH_BYTES: usize = 512 << 10;
+
+const UNWRITTEN_KEY: &str = "/mirrorvol/unwritten";
 
 pub struct OperationResult {
     pub response: ResponseOp,
@@ -115,15 +118,20 @@ async fn run_batches(
     }
 }
 
-/// Removes operations that write distinct keys, since etcd rejects any other transaction.
+/// Removes operations that write distinct keys, since etcd rejects any other transaction. Deletions
+/// get batches without puts, which a full etcd still accepts.
 fn take_batch(backlog: &mut VecDeque<Pending>) -> Vec<Pending> {
     let mut batch = Vec::new();
     let mut batch_bytes = 0;
     let mut written_keys = HashSet::new();
+    let has_put = backlog.front().is_some_and(|pending| pending.operation.has_put());
     for pending in std::mem::take(backlog) {
         let keys = pending.operation.get_written_keys();
         let is_full = batch.len() == MAX_BATCH_OPERATIONS || batch_bytes >= MAX_BATCH_BYTES;
-        if is_full || keys.iter().any(|key| written_keys.contains(*key)) {
+        if is_full
+            || pending.operation.has_put() != has_put
+            || keys.iter().any(|key| written_keys.contains(*key))
+        {
             backlog.push_back(pending);
         } else {
             written_keys.extend(keys.into_iter().map(str::to_owned));
@@ -144,7 +152,7 @@ async fn send_batch(
     let answer = loop {
         let guard = batch.iter().filter_map(|pending| pending.guard).min();
         let success = batch.iter().map(|pending| pending.operation.clone()).collect();
-        let request = TxnRequest { success, ..TxnRequest::default() };
+        let request = build_transaction(success);
         match transport.call_guarded(request, priority, guard).await {
             Ok(answer) => break answer,
             Err(error) if transport.is_guard_expired(guard) => {
@@ -156,6 +164,7 @@ async fn send_batch(
                 is_resent = true;
             }
             Err(error) => {
+                let error = if is_resent { error.into_unknown_outcome() } else { error };
                 fail_operations(batch, &error);
                 return Err(error);
             }
@@ -167,6 +176,14 @@ async fn send_batch(
         let _ = pending.reply.send(Ok(OperationResult { response, revision, is_repeated }));
     }
     Ok(())
+}
+
+/// etcd before 3.5.33 applies its quota and its alarm only to puts that are not nested. A put in the
+/// branch that never runs makes every release refuse the same transactions.
+fn build_transaction(success: Vec<RequestOp>) -> TxnRequest {
+    let has_put = success.iter().any(RequestOp::has_put);
+    let failure = has_put.then(|| RequestOp::new_put(UNWRITTEN_KEY, Bytes::new(), 0));
+    TxnRequest { compare: Vec::new(), success, failure: Vec::from_iter(failure) }
 }
 
 fn fail_operations(operations: impl IntoIterator<Item = Pending>, error: &Error) {

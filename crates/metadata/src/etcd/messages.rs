@@ -200,6 +200,12 @@ impl RequestOp {
         Self { txn: Some(txn), ..Self::default() }
     }
 
+    /// Returns whether any branch stores a value.
+    pub fn has_put(&self) -> bool {
+        let mut nested = self.txn.iter().flat_map(|txn| txn.success.iter().chain(&txn.failure));
+        self.put.is_some() || nested.any(Self::has_put)
+    }
+
     pub fn get_written_keys(&self) -> Vec<&str> {
         let nested = self.txn.iter().flat_map(|txn| txn.success.iter().chain(&txn.failure));
         let mut keys: Vec<_> = nested.flat_map(Self::get_written_keys).collect();

@@ -259,7 +259,10 @@ impl Transport {
                     return Ok(Answer { response, is_repeated: attempt_count > 1 });
                 }
                 Err(status) => {
-                    classify_status(&status)?;
+                    classify_status(&status).map_err(|error| match attempt_count {
+                        1 => error,
+                        _ => error.into_unknown_outcome(),
+                    })?;
                     cause = format!("{}: {}", self.members[index].endpoint, get_cause(&status));
                     // During an election every member refuses, and trying each at once would
                     // connect the whole fleet to all of them.

@@ -87,6 +87,60 @@ fn revoke_leases(cluster: &TestCluster) {
     cluster.wait_for_metric("gateway-0", EXPIRY_METRIC, 1);
 }
 
+/// Stores large events until etcd refuses a swap.
+fn fill_etcd(cluster: &TestCluster) {
+    let (client, name) = (cluster.connect_etcd(), VOLUME.parse().unwrap());
+    wait_until("etcd is full", || {
+        let event = Event::new(EventLevel::Info, "test".parse().unwrap(), "x".repeat(256 << 10));
+        match Disk::block_on(client.store_event(&event)) {
+            Err(Error::NoSpace) => Ok(()),
+            other => Err(other),
+        }
+    });
+    let swap = client.update_record(&name, |record| {
+        record.limits.requests_per_second = Some(1 << 20);
+        Ok::<(), Error>(())
+    });
+    assert!(Disk::block_on(swap).is_err(), "a full etcd accepted a swap");
+}
+
+fn free_etcd(cluster: &TestCluster) {
+    cluster.run_etcdctl("etcd-0", &["del", "--prefix", "/mirrorvol/events/cluster/"]);
+    let revision = Disk::block_on(cluster.connect_etcd().get_revision()).unwrap().to_string();
+    for command in [&["compact", "--physical", &revision][..], &["defrag"], &["alarm", "disarm"]] {
+        cluster.run_etcdctl("etcd-0", command);
+    }
+}
+
+#[test]
+fn ejection_that_a_full_etcd_refuses_stops_writes_only_until_the_member_answers() {
+    let cluster = TestCluster::start_with_volume(&[]);
+    let _etcd = cluster.restart_etcd_with_option("etcd-0", "--quota-backend-bytes=2000000");
+    let disk = wait_until("the volume attaches", || cluster.try_attach("gateway-0", VOLUME));
+    disk.write(get_region(0));
+    cluster.wait_for_state(VOLUME, VolumeState::Healthy);
+    let epoch = read_epoch(&cluster);
+    fill_etcd(&cluster);
+
+    let count_refusals = || {
+        let log = std::fs::read_to_string(&cluster.get_process("gateway-0").log_file).unwrap();
+        log.lines().filter(|it| it.contains("volume record") && it.contains("quota")).count()
+    };
+    let refusal_count = count_refusals();
+    cluster.pause(&[NODE_C]);
+    let write = disk.spawn_write(get_region(1));
+    wait_until("etcd refuses a swap of the gateway", || {
+        (count_refusals() > refusal_count).then_some(()).ok_or(())
+    });
+    cluster.resume(&[NODE_C]);
+    Disk::block_on(write).unwrap().unwrap();
+    assert_undisturbed(&cluster, &disk, epoch);
+
+    free_etcd(&cluster);
+    cluster.stop(&[NODE_C]);
+    assert_undisturbed(&cluster, &disk, epoch);
+}
+
 #[test]
 fn full_etcd_is_reported_and_stops_no_io() {
     let cluster = TestCluster::start_with_volume(&[]);
@@ -98,10 +152,7 @@ fn full_etcd_is_reported_and_stops_no_io() {
     let event = Event::new(EventLevel::Info, "test".parse().unwrap(), "x".repeat(256 << 10));
     (0..16).for_each(|_| Disk::block_on(client.store_event(&event)).unwrap());
     let _etcd = cluster.restart_etcd_with_option("etcd-0", "--quota-backend-bytes=2000000");
-    wait_until("etcd is full", || match Disk::block_on(client.store_event(&event)) {
-        Err(Error::NoSpace) => Ok(()),
-        other => Err(other),
-    });
+    fill_etcd(&cluster);
     cluster.wait_for_metric("controller-0", "mirrorvol_etcd_alarms", 1);
 
     // The gateway's load report cannot be written, which must not stop its renewals.
@@ -114,11 +165,7 @@ fn full_etcd_is_reported_and_stops_no_io() {
     wait_for_output(&cluster, &["cluster", "status"], "alarm NOSPACE");
     assert_undisturbed(&cluster, &disk, epoch);
 
-    cluster.run_etcdctl("etcd-0", &["del", "--prefix", "/mirrorvol/events/cluster/"]);
-    let revision = Disk::block_on(client.get_revision()).unwrap().to_string();
-    for command in [&["compact", "--physical", &revision][..], &["defrag"], &["alarm", "disarm"]] {
-        cluster.run_etcdctl("etcd-0", command);
-    }
+    free_etcd(&cluster);
     cluster.start_processes(&[NODE_C]);
     cluster.wait_for_state(VOLUME, VolumeState::Healthy);
     assert_undisturbed(&cluster, &disk, epoch);

@@ -129,6 +129,9 @@ impl<S: Store> Cluster<S> {
             {
                 Message::SwapOutcome(SwapOutcome::Unknown)
             }
+            Message::SwapRecord { .. } if self.is_metadata_full => {
+                Message::SwapOutcome(SwapOutcome::Refused)
+            }
             Message::SwapRecord { expected, record }
                 if *expected == *self.get_record(volume) && !self.is_deleted(volume) =>
             {

@@ -93,6 +93,8 @@ pub struct Cluster<S: Store> {
     pub continuity: Continuity,
     /// Some process has found that the store was restored, and no rebuild has finished since.
     pub is_marked_outdated: bool,
+    /// The metadata store refuses the owners' swaps.
+    pub is_metadata_full: bool,
     /// The commits after which every node advances its witness counter.
     pub witness_request_count: u64,
     node_config: NodeConfig,
@@ -122,6 +124,7 @@ impl<S: Store> Cluster<S> {
         Self {
             continuity: Continuity::default(),
             is_marked_outdated: false,
+            is_metadata_full: false,
             witness_request_count: 0,
             now: Duration::ZERO,
             network: Network::default(),

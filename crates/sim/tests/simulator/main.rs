@@ -5,6 +5,7 @@ mod bitmap_scenarios;
 mod crash_scenarios;
 mod exhaustive_search;
 mod field_scenarios;
+mod full_metadata_scenarios;
 mod lifecycle_scenarios;
 mod lost_block_scenarios;
 mod majority_scenarios;

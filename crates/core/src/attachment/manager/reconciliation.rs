@@ -128,7 +128,7 @@ impl AttachmentManager {
                 self.reconcile_record(stored, observation, now);
             }
             SwapOutcome::Conflict(_) => self.schedule_read(now),
-            SwapOutcome::Unknown => self.schedule_read(now + POLL_INTERVAL),
+            SwapOutcome::Unknown | SwapOutcome::Refused => self.schedule_read(now + POLL_INTERVAL),
         }
     }
 

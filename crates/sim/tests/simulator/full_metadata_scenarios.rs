@@ -1,0 +1,76 @@
+//! The metadata store answers reads, and refuses swaps.
+
+use std::cell::Cell;
+
+use mirrorvol_sim::{
+    cluster::{Channel, Message},
+    content::Stamp,
+};
+
+use crate::script::{A, B, BLOCKS, C, SECOND, Script};
+
+fn start_without_third_member() -> Script {
+    let mut script = Script::start(1);
+    script.cut_power(&[C]);
+    script.write_block(BLOCKS[0]);
+    script.wait_until_in_sync(&[A, B]);
+    script
+}
+
+#[test]
+fn refused_commit_of_a_returning_replica_stops_no_write() {
+    let mut script = start_without_third_member();
+    script.simulation.cluster.is_metadata_full = true;
+    script.start_nodes(&[C]);
+    let mut stamp = Stamp::ZERO;
+    for _ in 0..20 {
+        script.run_for(SECOND / 3);
+        stamp = script.write_block(BLOCKS[0]);
+        assert_eq!(script.read_block(BLOCKS[0]), Some(stamp));
+    }
+    assert_eq!(script.count_members(), 2);
+    script.simulation.cluster.is_metadata_full = false;
+    script.assert_converged(&[(BLOCKS[0], stamp)]);
+}
+
+#[test]
+fn refusal_does_not_settle_an_earlier_commit_without_an_answer() {
+    let mut script = start_without_third_member();
+    let first_commit = Cell::new(None);
+    script.hold_messages(move |channel, message| match (channel, message) {
+        (Channel::MetadataRequest(_), Message::SwapRecord { expected, record })
+            if expected.head != record.head =>
+        {
+            first_commit.set(first_commit.get().or(Some(channel)));
+            first_commit.get() == Some(channel)
+        }
+        _ => false,
+    });
+    script.start_nodes(&[C]);
+    script.wait_until("the new entry", |script| script.get_summary(C).prepared.is_some());
+    script.run_for(SECOND / 50);
+    script.simulation.cluster.is_metadata_full = true;
+    script.run_for(15 * SECOND);
+    let id = script.submit_write(BLOCKS[0]);
+    assert!(!script.wait_for_acknowledgement(id), "a write passed an unsettled commit");
+    script.simulation.cluster.is_metadata_full = false;
+    script.release_messages();
+    let stamp = script.write_block(BLOCKS[0]);
+    script.assert_converged(&[(BLOCKS[0], stamp)]);
+}
+
+#[test]
+fn refused_ejection_stops_writes_only_until_the_member_answers() {
+    let mut script = Script::start(1);
+    script.write_block(BLOCKS[0]);
+    script.run_for(SECOND);
+    script.simulation.cluster.is_metadata_full = true;
+    script.hold_writes([(C, 1)]);
+    script.submit_write(BLOCKS[1]);
+    script.wait_until("the new entry", |script| script.get_summary(A).prepared.is_some());
+    script.run_for(SECOND / 10);
+    script.release_messages();
+    let stamp = script.write_block(BLOCKS[0]);
+    script.simulation.cluster.is_metadata_full = false;
+    script.assert_converged(&[(BLOCKS[0], stamp)]);
+}
