@@ -13,7 +13,12 @@ extended the file. The simulated disk has neither call, so no seed could find it
 
 ## Audit
 
-I read each system call of `backend/` beside `simulated/`. The review is model-labelled. Only ext4's `file.c` was read at the source; the other rows rest on the tests or on reading this code.
+I read each system call of `backend/` beside `simulated/`. The review is model-labelled. These assumptions were checked at their sources:
+
+- ext4 truncates preallocation also for an unchanged length (`ext4_setattr`), and a short `fallocate` reserves nothing further (`ext4_alloc_file_blocks`).
+- A file system need not report holes, and `SEEK_DATA` fails past the end (`lseek(2)`). A waiting `sync_file_range` returns write-back errors (`sync_file_range(2)`).
+
+That `fdatasync` makes a punched hole durable was not checked.
 
 | difference | found by | now |
 | --- | --- | --- |
@@ -45,3 +50,8 @@ Neither excess was returned while any write was unapplied. The file now shrinks 
 
 Its planted bug survived because the digest tree turns a half-applied checkpoint into corrupt blocks, never into wrong ones. The stamp still decides whether such a replica is marked as damaged, and costs
 no write of its own, so it stays, with a test. It covers only checkpoints that merge checksums or grow the image.
+
+## Ejection in the full-disk tests
+
+With ejection on, two tests failed on a machine of 32 cores with a load of 44 to 140. In one, a bulk write through a 4 MiB log made a node lag by 70 to 100 ms, long before the disk
+was full, and the test asserted `healthy` at one instant. It now waits for the rejoin on the nearly full nodes. The other could not place its last volume, probably because a slow node was being replaced. It now creates that volume first.
