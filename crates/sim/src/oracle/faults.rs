@@ -89,10 +89,15 @@ impl Oracle {
             && (has_single_copies || faulty_count > 1)
     }
 
-    /// A fault may have made `blocks` unreadable on `node`.
+    /// A fault may have made `blocks` unreadable on `node`. Reads rebuild a damaged digest or table
+    /// page from what it covers, so a second fault there extends to the whole range of the first.
     pub fn record_block_fault(&mut self, node: NodeIndex, blocks: Range<u64>) {
-        let event = BlockEvent { time: self.clock, blocks, is_repair: false };
-        self.nodes[node].faults.block_events.push(event);
+        let events = &mut self.nodes[node].faults.block_events;
+        let earlier_ranges = events.iter().filter(|it| !it.is_repair).map(|it| &it.blocks);
+        let blocks = earlier_ranges
+            .filter(|earlier| earlier.start < blocks.end && blocks.start < earlier.end)
+            .fold(blocks.clone(), |all, it| all.start.min(it.start)..all.end.max(it.end));
+        events.push(BlockEvent { time: self.clock, blocks, is_repair: false });
     }
 
     pub fn record_corruption(&mut self, node: NodeIndex, block: u64) {
