@@ -33,8 +33,8 @@ enum State {
     Reading { read_number: u64 },
     /// `progress` is that of the last of `measurement_count` requests for an exact measurement.
     Waiting { costs: Vec<u64>, progress: Progress, measurement_count: u8 },
-    /// An entry is the extent's cost, or `None` if it was refused or has been used.
-    Decided { grants: Vec<Option<u64>> },
+    /// A grant is the extent's cost, or `None` if it was refused or has been used.
+    Decided { grants: Vec<Option<u64>>, is_granted: Vec<bool> },
 }
 
 impl State {
@@ -89,17 +89,18 @@ impl Reservation {
                 cost_bytes
             })
         };
-        let grants = costs.iter().map(grant_cost).collect();
+        let grants: Vec<_> = costs.iter().map(grant_cost).collect();
         if !ledger.can_charge(granted_bytes) {
             return granted_bytes;
         }
         ledger.granted_bytes += granted_bytes;
-        self.state = State::Decided { grants };
+        let is_granted = grants.iter().map(Option::is_some).collect();
+        self.state = State::Decided { grants, is_granted };
         0
     }
 
     fn find_grant_index(&self, extent: Extent) -> Option<usize> {
-        let State::Decided { grants } = &self.state else { return None };
+        let State::Decided { grants, .. } = &self.state else { return None };
         self.extents.iter().zip(grants).position(|(&it, grant)| it == extent && grant.is_some())
     }
 }
@@ -160,8 +161,8 @@ impl Reservations {
     pub fn poll_grants(&mut self, key: ReservationKey, ledger: &mut Ledger) -> Option<Vec<bool>> {
         let entry = self.entries.get_mut(&key)?;
         entry.decide_grants(ledger);
-        let State::Decided { grants } = &entry.state else { return None };
-        Some(grants.iter().map(Option::is_some).collect())
+        let State::Decided { is_granted, .. } = &entry.state else { return None };
+        Some(is_granted.clone())
     }
 
     pub fn has_grant(&self, key: ReservationKey, extent: Extent) -> bool {
@@ -177,7 +178,7 @@ impl Reservations {
     ) -> Option<u64> {
         let entry = self.entries.get_mut(&key)?;
         let index = entry.find_grant_index(extent)?;
-        let State::Decided { grants } = &mut entry.state else { return None };
+        let State::Decided { grants, .. } = &mut entry.state else { return None };
         let cost_bytes = grants[index].take()?;
         ledger.granted_bytes -= cost_bytes;
         if grants.iter().rev().all(Option::is_none) {
@@ -188,7 +189,7 @@ impl Reservations {
 
     /// Returns the cost of the grants that were unused, if the reservation was decided.
     pub fn remove_reservation(&mut self, key: ReservationKey, ledger: &mut Ledger) -> Option<u64> {
-        let State::Decided { grants } = self.entries.remove(&key)?.state else { return None };
+        let State::Decided { grants, .. } = self.entries.remove(&key)?.state else { return None };
         let cost_bytes = grants.into_iter().flatten().sum();
         ledger.granted_bytes -= cost_bytes;
         Some(cost_bytes)

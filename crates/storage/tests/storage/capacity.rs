@@ -6,7 +6,7 @@ use mirrorvol_core::{
     id::{DiskId, Incarnation, InstanceId, MAX_NAME_LENGTH, OwnerId, VolumeId},
     lineage::{ChangeReason, Generation, Lineage, Member, RETAINED_GENERATION_COUNT},
     replica::{Content, Fence, ReplicaRecord},
-    store::{ReadToken, Store, StoreHealth},
+    store::{ReadToken, Store, StoreHealth, space::ReservationPurpose},
 };
 use mirrorvol_storage::{
     Disk, Engine, FileId, MIN_LOG_BYTES, Operation, ShutdownError, SimulatedDisk, StorageConfig,
@@ -64,6 +64,17 @@ fn file_system_that_fills_at_random_loses_nothing() {
         store.verify_shutdown();
     }
     assert!(full_count > 100, "the store was full only {full_count} times");
+}
+
+/// A trailing replica gets a write before it has answered the reservation for it.
+#[test]
+fn used_grant_is_not_reported_as_refused() {
+    let mut store = TestStore::format(1);
+    store.create_replica(VOLUME, 32);
+    let (purpose, extents) = (ReservationPurpose::Write, [0, 8].map(Extent::from_block));
+    assert_eq!(store.engine.poll_reservation(VOLUME, purpose, &extents), Some(vec![true; 2]));
+    store.write_blocks(VOLUME, 0..1);
+    assert_eq!(store.engine.poll_reservation(VOLUME, purpose, &extents), Some(vec![true; 2]));
 }
 
 #[test]
