@@ -90,6 +90,7 @@ define_routes! {
     CREATE_SNAPSHOT = Post "/v1/volumes/{volume}/snapshots", CreateSnapshot => SnapshotStatus;
     DELETE_SNAPSHOT = Delete "/v1/volumes/{volume}/snapshots/{snapshot}", Empty => Empty;
     ATTACH_SNAPSHOT = Post "/v1/volumes/{volume}/snapshots/{snapshot}/attachments", AttachVolume => AttachmentStatus;
+    UNFENCE_SNAPSHOT = Delete "/v1/volumes/{volume}/snapshots/{snapshot}/fences", Empty => Empty;
     DETACH_SNAPSHOT = Delete "/v1/volumes/{volume}/snapshots/{snapshot}/attachments", DetachVolume => Empty;
     /// Ascending, and at most `MAX_DIFF_RANGE_COUNT`.
     DIFF_SNAPSHOTS = Get "/v1/volumes/{volume}/snapshots/{snapshot}/diff", DiffSnapshots => Vec<ByteRange>;

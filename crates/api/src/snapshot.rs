@@ -9,16 +9,28 @@ use crate::{AttachmentStatus, ByteRange};
 /// The most ranges in one response of `DIFF_SNAPSHOTS`.
 pub const MAX_DIFF_RANGE_COUNT: usize = 100_000;
 
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum CreationState {
+    /// It was taken during its request.
+    Complete,
+    /// It is not listed by the volume's owner yet, and may never be.
+    Pending,
+    /// Its request has not succeeded, so it may hold writes from after that request's end.
+    Unconfirmed,
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct SnapshotStatus {
     #[schema(value_type = String)]
     pub name: Name,
-    /// A name can be reused; an id never is.
+    /// A name can be reused; an id never is. A pending snapshot has none.
     pub id: String,
     /// The volume's size when the snapshot was taken.
     pub size_bytes: u64,
     /// The Unix time of the request.
     pub created_millis: u64,
+    pub creation: CreationState,
     /// An incomplete replica was promoted since, or the snapshot directory is lost. Nothing of the
     /// snapshot is readable.
     pub is_damaged: bool,
@@ -45,4 +57,8 @@ pub struct DiffSnapshots {
     /// Omits the blocks before this offset. After a response with 100,000 ranges, pass its end.
     #[serde(default)]
     pub offset_bytes: u64,
+    /// The expected id of `base`. Pass both ids with each page, because a name can be reused.
+    pub base_id: Option<String>,
+    /// The expected id of the later snapshot.
+    pub snapshot_id: Option<String>,
 }

@@ -91,6 +91,7 @@ interface SnapshotStatus {
   name: string;
   size_bytes: number;
   created_millis: number;
+  creation: "complete" | "pending" | "unconfirmed";
   is_damaged: boolean;
   lost_ranges: { offset_bytes: number; length_bytes: number }[];
 }

@@ -56,8 +56,9 @@ export async function loadVolumeStatus(name) {
     snapshot.name,
     createTime(snapshot.created_millis),
     formatBytes(snapshot.size_bytes),
-    snapshot.lost_ranges.length > 0 &&
-      createBadge("failing", snapshot.is_damaged ? "damaged" : "incomplete"),
+    snapshot.lost_ranges.length > 0
+      ? createBadge("failing", snapshot.is_damaged ? "damaged" : "incomplete")
+      : snapshot.creation !== "complete" && createBadge("failing", snapshot.creation),
   ]);
   const replicaRows = volume.replicas.map((replica) => [
     replica.node,

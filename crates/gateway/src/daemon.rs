@@ -15,7 +15,7 @@ use mirrorvol_wire::{
     credentials::generate_random_bytes,
 };
 use prometheus_client::registry::Registry;
-use tokio::{net::TcpListener, task::JoinSet, time::timeout};
+use tokio::{net::TcpListener, sync::Notify, task::JoinSet, time::timeout};
 use tokio_util::{sync::CancellationToken, task::TaskTracker};
 
 use crate::{
@@ -24,6 +24,7 @@ use crate::{
     connection::Transport,
     export::ExportScope,
     listener::Acceptor,
+    snapshot_clients::collect_exited_clients,
     snapshot_sockets::follow_snapshot_attachments,
     socket::{GROUP_SOCKET_MODE, SocketError, SocketFile},
     volume::{Volumes, follow_index},
@@ -66,6 +67,8 @@ pub struct Gateway {
     pub shards: ShardSet<OwnerPool>,
     pub volumes: Volumes,
     pub socket_directory: SocketDirectory,
+    /// Notified when a connection to a snapshot ends without `NBD_CMD_DISC`.
+    pub interrupted_snapshot_clients: Notify,
     /// Closed and empty once the sockets of the attachments that existed at the start are listening.
     pub initial_reads: TaskTracker,
     /// The connections and volumes. They end after `shutdown` is cancelled.
@@ -104,6 +107,7 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
     let mut services = JoinSet::new();
     services.spawn(gateway.owners.report_volume_loads(&mut registry));
     services.spawn(follow_snapshot_attachments(gateway.clone(), gateway.initial_reads.token()));
+    services.spawn(collect_exited_clients(gateway.clone()));
     services.spawn(follow_index(gateway.clone()));
     services.spawn(acceptor.clone().accept_attached(listeners));
     if let Some(socket) = socket {
@@ -183,6 +187,7 @@ impl Gateway {
             shards,
             volumes,
             socket_directory,
+            interrupted_snapshot_clients: Notify::new(),
             initial_reads,
             tasks,
             shutdown,

@@ -14,6 +14,7 @@ use mirrorvol_core::{
 };
 use mirrorvol_nbd::{Export, ExportInfo, ExportProvider, Refusal, ReplyQueue, Submission};
 use mirrorvol_wire::{ConnectionSource, Identity, Role, credentials::Serial};
+use parking_lot::Mutex;
 use tokio::{
     runtime::Handle,
     sync::{SetOnce, watch},
@@ -26,6 +27,7 @@ use crate::{
     process::{identify_peer, identify_process},
     quota::ConnectionQuota,
     refusal::{describe_missing_volume, describe_refusal},
+    snapshot_clients::BoundConnection,
     snapshot_export::{FoundSnapshot, SnapshotExport},
     volume::VolumeConnection,
     volume_list::VolumeList,
@@ -54,6 +56,8 @@ pub struct VolumeProvider {
     pub certificate_serial: SetOnce<Serial>,
     /// Outlives the export, so that the volume's task learns why the connection ended.
     pub opened: OnceLock<Arc<VolumeConnection>>,
+    /// One for each snapshot that the negotiation has opened by name.
+    pub bound_connections: Mutex<Vec<BoundConnection>>,
 }
 
 impl VolumeProvider {
@@ -127,6 +131,23 @@ impl VolumeProvider {
         })
     }
 
+    /// An attachment's socket reaches only one snapshot, so it needs no binding.
+    async fn admit_snapshot_client(
+        &self,
+        found: &FoundSnapshot,
+    ) -> Result<ClientIdentity, Refusal> {
+        if let ExportScope::Attachment(export) = &self.scope {
+            return Ok(export.attachment.client.clone());
+        }
+        let FoundSnapshot { record, snapshot } = found;
+        let client = self.identify_client(&record.name).await?;
+        let name = SnapshotName { volume: record.name.clone(), snapshot: snapshot.name.clone() };
+        let bound =
+            BoundConnection::bind_client(&self.gateway, name, snapshot.id, client.clone()).await?;
+        self.bound_connections.lock().push(bound);
+        Ok(client)
+    }
+
     fn build_info(&self, size_bytes: u64, is_read_only: bool) -> ExportInfo {
         ExportInfo { size_bytes, can_multi_conn: self.transport.can_multi_conn(), is_read_only }
     }
@@ -198,7 +219,7 @@ impl ExportProvider for VolumeProvider {
         replies: Arc<ReplyQueue>,
     ) -> Result<(ExportInfo, GatewayExport), Refusal> {
         if let Some(found) = self.resolve_snapshot(export_name).await? {
-            let client = self.identify_client(&found.record.name).await?;
+            let client = self.admit_snapshot_client(&found).await?;
             let info = self.build_info(found.snapshot.size_bytes, true);
             let connection = Connection::new(client, self.socket.clone(), self.transport, replies);
             let mut export = SnapshotExport::new(&self.gateway, found, connection);

@@ -10,6 +10,7 @@ mod listener;
 mod process;
 mod quota;
 mod refusal;
+mod snapshot_clients;
 mod snapshot_export;
 mod snapshot_sockets;
 mod socket;

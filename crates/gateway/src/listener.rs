@@ -151,6 +151,7 @@ impl Acceptor {
             certificate,
             certificate_serial,
             opened,
+            bound_connections: Default::default(),
         };
         let acceptor = self.clone();
         self.gateway.tasks.spawn(async move {
@@ -167,6 +168,9 @@ impl Acceptor {
             let result = acceptor.gateway.shutdown.run_until_cancelled(service).await.flatten();
             if let (Some(opened), Some(result)) = (provider.opened.get(), &result) {
                 opened.connection.note_result(result);
+            }
+            for bound in provider.bound_connections.lock().drain(..) {
+                bound.release_connection(&acceptor.gateway, matches!(result, Some(Ok(()))));
             }
             if let Some(Err(error)) = result {
                 acceptor.report_error(peer, &error);

@@ -142,10 +142,8 @@ impl Source {
         };
         let error = match result {
             Ok(reply) => return self.connection.complete_request(tag, Ok(reply)),
-            Err(SnapshotReadError::Removed(cause)) => {
-                return self.connection.close_connection(&cause.to_string());
-            }
             Err(SnapshotReadError::Corrupt { block }) => IoError::Corrupt { block },
+            // A client whose snapshot is deleted stays connected, and so can end with `NBD_CMD_DISC`.
             Err(cause) => {
                 tracing::warn!(snapshot = %self.snapshot.name, "{cause}");
                 IoError::Timeout

@@ -19,6 +19,7 @@ mod maintenance_queue;
 mod registration;
 mod schema;
 mod snapshot_attachments;
+mod snapshot_clients;
 mod version;
 mod volumes;
 mod watch;
@@ -38,6 +39,7 @@ pub use schema::{
     get_unix_time_ms,
 };
 pub use snapshot_attachments::{SnapshotAttachment, SnapshotAttachments};
+pub use snapshot_clients::SnapshotClient;
 pub use version::Version;
 pub use watch::{Change, EncodedChange, EntryWatch, StoreUpdate};
 pub use witness::Witness;

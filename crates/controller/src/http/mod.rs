@@ -14,6 +14,7 @@ mod maintenance;
 mod nodes;
 mod revocations;
 mod snapshot_attachments;
+mod snapshot_requests;
 mod snapshots;
 mod volumes;
 

@@ -1,4 +1,4 @@
-//! Sockets that reach one snapshot and nothing else.
+//! Sockets that reach one snapshot and nothing else, and the clients that have opened one by name.
 
 use std::sync::Arc;
 
@@ -8,13 +8,13 @@ use axum::{
 };
 use mirrorvol_api::{
     AttachVolume, AttachmentStatus, DetachVolume, Empty, ErrorCode,
-    routes::{ATTACH_SNAPSHOT, DETACH_SNAPSHOT},
+    routes::{ATTACH_SNAPSHOT, DETACH_SNAPSHOT, UNFENCE_SNAPSHOT},
 };
 use mirrorvol_core::{
     attachment::{Attachment, SocketState},
     id::Name,
 };
-use mirrorvol_metadata::{SnapshotAttachment, SnapshotAttachments};
+use mirrorvol_metadata::{Entry, SnapshotAttachment, SnapshotAttachments, SnapshotClient, Stored};
 use mirrorvol_policy::status::describe_attachment;
 use tokio::time::timeout;
 use utoipa_axum::routes;
@@ -29,7 +29,10 @@ use crate::{context::Context, failure::Failure};
 const MAX_GATEWAY_ATTACHMENT_COUNT: usize = 1024;
 
 pub fn build_routes() -> ApiRouter {
-    ApiRouter::new().routes(routes!(attach_snapshot)).routes(routes!(detach_snapshot))
+    ApiRouter::new()
+        .routes(routes!(attach_snapshot))
+        .routes(routes!(detach_snapshot))
+        .routes(routes!(unfence_snapshot))
 }
 
 /// Creates a read-only socket for a snapshot, and returns once the gateway listens on it.
@@ -104,6 +107,32 @@ async fn detach_snapshot(
         return Err(Failure::new(ErrorCode::NotFound, message));
     }
     context.publish_volume_event(&volume, format!("an operator detached snapshot {snapshot}"));
+    Ok(Json(Empty {}))
+}
+
+/// Lets the clients of earlier snapshots of this name open the present one.
+#[utoipa::path(delete, path = UNFENCE_SNAPSHOT.path, params(("volume" = String, Path), ("snapshot" = String, Path)), responses((status = OK, body = Empty)))]
+async fn unfence_snapshot(
+    State(context): State<Arc<Context>>,
+    Path((volume, snapshot)): Path<(Name, Name)>,
+) -> Reply<Empty> {
+    // A client that opens a still later snapshot is not in this list.
+    let mut clients = context.metadata.list_entries::<SnapshotClient>().await?;
+    let record = context.metadata.read_record(&volume).await?.map(|stored| stored.record);
+    let present_id = record.and_then(|it| Some(it.snapshots.find_snapshot(&snapshot).ok()?.id));
+    clients.retain(|Stored { value, .. }| {
+        (&value.volume, &value.snapshot) == (&volume, &snapshot)
+            && Some(value.binding.get_snapshot()) != present_id
+    });
+    if clients.is_empty() {
+        let message = format!("{volume}@{snapshot} has no fenced client");
+        return Err(Failure::new(ErrorCode::NotFound, message));
+    }
+    for Stored { revision, value } in clients {
+        context.metadata.delete_entry::<SnapshotClient>(value.get_name(), revision).await?;
+        let message = format!("an operator unfenced {} for snapshot {snapshot}", value.client);
+        context.publish_volume_event(&volume, message);
+    }
     Ok(Json(Empty {}))
 }
 

@@ -1,45 +1,41 @@
 //! Snapshots. The volume's owner executes a request in its record, and publishes the result there.
 
-use std::{sync::Arc, time::Duration};
+use std::{ops::Range, sync::Arc, time::Duration};
 
 use axum::{
     Json,
     extract::{Path, Query, State},
 };
-use futures_util::FutureExt;
 use mirrorvol_api::{
-    ByteRange, CreateSnapshot, DiffSnapshots, Empty, ErrorCode, MAX_DIFF_RANGE_COUNT,
-    SnapshotStatus,
+    ByteRange, CreateSnapshot, CreationState, DiffSnapshots, Empty, ErrorCode,
+    MAX_DIFF_RANGE_COUNT, SnapshotStatus,
     routes::{CREATE_SNAPSHOT, DELETE_SNAPSHOT, DIFF_SNAPSHOTS, LIST_SNAPSHOTS},
 };
 use mirrorvol_core::{
-    block::{BLOCK_LENGTH, Extent},
-    id::Name,
+    block::{BLOCK_LENGTH, Extent, cover_bytes},
+    id::{Name, SnapshotId},
     record::VolumeRecord,
     snapshot::{
-        Snapshot, SnapshotArea, SnapshotError, SnapshotList, SnapshotReadError, SnapshotRequest,
-        SnapshotScan, request_creation, request_deletion,
+        Creation, Snapshot, SnapshotArea, SnapshotError, SnapshotList, SnapshotReadError,
+        SnapshotRequest, SnapshotScan, request_deletion,
     },
 };
 use mirrorvol_metadata::{SnapshotAttachment, get_unix_time_ms};
 use mirrorvol_owner::SnapshotReader;
 use mirrorvol_policy::status::describe_attachment;
+use tokio::time::{Instant, sleep};
 use utoipa_axum::routes;
 
 use super::{
     ApiRouter, Reply,
     attachments::wait_for_record,
     snapshot_attachments::{list_attachments, remove_attachments},
-    volumes::check_available,
+    snapshot_requests::{REQUEST_TIMEOUT, describe_timeout, execute_request},
 };
-use crate::{
-    context::Context,
-    failure::Failure,
-    ownership::{Claim, Ownership},
-};
+use crate::{context::Context, failure::Failure};
 
-/// How long the owner gets to execute a request, and the nodes to serve a comparison.
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(15);
+/// Follows an owner's refusal of a creation.
+const RETRY_DELAY: Duration = Duration::from_millis(500);
 
 pub fn build_routes() -> ApiRouter {
     ApiRouter::new()
@@ -77,7 +73,33 @@ fn describe_snapshot(
     let to_range = |extent| to_byte_range(extent, size_bytes);
     let lost_ranges = list.list_lost_extents(snapshot).into_iter().map(to_range).collect();
     let id = id.to_string();
-    SnapshotStatus { name, id, size_bytes, created_millis, is_damaged, lost_ranges, attachments }
+    let is_open = list.open_creations.contains_key(&name);
+    let creation = if is_open { CreationState::Unconfirmed } else { CreationState::Complete };
+    SnapshotStatus {
+        name,
+        id,
+        size_bytes,
+        created_millis,
+        creation,
+        is_damaged,
+        lost_ranges,
+        attachments,
+    }
+}
+
+fn describe_pending((name, &created_millis): (&Name, &u64)) -> SnapshotStatus {
+    let (name, creation) = (name.clone(), CreationState::Pending);
+    let (id, size_bytes, is_damaged, lost_ranges, attachments) = Default::default();
+    SnapshotStatus {
+        name,
+        id,
+        size_bytes,
+        created_millis,
+        creation,
+        is_damaged,
+        lost_ranges,
+        attachments,
+    }
 }
 
 /// Lists a volume's snapshots, oldest first.
@@ -88,7 +110,8 @@ async fn list_snapshots(
 ) -> Reply<Vec<SnapshotStatus>> {
     let list = context.read_volume(&volume).await?.record.snapshots;
     let attachments = list_attachments(&context).await?;
-    Ok(Json(list.published.iter().map(|it| describe_snapshot(&list, it, &attachments)).collect()))
+    let published = list.published.iter().map(|it| describe_snapshot(&list, it, &attachments));
+    Ok(Json(published.chain(list.iterate_pending().map(describe_pending)).collect()))
 }
 
 /// Takes a snapshot. It holds every write that was acknowledged before this request.
@@ -98,22 +121,31 @@ async fn create_snapshot(
     Path(volume): Path<Name>,
     Json(CreateSnapshot { name }): Json<CreateSnapshot>,
 ) -> Reply<SnapshotStatus> {
-    let created_millis = get_unix_time_ms();
-    let add_request = |record: &mut VolumeRecord| {
-        request_creation(record, name.clone(), created_millis, SnapshotArea::DEFAULT)?;
-        Ok(SnapshotRequest::Create { name: name.clone(), created_millis })
+    let creation = Arc::new(Creation { name, created_millis: get_unix_time_ms() });
+    let deadline = Instant::now() + REQUEST_TIMEOUT;
+    loop {
+        let submitted = creation.clone();
+        let add_request =
+            move |record: &mut _| submitted.submit_request(record, SnapshotArea::DEFAULT);
+        let list = execute_request(&context, &volume, deadline, add_request).await?;
+        if creation.find_snapshot(&list).is_some() {
+            break;
+        }
+        // The owner cannot write, or has found a conflict that the next attempt reports.
+        sleep(RETRY_DELAY).await;
+        if Instant::now() >= deadline {
+            return Err(describe_timeout(&volume));
+        }
+    }
+    let mut confirmed = None;
+    let confirm = |record: &mut VolumeRecord| {
+        confirmed = creation.confirm_snapshot(&mut record.snapshots);
+        Ok(())
     };
-    let list = execute_request(&context, &volume, add_request).await?;
-    // After a rebuild or a promotion, the owner may find snapshots that the record did not list.
-    let found = list.find_snapshot(&name).ok();
-    let Some(snapshot) = found.filter(|snapshot| snapshot.created_millis == created_millis) else {
-        let message = format!(
-            "the replicas of {volume} hold snapshots that conflict with {name}; see `mirrorvol snapshot list {volume}`"
-        );
-        return Err(Failure::new(ErrorCode::Conflict, message));
-    };
-    context.publish_volume_event(&volume, format!("snapshot {name} created"));
-    Ok(Json(describe_snapshot(&list, snapshot, &[])))
+    let list = context.update_volume(&volume, confirm).await?.record.snapshots;
+    let snapshot = confirmed.ok_or_else(|| SnapshotError::NotFound(creation.name.clone()))?;
+    context.publish_volume_event(&volume, format!("snapshot {} created", snapshot.name));
+    Ok(Json(describe_snapshot(&list, &snapshot, &[])))
 }
 
 /// Deletes a snapshot, which ends its exports. Its space is freed in the background.
@@ -122,57 +154,41 @@ async fn delete_snapshot(
     State(context): State<Arc<Context>>,
     Path((volume, name)): Path<(Name, Name)>,
 ) -> Reply<Empty> {
-    let add_request = |record: &mut _| request_deletion(record, &name).map(SnapshotRequest::Delete);
-    execute_request(&context, &volume, add_request).await?;
+    let deadline = Instant::now() + REQUEST_TIMEOUT;
+    let Some(id) = resolve_deletion(&context, &volume, &name).await? else {
+        return Ok(Json(Empty {}));
+    };
+    let deleted_name = name.clone();
+    let add_request = move |record: &mut _| match request_deletion(record, &deleted_name)? {
+        found if found == id => Ok(SnapshotRequest::Delete(id)),
+        _ => Err(SnapshotError::NotFound(deleted_name.clone())),
+    };
+    execute_request(&context, &volume, deadline, add_request).await?;
     context.publish_volume_event(&volume, format!("snapshot {name} deleted"));
-    remove_attachments(&context, |entry| entry.volume == volume && entry.snapshot == name).await?;
+    remove_attachments(&context, |entry| entry.volume == volume && entry.snapshot_id == id).await?;
     Ok(Json(Empty {}))
 }
 
-/// Returns the list once an owner has answered the request that `add_request` adds and returns.
-async fn execute_request(
-    context: &Arc<Context>,
+/// Withdraws a pending creation of `name`, and returns `None` if that has left no snapshot.
+async fn resolve_deletion(
+    context: &Context,
     volume: &Name,
-    add_request: impl Fn(&mut VolumeRecord) -> Result<SnapshotRequest, SnapshotError>,
-) -> Result<SnapshotList, Failure> {
-    context.metadata.check_cluster().await?;
-    let mut added = None;
-    let change = |record: &mut VolumeRecord| {
-        check_available(context, record)?;
-        added = Some((add_request(record)?, Claim::new(context, record.volume.id)));
-        Ok(())
-    };
-    let stored = context.update_volume(volume, change).await?;
-    let (request, claim) = added.expect("the change has succeeded");
-    let ownership = stored.record.owner.is_none().then(|| Ownership::acquire(context, stored));
-    // If the owner releases the volume or dies without answering, the reconciler must acquire it.
-    drop(claim);
-    let find_answer = |record: &VolumeRecord| {
-        (!record.snapshots.requests.contains(&request)).then(|| record.snapshots.clone())
-    };
-    let answer = wait_for_record(context, volume, REQUEST_TIMEOUT, find_answer).shared();
-    if let Some(ownership) = ownership {
-        // `ownership` holds a claim too, which must end as soon as a gateway fences it.
-        tokio::select! {
-            _ = answer.clone() => {}
-            _ = ownership.get_volume().wait_until_closed() => {}
-        }
-        ownership.release().await;
-    }
-    if let Some(list) = answer.await {
-        return Ok(list);
-    }
+    name: &Name,
+) -> Result<Option<SnapshotId>, Failure> {
+    let is_pending = |list: &SnapshotList| list.iterate_pending().any(|(other, _)| other == name);
     let withdraw = |record: &mut VolumeRecord| {
-        record.snapshots.requests.retain(|other| *other != request);
+        record.snapshots.withdraw_creation(name);
         Ok(())
     };
-    context.update_volume(volume, withdraw).await?;
-    let message = format!(
-        "volume {volume} did not change its snapshots within {REQUEST_TIMEOUT:?}. It must be \
-         writable and have free space: see `mirrorvol volume status {volume}`, and check `mirrorvol \
-         snapshot list {volume}` before you try again"
-    );
-    Err(Failure::new(ErrorCode::Unavailable, message))
+    let list = context.update_volume(volume, withdraw).await?.record.snapshots;
+    if !is_pending(&list) {
+        return Ok(Some(list.find_snapshot(name)?.id));
+    }
+    let find_outcome = |VolumeRecord { snapshots, .. }: &VolumeRecord| {
+        (!is_pending(snapshots)).then(|| snapshots.find_snapshot(name).ok().map(|it| it.id))
+    };
+    let outcome = wait_for_record(context, volume, REQUEST_TIMEOUT, find_outcome).await;
+    outcome.ok_or_else(|| describe_timeout(volume))
 }
 
 /// Lists the ranges that changed between `base` and the snapshot, at a granularity of 4 KiB.
@@ -180,17 +196,26 @@ async fn execute_request(
 async fn diff_snapshots(
     State(context): State<Arc<Context>>,
     Path((volume, name)): Path<(Name, Name)>,
-    Query(DiffSnapshots { base, offset_bytes }): Query<DiffSnapshots>,
+    Query(DiffSnapshots { base, offset_bytes, base_id, snapshot_id }): Query<DiffSnapshots>,
 ) -> Reply<Vec<ByteRange>> {
     let record = context.read_volume(&volume).await?.record;
     let list = record.snapshots.clone();
     let (old, new) = (list.find_readable(&base)?, list.find_readable(&name)?);
+    for (snapshot, expected_id) in [(old, base_id), (new, snapshot_id)] {
+        if let Some(id) = expected_id.filter(|id| *id != snapshot.id.to_string()) {
+            let message =
+                format!("snapshot {} no longer has the id {id}; start again", snapshot.name);
+            return Err(Failure::new(ErrorCode::Conflict, message));
+        }
+    }
     if !list.published.iter().skip_while(|other| *other != old).any(|other| other == new) {
         let message = format!("snapshot {base} is newer than {name}; name the older one first");
         return Err(Failure::new(ErrorCode::InvalidRequest, message));
     }
-    let [start, end] =
-        [offset_bytes.min(new.size_bytes), new.size_bytes].map(|it| it.div_ceil(BLOCK_LENGTH));
+    if offset_bytes >= new.size_bytes {
+        return Ok(Json(Vec::new()));
+    }
+    let Range { start, end } = cover_bytes(&(offset_bytes..new.size_bytes)).to_range();
     let reader = SnapshotReader::new(context.owners.clone(), record, REQUEST_TIMEOUT);
     let create_query = |record: &_| SnapshotScan::for_changes(record, old.id, new.id, start..end);
     let blocks =

@@ -61,6 +61,7 @@ impl Reporter<'_> {
         if let Some(result) = self.io.get_scrub_result() {
             record.last_scrub = result;
         }
+        record.snapshots.withdraw_blocked_creations(&self.get_availability());
         self.io.publish_snapshots(&mut record.snapshots);
         record.required_scrub_request =
             record.required_scrub_request.max(self.volume.required_scrub_request);

@@ -35,6 +35,9 @@ pub enum SnapshotRequest {
 pub struct SnapshotList {
     /// The owner removes a request in the swap that publishes its result.
     pub requests: Vec<SnapshotRequest>,
+    /// The time of the latest request for each name whose `Creation` is open.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub open_creations: BTreeMap<Name, u64>,
     /// The oldest comes first.
     pub published: Vec<Snapshot>,
     /// Deleted snapshots may still occupy blocks.
@@ -115,6 +118,7 @@ impl SnapshotList {
             || self.is_loss_scan_pending
             || self.format_2_damage_epoch > 0
             || !self.requests.is_empty()
+            || self.iterate_pending().next().is_some()
     }
 
     pub fn is_damaged(&self, snapshot: &Snapshot) -> bool {
@@ -157,7 +161,7 @@ impl SnapshotList {
         (self.is_unconfirmed, self.is_loss_scan_pending) = (true, true);
     }
 
-    fn list_requested_names(&self) -> impl Iterator<Item = &Name> {
+    pub(super) fn list_requested_names(&self) -> impl Iterator<Item = &Name> {
         self.requests.iter().filter_map(|request| match request {
             SnapshotRequest::Create { name, .. } => Some(name),
             SnapshotRequest::Delete(_) => None,

@@ -7,6 +7,8 @@
 //! own map and those of the later directory entries, or by the volume's block `b` if there is none.
 
 mod area;
+mod binding;
+mod creation;
 mod directory;
 mod list;
 mod map;
@@ -19,6 +21,8 @@ mod tests;
 
 pub use self::{
     area::SnapshotArea,
+    binding::{NameReused, SnapshotBinding},
+    creation::Creation,
     directory::DAMAGE_MARKER,
     list::{
         Snapshot, SnapshotError, SnapshotList, SnapshotName, SnapshotRequest, request_creation,

@@ -5,7 +5,8 @@ use std::{fmt, str::FromStr};
 use anyhow::{Result, ensure};
 use clap::Subcommand;
 use mirrorvol_api::{
-    ByteRange, CreateSnapshot, DiffSnapshots, Empty, MAX_DIFF_RANGE_COUNT, SnapshotStatus, routes,
+    ByteRange, CreateSnapshot, CreationState, DiffSnapshots, Empty, MAX_DIFF_RANGE_COUNT,
+    SnapshotStatus, routes,
 };
 use mirrorvol_core::{
     id::Name,
@@ -61,7 +62,15 @@ pub enum SnapshotCommand {
         #[arg(value_name = "NAME@NEW")]
         new: SnapshotName,
     },
-    /// Delete a snapshot, and disconnect its clients
+    /// Let the interrupted clients of an earlier snapshot of this name open the present one
+    Unfence {
+        #[arg(value_name = "NAME@SNAPSHOT")]
+        name: SnapshotName,
+        /// Confirm that those clients have ended
+        #[arg(long)]
+        yes: bool,
+    },
+    /// Delete a snapshot. Its clients' reads then fail
     Delete {
         #[arg(value_name = "NAME@SNAPSHOT")]
         name: SnapshotName,
@@ -89,6 +98,16 @@ pub async fn run_command(context: &Context, command: SnapshotCommand) -> Result<
                 render_table(&["OFFSET", "LENGTH"], rows)
             })
         }
+        SnapshotCommand::Unfence { name, yes } => {
+            ensure!(
+                yes,
+                "a fenced client that still runs would mix two snapshots. Nothing was changed: end \
+                 it, then add --yes"
+            );
+            let names = [&name.volume, &name.snapshot];
+            let response = api.call_route(routes::UNFENCE_SNAPSHOT, &names, &Empty {}).await?;
+            context.print_result(&response, |_| format!("Unfenced the clients of {name}."))
+        }
         SnapshotCommand::Delete { name, yes } => {
             ensure!(
                 yes,
@@ -104,12 +123,16 @@ pub async fn run_command(context: &Context, command: SnapshotCommand) -> Result<
 fn render_snapshots(snapshots: &[SnapshotStatus]) -> String {
     let rows = snapshots.iter().map(|it| {
         let attachments = it.attachments.iter().map(|it| format!("{} on {}", it.id, it.gateway));
-        let state = match (it.is_damaged, it.lost_ranges.is_empty()) {
-            (true, _) => "damaged",
-            (false, false) => "incomplete",
-            (false, true) => "ready",
+        let state = match it.creation {
+            _ if it.is_damaged => "damaged",
+            _ if !it.lost_ranges.is_empty() => "incomplete",
+            CreationState::Complete => "ready",
+            CreationState::Pending => "pending",
+            CreationState::Unconfirmed => "unconfirmed",
         };
-        let (size, time) = (format_bytes(it.size_bytes), format_time(it.created_millis));
+        let prefix = if it.creation == CreationState::Complete { "" } else { "after " };
+        let (size, time) =
+            (format_bytes(it.size_bytes), format!("{prefix}{}", format_time(it.created_millis)));
         build_row![&it.name, size, time, state, format_list(attachments)]
     });
     let mut text = render_table(&["NAME", "SIZE", "CREATED", "STATE", "ATTACHMENTS"], rows);
@@ -128,7 +151,12 @@ async fn fetch_changes(
     new: SnapshotName,
 ) -> Result<Vec<ByteRange>> {
     ensure!(old.volume == new.volume, "{old} and {new} belong to different volumes");
-    let mut query = DiffSnapshots { base: old.snapshot, offset_bytes: 0 };
+    let snapshots = context.api.fetch_value(routes::LIST_SNAPSHOTS, &[&new.volume]).await?;
+    let [base_id, snapshot_id] = [&old.snapshot, &new.snapshot].map(|name| {
+        let found = snapshots.iter().find(|it| it.name == *name);
+        Some(found.map(|it| it.id.clone()).unwrap_or_default())
+    });
+    let mut query = DiffSnapshots { base: old.snapshot, offset_bytes: 0, base_id, snapshot_id };
     let (names, mut ranges) = ([&new.volume, &new.snapshot], Vec::new());
     loop {
         let page = context.api.call_route(routes::DIFF_SNAPSHOTS, &names, &query).await?;

@@ -45,6 +45,7 @@ mod rolling_restart;
 mod rotation;
 mod slow_nodes;
 mod snapshot_losses;
+mod snapshot_readers;
 mod snapshots;
 mod status;
 mod takeover;

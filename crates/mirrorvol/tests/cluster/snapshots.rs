@@ -12,6 +12,7 @@ use crate::{
         wait_until,
     },
     metadata_loss::{REBUILD, replace_etcd, wait_for_nodes},
+    snapshot_readers::BackupScript,
 };
 
 /// Three pages of a map, and a partial last block.
@@ -161,8 +162,7 @@ fn snapshot_is_created_when_the_owner_ends_without_answering() {
 #[test]
 fn incremental_backup_restores_a_file_system() {
     let cluster = TestCluster::start(Topology::default());
-    let [image, file, backup] =
-        ["fs.raw", "file", "backup.raw"].map(|it| cluster.get_scratch_path(it));
+    let [image, file] = ["fs.raw", "file"].map(|it| cluster.get_scratch_path(it));
     run_program("mkfs.ext4", &["-q", &image, "32M"]);
     cluster.run(&["volume", "import", "vm", "--input", &image]);
     cluster.run(&["snapshot", "create", "vm@monday"]);
@@ -175,7 +175,6 @@ fn incremental_backup_restores_a_file_system() {
         &["-f", "raw", "-d", "unmap", "-c", "discard 0 32M", &get_uri(&cluster, "vm")],
     );
 
-    run_program("nbdcopy", &[&get_uri(&cluster, "vm@monday"), &backup]);
     let uri = get_uri(&cluster, "vm@tuesday");
     assert_contains(&run_program("nbdinfo", &[&uri]), "qemu:dirty-bitmap:monday");
     let map = run_program("nbdinfo", &["--json", "--map=qemu:dirty-bitmap:monday", &uri]);
@@ -187,24 +186,14 @@ fn incremental_backup_restores_a_file_system() {
     assert_eq!(dirty, list_changes(&cluster, "vm@monday", "vm@tuesday"));
     let dirty_bytes: u64 = dirty.iter().map(|range| range.end - range.start).sum();
     assert!((250_000..300_000).contains(&dirty_bytes), "dirty_bytes={dirty_bytes}");
-    let socket = cluster.get_process("gateway-0").nbd_socket.as_ref().unwrap().display();
-    let files = [
-        format!("file.driver=nbd,file.path={socket},file.export=vm@tuesday"),
-        format!("file.filename={backup}"),
-    ];
-    for Range { start, end } in dirty {
-        let [source, target] = files
-            .each_ref()
-            .map(|file| format!("driver=raw,offset={start},size={},{file}", end - start));
-        run_program(
-            "qemu-img",
-            &["convert", "-n", "--image-opts", &source, "--target-image-opts", &target],
-        );
-    }
 
-    cluster.run(&["volume", "import", "restored", "--input", &backup]);
+    let commands = BackupScript::find_code_block("./backup vm monday");
+    let output = BackupScript::install(&cluster).run_commands(commands);
+    assert!(output.status.success(), "{output:?}");
     assert_export_content(&cluster, "restored", &fs::read(&image).unwrap());
-    run_program("e2fsck", &["-fn", &backup]);
+    let restored = cluster.get_scratch_path("restored.raw");
+    cluster.run(&["volume", "export", "restored", "--output", &restored]);
+    run_program("e2fsck", &["-fn", &restored]);
 }
 
 #[test]

@@ -1,10 +1,13 @@
-//! The proof that a snapshot read needs, and reads from replicas with corrupt blocks.
+//! The proof that a snapshot read needs, reads from replicas with corrupt blocks, reused names, and
+//! creations whose requester has died.
 
 use mirrorvol_core::{
     block::{Extent, MAX_MESSAGE_BLOCKS},
+    id::SnapshotId,
     lineage::WriteQuorum,
     message::{OwnerRequest, PeerRequest, Request},
-    snapshot::{QueryError, Snapshot, SnapshotArea, SnapshotReadError},
+    record::Availability,
+    snapshot::{Creation, QueryError, Snapshot, SnapshotArea, SnapshotBinding, SnapshotReadError},
 };
 use mirrorvol_sim::{
     cluster::Message,
@@ -217,4 +220,74 @@ fn read_combines_replicas_at_different_positions_only_by_blocks_of_the_snapshot(
     script.inject_fault(Fault::CorruptBlock { node: C, volume: 0, block: 0, corruption });
     let outcome = script.read_first_snapshot(None);
     assert!(matches!(outcome, Err(SnapshotReadError::Corrupt { .. })), "{outcome:?}");
+}
+
+#[test]
+fn binding_outlasts_each_connection_that_its_client_has_not_finished() {
+    let [old, new] = [1, 2].map(SnapshotId);
+    let mut binding = SnapshotBinding::new(old);
+    for connection in [1, 2] {
+        binding.admit_connection(old, connection).unwrap();
+    }
+    assert!(binding.admit_connection(new, 3).is_err());
+    assert_eq!([2, 2, 3, 1].map(|it| binding.finish_connection(it)), [false, false, false, true]);
+
+    (0..2000).for_each(|connection| binding.admit_connection(old, connection).unwrap());
+    assert!((0..2000).all(|connection| !binding.finish_connection(connection)));
+}
+
+impl Script {
+    fn submit_creation(&mut self, created_millis: u64) -> Creation {
+        let (creation, area) =
+            (Creation { name: "late".parse().unwrap(), created_millis }, self.get_area());
+        self.update_record(|record| _ = creation.submit_request(record, area).unwrap());
+        creation
+    }
+
+    fn wait_until_read_only(&mut self) {
+        self.wait_until("the volume is read-only", |script| {
+            script.get_record().report.availability == Availability::ReadOnly
+        });
+    }
+}
+
+#[test]
+fn creation_that_finds_the_volume_unwritable_runs_only_if_it_is_repeated() {
+    let mut script = Script::start_with_snapshot();
+    script.cut_power(&[B, C]);
+    script.wait_until_read_only();
+    script.submit_creation(1);
+    script.run_for(SECOND);
+    assert_eq!(script.get_record().snapshots.requests, []);
+    script.start_nodes(&[B, C]);
+    script.wait_until_in_sync(&[A, B, C]);
+    script.run_for(SECOND);
+    script.wait_for_snapshot_count(1);
+    assert!(script.get_record().snapshots.open_creations.is_empty());
+
+    let creation = script.submit_creation(1);
+    script.wait_for_snapshot_count(2);
+    script.update_record(|it| assert!(creation.confirm_snapshot(&mut it.snapshots).is_some()));
+    assert!(script.get_record().snapshots.open_creations.is_empty());
+}
+
+#[test]
+fn creation_that_was_in_flight_at_an_outage_stays_listed_and_unconfirmed() {
+    let mut script = Script::start_with_snapshot();
+    let sequence = script.get_summary(A).sequence;
+    script.hold_writes([(B, sequence), (C, sequence)]);
+    script.submit_creation(1);
+    script.wait_until("A has the directory", |it| it.get_summary(A).sequence > sequence + 1);
+    script.cut_power(&[B, C]);
+    script.release_messages();
+    script.wait_until_read_only();
+    script.run_for(SECOND);
+    let list = &script.get_record().snapshots;
+    assert_eq!((list.requests.len(), list.iterate_pending().count()), (0, 1));
+
+    let retry = script.submit_creation(2);
+    script.start_nodes(&[B, C]);
+    script.wait_for_snapshot_count(2);
+    script.update_record(|it| assert_eq!(retry.confirm_snapshot(&mut it.snapshots), None));
+    assert!(script.get_record().snapshots.open_creations.contains_key(&retry.name));
 }

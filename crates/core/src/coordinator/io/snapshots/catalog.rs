@@ -138,6 +138,7 @@ impl Catalog {
 
     pub fn remove_answered_requests(&self, list: &mut SnapshotList) {
         list.requests.retain(|request| !self.is_answered(request));
+        list.remove_ended_creations();
     }
 
     /// `reached_goal` is the goal of the reclaimer, if that has finished.

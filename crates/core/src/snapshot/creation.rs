@@ -1,0 +1,86 @@
+//! Ties the creation of a snapshot to the command that requested it, without a clock.
+//!
+//! A creation is **open** from its request until its requester has seen the snapshot. Only that
+//! proves that the snapshot was taken during the command, for example while a file system was frozen.
+//!
+//! - An owner that cannot write removes the requests for creations. A live requester repeats its own.
+//! - An open creation is listed. Without a snapshot, it stays until an owner shows that none can appear.
+//! - The snapshot of an open creation is never deleted automatically: a restored record may lack its end.
+
+use super::{
+    Snapshot, SnapshotArea, SnapshotError, SnapshotList, SnapshotRequest, request_creation,
+};
+use crate::{
+    id::Name,
+    record::{Availability, VolumeRecord},
+};
+
+/// One command's attempt to create a snapshot.
+pub struct Creation {
+    pub name: Name,
+    pub created_millis: u64,
+}
+
+impl Creation {
+    /// Adds the request unless it is present or executed, and returns it.
+    pub fn submit_request(
+        &self,
+        record: &mut VolumeRecord,
+        new_area: SnapshotArea,
+    ) -> Result<SnapshotRequest, SnapshotError> {
+        let (name, created_millis) = (self.name.clone(), self.created_millis);
+        let request = SnapshotRequest::Create { name: name.clone(), created_millis };
+        let list = &record.snapshots;
+        if list.requests.contains(&request) || self.find_snapshot(list).is_some() {
+            return Ok(request);
+        }
+        let slot_count = record.volume.snapshot_area.unwrap_or(new_area).slot_count;
+        if list.iterate_pending().filter(|it| *it.0 != name).count() >= slot_count.into() {
+            return Err(SnapshotError::TooMany(slot_count));
+        }
+        request_creation(record, name.clone(), created_millis, new_area)?;
+        record.snapshots.open_creations.insert(name, created_millis);
+        Ok(request)
+    }
+
+    /// An earlier command's snapshot of this name is no result of this one.
+    pub fn find_snapshot<'a>(&self, list: &'a SnapshotList) -> Option<&'a Snapshot> {
+        list.find_snapshot(&self.name).ok().filter(|it| it.created_millis == self.created_millis)
+    }
+
+    /// Ends the creation, and returns its snapshot, if that is published.
+    pub fn confirm_snapshot(&self, list: &mut SnapshotList) -> Option<Snapshot> {
+        let snapshot = self.find_snapshot(list)?.clone();
+        list.open_creations.remove(&self.name);
+        Some(snapshot)
+    }
+}
+
+impl SnapshotList {
+    /// Yields the name and the request's time of each open creation that has no snapshot.
+    pub fn iterate_pending(&self) -> impl Iterator<Item = (&Name, &u64)> {
+        self.open_creations.iter().filter(|(name, _)| self.find_snapshot(name).is_err())
+    }
+
+    pub fn withdraw_creation(&mut self, name: &Name) {
+        self.requests.retain(
+            |it| !matches!(it, SnapshotRequest::Create { name: other, .. } if other == name),
+        );
+    }
+
+    /// Otherwise a dead requester's snapshot would be taken whenever the replicas return.
+    pub fn withdraw_blocked_creations(&mut self, availability: &Availability) {
+        if matches!(availability, Availability::ReadOnly | Availability::Unavailable { .. }) {
+            self.requests.retain(|request| !matches!(request, SnapshotRequest::Create { .. }));
+        }
+    }
+
+    /// Requires that `published` is the directory of a writable owner which is not changing it.
+    pub fn remove_ended_creations(&mut self) {
+        let mut creations = std::mem::take(&mut self.open_creations);
+        creations.retain(|name, _| {
+            self.find_snapshot(name).is_ok() || self.list_requested_names().any(|it| it == name)
+        });
+        self.open_creations = creations;
+    }
+}

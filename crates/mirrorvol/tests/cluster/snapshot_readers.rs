@@ -1,0 +1,440 @@
+//! What a snapshot's readers get: from unproven and corrupt replicas, through a reused name, after an
+//! interrupted creation, and from the manual's backup script.
+
+use std::{
+    env, fs,
+    os::unix::fs::PermissionsExt,
+    path::Path,
+    process::{Child, Command, Output, Stdio},
+    thread,
+};
+
+use mirrorvol_api::{ByteRange, CreationState, SnapshotStatus};
+use mirrorvol_core::record::VolumeRecord;
+use mirrorvol_metadata::SnapshotClient;
+use rustix::process::{Pid, Signal, kill_process};
+
+use crate::{
+    harness::{
+        BINARY, Disk, MIB, NODES, ReplicaState, TestCluster, Topology, VolumeState,
+        data_directory::corrupt_block,
+        run_program,
+        scenario::{
+            NODE_A, NODE_B, NODE_C, VOLUME, VOLUME_BYTES, assert_contains, assert_same_content,
+            build_content, get_region,
+        },
+        wait_until,
+    },
+    raw_nbd::LOOPBACK_TCP_OPTION,
+};
+
+const SNAPSHOT: &str = "vm@nightly";
+
+fn list_all_regions(byte: u8) -> Vec<(u64, u8)> {
+    (0..VOLUME_BYTES / MIB).map(|index| (index, byte)).collect()
+}
+
+/// Every byte of the snapshot is 1.
+fn start_with_snapshot(options: &[&str]) -> TestCluster {
+    let cluster = TestCluster::start_with_volume(options);
+    cluster.fill_regions(&list_all_regions(1));
+    cluster.run(&["snapshot", "create", SNAPSHOT]);
+    cluster
+}
+
+fn replace_snapshot(cluster: &TestCluster, byte: u8) {
+    cluster.run(&["snapshot", "delete", SNAPSHOT, "--yes"]);
+    cluster.fill_regions(&list_all_regions(byte));
+    cluster.run(&["snapshot", "create", SNAPSHOT]);
+}
+
+fn list_snapshots(cluster: &TestCluster) -> Vec<SnapshotStatus> {
+    wait_until("the controller answers", || cluster.query_json(&["snapshot", "list", VOLUME]))
+}
+
+fn read_record(cluster: &TestCluster) -> VolumeRecord {
+    let (client, name) = (cluster.connect_etcd(), VOLUME.parse().unwrap());
+    Disk::block_on(client.read_record(&name)).unwrap().unwrap().record
+}
+
+fn wait_for_client_count(cluster: &TestCluster, expected: usize) {
+    let client = cluster.connect_etcd();
+    wait_until(&format!("etcd has {expected} snapshot clients"), || {
+        let entries = Disk::block_on(client.list_entries::<SnapshotClient>()).unwrap();
+        if entries.len() == expected { Ok(()) } else { Err(entries) }
+    });
+}
+
+/// Dropping it kills the process.
+struct Program(Child);
+
+impl Drop for Program {
+    fn drop(&mut self) {
+        self.0.kill().ok();
+        self.0.wait().ok();
+    }
+}
+
+impl Program {
+    fn send_signal(&self, signal: Signal) {
+        kill_process(Pid::from_child(&self.0), signal).unwrap();
+    }
+
+    fn wait_for_success(&mut self) -> bool {
+        wait_until("the program exits", || self.0.try_wait().unwrap().ok_or(())).success()
+    }
+}
+
+#[test]
+fn discarded_replica_serves_no_snapshot() {
+    const RATE_KEY: &str = "resync_bytes_per_second";
+    const NODE_D: &str = "node-3-0";
+    let cluster = TestCluster::start(Topology { racks: 4, ..Topology::default() });
+    cluster.stop(&[NODE_D]);
+    cluster.create_volume(VOLUME, VOLUME_BYTES);
+    cluster.fill_regions(&list_all_regions(1));
+    cluster.run(&["snapshot", "create", SNAPSHOT]);
+    cluster.stop(&[NODE_C]);
+    cluster.fill_regions(&list_all_regions(2));
+    cluster.edit_config(NODE_C, |config| drop(config.insert(RATE_KEY.into(), (1 << 20).into())));
+    cluster.start_processes(&[NODE_C]);
+    cluster.wait_for_metric(NODE_C, "mirrorvol_resync_copied_bytes_total", MIB);
+    cluster.kill(&["node"]);
+    cluster.edit_config(NODE_C, |config| drop(config.remove(RATE_KEY)));
+    cluster.start_processes(&[NODE_A]);
+    cluster.run(&["volume", "force-promote", VOLUME, "--node", NODE_A, "--accept-data-loss"]);
+    cluster.start_processes(&[NODE_B, NODE_C]);
+    cluster.wait_for_quarantine(&[NODE_C]);
+    cluster.stop(&[NODE_C]);
+    cluster.run(&["volume", "resolve", VOLUME, "--keep", NODE_A, "--yes"]);
+
+    // A surplus replica is not resynced, and without a controller it stays assigned.
+    let _writer = cluster.attach(VOLUME);
+    cluster.start_processes(&[NODE_D]);
+    cluster.run(&["node", "drain", NODE_C]);
+    cluster.wait_for_status(VOLUME, "has three replicas in sync", |status| {
+        status.replicas.iter().filter(|it| it.state == ReplicaState::InSync).count() == 3
+    });
+    cluster.kill(&["controller"]);
+    cluster.start_processes(&[NODE_C]);
+    cluster.wait_for_log("gateway-0", "history_discarded");
+    cluster.wait_for_log("gateway-0", &format!("{NODE_C}: blank"));
+    assert!(read_record(&cluster).find_assignment(&NODE_C.parse().unwrap()).is_some());
+    cluster.kill(&[NODE_A, NODE_B, NODE_D]);
+
+    let disk = cluster.attach(SNAPSHOT);
+    let read = thread::spawn(move || disk.read_range(0..VOLUME_BYTES));
+    cluster.start_processes(&[NODE_A]);
+    assert_same_content(&read.join().unwrap(), &build_content(&list_all_regions(1)));
+}
+
+#[test]
+fn corrupt_copies_are_combined_reported_and_repaired() {
+    let cluster = start_with_snapshot(&[]);
+    cluster.wait_for_state(VOLUME, VolumeState::Healthy);
+    let paths = NODES.map(|node| cluster.get_image_path(VOLUME, node));
+    cluster.stop(&["node"]);
+    (0..).zip(&paths).for_each(|(block, path)| corrupt_block(path, block));
+    cluster.start_processes(&["node"]);
+    cluster.wait_for_state(VOLUME, VolumeState::Healthy);
+
+    let expected = build_content(&list_all_regions(1));
+    assert_same_content(&cluster.attach(SNAPSHOT).read_range(0..VOLUME_BYTES), &expected);
+    cluster.wait_for_log("gateway-0", "is corrupt");
+    wait_until("the event is stored", || {
+        let events = cluster.run(&["cluster", "events"]);
+        if events.contains("is corrupt") { Ok(()) } else { Err(events) }
+    });
+    wait_until("a scrub has repaired the blocks", || match read_record(&cluster).last_scrub {
+        scrub if scrub.repaired_block_count == 3 => Ok(()),
+        scrub => Err(scrub),
+    });
+    NODES.iter().for_each(|node| assert_same_content(&cluster.export_replica(node), &expected));
+}
+
+/// The options of QEMU's NBD driver for `SNAPSHOT`.
+fn format_source(cluster: &TestCluster, is_tcp: bool) -> String {
+    let server = if is_tcp {
+        let address = cluster.get_tcp_address("gateway-0");
+        format!("type=inet,server.host={},server.port={}", address.ip(), address.port())
+    } else {
+        let socket = cluster.get_process("gateway-0").nbd_socket.as_ref().unwrap();
+        format!("type=unix,server.path={}", socket.display())
+    };
+    format!("driver=nbd,server.{server},export={SNAPSHOT},reconnect-delay=3")
+}
+
+/// Returns a `qemu-img convert` that is stopped after a part of its copy.
+fn start_backup(source: &str, output_path: &str) -> Program {
+    let arguments = ["convert", "-m", "1", "-r", "4M", "--image-opts", source, output_path];
+    let backup =
+        Program(Command::new("qemu-img").args(arguments).stderr(Stdio::null()).spawn().unwrap());
+    wait_until("the copy has begun", || match fs::read(output_path) {
+        Ok(content) if content.first() == Some(&1) => Ok(()),
+        result => Err(result.map(drop)),
+    });
+    backup.send_signal(Signal::STOP);
+    backup
+}
+
+/// A copy that was complete before its process was stopped may succeed.
+fn assert_backup_is_not_mixed(mut backup: Program, output_path: &str) {
+    backup.send_signal(Signal::CONT);
+    let is_success = backup.wait_for_success();
+    let content = fs::read(output_path).unwrap();
+    assert!(!content.contains(&2), "the backup has blocks of the later snapshot");
+    assert_eq!(is_success, !content.contains(&0));
+}
+
+fn read_with_new_client(source: &str, expected: u8) {
+    let command = format!("read -P {expected} 0 {VOLUME_BYTES}");
+    run_program("qemu-io", &["-r", "--image-opts", "-c", &command, source]);
+}
+
+#[test]
+fn process_never_reaches_a_recreated_snapshot() {
+    for restarts_gateway in [false, true] {
+        let cluster = start_with_snapshot(&[]);
+        let (source, path) = (format_source(&cluster, false), cluster.get_scratch_path("copy"));
+        let backup = start_backup(&source, &path);
+        replace_snapshot(&cluster, 2);
+        if restarts_gateway {
+            cluster.kill(&["gateway-0"]);
+            cluster.start_processes(&["gateway-0"]);
+        }
+        read_with_new_client(&source, 2);
+        assert_backup_is_not_mixed(backup, &path);
+        wait_for_client_count(&cluster, 0);
+    }
+}
+
+#[test]
+fn process_resumes_its_snapshot_after_a_restart_of_the_gateway() {
+    let cluster = start_with_snapshot(&[]);
+    let path = cluster.get_scratch_path("copy");
+    let mut backup = start_backup(&format_source(&cluster, false), &path);
+    cluster.kill(&["gateway-0"]);
+    cluster.start_processes(&["gateway-0"]);
+    backup.send_signal(Signal::CONT);
+    assert!(backup.wait_for_success());
+    assert_same_content(&fs::read(path).unwrap(), &build_content(&list_all_regions(1)));
+    wait_for_client_count(&cluster, 0);
+}
+
+#[test]
+fn tcp_host_reaches_a_recreated_snapshot_only_after_a_disconnect_or_an_unfence() {
+    let cluster = start_with_snapshot(&[LOOPBACK_TCP_OPTION]);
+    let path = cluster.get_scratch_path("copy");
+    let backup = start_backup(&format_source(&cluster, true), &path);
+    replace_snapshot(&cluster, 2);
+    assert_backup_is_not_mixed(backup, &path);
+    wait_for_client_count(&cluster, 0);
+    read_with_new_client(&format_source(&cluster, true), 2);
+
+    replace_snapshot(&cluster, 1);
+    let path = cluster.get_scratch_path("interrupted");
+    let backup = start_backup(&format_source(&cluster, true), &path);
+    let address = cluster.get_tcp_address("gateway-0").to_string();
+    cluster.kill(&["gateway-0"]);
+    cluster.edit_config("gateway-0", |it| {
+        drop(it.insert("nbd_address".into(), address.clone().into()))
+    });
+    cluster.start_processes(&["gateway-0"]);
+    let source = format_source(&cluster, true);
+    // This client has the identity of `backup`, and its disconnect must not end that binding.
+    read_with_new_client(&source, 1);
+    replace_snapshot(&cluster, 2);
+    assert_backup_is_not_mixed(backup, &path);
+    let refused =
+        Command::new("qemu-img").args(["info", "--image-opts", &source]).output().unwrap();
+    assert_contains(&String::from_utf8_lossy(&refused.stderr), "snapshot unfence vm@nightly");
+    assert_contains(&cluster.run_failing(&["snapshot", "unfence", SNAPSHOT]), "--yes");
+    cluster.run(&["snapshot", "unfence", SNAPSHOT, "--yes"]);
+    read_with_new_client(&source, 2);
+    let error = cluster.run_failing(&["snapshot", "unfence", SNAPSHOT, "--yes"]);
+    assert_contains(&error, "no fenced client");
+}
+
+#[test]
+fn diff_page_covers_its_first_block_and_belongs_to_the_requested_ids() {
+    let cluster = start_with_snapshot(&[]);
+    cluster.fill_regions(&[(0, 2)]);
+    cluster.run(&["snapshot", "create", "vm@next"]);
+    let (url, token) =
+        (cluster.read_manifest_field("controller-0", "url"), cluster.read_token("operator/admin"));
+    let fetch_page = |query: &str| {
+        let request =
+            ureq::get(format!("{url}/v1/volumes/vm/snapshots/next/diff?base=nightly&{query}"))
+                .header("Authorization", format!("Bearer {token}"));
+        let mut response = request.config().proxy(None).build().call()?;
+        Ok(serde_json::from_reader::<_, Vec<ByteRange>>(response.body_mut().as_reader()).unwrap())
+    };
+    let snapshots = list_snapshots(&cluster);
+    let ids = format!("base_id={}&snapshot_id={}", snapshots[0].id, snapshots[1].id);
+    let page = fetch_page(&format!("{ids}&offset_bytes={}", MIB - 512)).unwrap();
+    assert_eq!(page, [ByteRange { offset_bytes: MIB - 4096, length_bytes: 4096 }]);
+
+    cluster.run(&["snapshot", "delete", "vm@next", "--yes"]);
+    cluster.run(&["snapshot", "create", "vm@next"]);
+    let page = fetch_page(&ids);
+    assert!(matches!(page, Err(ureq::Error::StatusCode(409))), "{page:?}");
+}
+
+/// Pauses the owner's gateway first, so that the request stays in the record.
+fn start_creation(cluster: &TestCluster) -> Program {
+    cluster.pause(&["gateway-0"]);
+    let mut command = cluster.build_command(&["snapshot", "create", SNAPSHOT]);
+    let creation = Program(command.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap());
+    wait_until("the creation is listed", || match &list_snapshots(cluster)[..] {
+        [snapshot] if snapshot.creation == CreationState::Pending => Ok(()),
+        snapshots => Err(snapshots.to_vec()),
+    });
+    creation
+}
+
+fn wait_for_withdrawal(cluster: &TestCluster) {
+    wait_until("the request is withdrawn", || match read_record(cluster).snapshots.requests {
+        requests if requests.is_empty() => Ok(()),
+        requests => Err(requests),
+    });
+}
+
+#[test]
+fn creation_whose_requester_died_is_listed_and_does_not_run() {
+    let cluster = TestCluster::start_with_volume(&[]);
+    let disk = cluster.attach(VOLUME);
+    for kills_controller in [false, true] {
+        cluster.wait_for_state(VOLUME, VolumeState::Healthy);
+        cluster.kill(&[NODE_B, NODE_C]);
+        cluster.wait_for_state(VOLUME, VolumeState::ReadOnly);
+        let creation = start_creation(&cluster);
+        if kills_controller {
+            cluster.kill(&["controller"]);
+        } else {
+            drop(creation);
+            wait_for_withdrawal(&cluster);
+        }
+        cluster.resume(&["gateway-0"]);
+        wait_for_withdrawal(&cluster);
+        cluster.start_processes(&[NODE_B, NODE_C]);
+        disk.fill_range(get_region(0), 2);
+        if kills_controller {
+            cluster.start_processes(&["controller"]);
+        }
+        wait_until("nothing is listed", || match list_snapshots(&cluster) {
+            snapshots if snapshots.is_empty() => Ok(()),
+            snapshots => Err(snapshots),
+        });
+    }
+
+    cluster.kill(&[NODE_B, NODE_C]);
+    cluster.wait_for_state(VOLUME, VolumeState::ReadOnly);
+    let mut creation = start_creation(&cluster);
+    cluster.resume(&["gateway-0"]);
+    wait_for_withdrawal(&cluster);
+    cluster.start_processes(&[NODE_B, NODE_C]);
+    assert!(creation.wait_for_success());
+    assert_eq!(list_snapshots(&cluster)[0].creation, CreationState::Complete);
+}
+
+/// The paused owner cannot withdraw the request, and is writable when it learns of it.
+#[test]
+fn snapshot_that_is_taken_after_its_controller_died_is_unconfirmed() {
+    let cluster = TestCluster::start_with_volume(&[]);
+    let _disk = cluster.attach(VOLUME);
+    cluster.wait_for_state(VOLUME, VolumeState::Healthy);
+    let _creation = start_creation(&cluster);
+    cluster.kill(&["controller"]);
+    cluster.resume(&["gateway-0"]);
+    cluster.start_processes(&["controller"]);
+    wait_until("the snapshot is unconfirmed", || match &list_snapshots(&cluster)[..] {
+        [snapshot] if snapshot.creation == CreationState::Unconfirmed => Ok(()),
+        snapshots => Err(snapshots.to_vec()),
+    });
+    let text = cluster.run(&["snapshot", "list", VOLUME]);
+    ["unconfirmed", "after 20"].iter().for_each(|expected| assert_contains(&text, expected));
+    cluster.run(&["snapshot", "delete", SNAPSHOT, "--yes"]);
+    cluster.run(&["snapshot", "create", SNAPSHOT]);
+    assert_eq!(list_snapshots(&cluster)[0].creation, CreationState::Complete);
+}
+
+/// The script of docs/snapshots.md, in a directory of its own.
+pub struct BackupScript<'a> {
+    cluster: &'a TestCluster,
+    directory: String,
+}
+
+impl<'a> BackupScript<'a> {
+    pub fn install(cluster: &'a TestCluster) -> Self {
+        let directory = cluster.get_scratch_path("backups");
+        fs::create_dir_all(format!("{directory}/bin")).unwrap();
+        let script = Self { cluster, directory };
+        script.write_program("backup", Self::find_code_block("#!/bin/bash"));
+        script
+    }
+
+    /// Returns the manual's code block that begins with `start`.
+    pub fn find_code_block(start: &str) -> &'static str {
+        let manual = include_str!("../../../../docs/snapshots.md");
+        let text = &manual[manual.find(&format!("\n{start}")).unwrap() + 1..];
+        text.split_once("```").unwrap().0
+    }
+
+    /// A shell writes the file: a descriptor of this process could leak into another test's child,
+    /// which would make the file busy.
+    fn write_program(&self, name: &str, text: &str) {
+        let path = format!("{}/{name}", self.directory);
+        run_program("sh", &["-c", r#"printf %s "$1" >"$2""#, "sh", text, &path]);
+        fs::set_permissions(path, fs::Permissions::from_mode(0o755)).unwrap();
+    }
+
+    pub fn run_commands(&self, commands: &str) -> Output {
+        let (directory, binaries) = (&self.directory, Path::new(BINARY).parent().unwrap());
+        let path = format!("{directory}/bin:{}:{}", binaries.display(), env::var("PATH").unwrap());
+        Command::new("bash")
+            .args(["-ec", commands])
+            .current_dir(directory)
+            .env("PATH", path)
+            .env("MIRRORVOL_CLUSTER", self.cluster.get_directory())
+            .env("SOCKET", self.cluster.get_process("gateway-0").nbd_socket.as_ref().unwrap())
+            .output()
+            .unwrap()
+    }
+
+    fn list_files(&self) -> String {
+        run_program("sh", &["-c", r#"cd "$1" && cksum vm-*"#, "sh", &self.directory])
+    }
+
+    #[track_caller]
+    fn assert_failure(&self, commands: &str, expected: &str) {
+        let (files, output) = (self.list_files(), self.run_commands(commands));
+        assert!(!output.status.success() && output.stdout.is_empty(), "{output:?}");
+        assert_contains(&String::from_utf8_lossy(&output.stderr), expected);
+        assert_eq!(self.list_files(), files);
+    }
+}
+
+#[test]
+fn failed_incremental_backup_leaves_no_copy() {
+    let cluster = start_with_snapshot(&[]);
+    let script = BackupScript::install(&cluster);
+    assert!(script.run_commands("./backup vm nightly").status.success());
+    cluster.fill_regions(&[(1, 2)]);
+    cluster.run(&["snapshot", "create", "vm@next"]);
+
+    // Each of these programs is replaced by one that first changes the snapshots.
+    let replace_next = "mirrorvol snapshot delete vm@next --yes; mirrorvol snapshot create vm@next";
+    for (program, change, expected) in [
+        ("qemu-img", replace_next, "vm@next was replaced"),
+        ("nbdinfo", "mirrorvol snapshot delete vm@nightly --yes", "qemu:dirty-bitmap:nightly"),
+    ] {
+        let text = format!("#!/bin/sh\nrm \"$0\"\n({change}) >&2\nexec {program} \"$@\"\n");
+        script.write_program(&format!("bin/{program}"), &text);
+        script.assert_failure("./backup vm next nightly", expected);
+    }
+    script.assert_failure("./backup vm next nightly", "no complete snapshot nightly");
+
+    cluster.run(&["snapshot", "create", SNAPSHOT]);
+    cluster.run(&["snapshot", "create", "vm@last"]);
+    script.assert_failure("./backup vm last nightly", "No such file");
+}
