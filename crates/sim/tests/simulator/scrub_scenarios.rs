@@ -179,3 +179,13 @@ fn no_snapshot_precedes_the_comparison_of_migrated_members() {
     script.wait_for_snapshot_count(1);
     assert!(script.get_record().are_members_compared);
 }
+
+#[test]
+fn ejected_member_that_stays_silent_does_not_stop_the_comparison() {
+    let mut script = Script::start(1);
+    script.write_block(BLOCK);
+    script.hold_writes([(C, 1)]);
+    script.write_block(BLOCKS[1]);
+    script.update_record(|record| record.are_members_compared = false);
+    script.wait_until("the comparison", |script| script.get_record().are_members_compared);
+}

@@ -68,6 +68,7 @@ pub struct Comparison {
     /// By chunk index.
     running: BTreeMap<u64, ChunkComparison>,
     request_count: u64,
+    rejoin_deadline: Option<Duration>,
     /// The last write that was issued before the scan ended. Blocks that it changes were skipped.
     final_sequence: Option<u64>,
     is_finished: bool,
@@ -138,10 +139,8 @@ impl Comparison {
                 self.start_chunk(volume, chunk);
             }
         }
-        // An ejected follower rejoins by replay. Any other replica needs a resync, which compares it.
-        let followers = volume.sessions.iter().filter_map(Session::get_follower);
         let member_count = volume.record.get_stored().head.as_ref().map(|head| head.members.len());
-        if member_count == Some(self.readers.len()) && followers.count() == self.readers.len() {
+        if member_count == Some(self.readers.len()) && self.poll_followers(volume) {
             self.continue_scan(volume);
         }
         self.expire_requests(volume);
@@ -166,6 +165,23 @@ impl Comparison {
             _ if volume.sessions.iter().any(is_expected) => Gate::Closed,
             _ => Gate::Open,
         };
+    }
+
+    /// Returns whether every follower is a reader. An ejected one rejoins by replay, which compares
+    /// nothing, so the scan waits for it. If it stays out it gets a resync, which does compare.
+    fn poll_followers(&mut self, volume: &mut OwnedVolume) -> bool {
+        let is_ejected =
+            |it: &Session| it.get_follower().is_some() && !self.readers.contains(&it.id);
+        let Some(index) = volume.sessions.iter().position(is_ejected) else {
+            self.rejoin_deadline = None;
+            return true;
+        };
+        let deadline =
+            self.rejoin_deadline.get_or_insert(volume.context.get_time() + ANSWER_TIMEOUT);
+        if volume.context.poll_deadline(*deadline) {
+            volume.fail_session(index, SessionFailure::Lagged(ANSWER_TIMEOUT));
+        }
+        false
     }
 
     /// The scan has one request at a time, which bounds its share of the nodes' disks.
