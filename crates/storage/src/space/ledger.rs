@@ -80,18 +80,28 @@ pub struct Ledger {
     release_bytes: Option<u64>,
 }
 
+fn compute_margin_bytes(measurement: &SpaceMeasurement, max_margin_bytes: u64) -> u64 {
+    (measurement.size_bytes / 100 * MARGIN_PERCENT).min(max_margin_bytes)
+}
+
 impl Ledger {
     /// `replayed_bytes` bounds the cost of the replayed changes, if there are any. Their charges are
-    /// unknown, but the reserve file held all of them, which is a second bound.
+    /// unknown. The reserve file held all of them unless it was lost, so it grows for the estimate
+    /// only as far as the margin.
     pub fn new(
         config: &StorageConfig,
         measurement: SpaceMeasurement,
         replayed_bytes: Option<u64>,
     ) -> Self {
         let min_reserve_bytes = config.get_min_reserve_bytes();
-        let held_bytes = measurement.reserve_bytes.saturating_sub(min_reserve_bytes / 2);
+        let margin_bytes = compute_margin_bytes(&measurement, config.max_margin_bytes);
+        let room_bytes = measurement.available_bytes.saturating_sub(margin_bytes);
+        let max_bytes = measurement
+            .reserve_bytes
+            .saturating_add(room_bytes)
+            .saturating_sub(min_reserve_bytes / 2);
         let charge_replay =
-            |bytes: u64| Charges { cost_bytes: bytes.min(held_bytes), has_trims: true };
+            |bytes: u64| Charges { cost_bytes: bytes.min(max_bytes), has_trims: true };
         // This extent crosses a page boundary in every file.
         let largest_write = Extent { first_block: (1 << 31) - 1, block_count: MAX_MESSAGE_BLOCKS };
         Self {
@@ -121,7 +131,7 @@ impl Ledger {
     }
 
     pub fn get_margin_bytes(&self) -> u64 {
-        (self.measurement.size_bytes / 100 * MARGIN_PERCENT).min(self.max_margin_bytes)
+        compute_margin_bytes(&self.measurement, self.max_margin_bytes)
     }
 
     /// Returns the free space as if the reserve file had its smallest length.

@@ -193,3 +193,17 @@ fn recovery_replaces_a_lost_file_from_the_reserve_on_a_full_disk() {
         store.assert_log_is_applied();
     }
 }
+
+#[test]
+fn restart_with_free_space_replaces_a_lost_reserve() {
+    let mut store = build_store(7);
+    assert!(store.reserve_blocks(0..400));
+    store.write_zeros(0..400, true);
+    store.disk.faults.is_full = true;
+    // Each call lets the paced checkpoint take further steps.
+    (0..20).for_each(|_| store.run_checkpoint());
+    assert_eq!(store.disk.get_reserve_bytes(), 0);
+    let mut store = TestStore::open(store.crash_copy(), store.config.clone(), 8);
+    store.disk.set_available_bytes(0);
+    store.assert_log_is_applied();
+}
