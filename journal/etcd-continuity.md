@@ -1,5 +1,7 @@
 # A restored etcd
 
+[Three rules](restore-rules.md) later replaced the attestation by witness counters and the rebuild's ranking.
+
 ## Problem
 
 An independent check restored a copy of etcd from before an ejection, and started only the ejected replica. It matched the restored

@@ -1,5 +1,7 @@
 # Root causes of six failing seeds
 
+The restore faults below were fixed later, by [three rules](restore-rules.md).
+
 These are the [open failures](simulating-last-copies.md#open-failures) other than `NoConvergence`. All six reproduce with the simulator of that run, at about
 commit `dbac4f4`. No check of the oracle was changed.
 

@@ -1,13 +1,16 @@
 //! A restored etcd serves no old data, also if no process has seen its revision decrease.
 
 use mirrorvol_api::{ClusterStatus, NodeState, NodeStatus};
-use mirrorvol_core::record::SwapOutcome;
-use mirrorvol_metadata::{Error, Event, EventLevel};
+use mirrorvol_core::record::{Assignment, Availability, ReplicaState, SwapOutcome, VolumeRecord};
+use mirrorvol_metadata::{Client, Error, Event, EventLevel};
 
 use crate::{
     harness::{
-        Disk, TestCluster, Topology, VolumeState, run_program,
-        scenario::{NODE_A, NODE_B, NODE_C, VOLUME, VOLUME_BYTES, get_region},
+        Disk, MIB, TestCluster, Topology, VolumeState, run_program,
+        scenario::{
+            NODE_A, NODE_B, NODE_C, VOLUME, VOLUME_BYTES, assert_same_content, build_content,
+            get_region,
+        },
         wait_until,
     },
     metadata_loss::{REBUILD, back_up_etcd, replace_etcd, wait_for_detection, wait_for_nodes},
@@ -228,4 +231,155 @@ fn swap_of_a_lost_record_fails_although_its_revision_is_in_use_again() {
     let swap = |previous| Disk::block_on(client.replace_record(stored.revision, previous, &lost));
     assert_eq!(swap(&lost), SwapOutcome::Conflict(Some(stored.clone().into())));
     assert!(matches!(swap(&stored.record), SwapOutcome::Written { .. }));
+}
+
+/// Copies etcd's data directory without a restart, which would be a gap.
+fn back_up_running_etcd(cluster: &TestCluster) -> String {
+    cluster.pause(&["etcd-0"]);
+    let backup = cluster.back_up_data_dir("etcd-0");
+    cluster.resume(&["etcd-0"]);
+    backup
+}
+
+#[test]
+fn displaced_owner_neither_writes_nor_reads_after_a_restore() {
+    let topology = Topology { nodes_per_rack: 2, gateways: 2, ..Topology::default() };
+    let cluster = TestCluster::start(topology);
+    cluster.create_volume(VOLUME, VOLUME_BYTES);
+    let former = cluster.attach(VOLUME);
+    former.fill_range(get_region(0), 1);
+    let replicas = cluster.wait_for_state(VOLUME, VolumeState::Healthy).replicas;
+    let [a, b, c] = [0, 1, 2].map(|index| replicas[index].node.to_string());
+    let nodes = cluster.select_processes("node");
+    let mut spares = Vec::from_iter(nodes.iter().map(|node| node.name.as_str()));
+    spares.retain(|&node| node != a && node != b && node != c);
+    let d = spares[0];
+    cluster.kill(&[&spares[..], &["controller"]].concat());
+    let (client, name) = (cluster.connect_etcd(), VOLUME.parse().unwrap());
+    Disk::block_on(client.update_record(&name, |record| {
+        record.assignments.push(Assignment { node: d.parse().unwrap(), is_retiring: false });
+        Ok::<(), Error>(())
+    }))
+    .unwrap();
+    let read_record = |client: &Client| Disk::block_on(client.read_record(&name)).unwrap().unwrap();
+    wait_until("the owner reports the replacement", || {
+        let reports = read_record(&client).record.report.replicas;
+        let is_offline = reports.get(3).is_some_and(|it| it.state == ReplicaState::Offline);
+        if is_offline { Ok(()) } else { Err(reports) }
+    });
+    drop(client);
+    cluster.pause(&["gateway-0", &a, &b]);
+    let backup = back_up_running_etcd(&cluster);
+
+    cluster.start_processes(&["controller", d]);
+    let successor =
+        wait_until("gateway-1 serves the volume", || cluster.try_attach("gateway-1", VOLUME));
+    successor.fill_range(get_region(0), 2);
+    cluster.kill(&["gateway-1", "controller", &c, d]);
+    replace_etcd(&cluster, Some(&backup));
+    let client = cluster.connect_etcd();
+    let head = read_record(&client).record.head;
+    let write = former.spawn_write(get_region(1));
+    cluster.resume(&["gateway-0", &a, &b]);
+    wait_until("the former owner reports that it cannot continue", || {
+        let record = read_record(&client).record;
+        assert_eq!(record.head, head, "the former owner has committed a generation");
+        match record.report.availability {
+            Availability::Unavailable { .. } => Ok(()),
+            other => Err(other),
+        }
+    });
+    assert!(!write.is_finished() || Disk::block_on(write).unwrap().is_err());
+
+    cluster.kill(&["gateway-0"]);
+    cluster.start_processes(&[&spares[..], &["controller", "gateway-1", &c]].concat());
+    wait_for_nodes(&cluster, 6);
+    cluster.run(&[&REBUILD[..], &["--restored"]].concat());
+    let disk =
+        wait_until("gateway-1 serves the volume", || cluster.try_attach("gateway-1", VOLUME));
+    assert_same_content(&disk.read_range(get_region(0)), &[2; MIB as usize]);
+}
+
+#[test]
+fn commit_is_not_sent_to_an_etcd_that_restarted_after_the_last_check() {
+    let cluster = TestCluster::start_with_volume(&[]);
+    cluster.write_detached(get_region(0));
+    cluster.kill(&DAEMONS);
+    let (client, name) = (cluster.connect_etcd(), VOLUME.parse().unwrap());
+    Disk::block_on(client.check_cluster()).unwrap();
+    let stored = Disk::block_on(client.read_record(&name)).unwrap().unwrap();
+    let record = VolumeRecord { head: None, ..stored.record.clone() };
+    cluster.kill(&["etcd"]);
+    cluster.start_processes(&["etcd"]);
+    assert!(client.get_continuity().unwrap().covers_record(&record));
+    let outcome = Disk::block_on(client.replace_record(stored.revision, &stored.record, &record));
+    assert_eq!(outcome, SwapOutcome::Unknown);
+    assert_eq!(Disk::block_on(client.read_record(&name)).unwrap(), Some(stored));
+}
+
+#[test]
+fn stale_replica_and_two_blank_ones_are_served_only_after_a_promotion() {
+    let cluster = TestCluster::start_with_volume(&[]);
+    cluster.fill_regions(&[(0, 1)]);
+    cluster.wait_for_state(VOLUME, VolumeState::Healthy);
+    cluster.kill(&[NODE_A]);
+    let backup = back_up_running_etcd(&cluster);
+    cluster.fill_regions(&[(0, 2)]);
+    cluster.kill(&DAEMONS);
+    replace_etcd(&cluster, Some(&backup));
+    [NODE_B, NODE_C].into_iter().for_each(|node| cluster.wipe_data_dir(node));
+    cluster.start_processes(&DAEMONS);
+    wait_for_nodes(&cluster, 3);
+    cluster.assert_unavailable();
+    cluster.wait_for_status_text("all of etcd has restarted");
+    cluster.run(&["volume", "force-promote", VOLUME, "--node", NODE_A, "--accept-data-loss"]);
+    cluster.assert_volume_content(&build_content(&[(0, 1)]));
+}
+
+/// The old branch has the higher epoch, since the promotion followed a restore.
+#[test]
+fn rebuild_does_not_revert_a_promotion() {
+    let cluster = TestCluster::start_with_single_writer_volume();
+    cluster.fill_regions(&[(0, 1)]);
+    cluster.wait_for_state(VOLUME, VolumeState::Healthy);
+    cluster.kill(&[NODE_C]);
+    let backup = back_up_running_etcd(&cluster);
+    (0..20).for_each(|_| cluster.fill_regions(&[(1, 2)]));
+    cluster.kill(&DAEMONS);
+    replace_etcd(&cluster, Some(&backup));
+    cluster.start_processes(&["gateway", "controller", NODE_C]);
+    cluster.assert_unavailable();
+    cluster.run(&["volume", "force-promote", VOLUME, "--node", NODE_C, "--accept-data-loss"]);
+    cluster.fill_regions(&[(1, 3)]);
+    cluster.kill(&DAEMONS);
+    replace_etcd(&cluster, None);
+    cluster.start_processes(&DAEMONS);
+    wait_for_detection(&cluster, 3);
+    cluster.assert_refused(&REBUILD, "refused 1 volume");
+    assert_not_served(&cluster);
+    cluster.run(&[&REBUILD[..], &["--lost-node", NODE_A, "--lost-node", NODE_B]].concat());
+    cluster.assert_volume_content(&build_content(&[(0, 1), (1, 3)]));
+    cluster.wait_for_quarantine(&[NODE_A, NODE_B]);
+}
+
+#[test]
+fn majority_refuses_an_old_copy_and_a_lagging_member_beside_a_blank_one() {
+    let cluster = TestCluster::start_with_volume(&[]);
+    let disk = cluster.attach(VOLUME);
+    cluster.run(&["volume", "quorum", VOLUME, "majority"]);
+    cluster.wait_for_status(VOLUME, "has the chosen quorum", |status| {
+        status.active_write_quorum == status.write_quorum
+    });
+    disk.write(get_region(0));
+    cluster.pause(&[NODE_A]);
+    let backup = cluster.back_up_data_dir(NODE_A);
+    cluster.resume(&[NODE_A]);
+    cluster.kill(&[NODE_C]);
+    disk.write(get_region(0));
+    cluster.kill(&DAEMONS);
+    cluster.restore_data_dir(NODE_A, &backup);
+    cluster.wipe_data_dir(NODE_B);
+    cluster.start_processes(&DAEMONS);
+    wait_for_nodes(&cluster, 3);
+    cluster.assert_unavailable();
 }

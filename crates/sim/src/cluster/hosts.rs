@@ -7,7 +7,7 @@ use std::{
 
 use mirrorvol_core::{
     continuity::Term,
-    coordinator::{Action, CloseReason, Coordinator, RequestId},
+    coordinator::{Action, CloseReason, Coordinator, CoordinatorConfig, RequestId},
     id::{Incarnation, OwnerId},
     message::{OwnerRequest, Reply, Request},
     node_monitor::NodeMonitor,
@@ -77,6 +77,10 @@ impl Host {
 }
 
 impl<S: Store> Cluster<S> {
+    pub fn get_coordinator_config(&self) -> &CoordinatorConfig {
+        &self.coordinator_config
+    }
+
     pub fn get_host_volume(&self, host: HostIndex) -> VolumeIndex {
         self.hosts[host].volume
     }
@@ -330,6 +334,7 @@ impl<S: Store> Cluster<S> {
             }
             Action::SwapRecord { record, .. } => {
                 let expected = Box::new(owner.coordinator.get_record().clone());
+                owner.knowledge.check_confirmation(&expected, &record)?;
                 self.start_call(host, CallKind::Swap, Message::SwapRecord { expected, record });
             }
             Action::ReadRecord => self.start_call(host, CallKind::Read, Message::ReadRecord),
@@ -351,6 +356,15 @@ impl<S: Store> Cluster<S> {
                     | CloseReason::Fenced
                     | CloseReason::MetadataOutdated
                         if oracle.is_affected_by_restore(owner.epoch) =>
+                    {
+                        true
+                    }
+                    // A rebuild fences the owner or marks its record before it raises the epoch.
+                    CloseReason::Contended
+                    | CloseReason::Fenced
+                    | CloseReason::MetadataOutdated
+                        if owner.first_term.rebuilt_at_ms
+                            < self.continuity.terms.last.rebuilt_at_ms =>
                     {
                         true
                     }

@@ -38,14 +38,15 @@ impl<S: Store> Cluster<S> {
     /// A rebuild has checked or marked every record, so no earlier gap matters.
     pub fn finish_rebuild(&mut self) {
         self.is_marked_outdated = false;
-        self.restart_metadata();
+        self.continuity.terms.last.rebuilt_at_ms += 1;
         self.continuity.terms.first = Term::default();
         self.volumes.iter_mut().for_each(|volume| volume.oracle.record_rebuild());
     }
 
     /// Starts a term after a gap.
     pub fn restart_metadata(&mut self) {
-        let term = Term { raft_term: self.continuity.terms.last.raft_term + 1, ..Term::default() };
+        let last = self.continuity.terms.last;
+        let term = Term { raft_term: last.raft_term + 1, ..last };
         self.continuity = Continuity { terms: TermRange { first: term, last: term } };
     }
 

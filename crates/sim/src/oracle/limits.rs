@@ -18,6 +18,7 @@ use super::{Oracle, register::Instant};
 use crate::{
     content::Stamp,
     naming::{NodeIndex, get_node_index},
+    violation::{CheckResult, ensure},
 };
 
 /// An owner, or a rebuild, has started to treat a position in `head` as current.
@@ -33,6 +34,8 @@ pub(super) struct Adoption {
 pub struct OwnerKnowledge {
     /// The position in each answer, until the owner has a proof.
     answers: Vec<(NodeIndex, Position)>,
+    /// The nodes that have answered with an undamaged history, or during its first copy.
+    history_nodes: BTreeSet<NodeIndex>,
     adoption: Option<Adoption>,
     is_exempt: bool,
     /// The nodes that it has ejected since it last proposed a generation to them.
@@ -57,6 +60,29 @@ impl OwnerKnowledge {
         self.followers.0.remove(&node);
     }
 
+    /// Checks a swap from `previous` to `record`. A new owner that confirms a record from before a gap
+    /// needs two histories, unless an operator has promoted a replica or removed the others.
+    pub fn check_confirmation(
+        &self,
+        previous: &VolumeRecord,
+        record: &VolumeRecord,
+    ) -> CheckResult {
+        let is_confirmation = record.confirmed_term != previous.confirmed_term
+            && record.head.is_some()
+            && record.head == previous.head;
+        let mut nodes = record.assignments.iter().map(|it| get_node_index(&it.node));
+        ensure!(
+            !is_confirmation
+                || self.adoption.is_some()
+                || self.history_nodes.len() >= 2
+                || nodes.all(|node| self.history_nodes.contains(&node)),
+            StaleReplicaUsed,
+            "only the nodes {:?} confirm the record",
+            self.history_nodes
+        );
+        Ok(())
+    }
+
     pub fn record_proposal(&mut self, node: NodeIndex) {
         self.ejected_nodes.remove(&node);
     }
@@ -70,6 +96,12 @@ impl OwnerKnowledge {
     }
 
     fn record_answer(&mut self, node: NodeIndex, summary: &ReplicaSummary) {
+        let is_blank = summary.lineage.get_last().is_none()
+            && summary.prepared.is_none()
+            && summary.resync_epoch.is_none();
+        if !is_blank && !summary.is_damaged {
+            self.history_nodes.insert(node);
+        }
         if self.adoption.is_none() {
             let position = summary.get_position();
             let prepared =

@@ -139,6 +139,7 @@ impl Run {
             && assigned.filter(is_working).count() >= record.min_write_replicas
             && !oracle.is_affected_by_restore(record.epoch)
             && cluster.continuity.covers_record(record)
+            && !cluster.is_marked_outdated
     }
 
     /// Returns whether the present gateway serves a write and then a read.

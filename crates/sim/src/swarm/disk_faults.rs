@@ -93,6 +93,13 @@ impl Run {
     pub(super) fn schedule_rollbacks(&mut self, volume: VolumeIndex) -> CheckResult {
         let delay = self.sample_duration(self.profile.max_disruption_gap);
         self.set_timer(delay, Timer::RollBackMembers(volume));
+        // A majority continues without this member, which then lags as if it were an old copy.
+        if self.simulation.cluster.get_record(volume).has_majority_head()
+            && self.simulation.rng.bool()
+        {
+            let node = self.choose_node(volume);
+            self.stop_node(Fault::KillNode(node), node)?;
+        }
         (0..self.simulation.cluster.get_node_count())
             .try_for_each(|node| self.simulation.inject_fault(Fault::BackUpDisk(node)))
     }

@@ -323,7 +323,7 @@ impl Run {
     }
 
     /// Moves the volume's last client to a gateway that displaces even a live owner.
-    fn take_over(&mut self, volume: VolumeIndex) -> CheckResult {
+    pub(super) fn take_over(&mut self, volume: VolumeIndex) -> CheckResult {
         let index = self.clients.iter().rposition(|client| client.volume == volume);
         let index = index.expect("each volume has a client");
         self.disconnect_client(index, false)?;

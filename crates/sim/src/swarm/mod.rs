@@ -55,6 +55,7 @@ enum Timer {
     DestroyData(NodeIndex, Fault),
     ReturnNode(NodeIndex),
     RestoreMetadata(Backup),
+    MarkMetadata,
     RebuildMetadata,
     RollBackMembers(VolumeIndex),
     SnapshotUsers,
@@ -176,6 +177,9 @@ impl Run {
             }
             self.handle_notifications();
         }
+        if self.timers.values().any(|timer| matches!(timer, Timer::MarkMetadata)) {
+            self.mark_metadata();
+        }
         Ok(())
     }
 
@@ -227,6 +231,10 @@ impl Run {
             Timer::DestroyData(node, fault) => self.destroy_data(node, fault),
             Timer::ReturnNode(node) => self.return_node(node),
             Timer::RestoreMetadata(backup) => self.restore_metadata(backup),
+            Timer::MarkMetadata => {
+                self.mark_metadata();
+                Ok(())
+            }
             Timer::RebuildMetadata => self.rebuild_metadata(false),
             Timer::RollBackMembers(volume) => self.roll_back_members(volume),
         }

@@ -1,6 +1,9 @@
 //! The loss or the restore of the metadata store, and the operator's `cluster rebuild`.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use mirrorvol_core::{
     continuity::is_record_rolled_back,
@@ -31,7 +34,8 @@ pub(super) struct Backup {
 
 impl Run {
     pub(super) fn schedule_restore(&mut self, volume: VolumeIndex) -> CheckResult {
-        let stale_count = self.simulation.rng.u8(..4);
+        let splits_owners = self.simulation.rng.u8(..3) == 0;
+        let stale_count = if splits_owners { 0 } else { self.simulation.rng.u8(..4) };
         let stale_nodes = Vec::from_iter((0..stale_count).map(|_| self.choose_node(volume)));
         for &node in &stale_nodes {
             self.simulation.inject_fault(Fault::KillNode(node))?;
@@ -44,7 +48,29 @@ impl Run {
         };
         let delay = self.sample_duration(self.profile.max_fault_duration);
         self.set_timer(delay, Timer::RestoreMetadata(backup));
-        Ok(())
+        if splits_owners { self.displace_owner(volume, delay) } else { Ok(()) }
+    }
+
+    /// The owner keeps some nodes, and its successor gets the others. Just after `restore_delay` the
+    /// owner reaches the store again, without having seen any record of the successor.
+    fn displace_owner(&mut self, volume: VolumeIndex, restore_delay: Duration) -> CheckResult {
+        let Some(owner) = self.find_live_gateway(volume).map(Process::Host) else { return Ok(()) };
+        let (nodes, hosts): (Vec<_>, Vec<_>) = (self.simulation.cluster.iterate_processes())
+            .filter(|&process| process != owner)
+            .partition(|process| matches!(process, Process::Node(_)));
+        let mut node_links = Vec::new();
+        for node in nodes {
+            let others = if self.simulation.rng.bool() { &hosts[..] } else { &[owner] };
+            node_links.extend(others.iter().flat_map(|&host| [(host, node), (node, host)]));
+        }
+        let store_links = vec![(owner, Process::Metadata), (Process::Metadata, owner)];
+        let node_delay = restore_delay + self.sample_duration(self.profile.max_fault_duration);
+        let store_delay = restore_delay + Duration::from_micros(1);
+        for (links, delay) in [(node_links, node_delay), (store_links, store_delay)] {
+            self.set_timer(delay, Timer::Inject(Fault::UnblockLinks(links.clone())));
+            self.simulation.inject_fault(Fault::BlockLinks(links))?;
+        }
+        self.take_over(volume)
     }
 
     pub(super) fn restore_metadata(&mut self, backup: Backup) -> CheckResult {
@@ -76,15 +102,29 @@ impl Run {
         }
         self.controllers.fill_with(|| None);
         if is_detected {
-            self.simulation.cluster.is_marked_outdated = true;
-            let delay = self.sample_duration(self.profile.max_disruption_gap);
-            self.set_timer(delay, Timer::RebuildMetadata);
+            // The process with the evidence may reach the store after an owner does.
+            let timeout =
+                self.simulation.cluster.get_coordinator_config().get_absent_node_timeout();
+            let delay = self.sample_duration(timeout / 2);
+            match self.simulation.rng.bool() {
+                true => self.mark_metadata(),
+                false => self.set_timer(delay, Timer::MarkMetadata),
+            }
         }
         self.simulation.coverage.count_state(match is_detected {
             true => "metadata: restored, and marked as outdated",
             false => "metadata: restored unnoticed",
         });
         Ok(())
+    }
+
+    pub(super) fn mark_metadata(&mut self) {
+        self.simulation.cluster.is_marked_outdated = true;
+        self.simulation
+            .trace
+            .record_line(self.simulation.get_time(), format_args!("etcd is marked"));
+        let delay = self.sample_duration(self.profile.max_disruption_gap);
+        self.set_timer(delay, Timer::RebuildMetadata);
     }
 
     fn has_owner_seen_later_record(&self, backup: &Backup) -> bool {

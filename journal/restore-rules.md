@@ -1,0 +1,44 @@
+# Three rules for a restored etcd
+
+## Problem
+
+Four ways to confirm a record, and a ranking in the rebuild, left four wrong answers (issue 24, cases 2 and 3):
+
+| case | cause |
+| --- | --- |
+| A displaced owner committed and read on a restored record (seed 4475834) | Only takeovers confirmed a record. A running owner trusted its swaps and etcd's reads |
+| A rebuild reverted a promotion (4017158, 3704984) | It ranked branches by epoch, and epochs repeat after a restore |
+| One stale replica and two blank ones were served | `Attested` let witness counters of any age stand in for histories |
+| Under a majority, an old copy and a lagging member were served beside a blank one (4739176) | The third member had to answer, but not with a position |
+
+## The rules, and where the design's first wording failed
+
+**1. A gap ends the right to commit.** The design said "to swap", and had the owner acquire the record again.
+
+- Acquiring again stops a working volume if etcd fails between the release and the takeover. Doing it only when a commit is needed leaves `confirmed_term` old
+  for weeks, and then a lone survivor is refused. So the owner confirms in place, with `CheckFence` on its open sessions, by the same code as a takeover.
+- A swap that keeps the head leaves a restored record unconfirmed, so reports and releases continue.
+- "Never act on an outcome from after a gap" is not enough. The swap has landed by then, and the next owner finds a head {A, B} whose members are all
+  intact. So the request must not be sent. tonic reconnects inside a call, but polls the body only once it has a connection, and the check is there.
+- A commit with an unknown outcome cannot be abandoned after a gap: the lost history may have continued from it on an added member. That owner releases.
+- A read of the restored record confirmed a displaced owner's reads. That needs a confirmed record too.
+
+**2. Divergent branches are never ranked.** A branch is dropped only if an owner has quarantined it or the operator names its nodes. Prepared children of one
+parent hold no writes, so they are still ordered. A fence or a quarantine that the head does not explain makes the rebuild wait for every node.
+
+**3. A blank or damaged replica confirms nothing.** `NodeSurvey` classifies the answers for owners, status and the rebuild.
+
+- A record without a head has only blank replicas. It needs an answer from every node.
+- The target of a first copy counts as intact, or a restart during a move with one dead node would need an operator. Its `stream_acked_sequence` raises the floor.
+- A prepared entry matters only to the rule "all members are intact", which now includes its members. That replaced `is_entry_unused`.
+- Two of three nodes suffice, although the third could have written with a replacement that the backup lacks. So that confirmation first waits 6 s,
+  in which the third node or any witness counter can object. **The witness counters therefore stay**; they also guard the deletion of replicas.
+- The rebuild does not fence a committed head's members. No owner can commit while the cluster is marked, and the next takeover fences them.
+
+Under a majority, an old A, a lagging C and a blank B look exactly like an intact A and C. So a power loss that also destroys one disk now needs an operator there.
+
+## Wrong guesses
+
+- One rule seemed to fit new and running owners. General seed 1661 and restores seed 978 left a promoted replica read-only for good: `resolve` had made the others
+  blank. A running owner's unbroken fence on its members excludes every unforced successor, and now suffices.
+- The test of absent nodes that no lineage names relied on the ranking. Its rolled-back nodes had started a second branch, so the operator now chooses there.
