@@ -120,7 +120,10 @@ fn discarded_replica_serves_no_snapshot() {
     cluster.wait_for_log("gateway-0", "history_discarded");
     cluster.wait_for_log("gateway-0", &format!("{NODE_C}: blank"));
     assert!(read_record(&cluster).find_assignment(&NODE_C.parse().unwrap()).is_some());
+    // An owner that saw the members fail one by one would start to resync C.
+    cluster.kill(&["gateway-0"]);
     cluster.kill(&[NODE_A, NODE_B, NODE_D]);
+    cluster.start_processes(&["gateway-0"]);
 
     let disk = cluster.attach(SNAPSHOT);
     let read = thread::spawn(move || disk.read_range(0..VOLUME_BYTES));
@@ -197,11 +200,12 @@ fn process_never_reaches_a_recreated_snapshot() {
         let cluster = start_with_snapshot(&[]);
         let (source, path) = (format_source(&cluster, false), cluster.get_scratch_path("copy"));
         let backup = start_backup(&source, &path);
-        replace_snapshot(&cluster, 2);
+        // The restart comes first, since the deletion would fail a read that is in flight.
         if restarts_gateway {
             cluster.kill(&["gateway-0"]);
             cluster.start_processes(&["gateway-0"]);
         }
+        replace_snapshot(&cluster, 2);
         read_with_new_client(&source, 2);
         assert_backup_is_not_mixed(backup, &path);
         wait_for_client_count(&cluster, 0);
