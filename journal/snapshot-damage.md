@@ -50,7 +50,8 @@ With one replica paused, a first overwrite of 1 MiB on real processes took 80 ms
 In seed 5054 the checksums of the simulator's small pool were lost, so no block counted as a hole. Such a pool now gives `Lost` entries, and a pool that is really full gives ENOSPC.
 
 A later seed showed a second wait: the read of a corrupt block waited for an ejected, paused replica, which might have had the last copy. The two invariants conflict there.
-The owner's own reads now wait 500 ms for a replica that writes do without, and only after another copy has proved corrupt.
+After another copy has proved corrupt, the owner's own read now waits for a silent replica only as long as a write waits for a required one: 600 ms or more, and at most an eighth of the I/O timeout.
+My first rule was a fixed 500 ms, and only for replicas that writes do without. Three seeds in 6,000 refuted it: an I/O timeout of 500 ms, and members with hung disks, which only a write ejects.
 
 ## The oracle
 

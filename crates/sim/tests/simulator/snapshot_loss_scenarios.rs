@@ -434,6 +434,20 @@ fn overwrite_of_a_lost_block_does_not_wait_for_a_paused_replica() {
     assert_eq!(script.list_lost_extents(), [[Extent::from_block(1)]]);
 }
 
+/// Such members still confirm reads, so nothing ejects them before the first write.
+#[test]
+fn overwrite_of_a_corrupt_block_reaches_the_order_despite_hung_disks() {
+    let mut script = Script::start_with_snapshot();
+    script.lose_blocks(&[1]);
+    script.write_block(0);
+    let sequence = script.get_summary(A).sequence;
+    for node in [B, C] {
+        script.inject_fault(Fault::SetDiskHung(node, true));
+    }
+    script.submit_write(1);
+    script.wait_until("a write on A", |script| script.get_summary(A).sequence > sequence);
+}
+
 #[test]
 fn copy_of_the_directory_has_every_snapshot() {
     let mut script = Script::start_with_snapshot();

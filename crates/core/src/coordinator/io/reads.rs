@@ -34,9 +34,11 @@ use crate::{
 const MAX_SENT_BLOCKS: u64 = 2048;
 /// For how long reads avoid a replica after it was slow to answer one.
 const SLOW_REPLICA_DELAY: Duration = Duration::from_secs(2);
-/// For how long the owner's own read of a corrupt block waits for a replica that writes do without.
-/// That may have the last copy, but a client's write is waiting for the read.
-const LAGGING_REPLICA_TIMEOUT: Duration = Duration::from_millis(500);
+/// The owner's own read of a corrupt block waits this many failure timeouts for a silent replica.
+/// That may have the last copy, but a client's write is waiting, and only a write ejects a hung disk.
+const SILENT_REPLICA_MULTIPLE: u32 = 4;
+/// It waits at most this fraction of the I/O timeout, since one copy can need several such reads.
+const IO_TIMEOUT_DIVISOR: u32 = 8;
 
 #[derive(Clone, Hash)]
 enum Purpose {
@@ -276,17 +278,16 @@ impl Reads {
         if !read.excluded_nodes.is_empty() {
             read.exhaustion_time.get_or_insert(now);
         }
-        let is_overdue = read.exhaustion_time.is_some_and(|it| now >= it + LAGGING_REPLICA_TIMEOUT)
-            && matches!(read.purpose, Purpose::Client { serial, .. } if requests.is_own(serial));
-        let is_needed_by_writes = |session: &Session| {
-            !volume.can_acknowledge()
-                || volume.get_reader(session).is_some() && volume.is_awaited(session)
-        };
+        let timeout = (volume.get_failure_timeout() * SILENT_REPLICA_MULTIPLE)
+            .min(volume.context.config.io_timeout / IO_TIMEOUT_DIVISOR);
+        let is_overdue = read.exhaustion_time.is_some_and(|time| now >= time + timeout)
+            && matches!(read.purpose, Purpose::Client { serial, .. } if requests.is_own(serial))
+            && volume.can_acknowledge();
         let may_have_copy = |session: &Session| {
             (volume.is_head_member(session) || get_trailing_follower(volume, session).is_some())
                 && !read.excluded_nodes.contains(&session.node)
                 && !volume.is_waiting_for_resync(session)
-                && (!is_overdue || is_needed_by_writes(session))
+                && !is_overdue
         };
         if read.excluded_nodes.is_empty() || volume.sessions.iter().any(may_have_copy) {
             self.unsent.push_front(id);

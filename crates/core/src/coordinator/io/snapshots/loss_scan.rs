@@ -112,9 +112,12 @@ impl Pass {
             Step::Reading { read, pages } => {
                 let contents = read.poll_contents(io)?.unwrap_or_default();
                 for (map_block, content) in std::mem::take(pages).into_iter().zip(contents) {
-                    let page =
-                        content.map_or_else(MapPage::new_lost, |it| MapPage::from_block(&it));
-                    self.apply_page(io, map_block, &page);
+                    self.unread_pages.remove_range(map_block..map_block + 1);
+                    // A silent replica may have the page. If none does, another scan follows.
+                    let lost_page = io.losses.is_lost(map_block).then(MapPage::new_lost);
+                    if let Some(page) = content.as_deref().map(MapPage::from_block).or(lost_page) {
+                        self.apply_page(io, map_block, &page);
+                    }
                 }
             }
         }
@@ -123,7 +126,6 @@ impl Pass {
     }
 
     fn apply_page(&mut self, io: &SnapshotIo, map_block: u64, page: &MapPage) {
-        self.unread_pages.remove_range(map_block..map_block + 1);
         let map = io.area.get_map(self.directory.0[self.layer_index].slot);
         for (block, entry) in page.iterate_entries(map_block - map.start) {
             if entry == SavedBlock::Lost

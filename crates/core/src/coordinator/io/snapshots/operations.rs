@@ -110,10 +110,10 @@ impl SnapshotIo<'_> {
         Some(answer)
     }
 
-    /// Returns whether every assigned replica serves reads promptly, so that none holds an unseen copy.
-    pub fn has_all_replicas(&self) -> bool {
-        let volume = &*self.volume;
-        volume.sessions.iter().all(|it| volume.get_reader(it).is_some() && volume.is_awaited(it))
+    /// Returns whether every assigned replica has been asked for `block`, and has no valid copy.
+    pub fn is_lost_on_all_replicas(&self, block: u64) -> bool {
+        self.losses.is_lost(block)
+            && self.volume.sessions.iter().all(|session| self.volume.get_reader(session).is_some())
     }
 
     /// Returns a number that no other call returns, in this owner or another. It is never 0.

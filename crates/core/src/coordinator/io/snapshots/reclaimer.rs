@@ -139,7 +139,11 @@ impl Reclaimer {
             }
             Stage::Reading { ref mut read, page_index } => match read.poll_contents(io)? {
                 // No client waits for a merge, so it gives up no page that an absent replica may have.
-                Ok(pages) if pages.iter().all(Option::is_some) || io.has_all_replicas() => {
+                Ok(pages)
+                    if (self.list_pages(&io.area, page_index).into_iter().zip(&pages)).all(
+                        |(block, page)| page.is_some() || io.is_lost_on_all_replicas(block),
+                    ) =>
+                {
                     let writes = self.merge_page(&io.area, page_index, pages);
                     let (serial, page_index) = (io.start_writes(writes), Some(page_index));
                     return Some(Stage::Writing { serial, page_index });
@@ -158,7 +162,14 @@ impl Reclaimer {
         Some(Stage::Paused { resume_time: io.volume.context.get_time() + STEP_PAUSE })
     }
 
-    /// `pages` has the pages of the deleted snapshot, its predecessor and `successors`. An entry is
+    /// Returns the pages of the deleted snapshot, its predecessor and `successors`.
+    fn list_pages(&self, area: &SnapshotArea, page_index: u64) -> Vec<u64> {
+        let Goal::Merge { slot, predecessor } = self.goal else { return Vec::new() };
+        let slots = [slot].into_iter().chain(predecessor).chain(self.successors.iter().copied());
+        slots.map(|slot| area.get_map_block(slot, page_index)).collect()
+    }
+
+    /// `pages` has the contents of `list_pages`, or `None` for each that is lost. An entry is
     /// added before it is removed, and removed before its block is trimmed, so every prefix of the
     /// result is safe. The pool blocks that a lost page named stay allocated until the sweep.
     fn merge_page(
@@ -217,12 +228,11 @@ impl Reclaimer {
             return;
         }
         let (area, next_block) = (io.area, self.unmerged_pages.iterate_from(0).next());
-        if let (Some(block), Goal::Merge { slot, predecessor }) = (next_block, self.goal) {
+        if let (Some(block), Goal::Merge { slot, .. }) = (next_block, self.goal) {
             let page_index = block - area.get_map(slot).start;
             if !is_page_used(page_index) {
                 self.unmerged_pages.remove_range(block..block + 1);
-                let slots = [slot].into_iter().chain(predecessor).chain(self.successors.clone());
-                let read = BlockRead::start(io, slots.map(|it| area.get_map_block(it, page_index)));
+                let read = BlockRead::start(io, self.list_pages(&area, page_index));
                 self.stage = Stage::Reading { read, page_index };
             }
         } else if !self.unsearched.is_empty() {
