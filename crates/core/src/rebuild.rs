@@ -186,10 +186,7 @@ fn build_record(input: &RebuildInput, head: Candidate) -> VolumeRecord {
     let area = replicas.iter().find_map(|details| details.volume.snapshot_area);
     rebuilt.volume.snapshot_area = rebuilt.volume.snapshot_area.or(area);
     if rebuilt.volume.snapshot_area.is_some() {
-        let known_epoch = record.map_or(0, |record| record.last_forced_epoch);
-        rebuilt
-            .snapshots
-            .note_rebuild(Some(rebuilt.last_forced_epoch).filter(|&it| it > known_epoch));
+        rebuilt.snapshots.note_rebuild();
     }
     // A restored record that has missed an owner may name clients that were displaced since.
     if record.is_some_and(|record| record.epoch < newest.fence.epoch) {

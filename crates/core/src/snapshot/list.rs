@@ -151,7 +151,7 @@ impl SnapshotList {
     }
 
     /// Drops the requests, which may have been answered since a backup.
-    pub fn note_rebuild(&mut self, _: Option<u64>) {
+    pub fn note_rebuild(&mut self) {
         self.requests.clear();
         self.request_confirmation();
     }

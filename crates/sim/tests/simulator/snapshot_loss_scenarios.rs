@@ -88,7 +88,7 @@ impl Script {
     fn rebuild_lost_record(&mut self) {
         self.crash_writer();
         self.update_record(|record| record.snapshots = Default::default());
-        self.update_record(|record| record.snapshots.note_rebuild(None));
+        self.update_record(|record| record.snapshots.note_rebuild());
         self.attach_writer();
     }
 
@@ -137,26 +137,31 @@ fn damage_survives_a_repeated_promotion_and_a_rebuild() {
     script.assert_deletion_recovers();
 }
 
-/// The owner has no session with C when it repeats the swap that commits the promotion.
+/// The owner has no session with C when it repeats the swap that commits the promotion. After a
+/// restart of etcd it repeats no swap, and the operator's second promotion is the first to commit.
 #[test]
 fn damage_is_recorded_although_etcd_and_the_node_restart_during_the_promotion() {
-    let mut script = Script::start_with_partial_replica();
-    script.host += 1;
-    expect_no_violation(script.simulation.start_owner(script.host, Some(C)));
-    script.wait_until("the proposal", |script| script.get_summary(C).prepared.is_some());
-    script.cut_off_host(script.host, &[Process::Metadata]);
-    script.run_for(SECOND / 10);
-    script.inject_fault(Fault::KillNode(C));
-    script.simulation.cluster.restart_metadata();
-    script.run_for(10 * SECOND);
-    script.reconnect_host(script.host, &[Process::Metadata]);
-    script.run_for(5 * SECOND);
-    script.start_nodes(&[C]);
-    script.run_for(5 * SECOND);
-    assert!(script.get_record().last_forced_epoch > 0);
-    script.crash_writer();
-    script.force_promote(C);
-    assert_eq!(script.list_damage(), [true]);
+    for restarts_etcd in [false, true] {
+        let mut script = Script::start_with_partial_replica();
+        script.host += 1;
+        expect_no_violation(script.simulation.start_owner(script.host, Some(C)));
+        script.wait_until("the proposal", |script| script.get_summary(C).prepared.is_some());
+        script.cut_off_host(script.host, &[Process::Metadata]);
+        script.run_for(SECOND / 10);
+        script.inject_fault(Fault::KillNode(C));
+        if restarts_etcd {
+            script.simulation.cluster.restart_metadata();
+        }
+        script.run_for(10 * SECOND);
+        script.reconnect_host(script.host, &[Process::Metadata]);
+        script.run_for(5 * SECOND);
+        script.start_nodes(&[C]);
+        script.run_for(5 * SECOND);
+        assert_eq!(script.get_record().last_forced_epoch > 0, !restarts_etcd);
+        script.crash_writer();
+        script.force_promote(C);
+        assert_eq!(script.list_damage(), [true]);
+    }
 }
 
 #[test]
