@@ -76,6 +76,21 @@ gateway had its entry replaced, and if that connection was then refused, it had 
 also found one in the new code: a second TCP client's clean close ended the attachment of a suspended first one.
 Reading found that `share --revoke` left two writers on one socket.
 
+A model-labelled review of these fixes found four more faults:
+
+- A fence that held everywhere also locked out `127.0.0.1` on every other host, so a guest on loopback TCP could not restart
+  elsewhere. Putting the host into the identity would have made each running guest a new client at the upgrade. The entry
+  holds the host's boot id instead, which only the lookup on other gateways uses.
+- The numbered socket name ended in `.new`, and the AppArmor rule had become `*.sock`. In `security/apparmor/af_unix.c` the
+  check uses the listener's bound path, so such kernels would have refused every guest. This was not run under AppArmor.
+- `volume delete` ignored an unconfirmed revocation, so that it would work with all nodes lost. `node remove` now covers that.
+- A repeated detach failed once the gateway had confirmed the first. Accepting any unknown id would hide a typing error while
+  the guest keeps writing, so the record keeps the last 16 detached ids.
+
+Two limits of the keepalive probe remain, both from reading. A socket that a client closed during a partition answers until its
+FIN is retransmitted, so a guest that restarts just then is read-only. And a tool that only reads holds the writable connection if it
+connects before a guest with the same identity.
+
 ## Simulation
 
 The replication's simulator has one oracle per volume id, and this fault spans two volumes of one name. So

@@ -92,7 +92,8 @@ impl Connection {
         self.is_closed.load(Ordering::SeqCst)
     }
 
-    /// Makes the kernel probe the client's host every second. Returns the time since its last answer.
+    /// Makes the kernel send a keepalive probe once the client's host has been silent for a second.
+    /// While data is unacknowledged, retransmissions replace it. Returns the age of the last answer.
     pub fn probe_client(&self) -> io::Result<Duration> {
         set_tcp_keepidle(&self.socket, Duration::from_secs(1))?;
         read_acknowledgement_age(self.socket.as_fd())

@@ -1,5 +1,7 @@
 //! The identity and the exit of a client process, from `/proc`.
 
+use std::sync::LazyLock;
+
 use mirrorvol_core::attachment::ProcessIdentity;
 use procfs::{ProcError, ProcResult, process::Process, sys::kernel::random};
 use rustix::{
@@ -10,6 +12,12 @@ use tokio::task::spawn_blocking;
 
 /// The `start_ticks` of a process that `/proc` does not show.
 const UNKNOWN_START_TICKS: u64 = 0;
+
+/// Returns an empty string if `/proc` has none, so that all such hosts count as one.
+pub fn get_boot_id() -> &'static str {
+    static BOOT_ID: LazyLock<String> = LazyLock::new(|| random::boot_id().unwrap_or_default());
+    &BOOT_ID
+}
 
 /// Returns `None` if no running process has `pid`.
 fn read_identity(pid: i32) -> ProcResult<Option<ProcessIdentity>> {

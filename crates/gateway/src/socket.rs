@@ -41,7 +41,8 @@ impl SocketFile {
         let wrap_error = |cause| SocketError::Io(path.to_owned(), cause);
         // A client could not connect to a longer path than `bind` accepts.
         SocketAddr::from_pathname(path).map_err(wrap_error)?;
-        let temporary_name = format!("{}.new", NEXT_NUMBER.fetch_add(1, Ordering::Relaxed));
+        // AppArmor checks a client's rule against this name, so it needs the suffix of `path`.
+        let temporary_name = format!("new-{}.sock", NEXT_NUMBER.fetch_add(1, Ordering::Relaxed));
         let mut socket = Self::bind(&path.with_file_name(temporary_name), mode).await?;
         // Unlike a rename, this fails if another listener has `path`.
         fs::hard_link(&socket.path, path).map_err(wrap_error)?;

@@ -128,9 +128,6 @@ async fn delete_volume(
                 if record.volume.id == id { record.detach_clients(None) } else { Ok(()) }
             };
             change_clients(&context, &name, detach).await?;
-            // The deletion must work while the gateway and the nodes are down. A client that is
-            // still served reaches only the replicas that are about to be deleted.
-            enforce_revocations(&context, &name, None).await?.ok();
             context.read_volume(&name).await?
         } else {
             read_detached_volume(&context, &name).await?
@@ -150,7 +147,16 @@ async fn delete_volume(
             );
             return Err(Failure::new(ErrorCode::Conflict, message));
         }
-        if stored.record.volume.id != id || delete_record(&context, &stored).await? {
+        if stored.record.volume.id != id {
+            return Ok(Json(Empty {}));
+        }
+        if stored.record.is_deletion_awaiting_revocation() {
+            enforce_revocations(&context, &name, None).await?.map_err(|mut failure| {
+                failure.0.message +=
+                    ". If its nodes are lost for good, run `mirrorvol node remove` for each first";
+                failure
+            })?;
+        } else if delete_record(&context, &stored).await? {
             return Ok(Json(Empty {}));
         }
     }

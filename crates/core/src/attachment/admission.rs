@@ -75,6 +75,8 @@ pub(super) fn can_coexist(permit: &[Name], first: &Name, second: &Name) -> bool 
 
 pub(super) struct Applicant<'a> {
     pub gateway: &'a Name,
+    /// The boot id of the gateway's host.
+    pub boot_id: &'a str,
     pub client: &'a ClientIdentity,
     /// The id of the attachment, if the client needs a new one.
     pub new_id: AttachmentId,
@@ -88,7 +90,7 @@ pub(super) fn admit_client(
     applicant: &Applicant,
     live_gateways: &LiveGateways,
 ) -> Result<(), Refusal> {
-    let Applicant { gateway, client, new_id, .. } = *applicant;
+    let Applicant { gateway, boot_id, client, new_id, .. } = *applicant;
     let is_explicit = matches!(client, ClientIdentity::Explicit { .. });
     let reserved = record.reserved_gateway.clone().filter(|other| other != gateway);
     let existing = record.attachments.find_by_client(gateway, client);
@@ -98,7 +100,7 @@ pub(super) fn admit_client(
         (Some(AttachmentState::Active), _) => {}
         (Some(AttachmentState::Suspended), Some(other)) => return Err(Refusal::Reserved(other)),
         (Some(AttachmentState::Suspended), None) => record.attachments.resume_entries(gateway),
-        (None, _) if record.attachments.is_fenced(client) => return Err(Refusal::Fenced),
+        (None, _) if record.attachments.is_fenced(client, boot_id) => return Err(Refusal::Fenced),
         (None, _) if is_explicit => return Err(Refusal::Detached),
         (None, Some(other)) if is_live(live_gateways, &other) => {
             return Err(Refusal::Reserved(other));
@@ -110,9 +112,13 @@ pub(super) fn admit_client(
             record.insert_attachment(attachment);
         }
     }
-    if !is_explicit && record.attachments.find_exclusive_writer(gateway).is_none() {
-        record.attachments.edit_entry(id).expect("the client is attached").access =
-            Access::ReadWrite;
+    let is_writer = !is_explicit && record.attachments.find_exclusive_writer(gateway).is_none();
+    let entry = record.attachments.edit_entry(id).expect("the client is attached");
+    if is_writer {
+        entry.access = Access::ReadWrite;
+    }
+    if matches!(client, ClientIdentity::Network { address, .. } if address.is_loopback()) {
+        entry.loopback_boot_id = Some(boot_id.to_owned());
     }
     Ok(())
 }

@@ -11,6 +11,9 @@ use crate::{
     record::VolumeRecord,
 };
 
+/// Bounds the size of a volume's record.
+const MAX_DETACHED_ID_COUNT: usize = 16;
+
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
 pub enum CommandError {
     #[error("it has {0}, and no migration permit names both gateways")]
@@ -55,13 +58,15 @@ impl VolumeRecord {
 
     /// `volume detach`: fences the client of attachment `id`, or all clients.
     pub fn detach_clients(&mut self, id: Option<AttachmentId>) -> Result<(), CommandError> {
-        // A command that has failed to enforce the revocation can be repeated.
-        let is_known = |id| {
-            self.attachments.find_by_id(id).is_some()
-                || self.attachments.revocations.iter().any(|revocation| revocation.id == id)
-        };
-        if let Some(id) = id.filter(|&id| !is_known(id)) {
-            return Err(CommandError::UnknownAttachment(id));
+        if let Some(id) = id.filter(|id| !self.attachments.detached_ids.contains(id)) {
+            let is_known = self.attachments.find_by_id(id).is_some()
+                || self.attachments.revocations.iter().any(|revocation| revocation.id == id);
+            if !is_known {
+                return Err(CommandError::UnknownAttachment(id));
+            }
+            let detached_ids = &mut self.attachments.detached_ids;
+            detached_ids.insert(0, id);
+            detached_ids.truncate(MAX_DETACHED_ID_COUNT);
         }
         self.revoke_attachments(|it| it.fence_entries(|entry| id.is_none_or(|id| entry.id == id)));
         Ok(())

@@ -12,6 +12,7 @@ use super::{
 };
 use crate::{
     id::{AttachmentId, Name},
+    lineage::Generation,
     record::{Availability, VolumeRecord},
 };
 
@@ -87,6 +88,20 @@ impl VolumeRecord {
             .filter(move |it| id.is_none_or(|id| it.id == id) && self.is_revocation_pending(it))
     }
 
+    /// Returns whether a client could have writes acknowledged after the volume's deletion. Removed
+    /// nodes do not count, or a volume that has lost its gateway and its nodes could not be deleted.
+    pub fn is_deletion_awaiting_revocation(&self) -> bool {
+        let has_write_quorum = self.head.as_ref().is_none_or(|head| {
+            self.iter_assigned_members(head).count() >= head.count_write_quorum()
+        });
+        has_write_quorum && self.iter_pending_revocations(None).next().is_some()
+    }
+
+    fn iter_assigned_members<'a>(&self, head: &'a Generation) -> impl Iterator<Item = &'a Name> {
+        let nodes = head.members.iter().map(|member| &member.node);
+        nodes.filter(|node| self.find_assignment(node).is_some())
+    }
+
     /// Decides how the revocation of attachment `id`, or all of them, can take effect.
     pub fn plan_enforcement(&self, id: Option<AttachmentId>) -> Enforcement {
         let mut pending = self.iter_pending_revocations(id).peekable();
@@ -115,10 +130,8 @@ impl VolumeRecord {
         match (availability, &self.head) {
             (Availability::Starting | Availability::MetadataOutdated { .. }, _) => false,
             (Availability::Unavailable { waiting_for }, Some(head)) => {
-                let nodes = head.members.iter().map(|member| &member.node);
-                let fenced_nodes = nodes.filter(|node| {
-                    self.find_assignment(node).is_some() && !waiting_for.contains(node)
-                });
+                let fenced_nodes =
+                    self.iter_assigned_members(head).filter(|node| !waiting_for.contains(node));
                 fenced_nodes.count() >= head.count_takeover_quorum()
             }
             _ => true,

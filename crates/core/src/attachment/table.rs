@@ -96,12 +96,16 @@ pub struct Attachment {
     /// Oldest first. Each stays until it has closed its last connection, or has exited without one.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub writers: Vec<SocketWriter>,
+    /// For a client with a loopback address, the boot id of the gateway's host at its last admission.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub loopback_boot_id: Option<String>,
 }
 
 impl Attachment {
     pub fn new(id: AttachmentId, gateway: Name, client: ClientIdentity, access: Access) -> Self {
         let state = AttachmentState::Active;
-        Self { id, gateway, client, access, state, socket: None, writers: Vec::new() }
+        let (socket, writers, loopback_boot_id) = Default::default();
+        Self { id, gateway, client, access, state, socket, writers, loopback_boot_id }
     }
 
     /// Describes the client, and the processes that write through its socket.
@@ -158,6 +162,10 @@ pub struct Attachments {
     pub(super) last_rebuild_epoch: u64,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub(super) revocations: Vec<Revocation>,
+    /// The ids that `volume detach` was last given, newest first. A command that failed before its
+    /// revocation was confirmed can so be repeated, while a mistyped id is refused.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub(super) detached_ids: Vec<AttachmentId>,
 }
 
 impl Attachments {
@@ -182,10 +190,13 @@ impl Attachments {
         self.entries.iter().find(|entry| entry.gateway == *gateway && entry.client == *client)
     }
 
-    /// A client that is fenced on one gateway may be able to reach any other.
-    pub(super) fn is_fenced(&self, client: &ClientIdentity) -> bool {
-        let mut entries = self.entries.iter();
-        entries.any(|entry| entry.client == *client && entry.state == AttachmentState::Fenced)
+    /// A client that is fenced on one gateway may be able to reach any other. A loopback address
+    /// names a different client on each host, and `boot_id` identifies the caller's.
+    pub(super) fn is_fenced(&self, client: &ClientIdentity, boot_id: &str) -> bool {
+        self.entries.iter().any(|entry| {
+            (&entry.client, entry.state) == (client, AttachmentState::Fenced)
+                && entry.loopback_boot_id.as_ref().is_none_or(|other| other == boot_id)
+        })
     }
 
     pub fn is_empty(&self) -> bool {

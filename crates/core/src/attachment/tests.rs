@@ -47,7 +47,7 @@ fn admit_process(record: &mut VolumeRecord, gateway: &str, pid: i32) -> Result<A
         &ClientIdentity::Process(ProcessIdentity { boot_id: "b".into(), pid, start_ticks: 1 });
     record.version += 1;
     let (gateway, new_id) = (&parse_name(gateway), AttachmentId(record.version));
-    let applicant = Applicant { gateway, client, new_id, has_awaited_restart: false };
+    let applicant = Applicant { gateway, boot_id: "b", client, new_id, has_awaited_restart: false };
     admit_client(record, &applicant, &list_live_gateways(record, gateway))?;
     Ok(record.attachments.find_by_client(gateway, client).unwrap().access)
 }
@@ -153,6 +153,31 @@ fn takeover_fences_former_owners_only_with_a_member_of_every_write_quorum() {
         record.head = Some(Generation { quorum, ..head.clone() });
         let availability = Availability::Unavailable { waiting_for: nodes[..absent_count].into() };
         assert_eq!(record.has_fenced_former_owners(&availability), expected, "{availability:?}");
+    }
+}
+
+#[test]
+fn fence_of_a_tcp_client_holds_on_another_host_unless_its_address_is_a_loopback_address() {
+    for (address, boot_id, expected) in [
+        ("10.0.0.1", "second", Err(Refusal::Fenced)),
+        ("127.0.0.1", "first", Err(Refusal::Fenced)),
+        ("127.0.0.1", "second", Ok(())),
+        ("::1", "second", Ok(())),
+    ] {
+        let client =
+            &ClientIdentity::Network { address: address.parse().unwrap(), certificate: None };
+        let admit = |record: &mut VolumeRecord, gateway, boot_id, id| {
+            let (gateway, new_id) = (&parse_name(gateway), AttachmentId(id));
+            let has_awaited_restart = false;
+            let applicant = Applicant { gateway, boot_id, client, new_id, has_awaited_restart };
+            admit_client(record, &applicant, &[])
+        };
+        let mut record = build_record(None);
+        admit(&mut record, "local", "earlier", 1).unwrap();
+        admit(&mut record, "local", "first", 2).unwrap();
+        record.detach_clients(None).unwrap();
+        assert_eq!(admit(&mut record, "local", "later", 3), Err(Refusal::Fenced));
+        assert_eq!(admit(&mut record, "other", boot_id, 4), expected, "{address} {boot_id}");
     }
 }
 

@@ -13,7 +13,10 @@ use mirrorvol_core::{
 use mirrorvol_metadata::{Error, GatewayRegistration, OrphanedFences, Stored, WriteOutcome};
 use tokio::time::timeout;
 
-use crate::{daemon::Gateway, process::list_exited};
+use crate::{
+    daemon::Gateway,
+    process::{get_boot_id, list_exited},
+};
 
 /// Just after a start, the registration completes sooner than the manager would read again.
 const REGISTRATION_TIMEOUT: Duration = Duration::from_millis(250);
@@ -51,7 +54,8 @@ async fn read_volume(
     if owner.is_none() || stored.as_ref().is_none_or(|stored| stored.record.owner != owner) {
         cluster_check?;
     }
-    let mut observation = Observation { rebuilt_at_ms, ..Observation::default() };
+    let boot_id = get_boot_id().to_owned();
+    let mut observation = Observation { rebuilt_at_ms, boot_id, ..Observation::default() };
     let Some(stored) = stored else {
         observation.exited_processes = list_exited(known).await;
         return Ok((

@@ -204,7 +204,7 @@ fn guest_of_a_deleted_volume_reaches_the_next_one_of_that_name_only_when_unfence
     let list_fences = || Disk::block_on(etcd.list_entries::<OrphanedFences>()).unwrap();
     assert_eq!(list_fences().len(), 1);
     drop(guest);
-    wait_until("the fence is dropped", || list_fences().pop().map_or(Ok(()), Err));
+    wait_until("the fence is dropped", || list_fences().pop().map(Box::new).map_or(Ok(()), Err));
     wait_until("the gateway's index is empty", || {
         let gateway = "gateway-0".parse().unwrap();
         let listing = async { etcd.watch_gateway_volumes(&gateway).receive_volumes().await };

@@ -7,10 +7,21 @@ use std::{
 
 use crate::{
     attachments::start_with_etcd_proxy,
+    attachments_explicit::get_socket,
     harness::{Guest, TestCluster, wait_until},
 };
 
 const UNCONFIRMED: &str = "may still use";
+const FORCED_DELETION: [&str; 5] = ["volume", "delete", "vm", "--yes", "--force"];
+
+/// Waits until `gateway-0` owns no volume, and checks that the request of `guest` gets no reply.
+fn wait_until_fenced(cluster: &TestCluster, guest: &Guest) {
+    wait_until("the gateway is fenced", || {
+        guest.assert_request_waits();
+        let count = cluster.read_metric("gateway-0", "mirrorvol_owned_volumes");
+        (count == 0).then_some(()).ok_or(count)
+    });
+}
 
 #[test]
 fn detach_fails_until_the_gateway_or_a_node_confirms_it() {
@@ -34,11 +45,7 @@ fn detach_fails_until_the_gateway_or_a_node_confirms_it() {
     cluster.kill(&["controller"]);
 
     guest.start_write(2);
-    wait_until("the gateway is fenced", || {
-        guest.assert_request_waits();
-        let count = cluster.read_metric("gateway-0", "mirrorvol_owned_volumes");
-        (count == 0).then_some(()).ok_or(count)
-    });
+    wait_until_fenced(&cluster, &guest);
     is_reachable.store(true, Ordering::SeqCst);
     let start_reader = || Guest::try_start(&read_only_uri, |command| command.arg("--read-only"));
     wait_until("a reader starts", start_reader).verify_block(1);
@@ -87,4 +94,56 @@ fn detach_of_a_reader_fails_rather_than_stop_a_writer_whose_gateway_cannot_reach
     cluster.assert_refused(&detach, UNCONFIRMED);
     guest.write_block(2);
     reader.verify_block(2);
+}
+
+#[test]
+fn repeated_detach_succeeds_after_the_gateway_has_confirmed_it_late() {
+    let (cluster, is_reachable) = start_with_etcd_proxy();
+    let guest = Guest::start(&cluster.create_attachment("vm", "gateway-0", &[]).1);
+    let (id, uri) = cluster.create_attachment("vm", "gateway-0", &["--read-only"]);
+    let detach = ["volume", "detach", "vm", "--attachment", &id];
+
+    is_reachable.store(false, Ordering::SeqCst);
+    cluster.assert_refused(&detach, UNCONFIRMED);
+    is_reachable.store(true, Ordering::SeqCst);
+    let socket = get_socket(&uri);
+    wait_until("the socket is removed", || (!socket.exists()).then_some(()).ok_or(socket));
+    // The first call may still precede the gateway's confirmation, and the second cannot.
+    for _ in 0..2 {
+        cluster.run(&detach);
+    }
+    guest.write_block(1);
+}
+
+#[test]
+fn deletion_fails_until_the_gateway_or_a_node_confirms_the_detach() {
+    let (cluster, is_reachable) = start_with_etcd_proxy();
+    let guest = Guest::start(&cluster.create_attachment("vm", "gateway-0", &[]).1);
+    guest.write_block(1);
+
+    is_reachable.store(false, Ordering::SeqCst);
+    let nodes = cluster.select_processes("node");
+    nodes.iter().for_each(|node| cluster.pause_all_threads(node.name.as_str()));
+    cluster.assert_refused(&FORCED_DELETION, UNCONFIRMED);
+    cluster.assert_refused(&["volume", "delete", "vm", "--yes"], UNCONFIRMED);
+    cluster.resume(&["node"]);
+    cluster.run(&FORCED_DELETION);
+    cluster.kill(&["controller"]);
+
+    guest.start_write(2);
+    wait_until_fenced(&cluster, &guest);
+}
+
+#[test]
+fn volume_whose_gateway_and_nodes_are_lost_is_deleted_after_the_removal_of_its_nodes() {
+    let cluster = TestCluster::start_for_guests();
+    let guest = Guest::start(&cluster.create_attachment("vm", "gateway-0", &[]).1);
+    guest.write_block(1);
+    let replicas = cluster.get_status("vm").replicas;
+    cluster.kill(&["gateway-0", "node"]);
+    cluster.assert_refused(&FORCED_DELETION, "mirrorvol node remove");
+    for replica in replicas {
+        cluster.run(&["node", "remove", replica.node.as_str(), "--yes"]);
+    }
+    cluster.run(&FORCED_DELETION);
 }

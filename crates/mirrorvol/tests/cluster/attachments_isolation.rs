@@ -41,3 +41,17 @@ fn socket_table_of_the_kernel_does_not_show_the_name_of_an_attachment() {
     assert!(table.contains(get_socket(&uri).parent().unwrap().to_str().unwrap()));
     assert!(!table.contains(&id));
 }
+
+/// AppArmor checks the path of the listener's `bind` call, and not the one that a client connects to.
+#[test]
+fn apparmor_rule_covers_the_path_to_which_the_socket_of_an_attachment_is_bound() {
+    let rules = include_str!("../../../../packaging/apparmor/mirrorvol");
+    let pattern = rules.lines().find_map(|line| line.strip_prefix("/run/mirrorvol/nbd.sock.d/*"));
+    let suffix = pattern.unwrap().strip_suffix(" rw,").unwrap();
+    let cluster = TestCluster::start_for_guests();
+    let (_, uri) = cluster.create_attachment("vm", "gateway-0", &[]);
+    let directory = get_socket(&uri).parent().unwrap().to_str().unwrap();
+    let table = fs::read_to_string("/proc/net/unix").unwrap();
+    let row = table.lines().find(|row| row.contains(directory)).unwrap();
+    assert!(row.ends_with(suffix), "{row}");
+}

@@ -13,7 +13,7 @@ use zerocopy::IntoBytes;
 
 use crate::{
     harness::{Disk, Guest, MIB, TestCluster, Topology, wait_until},
-    raw_nbd::LOOPBACK_TCP_OPTION,
+    raw_nbd::{LOOPBACK_TCP_OPTION, RawClient},
 };
 
 /// Returns a cluster with the volume `vm`, and its TCP URI on each of two gateways.
@@ -77,16 +77,20 @@ fn second_tcp_client_of_one_address_reads_until_the_first_has_left() {
 #[test]
 fn tcp_client_that_lost_its_connection_gets_a_writable_one_after_that_has_ended() {
     let (cluster, [uri, _]) = start_cluster(&["--set=gateway.tcp_timeout=3s"]);
-    let _lost_stream = open_partitioned_connection(cluster.get_tcp_address("gateway-0"));
+    let mut lost_stream = open_partitioned_connection(cluster.get_tcp_address("gateway-0"));
     let guest = wait_until("the client reconnects", || {
         let result = Guest::try_start(&uri, |command| command);
         result.inspect_err(|output| assert!(output.contains("earlier connection"), "{output}"))
     });
     guest.write_block(1);
+    // The socket drops only the packets that it receives, so this write reaches the gateway's host.
+    let header = RawClient::build_request(CMD_WRITE, 0, 0, 512);
+    lost_stream.write_all(&[header.as_bytes(), &[2; 512]].concat()).unwrap();
     wait_until("the lost connection is closed", || {
         let count = cluster.read_metric("gateway-0", "mirrorvol_nbd_connections");
         (count == 1).then_some(()).ok_or(count)
     });
+    guest.verify_block(1);
 }
 
 #[test]

@@ -7,7 +7,7 @@ use mirrorvol_core::{
 };
 
 use super::{
-    GATEWAY_COUNT, Run,
+    GATEWAY_COUNT, Run, World,
     controller::{Promise, permits_several_writers},
     guest::{Guest, Socket, build_process},
 };
@@ -100,7 +100,6 @@ impl Run {
         let is_revoking = record.iter_pending_revocations(None).next().is_some();
         world.is_sharing_in_effect =
             record.attachments.is_shared() || (world.is_sharing_in_effect && is_revoking);
-        world.has_had_sharing |= world.is_sharing_in_effect;
         if world.is_sharing_in_effect || permits_several_writers(record) {
             world.oracle.permit_running_writers();
         }
@@ -238,8 +237,17 @@ impl Run {
             }
             Disruption::DeleteVolume => {
                 self.detach_clients(None);
-                self.controller = Default::default();
-                self.controller.fence_owner(&mut self.world);
+                let is_blocked = |world: &World| {
+                    let record = world.metadata.get_record();
+                    record.is_some_and(VolumeRecord::is_deletion_awaiting_revocation)
+                };
+                if is_blocked(&self.world) {
+                    self.controller.fence_owner(&mut self.world);
+                }
+                if is_blocked(&self.world) {
+                    return;
+                }
+                self.controller.commands.clear();
                 if let Some((.., Promise::Detached(guests))) = self.last_detach.take() {
                     self.world.oracle.note_detach(&guests);
                 }

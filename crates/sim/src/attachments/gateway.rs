@@ -33,7 +33,7 @@ const IO_TIMEOUT: Duration = Duration::from_secs(5);
 /// A request to the metadata store, or its answer in transit.
 enum Call {
     Read,
-    ReadAnswer(StoredVolume, Observation),
+    ReadAnswer(StoredVolume, Box<Observation>),
     Swap(i64, Box<VolumeRecord>),
     SwapAnswer(SwapOutcome),
 }
@@ -247,8 +247,10 @@ impl GatewayProcess {
         match self.call.take() {
             None => {}
             Some(Call::Read) => {
-                self.call =
-                    Some(Call::ReadAnswer(metadata.volume.clone(), self.observe_volume(world)));
+                self.call = Some(Call::ReadAnswer(
+                    metadata.volume.clone(),
+                    self.observe_volume(world).into(),
+                ));
             }
             Some(Call::Swap(revision, record)) => {
                 self.call = Some(Call::SwapAnswer(metadata.swap_record(revision, *record)));
@@ -256,7 +258,7 @@ impl GatewayProcess {
             Some(Call::ReadAnswer(volume, observation)) => {
                 // A watch that starts now first delivers the present record.
                 self.watched_revision = 0;
-                self.manager.handle_read(Ok((volume, observation)), now);
+                self.manager.handle_read(Ok((volume, *observation)), now);
             }
             Some(Call::SwapAnswer(outcome)) => self.manager.handle_swap_outcome(outcome, now),
         }
@@ -276,6 +278,7 @@ impl GatewayProcess {
         let socket = SocketState::Listening { path: String::new() };
         Observation {
             rebuilt_at_ms: Some(0),
+            boot_id: String::new(),
             is_registered: true,
             live_gateways: competitors
                 .into_iter()
@@ -336,6 +339,7 @@ impl GatewayProcess {
                     writers.map(|it| it.guest),
                 )?;
                 socket.access.set(Some(access));
+                socket.was_opened_while_shared.set(self.is_cached_record_shared());
                 if socket.is_duplicate {
                     // With a writable export it took the guest's role, which the gateway cannot notice.
                     let is_second = access == Access::ReadOnly
@@ -362,6 +366,10 @@ impl GatewayProcess {
         Ok(())
     }
 
+    fn is_cached_record_shared(&self) -> bool {
+        self.manager.get_record().is_some_and(|record| record.attachments.is_shared())
+    }
+
     /// No fault of the metadata store or the controller may close an attached client's connection.
     fn check_closure(&self, socket: &Socket, refusal: &Refusal, world: &mut World) -> CheckResult {
         let (name, client) = (&self.name, &socket.client);
@@ -378,8 +386,11 @@ impl GatewayProcess {
             && entry.is_some_and(|entry| {
                 entry.is_explicit() && entry.iter_processes().all(|it| it.pid != socket.guest)
             });
-        let has_lost_sharing =
-            world.has_had_sharing && is_unrecorded_writer && *refusal == Refusal::Fenced;
+        let has_lost_sharing = socket.was_opened_while_shared.get()
+            && !self.is_cached_record_shared()
+            && is_unrecorded_writer
+            && world.oracle.has_other_writer(socket.guest, name)
+            && *refusal == Refusal::Fenced;
         ensure!(
             !(is_accepted && is_attached) || was_suspended || has_lost_sharing,
             Unavailable,

@@ -34,6 +34,8 @@ pub struct Socket {
     pub access: Cell<Option<Access>>,
     pub close_cause: Cell<Option<CloseCause>>,
     pub is_abandoned: Cell<bool>,
+    /// The gateway knew the volume as shared when it accepted the connection.
+    pub was_opened_while_shared: Cell<bool>,
     /// A second TCP client with the identity of a guest. It disconnects once it has an export.
     pub is_duplicate: bool,
 }
@@ -53,6 +55,7 @@ impl Socket {
             access,
             close_cause,
             is_abandoned,
+            was_opened_while_shared: Cell::new(false),
             is_duplicate,
         }
     }

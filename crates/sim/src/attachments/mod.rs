@@ -50,7 +50,6 @@ struct World {
     /// A gateway may then see an attachment as suspended that is active again.
     has_had_takeover: bool,
     has_had_migration: bool,
-    has_had_sharing: bool,
     /// From `volume share` until its revocation has taken effect.
     is_sharing_in_effect: bool,
     last_id: u64,
@@ -91,7 +90,6 @@ pub fn run_attachment_seed(seed: u64, trace: Trace) -> (Outcome, Coverage) {
         oracle: Oracle::default(),
         has_had_takeover: false,
         has_had_migration: false,
-        has_had_sharing: false,
         is_sharing_in_effect: false,
         last_id: 0,
     };

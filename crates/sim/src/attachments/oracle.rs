@@ -98,6 +98,11 @@ impl Oracle {
         Ok(())
     }
 
+    /// Returns whether `gateway` has given a writable export to a guest other than `guest`.
+    pub fn has_other_writer(&self, guest: GuestId, gateway: &Name) -> bool {
+        self.writable_exports.iter().any(|(other, name)| *other != guest && name == gateway)
+    }
+
     pub fn note_unfence(&mut self) {
         self.unfenced_guests.extend(&self.running_guests);
     }

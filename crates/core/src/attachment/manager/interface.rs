@@ -56,6 +56,8 @@ impl StoredVolume {
 pub struct Observation {
     /// This gateway's own registration is present.
     pub is_registered: bool,
+    /// The boot id of this gateway's host.
+    pub boot_id: String,
     /// The registered gateways among `list_competitors`.
     pub live_gateways: Vec<(Name, Incarnation)>,
     /// Those that have exited, among `list_known_processes` and this gateway's entries.

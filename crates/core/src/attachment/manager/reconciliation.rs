@@ -270,6 +270,7 @@ impl AttachmentManager {
                 .any(|entry| entry.client == opening.client && entry.gateway != self.gateway);
             let applicant = Applicant {
                 gateway: &self.gateway,
+                boot_id: &observation.boot_id,
                 client: &opening.client,
                 new_id: opening.new_id,
                 has_awaited_restart: opening.has_awaited_restart(now),
