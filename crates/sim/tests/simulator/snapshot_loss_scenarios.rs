@@ -403,30 +403,36 @@ fn overwrite_of_a_lost_block_loses_only_that_block_of_the_snapshot() {
 #[test]
 fn write_continues_if_no_block_of_the_pool_is_known_to_be_free() {
     let mut script = Script::start_with_snapshot();
-    let area = script.get_area();
-    // A table page has 256 checksums. The first one also covers the directory and the maps.
-    let blocks = (area.first_block..area.end_block).step_by(256).skip(1);
-    let copies = Vec::from_iter(blocks.flat_map(|block| [A, B, C].map(|node| (node, block))));
-    script.corrupt_copies(&copies, Corruption::ChecksumSector);
+    let pool = script.get_area().get_pool();
+    script.corrupt_copies(&[A, B, C].map(|node| (node, pool.start)), Corruption::DataBit);
+    // No member's copy of these blocks is trusted, and only three members can verify them.
+    script.cut_power(&[C]);
+    script.update_record(|record| {
+        record.lost_blocks.conflicting_extents = vec![Extent::from_range(pool)];
+    });
     script.attach_writer();
     script.write_block(0);
+    script.wait_until("the report", |it| !it.get_record().snapshots.lost_ranges.is_empty());
+    assert_eq!(script.list_lost_extents(), [[Extent::from_block(0)]]);
+    script.start_nodes(&[C]);
+    script.wait_until_in_sync(&[A, B, C]);
     script.assert_deletion_recovers();
 }
 
 /// An allocation query that needs every member takes a second of simulated time.
 #[test]
 fn saving_a_block_does_not_wait_for_a_paused_member() {
-    let mut script = Script::start_with_snapshot();
-    script.inject_fault(Fault::SetPaused(Process::Node(C), true));
     let trim = OperationKind::WriteZeros { keep_allocated: false };
     for (kind, block_count) in [(OperationKind::Write, 1), (trim, 1024)] {
+        let mut script = Script::start_with_snapshot();
+        script.inject_fault(Fault::SetPaused(Process::Node(C), true));
         let start_time = script.simulation.get_time();
         let operation = Operation { kind, sectors: 0..block_count * BLOCK_SECTORS };
         let id = script.submit_operation(script.host, operation);
         assert!(script.wait_for_acknowledgement(id));
         assert!(script.simulation.get_time() - start_time < SECOND / 2);
+        assert_eq!(script.list_readable_blocks(0), [true; 3]);
     }
-    assert_eq!(script.list_readable_blocks(0), [true; 3]);
 }
 
 #[test]
@@ -435,7 +441,10 @@ fn overwrite_of_a_lost_block_does_not_wait_for_a_paused_replica() {
     script.lose_blocks(&[1]);
     script.inject_fault(Fault::SetPaused(Process::Node(C), true));
     script.write_block(0);
+    let start_time = script.simulation.get_time();
     script.write_block(1);
+    // The session with C ends only after 3 s.
+    assert!(script.simulation.get_time() - start_time < 2 * SECOND);
     assert_eq!(script.list_lost_extents(), [[Extent::from_block(1)]]);
 }
 
