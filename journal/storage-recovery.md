@@ -54,3 +54,13 @@ No write was lost, but recovery reversed its own decision. It now zeroes the hea
 
 Seed 14668521 deleted the log, cut the power while recovery wrote a new one, and later filled the disk. The new log had its length but not all of its pages, so the next recovery kept it, and a
 commit failed with ENOSPC. A preallocated file is now one page too long until its content is durable. Syncing before the last chunk would still let that chunk be torn.
+
+## A stamp that was only in the cache
+
+Seeds 2117 (`--snapshots`) and 408179 (`disk-faults`) failed with `LostDurableState`. A disk had reverted a table's header. A checkpoint was killed inside the write of its
+pending stamp, so the next recovery read a valid header from the page cache and found the replica intact. A power loss brought the old header back, and the second recovery found it damaged.
+No data was wrong, but the verdict depended on the cache. Recovery now syncs each file whose stamp is newer than the checkpoint. The other option, to let the oracle
+remember a damaged header until the next power loss, would have widened an exemption. The first guess, a lost write that the cache hides, was wrong: the simulated disk has no such fault.
+
+Seed 500565 (`space`) was the oracle's error. The log was removed, and another program took the reserve and then all free space, so no recovery could create a log.
+A refusal to start is now accepted if the missing part of the log and the watermark exceeds the free space plus the reserve.

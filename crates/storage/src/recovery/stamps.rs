@@ -4,7 +4,7 @@ use mirrorvol_core::{block::BlockHasher, id::VolumeId};
 
 use super::{Fault, OpenError, Recovery, check_frame, replay::Replay};
 use crate::{
-    disk::{Disk, FileId},
+    disk::{Disk, FileId, Operation},
     format::{
         Stamp,
         checkpoint::FileState,
@@ -43,9 +43,14 @@ impl<D: Disk> Recovery<'_, D> {
                         if file == FileId::Table(volume) {
                             files.merged_number = files.merged_number.max(merged_number);
                         }
+                        let known_count = survey.newer_stamps.len();
                         for stamp in pending.into_iter().chain([applied]).filter(is_newer) {
                             survey.newer_stamps.push(stamp);
                             state.stamp_policy = StampPolicy::Always;
+                        }
+                        if survey.newer_stamps.len() > known_count {
+                            // A killed checkpoint may have left this stamp only in a volatile cache.
+                            self.run_operation(Operation::Sync(file))?;
                         }
                     }
                     Some(_) => self.report.faults.push(Fault::OldFile(file)),

@@ -485,3 +485,34 @@ fn old_log_and_watermark_do_not_hide_a_checkpoint_that_merges_checksums() {
     }
     assert!(changed_count > 3, "changed_count={changed_count}");
 }
+
+/// The stamp write of a killed checkpoint can replace a damaged header in the page cache only.
+#[test]
+fn power_loss_does_not_damage_a_replica_that_the_last_recovery_found_intact() {
+    let mut intact_count = 0;
+    let mut store = build_store();
+    store.write_blocks(VOLUMES[0], 2..16);
+    store.run_checkpoint();
+    store.write_blocks(VOLUMES[0], 0..2);
+    store.disk.overwrite_bytes(FileId::Table(VOLUMES[0]), 0, &[0; 512]);
+    let old_count = store.engine.get_statistics().checkpoint_count;
+    while store.engine.get_statistics().checkpoint_count == old_count {
+        store.now += store.config.idle_timeout;
+        store.drive();
+        for seed in 0..20 {
+            let mut disk = store.disk.clone();
+            disk.set_seed(seed);
+            disk.kill_process();
+            let recover_disk = |disk: &mut _| {
+                Engine::open(disk, build_small_config(), &build_identity(), 1).unwrap().1
+            };
+            if recover_disk(&mut disk).damaged_volumes.is_empty() {
+                intact_count += 1;
+                disk.cut_power();
+                assert_eq!(recover_disk(&mut disk).damaged_volumes, [], "seed {seed}");
+            }
+        }
+        store.disk.complete_random_operation();
+    }
+    assert!(intact_count > 20, "intact_count={intact_count}");
+}
