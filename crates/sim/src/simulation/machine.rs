@@ -42,6 +42,7 @@ impl NodeDelay {
 
 /// The size of each node's file system.
 pub const DISK_BYTES: u64 = 16 << 20;
+const WATERMARK_BYTES: u64 = 2 * BLOCK_BYTES as u64;
 
 pub(super) fn create_disk(seed: u64) -> SimulatedDisk {
     let mut disk = SimulatedDisk::new(seed);
@@ -83,6 +84,16 @@ impl Machine {
             scheduled_operation_count: 0,
             has_backpressure: false,
         }
+    }
+
+    /// Returns whether a recovery must create the log or the watermark again, and neither the free
+    /// space nor the reserve file can hold them.
+    fn lacks_space_for_lost_files(&self, log_bytes: u64) -> bool {
+        let count_missing_bytes =
+            |file, length: u64| length.saturating_sub(self.disk.get_allocated_bytes(file));
+        count_missing_bytes(FileId::Log, log_bytes)
+            + count_missing_bytes(FileId::Watermark, WATERMARK_BYTES)
+            > self.disk.get_available_bytes() + self.disk.get_reserve_bytes()
     }
 
     pub fn complete_operation(&mut self) {
@@ -159,6 +170,7 @@ impl Simulation {
         let lacks_space =
             machine.is_disk_new && machine.disk.get_available_bytes() < DISK_BYTES / 8;
         machine.has_lost_reserve |= lacks_space;
+        let lacks_file_space = machine.lacks_space_for_lost_files(self.storage_config.log_bytes);
         let mut engine =
             match open_engine(&mut machine.disk, node, &self.storage_config, self.rng.u128(..)) {
                 Ok((engine, report)) => {
@@ -168,7 +180,7 @@ impl Simulation {
                     engine
                 }
                 Err(error) => {
-                    let is_explained = is_full || lacks_space;
+                    let is_explained = is_full || lacks_space || lacks_file_space;
                     ensure!(is_explained, LostDurableState, "node {node} does not start: {error}");
                     self.trace.record_line(self.cluster.now, format_args!("node {node}: {error}"));
                     self.coverage.count_state("node: refused to start");

@@ -16,6 +16,7 @@ use mirrorvol_sim::{
     oracle::{Operation, OperationKind},
     simulation::{DISK_BYTES, Fault, Latency},
 };
+use mirrorvol_storage::FileId;
 
 use crate::script::{A, B, C, D, SECOND, Script, get_owner_request};
 
@@ -257,6 +258,22 @@ fn replica_that_misses_the_writes_which_fill_its_peers_rejoins() {
     script.start_nodes(&[C]);
     script.assert_converged(&[]);
     assert!(script.simulation.get_available_bytes(C) >= MARGIN_BYTES / 2);
+}
+
+#[test]
+fn node_without_log_and_reserve_starts_once_its_file_system_has_space() {
+    let mut script = Script::start_tracking_all(7);
+    script.write_chunks(0..2);
+    script.inject_fault(Fault::RemoveFile(C, FileId::Log));
+    script.inject_fault(Fault::SetDiskFull(C, true));
+    script.start_nodes(&[C]);
+    script.inject_fault(Fault::SetDiskFull(C, false));
+    script.set_available_bytes(&[C], 0);
+    script.start_nodes(&[C]);
+    assert_eq!(script.get_count("node: refused to start"), 2);
+    script.set_available_bytes(&[C], DISK_BYTES);
+    script.start_nodes(&[C]);
+    script.assert_converged(&[]);
 }
 
 #[test]
