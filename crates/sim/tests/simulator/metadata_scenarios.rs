@@ -53,6 +53,31 @@ fn takeover_from_an_old_record_is_refused() {
     }
 }
 
+/// Like the test above, but the owner crashes as soon as the write is acknowledged.
+#[test]
+fn takeover_from_an_old_record_before_the_activation_serves_no_old_data() {
+    let mut unactivated_count = 0;
+    for (seed, has_owner_changed) in (1..=10).flat_map(|seed| [(seed, false), (seed, true)]) {
+        let mut script = Script::start(seed);
+        let backup = script.simulation.cluster.read_record(0);
+        script.cut_power(&[C]);
+        if has_owner_changed {
+            script.attach_writer();
+        }
+        let stamp = script.write_block(BLOCKS[0]);
+        script.crash_writer();
+        script.run_for(SECOND);
+        let is_activated = [A, B].iter().any(|&node| script.get_summary(node).prepared.is_none());
+        unactivated_count += u32::from(!is_activated);
+        script.simulation.cluster.restore_record(0, backup);
+        script.start_nodes(&[C]);
+
+        script.attach_writer();
+        assert_eq!(script.read_block(BLOCKS[0]), (!is_activated).then_some(stamp), "seed {seed}");
+    }
+    assert!(unactivated_count > 0);
+}
+
 #[test]
 fn running_owner_keeps_its_generation_but_commits_no_other_on_an_old_record() {
     let mut script = Script::start(1);

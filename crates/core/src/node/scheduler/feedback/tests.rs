@@ -63,7 +63,9 @@ fn p99_stays_below_the_target_and_twice_the_healthy_one() {
     for healthy_p99_ms in [1.5, 3.0, 5.0] {
         let (p99_ms, rate) =
             Model::new(healthy_p99_ms).run_load(30, healthy_p99_ms, Some(400.0 * MIB));
-        assert!(p99_ms < (2.0 * healthy_p99_ms).min(10.0), "p99 {p99_ms} from {healthy_p99_ms}");
+        // The lower bound shows that the rate uses the permitted latency.
+        let expected_ms = (1.5 * healthy_p99_ms).min(5.0)..(2.0 * healthy_p99_ms).min(10.0);
+        assert!(expected_ms.contains(&p99_ms), "p99 {p99_ms} from {healthy_p99_ms}");
         assert!(rate > 100.0 * MIB, "rate {rate} at a healthy p99 of {healthy_p99_ms}");
     }
 }
