@@ -41,4 +41,6 @@ Under a majority, an old A, a lagging C and a blank B look exactly like an intac
 
 - One rule seemed to fit new and running owners. General seed 1661 and restores seed 978 left a promoted replica read-only for good: `resolve` had made the others
   blank. A running owner's unbroken fence on its members excludes every unforced successor, and now suffices.
+- A restored head that no replica holds (4083052) seemed possible only for generation 1. Any entry that was committed but not activated can be replaced by an
+  owner with an older record (305021). The rebuild drops such a head if the operator gives up its members and the floor shows no write in it.
 - The test of absent nodes that no lineage names relied on the ranking. Its rolled-back nodes had started a second branch, so the operator now chooses there.

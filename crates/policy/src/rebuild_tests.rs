@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, ops::Range};
 use mirrorvol_core::{
     continuity::Term,
     id::{Name, OwnerId},
-    lineage::{ChangeReason, Generation},
+    lineage::{ChangeReason, Generation, Position},
     message::ReplicaDetails,
     rebuild::{RebuildInput, RebuildRefusal, rebuild_record},
     record::VolumeRecord,
@@ -282,4 +282,25 @@ fn restored_first_generation_that_no_replica_holds_yields_to_their_own() {
         term: Term::default(),
     };
     assert_eq!(rebuild_record(&input).unwrap().head, Some(prepared));
+}
+
+#[test]
+fn restored_head_that_no_replica_holds_is_kept_only_if_it_has_a_known_write() {
+    let (first, replicas) = build_replicas();
+    let lost = build_child(&first, 7, 0..2).unwrap();
+    let nodes = &replicas.iter().map(|details| details.member.node.clone()).collect();
+    for (floor_sequence, expected) in [(7, &first), (8, &lost)] {
+        let mut record = Fleet::with_one_volume(3, 1).get_record().clone();
+        record.head = Some(lost.clone());
+        record.floor.position = Position { generation: lost.id, sequence: floor_sequence };
+        let input = RebuildInput {
+            record: Some(&record),
+            replicas: &replicas,
+            answered_nodes: nodes,
+            absent_nodes: &BTreeSet::new(),
+            lost_nodes: nodes,
+            term: Term::default(),
+        };
+        assert_eq!(rebuild_record(&input).unwrap().head.as_ref(), Some(expected));
+    }
 }

@@ -72,8 +72,6 @@ impl<'a> Candidate<'a> {
 /// Returns the newest generation of each branch that neither an owner nor the operator has rejected.
 pub fn list_heads<'a>(input: &RebuildInput<'a>) -> Vec<Candidate<'a>> {
     let mut tips = list_tips(input);
-    // An erased first generation has no ancestor that the operator could promote instead.
-    tips.retain(|tip| tip.entry.number > 1 || !tip.is_erased(input));
     let is_held_only_by = |tip: &Candidate<'a>, is_rejected: &dyn Fn(&ReplicaDetails) -> bool| {
         tip.iterate_holders(input).next().is_some() && tip.iterate_holders(input).all(is_rejected)
     };
@@ -101,11 +99,24 @@ fn reject_tips<'a>(tips: &mut Vec<Candidate<'a>>, is_rejected: impl Fn(&Candidat
     }
 }
 
+/// Returns the record's head, unless it is erased and nothing shows a write in it. Its members have
+/// then only prepared it, and an owner with an older record has replaced that entry.
+fn find_recorded_head<'a>(input: &RebuildInput<'a>) -> Option<&'a Generation> {
+    let record = input.record?;
+    let head = record.head.as_ref()?;
+    let floor_sequence = record.get_head_floor().map_or(0, |floor| floor.position.sequence);
+    let is_unused = floor_sequence <= head.start_sequence
+        && !head.is_forced()
+        && (head.number == 1 || is_disproved(input, head))
+        && Candidate::new(input, head, true).is_erased(input);
+    (!is_unused).then_some(head)
+}
+
 /// Returns the committed generations and prepared promotions that have no descendant among them.
 fn list_tips<'a>(input: &RebuildInput<'a>) -> Vec<Candidate<'a>> {
     let summaries = || input.replicas.iter().map(|details| &details.summary);
     let committed = (summaries().filter_map(|summary| summary.lineage.get_last()))
-        .chain(input.record.and_then(|record| record.head.as_ref()));
+        .chain(find_recorded_head(input));
     let promotions =
         summaries().filter_map(|summary| summary.prepared.as_ref()).filter(|it| it.is_forced());
     let mut candidates: Vec<_> = (committed.map(|entry| Candidate::new(input, entry, true)))
@@ -124,13 +135,16 @@ fn find_prepared_child<'a>(
     input: &RebuildInput<'a>,
     parent_id: GenerationId,
 ) -> Option<Candidate<'a>> {
-    let is_torn =
-        |entry: &Generation| input.replicas.iter().any(|details| disproves_commit(details, entry));
+    let is_torn = |entry| is_disproved(input, entry);
     (input.replicas.iter().filter_map(|details| details.summary.prepared.as_ref()))
         .filter(|entry| entry.parent_id == parent_id && !entry.is_forced())
         .filter(|entry| !is_torn(entry))
         .max_by_key(|entry| (entry.epoch, entry.start_sequence))
         .map(|entry| Candidate::new(input, entry, false))
+}
+
+fn is_disproved(input: &RebuildInput, entry: &Generation) -> bool {
+    input.replicas.iter().any(|details| disproves_commit(details, entry))
 }
 
 /// Returns whether the replica shows that `entry` was never committed: it is a member that has every

@@ -8,7 +8,7 @@ use std::{
 use mirrorvol_core::{
     continuity::is_record_rolled_back,
     id::{Name, VolumeId},
-    record::{Assignment, StoredRecord},
+    record::StoredRecord,
     store::Store,
 };
 use mirrorvol_policy::{
@@ -180,18 +180,25 @@ impl Run {
         let cluster = &self.simulation.cluster;
         let (record, oracle) = (cluster.get_record(volume), cluster.get_oracle(volume));
         let Some(head) = &record.head else { return false };
-        let is_blank_spare = |assignment: &&Assignment| {
-            let replica = cluster.get_replica(get_node_index(&assignment.node), volume);
-            head.find_member(&assignment.node).is_none()
-                && replica.is_none_or(|replica| {
-                    replica.summary.is_damaged || replica.summary.lineage.get_last().is_none()
-                })
+        let get_summary = |node| Some(&cluster.get_replica(get_node_index(node), volume)?.summary);
+        let assigned = || record.assignments.iter().map(|assignment| &assignment.node);
+        let children = assigned().filter_map(|node| get_summary(node)?.prepared.as_ref());
+        let successors = children.filter(|entry| entry.parent_id == head.id);
+        let spares: BTreeSet<_> = (successors.flat_map(|entry| &entry.members))
+            .map(|member| &member.node)
+            .chain(assigned())
+            .filter(|node| head.find_member(node).is_none())
+            .collect();
+        let is_lost = |node| {
+            record.find_assignment(node).is_none()
+                || get_summary(node)
+                    .is_none_or(|it| it.is_damaged || it.lineage.get_last().is_none())
         };
         let intact_count =
             if oracle.is_outdated(record) { 0 } else { oracle.iterate_intact_members().count() };
         let lost_member_count = head.members.len() - intact_count;
         let lost_count =
-            lost_member_count + record.assignments.iter().filter(is_blank_spare).count();
+            lost_member_count + spares.into_iter().filter(|&node| is_lost(node)).count();
         (head.has_majority_quorum() && lost_member_count > 0)
             || (!cluster.continuity.covers_record(record)
                 && lost_count >= record.min_write_replicas.min(2))
