@@ -43,4 +43,5 @@ Under a majority, an old A, a lagging C and a blank B look exactly like an intac
   blank. A running owner's unbroken fence on its members excludes every unforced successor, and now suffices.
 - A restored head that no replica holds (4083052) seemed possible only for generation 1. Any entry that was committed but not activated can be replaced by an
   owner with an older record (305021). The rebuild drops such a head if the operator gives up its members and the floor shows no write in it.
+- "All nodes but one" seemed to imply two. With two assigned nodes it let one replica confirm a record (restores seed 7095).
 - The test of absent nodes that no lineage names relied on the ranking. Its rolled-back nodes had started a second branch, so the operator now chooses there.

@@ -212,8 +212,9 @@ impl<'a> NodeSurvey<'a> {
         if uncertain_nodes.is_empty() || (has_all_members && have_all_answered) {
             return Some(Confirmation::Complete);
         }
+        let intact_count = self.histories.values().filter(|it| **it == NodeHistory::Intact).count();
         let is_sufficient = has_all_members
-            || uncertain_nodes.len() < record.min_write_replicas.min(2)
+            || (intact_count >= 2 && uncertain_nodes.len() < record.min_write_replicas.min(2))
             || uncertain_nodes.iter().all(|node| record.find_assignment(node).is_none());
         is_sufficient.then_some(Confirmation::Sufficient)
     }

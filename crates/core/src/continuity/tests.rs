@@ -92,6 +92,14 @@ fn record_from_before_a_gap_needs_its_nodes() {
 }
 
 #[test]
+fn one_of_two_assigned_members_does_not_confirm_a_record() {
+    let mut record = build_record(2, 2);
+    record.head.as_mut().unwrap().members.truncate(2);
+    assert_eq!(confirm_histories(&record, &[Intact, Lost]), None);
+    assert_eq!(confirm_histories(&record, &[Intact, Unknown]), None);
+}
+
+#[test]
 fn record_without_a_head_needs_an_answer_from_every_node() {
     let record = VolumeRecord { head: None, ..build_record(2, 3) };
     assert_eq!(confirm_histories(&record, &[Lost, Lost, Unknown]), None);

@@ -27,8 +27,8 @@ impl<S: Store> Cluster<S> {
         (state.revision, state.outdated_record) = (backup.revision, Some(backup.record));
         state.oracle.record_restore();
         for channel in Vec::from_iter(self.network.iterate_channels()) {
-            if let Channel::MetadataRequest(_) = channel {
-                self.network.pop_message(channel);
+            if let Channel::MetadataRequest(_) | Channel::Watch(_) = channel {
+                while self.network.pop_message(channel).is_some() {}
             }
         }
         self.restart_metadata();

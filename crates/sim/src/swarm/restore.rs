@@ -30,6 +30,8 @@ pub(super) struct Backup {
     witness_request_count: u64,
     /// These stopped when the backup was taken, and start when it is restored.
     stale_nodes: Vec<NodeIndex>,
+    /// The owner was displaced after the backup, and every process keeps running.
+    splits_owners: bool,
 }
 
 impl Run {
@@ -45,6 +47,7 @@ impl Run {
             records: (0..cluster.get_volume_count()).map(|it| cluster.read_record(it)).collect(),
             witness_request_count: cluster.witness_request_count,
             stale_nodes,
+            splits_owners,
         };
         let delay = self.sample_duration(self.profile.max_fault_duration);
         self.set_timer(delay, Timer::RestoreMetadata(backup));
@@ -75,7 +78,7 @@ impl Run {
 
     pub(super) fn restore_metadata(&mut self, backup: Backup) -> CheckResult {
         let rng = &mut self.simulation.rng;
-        let (bumps_revision, are_hosts_running) = (rng.bool(), rng.bool());
+        let (bumps_revision, are_hosts_running) = (rng.bool(), rng.bool() || backup.splits_owners);
         // A running daemon sees the revision decrease, and the witness counters may show any restore.
         let is_detected = (are_hosts_running
             && (!bumps_revision || self.has_owner_seen_later_record(&backup)))
@@ -92,6 +95,7 @@ impl Run {
                 _ if backup.stale_nodes.contains(&node) => {
                     self.simulation.inject_fault(Fault::StartNode(node))?;
                 }
+                _ if backup.splits_owners => {}
                 0 => self.destroy_data(node, Fault::WipeDisk(node))?,
                 1..4 => self.stop_node(Fault::KillNode(node), node)?,
                 _ => {}
@@ -197,11 +201,12 @@ impl Run {
         let intact_count =
             if oracle.is_outdated(record) { 0 } else { oracle.iterate_intact_members().count() };
         let lost_member_count = head.members.len() - intact_count;
+        let node_count = head.members.len() + spares.len();
         let lost_count =
             lost_member_count + spares.into_iter().filter(|&node| is_lost(node)).count();
         (head.has_majority_quorum() && lost_member_count > 0)
             || (!cluster.continuity.covers_record(record)
-                && lost_count >= record.min_write_replicas.min(2))
+                && lost_count >= record.min_write_replicas.min(2).min(node_count - 1).max(1))
     }
 
     /// With `accepts_blank_members`, the operator gives up whatever the running nodes have lost, and
