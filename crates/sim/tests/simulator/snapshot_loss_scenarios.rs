@@ -463,6 +463,16 @@ fn overwrite_of_a_corrupt_block_reaches_the_order_despite_hung_disks() {
 }
 
 #[test]
+fn lost_page_without_entries_is_reported() {
+    let mut script = Script::start_with_snapshot();
+    let page = script.get_area().get_map_block(0, 0);
+    script.lose_blocks(&[page]);
+    script.scrub_volume();
+    assert_eq!(script.list_readable_blocks(0), [false; 3]);
+    assert_eq!(script.list_lost_extents(), [[FIRST_PAGE]]);
+}
+
+#[test]
 fn copy_of_the_directory_has_every_snapshot() {
     let mut script = Script::start_with_snapshot();
     script.request_snapshot("second");

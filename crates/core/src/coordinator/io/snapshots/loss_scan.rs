@@ -147,6 +147,9 @@ impl Pass {
             let block_count = io.volume.record.get_stored().volume.get_client_block_count();
             let start = io.area.get_map(entry.slot).start;
             self.unsearched = start..start + block_count.div_ceil(MAP_PAGE_ENTRIES);
+            // An empty page with corrupt data is a hole to the search.
+            let lost_pages = io.losses.get_lost_blocks().iterate_ranges(self.unsearched.clone());
+            lost_pages.for_each(|run| self.unread_pages.insert_range(run));
             self.layer_index -= 1;
         }
         let pages =
