@@ -362,7 +362,11 @@ impl Coordinator {
                 self.volume.context.report_event(Event::GenerationCommitted(entry));
             }
             // No replica may have this owner's fence, so a rebuild may never exceed its epoch.
-            RecordUpdate::RolledBack if !self.takeover.is_adopted() => {
+            // And a commit can never succeed on that record, while writes wait for it.
+            RecordUpdate::RolledBack
+                if !self.takeover.is_adopted()
+                    || self.membership.get_unsettled_entry().is_some() =>
+            {
                 self.close(CloseReason::MetadataOutdated);
             }
             RecordUpdate::RolledBack => {}
