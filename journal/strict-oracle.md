@@ -47,12 +47,17 @@ The stricter checks found:
 
 - **Product.** A node with ample space reported a full disk, in 13 of 8,000 seeds. The traced ones had an allocating zero write that reached a trailing member without a reservation.
   It was the fault that the design knew only from resyncs, and `node/deferral.rs` fixes both.
+- **Product: a lost write** (302153). A resync target answered with a higher floor while the owner loaded a member's retained writes. The owner adopted the member's position
+  although it was below that floor. The first guess was that the oracle had counted the target's position wrongly, and that change cleared the seed. The trace then showed a commit from 5 beside a floor of 6.
+- **Product.** A trailing member that had already used a grant reported it as refused, in 2 of 9,000 focused seeds. The node counted a refusal although it had space.
+- **Oracle.** Recovery reads a block through a damaged digest page by rebuilding that page, so a second fault there affects the first one's range again (209966).
 - **Oracle.** A quarantined replica counted towards `min_write_replicas` (6855). An old disk undid the repair of an untracked block (187 of `--profile restores`).
 
 By reading: the deletion of a member's replica counted as an injected fault, so the controller could have caused an excused loss. It is now `LastCopyRemoved`.
 
 ## What is still wide
 
+- The acknowledgements that a resync target knows only from its stream are no trace. Only scenarios test that they stop a proof.
 - A timeout needs no fault. `Unavailable` and `NoConvergence` check liveness only at the end of a run.
 - A fault in a block of the snapshot area counts for the rest of the run, for the snapshot checks. The oracle does not track those blocks' content.
 - A resync target may be quarantined after any promotion, restore or reset, since its blocks are not those of its position.

@@ -286,7 +286,13 @@ impl Takeover {
         if !writes.iter().all(|write| write.is_well_formed(&volume.record.get_stored().volume)) {
             return Err(SessionFailure::InvalidReply);
         }
-        if writes.iter().map(|write| write.sequence).eq(missing_sequences) {
+        // A replica that has answered during the load may have raised the floor, and voided the proof.
+        if !was_adopted
+            && open.summary.sequence < self.get_floor_sequence(volume.record.get_stored())
+        {
+            self.abandon_load(was_adopted, volume.context.get_time());
+            Ok(Vec::new())
+        } else if writes.iter().map(|write| write.sequence).eq(missing_sequences) {
             self.state = State::Adopted;
             Ok(writes)
         } else if open.summary.is_intact() {

@@ -179,7 +179,6 @@ impl Oracle {
     /// Makes `position` the last acknowledged one, on behalf of the owner of `epoch`.
     pub(super) fn reset_to_position(&mut self, position: Position, epoch: u64) {
         let time = self.advance_clock();
-        self.has_reached_limit = true;
         self.resets.push(Adoption { time, head: position.generation, epoch });
         let blank_image = self.layout.create_image();
         let image = self.history.get_image(position).unwrap_or(&blank_image);

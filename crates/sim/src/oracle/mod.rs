@@ -83,8 +83,7 @@ pub struct Oracle {
 
     /// Each time that the exemption was granted.
     resets: Vec<Adoption>,
-    /// Only for the snapshot checks.
-    has_reached_limit: bool,
+
     /// The highest epoch that the metadata store has held.
     max_epoch: u64,
     /// `max_epoch` at the last loss or restore of the metadata store.
@@ -114,7 +113,6 @@ impl Oracle {
             nodes: vec![NodeModel::default(); node_count],
             discards: Vec::new(),
 
-            has_reached_limit: false,
             resets: Vec::new(),
             max_epoch: 0,
             restored_epoch: None,

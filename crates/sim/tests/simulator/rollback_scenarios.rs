@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
-use mirrorvol_core::record::ReplicaState;
+use mirrorvol_core::{message::OwnerRequest, record::ReplicaState};
 use mirrorvol_sim::{
+    cluster::Process,
     cluster::{Channel, Message},
     content::Stamp,
     naming::NodeIndex,
@@ -164,6 +165,39 @@ fn start_with_write_on_resync_target_only() -> (Script, Stamp) {
 fn acknowledgement_on_a_resync_target_stops_the_proof() {
     let (mut script, stamp) = start_with_write_on_resync_target_only();
     script.attach_writer();
+    script.assert_unavailable();
+    assert_eq!(script.get_stored_stamp(C, BLOCKS[0]), stamp);
+}
+
+#[test]
+fn acknowledgement_that_is_reported_during_the_load_of_retained_writes_stops_the_proof() {
+    let mut script = Script::start(1);
+    script.inject_fault(Fault::WipeDisk(C));
+    script.wait_until_in_sync(&[A, B]);
+    // The record must not get the floor.
+    script.cut_off_host(script.host, &[Process::Metadata]);
+    // The backups retain this write, because they do not know that it was acknowledged.
+    script.write_block(BLOCKS[1]);
+    [A, B].into_iter().for_each(|node| script.inject_fault(Fault::BackUpDisk(node)));
+    let stamp = script.write_block(BLOCKS[0]);
+    script.hold_messages(|_, message| is_copy_report(message));
+    script.start_nodes(&[C]);
+    script.run_for(SECOND);
+    script.abandon_writer();
+    script.cut_power(&[C]);
+    [A, B].into_iter().for_each(|node| script.restart_from_backup(node));
+
+    script.hold_messages(|channel, message| {
+        matches!(
+            get_owner_request(channel, message, &[A, B]),
+            Some(OwnerRequest::LoadRetainedWrites)
+        )
+    });
+    script.attach_writer();
+    script.run_for(SECOND / 20);
+    script.start_nodes(&[C]);
+    script.run_for(SECOND / 2);
+    script.release_messages();
     script.assert_unavailable();
     assert_eq!(script.get_stored_stamp(C, BLOCKS[0]), stamp);
 }
