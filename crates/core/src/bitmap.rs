@@ -57,6 +57,23 @@ impl IntentBitmap {
         Some(blocks)
     }
 
+    /// Returns the blocks of `extent` that may have changed after write `sequence`, or at any time.
+    pub fn list_changes(&self, extent: Extent, sequence: Option<u64>) -> BlockSet {
+        let mut blocks = BlockSet::default();
+        if sequence < Some(self.base) {
+            blocks.insert_range(extent.to_range());
+        } else if let Some(exact_blocks) = self.get_changed_blocks() {
+            blocks = exact_blocks;
+        } else {
+            for regions in self.get_regions().iterate_ranges(0..u64::MAX) {
+                blocks.insert_range(regions.start * REGION_BLOCKS..regions.end * REGION_BLOCKS);
+            }
+        }
+        blocks.remove_range(0..extent.first_block);
+        blocks.remove_range(extent.get_end()..u64::MAX);
+        blocks
+    }
+
     /// Bounds the memory of the changed blocks. It takes too long to run for every write.
     pub fn limit_changed_blocks(&mut self) {
         self.newer_blocks.0.take_if(|blocks| !blocks.compress_to(MAX_CHANGED_BLOCK_BYTES));

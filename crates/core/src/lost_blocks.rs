@@ -31,11 +31,6 @@ impl LostBlocks {
     pub fn contains_block(&self, block: u64) -> bool {
         self.extents.iter().any(|extent| extent.to_range().contains(&block))
     }
-
-    /// Returns whether every replica must be kept.
-    pub fn requires_all_replicas(&self) -> bool {
-        !self.extents.is_empty()
-    }
 }
 
 /// Returns whether an earlier owner began a resync of the replica, and did not make it a member. That

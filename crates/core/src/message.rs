@@ -21,6 +21,9 @@ use crate::{
 /// The size of a paced bulk write's parts. One of them ahead of a small write adds less than that
 /// write's own latency.
 pub const PACED_PART_BYTES: usize = 64 << 10;
+/// The ids of an owner's requests to one particular replica start here. Those of its reads and
+/// inspections of the volume stay below it.
+pub const MIN_BATCH_REQUEST_ID: u64 = 1 << 63;
 /// The most extents in one `OwnerRequest::Reserve`.
 pub const MAX_RESERVED_EXTENTS: usize = 128;
 /// The most blocks in those extents. The longest zero write has this many.
@@ -139,11 +142,17 @@ pub enum OwnerRequest {
         size_bytes: u64,
     },
     AddSnapshotArea(SnapshotArea),
-    /// Reads checksums. With `verify` it also reads the blocks, as paced background I/O.
+    /// Reads checksums. With `verify` it also reads the blocks, as background I/O of that class.
     Inspect {
         id: u64,
         extent: Extent,
-        verify: bool,
+        verify: Option<Priority>,
+    },
+    /// Asks which blocks of `extent` may have changed after write `sequence`, or at any time.
+    ListChanges {
+        id: u64,
+        extent: Extent,
+        sequence: Option<u64>,
     },
     BeginResync(Box<ResyncPlan>),
     SetResyncPriority(Priority),
@@ -233,7 +242,11 @@ pub enum OwnerReply {
         /// The length of the hole that follows the extent. It is 0 unless the extent is all zeros.
         hole_block_count: u64,
     },
-    /// A scrub's `Inspect` waits for the scheduler, and the node's disk is working.
+    Changes {
+        id: u64,
+        blocks: BlockSet,
+    },
+    /// A verifying `Inspect` waits for the scheduler, and the node's disk is working.
     InspectionDeferred,
 
     ResyncProgress(ResyncProgress),

@@ -321,6 +321,11 @@ impl VolumeRecord {
         self.last_scrub.request < self.required_scrub_request
     }
 
+    /// Returns whether any replica may hold the last copy of a block of the volume or of a snapshot.
+    pub fn requires_all_replicas(&self) -> bool {
+        !self.lost_blocks.extents.is_empty() || !self.snapshots.lost_ranges.is_empty()
+    }
+
     pub fn is_sealed(&self) -> bool {
         self.get_head_floor().is_some_and(|floor| floor.is_sealed)
     }

@@ -48,7 +48,7 @@ pub fn decide_disposal(view: &View, survey: &Survey, surplus: &ReplicaDetails) -
         if are_members_verified(record, &surplus.member.node) { Disposal::Delete } else { scrub };
     match survey.classify_details(surplus) {
         Verdict::Diverged(_) => Disposal::Quarantine,
-        Verdict::Blank | Verdict::Behind { .. } if record.lost_blocks.requires_all_replicas() => {
+        Verdict::Blank | Verdict::Behind { .. } if record.requires_all_replicas() => {
             let is_removed =
                 view.nodes.get(&surplus.member.node).is_none_or(|node| node.is_removed);
             if is_removed { Disposal::Postpone } else { Disposal::Reassign }

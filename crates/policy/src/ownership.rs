@@ -131,7 +131,7 @@ fn needs_owner(view: &View, assessment: &Assessment) -> bool {
         let is_member = is_head_member(record, &assignment.node);
         if assignment.is_retiring
             && staying_count >= REPLICA_COUNT
-            && !record.lost_blocks.requires_all_replicas()
+            && !record.requires_all_replicas()
         {
             return is_member;
         }

@@ -41,7 +41,7 @@ pub fn plan_moves<'a>(
     sources.sort_by(|first, second| second.0.total_cmp(&first.0));
     let mut volumes_by_node: HashMap<&Name, Vec<&VolumeRecord>> = HashMap::new();
     // The source of a move could not be deleted while the volume may have lost blocks.
-    for &record in volumes.iter().filter(|record| !record.lost_blocks.requires_all_replicas()) {
+    for &record in volumes.iter().filter(|record| !record.requires_all_replicas()) {
         for assignment in &record.assignments {
             volumes_by_node.entry(&assignment.node).or_default().push(record);
         }

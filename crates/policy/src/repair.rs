@@ -84,7 +84,7 @@ pub fn plan_repair(
         if view.nodes.get(node).is_some_and(|node| node.is_removed) {
             plan.unassign_node(node, "an operator removed the node");
         } else if assessment.state != VolumeState::Unavailable
-            && !record.lost_blocks.requires_all_replicas()
+            && !record.requires_all_replicas()
             && !is_quarantined(record, node)
             && find_pending_copy(view, record, node).is_some_and(|it| it.is_blank && it.lacks_space)
         {
@@ -163,7 +163,7 @@ fn find_target(
 
 fn remove_surplus(record: &VolumeRecord, retained: &[Location], plan: &mut Reassignment) {
     const REASON: &str = "three other replicas are in sync";
-    if record.lost_blocks.requires_all_replicas() {
+    if record.requires_all_replicas() {
         return;
     }
     for Assignment { node, .. } in &record.assignments {

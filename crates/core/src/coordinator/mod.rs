@@ -50,7 +50,7 @@ use self::{
 use crate::{
     continuity::Continuity,
     id::Name,
-    message::{NodeError, OwnerReply, OwnerRequest, SessionId},
+    message::{MIN_BATCH_REQUEST_ID, NodeError, OwnerReply, OwnerRequest, SessionId},
     node_monitor::NodeMonitor,
     record::{Availability, Owner, OwnerReport, StoredRecord, SwapOutcome, VolumeRecord},
 };
@@ -290,6 +290,13 @@ impl Coordinator {
             }
             OwnerReply::Confirmed { round } if round <= open.sent_round => {
                 open.confirmed_round = open.confirmed_round.max(round);
+            }
+            OwnerReply::Read { id, .. }
+            | OwnerReply::Inspected { id, .. }
+            | OwnerReply::Changes { id, .. }
+                if id >= MIN_BATCH_REQUEST_ID =>
+            {
+                self.io.handle_batch_reply(self.volume.sessions[index].id, id, &reply);
             }
             OwnerReply::Read { id, blocks, corrupt_blocks } => {
                 self.io.handle_read_reply(&mut self.volume, index, id, blocks, corrupt_blocks)?;

@@ -3,7 +3,7 @@
 use super::{
     io::Io,
     membership::Membership,
-    session::{OpenSession, Role, Session, SessionState},
+    session::{Dependencies, OpenSession, Role, Session, SessionState},
     takeover::Takeover,
     volume::OwnedVolume,
 };
@@ -232,7 +232,10 @@ impl Reporter<'_> {
             {
                 (ReplicaState::Unproven, self.explain_missing_proof(&open.summary))
             }
-            (Role::Idle, _) => (ReplicaState::Behind, verdict.to_string()),
+            (Role::Idle, _) if open.dependencies == Dependencies::OnlyCopy => (
+ ReplicaState::Behind,
+ "it has the only copy of a snapshot's blocks, so its resync waits until another replica makes the volume writable, or the snapshot is deleted".into()),
+ (Role::Idle, _) => (ReplicaState::Behind, verdict.to_string()),
         };
         (state, Some(reason))
     }

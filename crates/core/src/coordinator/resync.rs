@@ -5,7 +5,7 @@ use std::time::Duration;
 use super::{
     context::Context,
     interface::{Event, SessionFailure},
-    session::{OpenSession, Role, Session},
+    session::{Dependencies, OpenSession, Role, Session},
     stream::Stream,
     volume::OwnedVolume,
 };
@@ -39,10 +39,50 @@ fn list_sources(volume: &OwnedVolume) -> impl Iterator<Item = &Session> {
         .filter(move |it| max_sequence.is_some() && get_sequence(it) == max_sequence)
 }
 
+/// Returns the index of a source's session.
+pub fn find_fastest_source(volume: &OwnedVolume) -> Option<usize> {
+    volume.find_session(list_sources(volume).min_by_key(|session| session.get_pace())?.id)
+}
+
+/// Returns whether a replica other than that at `index` is being resynced, or needs no check for that.
+pub fn is_other_replica_joining(volume: &OwnedVolume, index: usize) -> bool {
+    let others = volume.sessions.iter().enumerate().filter(|it| it.0 != index);
+    others.map(|it| it.1).any(|session| {
+        is_resync_possible(volume, session)
+            && session.get_open().is_some_and(|open| {
+                matches!(open.role, Role::Resyncing(_)) || may_overwrite_replica(volume, open)
+            })
+    })
+}
+
 pub fn is_resync_possible(volume: &OwnedVolume, session: &Session) -> bool {
     session.get_open().is_some_and(|open| !open.is_full && volume.is_outdated(open))
         && !volume.is_surplus(session)
         && list_sources(volume).next().is_some()
+}
+
+/// Returns whether the replica may hold a snapshot whole, which its resync would overwrite.
+fn may_hold_snapshots(volume: &OwnedVolume, open: &OpenSession) -> bool {
+    let list = &volume.record.get_stored().snapshots;
+    open.summary.is_intact()
+        && open.summary.lineage.get_last().is_some()
+        && volume.record.get_stored().volume.snapshot_area.is_some()
+        && (!list.published.is_empty() || list.has_work())
+}
+
+fn may_overwrite_replica(volume: &OwnedVolume, open: &OpenSession) -> bool {
+    match open.dependencies {
+        Dependencies::Unchecked => !may_hold_snapshots(volume, open),
+        Dependencies::Checking | Dependencies::OnlyCopy => false,
+        Dependencies::Readable => true,
+    }
+}
+
+pub fn needs_dependency_check(volume: &OwnedVolume, session: &Session) -> bool {
+    session.get_open().is_some_and(|open| {
+        matches!((&open.role, open.dependencies), (Role::Idle, Dependencies::Unchecked))
+            && may_hold_snapshots(volume, open)
+    }) && is_resync_possible(volume, session)
 }
 
 /// Requires an adopted position: no replica is changed until some member is proven current.
@@ -68,7 +108,7 @@ fn is_resync_urgent(volume: &OwnedVolume) -> bool {
     volume.count_writable_followers() < volume.record.get_stored().min_write_replicas
 }
 
-fn choose_priority(volume: &OwnedVolume) -> Priority {
+pub fn choose_priority(volume: &OwnedVolume) -> Priority {
     match volume.count_writable_followers() {
         _ if is_resync_urgent(volume) => Priority::Urgent,
         ..REPLICA_COUNT => Priority::Normal,
@@ -87,7 +127,7 @@ fn send_priority(volume: &mut OwnedVolume) {
     }
 }
 
-fn get_common_sequence(volume: &OwnedVolume, open: &OpenSession) -> Option<u64> {
+pub fn get_common_sequence(volume: &OwnedVolume, open: &OpenSession) -> Option<u64> {
     let common_sequence = match open.verdict {
         Verdict::Behind { common_sequence } => common_sequence,
         Verdict::HoldsHead => Some(open.summary.sequence),
@@ -143,6 +183,9 @@ fn begin_resync(volume: &mut OwnedVolume, index: usize) {
     }
     let session = &volume.sessions[index];
     let open = session.get_open().expect("the target's session is open");
+    if !may_overwrite_replica(volume, open) {
+        return;
+    }
     let sources = list_sources(volume)
         .map(|source| ResyncSource { node: source.node.clone(), session: source.id });
     let plan = ResyncPlan {

@@ -54,6 +54,7 @@ pub struct OpenSession {
     pub is_saving_writes: bool,
     /// `SaveRetainedWrites` is sent at most once in a session.
     pub is_save_requested: bool,
+    pub dependencies: Dependencies,
     pub is_full: bool,
     pub size_bytes: u64,
     pub has_snapshot_area: bool,
@@ -92,6 +93,7 @@ impl OpenSession {
             lacks_retained_writes: false,
             is_saving_writes: false,
             is_save_requested: false,
+            dependencies: Dependencies::Unchecked,
             is_full,
             size_bytes: 0,
             has_snapshot_area: false,
@@ -132,6 +134,16 @@ pub enum Role {
     Resyncing(Stream),
     /// It has been sent a prefix of this owner's writes that includes all acknowledged ones.
     Following,
+}
+
+/// Whether the members can read what the snapshots of an outdated replica would need after a resync.
+#[derive(Clone, Copy, PartialEq, Hash)]
+pub enum Dependencies {
+    Unchecked,
+    Checking,
+    /// It has the only copy of a snapshot's blocks, and the volume is not writable.
+    OnlyCopy,
+    Readable,
 }
 
 /// Ordered by how much waiting for the replica would cost.

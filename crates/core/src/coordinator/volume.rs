@@ -157,7 +157,7 @@ impl OwnedVolume {
         };
         let staying = self.sessions.iter().filter(|other| !is_retiring(other));
         is_retiring(session)
-            && !self.record.get_stored().lost_blocks.requires_all_replicas()
+            && !self.record.get_stored().requires_all_replicas()
             && staying
                 .filter(|other| other.can_be_member() && other.get_pace() == Pace::Normal)
                 .count()

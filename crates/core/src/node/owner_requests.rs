@@ -13,7 +13,7 @@ use super::{
 use crate::{
     block::{BLOCK_BYTES, ChecksumKey, Extent},
     lineage::Generation,
-    message::{NodeError, OwnerReply, OwnerRequest, Priority},
+    message::{NodeError, OwnerReply, OwnerRequest},
     replica::{MAX_WINDOW_WRITES, Replica, ReplicaRecord, VolumeDescriptor, Write},
     store::Store,
 };
@@ -23,6 +23,7 @@ fn may_append_record(request: &OwnerRequest) -> bool {
         request,
         OwnerRequest::Read { .. }
             | OwnerRequest::Inspect { .. }
+            | OwnerRequest::ListChanges { .. }
             | OwnerRequest::Confirm { .. }
             | OwnerRequest::CheckFence { .. }
             | OwnerRequest::Reserve { .. }
@@ -145,14 +146,18 @@ impl<S: Store> Node<S> {
                 self.reads.start_foreground(&mut self.context, job);
             }
             OwnerRequest::Inspect { id, extent, verify } => {
-                let job =
-                    self.create_owner_job(owner, extent, Requester::Inspection { id, verify })?;
-                if verify {
-                    self.reads.check_queue(volume, Priority::Scrub)?;
-                    self.reads.queue_background(&mut self.context, job, Priority::Scrub, 0);
+                let requester = Requester::Inspection { id, verify: verify.is_some() };
+                let job = self.create_owner_job(owner, extent, requester)?;
+                if let Some(priority) = verify {
+                    self.reads.check_queue(volume, priority)?;
+                    self.reads.queue_background(&mut self.context, job, priority, 0);
                 } else {
                     self.reads.start_foreground(&mut self.context, job);
                 }
+            }
+            OwnerRequest::ListChanges { id, extent, sequence } => {
+                let blocks = replica.bitmap.list_changes(extent, sequence);
+                self.context.reply_to_owner(owner, OwnerReply::Changes { id, blocks });
             }
             OwnerRequest::Confirm { round } => {
                 self.context.reply_to_owner(owner, OwnerReply::Confirmed { round });

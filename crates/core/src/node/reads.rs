@@ -73,7 +73,7 @@ impl Reads {
 
     pub fn check_queue(&self, volume: VolumeId, priority: Priority) -> Result<(), NodeError> {
         let has_room = if priority == Priority::Scrub {
-            self.queued.iter().filter(|(_, read)| read.is_scrub_of(volume)).count()
+            self.queued.iter().filter(|it| it.0 == priority && it.1.is_scrub_of(volume)).count()
                 < MAX_QUEUED_SCRUB_COUNT
         } else {
             self.queued.iter().take_while(|entry| entry.0 != Priority::Scrub).count()

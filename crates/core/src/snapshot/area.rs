@@ -8,7 +8,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use super::map::MAP_PAGE_ENTRIES;
+use super::{DirectoryEntry, map::MAP_PAGE_ENTRIES};
 use crate::block::{BLOCK_BYTES, MAX_VOLUME_BYTES};
 
 const MAX_SLOT_COUNT: u16 = 256;
@@ -62,6 +62,20 @@ impl SnapshotArea {
 
     pub fn get_map_block(&self, slot: u16, page_index: u64) -> u64 {
         self.get_map(slot).start + page_index
+    }
+
+    pub(crate) fn list_map_blocks(
+        self,
+        layers: &[DirectoryEntry],
+        page_index: u64,
+    ) -> impl Iterator<Item = u64> {
+        layers.iter().map(move |layer| self.get_map_block(layer.slot, page_index))
+    }
+
+    /// Returns the index of `block` within its map, if it belongs to one.
+    pub fn find_page_index(&self, block: u64) -> Option<u64> {
+        let Range { start, end } = self.get_map(0);
+        (start..self.get_pool().start).contains(&block).then(|| (block - start) % (end - start))
     }
 
     pub fn get_pool(&self) -> Range<u64> {

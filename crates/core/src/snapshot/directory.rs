@@ -5,7 +5,10 @@
 use bytes::{Buf, BufMut, Bytes};
 
 use super::{Snapshot, SnapshotArea};
-use crate::{block::BLOCK_BYTES, id::SnapshotId};
+use crate::{
+    block::{BLOCK_BYTES, ZERO_BLOCK},
+    id::SnapshotId,
+};
 
 /// An id of 8 bytes, a slot of 2, and flags. An id of 0 ends the directory.
 const ENTRY_BYTES: usize = 11;
@@ -49,6 +52,16 @@ impl Directory {
         };
         let entries = data.chunks_exact(ENTRY_BYTES).take(area.slot_count.into()).map(decode_entry);
         Self(entries.take_while(|entry| entry.id.0 != 0 && entry.slot < area.slot_count).collect())
+    }
+
+    /// Decodes `SnapshotArea::get_directory_blocks`. Returns `None` if neither of them shows which
+    /// maps form the snapshots.
+    ///
+    /// The copy is written second, and nothing relies on a change until both are written. So a copy
+    /// that is one change behind is as valid as the directory. A zero copy may never have been written.
+    pub fn from_copies(area: &SnapshotArea, blocks: &[Option<Bytes>]) -> Option<Self> {
+        let data = blocks[0].as_ref().or(blocks[1].as_ref().filter(|it| it[..] != ZERO_BLOCK))?;
+        (data[..] != DAMAGE_MARKER).then(|| Self::from_block(area, data))
     }
 
     pub fn to_block(&self) -> Bytes {

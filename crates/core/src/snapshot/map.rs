@@ -2,7 +2,8 @@
 
 use bytes::Bytes;
 
-use crate::block::BLOCK_BYTES;
+use super::SnapshotArea;
+use crate::{bitmap::BlockSet, block::BLOCK_BYTES};
 
 const ENTRY_BYTES: usize = size_of::<u32>();
 /// One page describes 4 MiB of the volume.
@@ -58,9 +59,53 @@ impl MapPage {
         };
     }
 
+    /// Turns the lost blocks of the next layer into those of this page's layer.
+    pub fn update_lost_blocks(
+        &self,
+        page_index: u64,
+        lost_blocks: &mut BlockSet,
+        is_lost: impl Fn(u64) -> bool,
+    ) {
+        for (block, entry) in self.iterate_entries(page_index) {
+            if entry == SavedBlock::Lost || matches!(entry, SavedBlock::Pooled(it) if is_lost(it)) {
+                lost_blocks.insert_range(block..block + 1);
+            } else {
+                lost_blocks.remove_range(block..block + 1);
+            }
+        }
+    }
+
     /// Yields the blocks that have an entry, if this is page `page_index` of its map.
     pub fn iterate_entries(&self, page_index: u64) -> impl Iterator<Item = (u64, SavedBlock)> {
         let blocks = page_index * MAP_PAGE_ENTRIES..(page_index + 1) * MAP_PAGE_ENTRIES;
         blocks.filter_map(|block| Some((block, self.get_entry(block)?)))
+    }
+}
+
+/// The same page of consecutive layers, the oldest first. An unreadable page has only lost entries.
+#[derive(Clone, Hash)]
+pub struct LayerPages(pub Vec<MapPage>);
+
+impl LayerPages {
+    pub fn from_blocks(blocks: &[Option<Bytes>]) -> Self {
+        let decode_page =
+            |it: &Option<Bytes>| it.as_deref().map_or_else(MapPage::new_lost, MapPage::from_block);
+        Self(blocks.iter().map(decode_page).collect())
+    }
+
+    /// Returns the entry that defines `block` of the first layer, and the index of its page.
+    pub fn find_entry(&self, block: u64) -> Option<(usize, SavedBlock)> {
+        self.0.iter().enumerate().find_map(|(index, page)| Some((index, page.get_entry(block)?)))
+    }
+
+    /// Returns the replica's block that holds `block` of the first layer, or `None` if that is zero.
+    /// The error is the index of the page on which it is lost.
+    pub fn locate_block(&self, area: &SnapshotArea, block: u64) -> Result<Option<u64>, usize> {
+        match self.find_entry(block) {
+            None => Ok(Some(block)),
+            Some((_, SavedBlock::Zero)) => Ok(None),
+            Some((_, SavedBlock::Pooled(it))) if area.get_pool().contains(&it) => Ok(Some(it)),
+            Some((index, _)) => Err(index),
+        }
     }
 }

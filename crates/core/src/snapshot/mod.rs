@@ -35,5 +35,5 @@ pub use self::{
 };
 pub(crate) use self::{
     directory::{Directory, DirectoryEntry, decode_header, encode_header},
-    map::{MAP_PAGE_ENTRIES, MapPage, SavedBlock},
+    map::{LayerPages, MAP_PAGE_ENTRIES, MapPage, SavedBlock},
 };

@@ -7,7 +7,7 @@
 use bytes::Bytes;
 
 use super::{
-    MAP_PAGE_ENTRIES, MapPage, QueryError, SavedBlock, SnapshotArea, SnapshotQuery,
+    LayerPages, MAP_PAGE_ENTRIES, QueryError, SnapshotArea, SnapshotQuery,
     query::{ReplicaRead, Sample},
 };
 use crate::{
@@ -45,26 +45,6 @@ impl SnapshotRead {
         pairs.filter(|(_, content)| content.is_none()).map(|(block, _)| block).collect()
     }
 
-    /// Returns the replica's block that holds the snapshot's `block`, or `None` if that is zero.
-    /// `pages` has the index and, if it is valid, the content of each layer's map page.
-    fn locate_block(
-        &self,
-        block: u64,
-        pages: &[(u64, Option<MapPage>)],
-    ) -> Result<Option<u64>, QueryError> {
-        for (map_block, page) in pages {
-            match page.as_ref().map(|page| page.get_entry(block)) {
-                Some(None) => {}
-                Some(Some(SavedBlock::Zero)) => return Ok(None),
-                Some(Some(SavedBlock::Pooled(it))) if self.area.get_pool().contains(&it) => {
-                    return Ok(Some(it));
-                }
-                _ => return Err(QueryError::Corrupt { block: *map_block }),
-            }
-        }
-        Ok(Some(block))
-    }
-
     /// Stores the blocks that `sample` supplies, and returns the addresses of the others. A corrupt
     /// block is an error only once all of those addresses have been requested.
     fn collect_blocks(
@@ -72,12 +52,11 @@ impl SnapshotRead {
         sample: &Sample,
         map_blocks: &[u64],
     ) -> Result<Vec<u64>, QueryError> {
-        let decode_page =
-            |&block: &u64| (block, sample.get_block(block).ok().map(|it| MapPage::from_block(it)));
-        let pages: Vec<_> = map_blocks.iter().map(decode_page).collect();
+        let read_page = |&block: &u64| sample.get_block(block).ok().cloned();
+        let pages = LayerPages::from_blocks(&Vec::from_iter(map_blocks.iter().map(read_page)));
         let (mut addresses, mut first_error) = (Vec::new(), None);
         for block in self.list_missing_blocks() {
-            match self.locate_block(block, &pages) {
+            match pages.locate_block(&self.area, block) {
                 Ok(address) => {
                     let content = match address {
                         Some(address) => sample.get_block(address).cloned(),
@@ -87,7 +66,9 @@ impl SnapshotRead {
                     first_error = first_error.or(content.clone().err());
                     self.contents[(block - self.extent.first_block) as usize] = content.ok();
                 }
-                Err(error) => first_error = first_error.or(Some(error)),
+                Err(index) => {
+                    _ = first_error.get_or_insert(QueryError::Corrupt { block: map_blocks[index] })
+                }
             }
         }
         let is_final = addresses.iter().all(|address| self.is_requested(address));
@@ -110,8 +91,7 @@ impl SnapshotQuery for SnapshotRead {
         let directory = sample.read_directory(&self.area)?;
         let layers = directory.find_layers(self.snapshot).ok_or(QueryError::NotFound)?;
         let page_index = self.extent.first_block / MAP_PAGE_ENTRIES;
-        let mut indexes: Vec<_> =
-            layers.iter().map(|layer| self.area.get_map_block(layer.slot, page_index)).collect();
+        let mut indexes: Vec<_> = self.area.list_map_blocks(layers, page_index).collect();
         if indexes.iter().all(|block| self.is_requested(block)) {
             let addresses = self.collect_blocks(sample, &indexes)?;
             if addresses.is_empty() {

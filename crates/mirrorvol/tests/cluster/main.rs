@@ -46,6 +46,7 @@ mod rotation;
 mod slow_nodes;
 mod snapshot_losses;
 mod snapshot_readers;
+mod snapshot_restoration;
 mod snapshots;
 mod status;
 mod takeover;

@@ -20,12 +20,12 @@ use crate::{
 };
 
 const AREA: SnapshotArea = SnapshotArea::DEFAULT;
-const SNAPSHOT: &str = "vm@first";
+pub const SNAPSHOT: &str = "vm@first";
 /// The snapshot's content. Region 4 begins the second page of its map.
-const REGIONS: [(u64, u8); 3] = [(0, 1), (1, 2), (4, 3)];
+pub const REGIONS: [(u64, u8); 3] = [(0, 1), (1, 2), (4, 3)];
 const PAGE_BYTES: u64 = 4 * MIB;
 
-fn start_with_snapshot() -> TestCluster {
+pub fn start_with_snapshot() -> TestCluster {
     let cluster = TestCluster::start_with_volume(&[]);
     cluster.fill_regions(&REGIONS);
     cluster.run(&["snapshot", "create", SNAPSHOT]);
@@ -70,7 +70,7 @@ fn assert_damaged(cluster: &TestCluster) {
 }
 
 #[track_caller]
-fn assert_intact(cluster: &TestCluster, name: &str, regions: &[(u64, u8)]) {
+pub fn assert_intact(cluster: &TestCluster, name: &str, regions: &[(u64, u8)]) {
     wait_for_snapshot(cluster, "ready", None);
     let actual = cluster.attach(name).read_range(0..VOLUME_BYTES);
     assert_same_content(&actual, &build_content(regions));

@@ -5,7 +5,10 @@ use std::collections::BTreeMap;
 use mirrorvol_core::{
     id::{Incarnation, VolumeId},
     lineage::Member,
-    message::{AdminReply, AdminRequest, NodeError, OwnerReply, PeerReply, Reply, Request},
+    message::{
+        AdminReply, AdminRequest, MIN_BATCH_REQUEST_ID, NodeError, OwnerReply, PeerReply, Reply,
+        Request,
+    },
     node::{ConnectionId, Node, NodeAction, WriteVerifier},
     replica::Replica,
     store::Store,
@@ -198,7 +201,10 @@ impl<S: Store> Cluster<S> {
             self.get_oracle_mut(volume.0 as usize).check_space_reply(node, body)?;
         }
         let (volume, is_client_read) = match reply {
-            Reply::Owner { volume, body: OwnerReply::Read { .. }, .. } => (volume, true),
+            // The restoration of a snapshot reads a replica that is intact, but not current.
+            Reply::Owner { volume, body: OwnerReply::Read { id, .. }, .. } => {
+                (volume, *id < MIN_BATCH_REQUEST_ID)
+            }
             Reply::Peer { volume, body, .. } if !matches!(body, PeerReply::Refused(_)) => {
                 (volume, false)
             }

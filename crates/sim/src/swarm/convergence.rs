@@ -149,7 +149,7 @@ impl Run {
     }
 
     /// A scrub does not read the file under a block that is still in an overlay.
-    fn wait_until_applied(&mut self) -> CheckResult {
+    pub(super) fn wait_until_applied(&mut self) -> CheckResult {
         let config = &self.simulation.storage_config;
         let apply_time =
             Duration::from_secs(config.overlay_bytes / config.min_apply_bytes_per_second);
@@ -290,7 +290,9 @@ impl Run {
             (!record.lost_blocks.is_check_pending, "the check of lost blocks is pending"),
             (assigned_count >= REPLICA_COUNT, "too few replicas are assigned"),
             (
-                assigned_count == REPLICA_COUNT || record.lost_blocks.block_count > 0,
+                assigned_count == REPLICA_COUNT
+                    || record.lost_blocks.block_count > 0
+                    || !record.snapshots.lost_ranges.is_empty(),
                 "a surplus replica is assigned",
             ),
             (are_members_assigned, "the members are not the assigned replicas"),

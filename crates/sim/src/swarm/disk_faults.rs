@@ -128,7 +128,7 @@ impl Run {
     }
 
     /// Returns `None` unless the head has three intact members.
-    fn shuffle_members(&mut self, volume: VolumeIndex) -> Option<[NodeIndex; 3]> {
+    pub(super) fn shuffle_members(&mut self, volume: VolumeIndex) -> Option<[NodeIndex; 3]> {
         let oracle = self.simulation.cluster.get_oracle(volume);
         let mut members = Vec::from_iter(oracle.iterate_intact_members());
         self.simulation.rng.shuffle(&mut members);

@@ -14,6 +14,7 @@ mod registry;
 mod restore;
 mod runner;
 mod schedule;
+mod snapshot_dependencies;
 mod snapshot_proofs;
 mod snapshots;
 

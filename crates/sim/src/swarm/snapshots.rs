@@ -92,7 +92,7 @@ impl Run {
         }
     }
 
-    fn create_snapshot(&mut self, volume: VolumeIndex) -> CheckResult {
+    pub(super) fn create_snapshot(&mut self, volume: VolumeIndex) -> CheckResult {
         let name = create_name(format!("snapshot{}", self.simulation.rng.u8(..6)));
         let mut record = self.simulation.cluster.get_record(volume).clone();
         if request_creation(&mut record, name, self.timer_count, AREA).is_err() {
@@ -101,7 +101,7 @@ impl Run {
         self.simulation.update_record(volume, "create a snapshot", |stored| *stored = record)
     }
 
-    fn delete_any_snapshot(&mut self, volume: VolumeIndex) -> CheckResult {
+    pub(super) fn delete_any_snapshot(&mut self, volume: VolumeIndex) -> CheckResult {
         let published = &self.simulation.cluster.get_record(volume).snapshots.published;
         let Some(Snapshot { name, .. }) = self.simulation.rng.choice(published).cloned() else {
             return Ok(());
@@ -148,22 +148,14 @@ impl Run {
     /// Requires every member of a healthy, scrubbed volume to serve every snapshot, also after each
     /// deletion of another one, and to free the whole area after the last.
     pub(super) fn check_snapshots(&mut self, volume: VolumeIndex) -> CheckResult {
-        let deadline = self.simulation.get_time() + CHECK_TIMEOUT;
+        self.wait_for_snapshot_work(volume)?;
+        self.check_last_snapshot_copy(volume)?;
         loop {
-            self.wait_until_healthy(volume, true)?;
+            self.wait_for_snapshot_work(volume)?;
             let record = self.simulation.cluster.get_record(volume);
             let members = record.head.iter().flat_map(|head| &head.members);
             let nodes = Vec::from_iter(members.map(|member| get_node_index(&member.node)));
             let oracle = self.simulation.cluster.get_oracle(volume);
-            if record.snapshots.has_work() {
-                ensure!(
-                    self.simulation.get_time() < deadline,
-                    NoConvergence,
-                    "{:?}",
-                    record.snapshots
-                );
-                continue;
-            }
             oracle.check_snapshot_list()?;
             let (list, coverage) = (&record.snapshots, &mut self.simulation.coverage);
             list.damaged.iter().for_each(|_| coverage.count_state("snapshot: damaged"));
@@ -173,6 +165,18 @@ impl Run {
             }
             nodes.into_iter().try_for_each(|node| self.check_member_snapshots(volume, node))?;
             self.delete_any_snapshot(volume)?;
+        }
+    }
+
+    pub(super) fn wait_for_snapshot_work(&mut self, volume: VolumeIndex) -> CheckResult {
+        let deadline = self.simulation.get_time() + CHECK_TIMEOUT;
+        loop {
+            self.wait_until_healthy(volume, true)?;
+            let list = &self.simulation.cluster.get_record(volume).snapshots;
+            if !list.has_work() {
+                return Ok(());
+            }
+            ensure!(self.simulation.get_time() < deadline, NoConvergence, "{list:?}");
         }
     }
 

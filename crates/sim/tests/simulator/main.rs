@@ -23,5 +23,6 @@ mod seeded_runs;
 mod slow_node_scenarios;
 mod snapshot_loss_scenarios;
 mod snapshot_reader_scenarios;
+mod snapshot_restoration_scenarios;
 mod snapshot_scenarios;
 mod space_scenarios;

@@ -149,7 +149,7 @@ fn owner_that_ends_before_it_records_a_lost_block_leaves_a_scrub_required() {
         script.get_stored_stamp(D, BLOCKS[0]) == Stamp::UNREADABLE
     });
     script.crash_writer();
-    assert!(!script.get_record().lost_blocks.requires_all_replicas());
+    assert!(!script.get_record().requires_all_replicas());
 
     script.attach_writer();
     script.wait_until_in_sync(&[C, D]);

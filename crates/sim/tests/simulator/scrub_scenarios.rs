@@ -127,7 +127,7 @@ fn start_with_migrated_volume(node: NodeIndex) -> (Script, Stamp) {
 fn hold_comparisons(script: &mut Script, node: NodeIndex) {
     script.hold_messages(move |channel, message| {
         let request = get_owner_request(channel, message, &[node]);
-        matches!(request, Some(OwnerRequest::Inspect { verify: false, .. }))
+        matches!(request, Some(OwnerRequest::Inspect { verify: None, .. }))
     });
 }
 

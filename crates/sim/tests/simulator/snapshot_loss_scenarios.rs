@@ -330,16 +330,18 @@ fn lost_directory_is_recovered_unless_a_write_has_needed_it() {
     }
 }
 
-/// The page on C lacks the entry for block 1, so its recovery would expose the new content.
+/// The page on C lacks the entry for block 1, so its recovery would expose the new content. The
+/// blocks come from C's whole snapshot instead.
 #[test]
-fn write_under_a_lost_page_makes_the_loss_permanent() {
+fn write_under_a_lost_page_replaces_that_page() {
     let mut script = start_with_absent_copies(|it| vec![it.get_area().get_map_block(0, 0)]);
     script.write_block(1);
+    assert_eq!(script.list_lost_extents(), [[FIRST_PAGE]]);
     script.start_nodes(&[C]);
     script.wait_until_in_sync(&[A, B, C]);
     script.scrub_volume();
-    assert_eq!(script.list_readable_blocks(0), [false; 3]);
-    assert_eq!(script.list_lost_extents(), [[FIRST_PAGE]]);
+    assert_eq!(script.list_readable_blocks(0), [true; 3]);
+    assert_eq!(script.list_lost_extents(), [[]]);
     script.assert_deletion_recovers();
 }
 

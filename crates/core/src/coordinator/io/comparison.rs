@@ -20,8 +20,8 @@ const CHUNK_BLOCKS: u64 = MAX_CHECKSUM_BLOCKS;
 const MAX_RUNNING_COUNT: usize = 4;
 /// Reads wait for every member's answer, so this is far below their own timeout.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(5);
-/// No read or inspection has an id this high.
-const FIRST_REQUEST_ID: u64 = 1 << 63;
+/// The ids of reads and inspections are lower, and `MIN_BATCH_REQUEST_ID` is higher.
+const FIRST_REQUEST_ID: u64 = 1 << 62;
 
 /// The comparison of one chunk: of its checksums, and then of the blocks whose checksums differ.
 /// A copy that does not match its own checksum is merely corrupt, and contradicts no other.
@@ -220,7 +220,7 @@ impl Comparison {
             request: self.send_request(volume, extent, |id| OwnerRequest::Inspect {
                 id,
                 extent,
-                verify: false,
+                verify: None,
             }),
         };
         self.running.insert(chunk, comparison);

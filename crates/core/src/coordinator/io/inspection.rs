@@ -26,7 +26,7 @@ use crate::{
         window::Serial,
     },
     id::Name,
-    message::{OwnerRequest, SessionId},
+    message::{OwnerRequest, Priority, SessionId},
 };
 
 pub const MAX_INSPECTION_COUNT: usize = 8;
@@ -296,9 +296,10 @@ impl Inspections {
         for session in &io.volume.sessions {
             if !inspection.is_incomplete && io.volume.get_reader(session).is_some() {
                 inspection.waiting.push(session.id);
-                io.volume
-                    .context
-                    .send_request(session, OwnerRequest::Inspect { id, extent, verify });
+                io.volume.context.send_request(
+                    session,
+                    OwnerRequest::Inspect { id, extent, verify: verify.then_some(Priority::Scrub) },
+                );
             }
         }
         self.running.entry(id).or_insert(inspection)

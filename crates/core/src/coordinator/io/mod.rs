@@ -16,6 +16,7 @@ mod writes;
 use std::sync::Arc;
 
 use bytes::Bytes;
+
 pub use state::IoState;
 
 use self::{
@@ -37,8 +38,7 @@ use super::{
 use crate::{
     block::{Blocks, Checksums, Extent, MAX_MESSAGE_BLOCKS},
     lost_blocks::LostBlocks,
-    message::OwnerRequest,
-    message::SessionId,
+    message::{OwnerReply, OwnerRequest, SessionId},
     record::ScrubResult,
     replica::Write,
     snapshot::SnapshotList,
@@ -276,6 +276,10 @@ impl Io {
             corrupt_blocks,
             hole_block_count,
         )
+    }
+
+    pub fn handle_batch_reply(&mut self, session: SessionId, id: u64, reply: &OwnerReply) {
+        self.snapshots.handle_batch_reply(session, id, reply);
     }
 
     pub fn handle_reserved(

@@ -17,11 +17,11 @@ use crate::{
     bitmap::BlockSet,
     block::{Extent, ZERO_BLOCK},
     coordinator::{interface::IoError, window::Serial},
-    snapshot::{DirectoryEntry, MAP_PAGE_ENTRIES, MapPage, SavedBlock},
+    snapshot::{DirectoryEntry, LayerPages, MAP_PAGE_ENTRIES, MapPage, SavedBlock},
 };
 
 /// The most blocks in one copy. A longer write of zeros first searches for holes.
-const MAX_COPY_BLOCKS: u64 = 256;
+pub const MAX_COPY_BLOCKS: u64 = 256;
 const _: () = assert!(MAX_COPY_BLOCKS <= MIN_FREE_BLOCKS);
 /// No copy starts while the running ones have this many blocks.
 const MAX_RUNNING_BLOCKS: u64 = 1024;
@@ -35,8 +35,10 @@ type Claims = Vec<(Serial, Range<u64>)>;
 enum Stage {
     /// It reads the page of each layer, and then the claimed blocks.
     Reading(BlockRead),
+    /// It reads `map_blocks`, which are the pages of a snapshot that has `contents`.
+    Restoring { read: BlockRead, map_blocks: Vec<u64>, contents: BTreeMap<u64, Bytes> },
     /// The content of a lost block is `None`.
-    Allocating { page: MapPage, old_blocks: BTreeMap<u64, Option<Bytes>> },
+    Allocating { map_block: u64, page: MapPage, old_blocks: BTreeMap<u64, Option<Bytes>> },
     /// `serial` completes as soon as it is sequenced.
     Writing { serial: Serial, blocks: Vec<u64>, addresses: Vec<u64>, has_lost_entries: bool },
     /// The map was not written, so nothing else would free the blocks that reached the pool.
@@ -87,6 +89,41 @@ fn write_blocks(
     Stage::Writing { serial, blocks, addresses, has_lost_entries }
 }
 
+/// Rewrites the suspect pool blocks that `contents` covers or, if there are none, the lost entries of
+/// one layer. The layers before it have no entry for those blocks, so it has the same content.
+fn plan_restoration(
+    io: &mut SnapshotIo,
+    map_blocks: &[u64],
+    mut pages: LayerPages,
+    contents: &BTreeMap<u64, Bytes>,
+) -> Stage {
+    let (mut pool_writes, mut old_blocks, mut layer_index) = (Vec::new(), BTreeMap::new(), None);
+    for (&block, data) in contents {
+        match pages.find_entry(block) {
+            Some((_, SavedBlock::Pooled(it))) if io.losses.has_suspect_block(it..it + 1) => {
+                pool_writes.push(build_write(it, data.clone()))
+            }
+            Some((index, SavedBlock::Lost)) if *layer_index.get_or_insert(index) == index => {
+                old_blocks.insert(block, Some(data.clone()));
+            }
+            _ => {}
+        }
+    }
+    match layer_index.filter(|_| pool_writes.is_empty()) {
+        Some(index) => Stage::Allocating {
+            map_block: map_blocks[index],
+            page: pages.0.swap_remove(index),
+            old_blocks,
+        },
+        None => Stage::Writing {
+            serial: io.start_writes(pool_writes),
+            blocks: Vec::new(),
+            addresses: Vec::new(),
+            has_lost_entries: false,
+        },
+    }
+}
+
 /// The `layers` of its methods start with the newest snapshot. They change only while it is idle.
 #[derive(Clone, Default, Hash)]
 pub struct Copier {
@@ -98,14 +135,20 @@ pub struct Copier {
     saved_blocks: BlockSet,
     /// The size of `saved_blocks`, which takes long to count.
     saved_count: u64,
-    /// A `SavedBlock::Lost` was written since the last `poll_new_loss`.
-    has_new_loss: bool,
+    /// A `SavedBlock::Lost` was written or restored since the last `poll_changed_losses`.
+    has_changed_losses: bool,
+    /// The last allocation found only unreadable blocks.
+    is_pool_unreadable: bool,
     pool: Pool,
 }
 
 impl Copier {
     pub fn is_idle(&self) -> bool {
         self.copies.is_empty() && self.queries.is_empty()
+    }
+
+    pub fn is_pool_unreadable(&self) -> bool {
+        self.is_pool_unreadable
     }
 
     pub fn is_using_page(&self, page_index: u64) -> bool {
@@ -121,8 +164,8 @@ impl Copier {
         (self.saved_blocks, self.saved_count) = Default::default();
     }
 
-    pub fn poll_new_loss(&mut self) -> bool {
-        std::mem::take(&mut self.has_new_loss)
+    pub fn poll_changed_losses(&mut self) -> bool {
+        std::mem::take(&mut self.has_changed_losses)
     }
 
     fn cache_blocks(&mut self, blocks: impl IntoIterator<Item = u64>) {
@@ -198,25 +241,32 @@ impl Copier {
                     Ok(contents) => self.plan_copy(io, layers, held, page_index, claims, contents),
                     Err(error) => return Some(Err(error)),
                 },
+                Stage::Restoring { read, map_blocks, contents } => match read.poll_contents(io)? {
+                    Ok(pages) => {
+                        plan_restoration(io, map_blocks, LayerPages::from_blocks(&pages), contents)
+                    }
+                    Err(error) => return Some(Err(error)),
+                },
                 Stage::Allocating { old_blocks, .. } if old_blocks.is_empty() => {
                     return Some(Ok(()));
                 }
-                Stage::Allocating { page, old_blocks } => {
+                Stage::Allocating { map_block, page, old_blocks } => {
                     let count = list_pooled_blocks(old_blocks).count();
                     let addresses = match self.pool.poll_allocation(count as u64)? {
                         Ok(addresses) => addresses,
                         Err(Exhaustion::Full) => return Some(Err(IoError::NoSpace)),
                         Err(Exhaustion::Unreadable) => Vec::new(),
                     };
-                    let map_block = io.area.get_map_block(layers[0].slot, page_index);
-                    write_blocks(io, map_block, page, old_blocks, addresses)
+                    self.is_pool_unreadable = addresses.len() < count;
+                    write_blocks(io, *map_block, page, old_blocks, addresses)
                 }
                 Stage::Writing { serial, blocks, addresses, has_lost_entries } => {
                     let result = io.poll_writes(*serial)?;
-                    self.has_new_loss |= *has_lost_entries;
+                    self.has_changed_losses |= *has_lost_entries || claims.is_empty();
                     self.pool.finish_allocation(addresses);
                     let Err(error) = result else {
-                        self.cache_blocks(blocks.drain(..));
+                        // A restoration has no claims, and may have written an older layer.
+                        self.cache_blocks(blocks.drain(..).filter(|_| !claims.is_empty()));
                         return Some(Ok(()));
                     };
                     let extents = Extent::merge_blocks(addresses.drain(..));
@@ -270,7 +320,8 @@ impl Copier {
             }
         }
         if lost_page_writes.is_empty() {
-            return Stage::Allocating { page: pages.swap_remove(0), old_blocks };
+            let map_block = io.area.get_map_block(layers[0].slot, page_index);
+            return Stage::Allocating { map_block, page: pages.swap_remove(0), old_blocks };
         }
         // Nothing shows whether the blocks are saved. A lost page that became readable again might
         // lack their entries, and the snapshots would then have the new content.
@@ -281,6 +332,20 @@ impl Copier {
             blocks: old_blocks.into_keys().collect(),
             addresses: Vec::new(),
         }
+    }
+
+    /// Gives lost blocks of the snapshot with `layers` their `contents`, or some of them. The page must be unused.
+    pub fn start_restoration(
+        &mut self,
+        io: &mut SnapshotIo,
+        layers: &[DirectoryEntry],
+        page_index: u64,
+        contents: BTreeMap<u64, Bytes>,
+    ) {
+        let map_blocks = Vec::from_iter(io.area.list_map_blocks(layers, page_index));
+        let read = BlockRead::start(io, map_blocks.clone());
+        let stage = Stage::Restoring { read, map_blocks, contents };
+        self.copies.insert(page_index, PageCopy { claims: Claims::new(), stage });
     }
 
     /// Starts one copy for the held writes of each map page, except `merged_page`.
@@ -309,8 +374,7 @@ impl Copier {
             }
         }
         for (page_index, claims) in new_claims {
-            let area = io.area;
-            let pages = layers.iter().map(|layer| area.get_map_block(layer.slot, page_index));
+            let pages = io.area.list_map_blocks(layers, page_index);
             let blocks = claims.iter().flat_map(|(_, blocks)| blocks.clone());
             let stage = Stage::Reading(BlockRead::start(io, pages.chain(blocks)));
             self.copies.insert(page_index, PageCopy { claims, stage });

@@ -23,15 +23,6 @@ pub struct Loader {
     read: BlockRead,
 }
 
-/// Returns `None` if neither block shows which maps form the snapshots.
-///
-/// The copy is written second, and nothing relies on a change until both are written. So a copy
-/// that is one change behind is as valid as the directory. A zero copy may never have been written.
-fn decode_directory(area: &SnapshotArea, blocks: &Contents) -> Option<Directory> {
-    let data = blocks[0].as_ref().or(blocks[1].as_ref().filter(|it| it[..] != ZERO_BLOCK))?;
-    (data[..] != DAMAGE_MARKER).then(|| Directory::from_block(area, data))
-}
-
 /// Returns the slots whose headers are needed.
 fn list_slots(area: &SnapshotArea, directory: Option<&Directory>) -> Vec<u16> {
     match directory {
@@ -54,13 +45,13 @@ impl Loader {
             Err(error) => return Some(Err(error)),
         };
         let Some(blocks) = self.directory_blocks.take() else {
-            let slots = list_slots(&area, decode_directory(&area, &contents).as_ref());
+            let slots = list_slots(&area, Directory::from_copies(&area, &contents).as_ref());
             self.read = BlockRead::start(io, slots.into_iter().map(|it| area.get_header_block(it)));
             self.directory_blocks = Some(contents);
             return None;
         };
         let record = io.volume.record.get_stored();
-        let stored = decode_directory(&area, &blocks);
+        let stored = Directory::from_copies(&area, &blocks);
         let slots = list_slots(&area, stored.as_ref());
         let is_lost = stored.is_none() && blocks.iter().flatten().all(|it| it[..] != DAMAGE_MARKER);
         let (directory, snapshots) = match stored {

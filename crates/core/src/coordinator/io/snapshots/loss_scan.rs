@@ -13,7 +13,7 @@ use crate::{
     coordinator::window::Serial,
     id::SnapshotId,
     lost_blocks::cover_runs,
-    snapshot::{Directory, MAP_PAGE_ENTRIES, MapPage, SavedBlock, SnapshotList},
+    snapshot::{Directory, MAP_PAGE_ENTRIES, MapPage, SnapshotList},
 };
 
 /// The most extents of all snapshots together, which bounds the size of the record.
@@ -57,6 +57,11 @@ impl LossScan {
 
     pub fn is_pending(&self) -> bool {
         self.is_requested || self.pass.is_some()
+    }
+
+    /// Returns whether a result that the record may not have yet can include a lost range.
+    pub fn may_have_ranges(&self) -> bool {
+        self.is_pending() || self.result.as_ref().is_some_and(|ranges| !ranges.is_empty())
     }
 
     pub fn publish_ranges(&self, list: &mut SnapshotList) {
@@ -127,15 +132,9 @@ impl Pass {
 
     fn apply_page(&mut self, io: &SnapshotIo, map_block: u64, page: &MapPage) {
         let map = io.area.get_map(self.directory.0[self.layer_index].slot);
-        for (block, entry) in page.iterate_entries(map_block - map.start) {
-            if entry == SavedBlock::Lost
-                || matches!(entry, SavedBlock::Pooled(address) if io.losses.is_lost(address))
-            {
-                self.lost_blocks.insert_range(block..block + 1);
-            } else {
-                self.lost_blocks.remove_range(block..block + 1);
-            }
-        }
+        page.update_lost_blocks(map_block - map.start, &mut self.lost_blocks, |it| {
+            io.losses.is_lost(it)
+        });
     }
 
     /// Returns false once every map is applied.

@@ -10,12 +10,15 @@
 mod block_read;
 mod catalog;
 mod copier;
+mod dependency_check;
 mod held_writes;
 mod loader;
 mod loss_scan;
 mod operations;
 mod pool;
 mod reclaimer;
+mod restorer;
+mod session_batch;
 
 use std::time::Duration;
 
@@ -23,17 +26,22 @@ pub use self::operations::SnapshotIo;
 use self::{
     catalog::{Catalog, Change, Source},
     copier::Copier,
+    dependency_check::DependencyCheck,
     held_writes::HeldWrites,
     loader::Loader,
     loss_scan::LossScan,
     reclaimer::Reclaimer,
+    restorer::WriteAccess,
 };
 use super::{requests::Requests, state::IoState};
 use crate::{
     bitmap::BlockSet,
     block::Extent,
-    coordinator::{interface::IoRequest, window::Serial},
+    coordinator::{
+        interface::IoRequest, resync::needs_dependency_check, session::Dependencies, window::Serial,
+    },
     id::SnapshotId,
+    message::{OwnerReply, SessionId},
     snapshot::SnapshotList,
 };
 
@@ -70,6 +78,7 @@ pub struct Snapshots {
     copier: Copier,
     reclaimer: Option<Reclaimer>,
     loss_scan: LossScan,
+    dependency_checks: Vec<DependencyCheck>,
     /// The `LossTracker`'s lost blocks and the last scrub, when they were last examined.
     lost_blocks: BlockSet,
     scrub_request: Option<u64>,
@@ -106,6 +115,7 @@ impl Snapshots {
         let has_failed =
             self.has_failed || self.reclaimer.as_ref().is_some_and(Reclaimer::is_retrying);
         match (io_state, &self.state) {
+            (IoState::Writable, _) if !self.dependency_checks.is_empty() => true,
             _ if has_failed => false,
             (IoState::ReadOnly, _) => list.is_unconfirmed,
             (IoState::Writable, State::Known(catalog)) if catalog.source == Source::Lost => {
@@ -136,12 +146,51 @@ impl Snapshots {
         }
     }
 
+    /// Handles the reply to a request with an `id` from `MIN_BATCH_REQUEST_ID` on.
+    pub fn handle_batch_reply(&mut self, session: SessionId, id: u64, reply: &OwnerReply) {
+        self.dependency_checks.iter_mut().for_each(|check| check.handle_reply(session, id, reply));
+    }
+
+    fn check_dependencies(&mut self, io: &mut SnapshotIo, may_start: bool) {
+        for index in 0..io.volume.sessions.len() {
+            if needs_dependency_check(io.volume, &io.volume.sessions[index]) {
+                let session = &mut io.volume.sessions[index];
+                session.get_open_mut().expect("an outdated replica has answered").dependencies =
+                    Dependencies::Checking;
+                self.dependency_checks.push(DependencyCheck::new(session.id));
+            }
+        }
+        if self.dependency_checks.is_empty() {
+            return;
+        }
+        let list = &io.volume.record.get_stored().snapshots;
+        let may_have_lost_entries = list.is_loss_scan_pending
+            || !list.lost_ranges.is_empty()
+            || self.loss_scan.may_have_ranges();
+        let merged_page = self.reclaimer.as_ref().and_then(Reclaimer::get_merged_page);
+        let access = &mut match &self.state {
+            State::Known(catalog)
+                if may_start
+                    && (catalog.is_directory_stored() || catalog.source == Source::Lost) =>
+            {
+                Some(WriteAccess {
+                    directory: &catalog.directory,
+                    copier: &mut self.copier,
+                    merged_page,
+                })
+            }
+            _ => None,
+        };
+        self.dependency_checks.retain_mut(|it| it.advance_check(io, may_have_lost_entries, access));
+    }
+
     pub fn run_operations(&mut self, io: &mut SnapshotIo, io_state: &IoState) {
         let is_writable = matches!(io_state, IoState::Writable);
         let may_start = is_writable && !io.volume.record.is_draining();
         while let Some(state) = self.poll_next_state(io, io_state) {
             self.state = state;
         }
+        self.check_dependencies(io, may_start);
         self.follow_losses(io);
         let Self { state: State::Known(catalog), held, copier, reclaimer, loss_scan, .. } = self
         else {
@@ -154,7 +203,7 @@ impl Snapshots {
             is_stored && (layers.is_none() || write.unsaved.is_empty())
         });
         reclaimer.iter_mut().for_each(|reclaimer| reclaimer.advance_step(io));
-        if copier.poll_new_loss() {
+        if copier.poll_changed_losses() {
             loss_scan.request_scan();
             io.volume.context.request_control();
         }

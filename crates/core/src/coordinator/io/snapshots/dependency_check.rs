@@ -1,0 +1,209 @@
+//! The check that precedes the resync of an intact replica of a volume with snapshots.
+//!
+//! That replica holds some snapshots whole, and the resync overwrites blocks that they consist of.
+//! It can do without those only if the sources can read what they have saved since. The blocks of
+//! the snapshot area that have not changed need no check: the resync keeps the target's copies.
+
+use std::{ops::Range, time::Duration};
+
+use super::{
+    operations::SnapshotIo,
+    restorer::{Restorer, WriteAccess},
+    session_batch::{SessionBatch, SessionEnded},
+};
+use crate::{
+    bitmap::BlockSet,
+    block::{Checksum, Extent, MAX_MESSAGE_BLOCKS},
+    coordinator::{
+        resync::{choose_priority, find_fastest_source, get_common_sequence},
+        session::Dependencies,
+        volume::OwnedVolume,
+    },
+    message::{OwnerReply, OwnerRequest, SessionId},
+};
+
+/// The most inspections in one batch.
+const MAX_INSPECTION_COUNT: usize = 8;
+/// Follows the end of the source's session.
+const RETRY_DELAY: Duration = Duration::from_millis(20);
+
+#[derive(Clone, Hash)]
+enum Stage {
+    Paused { resume_time: Duration },
+    ListingChanges(SessionBatch),
+    Verifying(SessionBatch),
+    Restoring(Restorer),
+}
+
+#[derive(Clone, Hash)]
+pub struct DependencyCheck {
+    target: SessionId,
+    stage: Stage,
+    /// The changed blocks that no inspection has covered, once a source has listed them.
+    unverified_blocks: Option<BlockSet>,
+    /// The index, within its map, of each verified page that is not known to be empty.
+    page_indexes: BlockSet,
+}
+
+/// A source's answer for one extent.
+struct Inspection {
+    /// The extent and the hole that follows it.
+    blocks: Range<u64>,
+    data_blocks: Vec<u64>,
+    corrupt_blocks: Vec<u64>,
+}
+
+fn parse_inspection(_: &OwnedVolume, extent: Extent, reply: OwnerReply) -> Option<Inspection> {
+    let OwnerReply::Inspected { checksums, corrupt_blocks, hole_block_count, .. } = reply else {
+        return None;
+    };
+    let pairs = extent.to_range().zip(checksums.iter());
+    corrupt_blocks.iter().all(|block| extent.to_range().contains(block)).then(|| Inspection {
+        blocks: extent.first_block..extent.get_end().saturating_add(hole_block_count),
+        data_blocks: pairs.filter(|it| it.1 != Checksum::ZERO).map(|it| it.0).collect(),
+        corrupt_blocks,
+    })
+}
+
+impl DependencyCheck {
+    pub fn new(target: SessionId) -> Self {
+        let stage = Stage::Paused { resume_time: Duration::ZERO };
+        Self { target, stage, unverified_blocks: None, page_indexes: BlockSet::default() }
+    }
+
+    pub fn handle_reply(&mut self, session: SessionId, id: u64, reply: &OwnerReply) {
+        match &mut self.stage {
+            Stage::Paused { .. } => {}
+            Stage::ListingChanges(batch) | Stage::Verifying(batch) => {
+                batch.handle_reply(session, id, reply)
+            }
+            Stage::Restoring(restorer) => restorer.handle_reply(session, id, reply),
+        }
+    }
+
+    /// Returns false once it has no more work. `may_have_lost_entries` is about `SavedBlock::Lost`.
+    pub fn advance_check(
+        &mut self,
+        io: &mut SnapshotIo,
+        may_have_lost_entries: bool,
+        access: &mut Option<WriteAccess>,
+    ) -> bool {
+        if let Stage::Restoring(restorer) = &mut self.stage
+            && !restorer.needs_replica()
+        {
+            restorer.advance_restoration(io, None, access);
+            return !restorer.is_finished();
+        }
+        let index = io.volume.find_session(self.target);
+        let Some(index) = index.filter(|&it| io.volume.sessions[it].get_open().is_some()) else {
+            return false;
+        };
+        while let Some(stage) = self.poll_next_stage(io, index, may_have_lost_entries) {
+            self.stage = stage;
+        }
+        let Stage::Restoring(restorer) = &mut self.stage else { return true };
+        restorer.advance_restoration(io, Some(index), access);
+        let state = if !restorer.needs_replica() {
+            Dependencies::Readable
+        } else if restorer.is_waiting_to_write() && !io.volume.can_acknowledge() {
+            Dependencies::OnlyCopy
+        } else {
+            Dependencies::Checking
+        };
+        if let Some(open) = io.volume.sessions[index].get_open_mut()
+            && std::mem::replace(&mut open.dependencies, state) != state
+        {
+            io.volume.context.request_control();
+        }
+        !restorer.is_finished()
+    }
+
+    fn poll_next_stage(
+        &mut self,
+        io: &mut SnapshotIo,
+        target_index: usize,
+        may_have_lost_entries: bool,
+    ) -> Option<Stage> {
+        let result = match &mut self.stage {
+            Stage::Restoring(_) => return None,
+            Stage::Paused { resume_time } if !io.volume.context.poll_deadline(*resume_time) => {
+                return None;
+            }
+            Stage::Paused { .. }
+                if self.unverified_blocks.as_ref().is_some_and(BlockSet::is_empty) =>
+            {
+                let has_loss = may_have_lost_entries
+                    || io.losses.has_suspect_block(io.area.first_block..io.area.end_block);
+                let page_indexes = if has_loss {
+                    std::mem::take(&mut self.page_indexes)
+                } else {
+                    BlockSet::default()
+                };
+                return Some(Stage::Restoring(Restorer::new(page_indexes)));
+            }
+            Stage::Paused { .. } => return self.start_batch(io, target_index),
+            Stage::ListingChanges(batch) => {
+                let parse_reply = |_: &_, extent, reply| match reply {
+                    OwnerReply::Changes { blocks, .. }
+                        if blocks.count_in_range(Extent::to_range(extent))
+                            == blocks.get_count() =>
+                    {
+                        Some(blocks)
+                    }
+                    _ => None,
+                };
+                let result = batch.poll_replies(io.volume, parse_reply)?;
+                result.map(|mut replies| self.unverified_blocks = replies.pop())
+            }
+            Stage::Verifying(batch) => (batch.poll_replies(io.volume, parse_inspection)?)
+                .map(|replies| replies.into_iter().for_each(|it| self.note_inspection(io, it))),
+        };
+        let delay = result.map_or_else(|SessionEnded| RETRY_DELAY, |()| Duration::ZERO);
+        Some(Stage::Paused { resume_time: io.volume.context.get_time() + delay })
+    }
+
+    /// Returns `None` while no replica is a source.
+    fn start_batch(&mut self, io: &mut SnapshotIo, target_index: usize) -> Option<Stage> {
+        let volume = &mut *io.volume;
+        let index = find_fastest_source(volume)?;
+        let (first_block, end_block) = (io.area.get_map(0).start, io.area.get_pool().end);
+        let Some(unverified) = &mut self.unverified_blocks else {
+            let sequence = get_common_sequence(volume, volume.sessions[target_index].get_open()?);
+            let extents = [Extent::from_range(first_block..end_block)];
+            let build_request = |id, extent| OwnerRequest::ListChanges { id, extent, sequence };
+            return Some(Stage::ListingChanges(SessionBatch::start(
+                volume,
+                index,
+                extents,
+                build_request,
+            )));
+        };
+        let find_extent = |first_block: u64| {
+            let first_block = unverified.iterate_from(first_block).next()?;
+            let limit = end_block.min(first_block + MAX_MESSAGE_BLOCKS);
+            Some(Extent::from_range(
+                first_block..unverified.iterate_ranges(first_block..limit).last()?.end,
+            ))
+        };
+        let extents =
+            std::iter::successors(find_extent(first_block), |it| find_extent(it.get_end()));
+        let extents = Vec::from_iter(extents.take(MAX_INSPECTION_COUNT));
+
+        let verify = Some(choose_priority(volume));
+        let build_request = |id, extent| OwnerRequest::Inspect { id, extent, verify };
+        Some(Stage::Verifying(SessionBatch::start(volume, index, extents, build_request)))
+    }
+
+    fn note_inspection(&mut self, io: &mut SnapshotIo, inspection: Inspection) {
+        let Inspection { blocks, data_blocks, corrupt_blocks } = inspection;
+        self.unverified_blocks.iter_mut().for_each(|it| it.remove_range(blocks.clone()));
+        let listed_blocks = data_blocks.iter().chain(&corrupt_blocks);
+        for index in listed_blocks.filter_map(|&block| io.area.find_page_index(block)) {
+            self.page_indexes.insert_range(index..index + 1);
+        }
+        for block in corrupt_blocks {
+            io.losses.mark_suspect(Extent::from_block(block));
+            io.volume.context.request_control();
+        }
+    }
+}

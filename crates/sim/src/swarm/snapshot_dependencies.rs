@@ -1,0 +1,82 @@
+//! One member is absent while the others change the snapshots, and then lose one block of theirs.
+
+use mirrorvol_core::block::{BLOCK_LENGTH, iterate_blocks};
+
+use super::Run;
+use crate::{
+    naming::VolumeIndex,
+    oracle::{Operation, OperationKind},
+    simulation::{Corruption, Fault},
+    violation::{CheckResult, ensure},
+};
+
+impl Run {
+    /// Requires a healthy volume, whose whole snapshots must stay so.
+    pub(super) fn check_last_snapshot_copy(&mut self, volume: VolumeIndex) -> CheckResult {
+        let Some([absent, corrupt, third]) = self.shuffle_members(volume) else { return Ok(()) };
+        let (cluster, record) =
+            (&self.simulation.cluster, self.simulation.cluster.get_record(volume));
+        let snapshots = record.snapshots.published.clone();
+        if cluster.get_oracle(volume).has_corruption()
+            || record.min_write_replicas > 2
+            || !record.snapshots.damaged.is_empty()
+        {
+            return Ok(());
+        }
+        self.simulation.inject_fault(Fault::KillNode(absent))?;
+        for _ in 0..self.simulation.rng.u8(1..8) {
+            self.change_snapshots(volume)?;
+        }
+        self.wait_until_applied()?;
+        let oracle = self.simulation.cluster.get_oracle(volume);
+        let blocks = Vec::from_iter(oracle.list_snapshot_blocks());
+        let Some(block) = self.simulation.rng.choice(blocks) else {
+            return self.simulation.heal_faults();
+        };
+        let corrupt_block =
+            |node| Fault::CorruptBlock { node, volume, block, corruption: Corruption::DataBit };
+        let is_wiped =
+            self.simulation.rng.bool() && self.simulation.cluster.get_volume_count() == 1;
+        self.simulation.inject_fault(corrupt_block(corrupt))?;
+        self.simulation.inject_fault(if is_wiped {
+            Fault::WipeDisk(third)
+        } else {
+            corrupt_block(third)
+        })?;
+        self.simulation.heal_faults()?;
+        self.wait_until_healthy(volume, true)?;
+        self.simulation.request_scrub(volume)?;
+        self.wait_until_healthy(volume, true)?;
+        self.wait_for_snapshot_work(volume)?;
+
+        let list = &self.simulation.cluster.get_record(volume).snapshots;
+        for snapshot in snapshots.iter().filter(|it| list.published.contains(it)) {
+            let lost = list.list_lost_extents(snapshot);
+            ensure!(
+                lost.is_empty(),
+                LastCopyRemoved,
+                "{snapshot:?} has lost {lost:?}, which node {absent} held"
+            );
+            self.simulation.coverage.count_state("snapshot: last copy kept");
+        }
+        Ok(())
+    }
+
+    fn change_snapshots(&mut self, volume: VolumeIndex) -> CheckResult {
+        match self.simulation.rng.u8(..8) {
+            0 => self.create_snapshot(volume)?,
+            1 => self.delete_any_snapshot(volume)?,
+            _ => {}
+        }
+        let cluster = &self.simulation.cluster;
+        let block_count = cluster.get_record(volume).volume.size_bytes / BLOCK_LENGTH;
+        let extents = cluster.get_oracle(volume).get_layout().list_extents(block_count);
+        let block = self.simulation.rng.choice(Vec::from_iter(iterate_blocks(&extents)));
+        if let Some((host, block)) = self.find_live_gateway(volume).zip(block) {
+            self.simulation
+                .execute_operation(host, Operation::from_block(OperationKind::Write, block))?;
+            self.handle_notifications();
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,152 @@
+//! A replica that is behind holds a snapshot whole, and the current ones have lost a part of it.
+
+use std::{cell::Cell, rc::Rc};
+
+use mirrorvol_core::{
+    block::Extent,
+    message::{OwnerRequest, Priority, Request},
+};
+use mirrorvol_sim::{
+    cluster::Message,
+    simulation::{Corruption, Fault, Query},
+};
+
+use crate::script::{A, B, C, LONG_RUN_BLOCKS, SECOND, Script, get_owner_request};
+
+impl Script {
+    /// Leaves every process stopped, with `block` corrupt on A and B.
+    fn lose_block_without_c(&mut self, block: u64) {
+        self.release_writer();
+        self.run_for(60 * SECOND);
+        for node in [A, B] {
+            let corruption = Corruption::DataBit;
+            self.inject_fault(Fault::CorruptBlock { node, volume: 0, block, corruption });
+        }
+        self.cut_power(&[A, B]);
+    }
+
+    fn assert_snapshots_are_whole(&mut self) {
+        self.wait_until_in_sync(&[A, B, C]);
+        self.wait_until("no block is lost", |script| {
+            let record = script.get_record();
+            record.lost_blocks.extents.is_empty()
+                && record.snapshots.lost_ranges.is_empty()
+                && !record.snapshots.has_work()
+        });
+        for snapshot in self.get_record().snapshots.published.clone() {
+            for node in [A, B, C] {
+                let query = Query::Read(snapshot.clone(), Extent::from_range(0..3));
+                assert_eq!(self.run_query(query, Some(node)), Ok(()), "node {node}");
+            }
+        }
+    }
+
+    fn list_dependencies(&self) -> [u64; 3] {
+        let area = self.get_area();
+        [area.get_directory_block(), area.get_map_block(0, 0), self.get_first_saved_block()]
+    }
+}
+
+#[test]
+fn snapshot_survives_the_loss_of_a_dependency_and_of_a_disk() {
+    for index in 0..3 {
+        let mut script = Script::start_with_outdated_replica();
+        script.request_snapshot("second");
+        script.wait_for_snapshot_count(2);
+        script.lose_block_without_c(script.list_dependencies()[index]);
+        script.inject_fault(Fault::WipeDisk(B));
+        script.start_nodes(&[A, B, C]);
+        script.attach_writer();
+        script.assert_snapshots_are_whole();
+    }
+}
+
+#[test]
+fn block_that_a_later_snapshot_saved_is_restored_for_both() {
+    let mut script = Script::start_with_snapshot();
+    script.inject_fault(Fault::ShutDownNode(C));
+    script.wait_until_in_sync(&[A, B]);
+    script.request_snapshot("second");
+    script.wait_for_snapshot_count(2);
+    script.write_block(0);
+    script.lose_block_without_c(script.get_first_saved_block());
+    script.start_nodes(&[A, B, C]);
+    script.attach_writer();
+    script.assert_snapshots_are_whole();
+}
+
+#[test]
+fn lost_ranges_that_a_guest_left_are_restored() {
+    for is_map_lost in [false, true] {
+        let mut script = Script::start_with_snapshot();
+        script.inject_fault(Fault::ShutDownNode(C));
+        script.wait_until_in_sync(&[A, B]);
+        script.write_block(0);
+        script.lose_block_without_c(if is_map_lost { script.list_dependencies()[1] } else { 1 });
+        script.start_nodes(&[A, B]);
+        script.attach_writer();
+        script.write_block(1);
+        script.wait_until("the report", |it| !it.get_record().snapshots.lost_ranges.is_empty());
+        script.start_nodes(&[C]);
+        script.assert_snapshots_are_whole();
+    }
+}
+
+#[test]
+fn only_copy_is_kept_while_another_replica_is_about_to_make_the_volume_writable() {
+    let mut script = Script::start_with_outdated_replica();
+    script.lose_block_without_c(script.get_first_saved_block());
+    script.inject_fault(Fault::WipeDisk(B));
+    script.hold_messages(|_, message| matches!(message, Message::Request(Request::Peer { .. })));
+    script.start_nodes(&[A, B, C]);
+    script.attach_writer();
+    script.wait_until("the reason", |script| {
+        let mut reasons = script.get_record().report.replicas.iter().flat_map(|it| &it.reason);
+        reasons.any(|reason| reason.contains("the only copy of a snapshot"))
+    });
+    assert!(script.get_summary(C).is_intact());
+    script.abandon_writer();
+    script.attach_writer();
+    script.assert_snapshots_are_whole();
+}
+
+#[test]
+fn writes_do_not_wait_for_a_restoration_that_needs_the_resync() {
+    for index in 1..3 {
+        let mut script = Script::start_with_outdated_replica();
+        script.run_for(60 * SECOND);
+        let (block, corruption) = (script.list_dependencies()[index], Corruption::DataBit);
+        script.inject_fault(Fault::CorruptBlock { node: A, volume: 0, block, corruption });
+        script.inject_fault(Fault::KillNode(B));
+        script.start_nodes(&[C]);
+        script.write_block(0);
+        script.run_for(SECOND);
+        assert_eq!(script.read_first_snapshot(Some(C)), Ok(()));
+        script.start_nodes(&[B]);
+        script.assert_snapshots_are_whole();
+    }
+}
+
+#[test]
+fn check_reads_only_the_blocks_that_were_saved_during_the_absence() {
+    let mut script = Script::start_with_outdated_replica();
+    script.start_nodes(&[C]);
+    script.wait_until_in_sync(&[A, B, C]);
+    script.run_for(10 * SECOND);
+    script.inject_fault(Fault::ShutDownNode(C));
+    script.wait_until_in_sync(&[A, B]);
+    script.write_block(crate::script::BLOCKS[1]);
+    let verified_count = Rc::new(Cell::new(0));
+    let count = verified_count.clone();
+    script.hold_messages(move |channel, message| {
+        if let Some(OwnerRequest::Inspect { extent, verify: Some(Priority::Normal), .. }) =
+            get_owner_request(channel, message, &[A, B])
+        {
+            count.set(extent.block_count.max(count.get()));
+        }
+        false
+    });
+    script.start_nodes(&[C]);
+    script.wait_until_in_sync(&[A, B, C]);
+    assert_eq!(verified_count.get(), 1, "{LONG_RUN_BLOCKS} earlier writes need no check");
+}

@@ -1,0 +1,29 @@
+# A resync must not destroy a snapshot's last copy
+
+A replica that is behind holds its snapshots whole, mostly in the volume's own blocks. Its resync overwrites those, and copies the saved blocks and
+map pages that replace them. If the sources could not read one of these, the snapshot was lost, although a whole copy had existed a second earlier.
+
+| option | why not |
+| --- | --- |
+| The target copies the snapshot area first, and repairs it from its own blocks | The stream overwrites blocks from the first moment. Merges of deleted snapshots make "its own block" depend on the order of operations that it missed |
+| The target keeps an undo file | A read before each overwrite, and a new kind of file, for every resync |
+| Keep the replica unresynced while a snapshot has lost ranges | The volume stays degraded until an operator acts |
+| The owner reads the changed area itself | 2 GB for each volume after three hours, unpaced, through the gateway |
+| **A source verifies the changed area, and the owner restores what is lost from the target** | Chosen. It costs one more sequential read of the blocks saved during the absence, and no transfer |
+
+Only the last was built, and its cost on a cluster is not measured yet.
+
+A restored block goes into the layer that has the lost entry. The layers before it have no entry for that block, so both have the same content, and later
+snapshots that share the entry are repaired too. A lost page becomes 1,024 explicit entries, which makes a diff over it too large but never too small.
+
+## A read-only volume
+
+Restored blocks need a writable volume, and that may need this very resync. My first version waited. Random seeds reported `Unavailable` in 5 of 5,000
+runs, mostly after transient read errors, and they were right: a guest must not depend on a snapshot. Now the replica waits only while another one is joining.
+Otherwise the blocks stay in the owner's memory, as pending repairs do, and an owner that ends during that resync loses them.
+
+## Wrong guesses
+
+- I planned from the members' catalog. Its reads wait for an absent member that may have a valid copy, which blocked the resync. The plan now reads one source directly.
+- The node counted these inspections against the scrub's queue limit, and closed the source's session.
+- The scan for lost ranges took an empty map page with corrupt bytes for a hole, so reads failed in a range that nothing reported.
