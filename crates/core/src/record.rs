@@ -217,7 +217,7 @@ pub struct VolumeRecord {
     pub discards: Vec<Branch>,
     /// A scrub is due while this exceeds `last_scrub.request`. It is a Unix time in milliseconds.
     pub scrub_request: u64,
-    /// Cleared when an assignment is added or changed, since other replicas may then be surplus.
+    /// It loses its assigned nodes when an assignment is added or changed, since others may then be surplus.
     /// The owner removes a node that becomes a member again.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub surplus_scrub: Option<SurplusScrub>,

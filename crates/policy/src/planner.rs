@@ -57,9 +57,12 @@ impl RecordUpdate {
             version: record.version + 1,
             assignments,
             has_shared_rack,
-            surplus_scrub: record.surplus_scrub.clone().filter(|_| is_subset),
+
             ..record.clone()
         };
+        if let Some(scrub) = record.surplus_scrub.as_mut().filter(|_| !is_subset) {
+            scrub.nodes.retain(|node| record.assignments.iter().all(|entry| entry.node != *node));
+        }
         if !unverified_nodes.is_empty() {
             request_surplus_scrub(&mut record, unverified_nodes);
         }
