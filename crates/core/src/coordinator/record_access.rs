@@ -275,7 +275,10 @@ impl RecordAccess {
             }
             SwapOutcome::Refused => {
                 self.refusal_end_time = context.get_time() + REFUSAL_RETRY_DELAY;
-                Some(RecordUpdate::SwapRefused)
+                // A full store may apply a swap that it fails, and a restore may then erase it.
+                let is_continuous =
+                    self.continuity.is_some() && self.continuity == self.swap_continuity;
+                is_continuous.then_some(RecordUpdate::SwapRefused)
             }
             SwapOutcome::Unknown => {
                 self.retry_time = Some(context.get_time() + RETRY_DELAY);

@@ -2,12 +2,13 @@
 
 use std::cell::Cell;
 
+use mirrorvol_core::{message::OwnerRequest, record::SwapOutcome};
 use mirrorvol_sim::{
     cluster::{Channel, Message},
     content::Stamp,
 };
 
-use crate::script::{A, B, BLOCKS, C, SECOND, Script};
+use crate::script::{A, B, BLOCKS, C, SECOND, Script, get_owner_request};
 
 fn start_without_third_member() -> Script {
     let mut script = Script::start(1);
@@ -72,5 +73,30 @@ fn refused_ejection_stops_writes_only_until_the_member_answers() {
     script.release_messages();
     let stamp = script.write_block(BLOCKS[0]);
     script.simulation.cluster.is_metadata_full = false;
+    script.assert_converged(&[(BLOCKS[0], stamp)]);
+}
+
+/// etcd may have applied the refused commit, and a restore may have erased it before the owner's read.
+#[test]
+fn refusal_that_follows_a_gap_does_not_settle_the_commit() {
+    let mut script = Script::start(1);
+    script.write_block(BLOCKS[0]);
+    script.run_for(SECOND);
+    script.simulation.cluster.is_metadata_full = true;
+    script.hold_messages(|channel, message| {
+        matches!(message, Message::SwapOutcome(SwapOutcome::Refused))
+            || matches!(get_owner_request(channel, message, &[C]), Some(OwnerRequest::Write { .. }))
+    });
+    script.submit_write(BLOCKS[1]);
+    script.wait_until("the new entry", |script| script.get_summary(A).prepared.is_some());
+    script.run_for(SECOND / 10);
+    script.simulation.cluster.restart_metadata();
+    script.release_messages();
+    let id = script.submit_write(BLOCKS[0]);
+    assert!(!script.wait_for_acknowledgement(id), "a write passed an unsettled commit");
+    script.simulation.cluster.is_metadata_full = false;
+    script.wait_until("the owner's release", |script| script.get_record().owner.is_none());
+    script.attach_writer();
+    let stamp = script.write_block(BLOCKS[0]);
     script.assert_converged(&[(BLOCKS[0], stamp)]);
 }
