@@ -189,3 +189,26 @@ fn ejected_member_that_stays_silent_does_not_stop_the_comparison() {
     script.update_record(|record| record.are_members_compared = false);
     script.wait_until("the comparison", |script| script.get_record().are_members_compared);
 }
+
+#[test]
+fn comparison_keeps_its_progress_when_an_ejected_member_rejoins_by_replay() {
+    let (mut script, _) = start_with_migrated_volume(A);
+    script.hold_messages(|channel, message| {
+        let request = get_owner_request(channel, message, &[C]);
+        matches!(request, Some(OwnerRequest::Inspect { extent, verify: None, .. })
+            if extent.to_range().contains(&FAR_BLOCKS[1]))
+    });
+    script.attach_writer();
+    script.run_for(SECOND / 10);
+    script.write_block(BLOCKS[1]);
+    assert_eq!((script.count_members(), script.get_record().are_members_compared), (2, false));
+    script.hold_messages(|channel, message| {
+        let request = get_owner_request(channel, message, &[A, B, C]);
+        let is_repeated = matches!(request, Some(OwnerRequest::Inspect { extent, verify: None, .. })
+            if extent.first_block == 0);
+        assert!(!is_repeated, "the scan has restarted at block 0");
+        false
+    });
+    script.wait_until("the comparison", |script| script.get_record().are_members_compared);
+    assert_eq!((script.count_members(), script.get_count("resync: started")), (3, 0));
+}

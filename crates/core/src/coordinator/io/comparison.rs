@@ -65,6 +65,8 @@ pub struct Comparison {
     compared_chunks: BlockSet,
     /// Every earlier chunk is in `compared_chunks`.
     next_scan_chunk: u64,
+    /// The sessions that have been compared on every chunk before `next_scan_chunk`.
+    scanned_readers: Vec<SessionId>,
     /// By chunk index.
     running: BTreeMap<u64, ChunkComparison>,
     request_count: u64,
@@ -150,7 +152,13 @@ impl Comparison {
         let readers = volume.sessions.iter().filter(|it| volume.get_reader(it).is_some());
         let readers: Vec<_> = readers.map(|session| session.id).collect();
         if readers.iter().any(|reader| !self.readers.contains(reader)) {
-            *self = Self { request_count: self.request_count, ..Self::default() };
+            let Self { request_count, next_scan_chunk, scanned_readers, .. } = std::mem::take(self);
+            self.request_count = request_count;
+            // Otherwise ejections that are more frequent than the scan's duration would never let it end.
+            if readers.iter().all(|reader| scanned_readers.contains(reader)) {
+                self.compared_chunks.insert_range(0..next_scan_chunk);
+                (self.next_scan_chunk, self.scanned_readers) = (next_scan_chunk, scanned_readers);
+            }
         } else if readers != self.readers {
             self.running.clear();
         }
@@ -192,6 +200,7 @@ impl Comparison {
             && run.start == self.next_scan_chunk
         {
             self.next_scan_chunk = run.end;
+            self.scanned_readers.clone_from(&self.readers);
         }
         if self.next_scan_chunk * CHUNK_BLOCKS < block_count {
             return self.start_chunk(volume, self.next_scan_chunk);
