@@ -168,7 +168,7 @@ fn build_record(input: &RebuildInput, head: Candidate) -> VolumeRecord {
 
         handover_request: None,
         discards: Vec::new(),
-        are_members_compared: false,
+        are_members_compared: record.is_some_and(|record| record.are_members_compared),
         required_scrub_request: base.last_scrub.request + 1,
         epoch: base.epoch.max(newest.fence.epoch) + 1,
         owner: None,

@@ -122,7 +122,9 @@ fn plan_recorded(survey: &FleetSurvey, stored: &StoredRecord) -> Option<RebuildS
 fn plan_orphan(survey: &FleetSurvey, name: Name, replicas: &[ReplicaDetails]) -> RebuildStep {
     let ReplicaDetails { volume, label, .. } = &replicas[0];
     let nodes = replicas.iter().map(|details| details.member.node.clone());
-    let fallback = VolumeRecord::new(name, *volume, label.min_write_replicas, nodes);
+    let record = VolumeRecord::new(name, *volume, label.min_write_replicas, nodes);
+    // The lost record may have been one whose comparison had not finished.
+    let fallback = VolumeRecord { are_members_compared: false, ..record };
     build_step(None, derive_record(survey, Some(&fallback), replicas), fallback, replicas)
 }
 
@@ -194,6 +196,21 @@ mod tests {
         edit_replicas(&mut survey)[0].fence.epoch = 7;
         let (revision, record) = plan_rebuild(&survey).0.remove(0).write.unwrap();
         assert_eq!((revision, record.epoch, record.is_sealed()), (Some(1), 8, false));
+    }
+
+    #[test]
+    fn members_are_compared_again_only_if_no_record_shows_a_comparison() {
+        let mut survey = build_survey();
+        edit_replicas(&mut survey)[0].fence.epoch = 7;
+        let is_compared = |survey: &FleetSurvey| {
+            plan_rebuild(survey).0.remove(0).write.unwrap().1.are_members_compared
+        };
+        for expected in [false, true] {
+            survey.records[0].record.are_members_compared = expected;
+            assert_eq!(is_compared(&survey), expected);
+        }
+        survey.records.clear();
+        assert!(!is_compared(&survey));
     }
 
     #[test]
