@@ -22,6 +22,7 @@ use crate::{
     failure::Failure,
     reconciler::{MAX_CONCURRENT_WRITES, apply_update},
     replicas::{MAX_CONCURRENT_NODES, call_node, list_replicas, query_replica, query_replicas},
+    saved_files::report_saved_file,
 };
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
@@ -224,14 +225,8 @@ async fn collect_replica(
                     "the surplus replica on {node} holds writes that the members lack after their \
                      restart, and {path} on that node keeps a copy"
                 );
-                let file = SavedFile { node: node.clone(), path };
-                let report_file = |record: &mut VolumeRecord| {
-                    if record.volume.id == id {
-                        record.discarded_writes.add_file(file.clone());
-                    }
-                    Ok(())
-                };
-                context.update_volume(name, report_file).await?;
+                report_saved_file(context, name, id, SavedFile { node: node.clone(), path })
+                    .await?;
                 context.publish_volume_event(name, message);
             }
             context.metadata.check_cluster().await?;

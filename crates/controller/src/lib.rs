@@ -15,6 +15,7 @@ mod metrics;
 mod ownership;
 mod reconciler;
 mod replicas;
+mod saved_files;
 mod watcher;
 mod web;
 

@@ -343,6 +343,8 @@ pub struct RegionChecksums {
 #[derive(Clone, Debug, PartialEq, Hash, Serialize, Deserialize)]
 pub enum AdminRequest {
     ListReplicas,
+    /// Lists the files that `SaveRetainedWrites` has created, also those of deleted replicas.
+    ListSavedFiles,
     /// Asks which owner has sent a `Heartbeat` in the last few seconds.
     QueryHeartbeat {
         volume: VolumeId,
@@ -390,6 +392,8 @@ pub enum AdminRequest {
 pub enum AdminReply {
     Replicas(Vec<(VolumeId, InstanceId)>),
     Replica(Box<ReplicaDetails>),
+    /// The volume and the path of each file, oldest first.
+    SavedFiles(Vec<(VolumeId, String)>),
     Heartbeat(Option<OwnerId>),
     RetainedWritesSaved {
         path: Option<String>,

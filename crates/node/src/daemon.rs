@@ -136,6 +136,7 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
             batch_sender.clone(),
             engine.create_stager(),
             witness.clone(),
+            data_dir.clone(),
             resync_received_bytes.clone(),
         );
         add_driver(&mut drivers, Some(requests))?;

@@ -1,7 +1,7 @@
 //! The files that keep the writes which a resync discards. `docs/runbook.md` describes them.
 
 use std::{
-    fs::File,
+    fs::{self, File},
     io::{self, Write as _},
     path::{Path, PathBuf},
 };
@@ -9,11 +9,14 @@ use std::{
 use base64::{Engine as _, engine::general_purpose::STANDARD};
 use mirrorvol_core::{
     block::BLOCK_BYTES,
+    id::VolumeId,
     node::DiscardedWrites,
     replica::{Content, Write},
 };
 use serde::Serialize;
 use tempfile::NamedTempFile;
+
+const NAME_PREFIX: &str = "discarded-";
 
 #[derive(Serialize)]
 struct SavedWrite {
@@ -46,7 +49,7 @@ pub(crate) fn save_writes(data_dir: &Path, discarded: &DiscardedWrites) -> io::R
         .zip(writes.first())
         .map_or_else(String::new, |(epoch, first)| format!("-resync-{epoch}-{}", first.sequence));
     let name = format!(
-        "discarded-{volume}-{:?}-{}{stream_suffix}.jsonl",
+        "{NAME_PREFIX}{volume}-{:?}-{}{stream_suffix}.jsonl",
         position.generation, position.sequence
     );
     let path = data_dir.join(name);
@@ -61,4 +64,22 @@ pub(crate) fn save_writes(data_dir: &Path, discarded: &DiscardedWrites) -> io::R
     }
     File::open(data_dir)?.sync_all()?;
     Ok(path)
+}
+
+/// Returns the volume and the path of each file that `save_writes` has created, oldest first.
+pub(crate) fn list_saved_files(data_dir: &Path) -> io::Result<Vec<(VolumeId, String)>> {
+    let mut files = Vec::new();
+    for entry in fs::read_dir(data_dir)? {
+        let entry = entry?;
+        if let Some(volume) = entry.file_name().to_str().and_then(parse_volume_id) {
+            files.push((entry.metadata()?.modified()?, volume, entry.path()));
+        }
+    }
+    files.sort();
+    Ok(files.into_iter().map(|(_, volume, path)| (volume, path.display().to_string())).collect())
+}
+
+fn parse_volume_id(file_name: &str) -> Option<VolumeId> {
+    let (id, _) = file_name.strip_prefix(NAME_PREFIX)?.strip_suffix(".jsonl")?.split_once('-')?;
+    u64::from_str_radix(id, 16).ok().map(VolumeId)
 }

@@ -5,13 +5,14 @@
 
 use std::{
     collections::BTreeSet,
+    path::PathBuf,
     sync::Arc,
     task::{Context, Poll, ready},
 };
 
 use futures_util::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesOrdered};
 use mirrorvol_core::{
-    message::{AdminRequest, NodeError, OwnerRequest, Reply, Request},
+    message::{AdminReply, AdminRequest, NodeError, OwnerRequest, Reply, Request},
     node::{CheckedRequest, ConnectionId, WriteVerifier},
     replica::{Content, Write},
 };
@@ -22,6 +23,8 @@ use prometheus_client::metrics::counter::Counter;
 use tokio::sync::mpsc;
 use tokio_util::sync::PollSender;
 
+use crate::discarded_writes::list_saved_files;
+
 /// A batch ends with the event that reaches either limit.
 const MAX_BATCH_INPUT_COUNT: usize = 64;
 const MAX_BATCH_BYTES: u64 = 128 << 10;
@@ -31,7 +34,7 @@ pub(crate) enum Input {
     Opened(ConnectionId, ReplySender),
     Request(ConnectionId, CheckedRequest, Option<StagedBlocks>),
     /// The reply to a request that must not reach the node.
-    Refusal(ConnectionId, Box<Reply>),
+    Reply(ConnectionId, Box<Reply>),
     Closed(ConnectionId),
 }
 
@@ -43,7 +46,9 @@ pub(crate) struct RequestSource {
     stager: BlockStager,
     verifier: WriteVerifier,
     witness: Arc<Witness>,
-    pending_deletions: FuturesOrdered<BoxFuture<'static, Input>>,
+    data_dir: PathBuf,
+    /// The results of the requests that wait for etcd or for the file system.
+    pending_inputs: FuturesOrdered<BoxFuture<'static, Input>>,
     resync_received_bytes: Counter,
 }
 
@@ -53,9 +58,10 @@ impl RequestSource {
         batches: mpsc::Sender<Vec<Input>>,
         stager: BlockStager,
         witness: Arc<Witness>,
+        data_dir: PathBuf,
         resync_received_bytes: Counter,
     ) -> Self {
-        let (batches, (peers, verifier, pending_deletions)) =
+        let (batches, (peers, verifier, pending_inputs)) =
             (PollSender::new(batches), Default::default());
         Self {
             events,
@@ -64,7 +70,8 @@ impl RequestSource {
             stager,
             verifier,
             witness,
-            pending_deletions,
+            data_dir,
+            pending_inputs,
             resync_received_bytes,
         }
     }
@@ -98,7 +105,7 @@ impl RequestSource {
     fn poll_inputs(&mut self, context: &mut Context, inputs: &mut Vec<Input>) -> Poll<()> {
         let mut batch_bytes = 0;
         while inputs.len() < MAX_BATCH_INPUT_COUNT && batch_bytes < MAX_BATCH_BYTES {
-            while let Poll::Ready(Some(input)) = self.pending_deletions.poll_next_unpin(context) {
+            while let Poll::Ready(Some(input)) = self.pending_inputs.poll_next_unpin(context) {
                 inputs.push(input);
             }
             match ready!(self.events.poll_recv(context)) {
@@ -116,6 +123,10 @@ impl RequestSource {
                         Request::Admin { id, body: body @ AdminRequest::DeleteReplica { .. } } => {
                             self.start_deletion_check(connection, id, body)
                         }
+                        Request::Admin { id, body: AdminRequest::ListSavedFiles } => {
+                            self.start_file_listing(connection, id);
+                            None
+                        }
                         request => Some(self.prepare_request(connection, request)),
                     }));
                 }
@@ -129,6 +140,18 @@ impl RequestSource {
         Poll::Ready(())
     }
 
+    fn start_file_listing(&mut self, connection: ConnectionId, id: u64) {
+        let data_dir = self.data_dir.clone();
+        let listing = tokio::task::spawn_blocking(move || list_saved_files(&data_dir));
+        let reply = listing.map(move |outcome| {
+            let result = (outcome.unwrap_or_else(|error| Err(error.into())))
+                .map(AdminReply::SavedFiles)
+                .map_err(|error| NodeError::DiskFailed(format!("cannot list data_dir: {error}")));
+            Input::Reply(connection, Reply::Admin { id, result }.into())
+        });
+        self.pending_inputs.push_back(reply.boxed());
+    }
+
     /// A controller that reads a rolled-back etcd takes live replicas for surplus ones. So a
     /// deletion proceeds only if etcd is as recent as this node has ever seen it.
     ///
@@ -139,7 +162,7 @@ impl RequestSource {
         id: u64,
         body: AdminRequest,
     ) -> Option<Input> {
-        if self.pending_deletions.len() >= MAX_PENDING_DELETION_COUNT {
+        if self.pending_inputs.len() >= MAX_PENDING_DELETION_COUNT {
             return Some(refuse_deletion(connection, id, "too many deletions are pending"));
         }
         let witness = self.witness.clone();
@@ -150,7 +173,7 @@ impl RequestSource {
             Ok(Err(error)) => refuse_deletion(connection, id, &error.to_string()),
             Err(error) => refuse_deletion(connection, id, &error.to_string()),
         });
-        self.pending_deletions.push_back(deletion.boxed());
+        self.pending_inputs.push_back(deletion.boxed());
         None
     }
 }
@@ -158,5 +181,5 @@ impl RequestSource {
 fn refuse_deletion(connection: ConnectionId, id: u64, reason: &str) -> Input {
     tracing::warn!(reason, "refused to delete a replica");
     let error = NodeError::InvalidRequest(format!("cannot delete a replica now: {reason}"));
-    Input::Refusal(connection, Reply::Admin { id, result: Err(error) }.into())
+    Input::Reply(connection, Reply::Admin { id, result: Err(error) }.into())
 }

@@ -161,7 +161,7 @@ impl SharedNode {
                 self.node.get_store_mut().set_staged_blocks(staged);
                 self.node.handle_request(connection, request, now);
             }
-            Input::Refusal(connection, reply) => wakers.extend(self.send_reply(connection, *reply)),
+            Input::Reply(connection, reply) => wakers.extend(self.send_reply(connection, *reply)),
             Input::Closed(connection) => {
                 self.clients.remove(&connection);
                 self.node.handle_connection_closed(connection);

@@ -31,6 +31,7 @@ use crate::{
     inventory::Tombstone,
     reconciler::MAX_CONCURRENT_WRITES,
     replicas::{MAX_CONCURRENT_NODES, call_node, list_replicas, query_replica},
+    saved_files::restore_reports,
 };
 
 const MAX_REBUILD_ATTEMPTS: usize = 5;
@@ -119,6 +120,9 @@ async fn attempt_rebuild(
     }
     let node_count = survey.answered_nodes.len();
     if !request.is_dry_run {
+        let is_selected =
+            |name: &Name| survey.is_outdated || rebuilt.iter().any(|it| it.volume == *name);
+        restore_reports(context, &survey.answered_nodes, is_selected).await?;
         // The refused volumes are now marked one by one, so the others can be used.
         if survey.is_outdated {
             context.metadata.finish_rebuild().await?;

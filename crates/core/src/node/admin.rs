@@ -52,6 +52,10 @@ impl<S: Store> Node<S> {
                     replicas.map(|replica| (replica.volume.id, replica.summary.instance)).collect(),
                 )
             }
+            AdminRequest::ListSavedFiles => {
+                let reason = "ListSavedFiles is answered by the daemon, which owns the files";
+                return Err(NodeError::InvalidRequest(reason.into()));
+            }
             AdminRequest::QueryHeartbeat { volume } => AdminReply::Heartbeat(
                 self.sessions.find_heard_owner(volume, self.context.get_time()),
             ),

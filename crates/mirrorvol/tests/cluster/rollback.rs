@@ -13,6 +13,7 @@ use crate::harness::{
     },
     wait_until,
 };
+use crate::metadata_loss::{REBUILD, back_up_etcd, replace_etcd, wait_for_detection};
 
 /// Gives the nodes time to store that a write was acknowledged. The periodic message takes 1 s.
 const ANNOUNCEMENT_TIME: Duration = Duration::from_millis(300);
@@ -94,6 +95,22 @@ fn writes_that_a_resync_discards_after_a_full_restart_are_saved_and_reported() {
     cluster.start_processes(&[NODE_C]);
     cluster.wait_for_state(VOLUME, VolumeState::Healthy);
     assert_write_saved(&cluster, NODE_C, &expected);
+}
+
+#[test]
+fn rebuild_reports_the_saved_writes_that_etcd_has_lost() {
+    for has_backup in [false, true] {
+        let cluster = TestCluster::start_without_ejections();
+        fork_before_last_write(&cluster, [NODE_A, NODE_B, NODE_C]);
+        let backup = has_backup.then(|| back_up_etcd(&cluster, "etcd-0"));
+        cluster.start_processes(&[NODE_C]);
+        let expected = cluster.wait_for_state(VOLUME, VolumeState::Healthy).discarded_writes;
+        assert_eq!(expected.len(), 1);
+        replace_etcd(&cluster, backup.as_deref());
+        wait_for_detection(&cluster, 3);
+        cluster.run(&REBUILD);
+        assert_eq!(cluster.get_status(VOLUME).discarded_writes, expected, "backup={backup:?}");
+    }
 }
 
 #[test]
