@@ -27,6 +27,8 @@ It reads 0.4% of the data once for each volume. Holding all reads for that scan 
 
 Differing checksums alone are no conflict: a copy that has lost only its checksum is corrupt, and can be repaired. So the differing blocks are read from each member. A
 verifying `Inspect` would do that too, but it waits behind resyncs. A snapshot is read from one replica, so its creation waits for the scan, and its readers refuse the conflicts in the record.
+A model-labelled review found that each rejoin by replay restarted the scan, and that a restored record repeated a finished one. Both now keep their progress.
+Snapshots of format 2 stay readable during the scan, since refusing them would make those of every detached volume unreadable until it has an owner.
 The majority does not win, for the reason in `lost-blocks.md`.
 
 ## A full etcd
@@ -37,7 +39,7 @@ A put in the batch's failure branch, which never runs, makes all releases behave
 With real refusals, one briefly silent member stopped its volume until etcd had space: reads of etcd worked, so the owner began the ejection, and took each refusal for an unknown outcome.
 Wrong guess: a returning replica would show it too. Its report is refused first, and the owner then starts no change.
 A refusal is not final by itself: `quotaApplierV3` applies the transaction and then returns the error, and an earlier attempt may be in flight. So a swap counts as refused only after
-one attempt and a read of the unchanged record, and the change is abandoned only if that was its first swap.
+one attempt and a read of the unchanged record, and the change is abandoned only if that was its first swap. A restore can erase an applied swap before that read, so no gap may lie in between either.
 
 ## Discarded writes
 
