@@ -8,20 +8,18 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use super::loss_tracker::LossTracker;
+use super::{loss_tracker::LossTracker, session_batch::SessionBatch};
 use crate::{
     bitmap::BlockSet,
-    block::{Checksum, Checksums, Extent, MAX_CHECKSUM_BLOCKS, MAX_MESSAGE_BLOCKS},
+    block::{Checksum, Extent, MAX_CHECKSUM_BLOCKS, MAX_MESSAGE_BLOCKS},
     coordinator::{interface::SessionFailure, session::Session, volume::OwnedVolume},
-    message::{OwnerRequest, SessionId},
+    message::{OwnerReply, OwnerRequest, SessionId},
 };
 
 const CHUNK_BLOCKS: u64 = MAX_CHECKSUM_BLOCKS;
 const MAX_RUNNING_COUNT: usize = 4;
 /// Reads wait for every member's answer, so this is far below their own timeout.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(5);
-/// The ids of reads and inspections are lower, and `MIN_BATCH_REQUEST_ID` is higher.
-const FIRST_REQUEST_ID: u64 = 1 << 62;
 
 /// The comparison of one chunk: of its checksums, and then of the blocks whose checksums differ.
 /// A copy that does not match its own checksum is merely corrupt, and contradicts no other.
@@ -36,20 +34,54 @@ struct ChunkComparison {
     request: Request,
 }
 
+/// The same request to every reader.
 #[derive(Clone, Hash)]
 struct Request {
-    id: u64,
     extent: Extent,
-    deadline: Duration,
+    unanswered: Vec<SessionBatch>,
     /// An invalid copy has `Checksum::LOST`.
-    answers: Vec<(SessionId, Vec<Checksum>)>,
+    answers: Vec<Vec<Checksum>>,
+}
+
+/// Returns the checksums of `extent`, and the length of the hole that follows it.
+fn parse_answer(extent: Extent, reply: OwnerReply) -> Option<(Vec<Checksum>, u64)> {
+    let (checksums, corrupt_blocks, hole_block_count) = match reply {
+        OwnerReply::Read { blocks, corrupt_blocks, .. } => (blocks.checksums, corrupt_blocks, 0),
+        OwnerReply::Inspected { checksums, corrupt_blocks, hole_block_count, .. } => {
+            (checksums, corrupt_blocks, hole_block_count)
+        }
+        _ => return None,
+    };
+    let mut checksums: Vec<_> = checksums.iter().collect();
+    if checksums.is_empty() {
+        checksums.resize(extent.block_count as usize, Checksum::ZERO);
+    }
+    for block in corrupt_blocks {
+        *checksums.get_mut(block.wrapping_sub(extent.first_block) as usize)? = Checksum::LOST;
+    }
+    (checksums.len() as u64 == extent.block_count).then_some((checksums, hole_block_count))
 }
 
 impl ChunkComparison {
+    /// A session that ends gives no answer, and `follow_readers` then drops the comparison.
+    fn collect_answers(&mut self, volume: &mut OwnedVolume) {
+        let Request { extent, unanswered, answers } = &mut self.request;
+        unanswered.retain_mut(|batch| {
+            let parse_reply = |_: &OwnedVolume, extent, reply| parse_answer(extent, reply);
+            let Some(result) = batch.poll_replies(volume, parse_reply) else { return true };
+            for (checksums, hole_block_count) in result.into_iter().flatten() {
+                let hole_end_block = extent.get_end().saturating_add(hole_block_count);
+                self.hole_end_block = self.hole_end_block.min(hole_end_block);
+                answers.push(checksums);
+            }
+            false
+        });
+    }
+
     fn list_differences(&self) -> impl Iterator<Item = u64> {
         let Request { extent, answers, .. } = &self.request;
         extent.to_range().filter(move |&block| {
-            let copies = answers.iter().map(|(_, it)| it[(block - extent.first_block) as usize]);
+            let copies = answers.iter().map(|it| it[(block - extent.first_block) as usize]);
             let mut checksums = copies.filter(|&checksum| checksum != Checksum::LOST);
             checksums.next().is_some_and(|first| checksums.any(|other| other != first))
                 && !self.written.iter().any(|write| write.to_range().contains(&block))
@@ -69,7 +101,6 @@ pub struct Comparison {
     scanned_readers: Vec<SessionId>,
     /// By chunk index.
     running: BTreeMap<u64, ChunkComparison>,
-    request_count: u64,
     rejoin_deadline: Option<Duration>,
     /// The last write that was issued before the scan ended. Blocks that it changes were skipped.
     final_sequence: Option<u64>,
@@ -91,10 +122,6 @@ fn cover_chunks(extent: Extent) -> std::ops::Range<u64> {
 }
 
 impl Comparison {
-    pub fn is_own_request(id: u64) -> bool {
-        id >= FIRST_REQUEST_ID
-    }
-
     /// Returns whether this owner has compared all members of a head on the whole volume.
     pub fn is_finished(&self) -> bool {
         self.is_finished
@@ -134,6 +161,7 @@ impl Comparison {
             self.gate = Gate::Open;
             return;
         }
+        self.running.values_mut().for_each(|comparison| comparison.collect_answers(volume));
         self.follow_readers(volume);
         self.handle_complete_requests(volume, losses);
         if self.gate == Gate::ComparedChunks {
@@ -145,15 +173,13 @@ impl Comparison {
         if member_count == Some(self.readers.len()) && self.poll_followers(volume) {
             self.continue_scan(volume);
         }
-        self.expire_requests(volume);
     }
 
     fn follow_readers(&mut self, volume: &OwnedVolume) {
         let readers = volume.sessions.iter().filter(|it| volume.get_reader(it).is_some());
         let readers: Vec<_> = readers.map(|session| session.id).collect();
         if readers.iter().any(|reader| !self.readers.contains(reader)) {
-            let Self { request_count, next_scan_chunk, scanned_readers, .. } = std::mem::take(self);
-            self.request_count = request_count;
+            let Self { next_scan_chunk, scanned_readers, .. } = std::mem::take(self);
             // Otherwise ejections that are more frequent than the scan's duration would never let it end.
             if readers.iter().all(|reader| scanned_readers.contains(reader)) {
                 self.compared_chunks.insert_range(0..next_scan_chunk);
@@ -226,7 +252,7 @@ impl Comparison {
             differing_blocks: None,
             hole_end_block: block_count,
             written: volume.window.list_overlapping(extent).map(|write| write.extent).collect(),
-            request: self.send_request(volume, extent, |id| OwnerRequest::Inspect {
+            request: self.send_request(volume, extent, |id, extent| OwnerRequest::Inspect {
                 id,
                 extent,
                 verify: None,
@@ -236,18 +262,18 @@ impl Comparison {
     }
 
     fn send_request(
-        &mut self,
+        &self,
         volume: &mut OwnedVolume,
         extent: Extent,
-        build_request: impl Fn(u64) -> OwnerRequest,
+        build_request: impl Fn(u64, Extent) -> OwnerRequest,
     ) -> Request {
-        let id = FIRST_REQUEST_ID + self.request_count;
-        self.request_count += 1;
-        for session in volume.sessions.iter().filter(|it| self.readers.contains(&it.id)) {
-            volume.context.send_request(session, build_request(id));
-        }
-        let deadline = volume.context.get_time() + ANSWER_TIMEOUT;
-        Request { id, extent, deadline, answers: Vec::new() }
+        let batches = self.readers.iter().filter_map(|&reader| {
+            let index = volume.find_session(reader)?;
+            let mut batch = SessionBatch::start(volume, index, [extent], &build_request);
+            batch.set_reply_timeout(ANSWER_TIMEOUT);
+            Some(batch)
+        });
+        Request { extent, unanswered: batches.collect(), answers: Vec::new() }
     }
 
     fn handle_complete_requests(&mut self, volume: &mut OwnedVolume, losses: &mut LossTracker) {
@@ -266,8 +292,8 @@ impl Comparison {
             };
             if let (Some(&first), Some(&last)) = (blocks.first(), blocks.last()) {
                 let extent = Extent::from_range(first..(last + 1).min(first + MAX_MESSAGE_BLOCKS));
-                comparison.request =
-                    self.send_request(volume, extent, |id| OwnerRequest::Read { id, extent });
+                comparison.request = self
+                    .send_request(volume, extent, |id, extent| OwnerRequest::Read { id, extent });
                 self.running.insert(chunk, comparison);
             } else {
                 let end = (comparison.hole_end_block / CHUNK_BLOCKS).max(chunk + 1);
@@ -276,52 +302,8 @@ impl Comparison {
         }
     }
 
-    fn expire_requests(&mut self, volume: &mut OwnedVolume) {
-        for ChunkComparison { request, .. } in self.running.values() {
-            if !volume.context.poll_deadline(request.deadline) {
-                continue;
-            }
-            let is_silent = |&&id: &&SessionId| request.answers.iter().all(|answer| answer.0 != id);
-            for &id in self.readers.iter().filter(is_silent) {
-                if let Some(index) = volume.find_session(id)
-                    && volume.sessions[index].get_open().is_some()
-                {
-                    volume.fail_session(index, SessionFailure::Lagged(ANSWER_TIMEOUT));
-                }
-            }
-        }
-    }
-
-    /// Empty `checksums` stand for all zeros.
-    pub fn handle_answer(
-        &mut self,
-        session: SessionId,
-        id: u64,
-        checksums: &Checksums,
-        corrupt_blocks: &[u64],
-        hole_block_count: u64,
-    ) -> Result<(), SessionFailure> {
-        let Some(comparison) = self.running.values_mut().find(|it| it.request.id == id) else {
-            return Ok(());
-        };
-        let Request { extent, answers, .. } = &mut comparison.request;
-        let mut checksums: Vec<_> = checksums.iter().collect();
-        if checksums.is_empty() {
-            checksums.resize(extent.block_count as usize, Checksum::ZERO);
-        }
-        if checksums.len() as u64 != extent.block_count
-            || !self.readers.contains(&session)
-            || answers.iter().any(|answer| answer.0 == session)
-        {
-            return Err(SessionFailure::InvalidReply);
-        }
-        for block in corrupt_blocks {
-            let checksum = checksums.get_mut(block.wrapping_sub(extent.first_block) as usize);
-            *checksum.ok_or(SessionFailure::InvalidReply)? = Checksum::LOST;
-        }
-        answers.push((session, checksums));
-        let hole_end_block = extent.get_end().saturating_add(hole_block_count);
-        comparison.hole_end_block = comparison.hole_end_block.min(hole_end_block);
-        Ok(())
+    pub fn handle_batch_reply(&mut self, session: SessionId, id: u64, reply: &OwnerReply) {
+        let batches = self.running.values_mut().flat_map(|it| &mut it.request.unanswered);
+        batches.for_each(|batch| batch.handle_reply(session, id, reply));
     }
 }

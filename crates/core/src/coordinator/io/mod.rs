@@ -9,6 +9,7 @@ mod reads;
 mod requests;
 mod reservation;
 mod scrub;
+mod session_batch;
 mod snapshots;
 mod state;
 mod writes;
@@ -225,16 +226,6 @@ impl Io {
         blocks: Blocks,
         corrupt_blocks: Vec<u64>,
     ) -> Result<(), SessionFailure> {
-        if Comparison::is_own_request(id) {
-            let session = volume.sessions[index].id;
-            return self.comparison.handle_answer(
-                session,
-                id,
-                &blocks.checksums,
-                &corrupt_blocks,
-                0,
-            );
-        }
         let conflicts = self.losses.get_conflicting_blocks();
         let findings =
             self.reads.handle_read_reply(volume, index, id, blocks, corrupt_blocks, conflicts)?;
@@ -258,16 +249,6 @@ impl Io {
         corrupt_blocks: Vec<u64>,
         hole_block_count: u64,
     ) -> Result<(), SessionFailure> {
-        if Comparison::is_own_request(id) {
-            let session = volume.sessions[index].id;
-            return self.comparison.handle_answer(
-                session,
-                id,
-                &checksums,
-                &corrupt_blocks,
-                hole_block_count,
-            );
-        }
         self.inspections.handle_inspected(
             volume,
             index,
@@ -279,6 +260,7 @@ impl Io {
     }
 
     pub fn handle_batch_reply(&mut self, session: SessionId, id: u64, reply: &OwnerReply) {
+        self.comparison.handle_batch_reply(session, id, reply);
         self.snapshots.handle_batch_reply(session, id, reply);
     }
 

@@ -9,12 +9,12 @@ use std::{ops::Range, time::Duration};
 use super::{
     operations::SnapshotIo,
     restorer::{Restorer, WriteAccess},
-    session_batch::{SessionBatch, SessionEnded},
 };
 use crate::{
     bitmap::BlockSet,
     block::{Checksum, Extent, MAX_MESSAGE_BLOCKS},
     coordinator::{
+        io::session_batch::{SessionBatch, SessionEnded},
         resync::{choose_priority, find_fastest_source, get_common_sequence},
         session::Dependencies,
         volume::OwnedVolume,

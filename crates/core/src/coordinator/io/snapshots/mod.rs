@@ -18,11 +18,10 @@ mod operations;
 mod pool;
 mod reclaimer;
 mod restorer;
-mod session_batch;
 
 use std::time::Duration;
 
-pub use self::operations::SnapshotIo;
+pub use self::{block_read::Contents, operations::SnapshotIo};
 use self::{
     catalog::{Catalog, Change, Source},
     copier::Copier,

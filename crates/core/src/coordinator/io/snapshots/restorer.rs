@@ -14,12 +14,14 @@ use super::{
     block_read::Contents,
     copier::{Copier, MAX_COPY_BLOCKS},
     operations::SnapshotIo,
-    session_batch::SessionBatch,
 };
 use crate::{
     bitmap::BlockSet,
     block::ZERO_BLOCK,
-    coordinator::resync::{find_fastest_source, is_other_replica_joining},
+    coordinator::{
+        io::session_batch::SessionBatch,
+        resync::{find_fastest_source, is_other_replica_joining},
+    },
     id::SnapshotId,
     message::{OwnerReply, SessionId},
     snapshot::{Directory, LayerPages, MAP_PAGE_ENTRIES, SnapshotRequest},

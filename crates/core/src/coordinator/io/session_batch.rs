@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::block_read::Contents;
+use super::snapshots::Contents;
 use crate::{
     block::{Extent, MAX_MESSAGE_BLOCKS},
     coordinator::{interface::SessionFailure, volume::OwnedVolume},
@@ -19,6 +19,7 @@ pub struct SessionEnded;
 pub struct SessionBatch {
     session: SessionId,
     start_time: Duration,
+    reply_timeout: Duration,
     /// The id of each request, the blocks that it names, and its reply.
     requests: Vec<(u64, Extent, Option<OwnerReply>)>,
 }
@@ -38,7 +39,12 @@ impl SessionBatch {
             (id, extent, None)
         }));
         context.request_io();
-        Self { session: sessions[index].id, start_time: context.get_time(), requests }
+        let (session, start_time) = (sessions[index].id, context.get_time());
+        Self { session, start_time, reply_timeout: REPLY_TIMEOUT, requests }
+    }
+
+    pub fn set_reply_timeout(&mut self, reply_timeout: Duration) {
+        self.reply_timeout = reply_timeout;
     }
 
     /// Starts a batch whose result `poll_contents` returns.
@@ -72,11 +78,11 @@ impl SessionBatch {
                 None => SessionFailure::InvalidReply,
             }
         } else {
-            let deadline = self.start_time.max(open.deferral_time) + REPLY_TIMEOUT;
+            let deadline = self.start_time.max(open.deferral_time) + self.reply_timeout;
             volume
                 .context
                 .poll_deadline(deadline)
-                .then_some(SessionFailure::Lagged(REPLY_TIMEOUT))?
+                .then_some(SessionFailure::Lagged(self.reply_timeout))?
         };
         volume.fail_session(index, failure);
         Some(Err(SessionEnded))
