@@ -7,18 +7,35 @@ use mirrorvol_core::{
     message::{OwnerRequest, Priority, Request},
 };
 use mirrorvol_sim::{
-    cluster::Message,
-    simulation::{Corruption, Fault, Query},
+    cluster::{Message, Process},
+    simulation::{Corruption, DISK_BYTES, Fault, Query},
 };
 
 use crate::script::{A, B, C, LONG_RUN_BLOCKS, SECOND, Script, get_owner_request};
 
 impl Script {
-    /// Leaves every process stopped, with `block` corrupt on A and B.
-    fn lose_block_without_c(&mut self, block: u64) {
+    /// Leaves C stopped, as the only replica that holds block 1 of the snapshot.
+    fn start_with_lost_entry() -> Self {
+        let mut script = Self::start_with_snapshot();
+        script.inject_fault(Fault::ShutDownNode(C));
+        script.wait_until_in_sync(&[A, B]);
+        script.lose_blocks_without_c(&[1]);
+        script.start_nodes(&[A, B]);
+        script.attach_writer();
+        script.write_block(1);
+        script.wait_until("the report", |it| !it.get_record().snapshots.lost_ranges.is_empty());
+        script
+    }
+
+    fn hold_peer_requests(&mut self) {
+        self.hold_messages(|_, message| matches!(message, Message::Request(Request::Peer { .. })));
+    }
+
+    /// Leaves every process stopped, with `blocks` corrupt on A and B.
+    fn lose_blocks_without_c(&mut self, blocks: &[u64]) {
         self.release_writer();
         self.run_for(60 * SECOND);
-        for node in [A, B] {
+        for (node, block) in blocks.iter().flat_map(|&block| [(A, block), (B, block)]) {
             let corruption = Corruption::DataBit;
             self.inject_fault(Fault::CorruptBlock { node, volume: 0, block, corruption });
         }
@@ -53,7 +70,7 @@ fn snapshot_survives_the_loss_of_a_dependency_and_of_a_disk() {
         let mut script = Script::start_with_outdated_replica();
         script.request_snapshot("second");
         script.wait_for_snapshot_count(2);
-        script.lose_block_without_c(script.list_dependencies()[index]);
+        script.lose_blocks_without_c(&[script.list_dependencies()[index]]);
         script.inject_fault(Fault::WipeDisk(B));
         script.start_nodes(&[A, B, C]);
         script.attach_writer();
@@ -69,7 +86,7 @@ fn block_that_a_later_snapshot_saved_is_restored_for_both() {
     script.request_snapshot("second");
     script.wait_for_snapshot_count(2);
     script.write_block(0);
-    script.lose_block_without_c(script.get_first_saved_block());
+    script.lose_blocks_without_c(&[script.get_first_saved_block()]);
     script.start_nodes(&[A, B, C]);
     script.attach_writer();
     script.assert_snapshots_are_whole();
@@ -82,7 +99,11 @@ fn lost_ranges_that_a_guest_left_are_restored() {
         script.inject_fault(Fault::ShutDownNode(C));
         script.wait_until_in_sync(&[A, B]);
         script.write_block(0);
-        script.lose_block_without_c(if is_map_lost { script.list_dependencies()[1] } else { 1 });
+        script.lose_blocks_without_c(&[if is_map_lost {
+            script.list_dependencies()[1]
+        } else {
+            1
+        }]);
         script.start_nodes(&[A, B]);
         script.attach_writer();
         script.write_block(1);
@@ -95,9 +116,9 @@ fn lost_ranges_that_a_guest_left_are_restored() {
 #[test]
 fn only_copy_is_kept_while_another_replica_is_about_to_make_the_volume_writable() {
     let mut script = Script::start_with_outdated_replica();
-    script.lose_block_without_c(script.get_first_saved_block());
+    script.lose_blocks_without_c(&[script.get_first_saved_block()]);
     script.inject_fault(Fault::WipeDisk(B));
-    script.hold_messages(|_, message| matches!(message, Message::Request(Request::Peer { .. })));
+    script.hold_peer_requests();
     script.start_nodes(&[A, B, C]);
     script.attach_writer();
     script.wait_until("the reason", |script| {
@@ -128,6 +149,22 @@ fn writes_do_not_wait_for_a_restoration_that_needs_the_resync() {
 }
 
 #[test]
+fn owner_with_deferred_blocks_has_work_while_the_volume_is_read_only() {
+    let mut script = Script::start_with_outdated_replica();
+    script.lose_blocks_without_c(&[script.get_first_saved_block()]);
+    script.hold_peer_requests();
+    script.start_nodes(&[A, C]);
+    script.attach_writer();
+    script.wait_until("the resync", |script| !script.get_summary(C).is_intact());
+    script.inject_fault(Fault::KillNode(C));
+    script.run_for(10 * SECOND);
+    assert!(!script.simulation.cluster.get_coordinator(script.host).unwrap().is_settled());
+    script.release_messages();
+    script.start_nodes(&[B, C]);
+    script.assert_snapshots_are_whole();
+}
+
+#[test]
 fn check_reads_only_the_blocks_that_were_saved_during_the_absence() {
     let mut script = Script::start_with_outdated_replica();
     script.start_nodes(&[C]);
@@ -149,4 +186,78 @@ fn check_reads_only_the_blocks_that_were_saved_during_the_absence() {
     script.start_nodes(&[C]);
     script.wait_until_in_sync(&[A, B, C]);
     assert_eq!(verified_count.get(), 1, "{LONG_RUN_BLOCKS} earlier writes need no check");
+}
+
+#[test]
+fn restored_blocks_wait_for_the_resync_that_makes_the_pool_readable() {
+    let mut script = Script::start_with_lost_entry();
+    script.release_writer();
+    let pool = Extent::from_range(script.get_area().get_pool());
+    script.update_record(|record| record.lost_blocks.conflicting_extents = vec![pool]);
+    script.attach_writer();
+    script.hold_peer_requests();
+    script.start_nodes(&[C]);
+    script.wait_until("the resync", |script| !script.get_summary(C).is_intact());
+    script.run_for(2 * SECOND);
+    script.release_messages();
+    script.assert_snapshots_are_whole();
+}
+
+#[test]
+fn restoration_without_space_backs_off_and_keeps_the_replica() {
+    let mut script = Script::start_with_lost_entry();
+    script.set_available_bytes(&[A, B], 0);
+    script.start_nodes(&[C]);
+    script.run_for(10 * SECOND);
+    let read_count = Rc::new(Cell::new(0));
+    let count = read_count.clone();
+    script.hold_messages(move |channel, message| {
+        let request = get_owner_request(channel, message, &[C]);
+        count.set(count.get() + u32::from(matches!(request, Some(OwnerRequest::Read { .. }))));
+        false
+    });
+    script.run_for(10 * SECOND);
+    assert!((1..50).contains(&read_count.get()), "{} reads of C", read_count.get());
+    assert_eq!(script.read_first_snapshot(Some(C)), Ok(()));
+    script.set_available_bytes(&[A, B], DISK_BYTES);
+    script.assert_snapshots_are_whole();
+}
+
+#[test]
+fn restoration_without_space_does_not_delay_the_resync_that_replaces_a_full_member() {
+    let mut script = Script::start_with_lost_entry();
+    script.set_available_bytes(&[B], 0);
+    script.start_nodes(&[C]);
+    script.run_for(5 * SECOND);
+    script.write_block(2);
+    script.set_available_bytes(&[B], DISK_BYTES);
+    script.assert_snapshots_are_whole();
+}
+
+#[test]
+fn saved_block_is_restored_although_no_source_can_read_the_directory() {
+    let mut script = Script::start_with_outdated_replica();
+    let [directory, copy] = script.get_area().get_directory_blocks();
+    script.lose_blocks_without_c(&[directory, copy, script.get_first_saved_block()]);
+    script.start_nodes(&[A, B, C]);
+    script.attach_writer();
+    script.assert_snapshots_are_whole();
+}
+
+#[test]
+fn block_that_only_a_paused_replica_can_read_is_restored_after_its_overwrite() {
+    for is_ejected in [false, true] {
+        let mut script = Script::start_with_snapshot();
+        script.corrupt_copies(&[(A, 1), (B, 1)], Corruption::DataBit);
+        script.attach_writer();
+        script.wait_until_in_sync(&[A, B, C]);
+        script.inject_fault(Fault::SetPaused(Process::Node(C), true));
+        if is_ejected {
+            script.write_block(0);
+        }
+        script.write_block(1);
+        script.inject_fault(Fault::SetPaused(Process::Node(C), false));
+        script.run_for(SECOND);
+        script.assert_snapshots_are_whole();
+    }
 }

@@ -37,7 +37,7 @@ impl Script {
         script
     }
 
-    fn set_available_bytes(&mut self, nodes: &[NodeIndex], available_bytes: u64) {
+    pub fn set_available_bytes(&mut self, nodes: &[NodeIndex], available_bytes: u64) {
         for &node in nodes {
             self.inject_fault(Fault::SetAvailableBytes(node, available_bytes));
             self.simulation.measure_space(node).unwrap();

@@ -287,9 +287,11 @@ impl Reads {
             (volume.is_head_member(session) || get_trailing_follower(volume, session).is_some())
                 && !read.excluded_nodes.contains(&session.node)
                 && !volume.is_waiting_for_resync(session)
-                && !is_overdue
         };
-        if read.excluded_nodes.is_empty() || volume.sessions.iter().any(may_have_copy) {
+        let mut silent_indexes = Vec::from_iter(
+            (0..volume.sessions.len()).filter(|&it| may_have_copy(&volume.sessions[it])),
+        );
+        if read.excluded_nodes.is_empty() || (!silent_indexes.is_empty() && !is_overdue) {
             self.unsent.push_front(id);
             return None;
         }
@@ -307,6 +309,14 @@ impl Reads {
                 self.unsent.push_front(id);
                 return None;
             }
+        }
+        // A follower would replay the write that destroys its copy. A resync first restores from it.
+        silent_indexes.retain(|&index| volume.sessions[index].get_writable_follower().is_some());
+        if volume.count_writable_followers() - silent_indexes.len() >= volume.get_min_member_count()
+        {
+            silent_indexes
+                .into_iter()
+                .for_each(|it| volume.fail_session(it, SessionFailure::Lagged(timeout)));
         }
         let read = self.remove_read(id).expect("the read is pending");
         volume.context.request_io();

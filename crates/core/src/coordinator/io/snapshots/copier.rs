@@ -137,8 +137,8 @@ pub struct Copier {
     saved_count: u64,
     /// A `SavedBlock::Lost` was written or restored since the last `poll_changed_losses`.
     has_changed_losses: bool,
-    /// The last allocation found only unreadable blocks.
-    is_pool_unreadable: bool,
+    /// Why the last restoration could not store its blocks in the pool.
+    restoration_failure: Option<Exhaustion>,
     pool: Pool,
 }
 
@@ -147,8 +147,8 @@ impl Copier {
         self.copies.is_empty() && self.queries.is_empty()
     }
 
-    pub fn is_pool_unreadable(&self) -> bool {
-        self.is_pool_unreadable
+    pub fn get_restoration_failure(&self) -> Option<Exhaustion> {
+        self.restoration_failure
     }
 
     pub fn is_using_page(&self, page_index: u64) -> bool {
@@ -192,6 +192,15 @@ impl Copier {
                 self.copies.insert(page_index, copy);
                 continue;
             };
+            if copy.claims.is_empty() {
+                self.restoration_failure = match (&result, &copy.stage) {
+                    (Err(IoError::NoSpace), _) => Some(Exhaustion::Full),
+                    (_, Stage::Writing { has_lost_entries: true, .. }) => {
+                        Some(Exhaustion::Unreadable)
+                    }
+                    _ => None,
+                };
+            }
             for (serial, blocks) in copy.claims {
                 match (&result, held.find_write(serial)) {
                     (Err(error), _) => held.fail_write(io, serial, error),
@@ -257,7 +266,6 @@ impl Copier {
                         Err(Exhaustion::Full) => return Some(Err(IoError::NoSpace)),
                         Err(Exhaustion::Unreadable) => Vec::new(),
                     };
-                    self.is_pool_unreadable = addresses.len() < count;
                     write_blocks(io, *map_block, page, old_blocks, addresses)
                 }
                 Stage::Writing { serial, blocks, addresses, has_lost_entries } => {

@@ -32,7 +32,7 @@ enum Stage {
     Paused { resume_time: Duration },
     ListingChanges(SessionBatch),
     Verifying(SessionBatch),
-    Restoring(Restorer),
+    Restoring(Box<Restorer>),
 }
 
 #[derive(Clone, Hash)]
@@ -79,6 +79,10 @@ impl DependencyCheck {
             }
             Stage::Restoring(restorer) => restorer.handle_reply(session, id, reply),
         }
+    }
+
+    pub fn has_deferred_blocks(&self) -> bool {
+        matches!(&self.stage, Stage::Restoring(restorer) if restorer.has_deferred_blocks())
     }
 
     /// Returns false once it has no more work. `may_have_lost_entries` is about `SavedBlock::Lost`.
@@ -139,7 +143,7 @@ impl DependencyCheck {
                 } else {
                     BlockSet::default()
                 };
-                return Some(Stage::Restoring(Restorer::new(page_indexes)));
+                return Some(Stage::Restoring(Box::new(Restorer::new(page_indexes))));
             }
             Stage::Paused { .. } => return self.start_batch(io, target_index),
             Stage::ListingChanges(batch) => {

@@ -115,6 +115,7 @@ impl Snapshots {
             self.has_failed || self.reclaimer.as_ref().is_some_and(Reclaimer::is_retrying);
         match (io_state, &self.state) {
             (IoState::Writable, _) if !self.dependency_checks.is_empty() => true,
+            _ if self.dependency_checks.iter().any(DependencyCheck::has_deferred_blocks) => true,
             _ if has_failed => false,
             (IoState::ReadOnly, _) => list.is_unconfirmed,
             (IoState::Writable, State::Known(catalog)) if catalog.source == Source::Lost => {

@@ -112,8 +112,11 @@ impl SnapshotIo<'_> {
 
     /// Returns whether every assigned replica has been asked for `block`, and has no valid copy.
     pub fn is_lost_on_all_replicas(&self, block: u64) -> bool {
-        self.losses.is_lost(block)
-            && self.volume.sessions.iter().all(|session| self.volume.get_reader(session).is_some())
+        self.losses.is_lost(block) && self.are_all_replicas_readable()
+    }
+
+    pub fn are_all_replicas_readable(&self) -> bool {
+        self.volume.sessions.iter().all(|session| self.volume.get_reader(session).is_some())
     }
 
     /// Returns a number that no other call returns, in this owner or another. It is never 0.

@@ -20,6 +20,7 @@ struct Query {
     claimed_blocks: BlockSet,
 }
 
+#[derive(Clone, Copy, Hash)]
 pub enum Exhaustion {
     Full,
     /// Some of the searched blocks are unreadable, so nothing shows whether they are free.

@@ -3,7 +3,7 @@
 //! That replica does not change before its resync, so its separate replies have one position. A
 //! snapshot's content never changes, so what it supplies stays valid while the members' maps change.
 //!
-//! The blocks need a writable volume and a readable pool. If that takes this replica's resync, they
+//! The blocks need a writable volume, space and a readable pool. If that takes this replica's resync, they
 //! wait in memory, and a second pass over their pages writes them afterwards.
 
 use std::{collections::BTreeMap, time::Duration};
@@ -14,6 +14,7 @@ use super::{
     block_read::Contents,
     copier::{Copier, MAX_COPY_BLOCKS},
     operations::SnapshotIo,
+    pool::Exhaustion,
 };
 use crate::{
     bitmap::BlockSet,
@@ -21,6 +22,7 @@ use crate::{
     coordinator::{
         io::session_batch::SessionBatch,
         resync::{find_fastest_source, is_other_replica_joining},
+        volume::OwnedVolume,
     },
     id::SnapshotId,
     message::{OwnerReply, SessionId},
@@ -29,6 +31,8 @@ use crate::{
 
 /// Follows each write, so that it is usually acknowledged before the next plan, and each failure.
 const STEP_PAUSE: Duration = Duration::from_millis(20);
+/// The pause doubles up to this while the same blocks remain lost, since each attempt writes to etcd.
+const MAX_RETRY_PAUSE: Duration = Duration::from_secs(2);
 /// Bounds `deferred_blocks` to 64 MiB.
 const MAX_DEFERRED_COUNT: usize = 16_384;
 
@@ -40,10 +44,19 @@ pub struct WriteAccess<'a> {
 }
 
 /// Lost blocks of `snapshot`, all of one map page.
-#[derive(Clone, Hash)]
+#[derive(Clone, PartialEq, Hash)]
 struct Plan {
     snapshot: SnapshotId,
     blocks: Vec<u64>,
+}
+
+/// One attempt to write a plan's blocks.
+#[derive(Clone, Hash)]
+struct Attempt {
+    plan: Plan,
+    pause: Duration,
+    /// The blocks may be skipped if it fails.
+    may_skip: bool,
 }
 
 /// What the blocks of a read are.
@@ -77,8 +90,7 @@ pub struct Restorer {
     skipped_blocks: BTreeMap<SnapshotId, BlockSet>,
     deferred_blocks: BTreeMap<(SnapshotId, u64), Bytes>,
     is_second_pass: bool,
-    /// A write to the present page has started.
-    has_written: bool,
+    last_attempt: Option<Attempt>,
     step: Step,
 }
 
@@ -99,6 +111,13 @@ fn is_kept(io: &SnapshotIo, snapshot: SnapshotId) -> bool {
     !io.volume.record.get_stored().snapshots.requests.contains(&SnapshotRequest::Delete(snapshot))
 }
 
+/// Returns whether `min_write_replicas` followers have space once one more, with space, has joined.
+fn can_resync_provide_space(volume: &OwnedVolume) -> bool {
+    let followers = volume.sessions.iter().filter(|it| it.get_writable_follower().is_some());
+    followers.filter(|it| !it.is_space_low).count() + 1
+        >= volume.record.get_stored().min_write_replicas
+}
+
 impl Restorer {
     pub fn new(page_indexes: BlockSet) -> Self {
         Self {
@@ -107,7 +126,7 @@ impl Restorer {
             skipped_blocks: BTreeMap::new(),
             deferred_blocks: BTreeMap::new(),
             is_second_pass: false,
-            has_written: false,
+            last_attempt: None,
             step: RESUME,
         }
     }
@@ -118,6 +137,10 @@ impl Restorer {
 
     pub fn is_finished(&self) -> bool {
         self.is_second_pass && self.page_indexes.is_empty()
+    }
+
+    pub fn has_deferred_blocks(&self) -> bool {
+        !self.deferred_blocks.is_empty()
     }
 
     pub fn is_waiting_to_write(&self) -> bool {
@@ -179,16 +202,39 @@ impl Restorer {
                 RESUME
             }
             Step::Writing(snapshot, restored) => {
-                let skipped_blocks = self.skipped_blocks.entry(*snapshot).or_default();
+                let plan = Plan { snapshot: *snapshot, blocks: restored.keys().copied().collect() };
+                let previous = self.last_attempt.as_ref().filter(|it| it.plan == plan);
                 if let Some(WriteAccess { directory, copier, merged_page }) = access {
                     if copier.is_using_page(page_index) || *merged_page == Some(page_index) {
                         return None;
                     }
-                    let has_failed = std::mem::replace(&mut self.has_written, true)
-                        && copier.is_pool_unreadable();
-                    if let Some(layers) = directory.find_layers(*snapshot).filter(|_| !has_failed) {
-                        copier.start_restoration(io, layers, page_index, std::mem::take(restored));
-                        return Some(start_pause(io));
+                    // A skip in the second pass discards the only copy, so no resync or check may remain.
+                    let may_skip = !self.is_second_pass
+                        || (io.are_all_replicas_readable() && !io.losses.is_check_pending());
+                    let is_futile = previous.is_some_and(|it| it.may_skip)
+                        && match copier.get_restoration_failure() {
+                            Some(Exhaustion::Unreadable) => true,
+                            Some(Exhaustion::Full) => {
+                                !self.is_second_pass && can_resync_provide_space(io.volume)
+                            }
+                            None => false,
+                        };
+                    let layers = directory.find_layers(*snapshot).filter(|_| !is_futile);
+                    if layers.is_some() || !may_skip {
+                        let pause =
+                            previous.map_or(STEP_PAUSE, |it| MAX_RETRY_PAUSE.min(it.pause * 2));
+                        self.last_attempt = Some(Attempt { plan, pause, may_skip });
+                        if let Some(layers) = layers {
+                            copier.start_restoration(
+                                io,
+                                layers,
+                                page_index,
+                                std::mem::take(restored),
+                            );
+                        }
+                        return Some(Step::Paused {
+                            resume_time: io.volume.context.get_time() + pause,
+                        });
                     }
                 } else if io.volume.count_writable_followers()
                     >= io.volume.record.get_stored().min_write_replicas
@@ -200,6 +246,7 @@ impl Restorer {
                 if !self.is_second_pass && self.deferred_blocks.len() >= MAX_DEFERRED_COUNT {
                     return None;
                 }
+                let skipped_blocks = self.skipped_blocks.entry(*snapshot).or_default();
                 for (block, data) in std::mem::take(restored) {
                     skipped_blocks.insert_range(block..block + 1);
                     self.deferred_blocks.insert((*snapshot, block), data);
@@ -218,14 +265,16 @@ impl Restorer {
         contents: Contents,
     ) -> Step {
         let area = io.area;
-        let decode_directory = || Directory::from_copies(&area, &contents).unwrap_or_default();
+        let decode_directory = || Directory::from_copies(&area, &contents);
         match subject {
             Subject::ReplicaDirectory => {
-                self.replica_directory = Some(decode_directory());
+                self.replica_directory = Some(decode_directory().unwrap_or_default());
                 RESUME
             }
             Subject::SourceDirectory => {
-                let directory = decode_directory();
+                // The resync may keep the replica's directory, as the only valid copy.
+                let fallback = self.replica_directory.clone().filter(|_| contents[0].is_none());
+                let directory = decode_directory().or(fallback).unwrap_or_default();
                 let blocks = Vec::from_iter(area.list_map_blocks(&directory.0, page_index));
                 start_read(
                     io,
@@ -239,7 +288,7 @@ impl Restorer {
                     None => {
                         self.page_indexes.pop_first(1);
                         self.skipped_blocks.clear();
-                        self.has_written = false;
+                        self.last_attempt = None;
                         RESUME
                     }
                     Some((Plan { snapshot, blocks }, _)) if self.is_second_pass => {
