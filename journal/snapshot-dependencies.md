@@ -22,6 +22,19 @@ Restored blocks need a writable volume, and that may need this very resync. My f
 runs, mostly after transient read errors, and they were right: a guest must not depend on a snapshot. Now the replica waits only while another one is joining.
 Otherwise the blocks stay in the owner's memory, as pending repairs do, and an owner that ends during that resync loses them.
 
+## Faults that a model-labelled review found
+
+Each has a scenario in `snapshot_restoration_scenarios.rs`.
+
+| fault | fix |
+| --- | --- |
+| The second pass began with the resync, failed twice on the unreadable pool, and discarded its blocks | It skips a block only after an attempt with all replicas present and verified |
+| Without space, an attempt ran every 22 ms, with two etcd writes each | The pause doubles up to 2 s |
+| With one full member, the restoration blocked the resync that would have given the guest space | The blocks are deferred if that resync provides enough replicas with space. Otherwise the durable copy stays |
+| A read-only owner with deferred blocks counted as settled, which lets a controller release it | It has work |
+| A source without a readable directory gave an empty plan | The plan then uses the replica's directory |
+| A paused replica replayed the overwrite of a block that only it could read | The read that times out ends its session, so it returns through the check. Ending a required replica's session stopped all writes when two disks hung, so that case remains |
+
 ## Wrong guesses
 
 - I planned from the members' catalog. Its reads wait for an absent member that may have a valid copy, which blocked the resync. The plan now reads one source directly.

@@ -95,7 +95,11 @@ fn fills_missing_rack(view: &View, record: &VolumeRecord, node: &Name) -> bool {
 mod tests {
     use std::collections::BTreeMap;
 
-    use mirrorvol_core::{block::Extent, id::Name, record::StoredRecord};
+    use mirrorvol_core::{
+        block::Extent,
+        id::{Name, SnapshotId},
+        record::StoredRecord,
+    };
 
     use super::*;
     use crate::{
@@ -147,6 +151,19 @@ mod tests {
     fn stale_replica_of_a_volume_with_lost_blocks_is_assigned_again() {
         let (mut fleet, old_node, answers) = replace_replica();
         fleet.edit_record().lost_blocks.extents.push(Extent::from_block(0));
+        let survey = Survey::new(fleet.get_record(), answers);
+        let surplus = survey.answers[&old_node].get_details().unwrap();
+        assert_eq!(decide_disposal(&fleet.view, &survey, surplus), Disposal::Reassign);
+    }
+
+    #[test]
+    fn stale_replica_is_assigned_again_while_a_snapshot_has_lost_ranges() {
+        let (mut fleet, old_node, answers) = replace_replica();
+        fleet
+            .edit_record()
+            .snapshots
+            .lost_ranges
+            .insert(SnapshotId(1), vec![Extent::from_block(0)]);
         let survey = Survey::new(fleet.get_record(), answers);
         let surplus = survey.answers[&old_node].get_details().unwrap();
         assert_eq!(decide_disposal(&fleet.view, &survey, surplus), Disposal::Reassign);

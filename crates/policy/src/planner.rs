@@ -57,7 +57,6 @@ impl RecordUpdate {
             version: record.version + 1,
             assignments,
             has_shared_rack,
-
             ..record.clone()
         };
         if let Some(scrub) = record.surplus_scrub.as_mut().filter(|_| !is_subset) {
