@@ -45,3 +45,19 @@ Under a majority, an old A, a lagging C and a blank B look exactly like an intac
   owner with an older record (305021). The rebuild drops such a head if the operator gives up its members and the floor shows no write in it.
 - "All nodes but one" seemed to imply two. With two assigned nodes it let one replica confirm a record (restores seed 7095).
 - The test of absent nodes that no lineage names relied on the ranking. Its rolled-back nodes had started a second branch, so the operator now chooses there.
+
+## Model-labelled review
+
+| seed | cause | change |
+| --- | --- | --- |
+| restores 5039481 | Generation 1 was on two replacements. The three original nodes, all blank, confirmed the restored record before a witness counter could object | A record without a head waits 6 s too |
+| general 5005923, with snapshots | A rebuild ends all gaps, so an owner trusted the record that it had read before, and replaced a member's prepared head | The owner first reads the record again |
+| restores 5027781 | A delayed fence reached the nodes after the rebuild's survey. Its owner reports a rollback only once, and kept an older record for ever | An owner without its own head ends if that read is older |
+| general 5111821 | A node fenced an owner whose successor a restore had erased. The record named the live gateway for ever | After a gap a fenced owner ends with a swap, which marks such a record |
+| space 5036701 and three more | A late replica had a size that the restore had lost, and the owner reported a successor | It marks the record. The oracle accepts that only after a lost growth |
+| restores 5051095 | The controller took a gateway's short takeover for its own failed attempt | A release in `Starting` is retried |
+| restores 5030686 | The oracle checked the backup's report as a new one | Oracle only |
+| restores 5012860, with snapshots | The oracle assigned a snapshot to a history by its epoch, and epochs repeat | It compares the owner too |
+| restores 5061466 and 5001748 | An unfinished copy knew of a write whose history was lost, so the owner rightly refused | The modelled operator promotes |
+
+Open: a copy names only its epoch. After a restore, a promotion can repeat that epoch, and the copy then blocks the volume until a second promotion.

@@ -198,8 +198,9 @@ impl<'a> NodeSurvey<'a> {
         let record = self.record;
         let assigned = || record.assignments.iter().map(|assignment| &assignment.node);
         let have_all_answered = assigned().all(|node| self.histories.contains_key(node));
+        // Generation 1 needs no source, so replacements can form it without any of these nodes.
         if record.head.is_none() {
-            return have_all_answered.then_some(Confirmation::Complete);
+            return have_all_answered.then_some(Confirmation::Sufficient);
         }
         let continuing = || self.iterate_members().chain(self.successors.iter().copied());
         let uncertain_nodes: BTreeSet<_> = (continuing().chain(assigned()))

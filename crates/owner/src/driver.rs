@@ -68,7 +68,8 @@ pub struct DriverState {
 }
 
 impl Driver {
-    pub fn new(pool: Arc<PoolState>, coordinator: Coordinator) -> Self {
+    pub fn new(pool: Arc<PoolState>, mut coordinator: Coordinator) -> Self {
+        coordinator.set_continuity(pool.process.metadata.get_continuity());
         let state = DriverState {
             coordinator,
             requests: Requests::default(),

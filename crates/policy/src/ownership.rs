@@ -13,7 +13,7 @@ use std::{
 use mirrorvol_api::{ReplicaState, VolumeState};
 use mirrorvol_core::{
     id::{Incarnation, VolumeId},
-    record::{OwnerKind, REPLICA_COUNT, StoredRecord, VolumeRecord},
+    record::{Availability, OwnerKind, REPLICA_COUNT, StoredRecord, VolumeRecord},
 };
 
 use super::assessment::{
@@ -154,13 +154,14 @@ fn needs_owner(view: &View, assessment: &Assessment) -> bool {
 }
 
 /// Returns whether the last owner heard from every live node, and they do not suffice for a new
-/// generation.
+/// generation. An owner that released the volume while it was `Starting` has not shown that.
 fn is_retry_ineffective(view: &View, assessment: &Assessment) -> bool {
     let record = assessment.record;
     let usable_count = assessment.replica_states.len()
         - assessment.count_replicas(ReplicaState::Offline)
         - assessment.count_replicas(ReplicaState::Quarantined);
     record.owner.is_none()
+        && record.report.availability != Availability::Starting
         && (assessment.state == VolumeState::Unavailable
             || usable_count < record.min_write_replicas)
         && assessment.iter_replicas().all(|(assignment, state)| {
@@ -183,7 +184,7 @@ fn hash_inputs(view: &View, record: &VolumeRecord) -> u64 {
 
 #[cfg(test)]
 mod tests {
-    use mirrorvol_core::record::{self, Availability};
+    use mirrorvol_core::record;
 
     use super::*;
     use crate::fixture::Fleet;
@@ -227,6 +228,19 @@ mod tests {
         let mut scheduler = OwnershipScheduler::new(Incarnation(1));
         // At 0, 1, 3, 7, ..., 511 s, and then every 300 s.
         assert_eq!(count_attempts(&mut fleet, &mut scheduler, 1200), 12);
+    }
+
+    /// A gateway won the epoch of the controller's attempt, and left before its confirmation.
+    #[test]
+    fn takeover_that_ended_while_starting_is_retried() {
+        let mut fleet = Fleet::with_one_volume(3, 1);
+        fleet.view.continuity.terms.first.raft_term += 1;
+        let record = fleet.edit_record();
+        (record.head, record.report.availability) = (None, Availability::Starting);
+        record.report.replicas.iter_mut().for_each(|it| it.state = record::ReplicaState::Behind);
+        let mut scheduler = OwnershipScheduler::new(Incarnation(1));
+        // At 0, 1, 3 and 7 s.
+        assert_eq!(count_attempts(&mut fleet, &mut scheduler, 10), 4);
     }
 
     #[test]

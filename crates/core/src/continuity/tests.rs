@@ -103,7 +103,7 @@ fn one_of_two_assigned_members_does_not_confirm_a_record() {
 fn record_without_a_head_needs_an_answer_from_every_node() {
     let record = VolumeRecord { head: None, ..build_record(2, 3) };
     assert_eq!(confirm_histories(&record, &[Lost, Lost, Unknown]), None);
-    assert_eq!(confirm_histories(&record, &[Lost, Lost, Lost]), Some(Complete));
+    assert_eq!(confirm_histories(&record, &[Lost, Lost, Lost]), Some(Sufficient));
 }
 
 #[test]

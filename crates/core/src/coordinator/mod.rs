@@ -341,14 +341,18 @@ impl Coordinator {
     }
 
     fn handle_refusal(&mut self, index: usize, error: NodeError) -> Result<(), SessionFailure> {
-        match &error {
-            NodeError::Fenced { .. } if self.volume.owns_head() => self.close(CloseReason::Fenced),
-            NodeError::Fenced { .. } => {
+        if let NodeError::Fenced { epoch } = error {
+            // A lower `epoch` means that the replica has a size that the record has lost. And after
+            // a gap the record may lack the successor, so that it would name this owner for ever.
+            let record = &self.volume.record;
+            let may_be_outdated = epoch < record.get_stored().epoch
+                || (record.get_continuity().is_some() && !record.is_confirmed());
+            if self.volume.owns_head() && !may_be_outdated {
+                self.close(CloseReason::Fenced);
+            } else {
                 let node = self.volume.sessions[index].node.clone();
                 self.volume.record.halt_as_outdated(node, &mut self.volume.context);
             }
-
-            _ => {}
         }
         Err(SessionFailure::Node(error))
     }
@@ -368,10 +372,11 @@ impl Coordinator {
                 }
                 self.volume.context.report_event(Event::GenerationCommitted(entry));
             }
-            // No replica may have this owner's fence, so a rebuild may never exceed its epoch.
+            // No replica may have this owner's fence, so a rebuild may not exceed its epoch.
             // And a commit can never succeed on that record, while writes wait for it.
             RecordUpdate::RolledBack
                 if !self.takeover.is_adopted()
+                    || (self.volume.record.may_precede_rebuild() && !self.volume.owns_head())
                     || self.membership.get_unsettled_entry().is_some() =>
             {
                 self.close(CloseReason::MetadataOutdated);

@@ -85,6 +85,9 @@ pub struct RecordAccess {
     swap_continuity: Option<Continuity>,
     /// `None` while the metadata store is marked as outdated, or has not been checked.
     continuity: Option<Continuity>,
+    /// `Term::rebuilt_at_ms` when `stored` was last known to be the store's record. A rebuild ends
+    /// the earlier gaps only for the records that it has checked, and `stored` may be another one.
+    checked_rebuild_ms: Option<u64>,
     /// The first term in which this owner held the record.
     acquired_term: Option<Term>,
     /// The last term in which the nodes have confirmed the record to this owner.
@@ -112,6 +115,7 @@ impl RecordAccess {
             swap: None,
             swap_continuity: None,
             continuity: None,
+            checked_rebuild_ms: None,
             acquired_term: None,
             confirmed_term: None,
             read: None,
@@ -152,6 +156,16 @@ impl RecordAccess {
         self.note_acquired_term();
     }
 
+    fn get_rebuild_ms(&self) -> Option<u64> {
+        self.continuity.map(|continuity| continuity.terms.last.rebuilt_at_ms)
+    }
+
+    /// Returns whether no read since the last rebuild has shown that this owner holds the record.
+    pub fn may_precede_rebuild(&self) -> bool {
+        self.is_acquired()
+            && self.get_rebuild_ms().is_some_and(|time| Some(time) != self.checked_rebuild_ms)
+    }
+
     fn note_acquired_term(&mut self) {
         if self.is_acquired() {
             self.acquired_term = self.acquired_term.or(self.continuity.map(|it| it.terms.last));
@@ -161,6 +175,7 @@ impl RecordAccess {
     /// Returns whether the stored record is known not to come from a restored copy.
     pub fn is_confirmed(&self) -> bool {
         self.continuity.is_some_and(|continuity| continuity.covers_record(&self.stored.record))
+            && !self.may_precede_rebuild()
     }
 
     /// Makes the next swap record that the nodes have confirmed the record.
@@ -187,6 +202,7 @@ impl RecordAccess {
         if let Some(term) = self.filter_continuous_term(term)
             && self.is_serving()
             && !self.is_confirmed()
+            && !self.may_precede_rebuild()
         {
             record.confirmed_term = term;
         }
@@ -304,8 +320,11 @@ impl RecordAccess {
         };
         if self.is_failing() {
             self.is_read_needed = true;
-        } else if self.is_confirmed() && continuity == self.continuity {
-            self.confirmed_round = round;
+        } else if continuity == self.continuity {
+            self.checked_rebuild_ms = self.get_rebuild_ms();
+            if self.is_confirmed() {
+                self.confirmed_round = round;
+            }
         }
         update
     }
@@ -495,7 +514,10 @@ impl RecordAccess {
         self.is_write_needed = *record != self.stored.record;
         // After a failure, some operation must succeed before a generation change can start.
         let is_answer_needed = self.is_failing() || self.continuity.is_none();
-        if self.is_read_needed || (is_answer_needed && !self.is_write_needed) {
+        if self.is_read_needed
+            || self.may_precede_rebuild()
+            || (is_answer_needed && !self.is_write_needed)
+        {
             self.send_read(read_round, context);
         }
         self.is_write_needed
@@ -522,6 +544,9 @@ impl RecordAccess {
     pub fn start_swap(&mut self, mut record: VolumeRecord, floor: Floor, context: &mut Context) {
         assert!(self.swap.is_none(), "a swap is already outstanding");
         (self.progress_time, self.swap_continuity) = (None, self.continuity);
+        if !self.is_acquired() {
+            self.checked_rebuild_ms = self.checked_rebuild_ms.or(self.get_rebuild_ms());
+        }
         if self.is_serving() {
             record.floor = floor;
             self.schedule_floor(context);

@@ -39,6 +39,8 @@ struct ActiveOwner {
     epoch: u64,
     /// The metadata store's term at its start. Only a gap or a rebuild starts another.
     first_term: Term,
+    /// `Term::rebuilt_at_ms` at its start, or at its last successful swap.
+    last_rebuild_ms: u64,
     is_releasing: bool,
     awaited_calls: BTreeMap<u32, CallKind>,
     requests: BTreeSet<RequestId>,
@@ -139,6 +141,7 @@ impl<S: Store> Cluster<S> {
             id,
             epoch,
             first_term: self.continuity.terms.last,
+            last_rebuild_ms: self.continuity.terms.last.rebuilt_at_ms,
             is_releasing: false,
             awaited_calls: BTreeMap::new(),
             requests: BTreeSet::new(),
@@ -215,6 +218,14 @@ impl<S: Store> Cluster<S> {
     pub fn is_call_awaited(&self, call: Call) -> bool {
         let owner = self.hosts[call.host].owner.as_ref();
         owner.is_some_and(|owner| owner.awaited_calls.contains_key(&call.number))
+    }
+
+    /// The caller holds the record, so no earlier rebuild explains its end.
+    pub(super) fn record_successful_swap(&mut self, call: Call) {
+        let owner = self.hosts[call.host].owner.as_mut();
+        if let Some(owner) = owner.filter(|owner| owner.awaited_calls.contains_key(&call.number)) {
+            owner.last_rebuild_ms = self.continuity.terms.last.rebuilt_at_ms;
+        }
     }
 
     /// Reports a timeout to the caller. A request that is still in transit stays there.
@@ -363,10 +374,12 @@ impl<S: Store> Cluster<S> {
                     CloseReason::Contended
                     | CloseReason::Fenced
                     | CloseReason::MetadataOutdated
-                        if owner.first_term.rebuilt_at_ms
-                            < self.continuity.terms.last.rebuilt_at_ms =>
+                        if owner.last_rebuild_ms < self.continuity.terms.last.rebuilt_at_ms =>
                     {
                         true
+                    }
+                    CloseReason::MetadataOutdated => {
+                        oracle.has_lost_growth(owner.coordinator.get_record())
                     }
                     CloseReason::MetadataRestarted => {
                         owner.first_term != self.continuity.terms.last
@@ -375,9 +388,13 @@ impl<S: Store> Cluster<S> {
                     CloseReason::Contended => oracle.get_record().epoch >= owner.epoch,
                     CloseReason::Fenced => oracle.get_record().epoch > owner.epoch,
                     CloseReason::Deleted => *is_deleted,
-                    CloseReason::NewerReplicaFound { .. } => owner.knowledge.is_exempt(),
+                    CloseReason::NewerReplicaFound { .. } => {
+                        // A rebuild, too, can give up writes of which an unfinished copy knows.
+                        owner.knowledge.is_exempt()
+                            || (oracle.has_reached_limit()
+                                && oracle.is_affected_by_restore(owner.epoch))
+                    }
                     CloseReason::PromotionFailed { .. } => true,
-                    _ => false,
                 };
                 ensure!(is_explained, UnexpectedError, "host {host} closed: {reason}");
                 self.close_owner(host, Some(reason));

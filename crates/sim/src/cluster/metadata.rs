@@ -24,8 +24,8 @@ impl<S: Store> Cluster<S> {
     /// end, and the oracle keeps checking against a lost head.
     pub fn restore_record(&mut self, volume: VolumeIndex, backup: StoredRecord) {
         let state = &mut self.volumes[volume];
+        state.oracle.record_restore(&backup.record);
         (state.revision, state.outdated_record) = (backup.revision, Some(backup.record));
-        state.oracle.record_restore();
         for channel in Vec::from_iter(self.network.iterate_channels()) {
             if let Channel::MetadataRequest(_) | Channel::Watch(_) = channel {
                 while self.network.pop_message(channel).is_some() {}
@@ -137,6 +137,7 @@ impl<S: Store> Cluster<S> {
                 if *expected == *self.get_record(volume) && !self.is_deleted(volume) =>
             {
                 self.write_record(volume, &record)?;
+                self.record_successful_swap(call);
                 Message::SwapOutcome(SwapOutcome::Written {
                     revision: self.volumes[volume].revision,
                 })

@@ -86,6 +86,8 @@ pub struct Oracle {
 
     /// The highest epoch that the metadata store has held.
     max_epoch: u64,
+    /// The highest size in bytes, and block count, that the metadata store has held.
+    max_size: (u64, u64),
     /// `max_epoch` at the last loss or restore of the metadata store.
     restored_epoch: Option<u64>,
     /// The first epoch above `restored_epoch` whose owner has committed a generation.
@@ -115,6 +117,7 @@ impl Oracle {
 
             resets: Vec::new(),
             max_epoch: 0,
+            max_size: (0, 0),
             restored_epoch: None,
             recovered_epoch: None,
             is_rebuilt: false,
@@ -142,11 +145,17 @@ impl Oracle {
     /// Precedes `check_record`, and also gets the records that name an outdated head.
     pub fn record_write(&mut self, record: &VolumeRecord) {
         self.max_epoch = self.max_epoch.max(record.epoch);
+        self.max_size.0 = self.max_size.0.max(record.volume.size_bytes);
+        self.max_size.1 = self.max_size.1.max(record.volume.get_block_count());
         self.discards.retain(|branch| !record.discards.contains(branch));
         self.discards.extend_from_slice(&record.discards);
     }
 
-    pub fn record_restore(&mut self) {
+    /// The report in `backup` describes the past, so only a later change of it is checked.
+    pub fn record_restore(&mut self, backup: &VolumeRecord) {
+        if backup.head == self.record.head {
+            self.record.report = backup.report.clone();
+        }
         (self.restored_epoch, self.recovered_epoch) = (Some(self.max_epoch), None);
         self.is_rebuilt = false;
     }
@@ -162,6 +171,13 @@ impl Oracle {
     /// Returns whether the owner of `epoch` may have a record that lacks a change, or share its epoch.
     pub fn is_affected_by_restore(&self, epoch: u64) -> bool {
         self.is_restored() && self.recovered_epoch.is_none_or(|recovered| epoch < recovered)
+    }
+
+    /// Returns whether a restore has undone a growth of the volume, which a replica may still have.
+    pub fn has_lost_growth(&self, record: &VolumeRecord) -> bool {
+        self.is_restored()
+            && (record.volume.size_bytes < self.max_size.0
+                || record.volume.get_block_count() < self.max_size.1)
     }
 
     /// Returns whether a later generation has replaced the head of `record`.

@@ -9,10 +9,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use mirrorvol_core::{
     bitmap::BlockSet,
     block::{Extent, iterate_blocks},
+    id::OwnerId,
     id::SnapshotId,
     lineage::{Generation, GenerationId, Position},
     record::VolumeRecord,
-    replica::{Content, Write},
+    replica::{Content, Fence, Write},
     snapshot::{Snapshot, SnapshotArea, SnapshotRequest},
 };
 
@@ -34,6 +35,8 @@ const PAGE_BLOCKS: u64 = 1024;
 struct Head {
     fork: Position,
     epoch: u64,
+    /// Epochs repeat after a restore. `None` if a rebuild has made a prepared entry the head.
+    owner_id: Option<OwnerId>,
     /// The snapshots that existed at its commit, if it is forced.
     inherited: Option<BTreeSet<SnapshotId>>,
     /// Its first member was partly resynced then. A damaged file can also make it so afterwards.
@@ -45,7 +48,7 @@ struct Head {
 pub(super) struct SnapshotModel {
     heads: BTreeMap<GenerationId, Head>,
     /// The epoch of the owner that sequenced each creating write.
-    creation_epochs: BTreeMap<SnapshotId, u64>,
+    creation_fences: BTreeMap<SnapshotId, Fence>,
     /// The sequence of the creating write, and the content then. `Stamp::UNREADABLE` marks a sector
     /// that no replica has shown yet.
     creations: BTreeMap<SnapshotId, (u64, Image)>,
@@ -81,8 +84,10 @@ impl SnapshotModel {
 
     fn is_created_in(&self, id: SnapshotId, head: GenerationId) -> bool {
         let Some(&(sequence, _)) = self.creations.get(&id) else { return false };
+        let fence = self.creation_fences[&id];
         self.iterate_ancestry(head).any(|(end, head)| {
-            head.epoch == self.creation_epochs[&id]
+            head.epoch == fence.epoch
+                && head.owner_id.is_none_or(|owner_id| owner_id == fence.owner_id)
                 && (head.fork.sequence + 1..=end.sequence).contains(&sequence)
         })
     }
@@ -121,7 +126,7 @@ impl Oracle {
         let entries = blocks.data.chunks_exact(DIRECTORY_ENTRY_BYTES);
         let ids = entries.filter_map(|entry| entry.first_chunk().copied().map(u64::from_le_bytes));
         for id in ids.take_while(|&id| id != 0).map(SnapshotId) {
-            self.snapshots.creation_epochs.entry(id).or_insert(after.replica.fence.epoch);
+            self.snapshots.creation_fences.entry(id).or_insert(after.replica.fence);
             let create_entry = || (write.sequence, vec![Stamp::UNREADABLE; after.image.len()]);
             let (sequence, image) = self.snapshots.creations.entry(id).or_insert_with(create_entry);
             if *sequence == write.sequence && after.replica.summary.resync_epoch.is_none() {
@@ -144,6 +149,7 @@ impl Oracle {
         Head {
             fork: Position { generation: head.parent_id, sequence: head.start_sequence },
             epoch: head.epoch,
+            owner_id: self.record.owner.as_ref().map(|owner| owner.id),
             inherited: head.is_forced().then(|| self.snapshots.creations.keys().copied().collect()),
             is_partial: summary.map(|it| it.resync_epoch.is_some()),
         }

@@ -8,6 +8,7 @@ use std::{
 use mirrorvol_core::{
     continuity::is_record_rolled_back,
     id::{Name, VolumeId},
+    lineage::Member,
     record::StoredRecord,
     store::Store,
 };
@@ -188,25 +189,52 @@ impl Run {
         let assigned = || record.assignments.iter().map(|assignment| &assignment.node);
         let children = assigned().filter_map(|node| get_summary(node)?.prepared.as_ref());
         let successors = children.filter(|entry| entry.parent_id == head.id);
-        let spares: BTreeSet<_> = (successors.flat_map(|entry| &entry.members))
+        let is_spare = |node: &&Name| head.find_member(node).is_none();
+        let added_nodes: BTreeSet<_> = (successors.flat_map(|entry| &entry.members))
             .map(|member| &member.node)
-            .chain(assigned())
-            .filter(|node| head.find_member(node).is_none())
+            .filter(is_spare)
             .collect();
-        let is_lost = |node| {
+        let spares = &added_nodes | &assigned().filter(is_spare).collect();
+        let is_lost = |node: &&Name| {
             record.find_assignment(node).is_none()
-                || get_summary(node)
-                    .is_none_or(|it| it.is_damaged || it.lineage.get_last().is_none())
+                || cluster.get_replica(get_node_index(node), volume).is_none_or(|it| {
+                    it.summary.is_damaged || it.summary.lineage.get_last().is_none()
+                })
         };
-        let intact_count =
-            if oracle.is_outdated(record) { 0 } else { oracle.iterate_intact_members().count() };
-        let lost_member_count = head.members.len() - intact_count;
+        let intact_nodes =
+            Vec::from_iter(oracle.iterate_intact_members().filter(|_| !oracle.is_outdated(record)));
+        let (intact_members, lost_members): (Vec<&Member>, Vec<_>) =
+            head.members.iter().partition(|it| intact_nodes.contains(&get_node_index(&it.node)));
+        // A seal, or two members that have not restarted, prove a majority without its third member.
+        let lacks_proof = head.has_majority_quorum()
+            && lost_members.iter().any(|member| record.find_assignment(&member.node).is_some())
+            && !record.is_sealed()
+            && intact_members.iter().filter(|member| cluster.is_member_running(member)).count() < 2;
+        // Intact members confirm a record whatever the spares hold, unless an entry has added one.
+        let has_all_members = lost_members.is_empty()
+            && intact_members.len() >= 2
+            && !added_nodes.iter().any(is_lost);
         let node_count = head.members.len() + spares.len();
-        let lost_count =
-            lost_member_count + spares.into_iter().filter(|&node| is_lost(node)).count();
-        (head.has_majority_quorum() && lost_member_count > 0)
-            || (!cluster.continuity.covers_record(record)
-                && lost_count >= record.min_write_replicas.min(2).min(node_count - 1).max(1))
+        let lost_count = lost_members.len() + spares.into_iter().filter(is_lost).count();
+        let lacks_confirmation = !cluster.continuity.covers_record(record)
+            && !has_all_members
+            && lost_count >= record.min_write_replicas.min(2).min(node_count - 1).max(1);
+        lacks_proof || lacks_confirmation
+    }
+
+    /// Returns whether the only trace of the floor's write is in an unfinished copy of a history
+    /// that the metadata has lost. The copy names only its epoch, and epochs repeat after a restore.
+    pub(super) fn is_floor_from_lost_history(&self, volume: VolumeIndex) -> bool {
+        let cluster = &self.simulation.cluster;
+        let (record, oracle) = (cluster.get_record(volume), cluster.get_oracle(volume));
+        let Some(floor) = record.get_head_floor() else { return false };
+        let mut summaries = (record.assignments.iter())
+            .filter_map(|it| cluster.get_replica(get_node_index(&it.node), volume))
+            .map(|replica| &replica.summary);
+        oracle.is_restored()
+            && (oracle.has_reached_limit() || record.last_forced_epoch > 0)
+            && summaries.clone().any(|it| it.stream_acked_sequence == floor.position.sequence)
+            && summaries.all(|it| !it.is_intact() || it.sequence < floor.position.sequence)
     }
 
     /// With `accepts_blank_members`, the operator gives up whatever the running nodes have lost, and

@@ -340,3 +340,117 @@ fn replica_with_a_lost_promotion_marks_the_record_although_its_epoch_is_reached(
     script.attach_writer();
     script.wait_until("the mark", |script| is_marked_outdated(script.get_record()));
 }
+
+fn has_owner_ended(script: &Script) -> bool {
+    script.simulation.cluster.get_coordinator(script.host).is_none()
+}
+
+/// Generation 1 is on the replacements D and E, and the three original nodes are blank.
+#[test]
+fn blank_nodes_leave_the_witness_counters_time_to_mark_a_record_without_a_head() {
+    let mut script = Script::start_detached(1, 2, 5);
+    let backup = script.simulation.cluster.read_record(0);
+    script.cut_power(&[A, B, C]);
+    [D, D + 1].into_iter().for_each(|node| script.assign_node(node));
+    script.attach_writer();
+    script.write_block(BLOCKS[0]);
+    script.crash_writer();
+    script.simulation.cluster.restore_record(0, backup);
+    script.start_nodes(&[A, B, C]);
+    script.attach_writer();
+    script.run_for(SECOND);
+    script.simulation.cluster.is_marked_outdated = true;
+    assert_eq!(script.read_block(BLOCKS[0]), None);
+    assert_eq!(script.get_record().head, None);
+}
+
+/// The restore has erased the owner's acquisition, so its ejection of C can never be committed.
+#[test]
+fn owner_whose_commit_meets_an_older_record_ends() {
+    let mut script = Script::start(1);
+    let backup = script.simulation.cluster.read_record(0);
+    script.attach_writer();
+    script.write_block(BLOCKS[0]);
+    script.run_for(SECOND);
+    // A restore that no process recognizes as a gap.
+    let continuity = script.simulation.cluster.continuity;
+    script.simulation.cluster.restore_record(0, backup);
+    script.simulation.cluster.continuity = continuity;
+    script.cut_power(&[C]);
+    script.submit_write(BLOCKS[1]);
+    script.wait_until("the owner's end", has_owner_ended);
+}
+
+/// The restored record names the owner, and would keep the controller away from the volume.
+#[test]
+fn owner_that_an_erased_successor_has_fenced_marks_its_record() {
+    let mut script = Script::start(1);
+    let (old_host, nodes) = (script.host, [A, B, C].map(Process::Node));
+    script.run_for(20 * SECOND);
+    let backup = script.simulation.cluster.read_record(0);
+    script.cut_off_host(old_host, &nodes);
+    script.cut_off_host(old_host, &[Process::Metadata]);
+    script.attach_writer();
+    script.write_block(BLOCKS[0]);
+    script.release_writer();
+    script.simulation.cluster.restore_record(0, backup);
+    script.reconnect_host(old_host, &[Process::Metadata]);
+    script.run_for(SECOND);
+    script.reconnect_host(old_host, &nodes);
+    script.wait_until("the mark", |script| is_marked_outdated(script.get_record()));
+}
+
+/// The rebuild has refused and marked the volume. The owner still has the record from before it.
+#[test]
+fn rebuild_confirms_no_record_that_an_owner_read_before_it() {
+    let mut script = Script::start_detached(1, 1, 3);
+    let backup = script.simulation.cluster.read_record(0);
+    script.cut_power(&[C]);
+    script.attach_writer();
+    script.write_block(BLOCKS[0]);
+    script.crash_writer();
+    script.cut_power(&[A, B]);
+    script.start_nodes(&[C]);
+    script.simulation.cluster.restore_record(0, backup.clone());
+    script.attach_writer();
+    script.assert_unavailable();
+
+    script.simulation.cluster.restore_record(0, backup);
+    script.simulation.cluster.finish_rebuild();
+    script.wait_until("the owner's end", has_owner_ended);
+    script.run_for(SECOND);
+    assert_eq!(script.get_summary(C).prepared, None);
+}
+
+/// The owner's fence reaches A after the rebuild's survey, so the rebuilt epoch is not above it.
+#[test]
+fn read_only_owner_ends_if_a_rebuild_has_left_an_older_record() {
+    let mut script = Script::start(1);
+    script.write_block(BLOCKS[0]);
+    script.release_writer();
+    let backup = script.simulation.cluster.read_record(0);
+    script.cut_power(&[B, C]);
+    script.attach_writer();
+    assert!(script.read_block(BLOCKS[0]).is_some());
+    script.simulation.cluster.restore_record(0, backup);
+    script.simulation.cluster.finish_rebuild();
+    script.wait_until("the owner's end", has_owner_ended);
+}
+
+/// Only C has seen the resize, and it returns after the others have formed a generation.
+#[test]
+fn late_replica_with_a_lost_resize_marks_the_record() {
+    let mut script = Script::start(1);
+    let backup = script.simulation.cluster.read_record(0);
+    script.cut_power(&[A, B]);
+    script.update_record(|record| record.volume.size_bytes *= 2);
+    script.run_for(SECOND);
+    script.crash_writer();
+    script.cut_power(&[C]);
+    script.simulation.cluster.restore_record(0, backup);
+    script.start_nodes(&[A, B]);
+    script.attach_writer();
+    script.wait_until_in_sync(&[A, B]);
+    script.start_nodes(&[C]);
+    script.wait_until("the mark", |script| is_marked_outdated(script.get_record()));
+}
