@@ -8,8 +8,8 @@ use mirrorvol_core::{
     store::{ReadResult, ReadToken, Store},
 };
 use mirrorvol_storage::{
-    Disk, Engine, FileId, NodeIdentity, OpenError, Operation, RecoveryReport, SimulatedDisk,
-    StorageConfig,
+    Disk, DiskError, Engine, FileId, NodeIdentity, OpenError, Operation, RecoveryReport,
+    SimulatedDisk, StorageConfig,
 };
 
 use super::{Simulation, Step};
@@ -96,6 +96,13 @@ impl Machine {
             > self.disk.get_available_bytes() + self.disk.get_reserve_bytes()
     }
 
+    /// Returns whether `error` is a write to the index that found no space, even in the reserve file.
+    fn lacks_index_space(&self, error: &OpenError) -> bool {
+        self.disk.get_reserve_bytes() == 0
+            && matches!(error, OpenError::Disk { operation, error: DiskError::NoSpace }
+                if *operation == format!("write to {}", FileId::Index))
+    }
+
     pub fn complete_operation(&mut self) {
         self.scheduled_operation_count -= 1;
         self.disk.complete_random_operation();
@@ -171,6 +178,7 @@ impl Simulation {
             machine.is_disk_new && machine.disk.get_available_bytes() < DISK_BYTES / 8;
         machine.has_lost_reserve |= lacks_space;
         let lacks_file_space = machine.lacks_space_for_lost_files(self.storage_config.log_bytes);
+        let is_index_lost = machine.disk.get_allocated_bytes(FileId::Index) == 0;
         let mut engine =
             match open_engine(&mut machine.disk, node, &self.storage_config, self.rng.u128(..)) {
                 Ok((engine, report)) => {
@@ -180,7 +188,10 @@ impl Simulation {
                     engine
                 }
                 Err(error) => {
-                    let is_explained = is_full || lacks_space || lacks_file_space;
+                    let is_explained = is_full
+                        || lacks_space
+                        || lacks_file_space
+                        || (is_index_lost && machine.lacks_index_space(&error));
                     ensure!(is_explained, LostDurableState, "node {node} does not start: {error}");
                     self.trace.record_line(self.cluster.now, format_args!("node {node}: {error}"));
                     self.coverage.count_state("node: refused to start");

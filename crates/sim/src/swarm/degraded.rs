@@ -139,7 +139,8 @@ impl Run {
             && assigned.filter(is_working).count() >= record.min_write_replicas
             && !oracle.is_affected_by_restore(record.epoch)
             && cluster.continuity.covers_record(record)
-            && !cluster.is_marked_outdated
+            // A refused rebuild marks the record. The oracle checks the marks of owners.
+            && !self.is_metadata_outdated(volume)
     }
 
     /// Returns whether the present gateway serves a write and then a read.
