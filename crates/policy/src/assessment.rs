@@ -210,7 +210,11 @@ fn assess_replica(
         Some(record::ReplicaState::InSync) if has_not_restarted && has_live_owner => {
             ReplicaState::InSync
         }
-        Some(record::ReplicaState::InSync) | None if has_not_restarted && record.is_sealed() => {
+        Some(record::ReplicaState::InSync) if has_not_restarted && record.is_sealed() => {
+            ReplicaState::InSync
+        }
+        // A majority seals the record although the third member lacks writes.
+        None if has_not_restarted && record.is_sealed() && !record.has_majority_head() => {
             ReplicaState::InSync
         }
         _ if member.is_some() || record.head.is_none() => ReplicaState::Unproven,
@@ -278,6 +282,17 @@ mod tests {
         fleet.set_disk_state("node-1-0", DiskState::Failed);
         fleet.stop_node("node-0-0");
         assert_eq!(assess_first(&fleet), (ReadOnly, vec![Offline, Offline, InSync]));
+    }
+
+    #[test]
+    fn absent_member_of_a_sealed_majority_is_unproven() {
+        let mut fleet = Fleet::with_one_volume(3, 1);
+        let record = fleet.edit_record();
+        record.head.as_mut().unwrap().quorum = WriteQuorum::Majority;
+        assert_eq!(assess_first(&fleet), (Healthy, vec![InSync; 3]));
+        let report = &mut fleet.edit_record().report.replicas[0];
+        (report.state, report.incarnation) = (record::ReplicaState::Offline, None);
+        assert_eq!(assess_first(&fleet), (Degraded, vec![Unproven, InSync, InSync]));
     }
 
     #[test]
