@@ -13,7 +13,7 @@ use crate::{
     classification::{Verdict, is_member_at_head},
     discarded_writes::SavedFile,
     lineage::Lineage,
-    message::{OwnerReply, OwnerRequest, Priority, ResyncPlan, ResyncSource},
+    message::{OwnerReply, OwnerRequest, Priority, ResyncPlan, ResyncSource, SessionId},
     proof::is_fork_exact,
     record::REPLICA_COUNT,
 };
@@ -21,6 +21,8 @@ use crate::{
 const UNIQUE_WRITES_POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// A working target reports its progress far more often than this.
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(30);
+/// A read-only volume stops relying on a resync that has not advanced for this long.
+pub const STALL_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// A full replica gets no writes, so it is a source only while no other member has more of them,
 /// and no majority has acknowledged one without it.
@@ -39,20 +41,28 @@ fn list_sources(volume: &OwnedVolume) -> impl Iterator<Item = &Session> {
         .filter(move |it| max_sequence.is_some() && get_sequence(it) == max_sequence)
 }
 
-/// Returns the index of a source's session.
+/// Returns the index of a source's session. A node with a hung disk opens a new session at once and
+/// is not assessed as slow, so the sources that have timed out come last.
 pub fn find_fastest_source(volume: &OwnedVolume) -> Option<usize> {
-    volume.find_session(list_sources(volume).min_by_key(|session| session.get_pace())?.id)
+    let source = list_sources(volume).min_by_key(|it| (it.batch_timeout_time, it.get_pace()))?;
+    volume.find_session(source.id)
 }
 
-/// Returns whether a replica other than that at `index` is being resynced, or needs no check for that.
-pub fn is_other_replica_joining(volume: &OwnedVolume, index: usize) -> bool {
+/// Returns whether `session` is one of several sources.
+pub fn is_replaceable_source(volume: &OwnedVolume, session: SessionId) -> bool {
+    list_sources(volume).count() > 1 && list_sources(volume).any(|source| source.id == session)
+}
+
+/// Returns the latest `Stream::last_advance` of the replicas other than that at `index`. One whose
+/// resync needs no check and has not started counts as zero. `None` if no replica is joining.
+pub fn find_last_join_advance(volume: &OwnedVolume, index: usize) -> Option<Duration> {
     let others = volume.sessions.iter().enumerate().filter(|it| it.0 != index);
-    others.map(|it| it.1).any(|session| {
-        is_resync_possible(volume, session)
-            && session.get_open().is_some_and(|open| {
-                matches!(open.role, Role::Resyncing(_)) || may_overwrite_replica(volume, open)
-            })
-    })
+    let targets = others.map(|it| it.1).filter(|session| is_resync_possible(volume, session));
+    let times = targets.filter_map(Session::get_open).filter_map(|open| match &open.role {
+        Role::Resyncing(stream) => Some(stream.last_advance),
+        _ => may_overwrite_replica(volume, open).then_some(Duration::ZERO),
+    });
+    times.max()
 }
 
 pub fn is_resync_possible(volume: &OwnedVolume, session: &Session) -> bool {
@@ -98,10 +108,23 @@ pub fn drive_resyncs(volume: &mut OwnedVolume) {
             {
                 volume.fail_session(index, SessionFailure::Lagged(PROGRESS_TIMEOUT));
             }
+            Some(Role::Resyncing(stream)) if is_missing_source(volume, stream) => {
+                let deadline = stream.last_advance + STALL_TIMEOUT;
+                if volume.context.poll_deadline(deadline) {
+                    volume.restart_session(index);
+                }
+            }
             _ => {}
         }
     }
     send_priority(volume);
+}
+
+/// Returns whether writes wait for a copy whose plan lacks a replica that has become a source since.
+fn is_missing_source(volume: &OwnedVolume, stream: &Stream) -> bool {
+    !stream.is_copied
+        && is_resync_urgent(volume)
+        && list_sources(volume).any(|source| stream.sources.iter().all(|it| it.node != source.node))
 }
 
 fn is_resync_urgent(volume: &OwnedVolume) -> bool {
@@ -226,7 +249,7 @@ pub fn handle_resync_reply(
         }
 
         (Role::Resyncing(stream), OwnerReply::ResyncProgress(progress)) => {
-            (stream.progress, stream.last_report) = (Some(progress), volume.context.get_time());
+            stream.note_progress(progress, volume.context.get_time());
         }
         (Role::Resyncing(stream), OwnerReply::ResyncCopied) => {
             stream.is_copied = true;

@@ -25,6 +25,8 @@ pub struct Session {
     pub failure: Option<SessionFailure>,
     /// Failures since the replica last followed the writes.
     pub failure_count: u32,
+    /// When a `SessionBatch` last timed out on this node.
+    pub batch_timeout_time: Option<Duration>,
 
     pub rejoin: RejoinBackoff,
     /// What the node last reported in this session.
@@ -193,6 +195,7 @@ impl Session {
             state: SessionState::Closed { reopen_time: now },
             failure: None,
             failure_count: 0,
+            batch_timeout_time: None,
 
             rejoin: RejoinBackoff::default(),
             is_space_low: false,

@@ -16,12 +16,28 @@ pub struct Stream {
     pub priority: Priority,
     pub progress: Option<ResyncProgress>,
     pub last_report: Duration,
+    /// When the resync started, or `progress` last changed.
+    pub last_advance: Duration,
     pub is_copied: bool,
 }
 
 impl Stream {
     pub fn new(sources: Vec<ResyncSource>, priority: Priority, now: Duration) -> Self {
-        Self { sources, priority, progress: None, last_report: now, is_copied: false }
+        Self {
+            sources,
+            priority,
+            progress: None,
+            last_report: now,
+            last_advance: now,
+            is_copied: false,
+        }
+    }
+
+    pub fn note_progress(&mut self, progress: ResyncProgress, now: Duration) {
+        if self.progress.replace(progress).unwrap_or_default() != progress {
+            self.last_advance = now;
+        }
+        self.last_report = now;
     }
 
     pub fn describe_sources(&self) -> String {

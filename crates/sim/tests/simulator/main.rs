@@ -26,3 +26,4 @@ mod snapshot_reader_scenarios;
 mod snapshot_restoration_scenarios;
 mod snapshot_scenarios;
 mod space_scenarios;
+mod stall_scenarios;

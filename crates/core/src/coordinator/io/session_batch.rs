@@ -5,12 +5,14 @@ use std::time::Duration;
 use super::snapshots::Contents;
 use crate::{
     block::{Extent, MAX_MESSAGE_BLOCKS},
-    coordinator::{interface::SessionFailure, volume::OwnedVolume},
+    coordinator::{interface::SessionFailure, resync::is_replaceable_source, volume::OwnedVolume},
     message::{MIN_BATCH_REQUEST_ID, OwnerReply, OwnerRequest, SessionId},
 };
 
 /// After this, a node that has neither answered nor deferred a request is presumed to have a hung disk.
 const REPLY_TIMEOUT: Duration = Duration::from_secs(10);
+/// Applies instead while another source can answer the same requests.
+const REPLACEABLE_SOURCE_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The session has ended.
 pub struct SessionEnded;
@@ -32,6 +34,10 @@ impl SessionBatch {
         extents: impl IntoIterator<Item = Extent>,
         build_request: impl Fn(u64, Extent) -> OwnerRequest,
     ) -> Self {
+        let reply_timeout = match is_replaceable_source(volume, volume.sessions[index].id) {
+            true => REPLACEABLE_SOURCE_TIMEOUT,
+            false => REPLY_TIMEOUT,
+        };
         let OwnedVolume { context, sessions, .. } = volume;
         let requests = Vec::from_iter(extents.into_iter().map(|extent| {
             let id = MIN_BATCH_REQUEST_ID + context.allocate_attempt_number();
@@ -40,7 +46,7 @@ impl SessionBatch {
         }));
         context.request_io();
         let (session, start_time) = (sessions[index].id, context.get_time());
-        Self { session, start_time, reply_timeout: REPLY_TIMEOUT, requests }
+        Self { session, start_time, reply_timeout, requests }
     }
 
     pub fn set_reply_timeout(&mut self, reply_timeout: Duration) {
@@ -79,10 +85,9 @@ impl SessionBatch {
             }
         } else {
             let deadline = self.start_time.max(open.deferral_time) + self.reply_timeout;
-            volume
-                .context
-                .poll_deadline(deadline)
-                .then_some(SessionFailure::Lagged(self.reply_timeout))?
+            volume.context.poll_deadline(deadline).then_some(())?;
+            volume.sessions[index].batch_timeout_time = Some(volume.context.get_time());
+            SessionFailure::Lagged(self.reply_timeout)
         };
         volume.fail_session(index, failure);
         Some(Err(SessionEnded))

@@ -21,7 +21,7 @@ use crate::{
     block::ZERO_BLOCK,
     coordinator::{
         io::session_batch::SessionBatch,
-        resync::{find_fastest_source, is_other_replica_joining},
+        resync::{STALL_TIMEOUT, find_fastest_source, find_last_join_advance},
         volume::OwnedVolume,
     },
     id::SnapshotId,
@@ -90,6 +90,8 @@ pub struct Restorer {
     skipped_blocks: BTreeMap<SnapshotId, BlockSet>,
     deferred_blocks: BTreeMap<(SnapshotId, u64), Bytes>,
     is_second_pass: bool,
+    /// When it first waited for the resync of another replica.
+    wait_start_time: Option<Duration>,
     last_attempt: Option<Attempt>,
     step: Step,
 }
@@ -118,6 +120,13 @@ fn can_resync_provide_space(volume: &OwnedVolume) -> bool {
         >= volume.record.get_stored().min_write_replicas
 }
 
+/// Returns whether a replica other than that at `index` is joining, and has not stalled.
+fn poll_other_join(io: &mut SnapshotIo, index: usize, start_time: &mut Option<Duration>) -> bool {
+    let Some(last_advance) = find_last_join_advance(io.volume, index) else { return false };
+    let start_time = *start_time.get_or_insert(io.volume.context.get_time());
+    !io.volume.context.poll_deadline(last_advance.max(start_time) + STALL_TIMEOUT)
+}
+
 impl Restorer {
     pub fn new(page_indexes: BlockSet) -> Self {
         Self {
@@ -126,6 +135,7 @@ impl Restorer {
             skipped_blocks: BTreeMap::new(),
             deferred_blocks: BTreeMap::new(),
             is_second_pass: false,
+            wait_start_time: None,
             last_attempt: None,
             step: RESUME,
         }
@@ -238,7 +248,7 @@ impl Restorer {
                     }
                 } else if io.volume.count_writable_followers()
                     >= io.volume.record.get_stored().min_write_replicas
-                    || is_other_replica_joining(io.volume, replica_index?)
+                    || poll_other_join(io, replica_index?, &mut self.wait_start_time)
                     || self.is_second_pass
                 {
                     return None;

@@ -1,0 +1,83 @@
+//! Writes wait for a replica that keeps its connections and makes no progress.
+
+use std::time::Duration;
+
+use mirrorvol_core::{
+    message::{OwnerRequest, Request},
+    record::{Availability, ReplicaState},
+};
+use mirrorvol_sim::{
+    cluster::{Channel, Message},
+    simulation::{Corruption, Fault},
+};
+
+use crate::script::{A, B, BLOCKS, C, SECOND, Script, get_owner_request};
+
+/// Exceeds two timeouts of 5 s, and is less than one of 10 s and one of 5 s.
+const MAX_OUTAGE: Duration = Duration::from_secs(13);
+
+impl Script {
+    fn assert_writable_after_outage(&mut self) {
+        self.run_for(MAX_OUTAGE);
+        assert_eq!(self.get_record().report.availability, Availability::Writable);
+        self.write_block(3);
+    }
+}
+
+#[test]
+fn restoration_does_not_wait_for_the_stalled_resync_of_another_replica() {
+    let mut script = Script::start_with_outdated_replica();
+    script.release_writer();
+    script.run_for(60 * SECOND);
+    let (block, corruption) = (script.get_first_saved_block(), Corruption::DataBit);
+    script.inject_fault(Fault::CorruptBlock { node: A, volume: 0, block, corruption });
+    script.cut_power(&[A]);
+    script.inject_fault(Fault::WipeDisk(B));
+    script.hold_messages(|channel, message| {
+        matches!(get_owner_request(channel, message, &[B]), Some(OwnerRequest::BeginResync(_)))
+    });
+    script.start_nodes(&[A, B, C]);
+    script.attach_writer();
+    script.assert_writable_after_outage();
+    script.run_for(SECOND);
+    assert_eq!(script.read_first_snapshot(Some(C)), Ok(()));
+}
+
+#[test]
+fn dependency_check_leaves_a_hung_source_and_then_avoids_it() {
+    let mut script = Script::start_with_outdated_replica();
+    for (max_delay, block) in [(7 * SECOND, BLOCKS[1]), (2 * SECOND, BLOCKS[2])] {
+        script.write_block(block);
+        script.run_for(60 * SECOND);
+        script.inject_fault(Fault::SetDiskHung(A, true));
+        script.start_nodes(&[C]);
+        script.run_for(max_delay);
+        let has_started = [ReplicaState::Resyncing, ReplicaState::InSync]
+            .into_iter()
+            .any(|state| script.list_nodes(state).contains(&C));
+        assert!(has_started, "the resync has not started after max_delay={max_delay:?}");
+        script.inject_fault(Fault::SetDiskHung(A, false));
+        script.wait_until_in_sync(&[A, B, C]);
+        script.inject_fault(Fault::ShutDownNode(C));
+        script.wait_until_in_sync(&[A, B]);
+    }
+}
+
+#[test]
+fn stalled_urgent_resync_restarts_with_a_returned_source() {
+    let mut script = Script::start(1);
+    script.cut_power(&[C]);
+    script.write_block(0);
+    script.release_writer();
+    script.cut_power(&[B]);
+    script.update_record(|record| record.min_write_replicas = 3);
+    script.hold_messages(|channel, message| {
+        matches!(channel, Channel::Requests(connection) if connection.node == A)
+            && matches!(message, Message::Request(Request::Peer { .. }))
+    });
+    script.start_nodes(&[C]);
+    script.attach_writer();
+    script.wait_until("the resync", |it| it.list_nodes(ReplicaState::Resyncing) == [C]);
+    script.start_nodes(&[B]);
+    script.assert_writable_after_outage();
+}
