@@ -171,7 +171,7 @@ impl<S: Store> Node<S> {
             self.close_sessions(is_selected, Some(NodeError::SessionClosed));
         }
 
-        self.reads.report_deferred(&mut self.context);
+        self.reads.report_deferred(&mut self.context, &self.sessions);
         if let Some(deadline) = self.context.scheduler.take_deadline() {
             self.context.schedule_advance(deadline);
         }

@@ -166,8 +166,8 @@ impl Reads {
     }
 
     /// Tells the requesters of the queued reads to keep waiting. If the disk is hung it sends nothing,
-    /// so that their timeouts detect that.
-    pub fn report_deferred(&mut self, context: &mut Context<impl Store>) {
+    /// so that their timeouts detect that. A read that can no longer start is refused instead.
+    pub fn report_deferred(&mut self, context: &mut Context<impl Store>, sessions: &Sessions) {
         if self.queued.iter().next().is_none() {
             self.next_deferral_time = None;
             return;
@@ -182,6 +182,7 @@ impl Reads {
         if !is_due || self.running.values().any(|read| read.start_time + DEFERRAL_INTERVAL <= now) {
             return;
         }
+        self.refuse_invalid_reads(context, sessions);
         for (_, read) in self.queued.iter() {
             let ReadJob { volume, session, connection, ref requester, .. } = read.job;
             let reply = match (requester.get_peer_id(), session) {
@@ -194,6 +195,15 @@ impl Reads {
                 _ => continue,
             };
             context.send_reply(connection, reply);
+        }
+    }
+
+    /// `start_background` does not reach the reads behind one that waits for the scheduler.
+    fn refuse_invalid_reads(&mut self, context: &mut Context<impl Store>, sessions: &Sessions) {
+        let is_invalid = |read: &BackgroundRead| read.job.check_start(context, sessions).is_err();
+        for BackgroundRead { job, .. } in self.queued.extract_entries(is_invalid) {
+            let error = job.check_start(context, sessions).expect_err("the job is invalid");
+            refuse_job(context, job, error);
         }
     }
 

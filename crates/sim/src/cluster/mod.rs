@@ -97,7 +97,8 @@ pub struct Cluster<S: Store> {
     pub is_metadata_full: bool,
     /// The commits after which every node advances its witness counter.
     pub witness_request_count: u64,
-    node_config: NodeConfig,
+    /// A node reads this when it starts.
+    pub node_config: NodeConfig,
     volumes: Vec<Volume>,
     hosts: Vec<Host>,
     nodes: Vec<NodeProcess<S>>,

@@ -2,7 +2,12 @@
 
 use std::time::Duration;
 
-use mirrorvol_core::{bitmap::REGION_BLOCKS, block::BLOCK_BYTES, message::Request};
+use mirrorvol_core::{
+    bitmap::REGION_BLOCKS,
+    block::{BLOCK_BYTES, Extent, MAX_MESSAGE_BLOCKS},
+    message::{AdminRequest, Request},
+    node::Pacing,
+};
 use mirrorvol_sim::{
     cluster::{Message, Process},
     content::{BLOCK_SECTORS, Stamp},
@@ -177,4 +182,40 @@ fn abandoned_resync_requires_one_scrub_however_many_owners_follow() {
         script.run_for(SECOND);
         assert!(!script.get_record().has_unknown_lost_blocks());
     }
+}
+
+/// The request of D waits on A behind paced reads, while A becomes a resync target itself.
+#[test]
+fn former_source_refuses_its_queued_reads_instead_of_deferring_them() {
+    let mut script = Script::start_with(1, 2, 4);
+    let pacing = Pacing::FixedRate { bytes_per_second: 64 << 10 };
+    let default_pacing =
+        std::mem::replace(&mut script.simulation.cluster.node_config.pacing, pacing);
+    script.cut_power(&[A]);
+    script.start_nodes(&[A]);
+    script.simulation.cluster.node_config.pacing = default_pacing;
+    script.run_for(5 * SECOND);
+    script.wait_until_in_sync(&[A, B, C]);
+    let volume = script.get_record().volume.id;
+    let extent = Extent::from_range(0..MAX_MESSAGE_BLOCKS);
+    for _ in 0..3 {
+        let request = AdminRequest::ReadBlocks { volume, extent };
+        script.simulation.cluster.send_admin_request(script.host + 1, A, request);
+    }
+    script.assign_node(D);
+    script.wait_until("the resync of D", |script| {
+        script.simulation.cluster.get_replica(D, 0).is_some_and(|it| !it.summary.is_intact())
+    });
+    script.run_for(SECOND / 10);
+    assert!(!script.get_summary(D).is_intact(), "D must wait for the bitmap of A");
+
+    // D keeps its session and its request, and A misses more writes than a replay can supply.
+    script.break_connection(script.host, A);
+    script.cut_off_host(script.host, &[Process::Node(A)]);
+    let stamp = script.write_block(BLOCKS[0]);
+    script.run_for(SECOND);
+    script.reconnect_host(script.host, &[Process::Node(A)]);
+    script.wait_until("the resync of A", |script| !script.get_summary(A).is_intact());
+    script.wait_until_in_sync(&[A, B, C, D]);
+    assert_eq!(script.get_stored_stamp(D, BLOCKS[0]), stamp);
 }

@@ -30,6 +30,10 @@ impl<T> PriorityQueue<T> {
         self.entries.retain(|_, entry| is_retained(entry));
     }
 
+    pub fn extract_entries(&mut self, is_extracted: impl Fn(&T) -> bool) -> Vec<T> {
+        self.entries.extract_if(.., |_, entry| is_extracted(entry)).map(|(_, it)| it).collect()
+    }
+
     pub fn pop_first_if(&mut self, is_ready: impl Fn(&T) -> bool) -> Option<T> {
         self.entries.extract_if(.., |_, entry| is_ready(entry)).next().map(|(_, entry)| entry)
     }
