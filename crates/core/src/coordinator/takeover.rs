@@ -28,9 +28,9 @@ enum State {
     Promoting { node: Name, deadline: Duration },
     /// No member is proven. Until `deadline`, the owner waits for the members that may answer.
     Collecting { deadline: Duration },
-    /// A member is proven unless several disks were rolled back, which only an absent member could
-    /// show. The owner waits for it until `deadline`.
-    AwaitingAbsentMembers { deadline: Duration },
+    /// A member is proven unless several disks were rolled back, which only an absent replica could
+    /// show. The owner has waited for it since `start_time`.
+    AwaitingAbsentMembers { start_time: Duration },
     /// The retained writes of the highest member are being loaded.
     Loading { session: SessionId, deadline: Duration, was_adopted: bool },
     /// The window ends at a position that includes every acknowledged write.
@@ -203,19 +203,24 @@ impl Takeover {
     }
 
     /// Returns whether the takeover must keep waiting for a member of the head that has not answered.
+    /// Another replica may know of later acknowledgements from a resync, and gets `takeover_timeout`.
     fn await_absent_members(&mut self, volume: &mut OwnedVolume) -> bool {
         let is_absent =
             |session: &Session| session.get_open().is_none() && volume.is_head_member(session);
-        if !volume.sessions.iter().any(is_absent) {
+        let (now, config) = (volume.context.get_time(), &volume.context.config);
+        let timeout = if volume.sessions.iter().any(is_absent) {
+            config.get_absent_node_timeout()
+        } else if volume.sessions.iter().any(|session| session.is_answer_expected(now)) {
+            config.takeover_timeout
+        } else {
             return false;
-        }
-        let context = &mut volume.context;
-        let deadline = match self.state {
-            State::AwaitingAbsentMembers { deadline } => deadline,
-            _ => context.get_time() + context.config.get_absent_node_timeout(),
         };
-        self.state = State::AwaitingAbsentMembers { deadline };
-        !context.poll_deadline(deadline)
+        let start_time = match self.state {
+            State::AwaitingAbsentMembers { start_time } => start_time,
+            _ => now,
+        };
+        self.state = State::AwaitingAbsentMembers { start_time };
+        !volume.context.poll_deadline(start_time + timeout)
     }
 
     fn adopt_position(&mut self, volume: &mut OwnedVolume, selection: Selection) {

@@ -413,8 +413,18 @@ impl OwnedVolume {
     /// Tells the replicas that their last writes are acknowledged. Without that, a takeover that
     /// proves two rolled-back members would take the third one's writes for unacknowledged ones.
     pub fn announce_acked_sequence(&mut self) {
-        if let Some(acked_sequence) = self.window.poll_announcement(self.context.get_time()) {
-            self.send_to_followers(&OwnerRequest::Advance { acked_sequence, base_limit: None });
+        let Some(acked_sequence) = self.window.poll_announcement(self.context.get_time()) else {
+            return;
+        };
+        // A resync target may hold the only copy of those writes after a rollback.
+        for session in &self.sessions {
+            if session
+                .get_open()
+                .is_some_and(|open| !open.is_full && !matches!(open.role, Role::Idle))
+            {
+                let request = OwnerRequest::Advance { acked_sequence, base_limit: None };
+                self.context.send_request(session, request);
+            }
         }
     }
 

@@ -151,12 +151,16 @@ fn start_with_write_on_resync_target_only() -> (Script, Stamp) {
     let mut script = Script::start(1);
     script.inject_fault(Fault::WipeDisk(C));
     script.wait_until_in_sync(&[A, B]);
+    // The record must not get the floor, which would stop the proof by itself.
+    script.cut_off_host(script.host, &[Process::Metadata]);
     [A, B].into_iter().for_each(|node| script.inject_fault(Fault::BackUpDisk(node)));
     let stamp = script.write_block(BLOCKS[0]);
     script.hold_messages(|_, message| is_copy_report(message));
     script.start_nodes(&[C]);
     script.run_for(SECOND);
     script.abandon_writer();
+    let floor = script.get_record().get_head_floor().map(|floor| floor.position.sequence);
+    assert!(floor < Some(script.get_summary(C).stream_acked_sequence), "floor={floor:?}");
     [A, B].into_iter().for_each(|node| script.restart_from_backup(node));
     (script, stamp)
 }
@@ -217,8 +221,13 @@ fn start_with_streaming_target() -> Script {
 }
 
 /// A and B lose an acknowledged write. C has stored it from the stream, and is stopped.
-fn start_with_streamed_write_on_target_only() -> Script {
+fn start_with_streamed_write_on_target_only(is_announced: bool) -> Script {
     let mut script = start_with_streaming_target();
+    script.hold_messages(move |channel, message| {
+        let request = get_owner_request(channel, message, &[C]);
+        is_copy_report(message)
+            || !is_announced && matches!(request, Some(OwnerRequest::Advance { .. }))
+    });
     [A, B].into_iter().for_each(|node| script.inject_fault(Fault::BackUpDisk(node)));
     let stamp = script.write_block(BLOCKS[0]);
     script.run_for(ANNOUNCEMENT_TIME);
@@ -230,9 +239,17 @@ fn start_with_streamed_write_on_target_only() -> Script {
 }
 
 #[test]
+fn announcement_to_a_resync_target_stops_the_proof() {
+    let mut script = start_with_streamed_write_on_target_only(true);
+    script.start_nodes(&[C]);
+    script.attach_writer();
+    script.assert_unavailable();
+}
+
+#[test]
 fn streamed_writes_are_saved_whether_the_target_answers_before_or_after_the_takeover() {
     for (early_nodes, late_nodes) in [(&[C][..], &[][..]), (&[], &[C])] {
-        let mut script = start_with_streamed_write_on_target_only();
+        let mut script = start_with_streamed_write_on_target_only(false);
         script.start_nodes(early_nodes);
         script.attach_writer();
         script.run_for(SECOND);
@@ -244,7 +261,7 @@ fn streamed_writes_are_saved_whether_the_target_answers_before_or_after_the_take
 
 #[test]
 fn streamed_writes_are_saved_if_the_resync_precedes_the_first_generation() {
-    let mut script = start_with_streamed_write_on_target_only();
+    let mut script = start_with_streamed_write_on_target_only(false);
     script.inject_fault(Fault::WipeDisk(B));
     script.start_nodes(&[B, C]);
     script.attach_writer();
