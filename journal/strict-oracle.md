@@ -55,10 +55,20 @@ The stricter checks found:
 
 By reading: the deletion of a member's replica counted as an injected fault, so the controller could have caused an excused loss. It is now `LastCopyRemoved`.
 
+## Independent review (model-labelled)
+
+| finding | change |
+| --- | --- |
+| Seven seeds (5022654 and others): a former source sent `Deferred` for a read whose session had ended. It was queued behind a paced read, which ends the search for reads to refuse. No data was sent | The node refuses such reads before it reports the deferred ones |
+| A resync target's `stream_acked_sequence` was no trace | It is one, unless a promotion, reset or restore followed the start of that resync. The same condition now explains a target's quarantine |
+| The scenario of that rule left the owner connected to etcd, so a published floor could stop the proof too | It cuts the owner off, and asserts that the floor is lower |
+| A target learned of an acknowledgement only with the next write | The announcement goes to targets too |
+| Two rolled-back members were proven 0.1 ms before a running target answered with a higher floor, and old data was read | A proof that is not exact waits `takeover_timeout` for every reachable replica |
+| A quarantined replica could change any block of the snapshot area during its promotion | Only the directory's two blocks |
+
 ## What is still wide
 
-- The acknowledgements that a resync target knows only from its stream are no trace. Only scenarios test that they stop a proof.
 - A timeout needs no fault. `Unavailable` and `NoConvergence` check liveness only at the end of a run.
 - A fault in a block of the snapshot area counts for the rest of the run, for the snapshot checks. The oracle does not track those blocks' content.
-- A resync target may be quarantined after any promotion, restore or reset, since its blocks are not those of its position.
+- A rebuild that finds no intact member resets to the start of its head. Only a later proof from rolled-back members raises that position.
 - A fault in a trailer explains a damage mark for the rest of the run.

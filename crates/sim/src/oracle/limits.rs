@@ -4,7 +4,7 @@
 //! The oracle then resets to the last position that has a trace, and the later writes count as
 //! unacknowledged. No check is disabled, so a surviving copy must still be quarantined or saved.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use mirrorvol_core::{
     coordinator::Event,
@@ -34,6 +34,8 @@ pub(super) struct Adoption {
 pub struct OwnerKnowledge {
     /// The position in each answer, until the owner has a proof.
     answers: Vec<(NodeIndex, Position)>,
+    /// The `resync_epoch` and the `stream_acked_sequence` of each resync target among the answers.
+    streams: BTreeMap<NodeIndex, (u64, u64)>,
     /// The nodes that have answered with an undamaged history, or during its first copy.
     history_nodes: BTreeSet<NodeIndex>,
     adoption: Option<Adoption>,
@@ -57,6 +59,7 @@ impl OwnerKnowledge {
     /// A node that fails before the proof is like an absent one: its later writes may be unacknowledged.
     pub fn forget_answer(&mut self, node: NodeIndex) {
         self.answers.retain(|answer| answer.0 != node);
+        self.streams.remove(&node);
         self.followers.0.remove(&node);
     }
 
@@ -103,6 +106,9 @@ impl OwnerKnowledge {
             self.history_nodes.insert(node);
         }
         if self.adoption.is_none() {
+            if let Some(epoch) = summary.resync_epoch.filter(|_| !summary.is_quarantined) {
+                self.streams.insert(node, (epoch, summary.stream_acked_sequence));
+            }
             let position = summary.get_position();
             let prepared =
                 summary.prepared.iter().map(|it| Position { generation: it.id, ..position });
@@ -158,7 +164,11 @@ impl Oracle {
         }
         let head = record.get_head_id();
         let floor = record.get_head_floor().map(|floor| floor.position);
-        let traces = knowledge.answers.iter().map(|answer| answer.1).chain(floor);
+        let streamed = (knowledge.streams.values())
+            .filter(|(epoch, _)| !self.may_have_abandoned_stream(*epoch))
+            .map(|&(_, sequence)| Position { generation: head, sequence })
+            .filter(|&position| self.history.get_image(position).is_some());
+        let traces = knowledge.answers.iter().map(|answer| answer.1).chain(floor).chain(streamed);
         let sequence = traces.filter(|it| it.generation == head).map(|it| it.sequence).max();
         let position = Position { generation: head, sequence: sequence.unwrap_or(0) };
         knowledge.is_exempt = if head == self.record.get_head_id() {
@@ -174,6 +184,15 @@ impl Oracle {
         let time = self.advance_clock();
         knowledge.adoption = Some(Adoption { time, head, epoch: record.epoch });
         knowledge.answers.clear();
+        knowledge.streams.clear();
+    }
+
+    /// Returns whether a promotion, a reset or a restore may have given up the writes that a target
+    /// has received since `resync_epoch`.
+    pub(super) fn may_have_abandoned_stream(&self, resync_epoch: u64) -> bool {
+        resync_epoch < self.record.last_forced_epoch
+            || self.resets.iter().any(|reset| resync_epoch < reset.epoch)
+            || self.is_affected_by_restore(resync_epoch)
     }
 
     /// Makes `position` the last acknowledged one, on behalf of the owner of `epoch`.

@@ -224,7 +224,7 @@ impl Oracle {
                 // A resync target's blocks are not those of its position.
                 let summary = &before.replica.summary;
                 let is_explained = self.may_diverge()
-                    && (summary.resync_epoch.is_some()
+                    && (summary.resync_epoch.is_some_and(|it| self.may_have_abandoned_stream(it))
                         || self.has_diverged(summary.get_position()));
                 ensure!(is_explained, FalseQuarantine, "on node {node}");
             }
@@ -243,7 +243,7 @@ impl Oracle {
             ReplicaRecord::Install { extents, .. }
                 if before.replica.summary.prepared.as_ref().is_some_and(Generation::is_forced)
                     && before.replica.volume.snapshot_area.is_some_and(|area| {
-                        extents.iter().all(|extent| extent.first_block >= area.first_block)
+                        iterate_blocks(extents).all(|it| area.get_directory_blocks().contains(&it))
                     }) => {}
             ReplicaRecord::Write { .. } | ReplicaRecord::Install { .. } => {
                 let is_quarantined = before.replica.summary.is_quarantined;
