@@ -236,7 +236,12 @@ impl Run {
                 self.mark_metadata();
                 Ok(())
             }
-            Timer::RebuildMetadata => self.rebuild_metadata(false),
+            Timer::RebuildMetadata => {
+                // Each fence of a rebuild sets a timer, so their count would grow exponentially.
+                let now = self.simulation.get_time();
+                self.timers.retain(|key, it| key.0 > now || !matches!(it, Timer::RebuildMetadata));
+                self.rebuild_metadata(false)
+            }
             Timer::RollBackMembers(volume) => self.roll_back_members(volume),
         }
     }
