@@ -33,6 +33,7 @@ pub enum PageSource {
     Lost,
 }
 
+#[derive(Clone)]
 pub struct LoadedPage {
     pub page: Arc<Page>,
     pub source: PageSource,

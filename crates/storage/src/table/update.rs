@@ -53,6 +53,8 @@ pub struct GroupUpdate {
     pub change: GroupChange,
     /// The region digests after the change.
     pub digests: Box<Page>,
+    /// The regions whose stored page is wrong, each with its verified page from before the change.
+    pub rebuilt_pages: Vec<(u8, LoadedPage)>,
 }
 
 impl GroupReader<'_> {
@@ -60,7 +62,7 @@ impl GroupReader<'_> {
         let hasher = &self.access.table.hasher;
         let merged = self.load_merged_digests().await;
         let mut digests = Box::new(self.group.get_region_digests(&merged.page));
-        let mut change = GroupChange::default();
+        let (mut change, mut rebuilt_pages) = (GroupChange::default(), Vec::new());
         let is_cleared =
             |region: &u8| edits.0[region].iter().any(|(indexes, _)| indexes.len() == PAGE_ENTRIES);
         // A trim of the whole volume covers mostly regions that are zero already.
@@ -74,6 +76,12 @@ impl GroupReader<'_> {
             let mut pages = self.load_pages(&merged.page, &kept, false).await.into_iter();
             for &region in batch {
                 let old_page = if is_cleared(&region) { None } else { pages.next() };
+                // Without its current digest, a page is verified as of the last merge.
+                if let Some(loaded @ LoadedPage { source: PageSource::Rebuilt, .. }) = &old_page
+                    && digests.get_entry(region.into()) != Checksum::LOST
+                {
+                    rebuilt_pages.push((region, loaded.clone()));
+                }
                 let updated = self.update_region(region, old_page, &edits.0[&region], &mut change);
                 let digest = updated.get_digest();
                 if digest != Checksum::ZERO || digests.get_entry(region.into()) != digest {
@@ -83,7 +91,7 @@ impl GroupReader<'_> {
             }
         }
         change.digest = digests.compute_digest(hasher, DigestLevel::Group);
-        GroupUpdate { change, digests }
+        GroupUpdate { change, digests, rebuilt_pages }
     }
 
     /// Adds the region's new backlog entries to `change`. `old_page` is `None` if an edit zeroes the

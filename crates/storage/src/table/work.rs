@@ -2,15 +2,17 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
+use bytes::Bytes;
 use mirrorvol_core::{
     bitmap::REGION_BLOCKS,
-    digest::{GROUP_BLOCKS, GROUP_REGIONS},
+    digest::{GROUP_BLOCKS, GROUP_REGIONS, Page},
 };
 
 use super::{Table, TableAccess, get_group_blocks, reader::MAX_BATCH_PAGES, update::GroupEdits};
 use crate::{
     buffer::PAGE_BYTES,
-    disk::DiskError,
+    disk::{DiskError, FileId, Operation, Segment},
+    format::stamp::locate_blocks,
     job::{Job, join_all},
     overlay::Overlay,
 };
@@ -131,8 +133,13 @@ impl TableWork {
     }
 
     pub fn start_job(&self) -> Job<Result<(), DiskError>> {
-        let (access, action) =
+        let (mut access, action) =
             (TableAccess::new(self.table.clone(), self.block_count), self.action.clone());
+        if let Action::Update { groups, .. } = &action {
+            // A cached page would hide that the stored one is wrong.
+            access.uses_cache =
+                groups.iter().all(|(_, suspect_regions)| suspect_regions.is_empty());
+        }
         Job::new(access.disk.clone(), async move {
             match action {
                 Action::Merge { group, is_forced } => {
@@ -162,7 +169,20 @@ impl TableAccess {
         edits.add_overlay(overlay, get_group_blocks(index));
         let group = self.table.get_group(index);
         let update = self.build_reader(index, &group).compute_update(&edits).await;
+        for (region, loaded) in &update.rebuilt_pages {
+            self.write_rebuilt_page(index, *region, &loaded.page).await;
+        }
         self.table.state.lock().apply_change(index, &update.change);
+    }
+
+    /// The checkpoint overwrites the blocks from which `page` was rebuilt, so the recovery from an
+    /// interruption needs it in the table file. After a failed write, the backlog still gets it.
+    async fn write_rebuilt_page(&self, index: u64, region: u8, page: &Page) {
+        let first_block = index * GROUP_BLOCKS + u64::from(region) * REGION_BLOCKS;
+        let (file, mut segments) = (FileId::Table(self.table.volume), Vec::new());
+        let offset = locate_blocks(file, first_block..first_block + REGION_BLOCKS).start;
+        Segment::append_buffer(&mut segments, offset, Bytes::copy_from_slice(page.as_bytes()));
+        _ = self.disk.submit_operation(Operation::Write { file, segments, is_durable: true }).await;
     }
 
     async fn write_journal(&self) -> Result<(), DiskError> {

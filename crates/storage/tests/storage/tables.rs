@@ -164,6 +164,30 @@ fn wrong_page_of_checksums_or_digests_is_rebuilt_and_replaced() {
 }
 
 #[test]
+fn crash_during_the_replacement_of_a_wrong_page_loses_no_checksum() {
+    let (mut store, old_disk) = write_twice();
+    store.disk.restore_range(&old_disk, TABLE, PAGE..2 * PAGE);
+    // The old checksum of block 1 is in no file once the checkpoint has overwritten that block.
+    store.write_blocks(VOLUME, 1..2);
+    store.complete_operations();
+    store.now += store.config.idle_timeout;
+    // A read that rebuilds the page while the checkpoint overwrites the image can fail once.
+    store.may_lose_blocks = true;
+    loop {
+        store.drive();
+        for _ in 0..4 {
+            let mut recovered = store.recover_copy();
+            recovered.run_checkpoint();
+            assert_eq!(recovered.list_corrupt_blocks(VOLUME, &[FIRST_REGION]), []);
+        }
+        if !store.disk.complete_random_operation() {
+            break;
+        }
+    }
+    assert_eq!(store.recover_copy().engine.get_statistics().invalid_page_count, 0);
+}
+
+#[test]
 fn read_errors_during_a_checkpoint_lose_no_checksum() {
     let (mut store, _) = write_twice();
     store.disk.faults.read_error_percent = 100;
