@@ -34,6 +34,8 @@ const BURST_SECONDS: f64 = 0.005;
 /// The work in flight takes this long at the present rate.
 const IN_FLIGHT_SECONDS: f64 = 0.03;
 const MAX_IN_FLIGHT_COST: u64 = 16 << 20;
+/// Urgent work is exempt from the rate. Its cost delays other work for at most this long.
+const MAX_URGENT_DELAY_SECONDS: f64 = 0.1;
 /// One request takes this long at the present rate.
 const BATCH_SECONDS: f64 = 0.001;
 const MIN_BATCH_BLOCKS: u64 = 16;
@@ -189,6 +191,9 @@ impl Scheduler {
             self.credit = 0.0;
             return has_room;
         };
+        if priority == Priority::Urgent {
+            self.credit = self.credit.max(-rate * MAX_URGENT_DELAY_SECONDS);
+        }
         if priority == Priority::Urgent || !has_room {
             return has_room;
         }
@@ -237,5 +242,25 @@ impl Scheduler {
     /// Returns when work that `can_start` refused for its rate may start.
     pub fn take_deadline(&mut self) -> Option<Duration> {
         self.deadline.take()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn finished_urgent_work_delays_other_work_only_briefly() {
+        let pacing = Pacing::FixedRate { bytes_per_second: 8 << 20 };
+        let mut scheduler = Scheduler::new(&NodeConfig { pacing, ..NodeConfig::default() });
+        for _ in 0..64 {
+            assert!(scheduler.can_start(Direction::Outgoing, Priority::Urgent, Duration::ZERO));
+            let permit = scheduler.take_permit(Direction::Outgoing, 256 << 10);
+            scheduler.return_permit(permit);
+        }
+        assert!(!scheduler.can_start(Direction::Outgoing, Priority::Normal, Duration::ZERO));
+        let now = Duration::from_millis(150);
+        scheduler.update_rate(now);
+        assert!(scheduler.can_start(Direction::Outgoing, Priority::Normal, now));
     }
 }
