@@ -7,7 +7,7 @@ use mirrorvol_core::{
     coordinator::IoError,
     message::{PeerRequest, Request},
     rebuild::{RebuildInput, rebuild_record},
-    record::Availability,
+    record::{Availability, ReplicaState},
     snapshot::SnapshotReadError,
 };
 use mirrorvol_sim::{
@@ -450,18 +450,44 @@ fn overwrite_of_a_lost_block_does_not_wait_for_a_paused_replica() {
     assert_eq!(script.list_lost_extents(), [[Extent::from_block(1)]]);
 }
 
-/// Such members still confirm reads, so nothing ejects them before the first write.
+/// Such members still confirm reads, so the failure detector does not eject them before a write.
 #[test]
-fn overwrite_of_a_corrupt_block_reaches_the_order_despite_hung_disks() {
+fn overwrite_of_a_corrupt_block_ejects_members_with_hung_disks() {
     let mut script = Script::start_with_snapshot();
     script.lose_blocks(&[1]);
     script.write_block(0);
-    let sequence = script.get_summary(A).sequence;
     for node in [B, C] {
         script.inject_fault(Fault::SetDiskHung(node, true));
     }
-    script.submit_write(1);
-    script.wait_until("a write on A", |script| script.get_summary(A).sequence > sequence);
+    let id = script.submit_write(1);
+    script.wait_until("the ejections", |it| it.list_nodes(ReplicaState::InSync) == [A]);
+    script.inject_fault(Fault::SetDiskHung(B, false));
+    assert!(script.wait_for_acknowledgement(id));
+}
+
+#[test]
+fn required_member_with_a_hung_disk_keeps_the_last_copy_of_a_snapshot_block() {
+    for has_replacement in [false, true] {
+        let mut script = Script::start_with_snapshot();
+        script.corrupt_copies(&[(A, 1)], Corruption::DataBit);
+        script.attach_writer();
+        script.wait_until_in_sync(&[A, B, C]);
+        script.inject_fault(Fault::WipeDisk(C));
+        script.wait_until_in_sync(&[A, B]);
+        script.inject_fault(Fault::SetDiskHung(B, true));
+        let id = script.submit_write(1);
+        script.run_for(3 * SECOND);
+        if has_replacement {
+            script.start_nodes(&[C]);
+        } else {
+            script.inject_fault(Fault::SetDiskHung(B, false));
+        }
+        assert!(script.wait_for_acknowledgement(id));
+        script.inject_fault(Fault::SetDiskHung(B, false));
+        script.wait_until("B is in sync", |it| it.list_nodes(ReplicaState::InSync).contains(&B));
+        assert_eq!(script.list_lost_extents(), [[]]);
+        assert_eq!(script.list_readable_blocks(0), [true; 3]);
+    }
 }
 
 #[test]

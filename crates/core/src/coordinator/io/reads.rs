@@ -35,7 +35,7 @@ const MAX_SENT_BLOCKS: u64 = 2048;
 /// For how long reads avoid a replica after it was slow to answer one.
 const SLOW_REPLICA_DELAY: Duration = Duration::from_secs(2);
 /// The owner's own read of a corrupt block waits this many failure timeouts for a silent replica.
-/// That may have the last copy, but a client's write is waiting, and only a write ejects a hung disk.
+/// That may have the last copy, but a client's write is waiting. So the read then ejects it.
 const SILENT_REPLICA_MULTIPLE: u32 = 4;
 /// It waits at most this fraction of the I/O timeout, since one copy can need several such reads.
 const IO_TIMEOUT_DIVISOR: u32 = 8;
@@ -312,11 +312,14 @@ impl Reads {
         }
         // A follower would replay the write that destroys its copy. A resync first restores from it.
         silent_indexes.retain(|&index| volume.sessions[index].get_writable_follower().is_some());
-        if volume.count_writable_followers() - silent_indexes.len() >= volume.get_min_member_count()
-        {
-            silent_indexes
-                .into_iter()
-                .for_each(|it| volume.fail_session(it, SessionFailure::Lagged(timeout)));
+        for &index in &silent_indexes {
+            volume.fail_session(index, SessionFailure::Lagged(timeout));
+        }
+        // A required replica may return before the write is sequenced, and then has a full timeout.
+        if !silent_indexes.is_empty() && !volume.can_acknowledge() {
+            self.pending.get_mut(&id).expect("the read is pending").exhaustion_time = None;
+            self.unsent.push_front(id);
+            return None;
         }
         let read = self.remove_read(id).expect("the read is pending");
         volume.context.request_io();
