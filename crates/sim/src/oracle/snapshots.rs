@@ -37,7 +37,7 @@ struct Head {
     epoch: u64,
     /// Epochs repeat after a restore. `None` if a rebuild has made a prepared entry the head.
     owner_id: Option<OwnerId>,
-    /// The snapshots that existed at its commit, if it is forced.
+    /// The snapshots that had a header or a directory entry at its commit, if it is forced.
     inherited: Option<BTreeSet<SnapshotId>>,
     /// Its first member was partly resynced then. A damaged file can also make it so afterwards.
     /// `None` if a fault has made that member's state unknown.
@@ -52,6 +52,10 @@ pub(super) struct SnapshotModel {
     /// The sequence of the creating write, and the content then. `Stamp::UNREADABLE` marks a sector
     /// that no replica has shown yet.
     creations: BTreeMap<SnapshotId, (u64, Image)>,
+    /// The ids in the stored headers. A creation may end before it writes the directory.
+    header_ids: BTreeSet<SnapshotId>,
+    /// The highest sequence of a write to each block of the volume, since the first creation.
+    write_sequences: BTreeMap<u64, u64>,
     /// The last client request and the registers at the time of each request, by its `created_millis`.
     requests: BTreeMap<u64, (Stamp, Vec<Register>)>,
     /// Published, with no deletion requested since.
@@ -63,8 +67,8 @@ pub(super) struct SnapshotModel {
     reset_count: usize,
     /// The blocks of the snapshot area that some write has filled.
     written_blocks: BTreeSet<u64>,
-    /// A write to these failed, or was in flight at a creation. So they may have been saved for a
-    /// snapshot without changing before the next one.
+    /// A write to these failed, was in flight at a creation, or is missing from a later head. So
+    /// they may have been saved for a snapshot without changing before the next one.
     uncertain_blocks: BlockSet,
 }
 
@@ -80,6 +84,13 @@ impl SnapshotModel {
     fn forget_acknowledgements(&mut self) {
         self.requests.values_mut().for_each(|(_, registers)| registers.clear());
         self.deleted.clear();
+    }
+
+    /// A promoted replica at `start_sequence` may have a block's map entry without the client's write.
+    fn record_discarded_writes(&mut self, start_sequence: u64) {
+        for (block, _) in self.write_sequences.extract_if(.., |_, it| *it > start_sequence) {
+            self.uncertain_blocks.insert_range(block..block + 1);
+        }
     }
 
     fn is_created_in(&self, id: SnapshotId, head: GenerationId) -> bool {
@@ -109,6 +120,16 @@ impl Oracle {
 
     /// `after` is the replica that has just stored `write`.
     pub(super) fn record_snapshot_write(&mut self, write: &Write, after: &ReplicaSnapshot) {
+        if !self.snapshots.creations.is_empty() {
+            let tracked_blocks =
+                Vec::from_iter(iterate_blocks(&self.layout.list_extents(u64::MAX)));
+            for block in
+                tracked_blocks.into_iter().filter(|it| write.extent.to_range().contains(it))
+            {
+                let sequence = self.snapshots.write_sequences.entry(block).or_default();
+                *sequence = write.sequence.max(*sequence);
+            }
+        }
         let (Some(area), Content::Data(blocks)) =
             (after.replica.volume.snapshot_area, &write.content)
         else {
@@ -116,6 +137,10 @@ impl Oracle {
         };
         if write.extent.first_block >= area.first_block {
             self.snapshots.written_blocks.extend(write.extent.to_range());
+        }
+        if (area.get_header_block(0)..area.get_map(0).start).contains(&write.extent.first_block) {
+            let id = blocks.data.first_chunk().copied().map(u64::from_le_bytes);
+            self.snapshots.header_ids.extend(id.map(SnapshotId));
         }
         if write.extent.first_block != area.get_directory_block() {
             return;
@@ -146,11 +171,12 @@ impl Oracle {
     fn describe_head(&self, head: &Generation) -> Head {
         let node = get_node_index(&head.members[0].node);
         let summary = self.find_intact_snapshot(node).map(|it| &it.replica.summary);
+        let ids = self.snapshots.creations.keys().chain(&self.snapshots.header_ids);
         Head {
             fork: Position { generation: head.parent_id, sequence: head.start_sequence },
             epoch: head.epoch,
             owner_id: self.record.owner.as_ref().map(|owner| owner.id),
-            inherited: head.is_forced().then(|| self.snapshots.creations.keys().copied().collect()),
+            inherited: head.is_forced().then(|| ids.copied().collect()),
             is_partial: summary.map(|it| it.resync_epoch.is_some()),
         }
     }
@@ -160,6 +186,9 @@ impl Oracle {
             && !self.snapshots.heads.contains_key(&head.id)
         {
             self.snapshots.heads.insert(head.id, self.describe_head(head));
+            if head.is_forced() {
+                self.snapshots.record_discarded_writes(head.start_sequence);
+            }
         }
         self.follow_resets();
         let (model, list) = (&mut self.snapshots, &self.record.snapshots);

@@ -261,14 +261,25 @@ impl Simulation {
         node: NodeIndex,
         volume: VolumeIndex,
     ) -> Option<Vec<u64>> {
+        let layout = self.cluster.get_oracle(volume).get_layout();
+        Some(self.probe_blocks(node, volume, |block_count| layout.list_extents(block_count))?.1)
+    }
+
+    /// Recovers a copy of the disk, and returns the blocks and the indexes of the corrupt ones.
+    /// `list_extents` gets the replica's block count.
+    pub(crate) fn probe_blocks(
+        &self,
+        node: NodeIndex,
+        volume: VolumeIndex,
+        list_extents: impl FnOnce(u64) -> Vec<Extent>,
+    ) -> Option<(Blocks, Vec<u64>)> {
         let (mut disk, id) = (self.machines[node].disk.clone(), VolumeId(volume as u64));
         disk.faults = Default::default();
         disk.set_available_bytes(u64::MAX);
         disk.kill_process();
         let (mut engine, _) = open_engine(&mut disk, node, &self.storage_config, 0).ok()?;
         let block_count = engine.get_replica(id)?.volume.get_block_count();
-        let extents = self.cluster.get_oracle(volume).get_layout().list_extents(block_count);
-        Some(read_blocks(&mut engine, &mut disk, id, &extents, self.cluster.now)?.1)
+        read_blocks(&mut engine, &mut disk, id, &list_extents(block_count), self.cluster.now)
     }
 
     /// Reads the tracked blocks through an engine that no `Node` uses yet.

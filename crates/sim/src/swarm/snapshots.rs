@@ -5,8 +5,6 @@ use std::time::Duration;
 use mirrorvol_core::{
     bitmap::REGION_BLOCKS,
     block::{BLOCK_LENGTH, Extent, MAX_MESSAGE_BLOCKS},
-    id::VolumeId,
-    message::{AdminReply, AdminRequest},
     snapshot::{Snapshot, SnapshotArea, SnapshotReadError, request_creation, request_deletion},
 };
 
@@ -215,14 +213,12 @@ impl Run {
         Ok(())
     }
 
+    /// Reads a copy of the disk, since the node paces its own reads behind other volumes' resyncs.
     fn check_empty_area(&mut self, volume: VolumeIndex, node: NodeIndex) -> CheckResult {
-        let extent = Extent::from_range(AREA.first_block..AREA.end_block);
-        let request = AdminRequest::ReadChecksums { volume: VolumeId(volume as u64), extent };
-        let host = self.get_controller(volume);
-        let id = self.simulation.cluster.send_admin_request(host, node, request);
         self.run_for(POLL_INTERVAL * 100)?;
-        match self.simulation.cluster.take_admin_reply(node, id) {
-            Some(Ok(AdminReply::Zeros { .. })) => {
+        let extent = Extent::from_range(AREA.first_block..AREA.end_block);
+        match self.simulation.probe_blocks(node, volume, |_| vec![extent]) {
+            Some((blocks, _)) if blocks.checksums.is_all_zero() => {
                 self.simulation.coverage.count_state("snapshot: area freed")
             }
             _ if self.simulation.has_failed_disk(node) => {}
