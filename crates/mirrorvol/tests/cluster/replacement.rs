@@ -6,6 +6,7 @@ use crate::{
     fleet::{VOLUME, list_nodes},
     harness::{
         MIB, ReplicaState, TestCluster, Topology, VolumeState, VolumeStatus, get_replica,
+        rollback::NO_EJECTION,
         scenario::{NODE_A, NODE_B, NODE_C, VOLUME_BYTES, assert_contains, assert_same_content},
     },
 };
@@ -80,7 +81,9 @@ impl TestCluster {
 
 #[test]
 fn failed_disk_is_replaced_under_load_and_emptied_after_a_restart() {
-    let settings = [SHORT_DELAYS[0], "node.disk_backend=thread-pool", "node.log_bytes=4MiB"];
+    // A node that stays slow for the short delay would be replaced too.
+    let settings =
+        [NO_EJECTION, SHORT_DELAYS[0], "node.disk_backend=thread-pool", "node.log_bytes=4MiB"];
     let cluster = TestCluster::start_with_settings(TWO_PER_RACK, &settings);
     cluster.stop(&[NODE_A]);
     let faulty_disk = FaultyDisk::mount(cluster.get_process(NODE_A).get_data_dir());
