@@ -203,7 +203,7 @@ impl<'a> NodeSurvey<'a> {
             return have_all_answered.then_some(Confirmation::Sufficient);
         }
         let continuing = || self.iterate_members().chain(self.successors.iter().copied());
-        let uncertain_nodes: BTreeSet<_> = (continuing().chain(assigned()))
+        let mut uncertain_nodes: BTreeSet<_> = (continuing().chain(assigned()))
             .filter(|node| self.get_history(node) != NodeHistory::Intact)
             .collect();
         // A later generation has a node of its parent, and `min_write_replicas` members in all. The
@@ -212,6 +212,15 @@ impl<'a> NodeSurvey<'a> {
             && continuing().all(|node| !uncertain_nodes.contains(node));
         if uncertain_nodes.is_empty() || (has_all_members && have_all_answered) {
             return Some(Confirmation::Complete);
+        }
+        // No owner has committed since these nodes were assigned, so they are no more likely to have
+        // held a later generation than any unassigned node.
+        for assignment in &record.assignments {
+            if assignment.gap_term.is_some_and(|term| term > record.confirmed_term)
+                && continuing().all(|node| *node != assignment.node)
+            {
+                uncertain_nodes.remove(&assignment.node);
+            }
         }
         let intact_count = self.histories.values().filter(|it| **it == NodeHistory::Intact).count();
         let is_sufficient = has_all_members

@@ -161,9 +161,7 @@ fn build_record(input: &RebuildInput, head: Candidate) -> VolumeRecord {
     let quarantined = replicas.iter().filter(|details| details.summary.is_quarantined);
     let mut rebuilt = VolumeRecord {
         version: base.version + 1,
-        assignments: nodes
-            .map(|node| Assignment { node: node.clone(), is_retiring: false })
-            .collect(),
+        assignments: nodes.map(|node| Assignment::new(node.clone())).collect(),
         reserved_gateway: None,
 
         handover_request: None,

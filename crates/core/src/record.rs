@@ -26,6 +26,15 @@ pub struct Assignment {
     pub node: Name,
     /// The owner excludes this replica from the head once `REPLICA_COUNT` others are current.
     pub is_retiring: bool,
+    /// The first term after a gap, if the node was assigned before a confirmation followed that gap.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub gap_term: Option<Term>,
+}
+
+impl Assignment {
+    pub fn new(node: Name) -> Self {
+        Self { node, is_retiring: false, gap_term: None }
+    }
 }
 
 /// Enforced by the gateway. `None` means unlimited.
@@ -260,7 +269,7 @@ impl VolumeRecord {
         min_write_replicas: usize,
         nodes: impl IntoIterator<Item = Name>,
     ) -> Self {
-        let assignments = nodes.into_iter().map(|node| Assignment { node, is_retiring: false });
+        let assignments = nodes.into_iter().map(Assignment::new);
         Self {
             version: 1,
             name,

@@ -119,7 +119,7 @@ impl SurplusReplica {
             Disposal::Reassign => "it returned with data that the volume may need",
         };
         let is_retiring = disposal == Disposal::Quarantine;
-        record.assignments.push(Assignment { node: node.clone(), is_retiring });
+        record.assignments.push(Assignment { is_retiring, ..Assignment::new(node.clone()) });
         record.surplus_scrub = None;
         build_update(revision, record, format!("assigned {node}: {reason}"))
     }

@@ -49,7 +49,12 @@ pub struct RecordUpdate {
 
 impl RecordUpdate {
     fn new(view: &View, record: &VolumeRecord, plan: Reassignment) -> Self {
-        let Reassignment { assignments, reasons, unverified_nodes } = plan;
+        let Reassignment { mut assignments, reasons, unverified_nodes } = plan;
+        if !view.continuity.covers_record(record) {
+            let added =
+                assignments.iter_mut().filter(|it| record.find_assignment(&it.node).is_none());
+            added.for_each(|assignment| assignment.gap_term = Some(view.continuity.terms.first));
+        }
         let has_shared_rack =
             view.select_distinct_racks(assignments.iter()).len() < assignments.len();
         let is_subset = assignments.iter().all(|entry| record.assignments.contains(entry));

@@ -54,7 +54,7 @@ impl Reassignment {
 
     pub fn assign_node(&mut self, node: Name, reason: &str) {
         self.reasons.push(format!("assigned {node}: {reason}"));
-        self.assignments.push(Assignment { node, is_retiring: false });
+        self.assignments.push(Assignment::new(node));
     }
 
     pub fn retire_node(&mut self, node: &Name, reason: &str) {

@@ -92,6 +92,19 @@ fn record_from_before_a_gap_needs_its_nodes() {
 }
 
 #[test]
+fn node_assigned_after_the_last_confirmation_does_not_prevent_the_next() {
+    let mut record = build_record(2, 4);
+    // The record was confirmed in term 3.
+    for (gap_raft_term, expected) in [(4, Some(Sufficient)), (3, None)] {
+        record.assignments[3].gap_term = Some(build_range(gap_raft_term, 9).first);
+        for history in [Lost, Unknown] {
+            assert_eq!(confirm_histories(&record, &[Intact, Intact, Unknown, history]), expected);
+            assert_eq!(confirm_histories(&record, &[Intact, Lost, Unknown, history]), None);
+        }
+    }
+}
+
+#[test]
 fn one_of_two_assigned_members_does_not_confirm_a_record() {
     let mut record = build_record(2, 2);
     record.head.as_mut().unwrap().members.truncate(2);

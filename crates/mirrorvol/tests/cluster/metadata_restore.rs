@@ -257,7 +257,7 @@ fn displaced_owner_neither_writes_nor_reads_after_a_restore() {
     cluster.kill(&[&spares[..], &["controller"]].concat());
     let (client, name) = (cluster.connect_etcd(), VOLUME.parse().unwrap());
     Disk::block_on(client.update_record(&name, |record| {
-        record.assignments.push(Assignment { node: d.parse().unwrap(), is_retiring: false });
+        record.assignments.push(Assignment::new(d.parse().unwrap()));
         Ok::<(), Error>(())
     }))
     .unwrap();

@@ -5,7 +5,9 @@ use std::{fs, path::Path};
 use mirrorvol_bench::verified_volume::VerifiedIoError;
 
 use crate::harness::{
-    Disk, MIB, NODES, ReplicaState, TestCluster, Topology, VolumeState, run_program,
+    Disk, MIB, NODES, ReplicaState, TestCluster, Topology, VolumeState,
+    rollback::NO_EJECTION,
+    run_program,
     scenario::{
         NODE_A, NODE_B, NODE_C, VOLUME, VOLUME_BYTES, assert_contains, build_content, get_region,
     },
@@ -58,16 +60,43 @@ fn old_copy_of_a_stopped_node_is_resynced() {
     cluster.assert_recovery();
 }
 
+/// Kills every process except etcd, and starts all but the nodes.
+fn crash_all_except_etcd(cluster: &TestCluster) {
+    cluster.kill(&["gateway", "controller", "node"]);
+    cluster.start_processes(&["controller", "gateway"]);
+}
+
+/// Calls `crash`, and starts A, and C from a copy that lacks the last writes. B stays down.
+fn restart_with_old_copy(is_sealed: bool, crash: fn(&TestCluster)) -> TestCluster {
+    let (cluster, _disk, [backup]) = start_with_backups_inside_head([NODE_C], is_sealed);
+    crash(&cluster);
+    cluster.restore_data_dir(NODE_C, &backup);
+    cluster.start_processes(&[NODE_C]);
+    cluster.assert_unavailable();
+    cluster.start_processes(&[NODE_A]);
+    cluster
+}
+
 #[test]
 fn old_copy_from_inside_the_head_generation_is_not_trusted() {
     for is_sealed in [false, true] {
-        let (cluster, _disk, [backup]) = start_with_backups_inside_head([NODE_C], is_sealed);
-        cluster.crash_cluster();
-        cluster.restore_data_dir(NODE_C, &backup);
-        cluster.start_processes(&[NODE_C]);
-        cluster.assert_unavailable();
-        cluster.start_processes(&[NODE_A]);
+        let cluster = restart_with_old_copy(is_sealed, crash_all_except_etcd);
         cluster.attach(VOLUME).verify_writes();
+        cluster.start_processes(&[NODE_B]);
+        cluster.assert_recovery();
+    }
+}
+
+#[test]
+fn old_copy_below_the_floor_does_not_confirm_the_record_after_an_etcd_restart() {
+    for is_sealed in [false, true] {
+        let cluster = restart_with_old_copy(is_sealed, TestCluster::crash_cluster);
+        // Without a seal, C is below the record's floor only if a periodic update followed the copy.
+        if is_sealed {
+            cluster.assert_unavailable();
+        } else {
+            assert_no_stale_read(&cluster, NODE_A);
+        }
         cluster.start_processes(&[NODE_B]);
         cluster.assert_recovery();
     }
@@ -159,19 +188,37 @@ fn truncation_of_any_one_file_is_repaired() {
     });
 }
 
-#[test]
-fn two_wiped_replicas_are_rebuilt_from_the_third() {
+/// Calls `crash`, wipes A and B, and starts C once the volume waits for it.
+fn restart_with_two_wiped_replicas(crash: fn(&TestCluster)) -> TestCluster {
     let cluster = TestCluster::start_with_volume(&[]);
     let disk = cluster.attach(VOLUME);
     disk.write(0..VOLUME_BYTES);
     cluster.wait_for_state(VOLUME, VolumeState::Healthy);
-    cluster.crash_cluster();
+    crash(&cluster);
     cluster.wipe_data_dir(NODE_A);
     cluster.wipe_data_dir(NODE_B);
     cluster.start_processes(&[NODE_A, NODE_B]);
+    // The status counts C as live until the lease of its registration expires.
+    cluster.wait_for_replica_state(VOLUME, NODE_C, ReplicaState::Offline);
     let status = cluster.assert_unavailable();
     assert_eq!(status.waiting_for, [NODE_C.parse().unwrap()]);
     cluster.start_processes(&[NODE_C]);
+    cluster
+}
+
+#[test]
+fn two_wiped_replicas_are_rebuilt_from_the_third() {
+    restart_with_two_wiped_replicas(crash_all_except_etcd).assert_recovery();
+}
+
+#[test]
+fn two_wiped_replicas_need_a_promotion_of_the_third_after_an_etcd_restart() {
+    let cluster = restart_with_two_wiped_replicas(TestCluster::crash_cluster);
+    cluster.assert_unavailable();
+    cluster.wait_for_status_text(&format!("force-promote {VOLUME} --node {NODE_C}"));
+    cluster.run(&["volume", "detach", VOLUME]);
+    cluster.run(&["volume", "force-promote", VOLUME, "--node", NODE_C, "--accept-data-loss"]);
+    cluster.run(&["volume", "unfence", VOLUME, "--yes"]);
     cluster.assert_recovery();
 }
 
@@ -204,6 +251,29 @@ fn removal_of_two_lost_nodes_proves_the_third_and_replaces_them() {
     cluster.run(&["node", "remove", lost_nodes[0], "--yes"]);
     cluster.assert_unavailable();
     cluster.run(&["node", "remove", lost_nodes[1], "--yes"]);
+    cluster.assert_recovery();
+}
+
+#[test]
+fn replacement_of_a_dead_node_does_not_block_two_members_after_an_etcd_restart() {
+    let topology = Topology { nodes_per_rack: 2, ..Topology::default() };
+    // The delay ends before the owner's wait for the absent member does.
+    let settings = [
+        NO_EJECTION,
+        "controller.policy.node_replacement_delay=1s",
+        "controller.policy.rack_replacement_delay=1s",
+    ];
+    let cluster = TestCluster::start_with_settings(topology, &settings);
+    cluster.create_volume(VOLUME, VOLUME_BYTES);
+    let disk = cluster.attach(VOLUME);
+    disk.write(0..VOLUME_BYTES);
+    let replicas = cluster.wait_for_state(VOLUME, VolumeState::Healthy).replicas;
+    let dead_node = replicas[0].node.as_str();
+    cluster.crash_cluster();
+    cluster.wait_for_replica_state(VOLUME, dead_node, ReplicaState::Offline);
+    let nodes = cluster.select_processes("node").into_iter().map(|process| process.name.as_str());
+    cluster.start_processes(&nodes.filter(|node| *node != dead_node).collect::<Vec<_>>());
+    cluster.wait_for_three_replicas(VOLUME, &[dead_node]);
     cluster.assert_recovery();
 }
 

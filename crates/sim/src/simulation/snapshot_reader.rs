@@ -48,7 +48,7 @@ impl SnapshotReader {
     ) -> Self {
         let mut record = simulation.cluster.get_record(volume).clone();
         if let Some(node) = only_node {
-            record.assignments = vec![Assignment { node: get_node_name(node), is_retiring: false }];
+            record.assignments = vec![Assignment::new(get_node_name(node))];
         }
         let blocks = 0..record.volume.snapshot_area.expect("a snapshot has an area").first_block;
         let first_index = simulation.rng.usize(..record.assignments.len().max(1));

@@ -200,7 +200,7 @@ impl Script {
     }
 
     pub fn assign_node(&mut self, node: NodeIndex) {
-        let assignment = Assignment { node: get_node_name(node), is_retiring: false };
+        let assignment = Assignment::new(get_node_name(node));
         self.update_record(|record| record.assignments.push(assignment));
     }
 
