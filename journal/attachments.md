@@ -97,3 +97,8 @@ The replication's simulator has one oracle per volume id, and this fault spans t
 attachments have their own runs over a modelled owner, at about 1,000 seeds per CPU second. All failures of
 the first runs were faults of the model. One of 11 planted bugs survived at first: simulated guests opened a
 spare connection at once, and the check at that moment hid the missing check before each batch.
+
+Seed 6366466 reported two writers after `share --revoke`. The check was wrong. A detach had fenced the gateway's owner at the replicas, and the gateway
+had not noticed yet, so it let a former writer reconnect from its cached record. It must do that while etcd is down, and neither connection could reach the volume.
+The check now accepts two former sharers only while the replicas refuse the gateway's owner and its cached record is shared. It is repeated
+for all connections whenever an ownership starts to forward requests.

@@ -319,6 +319,9 @@ impl GatewayProcess {
                 assert!(former.is_none(), "{} has two owners", self.name);
             }
             Action::StartForwarding => {
+                for socket in self.sockets.values().filter(|socket| socket.is_writable()) {
+                    self.check_exclusive_writer(socket, world)?;
+                }
                 self.edit_requests(|table, sink| table.start_forwarding(sink, world.now));
             }
             Action::Release => {
@@ -329,15 +332,10 @@ impl GatewayProcess {
             Action::Accept { connection, access, .. } => {
                 let socket = self.sockets[&connection].clone();
                 world.record_line(format_args!("{name}: accept {} {access:?}", socket.guest));
-                // A duplicate shares its guest's permits to write beside other clients.
-                let writers = (self.sockets.values().filter(|other| other.is_writable()))
-                    .filter(|other| !socket.is_duplicate || other.client == socket.client);
-                world.oracle.check_export(
-                    socket.guest,
-                    &name,
-                    access,
-                    writers.map(|it| it.guest),
-                )?;
+                world.oracle.check_export(socket.guest, &name, access)?;
+                if access == Access::ReadWrite {
+                    self.check_exclusive_writer(&socket, world)?;
+                }
                 socket.access.set(Some(access));
                 socket.was_opened_while_shared.set(self.is_cached_record_shared());
                 if socket.is_duplicate {
@@ -364,6 +362,18 @@ impl GatewayProcess {
             }
         }
         Ok(())
+    }
+
+    fn check_exclusive_writer(&self, socket: &Socket, world: &World) -> CheckResult {
+        // A duplicate shares its guest's permits to write beside other clients.
+        let writers = (self.sockets.values().filter(|other| other.is_writable()))
+            .filter(|other| !socket.is_duplicate || other.client == socket.client)
+            .map(|other| other.guest);
+        let is_owner_fenced = self.owner.as_ref().is_some_and(|ModelOwner { record, .. }| {
+            world.oracle.fence_epochs.get(&record.volume.id) > Some(&record.epoch)
+        });
+        let is_revocation_unknown = is_owner_fenced && self.is_cached_record_shared();
+        world.oracle.check_exclusive_writer(socket.guest, writers, is_revocation_unknown)
     }
 
     fn is_cached_record_shared(&self) -> bool {

@@ -39,6 +39,8 @@ pub struct Oracle {
     unfenced_guests: BTreeSet<GuestId>,
     /// The pairs of guests that `volume share` or a migration permit has allowed to write together.
     permitted_pairs: BTreeSet<(GuestId, GuestId)>,
+    /// The pairs that `volume share --revoke` has removed from `permitted_pairs`.
+    revoked_pairs: BTreeSet<(GuestId, GuestId)>,
     /// The last write that took effect, for each guest and block.
     last_write_numbers: BTreeMap<(GuestId, u64), u64>,
 }
@@ -59,7 +61,7 @@ impl Oracle {
 
     /// `volume share --revoke` has succeeded, so the next guest that writes is the only writer.
     pub fn forget_permits(&mut self) {
-        self.permitted_pairs.clear();
+        self.revoked_pairs.append(&mut self.permitted_pairs);
         self.writers.clear();
     }
 
@@ -72,14 +74,8 @@ impl Oracle {
         self.displaced_guests.extend(guests);
     }
 
-    /// `gateway` gives `guest` an export, while `connected_writers` hold writable ones there.
-    pub fn check_export(
-        &mut self,
-        guest: GuestId,
-        gateway: &Name,
-        access: Access,
-        mut connected_writers: impl Iterator<Item = GuestId>,
-    ) -> CheckResult {
+    /// `gateway` gives `guest` an export.
+    pub fn check_export(&mut self, guest: GuestId, gateway: &Name, access: Access) -> CheckResult {
         if access == Access::ReadOnly {
             ensure!(
                 !self.writable_exports.contains(&(guest, gateway.clone()))
@@ -91,8 +87,22 @@ impl Oracle {
             return Ok(());
         }
         self.writable_exports.insert((guest, gateway.clone()));
-        let is_rival =
-            |&other: &_| other != guest && !self.permitted_pairs.contains(&(guest, other));
+        Ok(())
+    }
+
+    /// `guest` and `connected_writers` hold writable exports of one gateway. `is_revocation_unknown`:
+    /// the replicas refuse that gateway's owner, and its cached record is still shared.
+    pub fn check_exclusive_writer(
+        &self,
+        guest: GuestId,
+        mut connected_writers: impl Iterator<Item = GuestId>,
+        is_revocation_unknown: bool,
+    ) -> CheckResult {
+        let is_rival = |&other: &_| {
+            other != guest
+                && !self.permitted_pairs.contains(&(guest, other))
+                && !(is_revocation_unknown && self.revoked_pairs.contains(&(guest, other)))
+        };
         let rival = connected_writers.find(is_rival);
         ensure!(rival.is_none(), ForeignAccess, "guests {guest} and {rival:?} can both write");
         Ok(())
