@@ -22,6 +22,22 @@ Restored blocks need a writable volume, and that may need this very resync. My f
 runs, mostly after transient read errors, and they were right: a guest must not depend on a snapshot. Now the replica waits only while another one is joining.
 Otherwise the blocks stay in the owner's memory, as pending repairs do, and an owner that ends during that resync loses them.
 
+A release waits up to 7 s for them. A longer wait would fail a guest's reconnect, since a gateway admits no client during a release, and gives up after 10 s.
+Only a durable copy would also cover a crash and a gateway that displaces the controller. That needs a file on the target that a later owner can load, and is not built.
+
+## A lost directory
+
+No restoration is possible once the guest has written without a directory, because the maps lack those writes. So the replica is kept instead, as long as no write needs it.
+If the directory has not changed since the replica left, the resync starts, since it keeps that block and so repairs the sources. A guest's first write
+during that resync still damages the snapshots. Damage from a promotion delays nothing: the operator has accepted it.
+
+Format 2 wrote no copy of the directory. The owner adds it as a change of its own, with the lowest priority, so a full node fails only that change.
+
+## A lost entry that was never published
+
+Setting `is_loss_scan_pending` before each `Lost` entry would make a guest's write wait for etcd. The swap of an unsealed takeover sets it instead, which costs
+one paced scan of the maps after each crash of an owner.
+
 ## Faults that a model-labelled review found
 
 Each has a scenario in `snapshot_restoration_scenarios.rs`.

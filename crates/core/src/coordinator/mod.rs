@@ -59,6 +59,8 @@ use crate::{
 const TICK_INTERVAL: Duration = Duration::from_millis(5);
 /// A pause of this process must not count against replicas whose replies it has not read.
 const MAX_TICK_DURATION: Duration = Duration::from_millis(10);
+/// A gateway admits no client during a release. With the drain, this stays below `OPEN_TIMEOUT`.
+const MAX_RELEASE_DELAY: Duration = Duration::from_secs(7);
 
 #[derive(Clone, Hash)]
 pub struct Coordinator {
@@ -67,6 +69,8 @@ pub struct Coordinator {
     membership: Membership,
     io: Io,
     last_tick: Duration,
+    /// `MAX_RELEASE_DELAY` after the first call of `release`.
+    max_drain_start_time: Option<Duration>,
 }
 
 impl Coordinator {
@@ -84,6 +88,7 @@ impl Coordinator {
             membership: Membership::default(),
             io: Io::default(),
             last_tick: now,
+            max_drain_start_time: None,
         };
         if let Availability::MetadataOutdated { .. } = coordinator.get_record().report.availability
         {
@@ -172,10 +177,12 @@ impl Coordinator {
         self.io.cancel_client(client);
     }
 
-    /// Answers the outstanding requests, seals the record and gives up ownership.
+    /// Answers the outstanding requests, seals the record and gives up ownership. If restored blocks
+    /// of a snapshot wait in memory for a resync, it waits up to `MAX_RELEASE_DELAY` to write them.
     pub fn release(&mut self, now: Duration) {
         self.note_input(now);
         self.volume.record.request_release();
+        self.max_drain_start_time.get_or_insert(now + MAX_RELEASE_DELAY);
         self.volume.context.request_control();
     }
 
@@ -492,7 +499,19 @@ impl Coordinator {
                 || (volume.window.is_empty() && !volume.sessions.iter().any(is_storing)))
     }
 
+    /// Returns whether a requested release waits for restored blocks that are only in memory.
+    fn poll_release_delay(&mut self) -> bool {
+        !self.volume.record.is_draining()
+            && self.io.has_unsaved_snapshot_blocks()
+            && self
+                .max_drain_start_time
+                .is_some_and(|time| !self.volume.context.poll_deadline(time))
+    }
+
     fn finish_draining(&mut self) {
+        if self.poll_release_delay() {
+            return;
+        }
         let OwnedVolume { record, context, .. } = &mut self.volume;
         let Some(deadline) = record.poll_drain_deadline(context.get_time()) else { return };
         if (context.poll_deadline(deadline) || self.is_drained())

@@ -487,6 +487,9 @@ impl RecordAccess {
                 if let Some(changed) = &self.changed_record {
                     record.clone_from(changed);
                 }
+                if record.owner.is_some() || !record.is_sealed() {
+                    record.snapshots.note_unsealed_takeover();
+                }
                 record.epoch += 1;
                 record.owner = Some(context.owner.clone());
                 record.report = OwnerReport::default();

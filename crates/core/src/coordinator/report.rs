@@ -19,6 +19,12 @@ use crate::{
 /// A takeover that cannot succeed without a silent node waits this many more `takeover_timeout`s.
 const REQUIRED_ANSWER_TIMEOUT_COUNT: u32 = 9;
 
+const ONLY_COPY_REASON: &str = "it has the only copy of a snapshot's blocks, so its resync waits \
+    until another replica makes the volume writable, or the snapshot is deleted";
+const ONLY_DIRECTORY_REASON: &str = "it has the only intact copy of damaged snapshots, because the \
+    other replicas have lost the snapshot directory; its resync waits until those snapshots are \
+    deleted, or writes need this replica";
+
 /// Derives what the record should hold from the state of the coordinator's parts.
 pub struct Reporter<'a> {
     pub volume: &'a OwnedVolume,
@@ -232,13 +238,17 @@ impl Reporter<'_> {
             {
                 (ReplicaState::Unproven, self.explain_missing_proof(&open.summary))
             }
-            (Role::Idle, _) if open.dependencies == Dependencies::OnlyCopy => (
- ReplicaState::Behind,
- "it has the only copy of a snapshot's blocks, so its resync waits until another replica makes the volume writable, or the snapshot is deleted".into()),
- (Role::Idle, _) => (ReplicaState::Behind, verdict.to_string()),
+            (Role::Idle, _) if open.dependencies == Dependencies::OnlyCopy => {
+                (ReplicaState::Behind, ONLY_COPY_REASON.into())
+            }
+            (Role::Idle, _) if open.dependencies == Dependencies::OnlyDirectory => {
+                (ReplicaState::Behind, ONLY_DIRECTORY_REASON.into())
+            }
+            (Role::Idle, _) => (ReplicaState::Behind, verdict.to_string()),
         };
         (state, Some(reason))
     }
+
     /// Returns whether a majority has acknowledged writes that this member is not about to store.
     fn is_left_behind(&self, session: &Session) -> bool {
         let volume = self.volume;

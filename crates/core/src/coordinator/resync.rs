@@ -55,7 +55,7 @@ pub fn is_replaceable_source(volume: &OwnedVolume, session: SessionId) -> bool {
 
 /// Returns the latest `Stream::last_advance` of the replicas other than that at `index`. One whose
 /// resync needs no check and has not started counts as zero. `None` if no replica is joining.
-pub fn find_last_join_advance(volume: &OwnedVolume, index: usize) -> Option<Duration> {
+fn find_last_join_advance(volume: &OwnedVolume, index: usize) -> Option<Duration> {
     let others = volume.sessions.iter().enumerate().filter(|it| it.0 != index);
     let targets = others.map(|it| it.1).filter(|session| is_resync_possible(volume, session));
     let times = targets.filter_map(Session::get_open).filter_map(|open| match &open.role {
@@ -63,6 +63,27 @@ pub fn find_last_join_advance(volume: &OwnedVolume, index: usize) -> Option<Dura
         _ => may_overwrite_replica(volume, open).then_some(Duration::ZERO),
     });
     times.max()
+}
+
+/// Returns whether a replica other than that at `index` is joining, and has not stalled.
+pub fn poll_other_join(
+    volume: &mut OwnedVolume,
+    index: usize,
+    start_time: &mut Option<Duration>,
+) -> bool {
+    let Some(last_advance) = find_last_join_advance(volume, index) else { return false };
+    let start_time = *start_time.get_or_insert(volume.context.get_time());
+    !volume.context.poll_deadline(last_advance.max(start_time) + STALL_TIMEOUT)
+}
+
+pub fn count_followers_with_space(volume: &OwnedVolume) -> usize {
+    let followers = volume.sessions.iter().filter(|it| it.get_writable_follower().is_some());
+    followers.filter(|it| !it.is_space_low).count()
+}
+
+/// Returns whether `min_write_replicas` followers have space once one more, with space, has joined.
+pub fn can_resync_provide_space(volume: &OwnedVolume) -> bool {
+    count_followers_with_space(volume) + 1 >= volume.record.get_stored().min_write_replicas
 }
 
 pub fn is_resync_possible(volume: &OwnedVolume, session: &Session) -> bool {
@@ -83,7 +104,7 @@ fn may_hold_snapshots(volume: &OwnedVolume, open: &OpenSession) -> bool {
 fn may_overwrite_replica(volume: &OwnedVolume, open: &OpenSession) -> bool {
     match open.dependencies {
         Dependencies::Unchecked => !may_hold_snapshots(volume, open),
-        Dependencies::Checking | Dependencies::OnlyCopy => false,
+        Dependencies::Checking | Dependencies::OnlyCopy | Dependencies::OnlyDirectory => false,
         Dependencies::Readable => true,
     }
 }

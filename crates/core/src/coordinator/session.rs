@@ -145,6 +145,8 @@ pub enum Dependencies {
     Checking,
     /// It has the only copy of a snapshot's blocks, and the volume is not writable.
     OnlyCopy,
+    /// It holds snapshots that the members' directory has lost.
+    OnlyDirectory,
     Readable,
 }
 

@@ -45,7 +45,7 @@ impl SnapshotArea {
         self.first_block
     }
 
-    /// Returns the directory and its copy, which only the owner reads. Format 2 left the copy zero.
+    /// Returns the directory and its copy. Format 2 left the copy zero.
     pub fn get_directory_blocks(&self) -> [u64; 2] {
         [self.get_directory_block(), self.end_block - 1]
     }

@@ -161,6 +161,11 @@ impl SnapshotList {
         (self.is_unconfirmed, self.is_loss_scan_pending) = (true, true);
     }
 
+    /// The previous owner may have written a `SavedBlock::Lost` without publishing its range.
+    pub fn note_unsealed_takeover(&mut self) {
+        self.is_loss_scan_pending |= !self.published.is_empty() || self.has_work();
+    }
+
     pub(super) fn list_requested_names(&self) -> impl Iterator<Item = &Name> {
         self.requests.iter().filter_map(|request| match request {
             SnapshotRequest::Create { name, .. } => Some(name),

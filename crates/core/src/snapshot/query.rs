@@ -102,7 +102,12 @@ impl Sample {
     }
 
     pub(super) fn read_directory(&self, area: &SnapshotArea) -> Result<Directory, QueryError> {
-        Ok(Directory::from_block(area, self.get_block(area.get_directory_block())?))
+        let copies = area.get_directory_blocks().map(|block| self.get_block(block).ok().cloned());
+        // A readable directory without a result is `DAMAGE_MARKER`, which holds no snapshot.
+        Directory::from_copies(area, &copies).map_or_else(
+            || self.get_block(area.get_directory_block()).map(|_| Directory::default()),
+            Ok,
+        )
     }
 
     pub(super) fn list_corrupt_blocks(&self) -> Vec<u64> {

@@ -33,7 +33,7 @@ impl SnapshotRead {
         assert!(extent.get_end() <= limit, "{extent:?} crosses block {limit}");
         let area = record.volume.snapshot_area.expect("a volume with a snapshot has an area");
         let contents = vec![None; extent.block_count as usize];
-        Self { indexes: vec![area.get_directory_block()], area, snapshot, extent, contents }
+        Self { indexes: area.get_directory_blocks().into(), area, snapshot, extent, contents }
     }
 
     fn is_requested(&self, block: &u64) -> bool {
@@ -80,7 +80,7 @@ impl SnapshotQuery for SnapshotRead {
     type Output = Bytes;
 
     fn restart_query(&mut self) {
-        self.indexes = vec![self.area.get_directory_block()];
+        self.indexes = self.area.get_directory_blocks().into();
     }
 
     fn get_next_read(&self) -> ReplicaRead {
@@ -102,7 +102,7 @@ impl SnapshotQuery for SnapshotRead {
         } else {
             indexes.extend(self.list_missing_blocks());
         }
-        indexes.push(self.area.get_directory_block());
+        indexes.extend(self.area.get_directory_blocks());
         indexes.sort_unstable();
         indexes.dedup();
         self.indexes = indexes;

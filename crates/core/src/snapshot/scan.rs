@@ -74,9 +74,13 @@ impl SnapshotScan {
         (start < end).then(|| Extent::from_range(start..end.min(start + MAX_CHECKSUM_BLOCKS)))
     }
 
+    fn list_next_pages(&self) -> Vec<u64> {
+        self.unread_pages.iterate_from(0).take(MAX_MESSAGE_BLOCKS as usize).collect()
+    }
+
     fn list_next_blocks(&self) -> Vec<u64> {
-        let pages = self.unread_pages.iterate_from(0).take(MAX_MESSAGE_BLOCKS as usize);
-        [self.area.get_directory_block()].into_iter().chain(pages).collect()
+        let [directory_block, copy_block] = self.area.get_directory_blocks();
+        [vec![directory_block], self.list_next_pages(), vec![copy_block]].concat()
     }
 
     /// Within one generation, a later sequence continues the same history.
@@ -117,7 +121,7 @@ impl SnapshotScan {
         sample: &Sample,
         present: Vec<DirectoryEntry>,
     ) -> Result<(), QueryError> {
-        let map_blocks = self.list_next_blocks().split_off(1);
+        let map_blocks = self.list_next_pages();
         let pages = map_blocks.iter().map(|&block| sample.get_block(block));
         let pages: Vec<_> = pages.collect::<Result<_, _>>()?;
         let layers = self.layers.get_or_insert_with(|| {

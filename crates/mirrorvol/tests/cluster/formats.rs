@@ -12,10 +12,13 @@ use std::{
 };
 
 use mirrorvol_api::{ByteRange, SnapshotStatus};
+use mirrorvol_core::snapshot::SnapshotArea;
 
 use crate::{
     harness::{
-        BLOCK_BYTES, Guest, MIB, NODES, TestCluster, Topology, VolumeState, run_program,
+        BLOCK_BYTES, Guest, MIB, NODES, TestCluster, Topology, VolumeState,
+        data_directory::corrupt_block,
+        run_program,
         scenario::{assert_contains, assert_same_content},
         wait_until,
     },
@@ -168,6 +171,28 @@ fn state_of_format_2_keeps_its_data_snapshots_and_attachments() {
     assert_contents();
     cluster.start_processes(&[NODES[0]]);
     cluster.assert_images_converge(&["vm", "attached"]);
+}
+
+#[test]
+fn snapshots_of_format_2_survive_a_corrupt_directory_after_the_first_writable_owner() {
+    let cluster = TestCluster::start(Topology::default());
+    replace_cluster_state(&cluster, "format-2.tar.gz");
+    cluster.start_processes(&["node"]);
+    cluster.start_processes(&["gateway", "controller"]);
+    cluster.wait_for_state("vm", VolumeState::Healthy);
+    cluster.run(&["volume", "scrub", "vm", "--wait"]);
+
+    let paths = NODES.map(|node| cluster.get_image_path("vm", node));
+    cluster.stop(&["controller"]);
+    cluster.stop(&["node"]);
+    for path in paths {
+        corrupt_block(&path, SnapshotArea::DEFAULT.get_directory_block());
+    }
+    cluster.start_processes(&["node"]);
+    let actual = cluster.attach("vm@first").read_range(0..4 * MIB);
+    assert_same_content(&actual, &build_content(&[(1, 0, 64)]));
+    cluster.start_processes(&["controller"]);
+    cluster.run(&["volume", "scrub", "vm", "--wait"]);
 }
 
 #[test]

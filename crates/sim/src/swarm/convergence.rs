@@ -220,6 +220,8 @@ impl Run {
                 }
                 operator_time = now + OPERATOR_DELAY;
                 self.run_for(POLL_INTERVAL)?;
+            } else if now > operator_time {
+                self.delete_blocking_snapshots(volume)?;
             }
             if is_attached {
                 self.connect_clients(volume)?;

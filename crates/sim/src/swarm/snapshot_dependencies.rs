@@ -1,6 +1,9 @@
 //! One member is absent while the others change the snapshots, and then lose one block of theirs.
 
-use mirrorvol_core::block::{BLOCK_LENGTH, iterate_blocks};
+use mirrorvol_core::{
+    block::{BLOCK_LENGTH, iterate_blocks},
+    snapshot::{SnapshotRequest, request_deletion},
+};
 
 use super::Run;
 use crate::{
@@ -16,7 +19,7 @@ impl Run {
         let Some([absent, corrupt, third]) = self.shuffle_members(volume) else { return Ok(()) };
         let (cluster, record) =
             (&self.simulation.cluster, self.simulation.cluster.get_record(volume));
-        let snapshots = record.snapshots.published.clone();
+        let mut snapshots = record.snapshots.published.clone();
         if cluster.get_oracle(volume).has_corruption()
             || record.min_write_replicas > 2
             || !record.snapshots.damaged.is_empty()
@@ -28,6 +31,10 @@ impl Run {
             self.change_snapshots(volume)?;
         }
         self.wait_until_applied()?;
+        let list = &self.simulation.cluster.get_record(volume).snapshots;
+        snapshots.retain(|it| {
+            list.published.contains(it) && !list.requests.contains(&SnapshotRequest::Delete(it.id))
+        });
         let oracle = self.simulation.cluster.get_oracle(volume);
         let blocks = Vec::from_iter(oracle.list_snapshot_blocks());
         let Some(block) = self.simulation.rng.choice(blocks) else {
@@ -50,7 +57,8 @@ impl Run {
         self.wait_for_snapshot_work(volume)?;
 
         let list = &self.simulation.cluster.get_record(volume).snapshots;
-        for snapshot in snapshots.iter().filter(|it| list.published.contains(it)) {
+        for snapshot in &snapshots {
+            ensure!(list.published.contains(snapshot), LastCopyRemoved, "{snapshot:?} is missing");
             let lost = list.list_lost_extents(snapshot);
             ensure!(
                 lost.is_empty(),
@@ -58,6 +66,25 @@ impl Run {
                 "{snapshot:?} has lost {lost:?}, which node {absent} held"
             );
             self.simulation.coverage.count_state("snapshot: last copy kept");
+        }
+        Ok(())
+    }
+
+    /// Deletes the damaged snapshots if a replica's status says that its resync waits for that.
+    pub(super) fn delete_blocking_snapshots(&mut self, volume: VolumeIndex) -> CheckResult {
+        let record = self.simulation.cluster.get_record(volume);
+        let mut reasons = record.report.replicas.iter().flat_map(|it| &it.reason);
+        if !reasons.any(|reason| reason.contains("lost the snapshot directory"))
+            || !record.snapshots.requests.is_empty()
+        {
+            return Ok(());
+        }
+        let list = record.snapshots.clone();
+        for snapshot in list.published.iter().filter(|it| list.is_damaged(it)) {
+            self.simulation.coverage.count_state("snapshot: deleted for a resync");
+            self.simulation.update_record(volume, "delete a damaged snapshot", |record| {
+                request_deletion(record, &snapshot.name).expect("the snapshot is published");
+            })?;
         }
         Ok(())
     }

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use mirrorvol_core::{
     block::{Extent, MAX_MESSAGE_BLOCKS},
     coordinator::IoError,
-    message::{PeerRequest, Request},
+    message::{OwnerRequest, PeerRequest, Request},
     rebuild::{RebuildInput, rebuild_record},
     record::{Availability, ReplicaState},
     snapshot::SnapshotReadError,
@@ -18,7 +18,7 @@ use mirrorvol_sim::{
     simulation::{Corruption, Fault, Query},
 };
 
-use crate::script::{A, B, C, SECOND, Script, expect_no_violation};
+use crate::script::{A, B, C, SECOND, Script, expect_no_violation, get_owner_request};
 
 /// The blocks that the first page of a map describes.
 const FIRST_PAGE: Extent = Extent { first_block: 0, block_count: 1024 };
@@ -144,7 +144,13 @@ fn damage_is_recorded_although_etcd_and_the_node_restart_during_the_promotion() 
     for restarts_etcd in [false, true] {
         let mut script = Script::start_with_partial_replica();
         script.host += 1;
+        // An unanswered earlier swap would keep the owner from sending the commit.
+        script.hold_messages(|channel, message| {
+            matches!(get_owner_request(channel, message, &[C]), Some(OwnerRequest::Prepare(_)))
+        });
         expect_no_violation(script.simulation.start_owner(script.host, Some(C)));
+        script.run_for(SECOND / 10);
+        script.release_messages();
         script.wait_until("the proposal", |script| script.get_summary(C).prepared.is_some());
         script.cut_off_host(script.host, &[Process::Metadata]);
         script.run_for(SECOND / 10);
@@ -324,9 +330,14 @@ fn lost_directory_is_recovered_unless_a_write_has_needed_it() {
             script.write_block(1);
         }
         script.start_nodes(&[C]);
-        script.wait_until_in_sync(&[A, B, C]);
+        if has_write {
+            script.assert_resync_waits_for_deletion();
+        } else {
+            script.wait_until_in_sync(&[A, B, C]);
+        }
         assert_eq!(script.list_damage(), [has_write]);
-        assert_eq!(script.read_first_snapshot(None).is_err(), has_write);
+        assert_eq!(script.read_first_snapshot(Some(A)).is_err(), has_write);
+        assert_eq!(script.read_first_snapshot(Some(C)), Ok(()));
     }
 }
 

@@ -11,7 +11,9 @@ use mirrorvol_sim::{
     simulation::{Corruption, DISK_BYTES, Fault, Query},
 };
 
-use crate::script::{A, B, C, LONG_RUN_BLOCKS, SECOND, Script, get_owner_request};
+use crate::script::{
+    A, B, C, LONG_RUN_BLOCKS, SECOND, Script, expect_no_violation, get_owner_request,
+};
 
 impl Script {
     /// Leaves C stopped, as the only replica that holds block 1 of the snapshot.
@@ -56,6 +58,36 @@ impl Script {
                 assert_eq!(self.run_query(query, Some(node)), Ok(()), "node {node}");
             }
         }
+    }
+
+    /// C holds the first snapshot, and the other replicas have lost their directory.
+    pub fn assert_resync_waits_for_deletion(&mut self) {
+        self.wait_until("the reason", |script| {
+            let mut reasons = script.get_record().report.replicas.iter().flat_map(|it| &it.reason);
+            reasons.any(|reason| reason.contains("lost the snapshot directory"))
+        });
+        self.run_for(20 * SECOND);
+        assert!(self.are_in_sync(&[A, B]) && self.get_summary(C).is_intact());
+    }
+
+    /// Leaves every process stopped. C lacks the second snapshot, and A and B have no directory.
+    fn start_with_lost_directory() -> Self {
+        let mut script = Self::start_with_outdated_replica();
+        script.request_snapshot("second");
+        script.wait_for_snapshot_count(2);
+        script.lose_blocks_without_c(&script.get_area().get_directory_blocks());
+        script
+    }
+
+    /// Leaves a saved block only in the owner's memory, and holds the resync of C, which writes need.
+    fn start_with_deferred_block() -> Self {
+        let mut script = Self::start_with_outdated_replica();
+        script.lose_blocks_without_c(&[script.get_first_saved_block()]);
+        script.hold_peer_requests();
+        script.start_nodes(&[A, C]);
+        script.attach_writer();
+        script.wait_until("the resync", |script| !script.get_summary(C).is_intact());
+        script
     }
 
     fn list_dependencies(&self) -> [u64; 3] {
@@ -150,12 +182,7 @@ fn writes_do_not_wait_for_a_restoration_that_needs_the_resync() {
 
 #[test]
 fn owner_with_deferred_blocks_has_work_while_the_volume_is_read_only() {
-    let mut script = Script::start_with_outdated_replica();
-    script.lose_blocks_without_c(&[script.get_first_saved_block()]);
-    script.hold_peer_requests();
-    script.start_nodes(&[A, C]);
-    script.attach_writer();
-    script.wait_until("the resync", |script| !script.get_summary(C).is_intact());
+    let mut script = Script::start_with_deferred_block();
     script.inject_fault(Fault::KillNode(C));
     script.run_for(10 * SECOND);
     assert!(!script.simulation.cluster.get_coordinator(script.host).unwrap().is_settled());
@@ -260,4 +287,104 @@ fn block_that_only_a_paused_replica_can_read_is_restored_after_its_overwrite() {
         script.run_for(SECOND);
         script.assert_snapshots_are_whole();
     }
+}
+
+#[test]
+fn replica_with_the_only_directory_is_resynced_after_the_deletion_of_its_snapshots() {
+    for (has_write, is_wiped) in [(false, false), (true, false), (false, true)] {
+        let mut script = Script::start_with_lost_directory();
+        if is_wiped {
+            script.inject_fault(Fault::WipeDisk(B));
+        }
+        script.start_nodes(&[A, B, C]);
+        script.attach_writer();
+        script.assert_resync_waits_for_deletion();
+        if has_write {
+            script.write_block(0);
+            script.assert_resync_waits_for_deletion();
+        }
+        script.request_snapshot_deletion("first");
+        script.wait_until_in_sync(&[A, B, C]);
+    }
+}
+
+#[test]
+fn writes_do_not_wait_for_the_deletion_of_snapshots_without_a_directory() {
+    for is_full in [false, true] {
+        let mut script = Script::start_with_lost_directory();
+        script.start_nodes(&[A, B, C]);
+        script.attach_writer();
+        script.assert_resync_waits_for_deletion();
+        if is_full {
+            script.set_available_bytes(&[B], 0);
+        } else {
+            script.inject_fault(Fault::KillNode(B));
+        }
+        script.run_for(5 * SECOND);
+        script.write_block(crate::script::BLOCKS[1]);
+    }
+}
+
+#[test]
+fn release_writes_the_deferred_blocks_first() {
+    let mut script = Script::start_with_deferred_block();
+    expect_no_violation(script.simulation.release_owner(script.host));
+    script.run_for(SECOND / 2);
+    script.release_messages();
+    script.wait_until("the release", |script| script.get_record().owner.is_none());
+    for node in [A, C] {
+        assert_eq!(script.read_first_snapshot(Some(node)), Ok(()), "node {node}");
+    }
+}
+
+#[test]
+fn release_does_not_wait_for_a_stalled_resync() {
+    let mut script = Script::start_with_deferred_block();
+    script.inject_fault(Fault::KillNode(C));
+    script.release_writer();
+}
+
+#[test]
+fn lost_entry_that_a_crashed_owner_did_not_publish_is_reported_and_restored() {
+    for is_reported_first in [false, true] {
+        let mut script = Script::start_with_lost_entry();
+        script.crash_writer();
+        script.update_record(|record| {
+            record.snapshots.lost_ranges.clear();
+            record.snapshots.is_loss_scan_pending = false;
+            record.lost_blocks = Default::default();
+        });
+        script.attach_writer();
+        if is_reported_first {
+            script.wait_until("the report", |it| !it.get_record().snapshots.lost_ranges.is_empty());
+        }
+        script.start_nodes(&[C]);
+        script.assert_snapshots_are_whole();
+    }
+}
+
+#[test]
+fn readers_use_the_copy_of_a_directory_that_is_corrupt_on_every_replica() {
+    let mut script = Script::start_with_snapshot();
+    script.write_block(0);
+    script.request_snapshot("second");
+    script.wait_for_snapshot_count(2);
+    let block = script.get_area().get_directory_block();
+    script.corrupt_copies(&[A, B, C].map(|node| (node, block)), Corruption::DataBit);
+    assert_eq!(script.read_first_snapshot(None), Ok(()));
+    let query = Query::FindChanges(script.get_snapshot(0), script.get_snapshot(1));
+    assert_eq!(script.run_query(query, None), Ok(()));
+}
+
+#[test]
+fn promotion_of_the_replica_with_the_only_directory_restores_its_snapshot() {
+    let mut script = Script::start_with_lost_directory();
+    script.start_nodes(&[A, B, C]);
+    script.attach_writer();
+    script.assert_resync_waits_for_deletion();
+    script.release_writer();
+    script.force_promote(C);
+    script.wait_until("the list", |script| !script.get_record().snapshots.is_unconfirmed);
+    assert_eq!(script.get_record().snapshots.damaged, []);
+    assert_eq!(script.read_first_snapshot(Some(C)), Ok(()));
 }

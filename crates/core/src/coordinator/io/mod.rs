@@ -91,6 +91,10 @@ impl Io {
             || self.writes.get_repair_count() > 0
     }
 
+    pub fn has_unsaved_snapshot_blocks(&self) -> bool {
+        self.snapshots.has_deferred_blocks()
+    }
+
     pub fn get_read_round(&self) -> u64 {
         self.reads.get_round()
     }

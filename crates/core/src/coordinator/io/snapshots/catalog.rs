@@ -38,7 +38,7 @@ pub struct Catalog {
     /// One for each entry that is not deleted.
     snapshots: Vec<Snapshot>,
     pub source: Source,
-    /// Only a creation adds the directory's copy, so that a deletion needs no space.
+    /// Format 2 wrote no copy. A change of its own adds one, so that no deletion or write needs that space.
     has_copy: bool,
     /// The blocks whose stored content is not that of `build_block`.
     stale_blocks: BTreeSet<u64>,
@@ -55,6 +55,7 @@ pub enum Change {
     FreeSlot(u16),
     RewriteDirectory,
     RewriteStaleBlocks,
+    AddCopy,
 }
 
 impl Catalog {
@@ -113,6 +114,12 @@ impl Catalog {
         self.source == Source::Stored && !self.stale_blocks.is_empty()
     }
 
+    pub fn needs_copy(&self) -> bool {
+        self.source == Source::Stored
+            && !self.has_copy
+            && self.directory.find_newest_layers().is_some()
+    }
+
     /// A damaged map may name free pool blocks, which its deletion would trim under a new snapshot.
     /// So a creation is refused until all damaged snapshots are deleted and the area is swept.
     fn is_answered(&self, request: &SnapshotRequest) -> bool {
@@ -168,7 +175,8 @@ impl Catalog {
             }),
             SnapshotRequest::Delete(id) => Some(Change::Delete(id)),
         });
-        requested.or(self.needs_repair().then_some(Change::RewriteStaleBlocks))
+        let repair = self.needs_repair().then_some(Change::RewriteStaleBlocks);
+        requested.or(repair).or(self.needs_copy().then_some(Change::AddCopy))
     }
 
     /// Returns the writes that store the change. A created snapshot gets `new_id`.
@@ -201,6 +209,7 @@ impl Catalog {
                 }
             }
             Change::FreeSlot(slot) => entries.retain(|entry| entry.slot != slot),
+            Change::AddCopy => (self.has_copy, blocks) = (true, blocks.split_off(1)),
             Change::RewriteDirectory => self.source = Source::Stored,
             Change::RewriteStaleBlocks => blocks = self.stale_blocks.iter().copied().collect(),
         }

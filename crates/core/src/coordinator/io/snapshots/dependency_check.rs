@@ -7,6 +7,7 @@
 use std::{ops::Range, time::Duration};
 
 use super::{
+    directory_check::DirectoryCheck,
     operations::SnapshotIo,
     restorer::{Restorer, WriteAccess},
 };
@@ -32,6 +33,7 @@ enum Stage {
     Paused { resume_time: Duration },
     ListingChanges(SessionBatch),
     Verifying(SessionBatch),
+    CheckingDirectory(DirectoryCheck),
     Restoring(Box<Restorer>),
 }
 
@@ -41,6 +43,7 @@ pub struct DependencyCheck {
     stage: Stage,
     /// The changed blocks that no inspection has covered, once a source has listed them.
     unverified_blocks: Option<BlockSet>,
+    is_directory_changed: bool,
     /// The index, within its map, of each verified page that is not known to be empty.
     page_indexes: BlockSet,
 }
@@ -68,7 +71,13 @@ fn parse_inspection(_: &OwnedVolume, extent: Extent, reply: OwnerReply) -> Optio
 impl DependencyCheck {
     pub fn new(target: SessionId) -> Self {
         let stage = Stage::Paused { resume_time: Duration::ZERO };
-        Self { target, stage, unverified_blocks: None, page_indexes: BlockSet::default() }
+        Self {
+            target,
+            stage,
+            unverified_blocks: None,
+            is_directory_changed: false,
+            page_indexes: BlockSet::default(),
+        }
     }
 
     pub fn handle_reply(&mut self, session: SessionId, id: u64, reply: &OwnerReply) {
@@ -77,6 +86,7 @@ impl DependencyCheck {
             Stage::ListingChanges(batch) | Stage::Verifying(batch) => {
                 batch.handle_reply(session, id, reply)
             }
+            Stage::CheckingDirectory(check) => check.handle_reply(session, id, reply),
             Stage::Restoring(restorer) => restorer.handle_reply(session, id, reply),
         }
     }
@@ -105,21 +115,25 @@ impl DependencyCheck {
         while let Some(stage) = self.poll_next_stage(io, index, may_have_lost_entries) {
             self.stage = stage;
         }
-        let Stage::Restoring(restorer) = &mut self.stage else { return true };
-        restorer.advance_restoration(io, Some(index), access);
-        let state = if !restorer.needs_replica() {
-            Dependencies::Readable
-        } else if restorer.is_waiting_to_write() && !io.volume.can_acknowledge() {
-            Dependencies::OnlyCopy
-        } else {
-            Dependencies::Checking
+        if let Stage::Restoring(restorer) = &mut self.stage {
+            restorer.advance_restoration(io, Some(index), access);
+        }
+        let state = match &self.stage {
+            Stage::CheckingDirectory(check) if check.has_only_copy() => Dependencies::OnlyDirectory,
+            Stage::Restoring(restorer) if !restorer.needs_replica() => Dependencies::Readable,
+            Stage::Restoring(restorer)
+                if restorer.is_waiting_to_write() && !io.volume.can_acknowledge() =>
+            {
+                Dependencies::OnlyCopy
+            }
+            _ => Dependencies::Checking,
         };
         if let Some(open) = io.volume.sessions[index].get_open_mut()
             && std::mem::replace(&mut open.dependencies, state) != state
         {
             io.volume.context.request_control();
         }
-        !restorer.is_finished()
+        !matches!(&self.stage, Stage::Restoring(restorer) if restorer.is_finished())
     }
 
     fn poll_next_stage(
@@ -136,6 +150,12 @@ impl DependencyCheck {
             Stage::Paused { .. }
                 if self.unverified_blocks.as_ref().is_some_and(BlockSet::is_empty) =>
             {
+                return Some(Stage::CheckingDirectory(DirectoryCheck::new(
+                    self.is_directory_changed,
+                )));
+            }
+            Stage::CheckingDirectory(check) => {
+                check.poll_permission(io, target_index)?;
                 let has_loss = may_have_lost_entries
                     || io.losses.has_suspect_block(io.area.first_block..io.area.end_block);
                 let page_indexes = if has_loss {
@@ -157,7 +177,7 @@ impl DependencyCheck {
                     _ => None,
                 };
                 let result = batch.poll_replies(io.volume, parse_reply)?;
-                result.map(|mut replies| self.unverified_blocks = replies.pop())
+                result.map(|replies| replies.into_iter().for_each(|it| self.note_changes(io, it)))
             }
             Stage::Verifying(batch) => (batch.poll_replies(io.volume, parse_inspection)?)
                 .map(|replies| replies.into_iter().for_each(|it| self.note_inspection(io, it))),
@@ -170,7 +190,7 @@ impl DependencyCheck {
     fn start_batch(&mut self, io: &mut SnapshotIo, target_index: usize) -> Option<Stage> {
         let volume = &mut *io.volume;
         let index = find_fastest_source(volume)?;
-        let (first_block, end_block) = (io.area.get_map(0).start, io.area.get_pool().end);
+        let (first_block, end_block) = (io.area.get_directory_block(), io.area.get_pool().end);
         let Some(unverified) = &mut self.unverified_blocks else {
             let sequence = get_common_sequence(volume, volume.sessions[target_index].get_open()?);
             let extents = [Extent::from_range(first_block..end_block)];
@@ -196,6 +216,12 @@ impl DependencyCheck {
         let verify = Some(choose_priority(volume));
         let build_request = |id, extent| OwnerRequest::Inspect { id, extent, verify };
         Some(Stage::Verifying(SessionBatch::start(volume, index, extents, build_request)))
+    }
+
+    fn note_changes(&mut self, io: &SnapshotIo, mut changed_blocks: BlockSet) {
+        self.is_directory_changed = changed_blocks.contains(io.area.get_directory_block());
+        changed_blocks.remove_range(io.area.first_block..io.area.get_map(0).start);
+        self.unverified_blocks = Some(changed_blocks);
     }
 
     fn note_inspection(&mut self, io: &mut SnapshotIo, inspection: Inspection) {

@@ -11,6 +11,7 @@ mod block_read;
 mod catalog;
 mod copier;
 mod dependency_check;
+mod directory_check;
 mod held_writes;
 mod loader;
 mod loss_scan;
@@ -115,18 +116,26 @@ impl Snapshots {
             self.has_failed || self.reclaimer.as_ref().is_some_and(Reclaimer::is_retrying);
         match (io_state, &self.state) {
             (IoState::Writable, _) if !self.dependency_checks.is_empty() => true,
-            _ if self.dependency_checks.iter().any(DependencyCheck::has_deferred_blocks) => true,
+            _ if self.has_deferred_blocks() => true,
             _ if has_failed => false,
             (IoState::ReadOnly, _) => list.is_unconfirmed,
             (IoState::Writable, State::Known(catalog)) if catalog.source == Source::Lost => {
                 list.is_unconfirmed || !list.requests.is_empty()
             }
             (IoState::Writable, State::Known(catalog)) => {
-                list.has_work() || catalog.needs_repair() || self.loss_scan.is_pending()
+                list.has_work()
+                    || catalog.needs_repair()
+                    || catalog.needs_copy()
+                    || self.loss_scan.is_pending()
             }
             (IoState::Writable, _) => true,
             _ => false,
         }
+    }
+
+    /// Returns whether restored blocks wait in memory for a resync.
+    pub fn has_deferred_blocks(&self) -> bool {
+        self.dependency_checks.iter().any(DependencyCheck::has_deferred_blocks)
     }
 
     pub fn publish_snapshots(&self, list: &mut SnapshotList) {
@@ -181,7 +190,11 @@ impl Snapshots {
             }
             _ => None,
         };
+        let check_count = self.dependency_checks.len();
         self.dependency_checks.retain_mut(|it| it.advance_check(io, may_have_lost_entries, access));
+        if self.dependency_checks.len() < check_count {
+            io.volume.context.request_control();
+        }
     }
 
     pub fn run_operations(&mut self, io: &mut SnapshotIo, io_state: &IoState) {
@@ -234,7 +247,7 @@ impl Snapshots {
         }
     }
 
-    /// A scan follows each scrub too, since an owner may have crashed before it published a loss.
+    /// Requests a scan after each scrub, each change of the lost blocks, and a takeover that needs one.
     fn follow_losses(&mut self, io: &mut SnapshotIo) {
         let State::Known(catalog) = &mut self.state else { return };
         let (lost_blocks, record) = (io.losses.get_lost_blocks(), io.volume.record.get_stored());

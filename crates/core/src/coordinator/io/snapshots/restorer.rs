@@ -21,8 +21,7 @@ use crate::{
     block::ZERO_BLOCK,
     coordinator::{
         io::session_batch::SessionBatch,
-        resync::{STALL_TIMEOUT, find_fastest_source, find_last_join_advance},
-        volume::OwnedVolume,
+        resync::{can_resync_provide_space, find_fastest_source, poll_other_join},
     },
     id::SnapshotId,
     message::{OwnerReply, SessionId},
@@ -109,22 +108,8 @@ fn start_read(io: &mut SnapshotIo, index: Option<usize>, subject: Subject, block
 }
 
 /// Returns whether no operator has requested the deletion of `snapshot`.
-fn is_kept(io: &SnapshotIo, snapshot: SnapshotId) -> bool {
+pub fn is_kept(io: &SnapshotIo, snapshot: SnapshotId) -> bool {
     !io.volume.record.get_stored().snapshots.requests.contains(&SnapshotRequest::Delete(snapshot))
-}
-
-/// Returns whether `min_write_replicas` followers have space once one more, with space, has joined.
-fn can_resync_provide_space(volume: &OwnedVolume) -> bool {
-    let followers = volume.sessions.iter().filter(|it| it.get_writable_follower().is_some());
-    followers.filter(|it| !it.is_space_low).count() + 1
-        >= volume.record.get_stored().min_write_replicas
-}
-
-/// Returns whether a replica other than that at `index` is joining, and has not stalled.
-fn poll_other_join(io: &mut SnapshotIo, index: usize, start_time: &mut Option<Duration>) -> bool {
-    let Some(last_advance) = find_last_join_advance(io.volume, index) else { return false };
-    let start_time = *start_time.get_or_insert(io.volume.context.get_time());
-    !io.volume.context.poll_deadline(last_advance.max(start_time) + STALL_TIMEOUT)
 }
 
 impl Restorer {
@@ -172,6 +157,10 @@ impl Restorer {
     ) {
         while !self.is_finished() {
             let Some(page_index) = self.page_indexes.iterate_from(0).next() else {
+                // A draining owner ends before the resync, so the replica must keep its copies.
+                if self.has_deferred_blocks() && io.volume.record.is_draining() {
+                    break;
+                }
                 self.is_second_pass = true;
                 for index in self.deferred_blocks.keys().map(|it| it.1 / MAP_PAGE_ENTRIES) {
                     self.page_indexes.insert_range(index..index + 1);
@@ -248,7 +237,7 @@ impl Restorer {
                     }
                 } else if io.volume.count_writable_followers()
                     >= io.volume.record.get_stored().min_write_replicas
-                    || poll_other_join(io, replica_index?, &mut self.wait_start_time)
+                    || poll_other_join(io.volume, replica_index?, &mut self.wait_start_time)
                     || self.is_second_pass
                 {
                     return None;
