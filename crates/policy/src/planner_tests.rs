@@ -115,6 +115,25 @@ fn surplus_replica_stays_assigned_until_a_scrub_has_read_the_members() {
 }
 
 #[test]
+fn surplus_replica_stays_assigned_until_the_record_is_confirmed() {
+    let mut scenario = Scenario::new(3, 3, 1);
+    scenario.stop_first_node();
+    scenario.advance_time(30 * MINUTE);
+    scenario.fleet.settle_volumes();
+    scenario.advance_time(SECOND);
+    scenario.fleet.finish_scrubs();
+    let terms = &mut scenario.fleet.view.continuity.terms;
+    terms.last.raft_term += 1;
+    terms.first = terms.last;
+    let term = terms.last;
+    scenario.advance_time(SECOND);
+    assert_eq!(scenario.list_assigned().len(), 4);
+    scenario.fleet.edit_record().confirmed_term = term;
+    scenario.advance_time(SECOND);
+    assert_eq!(scenario.list_assigned().len(), 3);
+}
+
+#[test]
 fn rack_is_awaited_for_12_hours() {
     let mut scenario = Scenario::new(4, 2, 16);
     scenario.stop_nodes(&["node-0-0", "node-0-1"]);

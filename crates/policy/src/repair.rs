@@ -102,7 +102,10 @@ pub fn plan_repair(
         });
         let retained = view.select_distinct_racks(in_sync.map(|(assignment, _)| assignment));
         if retained.len() >= REPLICA_COUNT {
-            remove_surplus(record, &retained[..REPLICA_COUNT], &mut plan);
+            // In a restored record, the surplus replica may be a member of the lost head.
+            if view.continuity.covers_record(record) {
+                remove_surplus(record, &retained[..REPLICA_COUNT], &mut plan);
+            }
         } else {
             add_replicas(view, record, get_outage, placer, &mut plan);
         }

@@ -23,7 +23,9 @@ pub fn assign_roles(volume: &mut OwnedVolume) {
                 volume.context.send_request(session, OwnerRequest::DeleteEmpty);
                 volume.restart_session(index);
             }
-            Verdict::Diverged(_) => isolate_replica(volume, index),
+            // After a gap the replica may hold a promotion that the record lacks. A quarantine would
+            // hide that from the confirmation.
+            Verdict::Diverged(_) if volume.record.is_confirmed() => isolate_replica(volume, index),
             _ => {}
         }
     }

@@ -454,3 +454,39 @@ fn late_replica_with_a_lost_resize_marks_the_record() {
     script.start_nodes(&[C]);
     script.wait_until("the mark", |script| is_marked_outdated(script.get_record()));
 }
+
+/// A restore erases the running owner of A and B. An operator then promotes C in a lower epoch, and
+/// the erased owner reaches C. Without `is_activated`, C has only prepared the committed promotion.
+fn promote_beside_an_erased_owner(is_activated: bool) -> Script {
+    let mut script = Script::start(1);
+    script.cut_power(&[C]);
+    script.write_block(BLOCKS[0]);
+    let backup = script.simulation.cluster.read_record(0);
+    for _ in 0..2 {
+        script.attach_writer();
+        script.wait_until_in_sync(&[A, B]);
+    }
+    let erased_host = script.host;
+    script.cut_off_host(erased_host, &[Process::Node(C)]);
+    script.cut_off_host(erased_host + 1, &[Process::Node(A), Process::Node(B)]);
+    script.hold_messages(move |channel, message| {
+        let request = get_owner_request(channel, message, &[C]);
+        !is_activated && matches!(request, Some(OwnerRequest::Activate(_)))
+    });
+    script.simulation.cluster.restore_record(0, backup);
+    script.start_nodes(&[C]);
+    script.force_promote(C);
+    script.run_for(SECOND / 10);
+    script.crash_writer();
+    script.reconnect_host(erased_host, &[Process::Node(C)]);
+    script.run_for(3 * SECOND);
+    assert_eq!(script.get_replica(C).fence.epoch, 3, "the erased owner has not opened C");
+    script
+}
+
+#[test]
+fn erased_owner_does_not_quarantine_a_promoted_replica() {
+    let script = promote_beside_an_erased_owner(true);
+    assert_eq!(script.get_summary(C).lineage.get_last(), script.get_record().head.as_ref());
+    assert!(!script.get_summary(C).is_quarantined);
+}
