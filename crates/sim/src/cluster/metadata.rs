@@ -101,6 +101,7 @@ impl<S: Store> Cluster<S> {
         let state = &mut self.volumes[volume];
         state.revision += 1;
         state.oracle.record_write(record);
+        state.oracle.record_snapshot_deletions(record);
         let is_outdated = state.oracle.is_restored() && state.oracle.is_outdated(record);
         state.outdated_record = is_outdated.then(|| record.clone());
         if !is_outdated {

@@ -56,6 +56,8 @@ pub(super) struct SnapshotModel {
     header_ids: BTreeSet<SnapshotId>,
     /// The highest sequence of a write to each block of the volume, since the first creation.
     write_sequences: BTreeMap<u64, u64>,
+    /// The blocks that a write has covered since the first creation, also the untracked ones.
+    overwritten_blocks: BlockSet,
     /// The last client request and the registers at the time of each request, by its `created_millis`.
     requests: BTreeMap<u64, (Stamp, Vec<Register>)>,
     /// Published, with no deletion requested since.
@@ -121,6 +123,7 @@ impl Oracle {
     /// `after` is the replica that has just stored `write`.
     pub(super) fn record_snapshot_write(&mut self, write: &Write, after: &ReplicaSnapshot) {
         if !self.snapshots.creations.is_empty() {
+            self.snapshots.overwritten_blocks.insert_range(write.extent.to_range());
             let tracked_blocks =
                 Vec::from_iter(iterate_blocks(&self.layout.list_extents(u64::MAX)));
             for block in
@@ -181,6 +184,15 @@ impl Oracle {
         }
     }
 
+    /// Takes every stored `record`, since an owner also executes the requests of an outdated one.
+    pub fn record_snapshot_deletions(&mut self, record: &VolumeRecord) {
+        for request in &record.snapshots.requests {
+            if let SnapshotRequest::Delete(id) = request {
+                self.snapshots.deletion_requests.insert(*id);
+            }
+        }
+    }
+
     pub(super) fn record_snapshot_list(&mut self, previous: &VolumeRecord) {
         if let Some(head) = &self.record.head
             && !self.snapshots.heads.contains_key(&head.id)
@@ -193,14 +205,11 @@ impl Oracle {
         self.follow_resets();
         let (model, list) = (&mut self.snapshots, &self.record.snapshots);
         for request in &list.requests {
-            match *request {
-                SnapshotRequest::Create { created_millis, .. } => {
-                    model
-                        .requests
-                        .entry(created_millis)
-                        .or_insert_with(|| (Stamp(self.request_count), self.registers.clone()));
-                }
-                SnapshotRequest::Delete(id) => _ = model.deletion_requests.insert(id),
+            if let SnapshotRequest::Create { created_millis, .. } = *request {
+                model
+                    .requests
+                    .entry(created_millis)
+                    .or_insert_with(|| (Stamp(self.request_count), self.registers.clone()));
             }
         }
         if self.record.last_forced_epoch > previous.last_forced_epoch {
@@ -224,7 +233,8 @@ impl Oracle {
         self.record.volume.snapshot_area.expect("a volume with a snapshot has an area")
     }
 
-    fn must_be_damaged(&self, id: SnapshotId) -> bool {
+    /// Returns whether the head's history promoted a partly resynced replica after the creation of `id`.
+    pub fn must_be_damaged(&self, id: SnapshotId) -> bool {
         let mut ancestry = self.snapshots.iterate_ancestry(self.record.get_head_id());
         ancestry.any(|(_, head)| {
             head.is_partial == Some(true)
@@ -383,9 +393,13 @@ impl Oracle {
             };
             ensure!(is_valid, WrongSnapshot, "{old:?} to {new:?}: block {block} in {found:?}");
         }
-        // A lost checksum counts as data, and each block of a lost page as changed.
-        let is_explained =
-            |block| new.is_none() && self.has_corruption() || self.may_have_lost_page(block);
+        // A lost checksum counts as data, and each block of a lost page as changed. So does a lost
+        // block that a write of zeros has covered, since the owner cannot know that it was zero.
+        let is_explained = |block| {
+            new.is_none() && self.has_corruption()
+                || self.may_have_lost_page(block)
+                || self.snapshots.overwritten_blocks.contains(block) && self.may_be_lost(block)
+        };
         let unexplained = untracked.iterate_from(0).find(|&block| !is_explained(block));
         ensure!(unexplained.is_none(), WrongSnapshot, "no write has changed block {unexplained:?}");
         Ok(())

@@ -1,6 +1,7 @@
 //! A copy of the oracle gets forged results, which it must reject unless a fault explains them.
 
 use mirrorvol_core::{
+    bitmap::BlockSet,
     block::Extent,
     coordinator::{IoError, IoReply, RequestId},
 };
@@ -11,7 +12,7 @@ use mirrorvol_sim::{
     violation::Check,
 };
 
-use crate::script::{A, B, BLOCKS, C, SECOND, Script};
+use crate::script::{A, B, BLOCKS, C, LONG_RUN_BLOCKS, SECOND, Script};
 
 /// Returns the check that fails if the owner answers a request for `block` with `result`.
 fn forge_reply(
@@ -107,4 +108,56 @@ fn corrupt_block_explains_no_damaged_recovery_and_no_other_node() {
     assert_eq!(forge_recovery(A, false), None);
     assert_eq!(forge_recovery(A, true), Some(Check::LostDurableState));
     assert_eq!(forge_recovery(B, false), Some(Check::LostDurableState));
+}
+
+#[test]
+fn untracked_block_in_a_diff_needs_a_loss_and_a_write() {
+    let [intact_block, unwritten_block, written_block] = [0, 1, 2].map(|it| LONG_RUN_BLOCKS + it);
+    let mut script = Script::start_with_snapshot();
+    for node in [A, B, C] {
+        for block in [unwritten_block, written_block] {
+            let (volume, corruption) = (0, Corruption::DataBit);
+            script.inject_fault(Fault::CorruptBlock { node, volume, block, corruption });
+        }
+    }
+    for block in [intact_block, written_block] {
+        let kind = OperationKind::WriteZeros { keep_allocated: false };
+        let id = script.submit_operation(script.host, Operation::from_block(kind, block));
+        assert!(script.wait_for_acknowledgement(id));
+    }
+    script.request_snapshot("second");
+    script.wait_for_snapshot_count(2);
+    let forge_diff = |block| {
+        let (published, mut found) =
+            (&script.get_record().snapshots.published, BlockSet::default());
+        found.insert_range(block..block + 1);
+        let oracle = script.simulation.cluster.get_oracle(0);
+        let result = oracle.check_snapshot_scan(published[0].id, Some(published[1].id), &found);
+        result.err().map(|violation| violation.check)
+    };
+    assert_eq!(forge_diff(written_block), None);
+    assert_eq!(forge_diff(intact_block), Some(Check::WrongSnapshot));
+    assert_eq!(forge_diff(unwritten_block), Some(Check::WrongSnapshot));
+}
+
+#[test]
+fn deletion_request_in_an_outdated_record_explains_a_missing_snapshot() {
+    let mut script = Script::start_with_snapshot();
+    let backup = script.simulation.cluster.read_record(0);
+    script.attach_writer();
+    script.write_block(BLOCKS[0]);
+    script.crash_writer();
+    script.run_for(SECOND);
+    let mut forged_record = script.get_record().clone();
+    forged_record.snapshots.published.clear();
+    let forge_list = |script: &Script| {
+        let mut oracle = script.simulation.cluster.get_oracle(0).clone();
+        oracle.check_record(&forged_record).unwrap();
+        oracle.check_snapshot_list().err().map(|violation| violation.check)
+    };
+    script.simulation.cluster.restore_record(0, backup);
+    assert_eq!(forge_list(&script), Some(Check::WrongSnapshot));
+
+    script.request_snapshot_deletion("first");
+    assert_eq!(forge_list(&script), None);
 }
