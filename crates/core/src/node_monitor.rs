@@ -16,7 +16,10 @@ use std::{
 };
 
 use self::history::{LagHistogram, LateSlots, SLOT_DURATION, Severity, get_slot};
-use crate::{id::Name, record::Slowness};
+use crate::{
+    id::Name,
+    record::{OwnerKind, Slowness},
+};
 
 /// A request is late from this fraction of the least ejection timeout on.
 const LATE_DIVISOR: u32 = 3;
@@ -129,9 +132,10 @@ impl NodeMonitor {
         }
     }
 
-    /// No node becomes slow from now on. The ejection timeouts still adapt.
-    pub fn disable_detection(&mut self) {
-        self.is_detecting = false;
+    /// A controller marks no node as slow: it delays no client, and releases a volume before probes
+    /// could clear a node. Its ejection timeouts still adapt.
+    pub fn for_owner(kind: OwnerKind, min_eject_timeout: Duration) -> Self {
+        Self { is_detecting: kind != OwnerKind::Controller, ..Self::new(min_eject_timeout) }
     }
 
     pub fn take_events(&mut self) -> Vec<MonitorEvent> {

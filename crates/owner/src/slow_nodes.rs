@@ -26,11 +26,7 @@ impl SlowNodes {
         let degraded_writes = Counter::default();
         let help = "Writes acknowledged in a generation of fewer than three members";
         registry.register("degraded_writes", help, degraded_writes.clone());
-        let mut monitor = NodeMonitor::new(min_eject_timeout);
-        // A controller delays no client, and releases a volume before probes could clear a node.
-        if kind == OwnerKind::Controller {
-            monitor.disable_detection();
-        }
+        let monitor = NodeMonitor::for_owner(kind, min_eject_timeout);
         Self { monitor: Mutex::new(monitor), degraded_writes }
     }
 

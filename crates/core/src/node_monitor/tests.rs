@@ -102,9 +102,9 @@ fn two_slow_nodes_are_found_but_many_are_not() {
 }
 
 #[test]
-fn no_node_is_slow_without_detection() {
+fn controller_marks_no_node_as_slow() {
     let mut fleet = Fleet::new(3);
-    fleet.monitor.disable_detection();
+    fleet.monitor = NodeMonitor::for_owner(OwnerKind::Controller, MIN_TIMEOUT);
     fleet.run_writes(3000, |index, _| 50 * u64::from(index == 0));
     assert_eq!(fleet.monitor.take_events(), []);
 }

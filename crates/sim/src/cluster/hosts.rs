@@ -247,8 +247,10 @@ impl<S: Store> Cluster<S> {
         host: HostIndex,
         monitors: &mut BTreeMap<HostIndex, NodeMonitor>,
     ) {
+        let kind = self.hosts[host].kind;
         if let Some(owner) = &mut self.hosts[host].owner {
-            let create_monitor = || NodeMonitor::new(self.coordinator_config.eject_timeout);
+            let create_monitor =
+                || NodeMonitor::for_owner(kind, self.coordinator_config.eject_timeout);
             owner
                 .coordinator
                 .exchange_latencies(monitors.entry(host).or_insert_with(create_monitor), self.now);
