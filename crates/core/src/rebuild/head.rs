@@ -43,6 +43,15 @@ impl<'a> Candidate<'a> {
         }
     }
 
+    /// Returns whether the branch has a forced generation that one of `tips` lacks.
+    fn has_own_promotion(&self, tips: &[Self]) -> bool {
+        let lineage = self.history.into_iter().flat_map(Lineage::iter);
+        let ancestors = lineage.filter(|entry| entry.number < self.entry.number);
+        ancestors.chain([self.entry]).filter(|entry| entry.is_forced()).any(|forced| {
+            tips.iter().any(|tip| tip.entry.id != forced.id && !tip.descends_from(forced))
+        })
+    }
+
     pub fn iterate_holders(
         &self,
         input: &RebuildInput<'a>,
@@ -72,19 +81,21 @@ impl<'a> Candidate<'a> {
 /// Returns the newest generation of each branch that neither an owner nor the operator has rejected.
 pub fn list_heads<'a>(input: &RebuildInput<'a>) -> Vec<Candidate<'a>> {
     let mut tips = list_tips(input);
-    let is_held_only_by = |tip: &Candidate<'a>, is_rejected: &dyn Fn(&ReplicaDetails) -> bool| {
-        tip.iterate_holders(input).next().is_some() && tip.iterate_holders(input).all(is_rejected)
-    };
-    let is_quarantined = |details: &ReplicaDetails| details.summary.is_quarantined;
-    let is_given_up = |details: &ReplicaDetails| {
-        is_quarantined(details) || input.lost_nodes.contains(&details.member.node)
-    };
     reject_tips(&mut tips, |tip| tip.is_erased(input));
-    // The replica of a prepared promotion stays quarantined until it activates the entry.
-    reject_tips(&mut tips, |tip| tip.is_committed && is_held_only_by(tip, &is_quarantined));
+    // A quarantine does not show that a promotion was replaced. It may precede the promotion, or
+    // come from an owner whose record a restore has erased.
+    let promoted_ids: BTreeSet<_> =
+        tips.iter().filter(|tip| tip.has_own_promotion(&tips)).map(|tip| tip.entry.id).collect();
+    let is_quarantined_except_on = |tip: &Candidate<'a>, nodes: &BTreeSet<Name>| {
+        let mut holders = tip.iterate_holders(input).peekable();
+        !promoted_ids.contains(&tip.entry.id)
+            && holders.peek().is_some()
+            && holders.all(|it| it.summary.is_quarantined || nodes.contains(&it.member.node))
+    };
+    reject_tips(&mut tips, |tip| is_quarantined_except_on(tip, &BTreeSet::new()));
     reject_tips(&mut tips, |tip| {
         tip.list_nodes(input).is_subset(input.lost_nodes)
-            || (tip.is_committed && is_held_only_by(tip, &is_given_up))
+            || is_quarantined_except_on(tip, input.lost_nodes)
     });
     if tips.is_empty() {
         return Vec::from_iter(find_prepared_child(input, GenerationId::NONE));

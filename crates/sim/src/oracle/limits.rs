@@ -34,6 +34,8 @@ pub(super) struct Adoption {
 pub struct OwnerKnowledge {
     /// The position in each answer, until the owner has a proof.
     answers: Vec<(NodeIndex, Position)>,
+    /// The same for the nodes that have failed since their last answer.
+    former_answers: Vec<(NodeIndex, Position)>,
     /// The `resync_epoch` and the `stream_acked_sequence` of each resync target among the answers.
     streams: BTreeMap<NodeIndex, (u64, u64)>,
     /// The nodes that have answered with an undamaged history, or during its first copy.
@@ -58,13 +60,22 @@ impl OwnerKnowledge {
 
     /// A node that fails before the proof is like an absent one: its later writes may be unacknowledged.
     pub fn forget_answer(&mut self, node: NodeIndex) {
-        self.answers.retain(|answer| answer.0 != node);
+        self.former_answers.extend(self.answers.extract_if(.., |answer| answer.0 == node));
         self.streams.remove(&node);
         self.followers.0.remove(&node);
     }
 
+    /// A node that has failed since its answer was consulted, if it had no write after `position`.
+    fn restore_former_answers(&mut self, position: Position) {
+        let has_no_later_write = |answer: &(NodeIndex, Position)| {
+            answer.1.generation == position.generation && answer.1.sequence <= position.sequence
+        };
+        self.answers.extend(self.former_answers.drain(..).filter(has_no_later_write));
+    }
+
     /// Checks a swap from `previous` to `record`. A new owner that confirms a record from before a gap
     /// needs two histories, unless an operator has promoted a replica or removed the others.
+    /// A node that was assigned after the gap has no history to contribute.
     pub fn check_confirmation(
         &self,
         previous: &VolumeRecord,
@@ -73,7 +84,9 @@ impl OwnerKnowledge {
         let is_confirmation = record.confirmed_term != previous.confirmed_term
             && record.head.is_some()
             && record.head == previous.head;
-        let mut nodes = record.assignments.iter().map(|it| get_node_index(&it.node));
+        let mut nodes = (record.assignments.iter())
+            .filter(|it| it.gap_term.is_none_or(|term| term <= previous.confirmed_term))
+            .map(|it| get_node_index(&it.node));
         ensure!(
             !is_confirmation
                 || self.adoption.is_some()
@@ -109,6 +122,7 @@ impl OwnerKnowledge {
             if let Some(epoch) = summary.resync_epoch.filter(|_| !summary.is_quarantined) {
                 self.streams.insert(node, (epoch, summary.stream_acked_sequence));
             }
+            self.former_answers.retain(|answer| answer.0 != node);
             let position = summary.get_position();
             let prepared =
                 summary.prepared.iter().map(|it| Position { generation: it.id, ..position });
@@ -171,6 +185,7 @@ impl Oracle {
         let traces = knowledge.answers.iter().map(|answer| answer.1).chain(floor).chain(streamed);
         let sequence = traces.filter(|it| it.generation == head).map(|it| it.sequence).max();
         let position = Position { generation: head, sequence: sequence.unwrap_or(0) };
+        knowledge.restore_former_answers(position);
         knowledge.is_exempt = if head == self.record.get_head_id() {
             self.history.has_later_position(position)
                 && self.is_rollback_untraceable(knowledge, has_waited)
@@ -251,6 +266,16 @@ impl Oracle {
         self.record.head.is_some()
             && self.iterate_intact_members().count() < 2
             && self.iterate_intact_members().all(lacks_write)
+    }
+
+    /// Returns whether the current record comes from a rebuild that found no intact member of the
+    /// head of `previous`, whose floor shows no write in that head.
+    pub(super) fn is_rebuilt_without_trace(&self, previous: &VolumeRecord) -> bool {
+        let floor_sequence = previous.get_head_floor().map_or(0, |floor| floor.position.sequence);
+        let rebuilt = (self.record.get_head_id(), self.record.epoch);
+        self.record.owner.is_none()
+            && self.resets.last().is_some_and(|reset| (reset.head, reset.epoch) == rebuilt)
+            && previous.head.as_ref().is_some_and(|head| floor_sequence <= head.start_sequence)
     }
 
     fn iterate_rolled_back_members(&self) -> impl Iterator<Item = NodeIndex> {

@@ -291,7 +291,9 @@ impl Oracle {
         }
         let previous_id = previous.get_head_id();
         ensure!(
-            head.parent_id == previous_id || self.is_affected_by_restore(head.epoch),
+            head.parent_id == previous_id
+                || self.is_affected_by_restore(head.epoch)
+                || self.is_rebuilt_without_trace(previous),
             LostWrite,
             "{head:?} replaces {previous_id:?}"
         );

@@ -21,6 +21,7 @@ use super::{Run, Timer};
 use crate::{
     cluster::Process,
     naming::{NodeIndex, VolumeIndex, get_node_index, get_node_name},
+    oracle::DataLoss,
     simulation::Fault,
     violation::CheckResult,
 };
@@ -247,15 +248,19 @@ impl Run {
         survey.lost_nodes.extend(survey.answered_nodes.clone());
         let (mut steps, _) = plan_rebuild(&survey);
         let is_refused = |step: &RebuildStep| step.result.is_err() && step.fences.is_empty();
-        for step in steps.iter_mut().filter(|step| is_refused(step)) {
-            for node in self.rank_nodes(&step.volume) {
+        for index in (0..steps.len()).rev() {
+            if !is_refused(&steps[index]) {
+                continue;
+            }
+            for node in self.rank_nodes(&steps[index].volume) {
                 let is_lost = survey.lost_nodes.remove(&node);
                 let (choices, _) = plan_rebuild(&survey);
                 survey.lost_nodes.extend(is_lost.then_some(node));
-                let mut choices = choices.into_iter().filter(|it| it.volume == step.volume);
-                if let Some(choice) = choices.find(|choice| !is_refused(choice)) {
+                // There is no step if the stored record already names the chosen history.
+                let choice = choices.into_iter().find(|it| it.volume == steps[index].volume);
+                if !choice.as_ref().is_some_and(is_refused) {
                     self.simulation.coverage.count_state("operator: history chosen for a rebuild");
-                    *step = choice;
+                    steps.splice(index..=index, choice);
                     break;
                 }
             }
@@ -331,6 +336,17 @@ impl Run {
                 continue;
             };
             let volume = rebuilt.volume.id.0 as VolumeIndex;
+            // A rebuild gives up a removed node that does not answer, also if it has restarted and
+            // become a member since its removal.
+            for node in 0..self.simulation.cluster.get_node_count() {
+                if result.is_ok()
+                    && self.registry.get_node_mut(node).is_removed
+                    && rebuilt.find_assignment(&get_node_name(node)).is_none()
+                {
+                    let oracle = self.simulation.cluster.get_oracle_mut(volume);
+                    oracle.record_data_loss(node, DataLoss::Detectable);
+                }
+            }
             self.simulation.update_record(volume, &command, |record| *record = rebuilt)?;
         }
         Ok(())

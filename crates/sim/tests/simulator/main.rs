@@ -14,6 +14,7 @@ mod open_loop;
 mod oracle_checks;
 mod preallocation_scenarios;
 mod protocol_scenarios;
+mod rebuild_scenarios;
 mod regression_scenarios;
 mod resync_scenarios;
 mod rollback_scenarios;
