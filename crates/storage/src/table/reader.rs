@@ -168,11 +168,19 @@ impl GroupReader<'_> {
             self.group.apply_backlog(region, page);
             current_digest
         };
-        let source = if page.compute_digest(&table.hasher, DigestLevel::Region) == expected {
+        let mut source = if page.compute_digest(&table.hasher, DigestLevel::Region) == expected {
             PageSource::Stored
         } else {
             Box::pin(self.rebuild_page(region, page, expected)).await
         };
+        // The running checkpoint may have stored the rebuilt page and then overwritten its blocks.
+        if source == PageSource::Lost && current_digest != Checksum::LOST {
+            let mut reread = Page::clone(&self.read_stored_pages(&[region]).await[0]);
+            self.group.apply_backlog(region, &mut reread);
+            if reread.compute_digest(&table.hasher, DigestLevel::Region) == expected {
+                (*page, source) = (reread, PageSource::Stored);
+            }
+        }
         self.group.apply_backlog(region, page);
         if source == PageSource::Rebuilt
             || source == PageSource::Stored && current_digest == Checksum::LOST

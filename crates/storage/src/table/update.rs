@@ -107,14 +107,11 @@ impl GroupReader<'_> {
         let mut page = old_page.map_or_else(|| Arc::new(Page::ZERO), |loaded| loaded.page);
         let page = Arc::make_mut(&mut page);
         let mut changed_indexes = Vec::new();
+        // An equal entry enters the backlog too. `old_page` may be from the cache while the stored
+        // page is wrong, and a repair writes exactly the cached checksums.
         for (indexes, checksum) in edits {
-            for index in indexes.clone() {
-                // A lost entry stands for any stored one, which the backlog must override.
-                if page.get_entry(index) != *checksum || *checksum == Checksum::LOST {
-                    page.set_entry(index, *checksum);
-                    changed_indexes.push(index);
-                }
-            }
+            indexes.clone().for_each(|index| page.set_entry(index, *checksum));
+            changed_indexes.extend(indexes.clone());
         }
         let mut digest = page.compute_digest(&self.access.table.hasher, DigestLevel::Region);
         // The backlog takes the whole page if the stored one is wrong or no longer needed.

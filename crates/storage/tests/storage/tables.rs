@@ -149,6 +149,21 @@ fn reverted_blocks_and_checksums_are_lost_until_they_are_rewritten() {
 }
 
 #[test]
+fn rewrite_with_the_cached_checksum_repairs_a_block_of_a_lost_page() {
+    let (store, old_disk) = write_twice();
+    let config = StorageConfig { table_cache_bytes: 1 << 20, ..store.config.clone() };
+    let mut store = TestStore::recover(store.disk.clone(), config, 1, &[store.get_state().clone()]);
+    assert_eq!(store.list_corrupt_blocks(VOLUME, &[FIRST_REGION]), []);
+    store.disk.restore_range(&old_disk, IMAGE, 0..4 * PAGE);
+    store.disk.restore_range(&old_disk, TABLE, PAGE..2 * PAGE);
+    store.append_write(VOLUME, Extent::from_block(9), Content::Zeros { keep_allocated: false });
+    store.may_lose_blocks = true;
+    store.run_checkpoint();
+    let expected: Vec<_> = FIRST_REGION.to_range().filter(|&block| block != 9).collect();
+    assert_eq!(store.recover_copy().list_lost_checksums(VOLUME, FIRST_REGION), expected);
+}
+
+#[test]
 fn wrong_page_of_checksums_or_digests_is_rebuilt_and_replaced() {
     for file in [TABLE, FileId::Index] {
         let (mut store, old_disk) = write_twice();
@@ -171,8 +186,6 @@ fn crash_during_the_replacement_of_a_wrong_page_loses_no_checksum() {
     store.write_blocks(VOLUME, 1..2);
     store.complete_operations();
     store.now += store.config.idle_timeout;
-    // A read that rebuilds the page while the checkpoint overwrites the image can fail once.
-    store.may_lose_blocks = true;
     loop {
         store.drive();
         for _ in 0..4 {
