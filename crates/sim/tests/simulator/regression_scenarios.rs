@@ -4,12 +4,12 @@
 use mirrorvol_core::{
     bitmap::REGION_BLOCKS,
     block::BlockHasher,
-    message::{OwnerReply, OwnerRequest, Reply},
-    record::Availability,
+    message::{OwnerReply, OwnerRequest, Reply, Request},
+    record::{Availability, ReplicaState},
     replica::MAX_WINDOW_WRITES,
 };
 use mirrorvol_sim::{
-    cluster::{Message, Process},
+    cluster::{Channel, Message, Process},
     content::{BLOCK_SECTORS, Stamp},
     naming::NodeIndex,
     oracle::{Operation, OperationKind},
@@ -570,4 +570,24 @@ fn change_whose_members_go_silent_is_replaced_once_others_have_caught_up() {
     script.run_for(SECOND / 10);
     script.inject_fault(Fault::SetPaused(Process::Node(C), false));
     script.write_block(BLOCKS[1]);
+}
+
+#[test]
+fn urgent_resync_repeats_the_requests_of_a_silent_source() {
+    let mut script = Script::start(1);
+    script.cut_power(&[C]);
+    let stamp = script.write_block(BLOCKS[0]);
+    script.release_writer();
+    script.update_record(|record| record.min_write_replicas = 3);
+    script.hold_messages(|channel, message| {
+        matches!(channel, Channel::Requests(connection) if connection.node == A)
+            && matches!(message, Message::Request(Request::Peer { .. }))
+    });
+    script.start_nodes(&[C]);
+    script.attach_writer();
+    script.run_for(SECOND / 2);
+    assert_eq!(script.list_nodes(ReplicaState::Resyncing), [C]);
+    script.run_for(2 * SECOND);
+    assert!(script.are_in_sync(&[A, B, C]));
+    assert_eq!(script.get_stored_stamp(C, BLOCKS[0]), stamp);
 }

@@ -17,13 +17,23 @@ use crate::{
 const SOURCE_TIMEOUT: Duration = Duration::from_secs(5);
 /// Applies instead to the only remaining source, whose failure ends the attempt.
 const LAST_SOURCE_TIMEOUT: Duration = Duration::from_secs(10);
+/// Writes wait for an urgent resync, so it repeats a silent source's requests elsewhere this early.
+const URGENT_STALL_TIMEOUT: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Hash)]
+struct PendingRequest {
+    body: PeerRequest,
+    avoided_nodes: Vec<Name>,
+}
 
 #[derive(Clone, Hash)]
 struct Source {
     address: ResyncSource,
     /// The unanswered requests, by id.
-    requests: BTreeMap<u64, PeerRequest>,
+    requests: BTreeMap<u64, PendingRequest>,
     last_activity: Duration,
+    /// It has exceeded `URGENT_STALL_TIMEOUT`. It stays a source, since it may hold a last copy.
+    is_stalled: bool,
 }
 
 #[derive(Clone, Hash)]
@@ -57,6 +67,7 @@ impl Sources {
             address: address.clone(),
             requests: BTreeMap::new(),
             last_activity: Duration::ZERO,
+            is_stalled: false,
         });
         Self {
             volume,
@@ -100,7 +111,7 @@ impl Sources {
         avoided_nodes: &[Name],
     ) {
         let best = self.sources.iter().enumerate().min_by_key(|(_, source)| {
-            (avoided_nodes.contains(&source.address.node), source.requests.len())
+            (avoided_nodes.contains(&source.address.node), source.is_stalled, source.requests.len())
         });
         // Without a source, `check_progress` ends the attempt.
         let Some((index, _)) = best else { return };
@@ -108,7 +119,8 @@ impl Sources {
         if source.requests.is_empty() {
             source.last_activity = context.get_time();
         }
-        source.requests.insert(id, body.clone());
+        let request = PendingRequest { body: body.clone(), avoided_nodes: avoided_nodes.to_vec() };
+        source.requests.insert(id, request);
         // The source's answer must cover every write that the stream does not deliver.
         let (volume, min_sequence) = (self.volume, self.stream_start);
         let priority = context.scheduler.choose_request_priority(self.priority);
@@ -137,6 +149,7 @@ impl Sources {
             PeerReply::Refused(error) => self.remove_source(context, index, error.to_string()),
             _ => {
                 self.sources[index].requests.remove(&reply.id);
+                self.sources[index].is_stalled = false;
                 self.replies.push_back(reply);
             }
         }
@@ -151,11 +164,29 @@ impl Sources {
     }
 
     fn remove_source(&mut self, context: &mut Context<impl Store>, index: usize, reason: String) {
-        for (id, body) in self.sources.remove(index).requests {
-            self.route_request(context, id, body, &[]);
+        for (id, request) in self.sources.remove(index).requests {
+            self.route_request(context, id, request.body, &[]);
         }
         if self.sources.is_empty() {
             self.failure = Some(reason);
+        }
+    }
+
+    /// Moves each request of a stalled source to one that is neither stalled nor avoided, if any is.
+    fn reroute_stalled_requests(&mut self, context: &mut Context<impl Store>) {
+        for source in self.sources.iter_mut().filter(|source| !source.requests.is_empty()) {
+            source.is_stalled |= context.get_time() >= source.last_activity + URGENT_STALL_TIMEOUT;
+        }
+        let responsive = self.sources.iter().filter(|source| !source.is_stalled);
+        let responsive_nodes: Vec<_> = responsive.map(|it| it.address.node.clone()).collect();
+        let is_movable = |_: &u64, request: &mut PendingRequest| {
+            responsive_nodes.iter().any(|node| !request.avoided_nodes.contains(node))
+        };
+        let stalled = self.sources.iter_mut().filter(|source| source.is_stalled);
+        let requests: Vec<_> =
+            stalled.flat_map(|source| source.requests.extract_if(.., is_movable)).collect();
+        for (id, request) in requests {
+            self.route_request(context, id, request.body, &request.avoided_nodes);
         }
     }
 
@@ -167,6 +198,9 @@ impl Sources {
         };
         if let Some(index) = self.sources.iter().position(is_silent) {
             self.remove_source(context, index, format!("no progress for {timeout:?}"));
+        }
+        if self.priority == Priority::Urgent {
+            self.reroute_stalled_requests(context);
         }
         self.failure.take().map_or(Ok(()), |reason| Err(NodeError::SourceFailed(reason)))
     }
