@@ -60,6 +60,7 @@ impl Simulation {
             self.cluster.get_oracle_mut(volume).record_block_fault(node, ALL_BLOCKS);
         }
         self.machines[node].damaged_files.insert(file);
+        self.machines[node].has_unrecovered_damage = true;
     }
 
     fn list_affected_volumes(&self, file: FileId) -> Range<VolumeIndex> {

@@ -64,6 +64,8 @@ pub(super) struct Machine {
     pub has_foreign_data: bool,
     /// The damage of these counts as a data loss when the process ends.
     pub damaged_files: BTreeSet<FileId>,
+    /// A fault has damaged a file since the last start, so a recovery may have to allocate space.
+    pub has_unrecovered_damage: bool,
     /// The pending disk operations that have a step to complete them.
     scheduled_operation_count: usize,
     /// A delivery is parked until the node accepts requests again.
@@ -81,6 +83,7 @@ impl Machine {
             delay: NodeDelay::default(),
             has_foreign_data: false,
             damaged_files: BTreeSet::new(),
+            has_unrecovered_damage: false,
             scheduled_operation_count: 0,
             has_backpressure: false,
         }
@@ -101,6 +104,15 @@ impl Machine {
         self.disk.get_reserve_bytes() == 0
             && matches!(error, OpenError::Disk { operation, error: DiskError::NoSpace }
                 if *operation == format!("write to {}", FileId::Index))
+    }
+
+    /// Returns whether `error` is a lack of space to replace a damaged file, after a fault has taken
+    /// the whole reserve file.
+    fn lacks_space_for_damaged_files(&self, error: &OpenError) -> bool {
+        self.has_unrecovered_damage
+            && self.has_lost_reserve
+            && self.disk.get_reserve_bytes() == 0
+            && matches!(error, OpenError::Disk { error: DiskError::NoSpace, .. })
     }
 
     pub fn complete_operation(&mut self) {
@@ -182,7 +194,7 @@ impl Simulation {
         let mut engine =
             match open_engine(&mut machine.disk, node, &self.storage_config, self.rng.u128(..)) {
                 Ok((engine, report)) => {
-                    machine.is_disk_new = false;
+                    (machine.is_disk_new, machine.has_unrecovered_damage) = (false, false);
                     self.trace
                         .record_line(self.cluster.now, format_args!("node {node}: {report:?}"));
                     engine
@@ -191,6 +203,7 @@ impl Simulation {
                     let is_explained = is_full
                         || lacks_space
                         || lacks_file_space
+                        || machine.lacks_space_for_damaged_files(&error)
                         || (is_index_lost && machine.lacks_index_space(&error));
                     ensure!(is_explained, LostDurableState, "node {node} does not start: {error}");
                     self.trace.record_line(self.cluster.now, format_args!("node {node}: {error}"));

@@ -4,9 +4,10 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use mirrorvol_core::{
+    coordinator::IoError,
     id::Name,
     lineage::Member,
-    record::{Assignment, REPLICA_COUNT},
+    record::{Assignment, REPLICA_COUNT, ReplicaState},
 };
 
 use super::{Run, profile::COLD_BLOCK};
@@ -62,16 +63,24 @@ impl Run {
         }
 
         let deadline = self.simulation.get_time() + SERVICE_TIMEOUT;
-        while self.is_service_expected(volume, &nodes, &full_nodes) {
+        let mut retained_nodes = full_nodes.clone();
+        while self.is_service_expected(volume, &nodes, &retained_nodes) {
             self.connect_clients(volume)?;
-            if self.try_requests(volume)? {
+            let Err(error) = self.try_requests(volume)? else {
                 self.simulation.coverage.count_state(match nodes.len() {
                     1 => "service: with one faulty node",
                     _ => "service: with two faulty nodes",
                 });
                 break;
-            }
+            };
             let record = self.simulation.cluster.get_record(volume);
+            // A write that a full member refuses reaches no other member, so it ejects none.
+            let replicas = record.report.replicas.iter();
+            let in_sync = replicas.filter(|entry| entry.state == ReplicaState::InSync);
+            let in_sync = BTreeSet::from_iter(in_sync.map(|entry| get_node_index(&entry.node)));
+            if matches!(error, Some(IoError::NoSpace)) && !in_sync.is_disjoint(&full_nodes) {
+                retained_nodes.extend(in_sync);
+            }
             ensure!(
                 self.simulation.get_time() < deadline,
                 Unavailable,
@@ -96,11 +105,12 @@ impl Run {
     }
 
     /// Returns whether the other nodes can prove a replica current, and can form a generation.
+    /// The faults of `retained_nodes` do not remove them from the head.
     fn is_service_expected(
         &self,
         volume: VolumeIndex,
         faulty_nodes: &BTreeSet<NodeIndex>,
-        full_nodes: &BTreeSet<NodeIndex>,
+        retained_nodes: &BTreeSet<NodeIndex>,
     ) -> bool {
         let cluster = &self.simulation.cluster;
         let (oracle, record) = (cluster.get_oracle(volume), cluster.get_record(volume));
@@ -122,7 +132,7 @@ impl Run {
             .filter(is_staying_member)
             .map(|entry| get_node_index(&entry.node));
         let is_retiring_surplus =
-            staying.filter(|node| is_working(node) || full_nodes.contains(node)).count()
+            staying.filter(|node| is_working(node) || retained_nodes.contains(node)).count()
                 >= REPLICA_COUNT;
         let usable =
             record.assignments.iter().filter(|it| !(it.is_retiring && is_retiring_surplus));
@@ -143,22 +153,22 @@ impl Run {
             && !self.is_metadata_outdated(volume)
     }
 
-    /// Returns whether the present gateway serves a write and then a read.
-    fn try_requests(&mut self, volume: VolumeIndex) -> CheckResult<bool> {
+    /// Sends a write and then a read to the present gateway. `Err(None)` means that it has no reply.
+    fn try_requests(&mut self, volume: VolumeIndex) -> CheckResult<Result<(), Option<IoError>>> {
         let block = self.simulation.cluster.get_oracle(volume).get_layout().get_block(0);
         for kind in [OperationKind::Write, OperationKind::Read] {
             let gateway = self.find_live_gateway(volume);
             let Some(host) = gateway.filter(|&host| !self.simulation.cluster.is_releasing(host))
             else {
-                return Ok(false);
+                return Ok(Err(None));
             };
             let result =
                 self.simulation.execute_operation(host, Operation::from_block(kind, block))?;
             self.handle_notifications();
             if !matches!(result, Some(Ok(_))) {
-                return Ok(false);
+                return Ok(Err(result.and_then(Result::err)));
             }
         }
-        Ok(true)
+        Ok(Ok(()))
     }
 }
