@@ -11,6 +11,7 @@ pub mod continuity;
 pub mod coordinator;
 pub mod digest;
 pub mod discarded_writes;
+pub mod ended_owner;
 pub mod id;
 pub mod index_set;
 pub mod lineage;

@@ -106,6 +106,7 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
     let scope = ExportScope::AllVolumes(Arc::default());
     let mut services = JoinSet::new();
     services.spawn(gateway.owners.report_volume_loads(&mut registry));
+    services.spawn(gateway.owners.clone().release_ended_owners());
     services.spawn(follow_snapshot_attachments(gateway.clone(), gateway.initial_reads.token()));
     services.spawn(collect_exited_clients(gateway.clone()));
     services.spawn(follow_index(gateway.clone()));

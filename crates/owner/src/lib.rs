@@ -5,6 +5,7 @@
 
 mod client;
 mod driver;
+mod ended_owners;
 mod events;
 mod metrics;
 mod pool;

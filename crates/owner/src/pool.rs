@@ -13,7 +13,7 @@ use mirrorvol_wire::{
 };
 
 use crate::{
-    OwnedVolume, OwnerIdentity, OwnerProcess, VolumeClients,
+    OwnedVolume, OwnerIdentity, OwnerProcess, VolumeClients, VolumeStatus,
     driver::{Driver, Drivers},
     metrics::RequestMeter,
 };
@@ -98,8 +98,11 @@ impl OwnerPool {
         driver.apply_input(|_, _| {});
         let (pool, volume) = (self.0.clone(), OwnedVolume(driver.clone()));
         tokio::spawn(async move {
+            let status = OwnedVolume(driver.clone()).watch_status();
             driver.run_until_closed().await;
             pool.drivers.write().remove(&id);
+            let VolumeStatus { record, close_reason, .. } = status.borrow().clone();
+            pool.process.ended_owners.lock().record_close(&record.name, close_reason.as_ref());
             pool.process.metrics.owned_volumes.dec();
         });
         volume

@@ -16,6 +16,7 @@ use prometheus_client::registry::Registry;
 
 use crate::{
     driver::{Driver, Drivers},
+    ended_owners::EndedOwners,
     events::EventReporter,
     metrics::Metrics,
     slow_nodes::SlowNodes,
@@ -35,6 +36,7 @@ pub struct OwnerProcess {
     pub(crate) config: CoordinatorConfig,
     /// One entry for each pool.
     pub(crate) drivers: Mutex<Vec<Weak<Drivers>>>,
+    pub(crate) ended_owners: Mutex<EndedOwners>,
     pub(crate) metadata: Client,
     pub(crate) metrics: Metrics,
     pub(crate) events: EventReporter,
@@ -59,6 +61,7 @@ impl OwnerProcess {
             identity,
             config,
             drivers: Mutex::default(),
+            ended_owners: Mutex::default(),
             metadata,
             start_time: Instant::now(),
         })

@@ -138,7 +138,13 @@ fn needs_owner(view: &View, assessment: &Assessment) -> bool {
         matches!(state, ReplicaState::Behind | ReplicaState::Unproven)
     });
     let mut members = record.head.iter().flat_map(|head| &head.members);
+    let is_awaited_node_live = matches!(
+        &record.report.availability,
+        Availability::Unavailable { waiting_for }
+            if waiting_for.iter().any(|node| view.find_live_process(node).is_some())
+    );
     record.owner.is_some()
+        || is_awaited_node_live
         || is_any_live
             && (!record.is_sealed()
                 || !view.continuity.covers_record(record)
@@ -241,6 +247,18 @@ mod tests {
         let mut scheduler = OwnershipScheduler::new(Incarnation(1));
         // At 0, 1, 3 and 7 s.
         assert_eq!(count_attempts(&mut fleet, &mut scheduler, 10), 4);
+    }
+
+    /// An owner released the sealed volume before any node had answered.
+    #[test]
+    fn sealed_volume_is_acquired_if_its_report_waits_for_a_live_node() {
+        let mut fleet = Fleet::with_one_volume(3, 1);
+        let mut scheduler = OwnershipScheduler::new(Incarnation(1));
+        assert_eq!(count_attempts(&mut fleet, &mut scheduler, 1), 0);
+        let record = fleet.edit_record();
+        let waiting_for = vec![record.assignments[0].node.clone()];
+        record.report.availability = Availability::Unavailable { waiting_for };
+        assert_eq!(count_attempts(&mut fleet, &mut scheduler, 1), 1);
     }
 
     #[test]

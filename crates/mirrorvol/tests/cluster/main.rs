@@ -17,6 +17,7 @@ mod crashes;
 mod creation;
 mod disk_faults;
 mod divergence;
+mod ended_owners;
 mod etcd_usage;
 mod field_scenarios;
 mod fleet;

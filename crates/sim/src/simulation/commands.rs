@@ -4,14 +4,15 @@ use std::time::Duration;
 
 use mirrorvol_core::{
     coordinator::{IoError, IoReply, RequestId},
+    ended_owner::build_release,
     lineage::WriteQuorum,
-    record::VolumeRecord,
+    record::{Owner, OwnerKind, VolumeRecord},
 };
 
 use super::Simulation;
 use crate::{
     cluster::{Notification, Process},
-    naming::{HostIndex, NodeIndex, VolumeIndex},
+    naming::{HostIndex, NodeIndex, VolumeIndex, get_host_name},
     oracle::Operation,
     trace::describe_record,
     violation::CheckResult,
@@ -42,6 +43,26 @@ impl Simulation {
     pub fn release_owner(&mut self, host: HostIndex) -> CheckResult {
         self.trace.record_line(self.cluster.now, format_args!("host{host} releases"));
         self.cluster.release_owner(host)
+    }
+
+    /// Runs the gateways' periodic check for a record that names one of their ended owners.
+    pub fn release_ended_owner(&mut self, volume: VolumeIndex) -> CheckResult {
+        let cluster = &self.cluster;
+        let has_ended = |owner: &Owner| {
+            cluster.find_owner(volume).is_none()
+                && cluster.list_hosts(volume, OwnerKind::Gateway).into_iter().any(|host| {
+                    owner.name == get_host_name(host)
+                        && (owner.kind, owner.incarnation) == cluster.get_host_identity(host)
+                        && self.reaches_metadata(Process::Host(host))
+                })
+        };
+        match build_release(cluster.get_record(volume), has_ended) {
+            Some(released) if !cluster.is_marked_outdated && !cluster.is_metadata_full => self
+                .update_record(volume, "release ended owner", |record| {
+                    *record = VolumeRecord { version: record.version, ..released };
+                }),
+            _ => Ok(()),
+        }
     }
 
     pub fn update_record(

@@ -3,7 +3,7 @@
 use mirrorvol_core::block::BLOCK_BYTES;
 use mirrorvol_sim::{cluster::Process, content::Stamp};
 
-use crate::script::{A, B, BLOCKS, C, D, SECOND, Script};
+use crate::script::{A, B, BLOCKS, C, D, SECOND, Script, expect_no_violation};
 
 #[test]
 fn replica_that_missed_a_resize_grows_and_reads_zeros() {
@@ -63,4 +63,24 @@ fn owner_of_a_deleted_volume_ends_when_it_reaches_the_metadata_store() {
     script.reconnect_host(script.host, &[Process::Metadata]);
     assert!(!script.wait_for_acknowledgement(id));
     assert_eq!(script.get_count("owner: volume deleted"), 1);
+}
+
+#[test]
+fn gateway_releases_a_restored_record_only_if_its_owner_has_ended() {
+    let mut script = Script::start(1);
+    let stamp = script.write_block(BLOCKS[0]);
+    let backup = script.simulation.cluster.read_record(0);
+    expect_no_violation(script.simulation.release_ended_owner(0));
+    assert_eq!(*script.get_record(), backup.record);
+
+    script.release_writer();
+    script.wait_until("the owner's end", |it| {
+        it.simulation.cluster.get_coordinator(it.host).is_none()
+    });
+    script.simulation.cluster.restore_record(0, backup.clone());
+    expect_no_violation(script.simulation.release_ended_owner(0));
+    let record = script.get_record();
+    assert_eq!((&record.owner, record.floor), (&None, backup.record.floor));
+    script.attach_writer();
+    assert_eq!(script.read_block(BLOCKS[0]), Some(stamp));
 }
