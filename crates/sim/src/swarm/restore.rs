@@ -220,7 +220,21 @@ impl Run {
         let lacks_confirmation = !cluster.continuity.covers_record(record)
             && !has_all_members
             && lost_count >= record.min_write_replicas.min(2).min(node_count - 1).max(1);
-        lacks_proof || lacks_confirmation
+        // Every intact member has restarted, and may have been rolled back from the position of a
+        // damaged one, whose writes a resync has dropped.
+        let get_replica =
+            |member: &&Member| cluster.get_replica(get_node_index(&member.node), volume);
+        let intact_sequence =
+            intact_members.iter().filter_map(get_replica).map(|it| it.summary.sequence).max();
+        let lacks_later_writes = !record.is_sealed()
+            && !intact_members.iter().any(|member| cluster.is_member_running(member))
+            && lost_members.iter().filter_map(get_replica).any(|it| {
+                it.summary.is_damaged
+                    && it.summary.lineage.get_last_id() == head.id
+                    && Some(it.summary.sequence) > intact_sequence
+                    && it.retained_writes.is_empty()
+            });
+        lacks_proof || lacks_confirmation || lacks_later_writes
     }
 
     /// Returns whether the only trace of the floor's write is in an unfinished copy of a history
@@ -229,13 +243,15 @@ impl Run {
         let cluster = &self.simulation.cluster;
         let (record, oracle) = (cluster.get_record(volume), cluster.get_oracle(volume));
         let Some(floor) = record.get_head_floor() else { return false };
-        let mut summaries = (record.assignments.iter())
+        let summaries = (record.assignments.iter())
             .filter_map(|it| cluster.get_replica(get_node_index(&it.node), volume))
             .map(|replica| &replica.summary);
         oracle.is_restored()
             && (oracle.has_reached_limit() || record.last_forced_epoch > 0)
             && summaries.clone().any(|it| it.stream_acked_sequence == floor.position.sequence)
-            && summaries.all(|it| !it.is_intact() || it.sequence < floor.position.sequence)
+            && summaries
+                .filter(|it| it.is_intact() && it.lineage.get_last_id() == record.get_head_id())
+                .all(|it| it.sequence < floor.position.sequence)
     }
 
     /// With `accepts_blank_members`, the operator gives up whatever the running nodes have lost, and
@@ -268,12 +284,16 @@ impl Run {
         self.apply_rebuild(steps)
     }
 
-    /// Returns the intact members of the last commit of the volume `name`, and then all nodes.
+    /// Returns the members of the last commit of the volume `name`, intact ones first, then all nodes.
     fn rank_nodes(&self, name: &Name) -> Vec<Name> {
         let cluster = &self.simulation.cluster;
         let volumes = cluster.list_existing_volumes().into_iter();
         let members = (volumes.filter(|&volume| cluster.get_record(volume).name == *name))
-            .flat_map(|volume| cluster.get_oracle(volume).iterate_intact_members());
+            .flat_map(|volume| {
+                let oracle = cluster.get_oracle(volume);
+                let members = oracle.get_record().head.iter().flat_map(|head| &head.members);
+                oracle.iterate_intact_members().chain(members.map(|it| get_node_index(&it.node)))
+            });
         members.chain(0..cluster.get_node_count()).map(get_node_name).collect()
     }
 
