@@ -46,7 +46,7 @@ Each has a scenario in `snapshot_restoration_scenarios.rs`.
 | --- | --- |
 | The second pass began with the resync, failed twice on the unreadable pool, and discarded its blocks | It skips a block only after an attempt with all replicas present and verified |
 | Without space, an attempt ran every 22 ms, with two etcd writes each | The pause doubles up to 2 s |
-| With one full member, the restoration blocked the resync that would have given the guest space | The blocks are deferred if that resync provides enough replicas with space. Otherwise the durable copy stays |
+| With one full member, the restoration blocked the resync that would have given the guest space | The blocks are deferred if that resync provides enough replicas with space, which requires space on its target. Otherwise the durable copy stays |
 | A read-only owner with deferred blocks counted as settled, which lets a controller release it | It has work |
 | A source without a readable directory gave an empty plan | The plan then uses the replica's directory |
 | A paused replica replayed the overwrite of a block that only it could read | The read that times out ends its session, so it returns through the check. That includes a required replica: seeds 5012842, 5051366 and 5007472 lost a block to one corrupt copy and one hung disk. The read then waits until the volume is writable again, which the write would have needed anyway |

@@ -262,6 +262,21 @@ fn restoration_without_space_does_not_delay_the_resync_that_replaces_a_full_memb
 }
 
 #[test]
+fn full_replica_keeps_the_last_copy_while_a_member_is_full() {
+    for available_bytes in [0, 1 << 20] {
+        let mut script = Script::start_with_lost_entry();
+        script.set_available_bytes(&[B], 0);
+        script.inject_fault(Fault::SetAvailableBytes(C, available_bytes));
+        script.start_nodes(&[C]);
+        script.run_for(10 * SECOND);
+        script.crash_writer();
+        script.set_available_bytes(&[B, C], DISK_BYTES);
+        script.attach_writer();
+        script.assert_snapshots_are_whole();
+    }
+}
+
+#[test]
 fn saved_block_is_restored_although_no_source_can_read_the_directory() {
     let mut script = Script::start_with_outdated_replica();
     let [directory, copy] = script.get_area().get_directory_blocks();

@@ -214,7 +214,9 @@ impl Restorer {
                         && match copier.get_restoration_failure() {
                             Some(Exhaustion::Unreadable) => true,
                             Some(Exhaustion::Full) => {
-                                !self.is_second_pass && can_resync_provide_space(io.volume)
+                                !self.is_second_pass
+                                    && !io.volume.sessions[replica_index?].is_space_low
+                                    && can_resync_provide_space(io.volume)
                             }
                             None => false,
                         };
