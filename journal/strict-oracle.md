@@ -66,6 +66,15 @@ By reading: the deletion of a member's replica counted as an injected fault, so 
 | Two rolled-back members were proven 0.1 ms before a running target answered with a higher floor, and old data was read | A proof that is not exact waits `takeover_timeout` for every reachable replica |
 | A quarantined replica could change any block of the snapshot area during its promotion | Only the directory's two blocks |
 
+## Later seeds
+
+| seeds | cause | change |
+| --- | --- | --- |
+| 6426320, 8227456, 6269009, 7425935 | Two members lost only unacknowledged writes. The reset made the adopted position acknowledged, although the intact third member had never reached it | No exemption if every member stores each write, and an intact one is not past the adopted position |
+| 6102865 | A promotion's only member was wiped, and the oracle was reset to the restored head. It still compared a resync target with the lost head | It compares with the head of the reset, until the next commit |
+| 6284053, 6451730 | **Product.** An owner that a restore had erased quarantined a promoted replica, or resynced one with a prepared promotion. The rebuild then reverted the promotion | Both wait for a confirmed record. An owner that does not reach etcd knows of no gap, and still does them |
+| 6276132, 6289406 | **Product.** A restored record showed a member of the lost head as surplus, and the controller unassigned it | It removes surplus replicas only from a confirmed record |
+
 ## What is still wide
 
 - A timeout needs no fault. `Unavailable` and `NoConvergence` check liveness only at the end of a run.

@@ -89,7 +89,15 @@ pub fn can_resync_provide_space(volume: &OwnedVolume) -> bool {
 pub fn is_resync_possible(volume: &OwnedVolume, session: &Session) -> bool {
     session.get_open().is_some_and(|open| !open.is_full && volume.is_outdated(open))
         && !volume.is_surplus(session)
+        && !may_hold_unknown_promotion(volume, session)
         && list_sources(volume).next().is_some()
+}
+
+/// A resync removes a prepared entry. Only a confirmed record shows that a forced one, which needs
+/// no fence on the head's members, is not committed.
+fn may_hold_unknown_promotion(volume: &OwnedVolume, session: &Session) -> bool {
+    let prepared = session.get_open().and_then(|open| open.summary.prepared.as_ref());
+    prepared.is_some_and(|entry| entry.is_forced()) && !volume.record.is_confirmed()
 }
 
 /// Returns whether the replica may hold a snapshot whole, which its resync would overwrite.

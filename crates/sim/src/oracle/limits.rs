@@ -27,6 +27,8 @@ pub(super) struct Adoption {
     time: Instant,
     head: GenerationId,
     epoch: u64,
+    /// The newest committed head at that time.
+    replaced_head: GenerationId,
 }
 
 /// What one owner has been told.
@@ -188,6 +190,7 @@ impl Oracle {
         knowledge.restore_former_answers(position);
         knowledge.is_exempt = if head == self.record.get_head_id() {
             self.history.has_later_position(position)
+                && !self.excludes_later_acknowledgement(position)
                 && self.is_rollback_untraceable(knowledge, has_waited)
         } else {
             head == stored_head
@@ -197,7 +200,8 @@ impl Oracle {
             self.reset_to_position(position, record.epoch);
         }
         let time = self.advance_clock();
-        knowledge.adoption = Some(Adoption { time, head, epoch: record.epoch });
+        let replaced_head = self.record.get_head_id();
+        knowledge.adoption = Some(Adoption { time, head, epoch: record.epoch, replaced_head });
         knowledge.answers.clear();
         knowledge.streams.clear();
     }
@@ -210,10 +214,17 @@ impl Oracle {
             || self.is_affected_by_restore(resync_epoch)
     }
 
+    /// Returns the head of the last reset, if the owner of `epoch` adopted it and has committed no other.
+    pub(super) fn find_reset_head(&self, epoch: u64) -> Option<GenerationId> {
+        let reset = self.resets.last().filter(|reset| reset.epoch == epoch)?;
+        (reset.replaced_head == self.record.get_head_id()).then_some(reset.head)
+    }
+
     /// Makes `position` the last acknowledged one, on behalf of the owner of `epoch`.
     pub(super) fn reset_to_position(&mut self, position: Position, epoch: u64) {
         let time = self.advance_clock();
-        self.resets.push(Adoption { time, head: position.generation, epoch });
+        let replaced_head = self.record.get_head_id();
+        self.resets.push(Adoption { time, head: position.generation, epoch, replaced_head });
         let blank_image = self.layout.create_image();
         let image = self.history.get_image(position).unwrap_or(&blank_image);
         let later_images = self.history.list_later_images(position, self.record.get_head_id());

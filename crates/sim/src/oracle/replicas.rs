@@ -302,12 +302,15 @@ impl Oracle {
         target: &ReplicaSnapshot,
         action: &str,
     ) -> CheckResult {
+        // An exempt owner serves an older head, which replaces the lost one only at its first commit.
+        let reset_head = self.find_reset_head(target.replica.fence.epoch);
+        let head = reset_head.unwrap_or(self.record.get_head_id());
         for (index, &stamp) in target.image.iter().enumerate() {
             ensure!(
                 !self.acknowledged_writes.contains(&stamp)
                     || self.saved_writes.contains(&stamp)
                     || self.nodes[node].replica.discarded_writes.contains(&stamp)
-                    || self.history.contains_stamp(self.record.get_head_id(), index, stamp),
+                    || self.history.contains_stamp(head, index, stamp),
                 SilentDiscard,
                 "{action} of node {node} discards {stamp:?} in {}",
                 self.layout.describe_sector(index)
@@ -359,6 +362,19 @@ impl Oracle {
             reasons.join("; ")
         );
         Ok(())
+    }
+
+    /// Returns whether an intact member shows that no write after `position` was acknowledged.
+    pub(super) fn excludes_later_acknowledgement(&self, position: Position) -> bool {
+        let members = self.iterate_intact_members();
+        let mut snapshots = members.filter_map(|node| self.nodes[node].replica.durable.as_ref());
+        !self.record.has_majority_head()
+            && snapshots.any(|snapshot| {
+                let stored = snapshot.get_position(position.generation);
+                snapshot.replica.summary.resync_epoch.is_none()
+                    && stored.generation == position.generation
+                    && stored.sequence <= position.sequence
+            })
     }
 
     /// Returns whether enough members of the head are intact for a proof without an operator.

@@ -7,6 +7,7 @@ use mirrorvol_core::{
 use mirrorvol_policy::assessment::is_marked_outdated;
 use mirrorvol_sim::{
     cluster::{Channel, Message, Process},
+    naming::get_node_name,
     simulation::Fault,
 };
 
@@ -489,4 +490,37 @@ fn erased_owner_does_not_quarantine_a_promoted_replica() {
     let script = promote_beside_an_erased_owner(true);
     assert_eq!(script.get_summary(C).lineage.get_last(), script.get_record().head.as_ref());
     assert!(!script.get_summary(C).is_quarantined);
+}
+
+#[test]
+fn erased_owner_does_not_resync_a_replica_with_a_prepared_promotion() {
+    let script = promote_beside_an_erased_owner(false);
+    assert_eq!(script.get_summary(C).prepared, script.get_record().head);
+    assert_eq!(script.get_summary(C).resync_epoch, None);
+}
+
+/// The promotion's only member is wiped, so the restored head is served again. D shares its write.
+#[test]
+fn resync_from_a_restored_head_discards_none_of_its_writes() {
+    let mut script = Script::start_with(1, 2, 4);
+    script.cut_power(&[C]);
+    let stamp = script.write_block(BLOCKS[0]);
+    script.assign_node(D);
+    script.wait_until_in_sync(&[A, B, D]);
+    script.cut_power(&[D]);
+    script.write_block(BLOCKS[1]);
+    script.release_writer();
+    let mut backup = script.simulation.cluster.read_record(0);
+    script.cut_power(&[A, B]);
+    script.start_nodes(&[C]);
+    script.force_promote(C);
+    script.crash_writer();
+    script.inject_fault(Fault::WipeDisk(C));
+    // With B absent, no generation can be committed before the resync of D.
+    script.start_nodes(&[A, D]);
+    backup.record.assignments.retain(|assignment| assignment.node != get_node_name(C));
+    script.simulation.cluster.restore_record(0, backup);
+    script.attach_writer();
+    script.wait_until_in_sync(&[A, D]);
+    assert_eq!(script.read_block(BLOCKS[0]), Some(stamp));
 }

@@ -279,3 +279,23 @@ fn unacknowledged_streamed_writes_cause_no_quarantine() {
         assert_eq!(count_saves_of_unacknowledged_write(script, stopped_nodes), expected_count);
     }
 }
+
+/// C has stored neither write, so the rollback of the second one loses nothing.
+#[test]
+fn rollback_of_unacknowledged_writes_grants_no_exemption() {
+    let mut script = Script::start_with(1, 3, 3);
+    script.wait_until("the activation", |script| script.get_summary(C).prepared.is_none());
+    script.hold_writes([(C, 0)]);
+    let id = script.submit_write(BLOCKS[0]);
+    script.run_for(ANNOUNCEMENT_TIME);
+    [A, B].into_iter().for_each(|node| script.inject_fault(Fault::BackUpDisk(node)));
+    script.submit_write(BLOCKS[1]);
+    script.run_for(ANNOUNCEMENT_TIME);
+    script.abandon_writer();
+    script.cut_power(&[C]);
+    [A, B].into_iter().for_each(|node| script.restart_from_backup(node));
+    script.attach_writer();
+    script.run_for(10 * SECOND);
+    assert_eq!(script.read_block(BLOCKS[0]), Some(Stamp::from_request(id)));
+    assert!(!script.simulation.cluster.get_oracle(0).has_reached_limit());
+}
