@@ -61,9 +61,7 @@ impl Run {
             }
             self.wait_until_healthy(volume, true)?;
             if self.simulation.cluster.get_oracle(volume).has_corruption() {
-                self.wait_until_applied()?;
-                self.simulation.request_scrub(volume)?;
-                self.wait_until_healthy(volume, true)?;
+                self.scrub_members(volume)?;
             }
             self.check_service(volume)?;
             if self.simulation.cluster.get_record(volume).volume.snapshot_area.is_some() {
@@ -89,6 +87,21 @@ impl Run {
             }
         }
         Ok(Outcome::Converged)
+    }
+
+    /// A scrub skips a member while that is ejected as slow, so it is repeated until it has read all.
+    fn scrub_members(&mut self, volume: VolumeIndex) -> CheckResult {
+        let deadline = self.simulation.get_time() + CONVERGENCE_TIMEOUT;
+        loop {
+            self.wait_until_applied()?;
+            self.simulation.request_scrub(volume)?;
+            self.wait_until_healthy(volume, true)?;
+            let scrub = &self.simulation.cluster.get_record(volume).last_scrub;
+            let is_complete = scrub.replica_count >= REPLICA_COUNT as u64;
+            if is_complete || self.simulation.get_time() >= deadline {
+                return self.check_condition(volume, is_complete, "no scrub reads all members");
+            }
+        }
     }
 
     fn detach_volume(&mut self, volume: VolumeIndex) -> CheckResult {

@@ -59,6 +59,10 @@ impl Run {
         let list = &self.simulation.cluster.get_record(volume).snapshots;
         for snapshot in &snapshots {
             ensure!(list.published.contains(snapshot), LastCopyRemoved, "{snapshot:?} is missing");
+            // The faults can make a promotion necessary, and the operator chooses any replica.
+            if self.simulation.cluster.get_oracle(volume).must_be_damaged(snapshot.id) {
+                continue;
+            }
             let lost = list.list_lost_extents(snapshot);
             ensure!(
                 lost.is_empty(),
