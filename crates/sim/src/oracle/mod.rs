@@ -253,7 +253,7 @@ impl Oracle {
             describe_record(record)
         );
         if record.report != previous.report {
-            self.check_report()?;
+            self.check_report(&previous)?;
         }
         Ok(())
     }
@@ -312,7 +312,7 @@ impl Oracle {
     }
 
     /// A report is about one incarnation, and says nothing once that has ended.
-    fn check_report(&self) -> CheckResult {
+    fn check_report(&self, previous: &VolumeRecord) -> CheckResult {
         for report in &self.record.report.replicas {
             let node = get_node_index(&report.node);
             let NodeModel { incarnation, lost_incarnation, .. } = self.nodes[node];
@@ -323,7 +323,16 @@ impl Oracle {
                 && self
                     .find_intact_snapshot(node)
                     .is_some_and(|it| it.replica.summary.resync_epoch == Some(self.record.epoch));
-            if report.state == ReplicaState::InSync && is_live && !is_overtaken {
+            // A restore lets a fenced owner write again. It repeats what the backup says about a node
+            // until that node tells it of the successor.
+            let is_fenced = (self.nodes[node].replica.get_latest())
+                .is_some_and(|it| it.replica.fence.epoch > self.record.epoch);
+            let is_repeated = previous.report.replicas.iter().any(|it| {
+                (&it.node, it.state, it.incarnation)
+                    == (&report.node, report.state, report.incarnation)
+            });
+            let is_from_backup = self.is_restored() && is_fenced && is_repeated;
+            if report.state == ReplicaState::InSync && is_live && !is_overtaken && !is_from_backup {
                 let is_member = self.record.head.is_none()
                     || self.iterate_members().any(|member| member.node == report.node);
                 ensure!(is_member, ContentMismatch, "node {node} is in sync, but not a member");
