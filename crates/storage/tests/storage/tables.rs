@@ -158,6 +158,10 @@ fn rewrite_with_the_cached_checksum_repairs_a_block_of_a_lost_page() {
     store.disk.restore_range(&old_disk, TABLE, PAGE..2 * PAGE);
     store.append_write(VOLUME, Extent::from_block(9), Content::Zeros { keep_allocated: false });
     store.may_lose_blocks = true;
+    // A full overlay starts the checkpoint, since an idle engine empties its cache first.
+    for block in REGION_BLOCKS..REGION_BLOCKS + store.config.overlay_bytes / PAGE {
+        store.write_blocks(VOLUME, block..block + 1);
+    }
     store.run_checkpoint();
     let expected: Vec<_> = FIRST_REGION.to_range().filter(|&block| block != 9).collect();
     assert_eq!(store.recover_copy().list_lost_checksums(VOLUME, FIRST_REGION), expected);
