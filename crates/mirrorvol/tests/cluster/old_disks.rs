@@ -2,6 +2,7 @@
 
 use std::{fs, path::Path};
 
+use mirrorvol_api::VolumeLineage;
 use mirrorvol_bench::verified_volume::VerifiedIoError;
 
 use crate::harness::{
@@ -11,6 +12,7 @@ use crate::harness::{
     scenario::{
         NODE_A, NODE_B, NODE_C, VOLUME, VOLUME_BYTES, assert_contains, build_content, get_region,
     },
+    wait_until,
 };
 
 /// Asserts that `node` alone either refuses the volume or returns every acknowledged write.
@@ -66,21 +68,34 @@ fn crash_all_except_etcd(cluster: &TestCluster) {
     cluster.start_processes(&["controller", "gateway"]);
 }
 
-/// Calls `crash`, and starts A, and C from a copy that lacks the last writes. B stays down.
-fn restart_with_old_copy(is_sealed: bool, crash: fn(&TestCluster)) -> TestCluster {
-    let (cluster, _disk, [backup]) = start_with_backups_inside_head([NODE_C], is_sealed);
-    crash(&cluster);
-    cluster.restore_data_dir(NODE_C, &backup);
+/// Starts A, and C from `backup`, which lacks the last writes. B stays down.
+fn start_with_old_copy(cluster: &TestCluster, backup: &str) {
+    cluster.restore_data_dir(NODE_C, backup);
     cluster.start_processes(&[NODE_C]);
     cluster.assert_unavailable();
     cluster.start_processes(&[NODE_A]);
-    cluster
+}
+
+/// Waits until the record's floor includes every write that a replica holds.
+fn wait_for_published_floor(cluster: &TestCluster) {
+    let client = cluster.connect_etcd();
+    wait_until("the floor includes the last write", || {
+        let lineage: VolumeLineage = cluster.query_json(&["volume", "lineage", VOLUME]).unwrap();
+        let stored = Disk::block_on(client.read_record(&VOLUME.parse().unwrap())).unwrap().unwrap();
+        let floor = stored.record.get_head_floor().map(|floor| floor.position.sequence);
+        let is_published = lineage.replicas.iter().all(|replica| {
+            replica.position.as_ref().is_some_and(|position| Some(position.sequence) <= floor)
+        });
+        if is_published { Ok(()) } else { Err((floor, lineage.replicas)) }
+    });
 }
 
 #[test]
 fn old_copy_from_inside_the_head_generation_is_not_trusted() {
     for is_sealed in [false, true] {
-        let cluster = restart_with_old_copy(is_sealed, crash_all_except_etcd);
+        let (cluster, _disk, [backup]) = start_with_backups_inside_head([NODE_C], is_sealed);
+        crash_all_except_etcd(&cluster);
+        start_with_old_copy(&cluster, &backup);
         cluster.attach(VOLUME).verify_writes();
         cluster.start_processes(&[NODE_B]);
         cluster.assert_recovery();
@@ -88,15 +103,30 @@ fn old_copy_from_inside_the_head_generation_is_not_trusted() {
 }
 
 #[test]
+fn old_copy_that_reaches_the_floor_is_not_trusted_after_an_etcd_restart() {
+    let cluster = TestCluster::start_without_ejections();
+    let disk = cluster.attach(VOLUME);
+    disk.write(0..4 * MIB);
+    cluster.wait_for_state(VOLUME, VolumeState::Healthy);
+    let backup = cluster.snapshot_data_dir(NODE_C);
+    // Without etcd, the owner cannot publish a floor that includes the next write.
+    cluster.kill(&["etcd"]);
+    disk.write(2 * MIB..6 * MIB);
+    cluster.crash_cluster();
+    start_with_old_copy(&cluster, &backup);
+    cluster.attach(VOLUME).verify_writes();
+    cluster.start_processes(&[NODE_B]);
+    cluster.assert_recovery();
+}
+
+#[test]
 fn old_copy_below_the_floor_does_not_confirm_the_record_after_an_etcd_restart() {
     for is_sealed in [false, true] {
-        let cluster = restart_with_old_copy(is_sealed, TestCluster::crash_cluster);
-        // Without a seal, C is below the record's floor only if a periodic update followed the copy.
-        if is_sealed {
-            cluster.assert_unavailable();
-        } else {
-            assert_no_stale_read(&cluster, NODE_A);
-        }
+        let (cluster, _disk, [backup]) = start_with_backups_inside_head([NODE_C], is_sealed);
+        wait_for_published_floor(&cluster);
+        cluster.crash_cluster();
+        start_with_old_copy(&cluster, &backup);
+        cluster.assert_unavailable();
         cluster.start_processes(&[NODE_B]);
         cluster.assert_recovery();
     }

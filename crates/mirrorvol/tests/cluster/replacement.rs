@@ -1,12 +1,12 @@
 //! The controller restores the redundancy that a quarantine, a failed disk or a shared rack took.
 
 use mirrorvol_faults::disk::{DiskFault, FaultyDisk};
+use mirrorvol_metadata::{Error, NodeRecord};
 
 use crate::{
     fleet::{VOLUME, list_nodes},
     harness::{
-        MIB, ReplicaState, TestCluster, Topology, VolumeState, VolumeStatus, get_replica,
-        rollback::NO_EJECTION,
+        Disk, MIB, ReplicaState, TestCluster, Topology, VolumeState, VolumeStatus, get_replica,
         scenario::{NODE_A, NODE_B, NODE_C, VOLUME_BYTES, assert_contains, assert_same_content},
     },
 };
@@ -68,6 +68,22 @@ fn quarantined_history_can_be_kept_after_its_replicas_were_replaced() {
 }
 
 impl TestCluster {
+    /// Sets the maintenance flag of `nodes`, so that their replacement delay never expires. Owners
+    /// still eject them. `node maintenance start` fails for a second member of one volume.
+    fn suspend_replacement(&self, nodes: &[&str]) {
+        let client = self.connect_etcd();
+        for node in nodes {
+            Disk::block_on(client.update_entry(
+                &node.parse().unwrap(),
+                |record: &mut NodeRecord| {
+                    record.is_in_maintenance = true;
+                    Ok::<(), Error>(())
+                },
+            ))
+            .unwrap();
+        }
+    }
+
     #[track_caller]
     fn wait_for_quarantine_with_spares(&self) -> VolumeStatus {
         self.wait_for_status(VOLUME, "has three replicas beside the retiring ones", |status| {
@@ -81,9 +97,7 @@ impl TestCluster {
 
 #[test]
 fn failed_disk_is_replaced_under_load_and_emptied_after_a_restart() {
-    // A node that stays slow for the short delay would be replaced too.
-    let settings =
-        [NO_EJECTION, SHORT_DELAYS[0], "node.disk_backend=thread-pool", "node.log_bytes=4MiB"];
+    let settings = [SHORT_DELAYS[0], "node.disk_backend=thread-pool", "node.log_bytes=4MiB"];
     let cluster = TestCluster::start_with_settings(TWO_PER_RACK, &settings);
     cluster.stop(&[NODE_A]);
     let faulty_disk = FaultyDisk::mount(cluster.get_process(NODE_A).get_data_dir());
@@ -91,6 +105,8 @@ fn failed_disk_is_replaced_under_load_and_emptied_after_a_restart() {
     cluster.start_processes(&[NODE_A]);
     cluster.wait_for_cluster("has all nodes", |it| it.racks.iter().all(|it| it.up_node_count == 2));
     create_volume_without_spares(&cluster, "2");
+    // On a loaded machine, B or C can stay slow for the short delay.
+    cluster.suspend_replacement(&[NODE_B, NODE_C]);
     cluster.start_processes(&SPARE_NODES);
 
     let load = cluster.start_load(&[VOLUME]);
