@@ -93,19 +93,22 @@ fn fills_missing_rack(view: &View, record: &VolumeRecord, node: &Name) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use std::collections::BTreeMap;
+    use std::{collections::BTreeMap, time::Duration};
 
     use mirrorvol_core::{
         block::Extent,
         id::{Name, SnapshotId},
-        record::StoredRecord,
+        record::{Assignment, StoredRecord},
     };
 
     use super::*;
     use crate::{
+        assessment::is_head_member,
         collection::{Collection, Decision, start_collection},
         fixture::Fleet,
         lineage::Answer,
+        planner::Planner,
+        settings::Policy,
         verification::request_surplus_scrub,
     };
 
@@ -229,6 +232,35 @@ mod tests {
             let survey = Survey::new(fleet.get_record(), answers.clone());
             let surplus = survey.answers[&old_node].get_details().unwrap();
             assert_eq!(decide_disposal(&fleet.view, &survey, surplus), expected);
+        }
+    }
+
+    #[test]
+    fn surplus_scrub_from_before_a_rebuild_permits_no_deletion() {
+        let (mut fleet, old_node, answers) = replace_replica();
+        let record = fleet.edit_record();
+        record.required_scrub_request = record.last_scrub.request + 1;
+        assert!(are_members_verified(record, &old_node));
+        let survey = Survey::new(fleet.get_record(), answers);
+        let surplus = survey.answers[&old_node].get_details().unwrap();
+        assert_eq!(decide_disposal(&fleet.view, &survey, surplus), Disposal::Scrub);
+    }
+
+    /// An unassigned replica is a candidate for deletion.
+    #[test]
+    fn surplus_replica_is_unassigned_only_after_it_has_left_the_head() {
+        let (mut fleet, old_node, _) = replace_replica();
+        fleet.edit_record().assignments.push(Assignment::new(old_node.clone()));
+        fleet.settle_volumes();
+        fleet.edit_record().assignments[3].is_retiring = true;
+        assert!(is_head_member(fleet.get_record(), &old_node));
+        assert!(are_members_verified(fleet.get_record(), &old_node));
+        let mut planner = Planner::new(Policy::default(), 1, fleet.now);
+        for is_assignment_expected in [true, false] {
+            fleet.run_planner(&mut planner, Duration::from_secs(1));
+            let assignment = fleet.get_record().find_assignment(&old_node);
+            assert_eq!(assignment.is_some(), is_assignment_expected);
+            fleet.settle_volumes();
         }
     }
 
