@@ -45,7 +45,8 @@ Under a majority, an old A, a lagging C and a blank B look exactly like an intac
   owner with an older record (305021). The rebuild drops such a head if the operator gives up its members and the floor shows no write in it.
 - "All nodes but one" seemed to imply two. With two assigned nodes it let one replica confirm a record (restores seed 7095).
 - Every assigned node seemed a possible member of a later generation. But the controller assigns blank replacements during the wait of 6 s, and those then blocked
-  the confirmation for good: for two intact members, and for a survivor whose peers were removed. `Assignment::gap_term` now excludes them until the next confirmation.
+  the confirmation for good: for two intact members, and for a survivor whose peers were removed. `Assignment::gap_term` now excludes them until the next gap.
+  It first excluded them until the next confirmation, but a restore can undo a confirmation: two stale members then confirmed a backup whose replacement had since become a member.
   Delaying the replacement instead would have needed a takeover only to confirm an idle volume's record.
 - The test of absent nodes that no lineage names relied on the ranking. Its rolled-back nodes had started a second branch, so the operator now chooses there.
 

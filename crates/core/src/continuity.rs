@@ -194,7 +194,8 @@ impl<'a> NodeSurvey<'a> {
     }
 
     /// Returns `None` while a generation after the head may have acknowledged a write.
-    pub fn confirm_record(&self) -> Option<Confirmation> {
+    /// `first_term` is the first term after the last gap.
+    pub fn confirm_record(&self, first_term: Term) -> Option<Confirmation> {
         let record = self.record;
         let assigned = || record.assignments.iter().map(|assignment| &assignment.node);
         let have_all_answered = assigned().all(|node| self.histories.contains_key(node));
@@ -213,10 +214,10 @@ impl<'a> NodeSurvey<'a> {
         if uncertain_nodes.is_empty() || (has_all_members && have_all_answered) {
             return Some(Confirmation::Complete);
         }
-        // No owner has committed since these nodes were assigned, so they are no more likely to have
-        // held a later generation than any unassigned node.
+        // An assignment after the last gap adds no evidence of a later generation. An earlier one may
+        // be from a backup, after which the node became a member.
         for assignment in &record.assignments {
-            if assignment.gap_term.is_some_and(|term| term > record.confirmed_term)
+            if assignment.gap_term.is_some_and(|term| term >= first_term)
                 && continuing().all(|node| *node != assignment.node)
             {
                 uncertain_nodes.remove(&assignment.node);

@@ -233,7 +233,7 @@ fn can_confirm_record(view: &View, record: &VolumeRecord) -> bool {
         let is_lost = has_changed_disk(view, record, node);
         survey.add_history(node, if is_lost { NodeHistory::Lost } else { NodeHistory::Intact });
     }
-    survey.confirm_record().is_some()
+    survey.confirm_record(view.continuity.terms.first).is_some()
 }
 
 /// Returns whether the next owner can expect to prove one of the head's members current.

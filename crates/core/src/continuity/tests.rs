@@ -7,6 +7,8 @@ use crate::{
 };
 
 const NODES: [&str; 4] = ["a", "b", "c", "d"];
+/// The first term after the last gap.
+const FIRST_TERM: Term = Term { rebuilt_at_ms: 0, raft_term: 5 };
 
 fn build_range(first: u64, last: u64) -> TermRange {
     let build_term = |raft_term| Term { rebuilt_at_ms: 0, raft_term };
@@ -52,7 +54,7 @@ fn confirm_histories(record: &VolumeRecord, histories: &[NodeHistory]) -> Option
             survey.add_history(&assignment.node, history);
         }
     }
-    survey.confirm_record()
+    survey.confirm_record(FIRST_TERM)
 }
 
 fn build_summary(record: &VolumeRecord) -> ReplicaSummary {
@@ -92,10 +94,10 @@ fn record_from_before_a_gap_needs_its_nodes() {
 }
 
 #[test]
-fn node_assigned_after_the_last_confirmation_does_not_prevent_the_next() {
+fn only_a_node_assigned_after_the_last_gap_need_not_be_intact() {
     let mut record = build_record(2, 4);
     // The record was confirmed in term 3.
-    for (gap_raft_term, expected) in [(4, Some(Sufficient)), (3, None)] {
+    for (gap_raft_term, expected) in [(5, Some(Sufficient)), (4, None), (3, None)] {
         record.assignments[3].gap_term = Some(build_range(gap_raft_term, 9).first);
         for history in [Lost, Unknown] {
             assert_eq!(confirm_histories(&record, &[Intact, Intact, Unknown, history]), expected);
@@ -130,7 +132,7 @@ fn members_of_a_prepared_child_must_be_intact_too() {
         let summary = ReplicaSummary { prepared, ..build_summary(&record) };
         let mut survey = NodeSurvey::new(&record);
         head.members.iter().for_each(|member| survey.add_answer(&member.node, &summary));
-        assert_eq!(survey.confirm_record(), expected);
+        assert_eq!(survey.confirm_record(FIRST_TERM), expected);
     }
 }
 

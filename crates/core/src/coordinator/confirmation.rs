@@ -79,7 +79,7 @@ impl RecordConfirmation {
         // This owner's fence on the members is evidence that does not depend on the record.
         let has_fence = has_position && has_member_quorum(volume, |it| attempt.is_checked(it));
         let confirmation =
-            survey.confirm_record().or(has_fence.then_some(Confirmation::Sufficient));
+            survey.confirm_record(first_term).or(has_fence.then_some(Confirmation::Sufficient));
         if attempt.is_sufficient != confirmation.is_some() {
             (attempt.is_sufficient, attempt.verdict_time) = (confirmation.is_some(), now);
         }

@@ -16,6 +16,8 @@ mod preallocation_scenarios;
 mod protocol_scenarios;
 mod rebuild_scenarios;
 mod regression_scenarios;
+mod required_replica_scenarios;
+mod restored_record_scenarios;
 mod resync_scenarios;
 mod rollback_scenarios;
 mod script;

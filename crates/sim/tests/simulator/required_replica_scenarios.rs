@@ -1,0 +1,38 @@
+//! A member that the volume needs for writes, and that holds the last valid copy of a block.
+
+use mirrorvol_core::{block::Extent, message::OwnerRequest, record::ReplicaState};
+use mirrorvol_sim::simulation::{Corruption, Fault, Query};
+
+use crate::script::{A, B, C, SECOND, Script, get_owner_request};
+
+/// The owner repeats a failed read of several blocks for each block, so only the second ejection
+/// can make it store a lost entry.
+#[test]
+fn member_whose_disk_hangs_twice_keeps_the_last_copy_of_a_snapshot_block() {
+    let is_b_in_sync = |script: &Script| script.list_nodes(ReplicaState::InSync).contains(&B);
+    let mut script = Script::start_with_snapshot();
+    script.corrupt_copies(&[(A, 1)], Corruption::DataBit);
+    script.attach_writer();
+    script.wait_until_in_sync(&[A, B, C]);
+    script.inject_fault(Fault::WipeDisk(C));
+    script.wait_until_in_sync(&[A, B]);
+    script.inject_fault(Fault::SetDiskHung(B, true));
+    let id = script.submit_write(1);
+    script.wait_until("the first ejection", |script| !is_b_in_sync(script));
+
+    script.hold_messages(|channel, message| {
+        matches!(get_owner_request(channel, message, &[B]), Some(OwnerRequest::Read { .. }))
+    });
+    script.inject_fault(Fault::SetDiskHung(B, false));
+    script.wait_until("B is in sync", is_b_in_sync);
+    script.inject_fault(Fault::SetDiskHung(B, true));
+    script.release_messages();
+    script.wait_until("the second ejection", |script| !is_b_in_sync(script));
+    script.inject_fault(Fault::SetDiskHung(B, false));
+
+    assert!(script.wait_for_acknowledgement(id));
+    script.run_for(SECOND);
+    assert!(script.get_record().snapshots.lost_ranges.is_empty());
+    let query = Query::Read(script.get_snapshot(0), Extent::from_block(1));
+    assert_eq!(script.run_query(query, None), Ok(()));
+}

@@ -1,0 +1,73 @@
+//! Restored records that lack a resize, or whose replacement was assigned after a gap.
+
+use mirrorvol_core::record::Assignment;
+use mirrorvol_policy::assessment::is_marked_outdated;
+use mirrorvol_sim::{cluster::Process, content::SECTOR_BYTES, naming::get_node_name};
+
+use crate::script::{A, B, BLOCKS, C, D, SECOND, Script};
+
+/// Restarts the metadata store, and assigns D as the controller does before a confirmation.
+fn assign_replacement_after_gap(script: &mut Script) {
+    script.simulation.cluster.restart_metadata();
+    let gap_term = Some(script.simulation.cluster.continuity.terms.first);
+    let assignment = Assignment { gap_term, ..Assignment::new(get_node_name(D)) };
+    script.update_record(|record| record.assignments.push(assignment));
+}
+
+#[test]
+fn replacement_from_after_the_last_gap_does_not_block_two_members() {
+    let mut script = Script::start_with(1, 2, 4);
+    let stamp = script.write_block(BLOCKS[0]);
+    script.release_writer();
+    script.cut_power(&[C]);
+    assign_replacement_after_gap(&mut script);
+    script.attach_writer();
+    script.wait_until_in_sync(&[A, B, D]);
+    assert_eq!(script.read_block(BLOCKS[0]), Some(stamp));
+}
+
+/// The backup precedes the confirmation, after which C and D acknowledge a write without A and B.
+#[test]
+fn replacement_in_a_restored_record_counts_as_a_possible_member() {
+    let mut script = Script::start_with(1, 2, 4);
+    script.write_block(BLOCKS[0]);
+    script.cut_off_host(script.host, &[Process::Node(D)]);
+    assign_replacement_after_gap(&mut script);
+    let backup = script.simulation.cluster.read_record(0);
+    script.wait_until("the confirmation", |script| {
+        script.simulation.cluster.continuity.covers_record(script.get_record())
+    });
+    script.crash_writer();
+    script.cut_power(&[A, B]);
+    script.attach_writer();
+    script.wait_until_in_sync(&[C, D]);
+    script.write_block(BLOCKS[0]);
+    script.crash_writer();
+    script.cut_power(&[C, D]);
+
+    script.simulation.cluster.restore_record(0, backup);
+    script.start_nodes(&[A, B]);
+    script.attach_writer();
+    script.run_for(20 * SECOND);
+    script.assert_unavailable();
+}
+
+/// Both sizes end in the same block, so the replica's block count does not show the resize.
+#[test]
+fn takeover_from_a_record_without_a_resize_by_one_sector_is_refused() {
+    let mut script = Script::start(1);
+    let add_sector = |script: &mut Script| {
+        script.update_record(|record| record.volume.size_bytes += SECTOR_BYTES);
+        script.run_for(SECOND);
+        script.simulation.cluster.read_record(0)
+    };
+    let backup = add_sector(&mut script);
+    let resized = add_sector(&mut script).record.volume;
+    assert_eq!(resized.get_block_count(), backup.record.volume.get_block_count());
+    assert_eq!(script.get_replica(A).volume, resized);
+    script.crash_writer();
+    script.simulation.cluster.restore_record(0, backup);
+    script.attach_writer();
+    assert_eq!(script.read_block(BLOCKS[0]), None);
+    assert!(is_marked_outdated(script.get_record()));
+}
