@@ -104,3 +104,9 @@ A later run of `f25388b` had a second of 315 ms while it was healthy. Its three 
 
 The demo's former load, 2,000 requests/s on 6 nodes, kept the pacer at its minimum for 139 s with a p99 of 32 ms, and 12 ms afterwards. The 10 s before the failure had no
 checkpoint, so the baseline was probably learned too low. The pacer does not test whether yielding helps; a probe that pauses the resync for a second would tell. Not built.
+
+## The bound of twice the healthy p99 is removed again
+
+Restoring 0.1.0's pacer tests brought back two rules: the burst workload, and a p99 below twice the healthy one. The second contradicts the design, which uses
+the room below `latency_target` because a slow resync is a risk to the data. With it, the demo took 5.6, 15.0 and 7.5 s to full redundancy, alternating with
+3.4, 4.2 and 9.6 s at a8a0650. The host was contended in the later runs. The rule is gone and its test is that of a8a0650 again. The reset after a surge stays, with both burst workloads.

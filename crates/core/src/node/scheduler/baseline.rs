@@ -7,8 +7,6 @@ use std::time::Duration;
 
 /// The root mean square may rise by 20%.
 const PERMITTED_RATIO: f64 = 1.2 * 1.2;
-/// While there is room below the threshold it may rise by 60%, so that the p99 less than doubles.
-const PERMITTED_RATIO_WITH_ROOM: f64 = 1.6 * 1.6;
 /// An interval belongs to a surge if its root mean square is twice that of the earlier ones.
 const SURGE_RATIO: f64 = 2.0 * 2.0;
 /// The mean over this few requests counts if it exceeds the permitted ratio by `BURST_MULTIPLE`.
@@ -105,7 +103,7 @@ impl Baseline {
     }
 
     /// Ends an interval with background I/O. The result is below 1 if that has raised the latency
-    /// by more than is permitted, and infinite if there is no estimate.
+    /// by more than is permitted.
     pub fn take_factor(&mut self) -> f64 {
         let interval = std::mem::take(&mut self.interval);
         let (count, earlier) =
@@ -123,12 +121,7 @@ impl Baseline {
         }
         let mean_square = self.active_mean_square.max(self.burst_mean_square / BURST_MULTIPLE);
         let ratio = (mean_square / self.estimate.get_mean_square().max(f64::EPSILON)).max(1.0);
-        let permitted_ratio = match self.exceeds_threshold() {
-            true => PERMITTED_RATIO,
-            false if self.estimate.request_count < PAUSE_MEMORY_COUNT => return f64::INFINITY,
-            false => PERMITTED_RATIO_WITH_ROOM,
-        };
-        (permitted_ratio / ratio)
+        (PERMITTED_RATIO / ratio)
             .powf(GAIN * interval.request_count.min(MAX_REQUEST_COUNT))
             .max(MIN_FACTOR)
     }

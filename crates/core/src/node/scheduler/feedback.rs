@@ -1,9 +1,10 @@
 //! Chooses the rate of background I/O from the latency of foreground requests.
 //!
 //! The rate settles where a small share of requests exceeds a threshold just below the operator's
-//! target, or where a noticeable latency has almost doubled. A sudden surge of the latency resets
-//! the rate. If the foreground load alone exceeds the threshold, the rate settles where it raises the latency
-//! by a small share. While the rate is being held back, short pauses measure the latency without
+//! target. A sudden surge of the latency resets the rate. If the foreground load alone exceeds the
+//! threshold, the rate settles where it raises the latency by a small share.
+//!
+//! While the rate is being held back, short pauses measure the latency without
 //! it, so it yields only to latency that it causes. Rates are costs per second.
 
 use std::time::Duration;
@@ -26,8 +27,6 @@ const SLOW_MEAN_WEIGHT: f64 = 0.05;
 
 /// The rest of the target covers the time that a request spends outside the gateway's window.
 const THRESHOLD_SHARE: f64 = 0.75;
-/// Below this share of the target, the latency may rise by any multiple.
-const NEGLIGIBLE_SHARE: f64 = 0.25;
 /// A surge that lasts this many intervals is no single stall. It holds the rate at its minimum for
 /// `SURGE_HOLD_DURATION`, in which a pause measures the new baseline. Then the rate ramps up again.
 const MIN_SURGE_LENGTH: u32 = 3;
@@ -69,9 +68,6 @@ pub struct Feedback {
     unix_time_origin: Duration,
     baseline: Baseline,
     slow_share: SlowShare,
-    negligible_seconds: f64,
-    /// The requests that exceed `negligible_seconds`.
-    noticeable_share: SlowShare,
     rate: f64,
     foreground_rate: f64,
     /// The mean over the intervals with background work.
@@ -93,8 +89,6 @@ impl Feedback {
             unix_time_origin,
             baseline: Baseline::new(threshold_seconds),
             slow_share: SlowShare::default(),
-            negligible_seconds: latency_target.as_secs_f64() * NEGLIGIBLE_SHARE,
-            noticeable_share: SlowShare::default(),
             rate: MIN_RATE,
             foreground_rate: 0.0,
             background_rate: 0.0,
@@ -145,7 +139,6 @@ impl Feedback {
         let seconds = latency.as_secs_f64();
         self.interval.sample_count += 1;
         self.slow_share.record_request(seconds > self.threshold_seconds);
-        self.noticeable_share.record_request(seconds > self.negligible_seconds);
         self.baseline.record_latency(seconds);
     }
 
@@ -203,16 +196,13 @@ impl Feedback {
             self.update_rate(&interval, now);
         } else {
             self.slow_share.discard_requests();
-            self.noticeable_share.discard_requests();
         }
     }
 
     fn update_rate(&mut self, interval: &Interval, now: Duration) {
         let (absolute, relative) = (self.slow_share.take_factor(), self.baseline.take_factor());
         let is_relative = self.baseline.exceeds_threshold();
-        let noticeable = self.noticeable_share.take_factor();
-        let mut factor =
-            if is_relative { relative } else { absolute.min(relative.max(noticeable)) };
+        let mut factor = if is_relative { relative } else { absolute };
         let ramp_factor = self.ramp_factor.map(|pending| (pending * factor).min(1.0));
         self.ramp_factor = ramp_factor
             .filter(|&pending| pending >= if is_relative { 1.0 } else { RAMP_END_FACTOR });

@@ -59,13 +59,11 @@ impl Model {
 }
 
 #[test]
-fn p99_stays_below_the_target_and_twice_the_healthy_one() {
+fn rate_uses_the_room_below_the_target() {
     for healthy_p99_ms in [1.5, 3.0, 5.0] {
         let (p99_ms, rate) =
             Model::new(healthy_p99_ms).run_load(30, healthy_p99_ms, Some(400.0 * MIB));
-        // The lower bound shows that the rate uses the permitted latency.
-        let expected_ms = (1.5 * healthy_p99_ms).min(5.0)..(2.0 * healthy_p99_ms).min(10.0);
-        assert!(expected_ms.contains(&p99_ms), "p99 {p99_ms} from {healthy_p99_ms}");
+        assert!((5.0..10.0).contains(&p99_ms), "p99 {p99_ms} from {healthy_p99_ms}");
         assert!(rate > 100.0 * MIB, "rate {rate} at a healthy p99 of {healthy_p99_ms}");
     }
 }
@@ -80,12 +78,6 @@ fn burst_lowers_the_rate_to_its_minimum_within_a_second() {
         let (_, rate) = model.run_load(10, 2.0, Some(1000.0 * MIB));
         assert!(rate > 100.0 * MIB, "rate {rate} after the burst");
     }
-}
-
-#[test]
-fn negligible_latency_may_rise_by_any_multiple() {
-    let (p99_ms, rate) = Model::new(0.2).run_load(30, 0.2, Some(400.0 * MIB));
-    assert!(p99_ms < 3.0 && rate > 2000.0 * MIB, "p99 {p99_ms}, rate {rate}");
 }
 
 #[test]
