@@ -50,6 +50,7 @@ Each has a scenario in `snapshot_restoration_scenarios.rs`.
 | A read-only owner with deferred blocks counted as settled, which lets a controller release it | It has work |
 | A source without a readable directory gave an empty plan | The plan then uses the replica's directory |
 | A paused replica replayed the overwrite of a block that only it could read | The read that times out ends its session, so it returns through the check. That includes a required replica: seeds 5012842, 5051366 and 5007472 lost a block to one corrupt copy and one hung disk. The read then waits until the volume is writable again, which the write would have needed anyway |
+| A required replica whose disk took 0.9 s was ejected each time it returned, so the write was not acknowledged | The read's timeout doubles with each such ejection, up to an eighth of the I/O timeout, and starts only once the volume is writable |
 
 ## Wrong guesses
 

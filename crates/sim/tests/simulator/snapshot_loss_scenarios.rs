@@ -15,7 +15,7 @@ use mirrorvol_sim::{
     content::BLOCK_SECTORS,
     naming::get_node_name,
     oracle::{Operation, OperationKind},
-    simulation::{Corruption, Fault, Query},
+    simulation::{Corruption, Fault, NodeDelay, Query},
 };
 
 use crate::script::{A, B, C, SECOND, Script, expect_no_violation, get_owner_request};
@@ -474,6 +474,25 @@ fn overwrite_of_a_corrupt_block_ejects_members_with_hung_disks() {
     script.wait_until("the ejections", |it| it.list_nodes(ReplicaState::InSync) == [A]);
     script.inject_fault(Fault::SetDiskHung(B, false));
     assert!(script.wait_for_acknowledgement(id));
+}
+
+/// One read of B takes longer than the first timeout for a silent replica.
+#[test]
+fn required_member_with_a_slow_disk_is_not_ejected_without_end() {
+    let mut script = Script::start_with_snapshot();
+    script.corrupt_copies(&[(A, 1)], Corruption::DataBit);
+    script.attach_writer();
+    script.wait_until_in_sync(&[A, B, C]);
+    script.inject_fault(Fault::WipeDisk(C));
+    script.wait_until_in_sync(&[A, B]);
+    script.inject_fault(Fault::SetDiskHung(B, true));
+    let id = script.submit_write(1);
+    script.run_for(3 * SECOND);
+    script.inject_fault(Fault::SetNodeDelay(B, NodeDelay::from_disk(SECOND * 9 / 10)));
+    script.inject_fault(Fault::SetDiskHung(B, false));
+    script.run_for(22 * SECOND);
+    assert!(script.wait_for_acknowledgement(id));
+    assert!(script.get_record().snapshots.lost_ranges.is_empty());
 }
 
 #[test]

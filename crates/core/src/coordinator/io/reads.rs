@@ -66,6 +66,8 @@ struct Read {
     is_last_pass: bool,
     /// When an answer was invalid, and no other member could be asked.
     exhaustion_time: Option<Duration>,
+    /// Twice the timeout after which the read last ejected a required replica, which may only be slow.
+    min_silence_timeout: Duration,
 }
 
 /// A block of which no member has a valid copy, and what needed it.
@@ -143,6 +145,7 @@ impl Reads {
             assembly: ReadAssembly::default(),
             is_last_pass: false,
             exhaustion_time: None,
+            min_silence_timeout: Duration::ZERO,
         };
         self.pending.insert(self.next_id, read);
         self.unsent.push_back(self.next_id);
@@ -275,10 +278,11 @@ impl Reads {
         is_repair_ready: impl Fn(u64) -> bool,
     ) -> Option<UnreadableBlock> {
         let (read, now) = (self.pending.get_mut(&id)?, volume.context.get_time());
-        if !read.excluded_nodes.is_empty() {
+        if !read.excluded_nodes.is_empty() && volume.can_acknowledge() {
             read.exhaustion_time.get_or_insert(now);
         }
         let timeout = (volume.get_failure_timeout() * SILENT_REPLICA_MULTIPLE)
+            .max(read.min_silence_timeout)
             .min(volume.context.config.io_timeout / IO_TIMEOUT_DIVISOR);
         let is_overdue = read.exhaustion_time.is_some_and(|time| now >= time + timeout)
             && matches!(read.purpose, Purpose::Client { serial, .. } if requests.is_own(serial))
@@ -315,9 +319,10 @@ impl Reads {
         for &index in &silent_indexes {
             volume.fail_session(index, SessionFailure::Lagged(timeout));
         }
-        // A required replica may return before the write is sequenced, and then has a full timeout.
+        // A required replica may return before the write is sequenced, and then has a longer timeout.
         if !silent_indexes.is_empty() && !volume.can_acknowledge() {
-            self.pending.get_mut(&id).expect("the read is pending").exhaustion_time = None;
+            let read = self.pending.get_mut(&id).expect("the read is pending");
+            (read.exhaustion_time, read.min_silence_timeout) = (None, timeout * 2);
             self.unsent.push_front(id);
             return None;
         }
