@@ -81,9 +81,10 @@ pub fn count_followers_with_space(volume: &OwnedVolume) -> usize {
     followers.filter(|it| !it.is_space_low).count()
 }
 
-/// Returns whether `min_write_replicas` followers have space once one more, with space, has joined.
-pub fn can_resync_provide_space(volume: &OwnedVolume) -> bool {
-    count_followers_with_space(volume) + 1 >= volume.record.get_stored().min_write_replicas
+/// Returns whether `min_write_replicas` followers have space once the replica at `index` has joined.
+pub fn can_resync_provide_space(volume: &OwnedVolume, index: usize) -> bool {
+    !volume.sessions[index].is_space_low
+        && count_followers_with_space(volume) + 1 >= volume.record.get_stored().min_write_replicas
 }
 
 pub fn is_resync_possible(volume: &OwnedVolume, session: &Session) -> bool {

@@ -140,8 +140,7 @@ impl DirectoryCheck {
     fn is_replica_required(&mut self, volume: &mut OwnedVolume, index: usize) -> bool {
         let min_count = volume.record.get_stored().min_write_replicas;
         let needs_space = count_followers_with_space(volume) < min_count
-            && !volume.sessions[index].is_space_low
-            && can_resync_provide_space(volume);
+            && can_resync_provide_space(volume, index);
         (volume.count_writable_followers() < min_count || needs_space)
             && !poll_other_join(volume, index, &mut self.wait_start_time)
     }

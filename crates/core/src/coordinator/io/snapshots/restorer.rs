@@ -215,8 +215,7 @@ impl Restorer {
                             Some(Exhaustion::Unreadable) => true,
                             Some(Exhaustion::Full) => {
                                 !self.is_second_pass
-                                    && !io.volume.sessions[replica_index?].is_space_low
-                                    && can_resync_provide_space(io.volume)
+                                    && can_resync_provide_space(io.volume, replica_index?)
                             }
                             None => false,
                         };
