@@ -81,3 +81,11 @@ By reading: the deletion of a member's replica counted as an injected fault, so 
 - A fault in a block of the snapshot area counts for the rest of the run, for the snapshot checks. The oracle does not track those blocks' content.
 - A rebuild that finds no intact member resets to the start of its head. Only a later proof from rolled-back members raises that position.
 - A fault in a trailer explains a damage mark for the rest of the run.
+
+## Three exemptions narrowed (model-labelled)
+
+| check | it exempted | it now exempts |
+| --- | --- | --- |
+| Confirmation | A node assigned after any gap since the last confirmation | A node assigned after the last gap |
+| Service with faulty nodes | Every record marked `MetadataOutdated` | A mark from a refused rebuild, or after a restore that the volume has not recovered from or that lost a growth |
+| `NewerReplicaFound` after a restore | Any earlier reset | A reset below the acknowledged sequence in the named node's answer, whose head or stream precedes that reset |

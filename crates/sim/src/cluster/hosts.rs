@@ -265,6 +265,7 @@ impl<S: Store> Cluster<S> {
 
     pub(super) fn deliver_to_host(&mut self, host: HostIndex, channel: Channel, message: Message) {
         let continuity = self.check_continuity();
+        let oracle = &self.volumes[self.hosts[host].volume].oracle;
         let Some(ActiveOwner { coordinator, awaited_calls, knowledge, .. }) =
             &mut self.hosts[host].owner
         else {
@@ -276,7 +277,7 @@ impl<S: Store> Cluster<S> {
         }
         match (channel, message) {
             (Channel::Replies(connection), Message::Reply(Reply::Owner { session, body, .. })) => {
-                knowledge.record_reply(connection.node, &body);
+                knowledge.record_reply(oracle, connection.node, &body);
                 coordinator.handle_reply(&get_node_name(connection.node), session, body, now);
             }
             (Channel::Replies(connection), Message::Closed) => {
@@ -390,10 +391,10 @@ impl<S: Store> Cluster<S> {
                     CloseReason::Contended => oracle.get_record().epoch >= owner.epoch,
                     CloseReason::Fenced => oracle.get_record().epoch > owner.epoch,
                     CloseReason::Deleted => *is_deleted,
-                    CloseReason::NewerReplicaFound { .. } => {
+                    CloseReason::NewerReplicaFound { ref node } => {
                         // A rebuild, too, can give up writes of which an unfinished copy knows.
                         owner.knowledge.is_exempt()
-                            || (oracle.has_reached_limit()
+                            || (owner.knowledge.has_pre_reset_answer(get_node_index(node))
                                 && oracle.is_affected_by_restore(owner.epoch))
                     }
                     CloseReason::PromotionFailed { .. } => true,

@@ -29,6 +29,10 @@ pub(super) struct Adoption {
     epoch: u64,
     /// The newest committed head at that time.
     replaced_head: GenerationId,
+    /// The sequence of the adopted position.
+    sequence: u64,
+    /// The highest epoch of any record until that time.
+    max_epoch: u64,
 }
 
 /// What one owner has been told.
@@ -44,6 +48,8 @@ pub struct OwnerKnowledge {
     history_nodes: BTreeSet<NodeIndex>,
     adoption: Option<Adoption>,
     is_exempt: bool,
+    /// The nodes that have answered with an acknowledged sequence that a reset has discarded.
+    pre_reset_nodes: BTreeSet<NodeIndex>,
     /// The nodes that it has ejected since it last proposed a generation to them.
     ejected_nodes: BTreeSet<NodeIndex>,
     /// The members of its last generation that it has not ejected, and the last request before it.
@@ -54,6 +60,11 @@ impl OwnerKnowledge {
     /// Returns whether the oracle was reset to this owner's position.
     pub fn is_exempt(&self) -> bool {
         self.is_exempt
+    }
+
+    /// Returns whether `node` has answered with an acknowledged sequence that a reset has discarded.
+    pub fn has_pre_reset_answer(&self, node: NodeIndex) -> bool {
+        self.pre_reset_nodes.contains(&node)
     }
 
     fn has_answer(&self, node: NodeIndex) -> bool {
@@ -77,7 +88,8 @@ impl OwnerKnowledge {
 
     /// Checks a swap from `previous` to `record`. A new owner that confirms a record from before a gap
     /// needs two histories, unless an operator has promoted a replica or removed the others.
-    /// A node that was assigned after the gap has no history to contribute.
+    /// A node that was assigned after the last gap has no history to contribute. In the simulator,
+    /// `record.confirmed_term` is the first term after that gap.
     pub fn check_confirmation(
         &self,
         previous: &VolumeRecord,
@@ -87,7 +99,7 @@ impl OwnerKnowledge {
             && record.head.is_some()
             && record.head == previous.head;
         let mut nodes = (record.assignments.iter())
-            .filter(|it| it.gap_term.is_none_or(|term| term <= previous.confirmed_term))
+            .filter(|it| it.gap_term.is_none_or(|term| term < record.confirmed_term))
             .map(|it| get_node_index(&it.node));
         ensure!(
             !is_confirmation
@@ -105,9 +117,12 @@ impl OwnerKnowledge {
         self.ejected_nodes.remove(&node);
     }
 
-    pub fn record_reply(&mut self, node: NodeIndex, reply: &OwnerReply) {
+    pub fn record_reply(&mut self, oracle: &Oracle, node: NodeIndex, reply: &OwnerReply) {
         match reply {
-            OwnerReply::Opened { summary, .. } => self.record_answer(node, summary),
+            OwnerReply::Opened { summary, .. } => {
+                self.pre_reset_nodes.extend(oracle.has_discarded_sequence(summary).then_some(node));
+                self.record_answer(node, summary);
+            }
             OwnerReply::Closed(_) => self.forget_answer(node),
             _ => {}
         }
@@ -137,6 +152,16 @@ impl OwnerKnowledge {
 impl Oracle {
     pub fn has_reached_limit(&self) -> bool {
         !self.resets.is_empty()
+    }
+
+    /// Returns whether `summary` has an acknowledged sequence from before a reset to a lower one.
+    fn has_discarded_sequence(&self, summary: &ReplicaSummary) -> bool {
+        self.resets.iter().any(|reset| {
+            let holds_head = summary.lineage.get_last_id() == reset.head;
+            let has_earlier_stream = summary.resync_epoch.is_some_and(|it| it <= reset.max_epoch);
+            (holds_head && summary.acked_sequence > reset.sequence)
+                || (has_earlier_stream && summary.stream_acked_sequence > reset.sequence)
+        })
     }
 
     /// Returns whether a reset has given up the history that the owner serves.
@@ -199,9 +224,7 @@ impl Oracle {
         if knowledge.is_exempt {
             self.reset_to_position(position, record.epoch);
         }
-        let time = self.advance_clock();
-        let replaced_head = self.record.get_head_id();
-        knowledge.adoption = Some(Adoption { time, head, epoch: record.epoch, replaced_head });
+        knowledge.adoption = Some(self.create_adoption(position, record.epoch));
         knowledge.answers.clear();
         knowledge.streams.clear();
     }
@@ -220,16 +243,26 @@ impl Oracle {
         (reset.replaced_head == self.record.get_head_id()).then_some(reset.head)
     }
 
+    fn create_adoption(&mut self, position: Position, epoch: u64) -> Adoption {
+        Adoption {
+            time: self.advance_clock(),
+            head: position.generation,
+            epoch,
+            replaced_head: self.record.get_head_id(),
+            sequence: position.sequence,
+            max_epoch: self.max_epoch,
+        }
+    }
+
     /// Makes `position` the last acknowledged one, on behalf of the owner of `epoch`.
     pub(super) fn reset_to_position(&mut self, position: Position, epoch: u64) {
-        let time = self.advance_clock();
-        let replaced_head = self.record.get_head_id();
-        self.resets.push(Adoption { time, head: position.generation, epoch, replaced_head });
+        let reset = self.create_adoption(position, epoch);
+        self.resets.push(reset);
         let blank_image = self.layout.create_image();
         let image = self.history.get_image(position).unwrap_or(&blank_image);
         let later_images = self.history.list_later_images(position, self.record.get_head_id());
         for (index, register) in self.registers.iter_mut().enumerate() {
-            register.reset_value(image[index], later_images.iter().map(|it| it[index]), time);
+            register.reset_value(image[index], later_images.iter().map(|it| it[index]), reset.time);
         }
     }
 

@@ -9,6 +9,7 @@ use mirrorvol_core::{
     lineage::Member,
     record::{Assignment, REPLICA_COUNT, ReplicaState},
 };
+use mirrorvol_policy::assessment::is_marked_outdated;
 
 use super::{Run, profile::COLD_BLOCK};
 use crate::{
@@ -145,12 +146,14 @@ impl Run {
         } else {
             witnesses.len() >= 2 || running_count >= 1
         };
+        let is_mark_explained =
+            self.refused_volumes.contains(&volume) || oracle.has_lost_growth(record);
         has_proof
             && assigned.filter(is_working).count() >= record.min_write_replicas
             && !oracle.is_affected_by_restore(record.epoch)
             && cluster.continuity.covers_record(record)
-            // A refused rebuild marks the record. The oracle checks the marks of owners.
-            && !self.is_metadata_outdated(volume)
+            && !cluster.is_marked_outdated
+            && !(is_marked_outdated(record) && is_mark_explained)
     }
 
     /// Sends a write and then a read to the present gateway. `Err(None)` means that it has no reply.

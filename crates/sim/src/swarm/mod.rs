@@ -18,7 +18,10 @@ mod snapshot_dependencies;
 mod snapshot_proofs;
 mod snapshots;
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use fastrand::Rng;
 
@@ -69,6 +72,8 @@ struct Run {
     /// One per volume, from its first pass on.
     controllers: Vec<Option<Controller>>,
     registry: Registry,
+    /// The volumes whose record a refused rebuild has marked, until a rebuild succeeds.
+    refused_volumes: BTreeSet<VolumeIndex>,
     snapshot_readers: Vec<SnapshotReader>,
     connection_count: u64,
     request_count: usize,
@@ -110,6 +115,7 @@ impl Run {
             registry,
             snapshot_readers: Vec::new(),
             simulation,
+            refused_volumes: BTreeSet::new(),
             connection_count: 0,
             request_count: 0,
             timers: BTreeMap::new(),

@@ -356,6 +356,10 @@ impl Run {
                 continue;
             };
             let volume = rebuilt.volume.id.0 as VolumeIndex;
+            match result {
+                Ok(_) => self.refused_volumes.remove(&volume),
+                Err(_) => self.refused_volumes.insert(volume),
+            };
             // A rebuild gives up a removed node that does not answer, also if it has restarted and
             // become a member since its removal.
             for node in 0..self.simulation.cluster.get_node_count() {

@@ -3,6 +3,7 @@
 use mirrorvol_core::{
     bitmap::BlockSet,
     block::Extent,
+    continuity::Term,
     coordinator::{IoError, IoReply, RequestId},
 };
 use mirrorvol_sim::{
@@ -160,4 +161,20 @@ fn deletion_request_in_an_outdated_record_explains_a_missing_snapshot() {
 
     script.request_snapshot_deletion("first");
     assert_eq!(forge_list(&script), None);
+}
+
+#[test]
+fn confirmation_may_omit_only_nodes_assigned_after_the_last_gap() {
+    let build_term = |raft_term| Term { rebuilt_at_ms: 0, raft_term };
+    let mut previous = Script::start(1).get_record().clone();
+    previous.confirmed_term = build_term(1);
+    for (gap_raft_term, expected) in [(3, None), (2, Some(Check::StaleReplicaUsed))] {
+        for assignment in &mut previous.assignments {
+            assignment.gap_term = Some(build_term(gap_raft_term));
+        }
+        let mut record = previous.clone();
+        record.confirmed_term = build_term(3);
+        let result = OwnerKnowledge::default().check_confirmation(&previous, &record);
+        assert_eq!(result.err().map(|it| it.check), expected, "gap_raft_term={gap_raft_term}");
+    }
 }
