@@ -89,3 +89,6 @@ By reading: the deletion of a member's replica counted as an injected fault, so 
 | Confirmation | A node assigned after any gap since the last confirmation | A node assigned after the last gap |
 | Service with faulty nodes | Every record marked `MetadataOutdated` | A mark from a refused rebuild, or after a restore that the volume has not recovered from or that lost a growth |
 | `NewerReplicaFound` after a restore | Any earlier reset | A reset below the acknowledged sequence in the named node's answer, whose head or stream precedes that reset |
+
+Restores 11325 and 24079 kept a surplus replica, because an idle simulated owner never learned of a restart of etcd and so never confirmed its record.
+A real owner learns of it when its watch resumes. The simulator now resumes the watches when the faults end, so owners can still be unaware of a gap until then.

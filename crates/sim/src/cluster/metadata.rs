@@ -50,6 +50,15 @@ impl<S: Store> Cluster<S> {
         self.continuity = Continuity { terms: TermRange { first: term, last: term } };
     }
 
+    /// A real watch repeats its record after a gap, which makes an idle owner confirm that record.
+    pub fn resume_watches(&mut self) {
+        for volume in self.list_existing_volumes() {
+            if !self.continuity.covers_record(self.get_record(volume)) {
+                self.notify_watchers(volume);
+            }
+        }
+    }
+
     /// Returns what a check of the cluster record gives an owner.
     pub(super) fn check_continuity(&self) -> Option<Continuity> {
         (!self.is_marked_outdated).then_some(self.continuity)

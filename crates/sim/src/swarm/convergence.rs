@@ -47,6 +47,7 @@ impl Run {
             self.check_degraded_service(0)?;
             self.simulation.heal_faults()?;
         }
+        self.simulation.cluster.resume_watches();
         for volume in 0..self.simulation.cluster.get_volume_count() {
             if self.simulation.cluster.is_deleted(volume) {
                 self.wait_until_deleted(volume)?;
