@@ -160,13 +160,15 @@ fn needs_owner(view: &View, assessment: &Assessment) -> bool {
 }
 
 /// Returns whether the last owner heard from every live node, and they do not suffice for a new
-/// generation. An owner that released the volume while it was `Starting` has not shown that.
+/// generation. An owner that released the volume while it was `Starting` has not shown that. Nor
+/// has one that left the record unconfirmed: its report does not show which `CheckFence` timed out.
 fn is_retry_ineffective(view: &View, assessment: &Assessment) -> bool {
     let record = assessment.record;
     let usable_count = assessment.replica_states.len()
         - assessment.count_replicas(ReplicaState::Offline)
         - assessment.count_replicas(ReplicaState::Quarantined);
     record.owner.is_none()
+        && view.continuity.covers_record(record)
         && record.report.availability != Availability::Starting
         && (assessment.state == VolumeState::Unavailable
             || usable_count < record.min_write_replicas)
@@ -236,13 +238,26 @@ mod tests {
         assert_eq!(count_attempts(&mut fleet, &mut scheduler, 1200), 12);
     }
 
-    /// A gateway won the epoch of the controller's attempt, and left before its confirmation.
+    /// A gateway won the epoch of the controller's attempt, and left while it was `Starting`.
     #[test]
     fn takeover_that_ended_while_starting_is_retried() {
         let mut fleet = Fleet::with_one_volume(3, 1);
-        fleet.view.continuity.terms.first.raft_term += 1;
         let record = fleet.edit_record();
         (record.head, record.report.availability) = (None, Availability::Starting);
+        record.report.replicas.iter_mut().for_each(|it| it.state = record::ReplicaState::Behind);
+        let mut scheduler = OwnershipScheduler::new(Incarnation(1));
+        // At 0, 1, 3 and 7 s.
+        assert_eq!(count_attempts(&mut fleet, &mut scheduler, 10), 4);
+    }
+
+    /// A node opened its session, but answered `CheckFence` only after the owner's timeout.
+    #[test]
+    fn takeover_that_left_the_record_unconfirmed_is_retried() {
+        let mut fleet = Fleet::with_one_volume(3, 1);
+        fleet.view.continuity.terms.first.raft_term += 1;
+        let record = fleet.edit_record();
+        record.head = None;
+        record.report.availability = Availability::Unavailable { waiting_for: Vec::new() };
         record.report.replicas.iter_mut().for_each(|it| it.state = record::ReplicaState::Behind);
         let mut scheduler = OwnershipScheduler::new(Incarnation(1));
         // At 0, 1, 3 and 7 s.
