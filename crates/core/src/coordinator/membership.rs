@@ -51,6 +51,8 @@ pub enum PromotionError {
     Unreachable,
     #[error("it is not assigned to this volume")]
     NotAssigned,
+    #[error("its node found damaged files during the promotion; check `mirrorvol volume status`")]
+    DamagedDuringPromotion,
 }
 
 #[derive(Clone, Default, Hash)]
@@ -266,6 +268,11 @@ impl Membership {
         let summary =
             &volume.sessions[index].get_open().ok_or(PromotionError::Unreachable)?.summary;
         let parent = summary.lineage.get_last().ok_or(PromotionError::Blank)?.clone();
+        // Activation clears only a `resync_epoch` below the entry's epoch, so this replica would be
+        // the head's only member and could never be proven.
+        if summary.resync_epoch >= Some(volume.record.get_stored().epoch) {
+            return Err(PromotionError::DamagedDuringPromotion);
+        }
         self.start_change(volume, Some(&parent), summary.sequence, &[index], ChangeReason::Forced);
         Ok(())
     }

@@ -6,13 +6,13 @@ use mirrorvol_core::{
     record::ReplicaState,
 };
 use mirrorvol_sim::{
-    cluster::{Message, Process},
+    cluster::{Channel, Message, Process},
     content::Stamp,
     simulation::Fault,
 };
 use mirrorvol_storage::FileId;
 
-use crate::script::{A, B, BLOCKS, C, D, SECOND, Script};
+use crate::script::{A, B, BLOCKS, C, D, SECOND, Script, expect_no_violation};
 
 pub fn is_copy_report(message: &Message) -> bool {
     matches!(message, Message::Reply(Reply::Owner { body: OwnerReply::ResyncCopied, .. }))
@@ -209,6 +209,32 @@ fn old_copies_of_an_image_and_its_table_are_detected() {
     script.inject_fault(Fault::RestoreFiles(C, files));
     script.start_nodes(&[C]);
     assert!(script.get_summary(C).is_damaged);
+    script.assert_converged(&[(BLOCKS[0], newer)]);
+}
+
+#[test]
+fn promotion_is_refused_if_the_replica_is_marked_damaged_in_its_epoch() {
+    let mut script = Script::start(1);
+    script.write_block(BLOCKS[0]);
+    script.run_for(SECOND);
+    script.inject_fault(Fault::BackUpDisk(C));
+    let newer = script.write_block(BLOCKS[0]);
+    script.run_for(SECOND);
+    script.release_writer();
+    let (head_id, epoch) = (script.get_record().get_head_id(), script.get_record().epoch + 1);
+    script.hold_messages(|channel, _| matches!(channel, Channel::Replies(_)));
+    script.host += 1;
+    expect_no_violation(script.simulation.start_owner(script.host, Some(C)));
+    script.run_for(SECOND / 100);
+    let files = vec![FileId::Image(VolumeId(0)), FileId::Table(VolumeId(0))];
+    script.inject_fault(Fault::RestoreFiles(C, files));
+    script.start_nodes(&[C]);
+    assert_eq!(script.get_summary(C).resync_epoch, Some(epoch));
+    script.hold_messages(|channel, _| matches!(channel, Channel::Replies(it) if it.node != C));
+    script.wait_until("the release", |script| script.get_record().owner.is_none());
+    script.release_messages();
+    assert_eq!(script.get_record().get_head_id(), head_id);
+    script.attach_writer();
     script.assert_converged(&[(BLOCKS[0], newer)]);
 }
 
