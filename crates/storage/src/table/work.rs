@@ -5,8 +5,9 @@ use std::{collections::BTreeMap, sync::Arc};
 use bytes::Bytes;
 use mirrorvol_core::{
     bitmap::REGION_BLOCKS,
-    digest::{GROUP_BLOCKS, GROUP_REGIONS, Page},
+    digest::{GROUP_BLOCKS, GROUP_REGIONS},
 };
+use parking_lot::Mutex;
 
 use super::{Table, TableAccess, get_group_blocks, reader::MAX_BATCH_PAGES, update::GroupEdits};
 use crate::{
@@ -36,6 +37,9 @@ enum Action {
     Update {
         overlay: Arc<Overlay>,
         groups: Vec<(u64, Vec<u8>)>,
+        /// Set once the groups are updated, so that a retry repeats only these writes. A second
+        /// update could find the pages in a cache, and take them for stored.
+        rebuilt_pages: Arc<Mutex<Option<Vec<Segment>>>>,
     },
     WriteJournal,
 }
@@ -113,7 +117,8 @@ impl Table {
                 page_count += count;
                 groups.push((index, suspect_regions));
             }
-            let action = Action::Update { overlay: overlay.clone(), groups };
+            let action =
+                Action::Update { overlay: overlay.clone(), groups, rebuilt_pages: Arc::default() };
             updates.push(TableWork { table: self.clone(), page_count, block_count, action });
         }
         updates
@@ -149,13 +154,17 @@ impl TableWork {
                         result => result,
                     }
                 }
-                Action::Update { overlay, groups } => {
-                    let mut updates = Vec::new();
-                    for (index, suspect_regions) in &groups {
-                        updates.push(access.update_group(*index, &overlay, suspect_regions));
+                Action::Update { overlay, groups, rebuilt_pages } => {
+                    if rebuilt_pages.lock().is_none() {
+                        let mut updates = Vec::new();
+                        for (index, suspect_regions) in &groups {
+                            updates.push(access.update_group(*index, &overlay, suspect_regions));
+                        }
+                        let segments = join_all(updates).await.concat();
+                        *rebuilt_pages.lock() = Some(segments);
                     }
-                    join_all(updates).await;
-                    Ok(())
+                    let segments = rebuilt_pages.lock().clone().unwrap_or_default();
+                    access.write_rebuilt_pages(segments).await
                 }
                 Action::WriteJournal => access.write_journal().await,
             }
@@ -164,25 +173,38 @@ impl TableWork {
 }
 
 impl TableAccess {
-    async fn update_group(&self, index: u64, overlay: &Overlay, suspect_regions: &[u8]) {
+    /// Returns the table pages that it rebuilt, as of before the update.
+    async fn update_group(
+        &self,
+        index: u64,
+        overlay: &Overlay,
+        suspect_regions: &[u8],
+    ) -> Vec<Segment> {
         let mut edits = GroupEdits(suspect_regions.iter().map(|&it| (it, Vec::new())).collect());
         edits.add_overlay(overlay, get_group_blocks(index));
         let group = self.table.get_group(index);
         let update = self.build_reader(index, &group).compute_update(&edits).await;
-        for (region, loaded) in &update.rebuilt_pages {
-            self.write_rebuilt_page(index, *region, &loaded.page).await;
-        }
         self.table.state.lock().apply_change(index, &update.change);
+        let (file, mut segments) = (FileId::Table(self.table.volume), Vec::new());
+        for (region, loaded) in &update.rebuilt_pages {
+            let first_block = index * GROUP_BLOCKS + u64::from(*region) * REGION_BLOCKS;
+            let offset = locate_blocks(file, first_block..first_block + REGION_BLOCKS).start;
+            let page = Bytes::copy_from_slice(loaded.page.as_bytes());
+            Segment::append_buffer(&mut segments, offset, page);
+        }
+        segments
     }
 
-    /// The checkpoint overwrites the blocks from which `page` was rebuilt, so the recovery from an
-    /// interruption needs it in the table file. After a failed write, the backlog still gets it.
-    async fn write_rebuilt_page(&self, index: u64, region: u8, page: &Page) {
-        let first_block = index * GROUP_BLOCKS + u64::from(region) * REGION_BLOCKS;
-        let (file, mut segments) = (FileId::Table(self.table.volume), Vec::new());
-        let offset = locate_blocks(file, first_block..first_block + REGION_BLOCKS).start;
-        Segment::append_buffer(&mut segments, offset, Bytes::copy_from_slice(page.as_bytes()));
-        _ = self.disk.submit_operation(Operation::Write { file, segments, is_durable: true }).await;
+    /// The checkpoint overwrites the blocks from which the pages in `segments` were rebuilt, so it
+    /// must not continue until they are durable in the table file.
+    async fn write_rebuilt_pages(&self, segments: Vec<Segment>) -> Result<(), DiskError> {
+        if !segments.is_empty() {
+            let file = FileId::Table(self.table.volume);
+            self.disk
+                .submit_operation(Operation::Write { file, segments, is_durable: true })
+                .await?;
+        }
+        Ok(())
     }
 
     async fn write_journal(&self) -> Result<(), DiskError> {

@@ -9,7 +9,7 @@ use mirrorvol_core::{
     store::{Store, StoreHealth},
 };
 use mirrorvol_storage::{
-    Engine, FileId, SimulatedDisk, StorageConfig,
+    Disk, Engine, FileId, Operation, SimulatedDisk, StorageConfig,
     simulated::{SilentFaultKind, SilentFaults},
 };
 
@@ -186,9 +186,53 @@ fn wrong_page_of_checksums_or_digests_is_rebuilt_and_replaced() {
 fn crash_during_the_replacement_of_a_wrong_page_loses_no_checksum() {
     let (mut store, old_disk) = write_twice();
     store.disk.restore_range(&old_disk, TABLE, PAGE..2 * PAGE);
-    // The old checksum of block 1 is in no file once the checkpoint has overwritten that block.
+    overwrite_block(&mut store);
+    crash_throughout_checkpoint(store);
+}
+
+#[test]
+fn crash_after_enospc_for_a_rebuilt_page_loses_no_checksum() {
+    let (mut store, _) = write_twice();
+    let punch = Operation::Zero { file: TABLE, range: PAGE..2 * PAGE, keep_allocated: false };
+    for operation in [punch, Operation::Sync(TABLE)] {
+        store.disk.execute_operation(operation).unwrap();
+    }
+    overwrite_block(&mut store);
+    store.disk.set_available_bytes(0);
+    crash_throughout_checkpoint(store);
+}
+
+#[test]
+fn device_error_for_a_rebuilt_page_fails_the_disk() {
+    let (mut store, old_disk) = write_twice();
+    store.disk.restore_range(&old_disk, TABLE, PAGE..2 * PAGE);
+    overwrite_block(&mut store);
+    store.now += store.config.idle_timeout;
+    let is_page_write = |operation: &Operation| {
+        matches!(operation, Operation::Write { file: TABLE, is_durable: true, segments }
+            if segments[0].offset == PAGE)
+    };
+    let page_write_index = loop {
+        store.drive();
+        if let Some(index) = store.disk.list_pending_operations().position(is_page_write) {
+            break index;
+        }
+        assert!(store.disk.complete_random_operation(), "the rebuilt page was not written");
+    };
+    store.disk.faults.fail_next_write = true;
+    store.disk.complete_operation(page_write_index);
+    store.drive();
+    assert!(matches!(store.engine.get_health(), StoreHealth::Failed(_)));
+}
+
+/// The old checksum of block 1 is in no file once a checkpoint has overwritten that block.
+fn overwrite_block(store: &mut TestStore) {
     store.write_blocks(VOLUME, 1..2);
     store.complete_operations();
+}
+
+/// Runs a checkpoint, and verifies `FIRST_REGION` in crashed copies after each disk operation.
+fn crash_throughout_checkpoint(mut store: TestStore) {
     store.now += store.config.idle_timeout;
     loop {
         store.drive();
