@@ -67,3 +67,14 @@ writes each attempt used the grant for one and failed on the other.
 | Store the zeros as a hole | The target then acknowledges the write without its space |
 | Stop accepting all requests until the space is reserved | Delays every volume on the node, for a whole checkpoint if space is low |
 | Defer only that session's requests | Kept. It also covers a rejoin and a new owner's inherited writes |
+
+## Retained writes of overwrites
+
+Seed 6102021 (`--profile space --snapshots`, at 5065dd7) failed with `MissingSpace`. Overwrites cost nothing, but each checkpoint slot stores up to 2 MiB of retained writes for each replica.
+
+| option | result |
+| --- | --- |
+| Charge the growth, and refuse or delay a write that does not fit | Not built. A takeover replays a whole window before any acknowledgement, so it could wait forever on a full node |
+| Store references to the image instead of the data | Not built. It changes the format, and a later retained write can overwrite an earlier one's blocks |
+| Add two windows for each replica to the reserve | Three tests on real file systems failed, since slots that had already grown were counted twice, and so was the reserve's part for metadata |
+| Reserve only the growth that is not yet covered | Chosen. It takes at most 4.25 MiB for each replica, limited to 5% of the file system so that many small replicas cannot fill a node |

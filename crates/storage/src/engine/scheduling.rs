@@ -338,7 +338,7 @@ impl Engine {
         }
         self.restamp_checkpoint_count = self.restamp_checkpoint_count.saturating_sub(1);
         self.statistics.checkpoint_count += 1;
-        self.space.ledger.finish_checkpoint();
+        self.space.ledger.finish_checkpoint(frames.slot, frames.header.length);
         self.health = StoreHealth::Ready;
     }
 }

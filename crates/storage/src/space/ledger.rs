@@ -5,11 +5,15 @@
 //! shrinks the file when a checkpoint finds the file system full.
 //!
 //! Invariant: a charge is accepted only if the reserve file then holds all charges, plus half of
-//! `min_reserve_bytes` for checkpoint slots, stamps and the file system's own metadata.
+//! `min_reserve_bytes` for checkpoint slots, stamps and the file system's own metadata, plus the
+//! space for every replica's retained writes.
 
 use std::time::Duration;
 
-use mirrorvol_core::block::{Extent, MAX_MESSAGE_BLOCKS};
+use mirrorvol_core::{
+    block::{Extent, MAX_MESSAGE_BLOCKS},
+    replica::MAX_WINDOW_BYTES,
+};
 
 use super::{SpaceMeasurement, cost::estimate_extent_bytes};
 use crate::config::StorageConfig;
@@ -19,6 +23,11 @@ const MARGIN_PERCENT: u64 = 5;
 const MEASUREMENT_INTERVAL: Duration = Duration::from_secs(1);
 /// The free space that a file system needs for its own metadata to grow the reserve file.
 const GROWTH_OVERHEAD_BYTES: u64 = 64 << 10;
+/// Both checkpoint slots can hold a replica's full window of retained writes. A sixteenth is added
+/// for their checksums and headers.
+const RETAINED_BYTES_PER_REPLICA: u64 = 2 * (MAX_WINDOW_BYTES + MAX_WINDOW_BYTES / 16) as u64;
+/// Limits the space for retained writes, as a percentage of the file system.
+const MAX_RETAINED_PERCENT: u64 = 5;
 
 /// The changes of one checkpoint.
 #[derive(Clone, Copy, Default)]
@@ -51,6 +60,9 @@ struct Resize {
 
 pub struct Ledger {
     min_reserve_bytes: u64,
+    pub replica_count: usize,
+    /// The most that this process has written to each checkpoint slot. The files never shrink.
+    slot_bytes: [u64; 2],
     /// The most that the reserve file keeps beyond its required length. It exceeds the variation
     /// of the charges under a steady load.
     max_excess_bytes: u64,
@@ -84,6 +96,19 @@ fn compute_margin_bytes(measurement: &SpaceMeasurement, max_margin_bytes: u64) -
     (measurement.size_bytes / 100 * MARGIN_PERCENT).min(max_margin_bytes)
 }
 
+/// Returns the checkpoint slots' space for retained writes, less the three eighths of
+/// `min_reserve_bytes` that hold a part of it. Overwrites need that space too, and cannot be
+/// refused, so it is reserved in advance instead of charged.
+fn compute_retained_bytes(
+    measurement: &SpaceMeasurement,
+    replica_count: usize,
+    min_reserve_bytes: u64,
+) -> u64 {
+    (replica_count as u64 * RETAINED_BYTES_PER_REPLICA)
+        .saturating_sub(min_reserve_bytes / 8 * 3)
+        .min(measurement.size_bytes / 100 * MAX_RETAINED_PERCENT)
+}
+
 impl Ledger {
     /// `replayed_bytes` bounds the cost of the replayed changes, if there are any. Their charges are
     /// unknown. The reserve file held all of them unless it was lost, so it grows for the estimate
@@ -91,21 +116,24 @@ impl Ledger {
     pub fn new(
         config: &StorageConfig,
         measurement: SpaceMeasurement,
+        replica_count: usize,
         replayed_bytes: Option<u64>,
     ) -> Self {
         let min_reserve_bytes = config.get_min_reserve_bytes();
         let margin_bytes = compute_margin_bytes(&measurement, config.max_margin_bytes);
         let room_bytes = measurement.available_bytes.saturating_sub(margin_bytes);
-        let max_bytes = measurement
-            .reserve_bytes
-            .saturating_add(room_bytes)
-            .saturating_sub(min_reserve_bytes / 2);
+        let max_bytes = measurement.reserve_bytes.saturating_add(room_bytes).saturating_sub(
+            min_reserve_bytes / 2
+                + compute_retained_bytes(&measurement, replica_count, min_reserve_bytes),
+        );
         let charge_replay =
             |bytes: u64| Charges { cost_bytes: bytes.min(max_bytes), has_trims: true };
         // This extent crosses a page boundary in every file.
         let largest_write = Extent { first_block: (1 << 31) - 1, block_count: MAX_MESSAGE_BLOCKS };
         Self {
             min_reserve_bytes,
+            replica_count,
+            slot_bytes: [0; 2],
             max_excess_bytes: 3 * config.overlay_bytes.min(config.log_bytes),
             max_margin_bytes: config.max_margin_bytes,
             max_write_cost_bytes: estimate_extent_bytes(largest_write),
@@ -134,10 +162,17 @@ impl Ledger {
         compute_margin_bytes(&self.measurement, self.max_margin_bytes)
     }
 
+    /// Returns the length of the reserve file without any charge.
+    fn get_idle_reserve_bytes(&self) -> u64 {
+        let retained_bytes =
+            compute_retained_bytes(&self.measurement, self.replica_count, self.min_reserve_bytes);
+        self.min_reserve_bytes + retained_bytes.saturating_sub(self.slot_bytes.iter().sum())
+    }
+
     /// Returns the free space as if the reserve file had its smallest length.
     pub fn get_free_bytes(&self) -> u64 {
         let SpaceMeasurement { available_bytes, reserve_bytes, .. } = self.measurement;
-        available_bytes.saturating_add(reserve_bytes).saturating_sub(self.min_reserve_bytes)
+        available_bytes.saturating_add(reserve_bytes).saturating_sub(self.get_idle_reserve_bytes())
     }
 
     /// Returns the least free space that remains once all charges and grants are applied.
@@ -162,7 +197,8 @@ impl Ledger {
 
     /// Returns whether the reserve file holds a further charge of `cost_bytes`.
     pub fn can_charge(&self, cost_bytes: u64) -> bool {
-        let required_bytes = self.min_reserve_bytes / 2 + self.get_claimed_bytes() + cost_bytes;
+        let metadata_bytes = self.get_idle_reserve_bytes() - self.min_reserve_bytes / 2;
+        let required_bytes = metadata_bytes + self.get_claimed_bytes() + cost_bytes;
         cost_bytes == 0 || required_bytes <= self.measurement.reserve_bytes
     }
 
@@ -220,7 +256,10 @@ impl Ledger {
         self.frozen = Some(std::mem::take(&mut self.active));
     }
 
-    pub fn finish_checkpoint(&mut self) {
+    /// The checkpoint has written `length_bytes` to `slot`.
+    pub fn finish_checkpoint(&mut self, slot: u8, length_bytes: u64) {
+        let slot_bytes = &mut self.slot_bytes[usize::from(slot)];
+        *slot_bytes = length_bytes.max(*slot_bytes);
         self.unmeasured_bytes += self.frozen.take().map_or(0, |frozen| frozen.cost_bytes);
         self.progress.checkpoint_count += 1;
         self.release_bytes = None;
@@ -272,7 +311,7 @@ impl Ledger {
             return reserve_bytes.saturating_sub(release_bytes);
         }
         let claimed_bytes = self.get_claimed_bytes() + requested_bytes;
-        let required_bytes = self.min_reserve_bytes + claimed_bytes;
+        let required_bytes = self.get_idle_reserve_bytes() + claimed_bytes;
         // The tolerance and the spare space keep the number of resizes logarithmic in the load.
         let tolerance_bytes = self.min_reserve_bytes / 8;
         let excess_bytes = reserve_bytes.saturating_sub(required_bytes);

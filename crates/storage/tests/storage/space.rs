@@ -5,7 +5,7 @@ use std::ops::Range;
 use mirrorvol_core::{
     block::{BLOCK_BYTES, Extent},
     id::VolumeId,
-    replica::{Content, ReplicaRecord, Write},
+    replica::{Content, MAX_WINDOW_BYTES, ReplicaRecord, Write},
     store::{Store, StoreHealth, space::ReservationPurpose},
 };
 use mirrorvol_storage::{Engine, FileId, SimulatedDisk, StorageConfig};
@@ -86,6 +86,37 @@ fn overwrites_and_trims_work_after_another_program_took_the_margin() {
     assert!(!store.try_write(end..end + 1));
     store.write_zeros(0..end / 2, false);
     assert!(store.try_write(end..end + 8));
+    store.assert_log_is_applied();
+}
+
+#[test]
+fn full_windows_of_overwrites_are_applied_without_free_space() {
+    const WRITE_BLOCKS: u64 = 8;
+    let window_write_count = (MAX_WINDOW_BYTES / BLOCK_BYTES) as u64 / WRITE_BLOCKS;
+    let (volumes, extents) = ([0, 1, 2].map(VolumeId), [Extent::from_range(0..WRITE_BLOCKS)]);
+    let mut store = TestStore::open(SimulatedDisk::new(1), StorageConfig::for_simulation(), 1);
+    for volume in volumes {
+        store.create_replica(volume, WRITE_BLOCKS);
+        store.write_blocks(volume, 0..WRITE_BLOCKS);
+    }
+    store.assert_log_is_applied();
+    let state = store.get_state().clone();
+    let mut store = TestStore::recover(store.disk, store.config, 2, &[state]);
+    store.disk.set_available_bytes(0);
+    store.engine.request_space_measurement();
+    store.unacknowledged_count = window_write_count - 1;
+    for _ in 0..window_write_count + 8 {
+        for volume in volumes {
+            store.complete_operations();
+            store.engine.poll_reservation(volume, ReservationPurpose::Write, &extents);
+            store.complete_operations();
+            let grants = store.engine.poll_reservation(volume, ReservationPurpose::Write, &extents);
+            assert_eq!(grants, Some(vec![true]), "health={:?}", store.engine.get_health());
+            store.write_blocks(volume, 0..WRITE_BLOCKS);
+            store.run_checkpoint();
+        }
+    }
+    store.recover_copy();
     store.assert_log_is_applied();
 }
 
