@@ -383,3 +383,22 @@ fn majority_refuses_an_old_copy_and_a_lagging_member_beside_a_blank_one() {
     wait_for_nodes(&cluster, 3);
     cluster.assert_unavailable();
 }
+
+/// The removal of a surplus replica waits for this confirmation.
+#[test]
+fn idle_owner_confirms_its_record_after_an_etcd_restart() {
+    let cluster = TestCluster::start_with_volume(&[]);
+    let (client, name) = (cluster.connect_etcd(), VOLUME.parse().unwrap());
+    let read_record = || Some(Disk::block_on(client.read_record(&name)).ok()??.record);
+    let _disk = cluster.attach(VOLUME);
+    cluster.wait_for_state(VOLUME, VolumeState::Healthy);
+    let previous = read_record().unwrap();
+    assert!(previous.owner.is_some());
+    cluster.kill(&["etcd"]);
+    cluster.start_processes(&["etcd"]);
+    let confirmed = wait_until("the record is confirmed", || match read_record() {
+        Some(record) if record.confirmed_term > previous.confirmed_term => Ok(record),
+        other => Err(other.map(|record| record.confirmed_term)),
+    });
+    assert_eq!(confirmed.owner, previous.owner);
+}
