@@ -4,6 +4,7 @@
 //! three racks are in sync and scrubbed; or if an operator removed its node. A replacement is added
 //! beside the replica that it replaces, so whichever of the two is in sync first is kept.
 //! A blank replica whose copy cannot finish for lack of space is unassigned too.
+//! Only an operator's removal applies to a record that is unconfirmed after a gap.
 
 use mirrorvol_api::{ReplicaState, VolumeState};
 use mirrorvol_core::{
@@ -84,6 +85,8 @@ pub fn plan_repair(
         if view.nodes.get(node).is_some_and(|node| node.is_removed) {
             plan.unassign_node(node, "an operator removed the node");
         } else if assessment.state != VolumeState::Unavailable
+            // In a restored record, the replica may be a member of the lost head.
+            && view.continuity.covers_record(record)
             && !record.requires_all_replicas()
             && !is_quarantined(record, node)
             && find_pending_copy(view, record, node).is_some_and(|it| it.is_blank && it.lacks_space)

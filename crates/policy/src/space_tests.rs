@@ -133,6 +133,26 @@ fn move_is_undone_when_its_target_loses_the_space() {
 }
 
 #[test]
+fn blank_replica_without_space_stays_assigned_until_the_record_is_confirmed() {
+    let (mut fleet, mut planner) = build_fleet(1, 30);
+    fleet.set_free_percent("node-0-0", 14);
+    fleet.run_planner(&mut planner, SECOND);
+    fleet.set_free_percent(SPARE_NODE, 39);
+    let usage =
+        ReplicaUsage { volume: fleet.get_record().volume.id, used_bytes: 0, is_blank: true };
+    fleet.edit_node(SPARE_NODE).space.replicas.push(usage);
+    let terms = &mut fleet.view.continuity.terms;
+    terms.last.raft_term += 1;
+    terms.first = terms.last;
+    let term = terms.last;
+    (0..4).for_each(|_| drop(fleet.run_planner(&mut planner, SECOND)));
+    assert_eq!(fleet.count_assignments(SPARE_NODE), 1);
+    fleet.edit_record().confirmed_term = term;
+    (0..4).for_each(|_| drop(fleet.run_planner(&mut planner, SECOND)));
+    assert_eq!(fleet.count_assignments(SPARE_NODE), 0);
+}
+
+#[test]
 fn ejected_replica_on_a_full_node_is_replaced_within_seconds_and_kept_until_then() {
     let (mut fleet, mut planner) = build_fleet(1, 30);
     fleet.set_free_percent("node-0-0", 5);
