@@ -194,11 +194,14 @@ impl Oracle {
     }
 
     pub(super) fn record_snapshot_list(&mut self, previous: &VolumeRecord) {
+        // After a restore, a promotion can repeat the epoch of an earlier one.
+        let mut is_promotion = self.record.last_forced_epoch > previous.last_forced_epoch;
         if let Some(head) = &self.record.head
             && !self.snapshots.heads.contains_key(&head.id)
         {
             self.snapshots.heads.insert(head.id, self.describe_head(head));
             if head.is_forced() {
+                is_promotion = true;
                 self.snapshots.record_discarded_writes(head.start_sequence);
             }
         }
@@ -212,7 +215,7 @@ impl Oracle {
                     .or_insert_with(|| (Stamp(self.request_count), self.registers.clone()));
             }
         }
-        if self.record.last_forced_epoch > previous.last_forced_epoch {
+        if is_promotion {
             // The operator has given up the history that the promoted replica lacks.
             model.forget_acknowledgements();
         } else if previous.owner.is_some()

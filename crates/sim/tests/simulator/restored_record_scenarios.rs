@@ -1,10 +1,10 @@
-//! Restored records that lack a resize, or whose replacement was assigned after a gap.
+//! Restored records that lack a resize or a promotion, or whose replacement was assigned after a gap.
 
 use mirrorvol_core::record::Assignment;
 use mirrorvol_policy::assessment::is_marked_outdated;
 use mirrorvol_sim::{cluster::Process, content::SECTOR_BYTES, naming::get_node_name};
 
-use crate::script::{A, B, BLOCKS, C, D, SECOND, Script};
+use crate::script::{A, B, BLOCKS, C, D, SECOND, Script, expect_no_violation};
 
 /// Restarts the metadata store, and assigns D as the controller does before a confirmation.
 fn assign_replacement_after_gap(script: &mut Script) {
@@ -70,4 +70,29 @@ fn takeover_from_a_record_without_a_resize_by_one_sector_is_refused() {
     script.attach_writer();
     assert_eq!(script.read_block(BLOCKS[0]), None);
     assert!(is_marked_outdated(script.get_record()));
+}
+
+/// Both promotions have the same epoch. The second discards the history with the deletion.
+#[test]
+fn promotion_with_a_repeated_epoch_discards_a_snapshot_deletion() {
+    let mut script = Script::start_with_snapshot();
+    script.run_for(SECOND);
+    let backup = script.simulation.cluster.read_record(0);
+    script.cut_power(&[C]);
+    script.request_snapshot_deletion("first");
+    script.wait_for_snapshot_count(0);
+    script.crash_writer();
+    script.cut_power(&[B]);
+    script.force_promote(A);
+    let first_epoch = script.get_record().last_forced_epoch;
+    script.crash_writer();
+    script.cut_power(&[A]);
+
+    script.simulation.cluster.restore_record(0, backup);
+    script.start_nodes(&[C]);
+    script.force_promote(C);
+    script.run_for(SECOND);
+    assert_eq!(script.get_record().last_forced_epoch, first_epoch);
+    assert_eq!(script.get_record().snapshots.published.len(), 1);
+    expect_no_violation(script.simulation.cluster.get_oracle(0).check_snapshot_list());
 }
