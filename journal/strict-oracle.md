@@ -74,6 +74,9 @@ By reading: the deletion of a member's replica counted as an injected fault, so 
 | 6102865 | A promotion's only member was wiped, and the oracle was reset to the restored head. It still compared a resync target with the lost head | It compares with the head of the reset, until the next commit |
 | 6284053, 6451730 | **Product.** An owner that a restore had erased quarantined a promoted replica, or resynced one with a prepared promotion. The rebuild then reverted the promotion | Both wait for a confirmed record. An owner that does not reach etcd knows of no gap, and still does them |
 | 6276132, 6289406 | **Product.** A restored record showed a member of the lost head as surplus, and the controller unassigned it | It removes surplus replicas only from a confirmed record |
+| 10421025 | **Product.** The same for a member that the restored record showed as a first copy, and an outdated report as blank and short of space | That removal needs a confirmed record too |
+| 10128872 | A promotion's only member was wiped. The reset made a quarantined member's unacknowledged writes acknowledged, although no owner may adopt them | If the newest head is lost, only that replica's `acked_sequence` is a trace |
+| 10001154, with snapshots | After a restore, a second promotion repeated the epoch of the first. The oracle missed it, and kept a deletion from the discarded history | Each new forced head is a promotion |
 
 ## What is still wide
 

@@ -44,6 +44,8 @@ pub struct OwnerKnowledge {
     former_answers: Vec<(NodeIndex, Position)>,
     /// The `resync_epoch` and the `stream_acked_sequence` of each resync target among the answers.
     streams: BTreeMap<NodeIndex, (u64, u64)>,
+    /// The `acked_sequence` of each replica that has answered as quarantined.
+    quarantined_sequences: BTreeMap<NodeIndex, u64>,
     /// The nodes that have answered with an undamaged history, or during its first copy.
     history_nodes: BTreeSet<NodeIndex>,
     adoption: Option<Adoption>,
@@ -139,6 +141,10 @@ impl OwnerKnowledge {
             if let Some(epoch) = summary.resync_epoch.filter(|_| !summary.is_quarantined) {
                 self.streams.insert(node, (epoch, summary.stream_acked_sequence));
             }
+            self.quarantined_sequences.remove(&node);
+            if summary.is_quarantined {
+                self.quarantined_sequences.insert(node, summary.acked_sequence);
+            }
             self.former_answers.retain(|answer| answer.0 != node);
             let position = summary.get_position();
             let prepared =
@@ -209,7 +215,15 @@ impl Oracle {
             .filter(|(epoch, _)| !self.may_have_abandoned_stream(*epoch))
             .map(|&(_, sequence)| Position { generation: head, sequence })
             .filter(|&position| self.history.get_image(position).is_some());
-        let traces = knowledge.answers.iter().map(|answer| answer.1).chain(floor).chain(streamed);
+        // If the newest head is lost, the reset makes the highest trace acknowledged. No owner may
+        // adopt a quarantined replica's position, so only its `acked_sequence` is a trace then.
+        let is_head_lost = head != self.record.get_head_id();
+        let answered = knowledge.answers.iter().map(|&(node, position)| {
+            let acked_sequence =
+                knowledge.quarantined_sequences.get(&node).filter(|_| is_head_lost);
+            acked_sequence.map_or(position, |&sequence| Position { sequence, ..position })
+        });
+        let traces = answered.chain(floor).chain(streamed);
         let sequence = traces.filter(|it| it.generation == head).map(|it| it.sequence).max();
         let position = Position { generation: head, sequence: sequence.unwrap_or(0) };
         knowledge.restore_former_answers(position);

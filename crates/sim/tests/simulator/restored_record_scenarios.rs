@@ -2,7 +2,9 @@
 
 use mirrorvol_core::record::Assignment;
 use mirrorvol_policy::assessment::is_marked_outdated;
-use mirrorvol_sim::{cluster::Process, content::SECTOR_BYTES, naming::get_node_name};
+use mirrorvol_sim::{
+    cluster::Process, content::SECTOR_BYTES, naming::get_node_name, simulation::Fault,
+};
 
 use crate::script::{A, B, BLOCKS, C, D, SECOND, Script, expect_no_violation};
 
@@ -95,4 +97,36 @@ fn promotion_with_a_repeated_epoch_discards_a_snapshot_deletion() {
     assert_eq!(script.get_record().last_forced_epoch, first_epoch);
     assert_eq!(script.get_record().snapshots.published.len(), 1);
     expect_no_violation(script.simulation.cluster.get_oracle(0).check_snapshot_list());
+}
+
+/// The promotion of A is lost with its disk. It has quarantined C, whose last write B lacks.
+#[test]
+fn unacknowledged_write_of_a_quarantined_member_is_not_required_after_a_restore() {
+    let mut script = Script::start(1);
+    script.cut_power(&[A]);
+    let stamp = script.write_block(BLOCKS[0]);
+    script.run_for(SECOND);
+    let sequence = script.get_summary(B).sequence;
+    script.hold_writes([(B, sequence)]);
+    script.submit_write(BLOCKS[0]);
+    script.wait_until("the write on C", |script| script.get_summary(C).sequence > sequence);
+    script.crash_writer();
+    script.cut_power(&[B]);
+    script.release_messages();
+    let backup = script.simulation.cluster.read_record(0);
+    script.start_nodes(&[A]);
+    script.force_promote(A);
+    script.wait_until_quarantined(&[C]);
+    script.crash_writer();
+    script.inject_fault(Fault::WipeDisk(A));
+
+    script.simulation.cluster.restore_record(0, backup);
+    // The rebuild keeps the restored head, and takes an epoch above the fence of C.
+    script.simulation.cluster.finish_rebuild();
+    script.update_record(|record| record.epoch += 2);
+    script.attach_writer();
+    script.run_for(SECOND);
+    script.start_nodes(&[B]);
+    script.run_for(20 * SECOND);
+    assert_eq!(script.read_block(BLOCKS[0]), Some(stamp));
 }
