@@ -2,7 +2,7 @@
 
 use std::{fs, path::Path};
 
-use mirrorvol_api::VolumeLineage;
+use mirrorvol_api::{NodeState, NodeStatus, VolumeLineage};
 use mirrorvol_bench::verified_volume::VerifiedIoError;
 
 use crate::harness::{
@@ -228,8 +228,13 @@ fn restart_with_two_wiped_replicas(crash: fn(&TestCluster)) -> TestCluster {
     cluster.wipe_data_dir(NODE_A);
     cluster.wipe_data_dir(NODE_B);
     cluster.start_processes(&[NODE_A, NODE_B]);
-    // The status counts C as live until the lease of its registration expires.
-    cluster.wait_for_replica_state(VOLUME, NODE_C, ReplicaState::Offline);
+    // C's replica is offline earlier, but only between takeovers, each of which resets the report.
+    wait_until("the lease of C has expired", || {
+        let nodes: Vec<NodeStatus> = cluster.query_json(&["node", "list"]).unwrap_or_default();
+        let is_offline =
+            |it: &NodeStatus| it.name.as_str() == NODE_C && it.state == NodeState::Down;
+        if nodes.iter().any(is_offline) { Ok(()) } else { Err(nodes) }
+    });
     let status = cluster.assert_unavailable();
     assert_eq!(status.waiting_for, [NODE_C.parse().unwrap()]);
     cluster.start_processes(&[NODE_C]);
