@@ -110,3 +110,7 @@ checkpoint, so the baseline was probably learned too low. The pacer does not tes
 Restoring 0.1.0's pacer tests brought back two rules: the burst workload, and a p99 below twice the healthy one. The second contradicts the design, which uses
 the room below `latency_target` because a slow resync is a risk to the data. With it, the demo took 5.6, 15.0 and 7.5 s to full redundancy, alternating with
 3.4, 4.2 and 9.6 s at a8a0650. The host was contended in the later runs. The rule is gone and its test is that of a8a0650 again. The reset after a surge stays, with both burst workloads.
+
+Alternating again on a quiet host, at cb0ec8c: 4.2, 3.9 and 5.7 s at a p99 of 5.8, 5.7 and 8.7 ms, against 3.7, 3.4 and 4.5 s at 6.7, 6.1 and 7.6 ms for a8a0650.
+So it is still 14 to 27% slower in each pair. The reset after a surge is my guess for the cause, and was not timed alone.
+An earlier alternation gave ratios of 2.9, 4.0 and 3.0 for a8a0650, and 0.67, 0.58 and 0.30 for 0.1.0.
