@@ -5,6 +5,7 @@ use std::time::Duration;
 use mirrorvol_core::{
     bitmap::REGION_BLOCKS,
     block::{BLOCK_LENGTH, Extent, MAX_MESSAGE_BLOCKS},
+    lost_blocks::MAX_LOST_EXTENT_COUNT,
     snapshot::{Snapshot, SnapshotArea, SnapshotReadError, request_creation, request_deletion},
 };
 
@@ -178,19 +179,26 @@ impl Run {
         }
     }
 
-    /// A read must fail exactly if the record reports a lost range in it.
+    /// A read must fail exactly if the record reports a lost range in it, unless `cover_runs` may
+    /// have merged that range across the read's blocks.
     fn check_member_snapshots(&mut self, volume: VolumeIndex, node: NodeIndex) -> CheckResult {
         for query in self.list_queries(volume) {
             let reader = self.start_reader(volume, query.clone(), Some(node));
             let outcome = reader.wait_for_outcome(&mut self.simulation)?;
             self.handle_notifications();
+            if outcome.is_ok()
+                && self.is_reported_lost(volume, &query)
+                && self.recover_lost_blocks(volume)?
+            {
+                return self.check_member_snapshots(volume, node);
+            }
             let cluster = &self.simulation.cluster;
             let (oracle, list) =
                 (cluster.get_oracle(volume), &cluster.get_record(volume).snapshots);
             let is_reported = matches!(&query, Query::Read(snapshot, extent)
                 if list.list_lost_extents(snapshot).iter().any(|it| it.overlaps(*extent)));
             let is_expected = match (&outcome, &query) {
-                (Ok(()), _) => !is_reported,
+                (Ok(()), _) => !self.is_reported_lost(volume, &query),
                 // No client can read past the snapshot's size, so the ranges end there.
                 (Err(SnapshotReadError::Corrupt { .. }), Query::Read(snapshot, extent))
                     if extent.get_end() <= snapshot.size_bytes.div_ceil(BLOCK_LENGTH) =>
@@ -213,6 +221,22 @@ impl Run {
         Ok(())
     }
 
+    /// Returns whether the record's lost ranges imply that `query` fails.
+    fn is_reported_lost(&self, volume: VolumeIndex, query: &Query) -> bool {
+        let list = &self.simulation.cluster.get_record(volume).snapshots;
+        matches!(query, Query::Read(snapshot, extent)
+            if must_contain_lost_block(&list.list_lost_extents(snapshot), *extent))
+    }
+
+    /// A write can make a lost page of checksums verifiable again, which the owner detects only at
+    /// its next retry or scrub. Returns whether a scrub reduces the record's count of lost blocks.
+    fn recover_lost_blocks(&mut self, volume: VolumeIndex) -> CheckResult<bool> {
+        let old_count = self.simulation.cluster.get_record(volume).lost_blocks.block_count;
+        self.simulation.request_scrub(volume)?;
+        self.wait_for_snapshot_work(volume)?;
+        Ok(self.simulation.cluster.get_record(volume).lost_blocks.block_count < old_count)
+    }
+
     /// Reads a copy of the disk, since the node paces its own reads behind other volumes' resyncs.
     fn check_empty_area(&mut self, volume: VolumeIndex, node: NodeIndex) -> CheckResult {
         self.run_for(POLL_INTERVAL * 100)?;
@@ -225,5 +249,38 @@ impl Run {
             _ => fail!(WrongSnapshot, "member {node} keeps blocks of deleted snapshots"),
         }
         Ok(())
+    }
+}
+
+/// Returns whether `extent` has a block of the runs from which `cover_runs` computed `lost_extents`.
+/// That merges runs only at `MAX_LOST_EXTENT_COUNT`, and across no gap longer than a remaining one.
+fn must_contain_lost_block(lost_extents: &[Extent], extent: Extent) -> bool {
+    let may_be_merged_gap = |lost: &Extent| {
+        let mut gaps = lost_extents.windows(2).map(|it| it[1].first_block - it[0].get_end());
+        lost_extents.len() == MAX_LOST_EXTENT_COUNT
+            && lost.first_block < extent.first_block
+            && extent.get_end() < lost.get_end()
+            && gaps.all(|gap_length| extent.block_count <= gap_length)
+    };
+    lost_extents.iter().any(|lost| lost.overlaps(extent) && !may_be_merged_gap(lost))
+}
+
+#[cfg(test)]
+mod tests {
+    use mirrorvol_core::lost_blocks::cover_runs;
+
+    use super::*;
+
+    #[test]
+    fn only_a_possibly_merged_gap_of_a_lost_range_may_be_readable() {
+        let starts = (0..MAX_LOST_EXTENT_COUNT as u64).map(|index| index * 10);
+        let runs = Vec::from_iter(starts.flat_map(|it| [it..it + 3, it + 4..it + 8]));
+        let merged = cover_runs(&runs);
+        assert!(!must_contain_lost_block(&merged, Extent::from_block(3)));
+        assert!(!must_contain_lost_block(&merged, Extent::from_block(8)));
+        for blocks in [0..1, 7..8, 2..5] {
+            assert!(must_contain_lost_block(&merged, Extent::from_range(blocks)));
+        }
+        assert!(must_contain_lost_block(&merged[1..], Extent::from_block(13)));
     }
 }
