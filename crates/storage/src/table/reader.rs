@@ -37,11 +37,14 @@ pub enum PageSource {
 pub struct LoadedPage {
     pub page: Arc<Page>,
     pub source: PageSource,
+    /// For a rebuilt table page, the content with which the table file verifies again. It lacks the
+    /// backlog's entries if the page has only the digest of the last merge.
+    pub replacement: Option<Arc<Page>>,
 }
 
 impl LoadedPage {
-    fn new(page: Page, source: PageSource) -> Self {
-        Self { page: Arc::new(page), source }
+    pub fn new(page: Page, source: PageSource) -> Self {
+        Self { page: Arc::new(page), source, replacement: None }
     }
 }
 
@@ -60,7 +63,7 @@ impl GroupReader<'_> {
             return LoadedPage::new(Page::ZERO, PageSource::Blank);
         };
         if let Some(page) = self.access.find_cached_page(blob.address.digest) {
-            return LoadedPage { page, source: PageSource::Stored };
+            return LoadedPage { page, source: PageSource::Stored, replacement: None };
         }
         match blob.address.read_blob(&self.access.disk, &table.hasher).await {
             Some(bytes) => {
@@ -148,7 +151,7 @@ impl GroupReader<'_> {
             return Some(loaded);
         }
         let page = self.access.find_cached_page(digest.0)?;
-        Some(LoadedPage { page, source: PageSource::Stored })
+        Some(LoadedPage { page, source: PageSource::Stored, replacement: None })
     }
 
     /// A merge changes only entries that the backlog overrides, so its torn write verifies too.
@@ -174,20 +177,23 @@ impl GroupReader<'_> {
             Box::pin(self.rebuild_page(region, page, expected)).await
         };
         // The running checkpoint may have stored the rebuilt page and then overwritten its blocks.
-        if source == PageSource::Lost && current_digest != Checksum::LOST {
+        if source == PageSource::Lost && expected != Checksum::LOST {
             let mut reread = Page::clone(&self.read_stored_pages(&[region]).await[0]);
-            self.group.apply_backlog(region, &mut reread);
+            if current_digest != Checksum::LOST {
+                self.group.apply_backlog(region, &mut reread);
+            }
             if reread.compute_digest(&table.hasher, DigestLevel::Region) == expected {
                 (*page, source) = (reread, PageSource::Stored);
             }
         }
+        let replacement = (source == PageSource::Rebuilt).then(|| Arc::new(page.clone()));
         self.group.apply_backlog(region, page);
         if source == PageSource::Rebuilt
             || source == PageSource::Stored && current_digest == Checksum::LOST
         {
             table.request_repair(self.index, region);
         }
-        LoadedPage { page: stored, source }
+        LoadedPage { page: stored, source, replacement }
     }
 
     /// Replaces wrong entries of `page` with the checksums of the image's blocks, if that gives the

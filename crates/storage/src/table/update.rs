@@ -53,7 +53,7 @@ pub struct GroupUpdate {
     pub change: GroupChange,
     /// The region digests after the change.
     pub digests: Box<Page>,
-    /// The regions whose stored page is wrong, each with its verified page from before the change.
+    /// The regions whose stored page is wrong, each with its `LoadedPage::replacement`.
     pub rebuilt_pages: Vec<(u8, LoadedPage)>,
 }
 
@@ -76,11 +76,9 @@ impl GroupReader<'_> {
             let mut pages = self.load_pages(&merged.page, &kept, false).await.into_iter();
             for &region in batch {
                 let old_page = if is_cleared(&region) { None } else { pages.next() };
-                // Without its current digest, a page is verified as of the last merge.
-                if let Some(loaded @ LoadedPage { source: PageSource::Rebuilt, .. }) = &old_page
-                    && digests.get_entry(region.into()) != Checksum::LOST
-                {
-                    rebuilt_pages.push((region, loaded.clone()));
+                if let Some(LoadedPage { replacement: Some(page), .. }) = &old_page {
+                    let page = LoadedPage::new(Page::clone(page), PageSource::Rebuilt);
+                    rebuilt_pages.push((region, page));
                 }
                 let updated = self.update_region(region, old_page, &edits.0[&region], &mut change);
                 let digest = updated.get_digest();

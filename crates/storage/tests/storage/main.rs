@@ -11,4 +11,5 @@ mod model;
 mod released_direct;
 mod space;
 mod tables;
+mod unverified_tables;
 mod workload;
