@@ -124,3 +124,37 @@ every replica. None of the failures has been traced, so each may be a fault of t
 
 At that commit, 9 of the first 15,000 seeds of `--snapshots` fail too: 4136, 4195, 5054, 6437 (`LostWrite`), 8072, 10386, 10429, 10444 and 10800.
 50,000 seeds of `--attachments` and the five searches of the manual pass. Seed 3875397 above is fixed: a resync target now saves its streamed writes.
+
+## Four large runs with the strict oracle
+
+Each run used new seeds. The last three had 1,000,000 `general` seeds, and about 200,000 for `--snapshots`, `--attachments` and each focused profile, and 50,000 for
+each of those profiles with snapshots. One machine of 50 or 100 did not finish its last modes in each.
+
+| commit | seeds | failures |
+| --- | --- | --- |
+| e2f5c54 | 648,000 | 151 |
+| 5065dd7 | 2.4 million | 53 |
+| 58f2cf2 | 2.4 million | 31 |
+| cfe7cc3 | 2.4 million | 14 |
+
+Every run found product faults that the one before had missed, so a clean batch of a few thousand seeds says little.
+
+### The failures at cfe7cc3
+
+They reproduce at that commit. S means `--snapshots`. The causes are model-labelled readings of the traces, and no proposed fix has been built, except the first.
+
+| seed | check | fault | cause, and proposed fix |
+| --- | --- | --- | --- |
+| 20045672 general S | `WrongSnapshot` | product | An undetected restore removed `snapshot_area`, and writes queued meanwhile skipped their copy. Hold writes until the owner has committed the head. That has no scenario yet, and a record that never regains its area was not examined |
+| 20840770 general | `StaleReplicaUsed` | product | A release without a drain reports a lagging majority member as in sync. `is_left_behind` must apply to every release |
+| 20142033 disk-faults | `Unavailable` | product | A partial write's fetch waits for a paused, ejected replica, and later writes queue behind it. Let them pass, or end the wait |
+| 20033685 disk-faults S | `NoConvergence` | product | The restorer reads one source, whose map page is corrupt, and starts no repair, so it plans for ever and blocks the resync |
+| 20160164 space | `MissingSpace` | untraced | Probably retained writes in the checkpoint slots, whose reserve is capped at 5% of the file system |
+| 20034867 restores S | `LostWrite` | oracle | A restore erased a promotion that never activated. No write is lost, but the promotion reverts without notice |
+| 20071669 restores | `SilentDiscard` | oracle | It compares epochs across a restore |
+| 20038446 majority | `UnexpectedError` | oracle | It counts a late `Opened` of the previous owner's session |
+| 20000223 restores | `UnexpectedError` | oracle | A refused rebuild's delayed fence makes the owner mark the record, which then needs another rebuild |
+| 20001451 majority S | `ContentMismatch` | oracle | A lost block is zero on one member and unreadable on the others |
+| 20165251 general | `LostDurableState` | oracle | A restored image's stamp exceeds the watermark, which damages every replica of the node |
+| 20033566, 20034799 disk-faults S | `LostDurableState` | oracle | A fault hit the image's former trailer during its growth |
+| 20176193 majority | `UnrecoveredBlock` | oracle | A rolled-back member that left without `Ejected` still counts as a follower |
