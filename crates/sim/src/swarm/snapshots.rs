@@ -186,10 +186,8 @@ impl Run {
             let reader = self.start_reader(volume, query.clone(), Some(node));
             let outcome = reader.wait_for_outcome(&mut self.simulation)?;
             self.handle_notifications();
-            if outcome.is_ok()
-                && self.is_reported_lost(volume, &query)
-                && self.recover_lost_blocks(volume)?
-            {
+            let is_reported_lost = self.is_reported_lost(volume, &query);
+            if outcome.is_ok() && is_reported_lost && self.recover_lost_blocks(volume)? {
                 return self.check_member_snapshots(volume, node);
             }
             let cluster = &self.simulation.cluster;
@@ -198,7 +196,7 @@ impl Run {
             let is_reported = matches!(&query, Query::Read(snapshot, extent)
                 if list.list_lost_extents(snapshot).iter().any(|it| it.overlaps(*extent)));
             let is_expected = match (&outcome, &query) {
-                (Ok(()), _) => !self.is_reported_lost(volume, &query),
+                (Ok(()), _) => !is_reported_lost,
                 // No client can read past the snapshot's size, so the ranges end there.
                 (Err(SnapshotReadError::Corrupt { .. }), Query::Read(snapshot, extent))
                     if extent.get_end() <= snapshot.size_bytes.div_ceil(BLOCK_LENGTH) =>
