@@ -122,8 +122,9 @@ impl Io {
 
     pub fn submit_request(&mut self, volume: &mut OwnedVolume, id: RequestId, request: IoRequest) {
         let (bytes, descriptor) = (request.get_bytes(), &volume.record.get_stored().volume);
-        // Before its acquisition the record may be outdated, and lack the volume's first snapshot.
-        let may_have_snapshots = descriptor.snapshot_area.is_some() || !volume.record.is_acquired();
+        // Until this owner has committed the head, the record may be outdated or restored, and lack
+        // the volume's first snapshot.
+        let may_have_snapshots = descriptor.snapshot_area.is_some() || !volume.owns_head();
         let must_hold_write =
             (may_have_snapshots || self.snapshots.has_held_writes()) && !bytes.is_empty();
         if bytes.end > descriptor.size_bytes {
@@ -287,7 +288,7 @@ impl Io {
             let Self { state, requests, reads, writes, inspections, losses, snapshots, .. } = self;
             let io = &mut SnapshotIo { area, volume, requests, reads, writes, inspections, losses };
             snapshots.run_operations(io, state);
-        } else {
+        } else if volume.owns_head() {
             while let Some((serial, request)) = self.snapshots.pop_held_write() {
                 let part_count =
                     self.writes.queue_request(volume, &mut self.reads, serial, request);
