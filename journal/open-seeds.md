@@ -158,3 +158,6 @@ They reproduce at that commit. S means `--snapshots`. The causes are model-label
 | 20165251 general | `LostDurableState` | oracle | A restored image's stamp exceeds the watermark, which damages every replica of the node |
 | 20033566, 20034799 disk-faults S | `LostDurableState` | oracle | A fault hit the image's former trailer during its growth |
 | 20176193 majority | `UnrecoveredBlock` | oracle | A rolled-back member that left without `Ejected` still counts as a follower |
+
+A later batch of 24,000 seeds at dba44a0 found one more, which fails at cfe7cc3 too: 30002246 (general S) ends in `NoConvergence`, with one member damaged at a
+higher position and the other unproven. Its cause is not traced.
