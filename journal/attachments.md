@@ -91,6 +91,23 @@ Two limits of the keepalive probe remain, both from reading. A socket that a cli
 FIN is retransmitted, so a guest that restarts just then is read-only. And a tool that only reads holds the writable connection if it
 connects before a guest with the same identity.
 
+## Two TCP clients with one identity
+
+A second client passed for the first while that one was disconnected, and the first could then resend old writes. Reading found a second fault:
+a FIN or a reset without `NBD_CMD_DISC`, as from a proxy, ended the attachment and left no fence.
+
+| option | result |
+| --- | --- |
+| Writable TCP exports need an explicit attachment | It breaks every `qemu-img convert` over TCP, although one that ends cleanly is safe |
+| Only an explicit attachment's id resumes | One attachment would have writers on two transports, and a backup job would need the controller's API |
+| Allow one reconnection | It may be the second client's |
+| An anonymous writer never resumes | Built in 814ea55, and removed. Every guest with a plain TCP URI lost its disk when the gateway restarted, against the invariant that an attachment outlives a restart, and each run of fio fenced its host |
+| **The client may name itself in the export** | Chosen. It adds one field to the identity, so fences and snapshot bindings apply as they are |
+
+A client sends `NBD_CMD_DISC` and closes at once, and `poll` shows the close first. A new connection therefore waits up to 1 s for its predecessor's last command.
+
+I expected every tool to send that command. fio's engine does not, not even on the connection that reads the size, so an anonymous close still ends the attachment.
+
 ## Simulation
 
 The replication's simulator has one oracle per volume id, and this fault spans two volumes of one name. So

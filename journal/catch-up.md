@@ -48,7 +48,7 @@ amplification of 2.0 at 70% full and 2.9 at 80%, with a commit p99 of 11 and 30 
 
 ## Open
 
-- Streaming makes a blank replica's regions non-empty before their copy, so they probably lose the direct write. A rebuild under load ran at 19% of its idle speed. Blank replicas should wait for their turn without a stream.
+- `one-pacer.md` replaces the third pacer, and has the rebuild under load and trims.
 - The exclusion of slow nodes delayed full redundancy by minutes after the copy had ended. Its rule was relaxed afterwards.
 - A short outage is dominated by the node's start and the ramp-up: ratios of 1.0 to 1.6 for 8 to 10 s.
 - Not measured: an outage of an hour, dense 200 GB volumes, and trims.

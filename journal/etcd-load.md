@@ -111,3 +111,16 @@ Its longer pause is acceptable now, because a lone replica no longer relies on t
 An attachment still grows faster than the fleet. Its operations grow 3.1 times, about nine per volume, but fewer share a transaction: the one load generator opens a fixed number of
 volumes at a time, spread over three times the gateways. A gateway could only restore the batches by delaying each attachment, which was rejected. With one load generator per
 gateway, 90 nodes took 128 transactions. The run at 270 overloaded the shared machine, refused five attachments and gave no figure, so that explanation is unconfirmed.
+
+## One client for each gateway
+
+That explanation holds. On an 8-core VM with tmpfs, 60 and 180 nodes attached 400 and 1,200 volumes through 2 and 6 gateways. The counts exclude lease renewals.
+
+| clients | 60 nodes | 180 nodes | growth |
+| --- | --- | --- | --- |
+| one for all, with 256 concurrent connections | 233, 185 | 1,025, 987 | 4.4, 5.3 |
+| one for each gateway, with 64 | 215, 272, 293 | 656, 655, 713 | 3.1, 2.4, 2.4 |
+
+The gateways' operations grow 2.9 to 3.3 times in both cases. A fleet's hosts start their guests independently, so `scripts/fleet-local` now uses the second. The product did not change for this.
+
+In these runs a creation took 0.6 and 8.5 s, and 300 and 4,800 requests. That was not traced. The larger cluster allocates 15 GB of reserve files meanwhile.

@@ -20,6 +20,7 @@ An independent check of 0.1.0 killed everything right after a flush and restored
 
 The strict rule had a trap. A resync clears the target's retained writes and keeps its position. If everything crashed before the other members had stored
 those writes, two intact members could never be proven. Such a resync now waits for them.
+Seed 30002246 of `--snapshots` reached that state again: after a restart of etcd, an owner resynced a late member but loaded its writes only on a confirmed record. An owner that has adopted a position now always loads them.
 
 The floor that a replica shows is also written to etcd. Otherwise wiping the damaged disk would make the old copy provable again.
 

@@ -77,4 +77,23 @@ Seed 6102021 (`--profile space --snapshots`, at 5065dd7) failed with `MissingSpa
 | Charge the growth, and refuse or delay a write that does not fit | Not built. A takeover replays a whole window before any acknowledgement, so it could wait forever on a full node |
 | Store references to the image instead of the data | Not built. It changes the format, and a later retained write can overwrite an earlier one's blocks |
 | Add two windows for each replica to the reserve | Three tests on real file systems failed, since slots that had already grown were counted twice, and so was the reserve's part for metadata |
-| Reserve only the growth that is not yet covered | Chosen. It takes at most 4.25 MiB for each replica, limited to 5% of the file system so that many small replicas cannot fill a node |
+| Reserve only the growth that is not yet covered | Released in a8a0650. It took 4.25 MiB for each replica, even an idle one, up to 5% of the file system for each node. 900 nodes with 6,000 volumes on one machine would allocate 76 GB, and 240 nodes filled a 16 GB tmpfs |
+| Reserve the writes that are retained now, and a shared allowance for more | Chosen. The allowance is `min_reserve_bytes`, and at least three windows in both slots. It is refilled whenever the file can grow, and allocating writes cannot use it. Beyond it, slots grow into the margin, so the bound matters only once another program has taken that |
+| Also delay reservations while the allowance is used up | Not built. The writes of a dead owner stay retained until the next takeover, so other volumes could wait without a bound |
+
+A restart forgot what the slots occupied, and reserved it again until both had been rewritten. The first measurement now supplies their allocation. Their lengths would count holes
+that a crash left, and later measurements would count unsynced writes.
+
+## Released space and a crash
+
+Seed 20160164 (`--profile space`, at cfe7cc3) failed with `MissingSpace`. The first guess, retained writes, was wrong: the log held 92 KiB. A replica's first checkpoint took 2 MiB
+from the reserve file for a `NO_HOLE` zero write. A power loss undid the image's creation but not the release, and another program took that space while the node was down.
+
+No system call moves space between two files atomically, so this is the known limit of a program that takes released bytes. The simulated disk now counts a retried operation as refused again
+if a power loss shrinks its file before the checkpoint's last sync. A crash that frees nothing still excuses nothing.
+
+A related case was the product's fault. If the image survived, the next checkpoint truncated it, and its space was free until that checkpoint had written it again.
+Recovery now removes such files before it sizes the reserve file.
+
+The cluster test of restarts on full disks failed once with EIO at a load average of 90. It set `io_timeout` to 2 s, and its last write of many MiB through FUSE was still progressing
+then. It now uses the default, and requires ENOSPC where it accepted any error.

@@ -161,3 +161,35 @@ They reproduce at that commit. S means `--snapshots`. The causes are model-label
 
 A later batch of 24,000 seeds at dba44a0 found one more, which fails at cfe7cc3 too: 30002246 (general S) ends in `NoConvergence`, with one member damaged at a
 higher position and the other unproven. Its cause is not traced.
+
+## Runs around the rework of the write path
+
+Each used the seeds from 20,000,000 on: 1,000,000 `general`, 200,000 of each other mode, and 50,000 of each focused profile with snapshots.
+
+| commit | failures | causes |
+| --- | --- | --- |
+| 79c6086 | 16 | Ten followed from the new rules for promotions after a restore. One snapshot returned a later write, because a deletion missed a replaced map page |
+| f4b3cc4; two of 50 machines did not finish | 14 | No `general` seed. 13 came from a refusal of anonymous TCP clients, which is removed, and one from a new check |
+| 24a8faf, after the rework | 12 | Eight in the product and four in the simulator. One lost acknowledged writes: a rebuild did not check the parent of a prepared head |
+
+All of those, and the table at cfe7cc3 above, have fixes or corrected checks. At 5c63025 the planted bugs' runner reported on 255 bugs, and one survived; its scenario now catches it. At 17b6f96 it caught the 200 that it reached, and the rest were not collected.
+
+### The failures at 058cbd2
+
+The same seeds give two failures, neither with wrong data. Neither is traced.
+
+| arguments of `trace` | check | end state |
+| --- | --- | --- |
+| `20217707 --disruptions 0,1,2,3,4,5,6,7,8,9,10,11,12,13,14,22` | `Unavailable` | The head is [ad], and the owner waits for the absent d |
+| `20008435 --profile space --disruptions 0,1,2,3,5,7` | `NoConvergence` | Two members are unproven, and the third is behind |
+
+### Known by reading, and not reproduced
+
+| fault | where |
+| --- | --- |
+| **Old data after two restores.** A replay drops A's prepared entry, a second restore erases the confirmation, and A and C confirm without B. No `min_takeover_position` is stored, so C can serve alone if A fails | `core/src/continuity.rs` |
+| **`snapshot delete` can report success while the snapshot remains**, if a rebuild or another client removes its request. It should require a confirmed list without the id | `controller/src/http/snapshot_requests.rs` |
+| A snapshot can lose a block that only an outdated replica holds, if the guest overwrites it during the check, or a late member answers after the resync began | `io/snapshots/dependency_check.rs` |
+| That check's common sequence is not limited to the stream's start, as a resync's is since 7ae6a01 | the same |
+| A replica that left under `majority` has no departure, so a lost table page on its source can make its current blocks unreadable | `departures.md` |
+| A prepared entry two generations before the head, a rollback and an uncommitted promotion can cause a needless quarantine | `settle_prepared` |

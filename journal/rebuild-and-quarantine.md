@@ -24,3 +24,8 @@ The rebuild dropped each branch whose replicas were all quarantined. That revert
 | general 6405419, with snapshots | Both members were removed nodes. One had restarted since its removal, so it counted as intact | A rebuild that gives up a removed node loses its current incarnation |
 | general 8099791 | A node was assigned between a valid confirmation and the retry of its swap | A node that was assigned after the gap need not have a history |
 | restores 6374506, and 6071096 with snapshots | The stored record already named the right history, so the rebuild had no step. The modelled operator took that for a refusal and chose the other one | The operator accepts it |
+
+## What `volume resolve` waits for
+
+It took any report with an incarnation as the owner's decision on a replica that equals the kept one. A promotion's commit has such a report, and the quarantines are recorded only after the adoption. If the record lacked that quarantine, the replica was not listed for erasure.
+Waiting for a state other than `behind` would time out on a replica that waits for its resync. The report now has `may_have_diverged`, and `resolution_scenarios` has the case.

@@ -64,4 +64,40 @@ Under a majority, an old A, a lagging C and a blank B look exactly like an intac
 | restores 5012860, with snapshots | The oracle assigned a snapshot to a history by its epoch, and epochs repeat | It compares the owner too |
 | restores 5061466 and 5001748 | An unfinished copy knew of a write whose history was lost, so the owner rightly refused | The modelled operator promotes |
 
-Open: a copy names only its epoch. After a restore, a promotion can repeat that epoch, and the copy then blocks the volume until a second promotion.
+## Promotions beside an erased history
+
+| fault | cause | change |
+| --- | --- | --- |
+| An erased owner without etcd quarantined or resynced a promoted replica | Its record stayed confirmed, because it saw no gap | A read or swap that starts after the replica's answer must find the confirmed record. That covers a member too, whose prepared promotion a write or an entry would replace |
+| An unfinished copy forced a second promotion | It named only its epoch, which the promotion repeated, so its `stream_acked_sequence` raised the floor | `stream_generation` names its history. Copies from formats 1 and 2 are still ordered by epoch |
+| restores 20000223 | Each refused rebuild raised its fence by one. Delayed requests reached epoch 9, above the rebuilt record's 5 | A repeated rebuild repeats the epoch |
+| restores 20034867, with snapshots | A restore erased a promotion that its node had only prepared | The command now fails unless the activation is durable. The oracle resets only for such a promotion |
+| restores 20071669 | The oracle took an erased owner's higher epoch for knowledge of the promotion | It compares generations, and checks a displaced owner's resync against that owner's history. It had skipped those |
+
+- Seed 20000223 was first labelled a fault of the oracle, and 20034867 hid one of the command: it reported success once the volume was `unavailable`.
+- Marking the record for every prepared promotion after a gap was rejected. A failed promotion and an ordinary restart of etcd would then need a rebuild, which would adopt that promotion.
+- The verdict `Pending` cannot stand for "not verified yet": a proof takes such a member for a lost one.
+- The first version reported a quarantine before the verification, so an owner that crashed then had recorded one that no disk had. The report now waits too.
+- The oracle let any owner repeat an outdated `in_sync` after a restore. Only the backup's own epoch may now.
+
+## An erased commit that no replica has activated
+
+An owner commits the ejection of C, acknowledges a write on A and B, and crashes before they activate the entry. A restore erases the commit. All three nodes are
+intact, so they confirm the old head. The confirming owner would adopt the highest position, but the record kept only the confirmation. If A and B failed next, C had
+not restarted and proved itself, to that owner or a later one. Four scripted scenarios read or committed old data. The fault was found by reasoning, not by a seed.
+
+| option | result |
+| --- | --- |
+| Mark the record as outdated | Not built. A torn entry and an ordinary restart of etcd would need a rebuild |
+| Raise the floor | Not built. The floor means acknowledged, and only a member of the head can satisfy it. The highest position may be on a joining replica |
+| Commit the prepared entry again | Not built. A replica that disproves it may be absent |
+| Store the highest position of the entry's members with the confirmation | Chosen. Any replica may supply it, and C suffices once it has been replayed to. The lowest would trust a rolled-back member |
+
+## A release that precedes deferred work
+
+The controller starts an owner only for work that the record shows. Two final records showed none, so a detached volume stayed as it was until its next attachment.
+
+| seeds | cause | change |
+| --- | --- | --- |
+| general 20640447, 20913906, 20972915 and 20993251, disk-faults 20124788 | The final report did not wait for the verification. It named a replica as quarantined, without the entry that `volume resolve` needs | That replica is reported as behind. Delaying the release would have made it depend on another answer from etcd |
+| general 20703644 | The check of suspect blocks starts after a commit, and the release came first. The unverified extents then kept a surplus replica | A commit marks that check as pending, and so does each swap until it starts |

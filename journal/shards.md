@@ -1,5 +1,7 @@
 # Shards
 
+The gateway's shards no longer own volumes: see [sparse links](sparse-links.md).
+
 ## Problem
 
 A daemon had one I/O thread, whose links migrated to worker threads under load. On tmpfs that stopped at 125,000 writes/s. The goal is 300,000, and 2.4 times
@@ -90,3 +92,15 @@ from 81,000 to 89,000/s, and the CPU time of a write from 115 to 127 us. Every s
 One volume's 1 MiB overwrites fell: 234, 356 and 213 MiB/s against 405, 388 and 166. The three low runs had a p99 of 79 to 139 ms and used under two cores, which suggests stalls
 of the disk, but no probe ran beside them. The other runs are still 10% apart, probably because one shard now encrypts all three copies. The storage engine changed
 between the two versions too, and the causes were not separated.
+
+## The node's shards are removed
+
+They were off by default, and a disk never gained from them. Three alternating runs of 2 to 4 s, with three nodes on an 8-core virtual machine:
+
+| shards in a node | writes/s | reads/s | writes/s at depth 1 |
+| --- | --- | --- | --- |
+| 1 | 25,200, 25,100, 25,700 | 72,300, 64,700, 66,800 | 1,820, 1,560, 1,720 |
+| 3 | 25,400, 25,000, 26,100 | 45,200, 60,200, 65,000 | 710, 1,910, 1,850 |
+
+The gain of 60% above needed tmpfs, 15 cores and 120,000 writes/s on each node, where the fleet's peak is 1,000. Commit 6b67025 removes the shards, the engine thread and the hand-over.
+Commits ee8b87f and ad72044 remove the staging and the verifier, which served only them. [node-wake-ups.md](node-wake-ups.md) continues from there.

@@ -43,3 +43,20 @@ Its seed 42 shows an open limit: a resync copies preallocated zeros as holes, so
 The disruptions draw from the same random generator as all delays, so removing one would change every later one. Separate generators would have changed all
 known seeds. Instead a run records the generator's state at each disruption, and a replay restores it. Timing still shifts, so a failure that needs an exact
 interleaving shrinks little: seed 107170 kept 8 disruptions.
+
+## Scrubs that were still pending at the deadline
+
+All three seeds have the fixed rate of 2 MiB/s, at which one scrub of a volume with snapshots takes 3 s. Wrong guesses: the pacer, and the wait for a resync. No scrub had stalled.
+
+| seeds | cause | fix |
+| --- | --- | --- |
+| 20032159, 20010096 | Each move of a detached volume took two scrubs. The takeover for the first found the retired replica, which looks like an abandoned resync, and required a later request | A pending request satisfies the requirement, since only that owner or a later one can complete it |
+| 20009769 | Resyncs took 11 s, a scrub with 1,479 repairs 13 s beside another volume's, and the removal of a replica then needed its own | The check adds the time of one scrub of each volume at the fixed rate, once, if a scrub is pending at the deadline |
+
+Seed 20006985 (`Unavailable`) had several snapshots that blocked a required resync. The status names one at a time, and the simulated operator deleted one after each request's timeout of 3 s.
+The deadline expired in the step of a deletion. The volume now has 2.5 s from each deletion, which the restorer's longest pause of 2 s requires.
+
+## A scrub whose inspections time out
+
+A timeout ends the member's session. If writes need that member, the volume becomes read-only and the scrub restarts when the member rejoins, without end.
+Keeping the position instead would advance by seven extents a minute. So the third timeout on one node ends the scrub with `replica_count` 0, which counts as no scrub for any deletion.

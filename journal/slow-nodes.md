@@ -1,5 +1,7 @@
 # Slow nodes
 
+[One detector](health.md) has since replaced the detection described here.
+
 ## Problem
 
 0.1.0 never ejected a member that made progress, and an ejection cost a resync. So its timeout had to be long.

@@ -57,3 +57,9 @@ My first rule was a fixed 500 ms, and only for replicas that writes do without. 
 
 It had accepted any `damaged` snapshot, stopped checking once snapshot metadata was lost, and forgot all snapshots at a promotion. Now damage must match the promotions in the head's ancestry,
 a final read must fail exactly where the record reports a lost range, and a promotion keeps the snapshots that its history created. Seeds also promote replicas during their resync, and corrupt one block on every node.
+
+## Two races that seeds found at `79c6086`
+
+**A merge missed a replaced page (seed 20038519).** An empty page of a deleted snapshot had corrupt data on every replica. It was a hole to the merge's search, so the merge ended. A client's write then found the page unreadable, replaced it with lost entries, and so did not save its block. Freeing the slot dropped those entries, and the earlier snapshot returned the new content. A restoration could write such a page too. The copier now reports each page that it writes, and the merge repeats it. Repeating the whole search after each lost entry was rejected without a measurement: continual losses could keep the merge from ending.
+
+**The loader joined two positions (seed 43002121).** A read-only owner read the directory, adopted a late member's deletion, and then read a zero header. It published the snapshot as damaged. The loader now restarts if the inherited sequence has changed. The issued sequence would also restart it after each repair, which changes no content.

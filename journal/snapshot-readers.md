@@ -23,6 +23,19 @@ supply checksums from before the snapshot, catch up, and so report written block
 
 A reader cannot write. It requests a scrub, at most once a minute for each node. A list of suspect blocks in the record would repair sooner, but is one more mechanism, and a disk with one corrupt block needs the scrub anyway.
 
+## Members that have not been compared
+
+A snapshot of format 2 shares blocks with the volume, and one replica served them before the owner had compared the migrated members.
+
+| option | result |
+| --- | --- |
+| Wait for `are_members_compared` | Not built: a snapshot would be unreadable for as long as no owner can finish the comparison, although the volume itself is readable |
+| Compare each reply with the other replicas' | Not built: replies are comparable only at equal positions, and a guest's writes change those |
+| **Run the whole query on every replica** | Built. A snapshot is equal at all positions. Reads must agree, and searches for data are united |
+
+One case remains, which no process can detect: a build of format 2 read the old block from the stale replica, and saved it on all of them.
+My first test of the search passed with its planted bug, because its old block was not a hole.
+
 ## Reused names
 
 The binding of a client and a name to a snapshot's id is one etcd key. In the volume's record it would contend with generation changes and count against 128 attachments; in a local file it would miss a TCP client that reconnects through another gateway.

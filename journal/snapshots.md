@@ -27,6 +27,18 @@ is unique to the write that created it.
 - No seed caught the planted double trim, so it got a scenario. That showed a record without work between two merges, at which the controller could release the volume.
 - The oracle was wrong twice. A block is saved before its write is sequenced, so a failed or in-flight write can be in a diff without a change. And a write from after the request may be in the snapshot.
 
+## A record without the area
+
+A restore of etcd can remove `snapshot_area`. A model-labelled review of the fix for seed 20045672 found it correct for a new owner, and found a second path.
+
+| owner | rule |
+| --- | --- |
+| New | Each node refuses a descriptor that lacks its replica's area or size, so the record is marked, and the rebuild takes the area from the replicas |
+| New, and the record regains the area before a node answers | Writes are held until the owner has committed the head |
+| Running | It adopted a restored record with its own name and head once other changes had raised the version, and its writes then changed the snapshot. It now treats that record as rolled back, and keeps saving blocks |
+
+The first and the last rule share `VolumeDescriptor::can_follow`. A node cannot check each write instead, since it does not know whether the block was saved.
+
 ## Not done
 
 - **Clones.** A clone needs a durable set of the blocks that its guest has changed. A map in its own snapshot area can be that set, written in the same order as the copier's. Reads of

@@ -7,7 +7,7 @@ Four of 650,000 seeds left a volume read-only for more than 15 s, although the w
 | seeds, with `--snapshots` | cause | rule now |
 | --- | --- | --- |
 | general 5040291, 5059990 | A replica with the only copy of a snapshot's block waited for another replica's resync. A target with a hung disk keeps reporting, so that wait had no end | The wait ends once that resync has not advanced for 5 s |
-| space 5017957 | The check before a resync asked a hung source for 10 s, and then chose it again | 5 s if there is another source, and a source that timed out is chosen last |
+| space 5017957 | The check before a resync asked a hung source for 10 s, and then chose it again | 5 s if there is another source, and a source that timed out is chosen last for 5 min |
 | general 5071094 | A resync waited 10 s for its only source, although a second had returned, and then 5 s for the first again | A stalled resync that writes wait for restarts after 5 s if its plan lacks a source |
 
 Omitting a hung source from the resync's plan would save another 5 s. It was not done, because that source may hold the last copy of a block.

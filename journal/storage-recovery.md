@@ -64,3 +64,22 @@ remember a damaged header until the next power loss, would have widened an exemp
 
 Seed 500565 (`space`) was the oracle's error. The log was removed, and another program took the reserve and then all free space, so no recovery could create a log.
 A refusal to start is now accepted if the missing part of the log and the watermark exceeds the free space plus the reserve.
+
+## The time of a restart
+
+After a SIGKILL under the demo's load, recovery replayed 112 and 177 MB in 0.54 and 0.90 s. In another run the resyncs began 30 to 170 ms after the node listened. So the replay is most of a start.
+
+Several nodes each replayed 102 MB on one disk, beside `latency_floor` at 1,000 writes/s, whose p99 alone was 2.9 to 6.1 ms. Each cell has four alternating runs on an 8-core virtual machine.
+The last three rows are from other series, in which the second row's p99 beside ten nodes was 9.4 to 14 ms.
+
+| | 2 nodes: seconds | 10 nodes: seconds | the probe's p99 beside 10, ms |
+| --- | --- | --- | --- |
+| reads of 128 KiB, with a pause after a slow one | 0.41 to 0.43 | 0.93 to 1.09 | 7.5 to 9.0 |
+| **the same in a thread that reads ahead** | 0.26 to 0.31 | 0.75 to 0.97 | 3.8 to 8.1 |
+| that with 64 KiB | 0.39 to 0.46 | 1.02 to 1.27 | 4.2 to 8.8 |
+| 128 KiB without pauses | 0.28 to 0.37 | 0.63 to 0.91 | 7.5 to 15 |
+| 32 KiB without pauses | 0.66 to 0.96 | 1.37 to 1.54 | 5.1 to 6.0 |
+| 512 KiB with shorter pauses | | 0.69 to 0.93 | 13 to 18 |
+
+I expected the pauses to be most of the time. But without them ten nodes reach the device's limit at 1.1 to 1.6 GB/s, and the probe's median doubles.
+Only a shorter log to replay would make a rack's start much faster.

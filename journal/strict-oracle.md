@@ -95,3 +95,10 @@ By reading: the deletion of a member's replica counted as an injected fault, so 
 
 Restores 11325 and 24079 kept a surplus replica, because an idle simulated owner never learned of a restart of etcd and so never confirmed its record.
 A real owner learns of it when its watch resumes. The simulator now resumes the watches when the faults end, so owners can still be unaware of a gap until then.
+
+## Faults that reach a stamp
+
+| seed at cfe7cc3 | cause | rule now |
+| --- | --- | --- |
+| 20033566, 20034799 (`disk-faults`, with snapshots) | The oracle took the last page for the trailer. While an image grows, the only stamp is in an earlier page | A fault damages the file if the page held a stamp, or was to get one. That also covers a flipped bit in the first new block |
+| 20165251 | The node's own files were rolled back, and later an image from the abandoned history was restored. Its stamp exceeded the watermark, which rightly damages every replica | After a fault in the watermark, a restored file counts as a fault of the whole node if its stamp predates the next recovery |

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use mirrorvol_core::id::Name;
+use mirrorvol_core::{counter::Sequence, id::Name};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -55,8 +55,10 @@ pub enum GraphEntry {
     DivergedWrites {
         #[schema(value_type = String)]
         node: Name,
-        first_sequence: u64,
-        last_sequence: u64,
+        #[schema(value_type = u64)]
+        first_sequence: Sequence,
+        #[schema(value_type = u64)]
+        last_sequence: Sequence,
     },
     /// Consecutive generations without a fork, a forced promotion or a replica.
     Omitted { first_number: u64, last_number: u64 },
@@ -173,7 +175,7 @@ impl<'a> Layout<'a> {
                 Some(fork) if *verdict == Verdict::Diverged && last_sequence > fork => {
                     diverged_writes.push(GraphEntry::DivergedWrites {
                         node: node.clone(),
-                        first_sequence: fork + 1,
+                        first_sequence: fork.get_next(),
                         last_sequence,
                     });
                 }

@@ -1,6 +1,9 @@
 //! A volume's histories, and the operator's choice between them.
 
-use mirrorvol_core::id::Name;
+use mirrorvol_core::{
+    counter::{Epoch, Sequence},
+    id::Name,
+};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -25,8 +28,10 @@ pub struct GenerationInfo {
     /// Null for generation 1.
     pub parent_id: Option<String>,
     /// The last write before this generation.
-    pub start_sequence: u64,
-    pub epoch: u64,
+    #[schema(value_type = u64)]
+    pub start_sequence: Sequence,
+    #[schema(value_type = u64)]
+    pub epoch: Epoch,
     #[schema(value_type = Vec<String>)]
     pub members: Vec<Name>,
     /// For example "created", "member removed" or "forced".
@@ -75,9 +80,11 @@ pub struct ReplicaPosition {
     pub generation_id: String,
     pub generation_number: u64,
     /// Its last write.
-    pub sequence: u64,
+    #[schema(value_type = u64)]
+    pub sequence: Sequence,
     /// The last write that it knows to be acknowledged.
-    pub acked_sequence: u64,
+    #[schema(value_type = u64)]
+    pub acked_sequence: Sequence,
     /// A resync was interrupted or is running, so its content may not match its position.
     pub is_resyncing: bool,
 }
@@ -108,7 +115,8 @@ pub struct DiscardedHistory {
     /// Null if unknown.
     pub position: Option<ReplicaPosition>,
     /// The last write that it shares with the kept history. Null if unknown.
-    pub fork_sequence: Option<u64>,
+    #[schema(value_type = Option<u64>)]
+    pub fork_sequence: Option<Sequence>,
     /// The number of its writes after that one. Null if unknown.
     pub write_count: Option<u64>,
 }

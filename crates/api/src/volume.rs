@@ -1,6 +1,6 @@
 //! Volumes: their status, and the requests that change them.
 
-use mirrorvol_core::{id::Name, lineage::WriteQuorum};
+use mirrorvol_core::{counter::Epoch, id::Name, lineage::WriteQuorum};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
@@ -48,7 +48,8 @@ pub struct VolumeStatus {
     pub owner: Option<Name>,
     /// The number of the head generation, or 0 before the first.
     pub generation: u64,
-    pub epoch: u64,
+    #[schema(value_type = u64)]
+    pub epoch: Epoch,
     pub min_write_replicas: usize,
     /// `all` or `majority`: the members that store a write before it is acknowledged.
     #[serde(default)]
@@ -142,12 +143,16 @@ pub struct ResyncProgress {
     pub copied_bytes: u64,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct ScrubStatus {
     /// When it was requested, as a Unix time in milliseconds.
     pub request: u64,
-    /// The number of replicas that were read throughout.
+    /// The fewest replicas on which any block was read.
     pub replica_count: u64,
+    /// The replicas that were not read whole. The scrub verified the volume only if this is empty.
+    #[serde(default)]
+    #[schema(value_type = Vec<String>)]
+    pub unread_nodes: Vec<Name>,
     pub repaired_block_count: u64,
     /// Blocks without a valid copy. They were not repaired.
     pub lost_block_count: u64,

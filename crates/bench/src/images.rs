@@ -23,8 +23,10 @@ pub fn find_first_difference(paths: [&Path; 2], size_bytes: u64) -> io::Result<O
         if offset_bytes >= size_bytes {
             return Ok(None);
         }
+        let end_bytes =
+            find_chunk_end(&files[0], offset_bytes)?.max(find_chunk_end(&files[1], offset_bytes)?);
         for (file, buffer) in files.iter().zip(&mut buffers) {
-            buffer.resize(CHUNK_BYTES.min(size_bytes - offset_bytes) as usize, 0);
+            buffer.resize((end_bytes.min(size_bytes) - offset_bytes) as usize, 0);
             file.read_exact_at(buffer, offset_bytes)?;
         }
         if buffers[0] != buffers[1] {
@@ -32,7 +34,7 @@ pub fn find_first_difference(paths: [&Path; 2], size_bytes: u64) -> io::Result<O
                 buffers[0].iter().zip(&buffers[1]).take_while(|(a, b)| a == b).count();
             return Ok(Some(offset_bytes + equal_count as u64));
         }
-        offset_bytes += CHUNK_BYTES;
+        offset_bytes = end_bytes;
     }
 }
 
@@ -42,8 +44,9 @@ pub fn compute_checksum(path: &Path, size_bytes: u64) -> io::Result<u64> {
     let (mut buffer, mut checksum) = (Vec::new(), 0);
     let mut offset_bytes = find_data(&file, 0)?;
     while offset_bytes < size_bytes {
+        let end_bytes = find_chunk_end(&file, offset_bytes)?.min(size_bytes);
         offset_bytes -= offset_bytes % BLOCK_BYTES;
-        buffer.resize(CHUNK_BYTES.min(size_bytes - offset_bytes) as usize, 0);
+        buffer.resize((end_bytes - offset_bytes) as usize, 0);
         file.read_exact_at(&mut buffer, offset_bytes)?;
         for block in buffer.chunks(BLOCK_BYTES as usize) {
             if block.iter().any(|&byte| byte != 0) {
@@ -61,6 +64,14 @@ fn open_image(path: &Path) -> io::Result<File> {
     // Readahead would fill the page cache with the holes' zeros.
     fadvise(&file, 0, None, Advice::Random)?;
     Ok(file)
+}
+
+/// Returns the end of one read from `offset_bytes`: one block if a hole follows it, or else a chunk.
+fn find_chunk_end(file: &File, offset_bytes: u64) -> io::Result<u64> {
+    // A search for the hole would cross a whole dense image for each chunk.
+    let next_block_bytes = (offset_bytes + 1).next_multiple_of(BLOCK_BYTES);
+    let is_isolated = find_data(file, next_block_bytes)? > next_block_bytes;
+    Ok(next_block_bytes + if is_isolated { 0 } else { CHUNK_BYTES - BLOCK_BYTES })
 }
 
 fn find_data(file: &File, offset_bytes: u64) -> io::Result<u64> {

@@ -1,10 +1,20 @@
 //! The write-intent bitmap.
 //!
 //! Invariant: the set bits cover every region that changed after sequence `base`.
+//!
+//! The base waits for the replica that left first. So each departure starts a set of its own, which
+//! shows exactly the writes that its replica has missed.
+
+mod changes;
+#[cfg(test)]
+mod tests;
+
+use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{block::Extent, index_set::IndexSet};
+pub use self::changes::{BitmapSummary, Changes, Departure, MAX_ADOPTED_BYTES};
+use crate::{block::Extent, counter::Sequence, id::Name, index_set::IndexSet};
 
 /// A region is 1 MiB, so that its checksums fill one 4 KiB page of the checksum table.
 pub const REGION_BLOCKS: u64 = 256;
@@ -14,9 +24,21 @@ pub type BlockSet = IndexSet;
 
 /// A larger set of changed blocks is dropped. Every block of 250 GB fits.
 const MAX_CHANGED_BLOCK_BYTES: usize = 8 << 20;
+/// Beyond this count the oldest departure is dropped, and the base serves its replica.
+const MAX_DEPARTURE_COUNT: usize = 4;
 
-/// The exact blocks behind a set of regions, or `None` if they are unknown. They only make a resync
-/// faster, which compares digests in any case.
+fn list_regions(extent: Extent) -> Range<u64> {
+    extent.first_block / REGION_BLOCKS..extent.get_end().div_ceil(REGION_BLOCKS)
+}
+
+/// Replaces any earlier departure of the same replica.
+fn push_departure(departures: &mut Vec<Departure>, departure: Departure) {
+    departures.retain(|earlier| earlier.node != departure.node);
+    departures.push(departure);
+    departures.drain(..departures.len().saturating_sub(MAX_DEPARTURE_COUNT));
+}
+
+/// The exact blocks behind a set of regions, or `None` if they are unknown.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ChangedBlocks(pub Option<BlockSet>);
 
@@ -29,18 +51,20 @@ impl Default for ChangedBlocks {
 /// Two sets, so that bits can be cleared without a sequence number per region.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct IntentBitmap {
-    pub base: u64,
+    pub base: Sequence,
     /// Covers the changes after `base`, up to and including `split`.
     pub older: RegionSet,
-    pub split: u64,
+    pub split: Sequence,
     /// Covers the changes after `split`.
     pub newer: RegionSet,
     pub older_blocks: ChangedBlocks,
     pub newer_blocks: ChangedBlocks,
+    /// Oldest first. Like `older`, each covers the changes up to and including `split`.
+    pub departures: Vec<Departure>,
 }
 
 impl IntentBitmap {
-    pub fn get_base(&self) -> u64 {
+    pub fn get_base(&self) -> Sequence {
         self.base
     }
 
@@ -57,8 +81,68 @@ impl IntentBitmap {
         Some(blocks)
     }
 
+    fn get_newer_changes(&self) -> Changes {
+        Changes {
+            base: self.split,
+            regions: self.newer.clone(),
+            blocks: self.newer_blocks.0.clone(),
+        }
+    }
+
+    fn get_older_changes(&self) -> Changes {
+        Changes {
+            base: self.base,
+            regions: self.older.clone(),
+            blocks: self.older_blocks.0.clone(),
+        }
+    }
+
+    /// Returns the smallest set that covers the changes after `sequence`. If none does, the result
+    /// has a later base.
+    pub fn list_changes_since(&self, sequence: Sequence) -> Changes {
+        let newer = self.get_newer_changes();
+        if sequence >= self.split {
+            return newer;
+        }
+        let departure = (self.departures.iter().filter(|it| it.covers_sequence(sequence)))
+            .max_by_key(|departure| departure.changes.base.min(sequence));
+        let mut changes = departure
+            .map_or_else(|| self.get_older_changes(), |it| it.list_changes_since(sequence));
+        changes.insert_all(&newer);
+        changes
+    }
+
+    /// Returns what the replica on `target` adopts at the end of its resync.
+    pub fn build_summary(&self, target: &Name) -> BitmapSummary {
+        let others =
+            self.departures.iter().filter(|departure| departure.node.as_ref() != Some(target));
+        let mut departures: Vec<_> = others.cloned().collect();
+        departures.iter_mut().for_each(|it| it.changes.insert_all(&self.get_newer_changes()));
+        let mut summary =
+            BitmapSummary { base: self.base, regions: self.get_regions(), departures };
+        summary.limit_size();
+        summary
+    }
+
+    /// Starts a set for `node` after write `sequence`. `last_writes` end with that write.
+    pub fn add_departure(
+        &mut self,
+        node: Option<Name>,
+        last_writes: Vec<Extent>,
+        sequence: Sequence,
+    ) {
+        let (mut older, newer) = (self.get_older_changes(), self.get_newer_changes());
+        older.insert_all(&newer);
+        self.departures.iter_mut().for_each(|departure| departure.changes.insert_all(&newer));
+        (self.older, self.older_blocks) = (older.regions, ChangedBlocks(older.blocks));
+        (self.newer, self.newer_blocks, self.split) =
+            (RegionSet::default(), ChangedBlocks::default(), sequence);
+        let departure = Departure { node, last_writes, changes: Changes::new(sequence) };
+        push_departure(&mut self.departures, departure);
+    }
+
     /// Returns the blocks of `extent` that may have changed after write `sequence`, or at any time.
-    pub fn list_changes(&self, extent: Extent, sequence: Option<u64>) -> BlockSet {
+    pub fn list_changes(&self, extent: Extent, sequence: Option<Sequence>) -> BlockSet {
         let mut blocks = BlockSet::default();
         if sequence < Some(self.base) {
             blocks.insert_range(extent.to_range());
@@ -83,23 +167,29 @@ impl IntentBitmap {
         if let Some(blocks) = &mut self.newer_blocks.0 {
             blocks.insert_range(extent.to_range());
         }
-        let end_region = extent.get_end().div_ceil(REGION_BLOCKS);
-        self.newer.insert_range(extent.first_block / REGION_BLOCKS..end_region);
+        self.newer.insert_range(list_regions(extent));
     }
 
     /// Clears the older set if every replica holds all writes up to `limit`, and that covers it.
     /// `sequence` is this replica's position.
-    pub fn advance_base(&mut self, limit: u64, sequence: u64) {
+    pub fn advance_base(&mut self, limit: Sequence, sequence: Sequence) {
         if limit >= self.split {
             self.base = self.split;
             self.older = std::mem::take(&mut self.newer);
             self.older_blocks = std::mem::take(&mut self.newer_blocks);
             self.split = sequence;
+            self.departures.clear();
         }
     }
 
     /// Makes the bitmap valid for any third replica, after a resync that ended at `sequence`.
-    pub fn adopt_source(&mut self, source_base: u64, source_regions: &RegionSet, sequence: u64) {
+    pub fn adopt_source(
+        &mut self,
+        source_base: Sequence,
+        source_regions: &RegionSet,
+        source_departures: &[Departure],
+        sequence: Sequence,
+    ) {
         let mut older = self.get_regions();
         older.insert_all(source_regions);
         *self = Self {
@@ -107,6 +197,7 @@ impl IntentBitmap {
             older,
             split: sequence,
             older_blocks: ChangedBlocks(None),
+            departures: source_departures.to_vec(),
             ..Self::default()
         };
     }

@@ -3,7 +3,8 @@
 use std::fmt;
 
 use crate::{
-    lineage::{Lineage, Member},
+    counter::Sequence,
+    lineage::{Generation, Lineage, Member},
     record::VolumeRecord,
     replica::ReplicaSummary,
 };
@@ -21,7 +22,7 @@ pub enum Verdict {
     HoldsHead,
     /// `common_sequence` is the last write shared with the head, if bitmaps can be trusted from it.
     Behind {
-        common_sequence: Option<u64>,
+        common_sequence: Option<Sequence>,
     },
 }
 
@@ -30,8 +31,9 @@ pub enum Divergence {
     AlreadyQuarantined,
     ForcedBeyondHistory,
     NotAnAncestor,
-    WritesPastFork { fork_sequence: u64 },
+    WritesPastFork { fork_sequence: Sequence },
     ResyncBeforeForce,
+    ResyncFromOtherHistory,
 }
 
 impl fmt::Display for Verdict {
@@ -72,6 +74,9 @@ impl fmt::Display for Divergence {
             Self::ResyncBeforeForce => {
                 write!(formatter, "it holds blocks of a history that a forced promotion replaced")
             }
+            Self::ResyncFromOtherHistory => {
+                write!(formatter, "it holds blocks of a generation outside the head's ancestry")
+            }
         }
     }
 }
@@ -84,14 +89,16 @@ pub fn extract_ancestry(record: &VolumeRecord, summary: &ReplicaSummary) -> Opti
 }
 
 /// Activates the prepared entry if it is known to be committed, and returns whether it did.
-/// Any other prepared entry is ignored: no write was acknowledged under it on this replica.
+/// Any other prepared entry is ignored: the writes after its start belong to its parent.
 pub fn settle_prepared(
     record: &VolumeRecord,
     ancestry: Option<&Lineage>,
     summary: &mut ReplicaSummary,
 ) -> bool {
     let is_committed = summary.prepared.as_ref().is_some_and(|entry| {
-        entry.id == record.get_head_id() || ancestry.is_some_and(|chain| chain.contains(entry))
+        // The head names its parent, even while no replica supplies `ancestry`.
+        record.head.as_ref().is_some_and(|head| [head.id, head.parent_id].contains(&entry.id))
+            || ancestry.is_some_and(|chain| chain.contains(entry))
     });
     if is_committed {
         summary.activate_prepared();
@@ -107,6 +114,47 @@ pub fn is_member_at_head(record: &VolumeRecord, member: &Member, summary: &Repli
                 (named.disk_id, named.instance) == (member.disk_id, member.instance)
             })
     })
+}
+
+/// Returns the generations of `ancestry` that other owners committed after the replica's unfinished
+/// resync, oldest first. `None` without such a resync, or if it copied another history.
+pub fn list_stream_successors<'a>(
+    ancestry: &'a Lineage,
+    summary: &ReplicaSummary,
+) -> Option<impl Iterator<Item = &'a Generation> + use<'a>> {
+    let epoch = summary.resync_epoch?;
+    let may_precede_history =
+        ancestry.get_first().is_some_and(|first| first.number > 1 && epoch <= first.epoch);
+    let number = match summary.stream_generation.map(|id| ancestry.iter().rfind(|it| it.id == id)) {
+        Some(Some(entry)) => entry.number,
+        Some(None) if !may_precede_history => return None,
+        // Only the epoch is left to order it.
+        _ => ancestry.iter().rfind(|entry| entry.epoch <= epoch).map_or(0, |entry| entry.number),
+    };
+    // An owner's promotion precedes its resyncs, so a later one with its epoch is another owner's.
+    let later = ancestry.iter_from(number + 1).map(|entry| &**entry);
+    Some(later.skip_while(move |entry| entry.epoch == epoch && !entry.is_forced()))
+}
+
+fn find_stream_divergence(
+    record: &VolumeRecord,
+    ancestry: &Lineage,
+    summary: &ReplicaSummary,
+) -> Option<Divergence> {
+    if summary.resync_epoch? < record.last_forced_epoch {
+        return Some(Divergence::ResyncBeforeForce);
+    }
+    let Some(successors) = list_stream_successors(ancestry, summary) else {
+        return Some(Divergence::ResyncFromOtherHistory);
+    };
+    let mut successors = successors.peekable();
+    let fork_sequence = successors.peek()?.start_sequence;
+    if successors.any(Generation::is_forced) {
+        return Some(Divergence::ResyncBeforeForce);
+    }
+    // A later owner that started below the writes of an unfinished resync had lost them.
+    (summary.stream_acked_sequence > fork_sequence)
+        .then_some(Divergence::WritesPastFork { fork_sequence })
 }
 
 /// Classifies the replica on `member`, after `settle_prepared`. The first matching rule applies.
@@ -154,17 +202,8 @@ pub fn classify_replica(
             None => common_sequence = Some(summary.acked_sequence.max(last.start_sequence)),
         }
     }
-    if summary.resync_epoch.is_some_and(|epoch| epoch < record.last_forced_epoch) {
-        return Verdict::Diverged(Divergence::ResyncBeforeForce);
-    }
-    // A later owner that started below the writes of an unfinished resync had lost them.
-    if let Some(epoch) = summary.resync_epoch
-        && let Some(first) = ancestry.iter().rev().take_while(|entry| entry.epoch > epoch).last()
-        && summary.stream_acked_sequence > first.start_sequence
-    {
-        return Verdict::Diverged(Divergence::WritesPastFork {
-            fork_sequence: first.start_sequence,
-        });
+    if let Some(divergence) = find_stream_divergence(record, ancestry, summary) {
+        return Verdict::Diverged(divergence);
     }
     if is_member_at_head(record, member, summary) && summary.resync_epoch.is_none() {
         return Verdict::HoldsHead;

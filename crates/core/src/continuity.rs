@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     classification::settle_prepared,
+    counter::Sequence,
     id::Name,
     lineage::{ChangeReason, Generation},
     record::{REPLICA_COUNT, VolumeRecord},
@@ -154,11 +155,18 @@ pub struct NodeSurvey<'a> {
     /// The members of the head's prepared children. A restore may hide the commit of such an entry,
     /// and any of its members may have continued from it.
     successors: BTreeSet<&'a Name>,
+    /// The last sequence of each intact replica that holds the head.
+    sequences: BTreeMap<&'a Name, Sequence>,
 }
 
 impl<'a> NodeSurvey<'a> {
     pub fn new(record: &'a VolumeRecord) -> Self {
-        Self { record, histories: BTreeMap::new(), successors: BTreeSet::new() }
+        Self {
+            record,
+            histories: BTreeMap::new(),
+            successors: BTreeSet::new(),
+            sequences: BTreeMap::new(),
+        }
     }
 
     pub fn add_answer(&mut self, node: &'a Name, summary: &'a ReplicaSummary) {
@@ -167,7 +175,16 @@ impl<'a> NodeSurvey<'a> {
         self.successors.extend(child.flat_map(|entry| &entry.members).map(|member| &member.node));
         let mut settled = summary.clone();
         settle_prepared(self.record, None, &mut settled);
+        if settled.is_intact() && settled.lineage.get_last_id() == head_id {
+            self.sequences.insert(node, settled.sequence);
+        }
         self.add_history(node, NodeHistory::from_summary(self.record, node, &settled));
+    }
+
+    /// Returns the last write that a prepared child of the head may have acknowledged. A member of
+    /// the head can lack it and still have a proof, since it may not be a member of that child.
+    pub fn find_successor_sequence(&self) -> Option<Sequence> {
+        self.successors.iter().filter_map(|node| self.sequences.get(node)).copied().max()
     }
 
     pub fn add_history(&mut self, node: &'a Name, history: NodeHistory) {

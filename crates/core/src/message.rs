@@ -8,8 +8,9 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    bitmap::{BlockSet, IntentBitmap, REGION_BLOCKS, RegionSet},
+    bitmap::{BitmapSummary, BlockSet, Changes},
     block::{Blocks, Checksums, Extent},
+    counter::{Epoch, Sequence},
     digest::DigestLevel,
     id::{InstanceId, Name, OwnerId, VolumeId},
     lineage::{Generation, GenerationId, Lineage, Member, Position},
@@ -44,8 +45,8 @@ pub struct SessionId {
 pub enum Priority {
     /// A resync that the volume's writes wait for. No rate limits it.
     Urgent,
-    /// A request of a target that is below its minimum rate. The source's feedback does not delay it.
-    Overdue,
+    /// A request of a resync that its target paces. The source's feedback does not delay it.
+    Paced,
     /// A resync that restores redundancy, or an export.
     Normal,
     /// A resync of a volume that already has full redundancy: a drain or rebalancing.
@@ -64,7 +65,7 @@ pub enum Request {
         volume: VolumeId,
         session: SessionId,
         id: u64,
-        min_sequence: u64,
+        min_sequence: Sequence,
         priority: Priority,
         body: PeerRequest,
     },
@@ -83,7 +84,7 @@ pub enum Reply {
     Peer {
         volume: VolumeId,
         id: u64,
-        sequence: u64,
+        sequence: Sequence,
         body: PeerReply,
     },
     Admin {
@@ -98,13 +99,13 @@ pub enum OwnerRequest {
     Open {
         volume: VolumeDescriptor,
         label: VolumeLabel,
-        epoch: u64,
+        epoch: Epoch,
     },
     /// `latency_micros` is the longest latency of the writes that completed since the previous
     /// one was sent, or 0. It drives the pacing of background I/O.
     Write {
         write: Arc<Write>,
-        acked_sequence: u64,
+        acked_sequence: Sequence,
         latency_micros: u32,
     },
     Read {
@@ -122,13 +123,14 @@ pub enum OwnerRequest {
         round: u64,
     },
     Advance {
-        acked_sequence: u64,
-        base_limit: Option<u64>,
+        acked_sequence: Sequence,
+        base_limit: Option<Sequence>,
     },
+    /// Every replica that follows the writes gets it, at the entry's start, as a member or not.
     Prepare(Box<Generation>),
     Activate(GenerationId),
-    /// Gives a committed generation to a replica that follows the writes without being a member.
-    AppendGeneration(Box<Generation>),
+    /// Drops the prepared entry, which will never be committed.
+    Abandon,
     /// Makes the node commit its log, and changes nothing.
     Probe {
         id: u64,
@@ -136,7 +138,7 @@ pub enum OwnerRequest {
     LoadRetainedWrites,
     /// Saves the retained writes past `fork_sequence` in a file, before a resync discards them.
     SaveRetainedWrites {
-        fork_sequence: u64,
+        fork_sequence: Sequence,
     },
     Resize {
         size_bytes: u64,
@@ -152,7 +154,14 @@ pub enum OwnerRequest {
     ListChanges {
         id: u64,
         extent: Extent,
-        sequence: Option<u64>,
+        sequence: Option<Sequence>,
+    },
+    /// Replaces a corrupt block of the snapshot area, outside the order of writes. `data` matches the
+    /// replica's checksum of `block`.
+    RewriteBlock {
+        id: u64,
+        block: u64,
+        data: Bytes,
     },
     BeginResync(Box<ResyncPlan>),
     SetResyncPriority(Priority),
@@ -160,7 +169,7 @@ pub enum OwnerRequest {
     InstallRepairs(Vec<(u64, Bytes)>),
     FinishResync {
         lineage: Lineage,
-        acked_sequence: u64,
+        acked_sequence: Sequence,
     },
     Quarantine,
     DiscardHistory,
@@ -188,9 +197,11 @@ pub struct ResyncPlan {
     pub priority: Priority,
     /// The replicas that can take writes. A lower count goes first.
     pub current_replica_count: usize,
-    pub stream_start: u64,
+    pub stream_start: Sequence,
+    /// The owner's head.
+    pub generation: GenerationId,
     /// The last write that both hold. `None` makes all regions dirty.
-    pub common_sequence: Option<u64>,
+    pub common_sequence: Option<Sequence>,
     /// A source's node is low on space, so the volume is about to stop growing.
     pub is_source_space_low: bool,
 }
@@ -205,7 +216,7 @@ pub enum OwnerReply {
     },
     /// All writes up to `sequence` are durable.
     Durable {
-        sequence: u64,
+        sequence: Sequence,
     },
     Read {
         id: u64,
@@ -226,6 +237,8 @@ pub enum OwnerReply {
         grants: Option<Vec<bool>>,
     },
     Prepared(GenerationId),
+    /// The replica no longer holds a prepared entry, even after a crash.
+    Abandoned,
     Probed {
         id: u64,
     },
@@ -246,6 +259,11 @@ pub enum OwnerReply {
         id: u64,
         blocks: BlockSet,
     },
+    /// The block is durable if `has_space`, and unchanged otherwise.
+    BlockRewritten {
+        id: u64,
+        has_space: bool,
+    },
     /// A verifying `Inspect` waits for the scheduler, and the node's disk is working.
     InspectionDeferred,
 
@@ -257,6 +275,8 @@ pub enum OwnerReply {
     },
     /// Only the stream remains: the target's content is that of its stream position.
     ResyncCopied,
+    /// The position of `FinishResync` is durable.
+    ResyncFinished,
     /// The session's bulk writes delay the small writes of other volumes, and should be paced.
     Contended,
     /// The session has ended.
@@ -268,7 +288,11 @@ pub enum OwnerReply {
 
 #[derive(Clone, Debug, PartialEq, Hash, Serialize, Deserialize)]
 pub enum PeerRequest {
-    ReadBitmap,
+    /// The target is on `node`, and needs the changes after `common_sequence`.
+    ReadBitmap {
+        node: Name,
+        common_sequence: Sequence,
+    },
     /// `extents` consist of whole regions, and `digests` has one of the target's for each.
     Compare {
         extents: Vec<Extent>,
@@ -285,38 +309,13 @@ pub enum PeerRequest {
     },
 }
 
-/// What a replica has changed after sequence `base`.
-#[derive(Clone, Debug, PartialEq, Hash, Serialize, Deserialize)]
-pub struct Changes {
-    pub base: u64,
-    pub regions: RegionSet,
-    /// `None` if only the regions are known.
-    pub blocks: Option<BlockSet>,
-}
-
-impl Changes {
-    pub fn from_bitmap(bitmap: &IntentBitmap) -> Self {
-        Self {
-            base: bitmap.get_base(),
-            regions: bitmap.get_regions(),
-            blocks: bitmap.get_changed_blocks(),
-        }
-    }
-
-    pub fn may_contain(&self, block: u64) -> bool {
-        self.regions.contains(block / REGION_BLOCKS)
-            && self.blocks.as_ref().is_none_or(|blocks| blocks.contains(block))
-    }
-}
-
 #[derive(Clone, Debug, PartialEq, Hash, Serialize, Deserialize)]
 pub enum PeerReply {
     Bitmap {
         changes: Changes,
+        summary: Box<BitmapSummary>,
         /// The space that the source's replica occupies.
         used_bytes: u64,
-        /// The source's foreground p99 without background I/O. A restarted target has not measured one.
-        baseline_micros: u32,
     },
     /// The regions whose digests differ. For `CompareDigests`, the digests stand for one region.
     Compared(Vec<RegionChecksums>),
@@ -355,12 +354,12 @@ pub enum AdminRequest {
     /// Ends the session, and durably refuses every owner up to `epoch`.
     FenceReplica {
         volume: VolumeId,
-        epoch: u64,
+        epoch: Epoch,
     },
     /// Like `OwnerRequest::SaveRetainedWrites`, before a deletion.
     SaveRetainedWrites {
         volume: VolumeId,
-        fork_sequence: u64,
+        fork_sequence: Sequence,
     },
     /// Refused if the replica has changed or has a session, since it may then be a member again.
     DeleteReplica {
@@ -382,7 +381,7 @@ pub enum AdminRequest {
     /// refused after a promotion that is later than `head_epoch`, which may have damaged snapshots.
     ReadIntact {
         volume: VolumeId,
-        head_epoch: u64,
+        head_epoch: Epoch,
         extents: Vec<Extent>,
         is_table_read: bool,
     },
@@ -427,7 +426,7 @@ pub struct ReplicaDetails {
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, thiserror::Error)]
 pub enum NodeError {
     #[error("the replica is fenced at epoch {epoch}")]
-    Fenced { epoch: u64 },
+    Fenced { epoch: Epoch },
     #[error("the session is not open")]
     SessionClosed,
     #[error("the node holds no such replica")]

@@ -4,7 +4,8 @@
 //! So holding the head proves nothing without further evidence that excludes such a rollback.
 
 use crate::{
-    classification::{Verdict, is_member_at_head},
+    classification::{Verdict, is_member_at_head, list_stream_successors},
+    counter::Sequence,
     lineage::{Generation, Lineage, Member},
     record::VolumeRecord,
     replica::ReplicaSummary,
@@ -28,7 +29,7 @@ pub struct Evidence<'a> {
     /// The owner committed the head, or has already proved a member.
     pub is_floor_known_to_owner: bool,
     /// The highest sequence that is known to be acknowledged. See `compute_floor`.
-    pub floor_sequence: u64,
+    pub floor_sequence: Sequence,
 }
 
 /// Why a member at or above the recorded floor cannot have lost an acknowledged write.
@@ -125,8 +126,8 @@ pub fn find_proof(evidence: &Evidence, candidate: Answer) -> Option<Proof> {
 ///
 /// A replica that is damaged or resyncing counts too: it can lose an `acked_sequence`, but it never
 /// stores one that an owner did not send.
-pub fn compute_floor(record: &VolumeRecord, answers: &[Answer]) -> u64 {
-    let Some(head) = &record.head else { return 0 };
+pub fn compute_floor(record: &VolumeRecord, answers: &[Answer]) -> Sequence {
+    let Some(head) = &record.head else { return Sequence::ZERO };
     let holders = answers.iter().filter(|answer| answer.summary.lineage.get_last_id() == head.id);
     // Sequences continue across generations, and only a forced one gives up acknowledged writes.
     let targets = answers.iter().filter(|answer| {
@@ -136,7 +137,7 @@ pub fn compute_floor(record: &VolumeRecord, answers: &[Answer]) -> u64 {
     (holders.map(|answer| answer.summary.acked_sequence))
         .chain(targets.map(|answer| answer.summary.stream_acked_sequence))
         .chain(record.get_head_floor().map(|floor| floor.position.sequence))
-        .fold(head.start_sequence, u64::max)
+        .fold(head.start_sequence, Sequence::max)
 }
 
 /// Returns whether `successors` include a takeover quorum of `parent` that has not restarted. A write
@@ -150,15 +151,15 @@ pub fn is_fork_exact<'a>(
 }
 
 /// Returns the fork sequence if the replica may retain writes past it that were acknowledged.
-pub fn find_unproven_fork(ancestry: &Lineage, summary: &ReplicaSummary) -> Option<u64> {
+pub fn find_unproven_fork(ancestry: &Lineage, summary: &ReplicaSummary) -> Option<Sequence> {
     // Damage sets `resync_epoch` too, but only a resync replaces the retained writes by its stream.
     let has_stream = summary.resync_epoch.is_some()
-        && (!summary.is_damaged || summary.stream_acked_sequence > 0);
+        && (!summary.is_damaged || summary.stream_acked_sequence > Sequence::ZERO);
     let position_fork = find_position_fork(ancestry, summary).filter(|_| !has_stream);
-    position_fork.or_else(|| find_stream_fork(ancestry, summary.resync_epoch?))
+    position_fork.or_else(|| find_stream_fork(ancestry, summary))
 }
 
-fn find_position_fork(ancestry: &Lineage, summary: &ReplicaSummary) -> Option<u64> {
+fn find_position_fork(ancestry: &Lineage, summary: &ReplicaSummary) -> Option<Sequence> {
     let last = summary.lineage.get_last()?;
     let child = ancestry.find_child(last)?;
     let is_fork_exact = is_fork_exact(last, child.members.iter());
@@ -166,10 +167,10 @@ fn find_position_fork(ancestry: &Lineage, summary: &ReplicaSummary) -> Option<u6
 }
 
 /// A resync target's position omits its streamed writes. Their fork is the start of the first
-/// generation after `resync_epoch`.
-fn find_stream_fork(ancestry: &Lineage, resync_epoch: u64) -> Option<u64> {
-    let parent = ancestry.iter().rfind(|entry| entry.epoch <= resync_epoch)?;
-    let child = ancestry.find_child(parent)?;
+/// generation of a later owner.
+fn find_stream_fork(ancestry: &Lineage, summary: &ReplicaSummary) -> Option<Sequence> {
+    let child = list_stream_successors(ancestry, summary)?.next()?;
+    let parent = ancestry.iter().rfind(|entry| entry.id == child.parent_id)?;
     (!is_fork_exact(parent, child.members.iter())).then_some(child.start_sequence)
 }
 

@@ -13,6 +13,7 @@ use self::head::{Candidate, list_heads};
 use crate::{
     block::Extent,
     continuity::{NodeSurvey, Term},
+    counter::{Epoch, Sequence},
     id::{Name, OwnerId, join_names},
     lineage::Position,
     message::ReplicaDetails,
@@ -46,15 +47,15 @@ pub enum RebuildRefusal {
          it if it was deleted after the backup"
     )]
     NoReplica,
-    /// The caller sends `AdminRequest::FenceReplica` with `epoch` to each replica, and asks again.
+    /// The caller sends `AdminRequest::FenceReplica` with `epoch` to each replica below it, and asks again.
     #[error("an owner was changing its generation; the rebuild fences that owner first")]
-    UnfencedOwner { epoch: u64 },
+    UnfencedOwner { epoch: Epoch },
 }
 
 #[derive(Debug, PartialEq)]
 pub struct DivergentBranch {
     pub generation_number: u64,
-    pub acked_sequence: u64,
+    pub acked_sequence: Sequence,
     pub nodes: BTreeSet<Name>,
 }
 
@@ -88,9 +89,18 @@ pub fn rebuild_record(input: &RebuildInput) -> Result<VolumeRecord, RebuildRefus
     let head = select_head(input)?;
     let mut rebuilt = build_record(input, head);
     check_members(input, &rebuilt)?;
+    // If `head` was never committed, any member of its parent may have continued with a replacement.
+    if let Some(parent) = head.find_unreplaced_parent() {
+        check_absent_nodes(input, parent)?;
+        check_members(input, &build_record(input, parent))?;
+    }
     // An owner that still runs could abandon or replace an entry that it has only prepared.
     if !head.is_committed && input.replicas.iter().any(|it| it.fence.owner_id != OwnerId::NONE) {
-        let epoch = input.replicas.iter().map(|details| details.fence.epoch).fold(0, u64::max) + 1;
+        // A repeated rebuild must not raise `epoch`. Its requests may arrive after the next takeover,
+        // whose epoch exceeds only the fences that the last survey has seen.
+        let fences = input.replicas.iter().map(|details| details.fence);
+        let epochs = fences.map(|fence| fence.epoch + u64::from(fence.owner_id != OwnerId::NONE));
+        let epoch = epochs.fold(Epoch::ZERO, Epoch::max);
         return Err(RebuildRefusal::UnfencedOwner { epoch });
     }
     let sequence = find_acked_sequence(input, head);
@@ -114,8 +124,9 @@ fn select_head<'a>(input: &RebuildInput<'a>) -> Result<Candidate<'a>, RebuildRef
     }
 }
 
-fn find_acked_sequence<'a>(input: &RebuildInput<'a>, head: Candidate<'a>) -> u64 {
-    head.iterate_holders(input).map(|details| details.summary.acked_sequence).max().unwrap_or(0)
+fn find_acked_sequence<'a>(input: &RebuildInput<'a>, head: Candidate<'a>) -> Sequence {
+    let sequences = head.iterate_holders(input).map(|details| details.summary.acked_sequence);
+    sequences.fold(Sequence::ZERO, Sequence::max)
 }
 
 /// One member and a replacement on any other node suffice for a later generation. So unlike an
@@ -168,10 +179,10 @@ fn build_record(input: &RebuildInput, head: Candidate) -> VolumeRecord {
         discards: Vec::new(),
         are_members_compared: record.is_some_and(|record| record.are_members_compared),
         required_scrub_request: base.last_scrub.request + 1,
-        epoch: base.epoch.max(newest.fence.epoch) + 1,
+        epoch: base.epoch.max(newest.fence.epoch).get_next(),
         owner: None,
         head: Some(head.clone()),
-        last_forced_epoch: forced_epochs.fold(base.last_forced_epoch, u64::max),
+        last_forced_epoch: forced_epochs.fold(base.last_forced_epoch, Epoch::max),
         confirmed_term: term,
         quarantined: quarantined
             .map(|entry| Branch::from_summary(entry.member.node.clone(), &entry.summary))
@@ -229,7 +240,7 @@ fn check_absent_nodes(input: &RebuildInput, head: Candidate) -> Result<(), Rebui
         record.map_or(replicas[0].label.min_write_replicas, |record| record.min_write_replicas);
     let possible_member_count = absent_nodes.union(lost_nodes).count();
     // A promotion needs only one. It leaves a fence or a quarantine on the replicas that it reaches.
-    let known_epoch = record.map_or(0, |record| record.epoch).max(head.epoch);
+    let known_epoch = record.map_or(Epoch::ZERO, |record| record.epoch).max(head.epoch);
     let may_be_promoted = replicas.iter().any(|ReplicaDetails { fence, summary, .. }| {
         (fence.epoch > known_epoch && fence.owner_id != OwnerId::NONE)
             || (summary.is_quarantined && summary.lineage.contains(head))

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     attachment::Attachments,
     continuity::Term,
+    counter::{Epoch, Sequence},
     discarded_writes::SavedFiles,
     id::{Incarnation, InstanceId, Name, OwnerId},
     lineage::{Generation, GenerationId, Position, WriteQuorum},
@@ -50,7 +51,7 @@ pub struct Branch {
     pub node: Name,
     pub instance: InstanceId,
     pub position: Position,
-    pub resync_epoch: Option<u64>,
+    pub resync_epoch: Option<Epoch>,
 }
 
 impl Branch {
@@ -126,10 +127,13 @@ pub struct ReplicaReport {
     pub last_generation_number: Option<u64>,
     /// The replica's last write, if it neither follows the owner nor is resynced.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub last_sequence: Option<u64>,
+    pub last_sequence: Option<Sequence>,
     /// Set while the owner finds the node slow.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub slowness: Option<Slowness>,
+    /// The replica is not classified yet, or has diverged. `quarantined` may not have it yet.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub may_have_diverged: bool,
 }
 
 /// The latency of one recent request on a slow node, and on the fastest other replica.
@@ -172,17 +176,21 @@ pub struct OwnerReport {
     pub replicas: Vec<ReplicaReport>,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ScrubResult {
     /// The value of `scrub_request` at the start of the scrub.
     pub request: u64,
     /// The epoch of the owner that ran it. Earlier formats have 0.
     #[serde(default)]
-    pub epoch: u64,
-    /// The number of replicas that were read throughout.
+    pub epoch: Epoch,
+    /// The fewest replicas on which any block was read.
     pub replica_count: u64,
+    /// The assigned replicas on which some block was not read. A retiring one counts only if fewer
+    /// than `REPLICA_COUNT` others were read whole.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub unread_nodes: Vec<Name>,
     pub repaired_block_count: u64,
-    /// Blocks without a valid copy, or whose valid copies disagree .
+    /// Blocks without a valid copy, or whose valid copies disagree.
     pub lost_block_count: u64,
 }
 
@@ -235,16 +243,20 @@ pub struct VolumeRecord {
     #[serde(default)]
     pub required_scrub_request: u64,
 
-    pub epoch: u64,
+    pub epoch: Epoch,
     pub owner: Option<Owner>,
     /// `None` until generation 1 is committed, and so until the first write.
     pub head: Option<Generation>,
     /// The epoch of the newest forced generation, or 0.
-    pub last_forced_epoch: u64,
+    pub last_forced_epoch: Epoch,
     pub floor: Floor,
     /// An etcd term in which this record was known not to come from a restored copy.
     #[serde(default)]
     pub confirmed_term: Term,
+    /// A takeover adopts no lower position. The confirmation found a prepared child of the head, which
+    /// may have acknowledged writes up to here if a restore erased its commit. A commit clears it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub min_takeover_position: Option<Position>,
     pub quarantined: Vec<Branch>,
     pub report: OwnerReport,
     pub last_scrub: ScrubResult,
@@ -288,12 +300,13 @@ impl VolumeRecord {
             scrub_request: 0,
             surplus_scrub: None,
             required_scrub_request: 0,
-            epoch: 0,
+            epoch: Epoch::ZERO,
             owner: None,
             head: None,
-            last_forced_epoch: 0,
+            last_forced_epoch: Epoch::ZERO,
             floor: Floor::default(),
             confirmed_term: Term::default(),
+            min_takeover_position: None,
             quarantined: Vec::new(),
             report: OwnerReport::default(),
             last_scrub: ScrubResult::default(),
@@ -311,6 +324,12 @@ impl VolumeRecord {
     /// Returns the floor if it belongs to the head.
     pub fn get_head_floor(&self) -> Option<Floor> {
         Some(self.floor).filter(|floor| floor.position.generation == self.get_head_id())
+    }
+
+    /// Returns the sequence of `min_takeover_position` if that belongs to the head.
+    pub fn get_min_takeover_sequence(&self) -> Option<Sequence> {
+        let position = self.min_takeover_position.filter(|it| it.generation == self.get_head_id());
+        position.map(|position| position.sequence)
     }
 
     /// A majority suffices only if any two members are in two racks, and no replica is being moved.
@@ -361,6 +380,7 @@ pub enum SwapOutcome {
     Conflict(Option<Box<StoredRecord>>),
     /// A timeout or a connection error. The swap may have happened, or may still happen.
     Unknown,
-    /// The metadata store is full. The swap has not happened, and never will.
+    /// The metadata store is full. The swap has not happened, and never will. Nor will any earlier
+    /// swap that changes the head.
     Refused,
 }

@@ -3,17 +3,18 @@
 //! `Replica::apply_record` is the only transition. It runs when a record is appended and again
 //! when recovery replays it, so the state is a function of a checkpoint and the log after it.
 
-use std::{collections::VecDeque, sync::Arc};
+use std::{borrow::Cow, collections::VecDeque, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    bitmap::{IntentBitmap, RegionSet},
+    bitmap::{Departure, IntentBitmap, RegionSet},
     block::{
         BLOCK_BYTES, Blocks, ChecksumKey, Checksums, Extent, MAX_MESSAGE_BLOCKS, MAX_VOLUME_BYTES,
     },
+    counter::{Epoch, Sequence},
     id::{InstanceId, Name, OwnerId, VolumeId},
-    lineage::{Generation, Lineage, Position},
+    lineage::{Generation, GenerationId, Lineage, Position},
     snapshot::SnapshotArea,
 };
 
@@ -59,6 +60,13 @@ impl VolumeDescriptor {
         self.snapshot_area.map_or(MAX_VOLUME_BYTES, |area| area.get_max_volume_bytes())
     }
 
+    /// A volume only grows, and keeps its snapshot area. So a later record for which this is false
+    /// derives from a restored one. Resyncs under it would omit blocks, and writes would change snapshots.
+    pub fn can_follow(&self, earlier: &Self) -> bool {
+        self.size_bytes >= earlier.size_bytes
+            && earlier.snapshot_area.is_none_or(|area| self.snapshot_area == Some(area))
+    }
+
     /// Checks a descriptor that came from another process.
     pub fn is_well_formed(&self) -> bool {
         self.snapshot_area.is_none_or(|area| area.is_well_formed())
@@ -93,7 +101,7 @@ pub enum Content {
 /// One entry in a volume's total order of writes.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Write {
-    pub sequence: u64,
+    pub sequence: Sequence,
     pub extent: Extent,
     pub content: Content,
 }
@@ -122,7 +130,7 @@ impl Write {
 /// The newest owner that a replica has seen. It refuses all earlier ones.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Fence {
-    pub epoch: u64,
+    pub epoch: Epoch,
     /// Tells apart two owners with one epoch, which only restored metadata can produce.
     pub owner_id: OwnerId,
 }
@@ -133,17 +141,21 @@ pub struct ReplicaSummary {
     pub instance: InstanceId,
     /// Empty for a blank replica.
     pub lineage: Lineage,
-    /// Committed if it is in the head's ancestry, and torn otherwise.
+    /// Committed if it is in the head's ancestry, and torn otherwise. The writes after its start
+    /// belong to it if it is committed, and to its parent otherwise.
     pub prepared: Option<Generation>,
-    pub sequence: u64,
-    pub acked_sequence: u64,
+    pub sequence: Sequence,
+    pub acked_sequence: Sequence,
     /// Set while the content may not match the position: the epoch in which that began.
-    pub resync_epoch: Option<u64>,
+    pub resync_epoch: Option<Epoch>,
     /// The image, the checksum table and the bitmap may not describe each other.
     pub is_damaged: bool,
     pub is_quarantined: bool,
     /// What the owner of `resync_epoch` had acknowledged during the unfinished resync, or 0.
-    pub stream_acked_sequence: u64,
+    pub stream_acked_sequence: Sequence,
+    /// That owner's head when the resync began. Epochs repeat after a restore, so only this names the
+    /// copy's history. `None` without a resync, and for one that began before disk format 3.
+    pub stream_generation: Option<GenerationId>,
 }
 
 impl ReplicaSummary {
@@ -163,7 +175,7 @@ impl ReplicaSummary {
             self.is_quarantined = false;
             if self.resync_epoch < Some(entry.epoch) {
                 (self.resync_epoch, self.is_damaged) = (None, false);
-                self.stream_acked_sequence = 0;
+                (self.stream_acked_sequence, self.stream_generation) = (Sequence::ZERO, None);
             }
         }
         self.lineage.append_generation(entry);
@@ -176,9 +188,10 @@ pub enum ReplicaRecord {
     /// Changes blocks. `acked_sequence` is the owner's.
     Write {
         write: Arc<Write>,
-        acked_sequence: u64,
+        acked_sequence: Sequence,
     },
-    /// Changes blocks, outside the order of writes. Only a resyncing replica gets this.
+    /// Changes blocks, outside the order of writes. A replica that is not resyncing gets only
+    /// blocks of its snapshot area, with the checksums that they have.
     Install {
         extents: Vec<Extent>,
         blocks: Blocks,
@@ -194,26 +207,29 @@ pub enum ReplicaRecord {
     Activate,
     /// `base_limit` is a sequence that every assigned replica has reached.
     Advance {
-        acked_sequence: u64,
-        base_limit: Option<u64>,
+        acked_sequence: Sequence,
+        base_limit: Option<Sequence>,
     },
     /// Grows the volume. The new blocks are zero.
     Resize {
         size_bytes: u64,
     },
-    /// The stream of writes continues after `stream_start`.
+    /// The stream of writes continues after `stream_start`, in `generation`.
     BeginResync {
-        stream_start: u64,
+        stream_start: Sequence,
+        generation: Option<GenerationId>,
     },
     FinishResync {
         lineage: Lineage,
-        acked_sequence: u64,
-        source_base: u64,
+        acked_sequence: Sequence,
+        source_base: Sequence,
         source_regions: RegionSet,
         /// `source_regions` includes the streamed writes, so the replica's own bits are dropped. They
         /// mark every copied block, and would keep a third replica from proving its copy current.
         /// It is false only in a log of disk format 1.
         covers_stream: bool,
+        /// They include the streamed writes.
+        source_departures: Vec<Departure>,
     },
     Quarantine,
     /// Makes the replica blank. Its blocks stay, so that the resync copies only differences.
@@ -222,6 +238,8 @@ pub enum ReplicaRecord {
     MarkDamaged,
     /// Grows the replica to the end of the area. The new blocks are zero.
     AddSnapshotArea(SnapshotArea),
+    /// Drops the prepared entry, which will never be committed.
+    Abandon,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -232,7 +250,7 @@ pub struct Replica {
     pub summary: ReplicaSummary,
     pub bitmap: IntentBitmap,
     /// The last write received. It differs from `summary.sequence` only during a resync.
-    pub stream_sequence: u64,
+    pub stream_sequence: Sequence,
     /// Consecutive writes, ending at `stream_sequence`, that may be unacknowledged. The next owner
     /// replays them to the other members.
     pub retained_writes: VecDeque<Arc<Write>>,
@@ -246,7 +264,7 @@ impl Replica {
             fence: Fence::default(),
             summary: ReplicaSummary { instance, ..ReplicaSummary::default() },
             bitmap: IntentBitmap::default(),
-            stream_sequence: 0,
+            stream_sequence: Sequence::ZERO,
             retained_writes: VecDeque::new(),
         }
     }
@@ -256,16 +274,18 @@ impl Replica {
         let summary = &mut self.summary;
         match record {
             ReplicaRecord::Write { write, acked_sequence } => {
-                assert_eq!(write.sequence, self.stream_sequence + 1, "gap in the order of writes");
+                let expected_sequence = self.stream_sequence.get_next();
+                assert_eq!(write.sequence, expected_sequence, "gap in the order of writes");
                 self.stream_sequence = write.sequence;
                 if summary.resync_epoch.is_none() {
                     summary.sequence = write.sequence;
-                    // A committed entry is activated before the next write. A rebuild of the
-                    // metadata must not take an abandoned one for the head.
-                    summary.prepared = None;
+                    // Only the owner of the last generation sends writes behind an entry. Any other
+                    // has activated a committed one, and a rebuild must not take a torn one for the head.
+                    let last_epoch = || summary.lineage.get_last().map(|last| last.epoch);
+                    summary.prepared.take_if(|_| last_epoch() != Some(self.fence.epoch));
                 }
                 self.bitmap.mark_extent(write.extent);
-                if write.sequence.is_multiple_of(SIZE_CHECK_WRITES) {
+                if write.sequence.0.is_multiple_of(SIZE_CHECK_WRITES) {
                     self.bitmap.limit_changed_blocks();
                 }
                 self.retained_writes.push_back(write.clone());
@@ -273,18 +293,30 @@ impl Replica {
             }
             ReplicaRecord::Install { extents, .. }
             | ReplicaRecord::SetChecksums { extents, .. } => {
-                assert!(summary.resync_epoch.is_some(), "blocks installed outside a resync");
+                let is_repair = matches!(record, ReplicaRecord::Install { .. })
+                    && self.volume.snapshot_area.is_some_and(|area| {
+                        extents.iter().all(|extent| extent.first_block >= area.first_block)
+                    });
+                assert!(
+                    is_repair || summary.resync_epoch.is_some(),
+                    "blocks installed outside a resync"
+                );
                 extents.iter().for_each(|&extent| self.bitmap.mark_extent(extent));
                 self.bitmap.limit_changed_blocks();
             }
             ReplicaRecord::Fence(fence) => self.fence = *fence,
             ReplicaRecord::Prepare(entry) => summary.prepared = Some(entry.clone()),
+            ReplicaRecord::Abandon => summary.prepared = None,
             ReplicaRecord::Activate => {
+                self.record_departures();
+                let summary = &mut self.summary;
+                let ordinary_entry = summary.prepared.as_ref().filter(|entry| !entry.is_forced());
+                let last_dropped = ordinary_entry.map_or(Sequence::MAX, |it| it.start_sequence);
                 summary.activate_prepared();
                 if summary.resync_epoch.is_none() {
                     // Writes before a generation's start are never replayed.
                     self.stream_sequence = summary.sequence;
-                    self.retained_writes.clear();
+                    self.retained_writes.retain(|write| write.sequence > last_dropped);
                 }
             }
             ReplicaRecord::Advance { acked_sequence, base_limit } => {
@@ -295,10 +327,16 @@ impl Replica {
             }
             ReplicaRecord::Resize { size_bytes } => self.volume.size_bytes = *size_bytes,
             ReplicaRecord::AddSnapshotArea(area) => self.volume.snapshot_area = Some(*area),
-            ReplicaRecord::BeginResync { stream_start } => {
+            ReplicaRecord::BeginResync { stream_start, generation } => {
+                // The bitmap then shows what a later attempt must not take for the old content.
+                if summary.resync_epoch.is_none() && generation.is_some() {
+                    self.add_departure(None);
+                }
+                let summary = &mut self.summary;
                 // As for a write, the owner has activated the prepared entry if it was committed.
                 (summary.resync_epoch, summary.prepared) = (Some(self.fence.epoch), None);
                 summary.stream_acked_sequence = *stream_start;
+                summary.stream_generation = *generation;
                 self.stream_sequence = *stream_start;
                 self.retained_writes.clear();
             }
@@ -308,6 +346,7 @@ impl Replica {
                 source_base,
                 source_regions,
                 covers_stream,
+                source_departures,
             } => {
                 let sequence = self.stream_sequence;
                 summary.lineage.apply_suffix(lineage);
@@ -320,7 +359,7 @@ impl Replica {
                 if *covers_stream {
                     self.bitmap = IntentBitmap::default();
                 }
-                self.bitmap.adopt_source(*source_base, source_regions, sequence);
+                self.bitmap.adopt_source(*source_base, source_regions, source_departures, sequence);
                 self.store_acked_sequence(*acked_sequence);
             }
             ReplicaRecord::Quarantine => summary.is_quarantined = true,
@@ -328,7 +367,7 @@ impl Replica {
                 let ReplicaSummary { instance, is_damaged, .. } = *summary;
                 *summary = ReplicaSummary { instance, is_damaged, ..ReplicaSummary::default() };
                 self.bitmap = IntentBitmap::default();
-                self.stream_sequence = 0;
+                self.stream_sequence = Sequence::ZERO;
                 self.retained_writes.clear();
             }
             ReplicaRecord::MarkDamaged => {
@@ -338,8 +377,45 @@ impl Replica {
         }
     }
 
+    /// Returns the bitmap for the resync of `target`. Its request can overtake the `Activate` of the
+    /// entry that removes it, and the result then includes the departures of that entry.
+    pub fn get_source_bitmap(&self, target: &Name) -> Cow<'_, IntentBitmap> {
+        let ReplicaSummary { prepared, lineage, .. } = &self.summary;
+        let is_departing =
+            prepared.as_ref().zip(lineage.get_last()).is_some_and(|(entry, last)| {
+                !entry.is_forced() && entry.list_removed_nodes(last).any(|node| node == *target)
+            });
+        if !is_departing {
+            return Cow::Borrowed(&self.bitmap);
+        }
+        let mut replica = self.clone();
+        replica.record_departures();
+        Cow::Owned(replica.bitmap)
+    }
+
+    /// Notes in the bitmap the members that the prepared entry adds and removes.
+    fn record_departures(&mut self) {
+        let Some(entry) = &self.summary.prepared else { return };
+        // A promoted replica may be damaged or partly resynced, and its history replaces the others'.
+        if entry.is_forced() || self.summary.resync_epoch.is_some() {
+            return self.bitmap.departures.clear();
+        }
+        self.bitmap.departures.retain(|departure| {
+            departure.node.as_ref().is_some_and(|node| entry.find_member(node).is_none())
+        });
+        let parent = self.summary.lineage.get_last();
+        let nodes = parent.into_iter().flat_map(|parent| entry.list_removed_nodes(parent));
+        Vec::from_iter(nodes).into_iter().for_each(|node| self.add_departure(Some(node)));
+    }
+
+    /// Requires that the replica is not resyncing, so that its retained writes end at its position.
+    fn add_departure(&mut self, node: Option<Name>) {
+        let last_writes = self.retained_writes.iter().map(|write| write.extent).collect();
+        self.bitmap.add_departure(node, last_writes, self.summary.sequence);
+    }
+
     /// A resyncing replica keeps its old `acked_sequence`, which belongs to its old position.
-    fn store_acked_sequence(&mut self, acked_sequence: u64) {
+    fn store_acked_sequence(&mut self, acked_sequence: Sequence) {
         let summary = &mut self.summary;
         if summary.resync_epoch.is_none() {
             summary.acked_sequence =

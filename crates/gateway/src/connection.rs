@@ -21,6 +21,7 @@ use rustix::{
     io::retry_on_intr,
     net::sockopt::{set_tcp_keepidle, socket_error},
 };
+use tokio::sync::SetOnce;
 
 static NEXT_ID: AtomicU64 = AtomicU64::new(0);
 
@@ -46,15 +47,17 @@ pub struct Connection {
     is_closed: AtomicBool,
     /// The first cause counts: a client also closes a connection that the gateway has closed.
     close_cause: OnceLock<CloseCause>,
+    /// Set once the NBD server reads no further command: whether the last was `NBD_CMD_DISC`.
+    has_disconnect_command: SetOnce<bool>,
 }
 
-/// Only an answer from the client's kernel shows that the client has given the connection up.
+/// Only an answer from the peer's kernel shows that the peer has closed the connection.
 fn classify_socket_error(kind: ErrorKind) -> CloseCause {
     match kind {
         ErrorKind::BrokenPipe
         | ErrorKind::ConnectionReset
         | ErrorKind::NotConnected
-        | ErrorKind::UnexpectedEof => CloseCause::Client,
+        | ErrorKind::UnexpectedEof => CloseCause::Hangup,
         _ => CloseCause::Timeout,
     }
 }
@@ -84,8 +87,17 @@ impl Connection {
         replies: Arc<ReplyQueue>,
     ) -> Self {
         let id = ConnectionId(NEXT_ID.fetch_add(1, Ordering::Relaxed));
-        let (is_closed, close_cause) = Default::default();
-        Self { id, client, socket, transport, replies, is_closed, close_cause }
+        let (is_closed, close_cause, has_disconnect_command) = Default::default();
+        Self {
+            id,
+            client,
+            socket,
+            transport,
+            replies,
+            is_closed,
+            close_cause,
+            has_disconnect_command,
+        }
     }
 
     pub fn is_closed(&self) -> bool {
@@ -101,7 +113,28 @@ impl Connection {
 
     pub fn close_if_disconnected(&self) {
         if self.is_disconnected() {
-            self.close_connection("the client closed the connection");
+            let reason = "the client closed the connection";
+            self.close_connection(reason);
+            self.replies.close(reason.to_owned());
+        }
+    }
+
+    pub fn note_disconnect_command(&self) {
+        self.has_disconnect_command.set(true).ok();
+    }
+
+    /// A hangup is visible before the `NBD_CMD_DISC` that precedes it has been read. That command
+    /// decides whether a TCP writer's attachment ends or is suspended.
+    fn may_have_unread_disconnect(&self) -> bool {
+        !self.transport.can_multi_conn()
+            && !self.has_disconnect_command.initialized()
+            && self.poll_hangup()
+    }
+
+    /// Returns once `get_close_cause` is final for a connection that its peer has closed.
+    pub async fn wait_for_last_command(&self) {
+        if self.may_have_unread_disconnect() {
+            self.has_disconnect_command.wait().await;
         }
     }
 
@@ -113,12 +146,16 @@ impl Connection {
     pub fn note_result(&self, result: &Result<(), ConnectionError>) {
         self.note_close_cause(match result {
             Err(ConnectionError::Io(error)) => classify_socket_error(error.kind()),
-            Ok(()) | Err(ConnectionError::InvalidMagic { .. }) => CloseCause::Client,
+            Ok(()) | Err(ConnectionError::InvalidMagic { .. }) => CloseCause::Hangup,
             Err(_) => CloseCause::Gateway,
         });
+        self.has_disconnect_command.set(false).ok();
     }
 
     pub fn get_close_cause(&self) -> CloseCause {
+        if self.has_disconnect_command.get() == Some(&true) {
+            return CloseCause::Client;
+        }
         self.poll_hangup();
         *self.close_cause.get_or_init(|| CloseCause::Gateway)
     }
@@ -135,7 +172,7 @@ impl Connection {
             retry_on_intr(|| poll(&mut descriptors, Some(&Timespec::default()))) != Ok(0);
         if has_hangup {
             self.note_close_cause(match socket_error(&self.socket) {
-                Ok(Ok(())) => CloseCause::Client,
+                Ok(Ok(())) => CloseCause::Hangup,
                 Ok(Err(error)) | Err(error) => classify_socket_error(error.kind()),
             });
         }
@@ -155,6 +192,9 @@ impl ClientConnection for Connection {
     fn close_connection(&self, reason: &str) {
         self.note_close_cause(CloseCause::Gateway);
         self.is_closed.store(true, Ordering::SeqCst);
-        self.replies.close(reason.to_owned());
+        // Otherwise the server discards commands until the stream ends, or `close_if_disconnected`.
+        if !self.may_have_unread_disconnect() {
+            self.replies.close(reason.to_owned());
+        }
     }
 }

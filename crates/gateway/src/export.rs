@@ -15,10 +15,7 @@ use mirrorvol_core::{
 use mirrorvol_nbd::{Export, ExportInfo, ExportProvider, Refusal, ReplyQueue, Submission};
 use mirrorvol_wire::{ConnectionSource, Identity, Role, credentials::Serial};
 use parking_lot::Mutex;
-use tokio::{
-    runtime::Handle,
-    sync::{SetOnce, watch},
-};
+use tokio::sync::{SetOnce, watch};
 
 use crate::{
     attachment_socket::AttachedExport,
@@ -61,6 +58,16 @@ pub struct VolumeProvider {
 }
 
 impl VolumeProvider {
+    /// Splits the TCP export name `TARGET/CLIENT`. NBD has no other field that identifies a client.
+    fn split_export_name<'a>(&self, text: &'a str) -> Result<(&'a str, Option<Name>), Refusal> {
+        let parts = text.split_once('/').filter(|_| self.transport != Transport::Unix);
+        let Some((target, client_name)) = parts else { return Ok((text, None)) };
+        let client_name = client_name.parse::<Name>().map_err(|error| {
+            Refusal::NotFound(format!("correct the client name in {target}/CLIENT: {error}"))
+        })?;
+        Ok((target, Some(client_name)))
+    }
+
     /// Returns the volume that `export_name` selects, and the client that selects it.
     async fn resolve_export(&self, export_name: &str) -> Result<(Name, ClientIdentity), Refusal> {
         if let ExportScope::Attachment(export) = &self.scope {
@@ -72,17 +79,18 @@ impl VolumeProvider {
             }
             return Ok((export.volume.clone(), export.attachment.client.clone()));
         }
-        let name = export_name.parse::<Name>();
+        let (target, client_name) = self.split_export_name(export_name)?;
+        let name = target.parse::<Name>();
         let name =
             name.map_err(|error| Refusal::NotFound(format!("select a volume by name: {error}")))?;
-        Ok((name.clone(), self.identify_client(&name).await?))
+        Ok((name.clone(), self.identify_client(&name, client_name).await?))
     }
 
     /// Returns `None` unless `export_name` selects a snapshot.
     async fn resolve_snapshot(&self, export_name: &str) -> Result<Option<FoundSnapshot>, Refusal> {
         let (name, expected_id) = match &self.scope {
             ExportScope::AllVolumes(_) if export_name.contains('@') => {
-                let name = export_name.parse::<SnapshotName>();
+                let name = self.split_export_name(export_name)?.0.parse::<SnapshotName>();
                 (name.map_err(|error| Refusal::NotFound(error.to_string()))?, None)
             }
             ExportScope::AllVolumes(_) => return Ok(None),
@@ -99,11 +107,16 @@ impl VolumeProvider {
         Ok(Some(found))
     }
 
-    async fn identify_client(&self, name: &Name) -> Result<ClientIdentity, Refusal> {
+    async fn identify_client(
+        &self,
+        name: &Name,
+        client_name: Option<Name>,
+    ) -> Result<ClientIdentity, Refusal> {
         Ok(match self.peer {
             ConnectionSource::Address(address) => ClientIdentity::Network {
                 address: address.to_canonical(),
                 certificate: self.certificate.get().cloned(),
+                client_name,
             },
             ConnectionSource::Process(pid) => {
                 let process = identify_process(pid.unwrap_or(0)).await.map_err(|cause| {
@@ -134,13 +147,15 @@ impl VolumeProvider {
     /// An attachment's socket reaches only one snapshot, so it needs no binding.
     async fn admit_snapshot_client(
         &self,
+        export_name: &str,
         found: &FoundSnapshot,
     ) -> Result<ClientIdentity, Refusal> {
         if let ExportScope::Attachment(export) = &self.scope {
             return Ok(export.attachment.client.clone());
         }
         let FoundSnapshot { record, snapshot } = found;
-        let client = self.identify_client(&record.name).await?;
+        let (_, client_name) = self.split_export_name(export_name)?;
+        let client = self.identify_client(&record.name, client_name).await?;
         let name = SnapshotName { volume: record.name.clone(), snapshot: snapshot.name.clone() };
         let bound =
             BoundConnection::bind_client(&self.gateway, name, snapshot.id, client.clone()).await?;
@@ -219,7 +234,7 @@ impl ExportProvider for VolumeProvider {
         replies: Arc<ReplyQueue>,
     ) -> Result<(ExportInfo, GatewayExport), Refusal> {
         if let Some(found) = self.resolve_snapshot(export_name).await? {
-            let client = self.admit_snapshot_client(&found).await?;
+            let client = self.admit_snapshot_client(export_name, &found).await?;
             let info = self.build_info(found.snapshot.size_bytes, true);
             let connection = Connection::new(client, self.socket.clone(), self.transport, replies);
             let mut export = SnapshotExport::new(&self.gateway, found, connection);
@@ -260,12 +275,6 @@ macro_rules! delegate_call {
     };
 }
 
-impl GatewayExport {
-    pub fn get_runtime(&self) -> &Handle {
-        delegate_call!(self, export => export.get_runtime())
-    }
-}
-
 impl Export for GatewayExport {
     fn get_volume_name(&self) -> &str {
         delegate_call!(self, export => export.get_volume_name())
@@ -282,6 +291,10 @@ impl Export for GatewayExport {
     fn check_connection(&self) {
         delegate_call!(self, export => export.check_connection())
     }
+
+    fn note_disconnect_command(&self) {
+        delegate_call!(self, export => export.note_disconnect_command())
+    }
 }
 
 pub struct VolumeExport {
@@ -293,11 +306,6 @@ pub struct VolumeExport {
 }
 
 impl VolumeExport {
-    /// Returns the runtime of the volume's shard.
-    pub fn get_runtime(&self) -> &Handle {
-        &self.opened.volume.shard.runtime
-    }
-
     /// Submits a prefix of `batch`, or waits for what prevents that.
     async fn submit_prefix(&mut self, batch: &mut Vec<Submission>) {
         let VolumeConnection { connection, volume } = &*self.opened;
@@ -343,5 +351,9 @@ impl Export for VolumeExport {
 
     fn check_connection(&self) {
         self.opened.connection.close_if_disconnected();
+    }
+
+    fn note_disconnect_command(&self) {
+        self.opened.connection.note_disconnect_command();
     }
 }

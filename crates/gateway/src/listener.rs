@@ -1,24 +1,25 @@
-//! Accepts NBD connections. Each negotiates on a worker thread, and then moves to its volume's shard.
+//! Accepts NBD connections. Each negotiates on a worker thread, and then moves to a shard.
 
 use std::{
     io,
-    os::fd::{AsFd, OwnedFd},
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering},
+    },
     time::Duration,
 };
 
-use mirrorvol_nbd::{ConnectionError, Server, Stream, TlsAcceptor};
-use mirrorvol_wire::ConnectionSource;
+use mirrorvol_nbd::{ConnectionError, Server, TlsAcceptor};
+use mirrorvol_wire::{ConnectionSource, MovableSocket, RegisteredSocket};
 use prometheus_client::{
     metrics::{counter::Counter, gauge::Gauge},
     registry::Registry,
 };
 use tokio::{
-    net::{TcpListener, TcpStream, UnixStream},
+    net::{TcpListener, TcpStream},
     sync::mpsc,
     task::JoinSet,
 };
-use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
     attachment_socket::AttachmentListener,
@@ -32,27 +33,11 @@ use crate::{
 /// An accept fails for as long as the process has no free file descriptor.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
-trait ClientSocket: Stream + AsFd + Sized + 'static {
-    /// Adds `descriptor` to the epoll set of the calling runtime.
-    fn register_descriptor(descriptor: OwnedFd) -> io::Result<Self>;
-}
-
-impl ClientSocket for UnixStream {
-    fn register_descriptor(descriptor: OwnedFd) -> io::Result<Self> {
-        Self::from_std(descriptor.into())
-    }
-}
-
-impl ClientSocket for TcpStream {
-    fn register_descriptor(descriptor: OwnedFd) -> io::Result<Self> {
-        Self::from_std(descriptor.into())
-    }
-}
-
 pub struct Acceptor {
     gateway: Arc<Gateway>,
     server: Server,
     quotas: Arc<Quotas>,
+    next_task_number: AtomicUsize,
     open_connections: Gauge,
     failed_connections: Counter,
 }
@@ -65,7 +50,8 @@ impl Acceptor {
         let help = "NBD connections that the gateway ended because of an error";
         registry.register("connection_errors", help, failed_connections.clone());
         let (quotas, server) = (Quotas::new(max_connections), Server::default());
-        Self { gateway, server, quotas, open_connections, failed_connections }
+        let next_task_number = AtomicUsize::new(0);
+        Self { gateway, server, quotas, next_task_number, open_connections, failed_connections }
     }
 
     /// Accepts on each attachment's socket until the attachment ends.
@@ -127,7 +113,7 @@ impl Acceptor {
 
     async fn start_connection(
         self: &Arc<Self>,
-        stream: impl ClientSocket,
+        stream: impl RegisteredSocket,
         peer: ConnectionSource,
         transport: Transport,
         tls: Option<TlsAcceptor>,
@@ -180,22 +166,19 @@ impl Acceptor {
         Ok(())
     }
 
-    async fn serve_connection<S: ClientSocket>(
+    async fn serve_connection(
         self: Arc<Self>,
-        socket: S,
+        socket: impl RegisteredSocket,
         tls: Option<&TlsAcceptor>,
         provider: &VolumeProvider,
     ) -> Result<(), ConnectionError> {
-        let Some(mut connection) = Server::negotiate_export(socket, tls, provider).await? else {
+        let socket = MovableSocket::new(socket);
+        let Some(connection) = Server::negotiate_export(socket, tls, provider).await? else {
             return Ok(());
         };
-        let runtime = connection.get_export().get_runtime().clone();
-        let transmission = runtime.spawn(async move {
-            let socket = connection.get_socket_mut();
-            *socket = S::register_descriptor(socket.as_fd().try_clone_to_owned()?)?;
-            self.server.serve_connection(connection).await
-        });
-        AbortOnDropHandle::new(transmission).await.map_err(io::Error::from)?
+        let task_number = self.next_task_number.fetch_add(1, Ordering::Relaxed);
+        let transmission = async move { self.server.serve_connection(connection).await };
+        provider.gateway.balancer.run_task(task_number, transmission).await
     }
 
     fn report_error(&self, peer: ConnectionSource, error: &ConnectionError) {

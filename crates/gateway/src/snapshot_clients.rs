@@ -34,7 +34,8 @@ impl BoundConnection {
     ) -> Result<Self, Refusal> {
         let next_step = match client {
             ClientIdentity::Network { .. } => format!(
-                "end that program on its host, then run `mirrorvol snapshot unfence {name} --yes`"
+                "start a new client on the export {name}/CLIENT with an unused client name, or end \
+                 the earlier program and run `mirrorvol snapshot unfence {name} --yes`"
             ),
             _ => "restart it".into(),
         };

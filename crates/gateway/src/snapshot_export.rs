@@ -12,9 +12,9 @@ use mirrorvol_core::{
     snapshot::{Snapshot, SnapshotName, SnapshotRead, SnapshotReadError, SnapshotScan},
 };
 use mirrorvol_nbd::{Export, MAX_EXTENT_COUNT, Refusal, Submission};
-use mirrorvol_owner::{OwnerPool, SnapshotReader};
-use mirrorvol_wire::Shard;
-use tokio::{runtime::Handle, sync::Mutex, task::JoinSet};
+use mirrorvol_owner::SnapshotReader;
+use mirrorvol_wire::measure_load;
+use tokio::{sync::Mutex, task::JoinSet};
 use tokio_util::sync::CancellationToken;
 
 use crate::{
@@ -76,20 +76,18 @@ pub struct SnapshotExport {
     earlier_snapshots: Vec<Snapshot>,
     allocation: Arc<BlockStatus>,
     dirty_bitmaps: Vec<Arc<BlockStatus>>,
-    shard: Arc<Shard<OwnerPool>>,
     requests: JoinSet<()>,
 }
 
 impl SnapshotExport {
     pub fn new(gateway: &Gateway, found: FoundSnapshot, connection: Connection) -> Self {
-        let (earlier_snapshots, shard) =
-            (found.list_earlier_snapshots(), gateway.shards.assign_shard());
+        let earlier_snapshots = found.list_earlier_snapshots();
         let FoundSnapshot { record, snapshot } = found;
         let group_name = format!("{}@", record.name);
-        let reader = SnapshotReader::new(shard.state.clone(), record, RETRY_DURATION);
+        let reader = SnapshotReader::new(gateway.pool.clone(), record, RETRY_DURATION);
         let source = Arc::new(Source { snapshot, reader, connection });
         let (allocation, dirty_bitmaps, requests) = Default::default();
-        Self { group_name, source, earlier_snapshots, allocation, dirty_bitmaps, shard, requests }
+        Self { group_name, source, earlier_snapshots, allocation, dirty_bitmaps, requests }
     }
 
     pub fn close_on_removal(&mut self, removal: CancellationToken) {
@@ -98,10 +96,6 @@ impl SnapshotExport {
             removal.cancelled().await;
             source.connection.close_connection("the client's attachment has ended");
         });
-    }
-
-    pub fn get_runtime(&self) -> &Handle {
-        &self.shard.runtime
     }
 }
 
@@ -124,7 +118,8 @@ impl Export for SnapshotExport {
             let status =
                 bitmap_index.map_or(&self.allocation, |it| &self.dirty_bitmaps[it]).clone();
             let source = self.source.clone();
-            self.requests.spawn(async move { source.answer_request(tag, request, &status).await });
+            let answer = async move { source.answer_request(tag, request, &status).await };
+            self.requests.spawn(measure_load(answer));
         }
     }
 

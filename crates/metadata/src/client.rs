@@ -1,6 +1,6 @@
 //! Reads and conditional writes of entries.
 
-use std::sync::Arc;
+use std::sync::{Arc, atomic::AtomicI64};
 
 use bytes::Bytes;
 use mirrorvol_core::id::Name;
@@ -10,7 +10,7 @@ use serde::{Serialize, de::DeserializeOwned};
 use tokio::sync::{mpsc, watch};
 
 use crate::{
-    Entry, Error, Event, NodeRecord, Stored,
+    Entry, Error, Event, Stored,
     cluster::ClusterMonitor,
     cluster_format::establish_format,
     entry::{
@@ -18,7 +18,7 @@ use crate::{
         format_key,
     },
     etcd::{
-        batch::Batcher,
+        batch::{Batcher, OperationOptions},
         messages::{
             CompactionRequest, Compare, KeyValue, RangeRequest, RequestOp, TxnRequest,
             get_prefix_end,
@@ -53,11 +53,13 @@ pub struct Client {
     /// The lease of this process's registration.
     pub(crate) lease: watch::Sender<LeaseState>,
     pub(crate) events: mpsc::Sender<Event>,
+    /// The last known revision of the key `commit-guard`.
+    pub(crate) commit_guard_revision: Arc<AtomicI64>,
     reads: Arc<Batcher>,
     writes: Arc<Batcher>,
     pub(crate) priority: Priority,
-    /// Applies to conditional writes without a lease. See `Transport::call_guarded`.
-    guard: Option<u64>,
+    /// Applies to conditional writes without a lease.
+    write_options: OperationOptions,
 }
 
 impl Client {
@@ -67,18 +69,18 @@ impl Client {
         let tls_config = credentials.build_client_config();
         let transport = Arc::new(Transport::new(endpoints, tls_config, start_check)?);
         let priority = Priority::Urgent;
-        let writes = Arc::new(Batcher::start(transport.clone(), priority));
         Ok(Self {
             watch_stream: Arc::new(WatchStream::start(transport.clone())),
             cluster_monitor: Arc::new(ClusterMonitor::new(transport.clone())),
             credentials: credentials.clone(),
             lease: watch::Sender::default(),
-            events: start_event_writer(writes.clone()),
+            events: start_event_writer(Batcher::start(transport.clone(), Priority::Background)),
+            commit_guard_revision: Arc::default(),
             reads: Arc::new(Batcher::start(transport.clone(), priority)),
-            writes,
+            writes: Arc::new(Batcher::start(transport.clone(), priority)),
             transport,
             priority,
-            guard: None,
+            write_options: OperationOptions::default(),
         })
     }
 
@@ -90,7 +92,13 @@ impl Client {
     }
 
     pub(crate) fn create_guarded_client(&self, change_count: u64) -> Self {
-        Self { guard: Some(change_count), ..self.clone() }
+        let write_options = OperationOptions { guard: Some(change_count), ..self.write_options };
+        Self { write_options, ..self.clone() }
+    }
+
+    pub(crate) fn create_expedited_client(&self, is_expedited: bool) -> Self {
+        let write_options = OperationOptions { is_expedited, ..self.write_options };
+        Self { write_options, ..self.clone() }
     }
 
     /// Adds counters whose names start with `etcd_`, and the certificate's expiry.
@@ -141,15 +149,18 @@ impl Client {
 
     /// Replaces the entry if it equals `previous`, and writes the index keys that it newly needs.
     /// The condition is the value's hash, because a restored etcd uses the lost revisions again.
+    /// If `extra_condition` fails, the conflict may hold `previous`.
     pub(crate) async fn replace_entry<T: Entry + PartialEq>(
         &self,
         expected_revision: i64,
         previous: &T,
         entry: &T,
+        extra_condition: Option<Compare>,
     ) -> Result<WriteOutcome<T>, Error> {
         let key = format_entry_key::<T>(entry.get_name());
         let index_keys = entry.list_index_keys(previous);
-        let put_entry = |conditions| {
+        let put_entry = |mut conditions: Vec<Compare>| {
+            conditions.extend(extra_condition.clone());
             let puts = index_keys.iter().map(|key| RequestOp::new_put(key, Bytes::new(), 0));
             self.put_with_operations(&key, entry, 0, conditions, puts.collect())
         };
@@ -221,7 +232,7 @@ impl Client {
             if value == stored.value {
                 return Ok(Some(stored));
             }
-            match self.replace_entry(stored.revision, &stored.value, &value).await? {
+            match self.replace_entry(stored.revision, &stored.value, &value, None).await? {
                 WriteOutcome::Written { revision } => return Ok(Some(Stored { revision, value })),
                 WriteOutcome::Conflict(latest) => current = latest,
             }
@@ -232,12 +243,6 @@ impl Client {
     /// Returns the revision of the latest committed write.
     pub async fn get_revision(&self) -> Result<i64, Error> {
         Ok(self.read_key(KEY_ROOT).await?.1)
-    }
-
-    /// Returns the `HOST:PORT` at which the node last registered, for `LinkPool`'s resolver.
-    pub async fn resolve_node_address(self, node: Name) -> Option<String> {
-        let record = self.get_entry::<NodeRecord>(&node).await.ok()??;
-        Some(record.value.last_registration.address)
     }
 
     /// Discards etcd's history before `revision`. Watches that are further behind list again.
@@ -321,7 +326,8 @@ impl Client {
         success.push(RequestOp::new_put(key, value.clone(), lease));
         let txn = TxnRequest { compare, success, failure: vec![RequestOp::new_get(key)] };
         let (mut response, revision, is_repeated) = if lease == 0 {
-            let result = self.writes.execute_guarded(RequestOp::new_txn(txn), self.guard).await?;
+            let result =
+                self.writes.execute_with(RequestOp::new_txn(txn), self.write_options).await?;
             (result.response.txn.unwrap_or_default(), result.revision, result.is_repeated)
         } else {
             // An expired lease would fail every other operation of a batch.

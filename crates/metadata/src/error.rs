@@ -69,6 +69,14 @@ impl Error {
         }
     }
 
+    /// Returns whether it is `NoSpace`, or what `into_unknown_outcome` makes of that.
+    pub(crate) fn is_caused_by_quota(&self) -> bool {
+        match self {
+            Self::Unavailable(cause) => *cause == Self::NoSpace.to_string(),
+            error => matches!(error, Self::NoSpace),
+        }
+    }
+
     pub(crate) fn from_witness_file(path: impl Into<PathBuf>, error: impl Into<io::Error>) -> Self {
         Self::WitnessFile { path: path.into(), reason: error.into().to_string() }
     }

@@ -7,7 +7,6 @@ use std::{
     cmp::Reverse,
     collections::{HashMap, HashSet},
     hash::{BuildHasher, BuildHasherDefault, DefaultHasher},
-    sync::Arc,
     time::Duration,
 };
 
@@ -30,8 +29,10 @@ const MAX_CONCURRENT_OPERATIONS: usize = 240;
 /// The longest cycle of events whose repetitions are omitted.
 const MAX_CYCLE_LENGTH: usize = 4;
 const MAX_QUEUED_EVENTS: usize = 2048;
-/// Events wait this long, so that they are batched and follow the commits that writes wait for.
+/// Events wait until none has arrived for this long, so that they are batched and follow the commits
+/// that writes wait for.
 const STORE_DELAY: Duration = Duration::from_millis(200);
+const MAX_STORE_DELAY_COUNT: usize = 8;
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -89,13 +90,13 @@ impl Event {
 }
 
 /// Returns the queue of a task that stores events through `writes`.
-pub fn start_event_writer(writes: Arc<Batcher>) -> mpsc::Sender<Event> {
+pub fn start_event_writer(writes: Batcher) -> mpsc::Sender<Event> {
     let (sender, mut receiver) = mpsc::channel::<Event>(MAX_QUEUED_EVENTS);
     tokio::spawn(async move {
         while let Some(first) = receiver.recv().await {
-            sleep(STORE_DELAY).await;
+            wait_until_quiet(&receiver).await;
             let rest = std::iter::from_fn(|| receiver.try_recv().ok()).take(MAX_QUEUED_EVENTS);
-            // A client that is refused in a loop costs one write for each `STORE_DELAY`.
+            // A client that is refused in a loop costs one write for each flush.
             let mut seen_events = HashSet::new();
             let puts = std::iter::once(first)
                 .chain(rest)
@@ -108,6 +109,17 @@ pub fn start_event_writer(writes: Arc<Batcher>) -> mpsc::Sender<Event> {
         }
     });
     sender
+}
+
+/// Returns early if the queue could overflow.
+async fn wait_until_quiet(receiver: &mpsc::Receiver<Event>) {
+    for _ in 0..MAX_STORE_DELAY_COUNT {
+        let previous_count = receiver.len();
+        sleep(STORE_DELAY).await;
+        if receiver.len() == previous_count || receiver.len() >= MAX_QUEUED_EVENTS / 8 {
+            return;
+        }
+    }
 }
 
 impl Client {

@@ -3,11 +3,13 @@
 //! Every read is linearizable, and every write of an entry is a compare-and-swap. A request may
 //! therefore be sent to several etcd members at once, and a delayed copy of it has no effect.
 
+mod addresses;
 mod attachments;
 mod certificates;
 mod client;
 mod cluster;
 mod cluster_format;
+mod commit_guard;
 mod election;
 mod entry;
 mod error;
@@ -25,6 +27,7 @@ mod volumes;
 mod watch;
 mod witness;
 
+pub use addresses::AddressResolver;
 pub use attachments::OrphanedFences;
 pub use certificates::DaemonCertificate;
 pub use client::{Client, WriteOutcome};

@@ -35,8 +35,9 @@ impl SnapshotClient {
             ClientIdentity::Process(it) => {
                 format!("process {} {} {}", it.boot_id, it.pid, it.start_ticks)
             }
-            ClientIdentity::Network { address, certificate } => {
-                format!("host {address} {}", certificate.as_ref().map_or("", Name::as_str))
+            ClientIdentity::Network { address, certificate, client_name } => {
+                let suffix = client_name.as_ref().map_or(String::new(), |name| format!("/{name}"));
+                format!("host {address} {}{suffix}", certificate.as_ref().map_or("", Name::as_str))
             }
         };
         let hash = BlockHasher::new(ChecksumKey(0))

@@ -10,6 +10,7 @@ use mirrorvol_core::{
 
 use crate::{
     Client, ControllerRegistration, Error, GatewayRegistration, Registered, Stored, WriteOutcome,
+    client::{MAX_UPDATE_ATTEMPTS, create_contention_error},
     entry::format_entry_prefix,
 };
 
@@ -49,13 +50,49 @@ impl Client {
             false => Some(Cow::Borrowed(self)),
         };
         let Some(client) = client else { return SwapOutcome::Unknown };
-        let result = client.replace_entry(expected_revision, previous, record).await;
-        // etcd applies the transaction that exceeds its quota, and fails it nevertheless.
-        let is_refused = matches!(result, Err(Error::NoSpace))
+        let is_commit = record.head != previous.head;
+        let result = match is_commit {
+            true => {
+                // A takeover's commit is an ordinary write, so that a mass attachment fills its batches.
+                let is_serving = previous.head.as_ref().is_some_and(|it| it.epoch == record.epoch);
+                let client = client.create_expedited_client(is_serving);
+                client.commit_record(expected_revision, previous, record).await
+            }
+            false => client.replace_entry(expected_revision, previous, record, None).await,
+        };
+        // etcd applies the transaction that exceeds its quota, and fails it nevertheless. Only a
+        // commit can be cancelled, so an unanswered attempt of any other swap stays unknown.
+        let is_refused = (result.as_ref().err()).is_some_and(|it| {
+            matches!(it, Error::NoSpace) || (is_commit && it.is_caused_by_quota())
+        }) && client.cancel_pending_commits().await.is_ok()
             && (client.get_entry::<VolumeRecord>(&record.name).await)
                 .is_ok_and(|stored| stored.is_some_and(|stored| stored.value == *previous));
         let outcome = convert_outcome(record, result);
         if is_refused { SwapOutcome::Refused } else { outcome }
+    }
+
+    /// Like `replace_entry`, and `cancel_pending_commits` can cancel it.
+    async fn commit_record(
+        &self,
+        expected_revision: i64,
+        previous: &VolumeRecord,
+        record: &VolumeRecord,
+    ) -> Result<WriteOutcome<VolumeRecord>, Error> {
+        for _ in 0..MAX_UPDATE_ATTEMPTS {
+            let condition = Some(self.build_commit_condition().await?);
+            match self.replace_entry(expected_revision, previous, record, condition).await {
+                Ok(WriteOutcome::Conflict(Some(current))) if current.value == *previous => {
+                    self.invalidate_commit_guard_cache();
+                }
+                // A repeated request does not report its conflict.
+                Err(error) if !error.is_caused_by_quota() => {
+                    self.invalidate_commit_guard_cache();
+                    return Err(error);
+                }
+                result => return result,
+            }
+        }
+        Err(create_contention_error(record.name.as_str()))
     }
 
     /// Like `update_entry`, and increments the record's version if `change` modifies it.

@@ -85,4 +85,7 @@ pub trait Export: Send {
     /// Calls `ReplyQueue::close` if the client has closed its socket. The server calls this while
     /// it does not read from the socket, and so cannot see the end of the stream.
     fn check_connection(&self);
+
+    /// Called when the server has read `NBD_CMD_DISC`. Earlier requests may be outstanding.
+    fn note_disconnect_command(&self) {}
 }

@@ -81,6 +81,10 @@ async fn write_buffers(
     output: &mut WriteHalf<Box<dyn Stream>>,
     buffers: &[Bytes],
 ) -> io::Result<()> {
+    if let [buffer] = buffers {
+        output.write_all(buffer).await?;
+        return output.flush().await;
+    }
     let mut slices: Vec<_> = buffers.iter().map(|buffer| IoSlice::new(buffer)).collect();
     let mut remaining = &mut slices[..];
     while !remaining.is_empty() {
@@ -116,6 +120,7 @@ impl<E: Export> CommandReader<'_, E> {
                 Err(error) => self.answer_command(&header, Some(error)).await?,
             }
         }
+        self.export.note_disconnect_command();
         self.wait_for(self.window.wait_until_empty()).await;
         Ok(())
     }

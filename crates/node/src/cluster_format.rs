@@ -11,12 +11,16 @@ use std::{
 };
 
 use mirrorvol_metadata::{Client, ETCD_FORMAT};
+use mirrorvol_storage::DISK_FORMAT;
 use tokio::time::sleep;
 
 use crate::status::Status;
 
 const MARKER_FILE_NAME: &str = "cluster-format";
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
+
+// Only a raise of the etcd format makes a node wait, so a new disk format needs one.
+const _: () = assert!(DISK_FORMAT <= ETCD_FORMAT as u32);
 
 /// Returns when `data_dir` may be recovered. `is_empty` means that it has no storage files.
 pub(crate) async fn wait_for_cluster_format(

@@ -9,6 +9,7 @@ use std::{
 use base64::{Engine as _, engine::general_purpose::STANDARD};
 use mirrorvol_core::{
     block::BLOCK_BYTES,
+    counter::Sequence,
     id::VolumeId,
     node::DiscardedWrites,
     replica::{Content, Write},
@@ -20,7 +21,7 @@ const NAME_PREFIX: &str = "discarded-";
 
 #[derive(Serialize)]
 struct SavedWrite {
-    sequence: u64,
+    sequence: Sequence,
     offset_bytes: u64,
     length_bytes: u64,
     /// `None` stands for zeros.

@@ -6,10 +6,8 @@ mod daemon;
 mod discarded_writes;
 mod driver;
 mod file_size_limit;
-mod handover;
 mod metrics;
 mod requests;
-mod shared_node;
 mod space_reports;
 mod status;
 

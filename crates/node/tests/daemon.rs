@@ -4,6 +4,7 @@ use std::{collections::VecDeque, fs, net::SocketAddr, path::Path, sync::Arc, tim
 
 use mirrorvol_core::{
     block::{BLOCK_BYTES, BlockHasher, Blocks, ChecksumKey, Extent, MAX_MESSAGE_BLOCKS},
+    counter::{Epoch, Sequence},
     id::{Name, OwnerId, VolumeId},
     lineage::{ChangeReason, Generation, Member},
     message::{
@@ -67,7 +68,6 @@ impl TestNode {
             advertised_address: None,
             metrics_address: Some(metrics_address),
             worker_threads: None,
-            shard_count: Some(3),
             busy_polling: true,
             log_bytes: Some(MIN_LOG_BYTES),
             memory_bytes: Some(MIN_OVERLAY_BYTES),
@@ -90,7 +90,7 @@ impl TestNode {
         (shutdown, task)
     }
 
-    fn connect_owner(&self, epoch: u64) -> TestOwner {
+    fn connect_owner(&self, epoch: Epoch) -> TestOwner {
         TestOwner::new(&self.directory.path().join("controller"), self.config.listen_address, epoch)
     }
 
@@ -107,12 +107,12 @@ struct TestOwner {
     pool: LinkPool,
     events: mpsc::UnboundedReceiver<LinkEvent>,
     replies: VecDeque<Reply>,
-    epoch: u64,
+    epoch: Epoch,
     volume: VolumeDescriptor,
 }
 
 impl TestOwner {
-    fn new(credentials_dir: &Path, address: SocketAddr, epoch: u64) -> Self {
+    fn new(credentials_dir: &Path, address: SocketAddr, epoch: Epoch) -> Self {
         let (sender, events) = mpsc::unbounded_channel();
         let pool = LinkPool::new(
             &Credentials::load(credentials_dir).unwrap(),
@@ -124,7 +124,7 @@ impl TestOwner {
     }
 
     fn send_request(&self, body: OwnerRequest) {
-        let session = SessionId { owner_id: OwnerId(self.epoch), number: 1 };
+        let session = SessionId { owner_id: OwnerId(self.epoch.0), number: 1 };
         self.pool
             .send(&parse_name("node"), Request::Owner { volume: self.volume.id, session, body });
     }
@@ -157,22 +157,29 @@ impl TestOwner {
 
     async fn start_generation(&mut self) {
         let (member, _) = self.open_session().await;
-        let entry = Generation::new(None, 0, self.epoch, vec![member], ChangeReason::Created, 0);
+        let entry = Generation::new(
+            None,
+            Sequence::ZERO,
+            self.epoch,
+            vec![member],
+            ChangeReason::Created,
+            0,
+        );
         self.send_request(OwnerRequest::Prepare(Box::new(entry.clone())));
         assert_eq!(self.receive_reply().await, OwnerReply::Prepared(entry.id));
         self.send_request(OwnerRequest::Activate(entry.id));
     }
 
     /// Successive sequences go to successive extents.
-    fn send_write(&self, sequence: u64, data: &[u8], key: ChecksumKey) {
+    fn send_write(&self, sequence: Sequence, data: &[u8], key: ChecksumKey) {
         let block_count = (data.len() / BLOCK_BYTES) as u64;
-        let extent = Extent { first_block: (sequence - 1) * block_count, block_count };
+        let extent = Extent { first_block: (sequence - Sequence(1)) * block_count, block_count };
         let blocks =
             Blocks::from_data(&BlockHasher::new(key), extent.first_block, data.to_vec().into());
         let write = Arc::new(Write { sequence, extent, content: Content::Data(blocks) });
         self.send_request(OwnerRequest::Write {
             write,
-            acked_sequence: sequence - 1,
+            acked_sequence: sequence.saturating_sub(1),
             latency_micros: 0,
         });
     }
@@ -180,10 +187,10 @@ impl TestOwner {
     /// Sends all writes at once, and waits until they are durable.
     async fn write_volume(&mut self, content: &[u8], write_bytes: usize) {
         self.start_generation().await;
-        for (sequence, data) in (1..).zip(content.chunks(write_bytes)) {
+        for (sequence, data) in (1..).map(Sequence).zip(content.chunks(write_bytes)) {
             self.send_write(sequence, data, VOLUME.checksum_key);
         }
-        let last_sequence = (content.len() / write_bytes) as u64;
+        let last_sequence = Sequence((content.len() / write_bytes) as u64);
         loop {
             match self.receive_reply().await {
                 OwnerReply::Durable { sequence } if sequence == last_sequence => return,
@@ -201,7 +208,7 @@ async fn writes_reach_image_and_survive_restart() {
     for backend in [Backend::Auto, Backend::ThreadPool] {
         let node = TestNode::new(backend);
         let (shutdown, task) = node.start_daemon().await;
-        let mut owner = node.connect_owner(1);
+        let mut owner = node.connect_owner(Epoch(1));
         owner.write_volume(&content, WRITE_BYTES).await;
         let expected_sample = format!("\nmirrorvol_node_writes_total {WRITE_COUNT}\n");
         let wait_for_sample = async {
@@ -217,8 +224,8 @@ async fn writes_reach_image_and_survive_restart() {
         assert!(image[..content.len()] == content, "{backend:?}");
 
         let (shutdown, task) = node.start_daemon().await;
-        let mut owner = node.connect_owner(2);
-        assert_eq!(owner.open_session().await.1.sequence, WRITE_COUNT);
+        let mut owner = node.connect_owner(Epoch(2));
+        assert_eq!(owner.open_session().await.1.sequence, Sequence(WRITE_COUNT));
         owner.send_request(OwnerRequest::Read { id: 1, extent: Extent::from_block(0) });
         let OwnerReply::Read { blocks, .. } = owner.receive_reply().await else { panic!() };
         assert!(blocks.data == content[..BLOCK_BYTES]);
@@ -238,13 +245,13 @@ async fn every_shard_finds_the_replicas_that_the_others_wrote_concurrently() {
         content
     };
     let write_volume = async |id| {
-        let mut owner = node.connect_owner(1);
+        let mut owner = node.connect_owner(Epoch(1));
         owner.volume.id = VolumeId(id);
         owner.write_volume(&build_content(id), BLOCK_BYTES).await;
         owner
     };
     let owners = futures_util::future::join_all((0..6).map(write_volume)).await;
-    for (epoch, mut owner) in (2..).zip(owners) {
+    for (epoch, mut owner) in (2..).map(Epoch).zip(owners) {
         for id in 0..6 {
             (owner.epoch, owner.volume.id) = (epoch, VolumeId(id));
             owner.send_open();
@@ -254,7 +261,7 @@ async fn every_shard_finds_the_replicas_that_the_others_wrote_concurrently() {
                     break summary;
                 }
             };
-            assert_eq!(summary.sequence, BLOCK_COUNT as u64);
+            assert_eq!(summary.sequence, Sequence(BLOCK_COUNT as u64));
         }
     }
     shutdown.cancel();
@@ -271,7 +278,7 @@ async fn write_with_the_checksums_of_another_key_is_refused() {
     let _daemon = node.start_daemon().await;
     let other_key = ChecksumKey(VOLUME.checksum_key.0 + 1);
     for has_refused_open in [false, true] {
-        let mut owner = node.connect_owner(1);
+        let mut owner = node.connect_owner(Epoch(1));
         owner.volume.id = VolumeId(has_refused_open.into());
         owner.start_generation().await;
         if has_refused_open {
@@ -279,7 +286,7 @@ async fn write_with_the_checksums_of_another_key_is_refused() {
             owner.send_open();
             assert_eq!(owner.receive_reply().await, OwnerReply::Closed(NodeError::Unrelated));
         }
-        owner.send_write(1, &[1; BLOCK_BYTES], other_key);
+        owner.send_write(Sequence(1), &[1; BLOCK_BYTES], other_key);
         let expected = NodeError::InvalidRequest("the blocks must match their checksums".into());
         assert_eq!(owner.receive_reply().await, OwnerReply::Closed(expected));
     }
@@ -302,14 +309,14 @@ async fn second_daemon_on_one_directory_is_refused() {
     let _daemon = node.start_daemon().await;
     let result = mirrorvol_node::run(node.config.clone(), CancellationToken::new()).await;
     assert!(matches!(result, Err(Error::Directory(_))), "{result:?}");
-    assert_eq!(node.connect_owner(1).open_session().await.1.sequence, 0);
+    assert_eq!(node.connect_owner(Epoch(1)).open_session().await.1.sequence, Sequence::ZERO);
 }
 
 #[tokio::test]
 async fn replica_is_not_deleted_without_confirmation_from_etcd() {
     let node = TestNode::new(Backend::Auto);
     let _daemon = node.start_daemon().await;
-    let (mut owner, name) = (node.connect_owner(1), parse_name("node"));
+    let (mut owner, name) = (node.connect_owner(Epoch(1)), parse_name("node"));
     let (_, summary) = owner.open_session().await;
     let (instance, position) = (summary.instance, summary.get_position());
     let deletion = AdminRequest::DeleteReplica { volume: VOLUME.id, instance, position };
@@ -323,11 +330,12 @@ async fn replica_is_not_deleted_without_confirmation_from_etcd() {
 async fn bulk_writer_is_told_of_a_small_writer_on_another_connection() {
     let node = TestNode::new(Backend::Auto);
     let _daemon = node.start_daemon().await;
-    let (mut bulk_writer, mut small_writer) = (node.connect_owner(1), node.connect_owner(1));
+    let (mut bulk_writer, mut small_writer) =
+        (node.connect_owner(Epoch(1)), node.connect_owner(Epoch(1)));
     small_writer.volume.id = VolumeId(VOLUME.id.0 + 1);
     bulk_writer.start_generation().await;
     small_writer.start_generation().await;
-    for sequence in 1..=WRITE_COUNT {
+    for sequence in (1..=WRITE_COUNT).map(Sequence) {
         small_writer.send_write(sequence, &[1; BLOCK_BYTES], VOLUME.checksum_key);
         bulk_writer.send_write(sequence, &vec![1; WRITE_BYTES], VOLUME.checksum_key);
         match bulk_writer.receive_reply().await {

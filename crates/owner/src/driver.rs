@@ -16,7 +16,7 @@ use mirrorvol_core::{
     continuity::{is_record_rolled_back, needs_continuity},
     coordinator::{Action, CloseReason, Coordinator},
     id::{Name, OwnerId},
-    record::{StoredRecord, SwapOutcome, VolumeRecord},
+    record::{OwnerKind, StoredRecord, SwapOutcome, VolumeRecord},
 };
 use mirrorvol_metadata::Error as MetadataError;
 use mirrorvol_wire::PollingPolicy;
@@ -57,6 +57,7 @@ pub struct Driver {
 pub struct DriverState {
     pub coordinator: Coordinator,
     pub requests: Requests,
+    owner_kind: OwnerKind,
     close_reason: Option<CloseReason>,
     /// Any task can make it earlier without waking the task that waits for it.
     timer: Pin<Box<Sleep>>,
@@ -73,6 +74,7 @@ impl Driver {
         let state = DriverState {
             coordinator,
             requests: Requests::default(),
+            owner_kind: pool.process.identity.kind,
             close_reason: None,
             timer: Box::pin(sleep(Duration::ZERO)),
             timer_deadline: Duration::ZERO,
@@ -139,11 +141,7 @@ impl Driver {
             return output;
         }
         if state.coordinator.get_deadline() <= now {
-            self.pool.process.slow_nodes.exchange_latencies(
-                &mut state.coordinator,
-                &self.pool.process.events,
-                now,
-            );
+            self.pool.process.exchange_latencies(&mut state.coordinator, now);
             state.coordinator.handle_tick(now);
         }
 
@@ -178,7 +176,7 @@ impl Driver {
             .process
             .slow_nodes
             .count_degraded_writes(state.coordinator.get_record(), &state.samples);
-        self.pool.meter.record_requests(&mut state.samples);
+        self.pool.process.metrics.meter.record_requests(&mut state.samples);
         let status_change = self.publish_status(state);
         drop(guard);
         for event in events {
@@ -188,6 +186,11 @@ impl Driver {
             self.pool.process.events.report_status_change(&previous, &current);
         }
         output
+    }
+
+    /// Returns whether the coordinator can have a session on `node`.
+    pub fn is_assigned_to(&self, node: &Name) -> bool {
+        self.state.lock().coordinator.get_record().find_assignment(node).is_some()
     }
 
     /// Returns whether a request has been unanswered for `STALL_DURATION`.
@@ -208,7 +211,7 @@ impl Driver {
         if is_same_record
             && published.close_reason == state.close_reason
             && published.availability == state.coordinator.get_availability()
-            && published.is_settled == state.coordinator.is_settled()
+            && published.is_settled == state.is_settled()
         {
             return None;
         }
@@ -303,11 +306,15 @@ async fn delay_if_outdated(error: &MetadataError) {
 }
 
 impl DriverState {
+    fn is_settled(&self) -> bool {
+        self.owner_kind == OwnerKind::Controller && self.coordinator.is_settled()
+    }
+
     fn build_status(&self, record: Arc<VolumeRecord>) -> VolumeStatus {
         VolumeStatus {
             record,
             availability: self.coordinator.get_availability(),
-            is_settled: self.coordinator.is_settled(),
+            is_settled: self.is_settled(),
             close_reason: self.close_reason.clone(),
         }
     }

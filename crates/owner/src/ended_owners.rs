@@ -1,10 +1,6 @@
 //! Releases the records that name an ended owner of this process.
 
-use std::{
-    collections::BTreeSet,
-    sync::{Arc, Weak},
-    time::Duration,
-};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use mirrorvol_core::{
     coordinator::CloseReason,
@@ -75,12 +71,11 @@ impl OwnerProcess {
         is_written
     }
 
-    /// A pool lists an owner's driver before its first swap, and until it has closed.
+    /// `drivers` holds an owner's driver before its first swap, and until it has closed.
     fn has_owner_ended(&self, owner: &Owner) -> bool {
         let identity = &self.identity;
         (owner.kind, &owner.name, owner.incarnation)
             == (identity.kind, &identity.name, identity.incarnation)
-            && (self.drivers.lock().iter().filter_map(Weak::upgrade))
-                .all(|drivers| !drivers.read().contains_key(&owner.id))
+            && !self.drivers.read().contains_key(&owner.id)
     }
 }

@@ -4,9 +4,9 @@ use mirrorvol_core::{
     classification::Verdict,
     continuity::needs_witnesses,
     coordinator::{CloseReason, Event},
-    id::Name,
+    health::HealthEvent,
+    id::{Name, join_names},
     lineage::Generation,
-    node_monitor::MonitorEvent,
     record::Availability,
 };
 use mirrorvol_metadata::{Client, EventLevel};
@@ -59,12 +59,14 @@ impl EventReporter {
         }
     }
 
-    pub fn report_node_event(&self, event: MonitorEvent) {
+    pub fn report_node_event(&self, event: HealthEvent) {
         let (kind, level, message, node) = match event {
-            MonitorEvent::BecameSlow(node, slowness) => {
+            HealthEvent::BecameSlow(node, slowness) => {
                 ("node_slow", EventLevel::Warning, format!("{node} is slow: {slowness}"), node)
             }
-            MonitorEvent::Recovered(node) => {
+            // Each volume reports its own ejection.
+            HealthEvent::Stalled(_) | HealthEvent::Resumed(_) => return,
+            HealthEvent::Recovered(node) => {
                 ("node_recovered", EventLevel::Info, format!("{node} is no longer slow"), node)
             }
         };
@@ -142,11 +144,18 @@ fn describe_event(event: Event) -> Report {
             ("block_repaired", None, format!("repaired block {block}"), None)
         }
         Event::ScrubFinished(result) => {
-            let message = format!(
+            let mut message = format!(
                 "scrubbed {} replicas: {} blocks repaired, {} blocks lost",
                 result.replica_count, result.repaired_block_count, result.lost_block_count
             );
-            let level = if result.lost_block_count > 0 { Error } else { Info };
+            let mut level = Info;
+            if !result.unread_nodes.is_empty() {
+                message += &format!("; not read: {}", join_names(&result.unread_nodes));
+                level = Warning;
+            }
+            if result.lost_block_count > 0 {
+                level = Error;
+            }
             ("scrub_finished", Some(level), message, None)
         }
     };

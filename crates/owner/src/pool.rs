@@ -1,4 +1,4 @@
-//! What the volumes of one shard share: links and request counters.
+//! What the volumes of one process share: the links to the nodes.
 
 use std::{sync::Arc, time::Duration};
 
@@ -8,43 +8,42 @@ use mirrorvol_core::{
     message::Reply,
     record::{Owner, StoredRecord, VolumeRecord},
 };
+use mirrorvol_metadata::AddressResolver;
 use mirrorvol_wire::{
-    Credentials, LinkConfig, LinkEvent, LinkPool, credentials::generate_random_bytes,
+    Balancer, Credentials, LinkConfig, LinkEvent, LinkPool, credentials::generate_random_bytes,
 };
 
 use crate::{
     OwnedVolume, OwnerIdentity, OwnerProcess, VolumeClients, VolumeStatus,
     driver::{Driver, Drivers},
-    metrics::RequestMeter,
 };
 
 pub struct PoolState {
     pub process: Arc<OwnerProcess>,
-    drivers: Arc<Drivers>,
     pub links: LinkPool,
-    pub meter: Arc<RequestMeter>,
 }
 
 #[derive(Clone)]
 pub struct OwnerPool(Arc<PoolState>);
 
 impl OwnerProcess {
-    /// Must be called in a tokio runtime, which then runs the pool's links.
-    pub fn create_pool(self: &Arc<Self>, credentials: &Credentials) -> OwnerPool {
-        let drivers = Arc::<Drivers>::default();
-        self.drivers.lock().push(Arc::downgrade(&drivers));
-        let (resolver, recipients) = (self.metadata.clone(), drivers.clone());
+    /// Must be called in a tokio runtime, which runs the pool's links unless `balancer` does.
+    pub fn create_pool(
+        self: &Arc<Self>,
+        credentials: &Credentials,
+        balancer: Option<Balancer>,
+    ) -> OwnerPool {
+        let (resolver, recipients) = (AddressResolver::new(&self.metadata), self.drivers.clone());
         let links = LinkPool::new(
             credentials,
-            LinkConfig::default(),
-            move |node| resolver.clone().resolve_node_address(node),
+            LinkConfig { balancer, ..LinkConfig::default() },
+            move |node| resolver.clone().resolve_address(node),
             move |node, event| match event {
                 LinkEvent::Replies { replies, .. } => deliver_replies(&recipients, node, replies),
                 LinkEvent::Failed(_) => deliver_link_failure(&recipients, node),
             },
         );
-        let meter = self.metrics.create_meter();
-        OwnerPool(Arc::new(PoolState { process: self.clone(), drivers, links, meter }))
+        OwnerPool(Arc::new(PoolState { process: self.clone(), links }))
     }
 }
 
@@ -93,14 +92,14 @@ impl OwnerPool {
             self.0.process.start_time.elapsed(),
         );
         let driver = Arc::new(Driver::new(self.0.clone(), coordinator));
-        self.0.drivers.write().insert(id, driver.clone());
+        self.0.process.drivers.write().insert(id, driver.clone());
         self.0.process.metrics.owned_volumes.inc();
         driver.apply_input(|_, _| {});
         let (pool, volume) = (self.0.clone(), OwnedVolume(driver.clone()));
         tokio::spawn(async move {
             let status = OwnedVolume(driver.clone()).watch_status();
             driver.run_until_closed().await;
-            pool.drivers.write().remove(&id);
+            pool.process.drivers.write().remove(&id);
             let VolumeStatus { record, close_reason, .. } = status.borrow().clone();
             pool.process.ended_owners.lock().record_close(&record.name, close_reason.as_ref());
             pool.process.metrics.owned_volumes.dec();
@@ -135,7 +134,7 @@ fn deliver_replies(drivers: &Drivers, node: &Name, mut replies: Vec<Reply>) {
 
 fn deliver_link_failure(drivers: &Drivers, node: &Name) {
     let recipients: Vec<_> = drivers.read().values().cloned().collect();
-    for driver in recipients {
+    for driver in recipients.into_iter().filter(|driver| driver.is_assigned_to(node)) {
         driver.apply_input(|state, now| state.coordinator.handle_link_failure(node, now));
     }
 }

@@ -1,23 +1,23 @@
-//! The process's `NodeMonitor`, and the count of the writes that a replica was left out of.
+//! The process's `Health`, and the count of the writes that a replica was left out of.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use mirrorvol_core::{
     coordinator::Coordinator,
-    node_monitor::NodeMonitor,
+    health::Health,
     record::{OwnerKind, REPLICA_COUNT, VolumeRecord},
 };
 use parking_lot::Mutex;
 use prometheus_client::{metrics::counter::Counter, registry::Registry};
 
 use crate::{
-    events::EventReporter,
+    OwnerProcess,
     metrics::{Operation, RequestSample},
 };
 
 pub struct SlowNodes {
-    /// Locked after a driver, once per tick of that driver.
-    monitor: Mutex<NodeMonitor>,
+    /// Locked after a driver, whose healthy requests need it at most 25 times a second.
+    health: Mutex<Health>,
     degraded_writes: Counter,
 }
 
@@ -26,21 +26,7 @@ impl SlowNodes {
         let degraded_writes = Counter::default();
         let help = "Writes acknowledged in a generation of fewer than three members";
         registry.register("degraded_writes", help, degraded_writes.clone());
-        let monitor = NodeMonitor::for_owner(kind, min_eject_timeout);
-        Self { monitor: Mutex::new(monitor), degraded_writes }
-    }
-
-    pub fn exchange_latencies(
-        &self,
-        coordinator: &mut Coordinator,
-        reporter: &EventReporter,
-        now: Duration,
-    ) {
-        let mut monitor = self.monitor.lock();
-        coordinator.exchange_latencies(&mut monitor, now);
-        let events = monitor.take_events();
-        drop(monitor);
-        events.into_iter().for_each(|event| reporter.report_node_event(event));
+        Self { health: Mutex::new(Health::new(kind, min_eject_timeout)), degraded_writes }
     }
 
     pub fn count_degraded_writes(&self, record: &VolumeRecord, samples: &[RequestSample]) {
@@ -51,5 +37,33 @@ impl SlowNodes {
             self.degraded_writes
                 .inc_by(samples.iter().filter(is_acknowledged_write).count() as u64);
         }
+    }
+}
+
+impl OwnerProcess {
+    /// Reports the latencies of `coordinator`. If that changes a verdict, all volumes adopt it in one
+    /// sweep, so that their generation changes reach etcd together.
+    pub(crate) fn exchange_latencies(
+        self: &Arc<Self>,
+        coordinator: &mut Coordinator,
+        now: Duration,
+    ) {
+        let mut health = self.slow_nodes.health.lock();
+        coordinator.exchange_latencies(&mut health, now);
+        let events = health.take_events();
+        drop(health);
+        if events.is_empty() {
+            return;
+        }
+        let process = self.clone();
+        // The caller holds its driver's lock.
+        tokio::spawn(async move {
+            for driver in process.list_drivers() {
+                driver.apply_input(|state, now| {
+                    process.exchange_latencies(&mut state.coordinator, now)
+                });
+            }
+            events.into_iter().for_each(|event| process.events.report_node_event(event));
+        });
     }
 }

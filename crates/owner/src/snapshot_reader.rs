@@ -34,10 +34,13 @@ const MAX_RUNNING_QUERIES: usize = 32;
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 /// A reader reports each node at most this often. The scrub finds that node's other corrupt blocks.
 const REPORT_INTERVAL: Duration = Duration::from_secs(60);
+/// Applies while the record lacks `are_members_compared`, so that each query reads every replica.
+const REFRESH_INTERVAL: Duration = Duration::from_secs(1);
 
 pub struct SnapshotReader {
     pool: OwnerPool,
-    record: Mutex<Arc<VolumeRecord>>,
+    record: Arc<Mutex<Arc<VolumeRecord>>>,
+    next_refresh_time: Mutex<Instant>,
     /// For how long a query is repeated.
     retry_duration: Duration,
     /// Selects the assignment that is tried first. It starts at random, to spread the readers.
@@ -49,13 +52,13 @@ pub struct SnapshotReader {
 impl SnapshotReader {
     pub fn new(pool: OwnerPool, record: VolumeRecord, retry_duration: Duration) -> Self {
         let preferred_index = usize::from(u8::from_le_bytes(generate_random_bytes())).into();
-        let (record, permits) = (Mutex::new(record.into()), Semaphore::new(MAX_RUNNING_QUERIES));
         Self {
             pool,
-            record,
+            record: Arc::new(Mutex::new(record.into())),
+            next_refresh_time: Mutex::new(Instant::now() + REFRESH_INTERVAL),
             retry_duration,
             preferred_index,
-            permits,
+            permits: Semaphore::new(MAX_RUNNING_QUERIES),
             report_times: Mutex::default(),
         }
     }
@@ -69,6 +72,9 @@ impl SnapshotReader {
         let deadline = Instant::now() + self.retry_duration;
         let _permit = self.permits.acquire().await;
         let record = self.record.lock().clone();
+        if !record.are_members_compared {
+            self.refresh_record(record.clone());
+        }
         let snapshots = snapshots.iter().copied().cloned().collect();
         let first_index = self.preferred_index.load(Ordering::Relaxed);
         let mut runner = QueryRunner::new(create_query(&record), record, snapshots, first_index);
@@ -102,6 +108,25 @@ impl SnapshotReader {
                 }
             }
         }
+    }
+
+    /// Replaces `record` in the background, if an owner has compared the members since.
+    fn refresh_record(&self, record: Arc<VolumeRecord>) {
+        let (now, mut next_refresh_time) = (Instant::now(), self.next_refresh_time.lock());
+        if now < *next_refresh_time {
+            return;
+        }
+        *next_refresh_time = now + REFRESH_INTERVAL;
+        let (metadata, shared) = (self.pool.get_process().metadata.clone(), self.record.clone());
+        tokio::spawn(async move {
+            if let Ok(Some(stored)) = metadata.read_record(&record.name).await
+                && stored.record.are_members_compared
+                && stored.record.volume.id == record.volume.id
+                && stored.record.volume.can_follow(&record.volume)
+            {
+                *shared.lock() = stored.record.into();
+            }
+        });
     }
 
     fn report_corruption(&self, record: &VolumeRecord, mut copies: Vec<(Name, u64)>) {

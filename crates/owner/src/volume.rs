@@ -15,7 +15,8 @@ pub struct VolumeStatus {
     /// The newest record that the owner knows.
     pub record: Arc<VolumeRecord>,
     pub availability: Availability,
-    /// No resync, scrub or generation change is running or possible now.
+    /// No resync, scrub or generation change is running or possible now. Always false in a gateway,
+    /// where every write would change it twice and wake the watchers.
     pub is_settled: bool,
     pub close_reason: Option<CloseReason>,
 }

@@ -9,12 +9,12 @@ use mirrorvol_core::{
     id::Name,
     lineage::{ChangeReason, Generation, Lineage, Position},
     message::ReplicaDetails,
-    record::{Branch, VolumeRecord},
+    record::{Branch, ReplicaState, VolumeRecord},
     replica::ReplicaSummary,
 };
 
 use super::{
-    assessment::{Assessment, is_head_member},
+    assessment::{Assessment, find_report, is_head_member},
     lineage::{Answer, Survey, describe_position, find_fork_sequence},
 };
 
@@ -43,6 +43,17 @@ pub struct Choice {
 pub fn has_same_content(first: &Branch, second: &Branch) -> bool {
     let position = Position { generation: first.position.generation, ..second.position };
     *first == Branch { position, ..second.clone() }
+}
+
+/// Returns whether the owner has recorded the quarantine of `branch`, or has reported that its
+/// replica needs none or does not answer. The report of a commit can precede that decision.
+pub fn is_finding_recorded(record: &VolumeRecord, branch: &Branch) -> bool {
+    record.find_assignment(&branch.node).is_none()
+        || record.quarantined.iter().any(|recorded| has_same_content(branch, recorded))
+        || find_report(record, &branch.node).is_some_and(|report| {
+            !report.may_have_diverged
+                && (report.incarnation.is_some() || report.state == ReplicaState::Offline)
+        })
 }
 
 pub fn evaluate_choice(
@@ -84,7 +95,8 @@ pub fn evaluate_choice(
                 lossless_discards.push(Branch::from_summary(other.clone(), summary));
             } else if let Verdict::Diverged(_) = classify(summary) {
                 let fork_sequence = find_fork_sequence(&kept.summary, summary);
-                let write_count = fork_sequence.map(|fork| summary.sequence.saturating_sub(fork));
+                let write_count =
+                    fork_sequence.map(|fork| summary.sequence.count_writes_since(fork));
                 let position = describe_position(summary);
                 discarded.push(DiscardedHistory {
                     position,
@@ -132,7 +144,7 @@ fn simulate_promotion(
     record: &VolumeRecord,
     kept: &ReplicaDetails,
 ) -> (VolumeRecord, Option<Lineage>) {
-    let (epoch, mut ancestry) = (record.epoch + 1, kept.summary.lineage.clone());
+    let (epoch, mut ancestry) = (record.epoch.get_next(), kept.summary.lineage.clone());
     let (sequence, members) = (kept.summary.sequence, vec![kept.member.clone()]);
     let head =
         Generation::new(ancestry.get_last(), sequence, epoch, members, ChangeReason::Forced, 0);
@@ -161,11 +173,34 @@ fn list_promotion_risks(record: &VolumeRecord, kept: &ReplicaDetails) -> Vec<Str
             "{node} is partly resynced or damaged: its blocks are from different points in time."
         ));
     }
+    risks.extend(describe_snapshot_loss(record, kept));
     risks
+}
+
+/// The other replicas' snapshots are replaced by the kept one's, even where no write is discarded.
+fn describe_snapshot_loss(record: &VolumeRecord, kept: &ReplicaDetails) -> Option<String> {
+    let (volume, node, list) = (&record.name, &kept.member.node, &record.snapshots);
+    if list.published.is_empty() && !list.is_unconfirmed {
+        return None;
+    }
+    let loss = match kept.summary.resync_epoch {
+        Some(_) => "All snapshots become damaged and unreadable".to_owned(),
+        None => format!("Snapshots that {node} lacks are deleted"),
+    };
+    Some(format!(
+        "{loss}, also on each replica that is then resynced. Save those that are still readable \
+         first, with `mirrorvol volume export {volume}@SNAPSHOT --output FILE`."
+    ))
 }
 
 #[cfg(test)]
 mod tests {
+    use mirrorvol_core::{
+        counter::{Epoch, Sequence},
+        id::SnapshotId,
+        snapshot::Snapshot,
+    };
+
     use super::*;
     use crate::fixture::Divergence;
 
@@ -176,7 +211,7 @@ mod tests {
         evaluate_choice(&survey, &assessment, &node.parse().unwrap())
     }
 
-    fn list_losses(choice: &Choice) -> Vec<(&str, Option<u64>, Option<u64>)> {
+    fn list_losses(choice: &Choice) -> Vec<(&str, Option<Sequence>, Option<u64>)> {
         let discarded = choice.preview.discarded.iter();
         discarded
             .map(|entry| (entry.node.as_str(), entry.fork_sequence, entry.write_count))
@@ -187,7 +222,10 @@ mod tests {
     fn keeping_the_head_discards_the_quarantined_side() {
         let choice = evaluate_node(&Divergence::new(), "node-2-0").unwrap();
         assert!(!choice.preview.needs_promotion);
-        let expected = [("node-0-0", Some(10), Some(20)), ("node-1-0", Some(10), Some(20))];
+        let expected = [
+            ("node-0-0", Some(Sequence(10)), Some(20)),
+            ("node-1-0", Some(Sequence(10)), Some(20)),
+        ];
         assert_eq!(list_losses(&choice), expected);
     }
 
@@ -195,7 +233,7 @@ mod tests {
     fn keeping_a_quarantined_replica_discards_the_head() {
         let choice = evaluate_node(&Divergence::new(), "node-0-0").unwrap();
         assert!(choice.preview.needs_promotion);
-        assert_eq!(list_losses(&choice), [("node-2-0", Some(10), Some(5))]);
+        assert_eq!(list_losses(&choice), [("node-2-0", Some(Sequence(10)), Some(5))]);
         assert_eq!(choice.lossless_discards[0].node.as_str(), "node-1-0");
     }
 
@@ -213,6 +251,27 @@ mod tests {
         let token = evaluate_node(&divergence, "node-0-0").unwrap().preview.token;
         divergence.edit_details("node-2-0").summary.sequence += 1;
         assert_ne!(evaluate_node(&divergence, "node-0-0").unwrap().preview.token, token);
+    }
+
+    #[test]
+    fn promotion_warns_of_the_loss_of_snapshots() {
+        let find_warning = |divergence: &Divergence, node| {
+            let warnings = evaluate_node(divergence, node).unwrap().preview.warnings;
+            warnings.into_iter().find(|warning| warning.contains("@SNAPSHOT"))
+        };
+        let mut divergence = Divergence::new();
+        assert_eq!(find_warning(&divergence, "node-0-0"), None);
+
+        let (id, name) = (SnapshotId(1), "monday".parse().unwrap());
+        let snapshot = Snapshot { id, name, size_bytes: 4096, created_millis: 0, epoch: Epoch(1) };
+        divergence.fleet.edit_record().snapshots.published.push(snapshot);
+        assert_eq!(find_warning(&divergence, "node-2-0"), None);
+        let warning = find_warning(&divergence, "node-0-0").unwrap();
+        assert!(warning.starts_with("Snapshots that node-0-0 lacks are deleted"), "{warning}");
+
+        divergence.edit_details("node-0-0").summary.resync_epoch = Some(Epoch(1));
+        let warning = find_warning(&divergence, "node-0-0").unwrap();
+        assert!(warning.starts_with("All snapshots become damaged"), "{warning}");
     }
 
     #[test]

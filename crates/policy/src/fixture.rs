@@ -4,6 +4,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use mirrorvol_core::{
     block::ChecksumKey,
+    counter::{Epoch, Sequence},
     id::{DiskId, Incarnation, InstanceId, Name, OwnerId, VolumeId},
     lineage::{ChangeReason, Generation, Member, Position},
     message::ReplicaDetails,
@@ -178,7 +179,7 @@ impl Fleet {
         &self,
         node: &str,
         lineage: &[Generation],
-        sequence: u64,
+        sequence: Sequence,
     ) -> (Name, Answer) {
         let (record, node) = (self.get_record(), node.parse().unwrap());
         let mut summary =
@@ -217,7 +218,7 @@ fn settle_record(view: &View, record: &mut VolumeRecord) {
         let reason = ChangeReason::OwnerChanged;
         seal_record(
             record,
-            Generation::new(record.head.as_ref(), 0, record.epoch, members, reason, 0),
+            Generation::new(record.head.as_ref(), Sequence::ZERO, record.epoch, members, reason, 0),
         );
     }
 }
@@ -232,6 +233,7 @@ fn seal_record(record: &mut VolumeRecord, head: Generation) {
         progress: None,
         last_generation_number: None,
         last_sequence: None,
+        may_have_diverged: false,
     });
     record.report =
         OwnerReport { availability: Availability::Writable, replicas: replicas.collect() };
@@ -251,14 +253,32 @@ impl Divergence {
         let record = fleet.edit_record();
         let first = record.head.clone().unwrap();
         let (old_members, new_members) = (first.members[..2].to_vec(), first.members[2..].to_vec());
-        let old = Generation::new(Some(&first), 10, 2, old_members, ChangeReason::MemberRemoved, 0);
-        let forced = Generation::new(Some(&first), 10, 3, new_members, ChangeReason::Forced, 0);
-        (record.epoch, record.last_forced_epoch) = (3, 3);
+        let old = Generation::new(
+            Some(&first),
+            Sequence(10),
+            Epoch(2),
+            old_members,
+            ChangeReason::MemberRemoved,
+            0,
+        );
+        let forced = Generation::new(
+            Some(&first),
+            Sequence(10),
+            Epoch(3),
+            new_members,
+            ChangeReason::Forced,
+            0,
+        );
+        (record.epoch, record.last_forced_epoch) = (Epoch(3), Epoch(3));
         seal_record(record, forced.clone());
-        let mut answers =
-            BTreeMap::from([fleet.build_answer("node-2-0", &[first.clone(), forced], 15)]);
+        let mut answers = BTreeMap::from([fleet.build_answer(
+            "node-2-0",
+            &[first.clone(), forced],
+            Sequence(15),
+        )]);
         for node in ["node-0-0", "node-1-0"] {
-            let (node, mut answer) = fleet.build_answer(node, &[first.clone(), old.clone()], 30);
+            let (node, mut answer) =
+                fleet.build_answer(node, &[first.clone(), old.clone()], Sequence(30));
             let summary = &mut answer.edit_details().summary;
             summary.is_quarantined = true;
             fleet.edit_record().quarantined.push(Branch::from_summary(node.clone(), summary));

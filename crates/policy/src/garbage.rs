@@ -97,6 +97,7 @@ mod tests {
 
     use mirrorvol_core::{
         block::Extent,
+        counter::{Epoch, Sequence},
         id::{Name, SnapshotId},
         record::{Assignment, StoredRecord},
     };
@@ -120,7 +121,8 @@ mod tests {
     fn replace_replica_in(mut fleet: Fleet) -> (Fleet, Name, BTreeMap<Name, Answer>) {
         let old_node = fleet.get_record().assignments[0].node.clone();
         let mut lineage = vec![fleet.get_record().head.clone().unwrap()];
-        let mut answers = BTreeMap::from([fleet.build_answer(old_node.as_str(), &lineage, 0)]);
+        let mut answers =
+            BTreeMap::from([fleet.build_answer(old_node.as_str(), &lineage, Sequence::ZERO)]);
         let spare =
             fleet.view.nodes.keys().find(|node| fleet.get_record().find_assignment(node).is_none());
         let spare = spare.cloned().unwrap();
@@ -130,8 +132,10 @@ mod tests {
         fleet.finish_scrubs();
         lineage.extend(fleet.get_record().head.clone());
         let assignments = fleet.get_record().assignments.iter();
-        answers
-            .extend(assignments.map(|entry| fleet.build_answer(entry.node.as_str(), &lineage, 0)));
+        answers.extend(
+            assignments
+                .map(|entry| fleet.build_answer(entry.node.as_str(), &lineage, Sequence::ZERO)),
+        );
         (fleet, old_node, answers)
     }
 
@@ -185,7 +189,7 @@ mod tests {
     fn partial_copy_is_deleted_beside_two_current_replicas() {
         let disposal = decide_after(|surplus, member| {
             surplus.edit_details().summary = Default::default();
-            surplus.edit_details().summary.resync_epoch = Some(1);
+            surplus.edit_details().summary.resync_epoch = Some(Epoch(1));
             *member = Answer::Missing;
         });
         assert_eq!(disposal, Disposal::Delete);
@@ -195,7 +199,7 @@ mod tests {
     fn replica_with_acknowledged_writes_past_the_fork_is_quarantined() {
         let disposal = decide_after(|surplus, _| {
             let summary = &mut surplus.edit_details().summary;
-            (summary.sequence, summary.acked_sequence) = (5, 5);
+            (summary.sequence, summary.acked_sequence) = (Sequence(5), Sequence(5));
         });
         assert_eq!(disposal, Disposal::Quarantine);
     }
@@ -208,7 +212,7 @@ mod tests {
         }
         let (fleet, old_node, mut answers) = replace_replica_in(fleet);
         let mut details = answers.remove(&old_node).unwrap().edit_details().clone();
-        details.summary.sequence = 5;
+        details.summary.sequence = Sequence(5);
         let record = fleet.get_record().clone();
         let Collection::NeedsSurvey(surplus) =
             start_collection(details, Some(record.clone()), false)

@@ -5,6 +5,7 @@ use std::{cmp::Reverse, collections::BTreeMap};
 use mirrorvol_api::{ReplicaState, VolumeState, VolumeStatus};
 use mirrorvol_core::{
     attachment::Attachment,
+    counter::Sequence,
     id::{Name, join_names},
     lineage::Generation,
     record::{REPLICA_COUNT, VolumeRecord},
@@ -277,10 +278,10 @@ fn list_unavailable_options(view: &View, assessment: &Assessment, awaited: &[Nam
         })
         .collect();
     candidates.sort_by_key(|&(number, sequence, _)| Reverse((number, sequence)));
-    let start_sequence = record.head.as_ref().map_or(0, |head| head.start_sequence);
+    let start_sequence = record.head.as_ref().map_or(Sequence::ZERO, |head| head.start_sequence);
     let known_sequence = record.get_head_floor().map_or(start_sequence, |it| it.position.sequence);
     options.extend(candidates.iter().map(|(number, sequence, node)| {
-        let loss = match sequence.map(|sequence| known_sequence.saturating_sub(sequence)) {
+        let loss = match sequence.map(|sequence| known_sequence.count_writes_since(sequence)) {
             Some(write_count @ 1..) => format!("at least {write_count}"),
             _ => "their number is unknown".into(),
         };

@@ -7,6 +7,7 @@ use mirrorvol_api::{
 };
 use mirrorvol_core::{
     classification::{Verdict, classify_replica, extract_ancestry, settle_prepared},
+    counter::Sequence,
     id::Name,
     lineage::{Generation, GenerationId, Lineage},
     message::ReplicaDetails,
@@ -99,7 +100,7 @@ pub fn describe_position(summary: &ReplicaSummary) -> Option<ReplicaPosition> {
 }
 
 /// Returns the last write that both hold, if their retained histories have a common generation.
-pub fn find_fork_sequence(first: &ReplicaSummary, second: &ReplicaSummary) -> Option<u64> {
+pub fn find_fork_sequence(first: &ReplicaSummary, second: &ReplicaSummary) -> Option<Sequence> {
     let common = first.lineage.iter().rev().find(|entry| second.lineage.contains(entry))?;
     let get_end = |summary: &ReplicaSummary| {
         summary.lineage.find_child(common).map_or(summary.sequence, |child| child.start_sequence)
@@ -120,7 +121,7 @@ fn count_writes_since_fork(survey: &Survey, node: &Name) -> Option<u64> {
     // Without both lineages, the fork is known to be no later than the last promotion.
     let find_promotion = || survey.ancestry.as_ref()?.iter().rev().find(|it| it.is_forced());
     let fork_sequence = fork_sequence.min().or_else(|| Some(find_promotion()?.start_sequence))?;
-    Some(sequence.saturating_sub(fork_sequence))
+    Some(sequence.count_writes_since(fork_sequence))
 }
 
 pub fn describe_lineage(survey: &Survey, assessment: &Assessment) -> VolumeLineage {

@@ -12,6 +12,7 @@ use std::{
 
 use mirrorvol_api::{ReplicaState, VolumeState};
 use mirrorvol_core::{
+    counter::Epoch,
     id::{Incarnation, VolumeId},
     record::{Availability, OwnerKind, REPLICA_COUNT, StoredRecord, VolumeRecord},
 };
@@ -31,7 +32,7 @@ const MAX_OWNED_VOLUMES: usize = 1024;
 struct Attempt {
     inputs: u64,
     /// The epoch that the attempt set. A different one shows that another owner came since.
-    epoch: u64,
+    epoch: Epoch,
     backoff: Duration,
     /// `None` while the attempt runs.
     end_time: Option<Duration>,
@@ -101,7 +102,8 @@ impl OwnershipScheduler {
                     continue;
                 }
             }
-            let attempt = Attempt { inputs, epoch: record.epoch + 1, backoff, end_time: None };
+            let attempt =
+                Attempt { inputs, epoch: record.epoch.get_next(), backoff, end_time: None };
             due.push((assessment.state, stored, attempt));
         }
         due.sort_by_key(|entry| entry.0);

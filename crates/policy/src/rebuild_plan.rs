@@ -137,8 +137,8 @@ fn build_step(
     let mut fences = Vec::new();
     if let Err(RebuildRefusal::UnfencedOwner { epoch }) = result {
         let request = AdminRequest::FenceReplica { volume: fallback.volume.id, epoch };
-        fences
-            .extend(replicas.iter().map(|details| (details.member.node.clone(), request.clone())));
+        let unfenced = replicas.iter().filter(|details| details.fence.epoch < epoch);
+        fences.extend(unfenced.map(|details| (details.member.node.clone(), request.clone())));
     }
     let volume = fallback.name.clone();
     let (record, result) = match result.map_err(|refusal| refusal.to_string()) {
@@ -161,6 +161,8 @@ fn build_step(
 
 #[cfg(test)]
 mod tests {
+    use mirrorvol_core::counter::{Epoch, Sequence};
+
     use super::*;
     use crate::fixture::Fleet;
 
@@ -168,11 +170,9 @@ mod tests {
     fn build_survey() -> FleetSurvey {
         let fleet = Fleet::with_one_volume(3, 1);
         let record = fleet.get_record().clone();
-        let answers = fleet
-            .view
-            .nodes
-            .keys()
-            .map(|node| fleet.build_answer(node.as_str(), record.head.as_slice(), 0).1);
+        let answers = fleet.view.nodes.keys().map(|node| {
+            fleet.build_answer(node.as_str(), record.head.as_slice(), Sequence::ZERO).1
+        });
         let replicas = answers.map(|answer| answer.get_details().unwrap().clone()).collect();
         FleetSurvey {
             is_outdated: true,
@@ -193,15 +193,15 @@ mod tests {
     fn record_is_rewritten_only_if_a_replica_is_newer() {
         let mut survey = build_survey();
         assert_eq!(plan_rebuild(&survey).1, 1);
-        edit_replicas(&mut survey)[0].fence.epoch = 7;
+        edit_replicas(&mut survey)[0].fence.epoch = Epoch(7);
         let (revision, record) = plan_rebuild(&survey).0.remove(0).write.unwrap();
-        assert_eq!((revision, record.epoch, record.is_sealed()), (Some(1), 8, false));
+        assert_eq!((revision, record.epoch, record.is_sealed()), (Some(1), Epoch(8), false));
     }
 
     #[test]
     fn members_are_compared_again_only_if_no_record_shows_a_comparison() {
         let mut survey = build_survey();
-        edit_replicas(&mut survey)[0].fence.epoch = 7;
+        edit_replicas(&mut survey)[0].fence.epoch = Epoch(7);
         let is_compared = |survey: &FleetSurvey| {
             plan_rebuild(survey).0.remove(0).write.unwrap().1.are_members_compared
         };

@@ -4,6 +4,7 @@ use std::{collections::BTreeSet, ops::Range};
 
 use mirrorvol_core::{
     continuity::Term,
+    counter::{Epoch, Sequence},
     id::{Name, OwnerId},
     lineage::{ChangeReason, Generation, Position},
     message::ReplicaDetails,
@@ -47,14 +48,14 @@ fn build_replicas() -> (Generation, Vec<ReplicaDetails>) {
     let fleet = Fleet::with_one_volume(3, 1);
     let head = fleet.get_record().head.clone().unwrap();
     let answers = ["node-0-0", "node-1-0", "node-2-0"]
-        .map(|node| fleet.build_answer(node, std::slice::from_ref(&head), 7));
+        .map(|node| fleet.build_answer(node, std::slice::from_ref(&head), Sequence(7)));
     (head, answers.iter().map(|(_, answer)| answer.get_details().unwrap().clone()).collect())
 }
 
 #[test]
 fn forced_branch_becomes_the_unsealed_head_above_every_fence() {
     let mut divergence = Divergence::new();
-    divergence.edit_details("node-1-0").fence.epoch = 40;
+    divergence.edit_details("node-1-0").fence.epoch = Epoch(40);
     let replicas: Vec<_> =
         divergence.answers.values().filter_map(|answer| answer.get_details().cloned()).collect();
     let rebuilt = rebuild_from_replicas(&replicas, &[]).unwrap();
@@ -63,7 +64,7 @@ fn forced_branch_becomes_the_unsealed_head_above_every_fence() {
         (&rebuilt.head, rebuilt.last_forced_epoch),
         (&original.head, original.last_forced_epoch)
     );
-    assert_eq!((rebuilt.epoch, rebuilt.is_sealed()), (41, false));
+    assert_eq!((rebuilt.epoch, rebuilt.is_sealed()), (Epoch(41), false));
     assert_eq!((rebuilt.assignments.len(), rebuilt.quarantined.len()), (3, 2));
 }
 
@@ -124,8 +125,14 @@ fn any_blank_member_may_have_shared_later_writes_with_any_absent_node() {
 fn prepared_entry_is_the_head_only_if_all_its_members_have_it() {
     let (first, mut replicas) = build_replicas();
     let members = first.members[..2].to_vec();
-    let second =
-        Generation::new(Some(&first), 7, first.epoch, members, ChangeReason::MemberRemoved, 0);
+    let second = Generation::new(
+        Some(&first),
+        Sequence(7),
+        first.epoch,
+        members,
+        ChangeReason::MemberRemoved,
+        0,
+    );
     replicas[0].summary.prepared = Some(second.clone());
     assert_eq!(rebuild_from_replicas(&replicas, &[]).unwrap().head, Some(first));
     replicas[1].summary.prepared = Some(second.clone());
@@ -137,42 +144,62 @@ fn rebuild_after_fence(
     replicas: &mut [ReplicaDetails],
     lost_nodes: &[&str],
 ) -> Result<VolumeRecord, RebuildRefusal> {
-    replicas[2].fence = Fence { epoch: 5, owner_id: OwnerId(1) };
+    replicas[2].fence = Fence { epoch: Epoch(5), owner_id: OwnerId(1) };
     assert_eq!(
         rebuild_from_replicas(replicas, lost_nodes),
-        Err(RebuildRefusal::UnfencedOwner { epoch: 6 })
+        Err(RebuildRefusal::UnfencedOwner { epoch: Epoch(6) })
     );
     replicas
         .iter_mut()
-        .for_each(|details| details.fence = Fence { epoch: 6, owner_id: OwnerId::NONE });
+        .for_each(|details| details.fence = Fence { epoch: Epoch(6), owner_id: OwnerId::NONE });
     rebuild_from_replicas(replicas, lost_nodes)
 }
 
 fn build_child(
     parent: &Generation,
-    start_sequence: u64,
+    start_sequence: Sequence,
     members: Range<usize>,
 ) -> Option<Generation> {
     let (members, reason) = (parent.members[members].to_vec(), ChangeReason::MemberRemoved);
     Some(Generation::new(Some(parent), start_sequence, parent.epoch, members, reason, 0))
 }
 
+/// The prepared entry may be uncommitted, and node-2-0 may have formed a generation with node-3-0.
+#[test]
+fn prepared_entry_does_not_exempt_a_blank_member_of_its_parent() {
+    let (first, mut replicas) = build_replicas();
+    let child = build_child(&first, Sequence(7), 0..2);
+    replicas[..2].iter_mut().for_each(|details| details.summary.prepared = child.clone());
+    replicas[2].summary = ReplicaSummary::default();
+    replicas.iter_mut().for_each(|details| details.fence.owner_id = OwnerId::NONE);
+    let rebuild = |lost_nodes| rebuild_with_absent_nodes(&replicas, &["node-3-0"], lost_nodes);
+    assert_eq!(rebuild(&[]), Err(RebuildRefusal::BlankMembers(parse_names(&["node-2-0"]))));
+    assert_eq!(
+        rebuild(&["node-2-0"]),
+        Err(RebuildRefusal::AbsentNodes(parse_names(&["node-3-0"])))
+    );
+    assert_eq!(rebuild(&["node-2-0", "node-3-0"]).unwrap().head, child);
+}
+
 #[test]
 fn rolled_back_member_does_not_disprove_a_prepared_entry() {
     let (first, mut replicas) = build_replicas();
-    replicas[0].summary.prepared = build_child(&first, 7, 0..2);
-    (replicas[1].summary.sequence, replicas[1].summary.acked_sequence) = (3, 3);
+    replicas[0].summary.prepared = build_child(&first, Sequence(7), 0..2);
+    (replicas[1].summary.sequence, replicas[1].summary.acked_sequence) = (Sequence(3), Sequence(3));
     let rebuilt = rebuild_after_fence(&mut replicas, &["node-1-0"]).unwrap();
-    assert_eq!(rebuilt.head, build_child(&first, 7, 0..2));
+    assert_eq!(rebuilt.head, build_child(&first, Sequence(7), 0..2));
 }
 
 #[test]
 fn later_of_two_prepared_attempts_is_the_head() {
     let (first, mut replicas) = build_replicas();
-    replicas[0].summary.prepared = build_child(&first, 6, 0..1);
-    replicas[1].summary.prepared = build_child(&first, 7, 1..2);
-    replicas[2].summary.prepared = build_child(&first, 7, 2..3);
-    assert_eq!(rebuild_after_fence(&mut replicas, &[]).unwrap().head.unwrap().start_sequence, 7);
+    replicas[0].summary.prepared = build_child(&first, Sequence(6), 0..1);
+    replicas[1].summary.prepared = build_child(&first, Sequence(7), 1..2);
+    replicas[2].summary.prepared = build_child(&first, Sequence(7), 2..3);
+    assert_eq!(
+        rebuild_after_fence(&mut replicas, &[]).unwrap().head.unwrap().start_sequence,
+        Sequence(7)
+    );
 }
 
 #[test]
@@ -181,10 +208,10 @@ fn prepared_entry_is_not_the_head_if_its_parent_has_later_writes() {
     let members = first.members[..1].to_vec();
     let reason = ChangeReason::MemberRemoved;
     replicas[0].summary.prepared =
-        Some(Generation::new(Some(&first), 7, first.epoch, members, reason, 0));
-    (replicas[1].summary.sequence, replicas[1].summary.acked_sequence) = (9, 8);
+        Some(Generation::new(Some(&first), Sequence(7), first.epoch, members, reason, 0));
+    (replicas[1].summary.sequence, replicas[1].summary.acked_sequence) = (Sequence(9), Sequence(8));
     let rebuilt = rebuild_from_replicas(&replicas, &[]).unwrap();
-    assert_eq!(rebuilt.get_head_floor().map(|floor| floor.position.sequence), Some(8));
+    assert_eq!(rebuilt.get_head_floor().map(|floor| floor.position.sequence), Some(Sequence(8)));
     assert_eq!(rebuilt.head, Some(first));
 }
 
@@ -198,30 +225,40 @@ fn blank_replicas_do_not_become_an_empty_volume() {
 #[test]
 fn entry_that_a_restored_owner_prepared_is_not_the_head_beside_a_committed_sibling() {
     let (first, mut replicas) = build_replicas();
-    let committed = build_child(&first, 7, 2..3);
+    let committed = build_child(&first, Sequence(7), 2..3);
     replicas[2].summary.lineage.append_generation(committed.clone().unwrap());
     let (members, reason) = (first.members[..1].to_vec(), ChangeReason::MemberRemoved);
-    replicas[0].summary.prepared =
-        Some(Generation::new(Some(&first), 7, first.epoch + 1, members, reason, 0));
+    replicas[0].summary.prepared = Some(Generation::new(
+        Some(&first),
+        Sequence(7),
+        first.epoch.get_next(),
+        members,
+        reason,
+        0,
+    ));
     let rebuilt = rebuild_from_replicas(&replicas, &[]).unwrap();
     assert_eq!(rebuilt.head, committed);
     assert!(rebuilt.has_unknown_lost_blocks());
 }
 
 /// Appends a child of the last generation in `epoch`, whose only member is the replica itself.
-fn append_generation(details: &mut ReplicaDetails, epoch: u64, reason: ChangeReason) -> Generation {
+fn append_generation(
+    details: &mut ReplicaDetails,
+    epoch: Epoch,
+    reason: ChangeReason,
+) -> Generation {
     let (parent, members) = (details.summary.lineage.get_last(), vec![details.member.clone()]);
-    let entry = Generation::new(parent, 7, epoch, members, reason, 0);
+    let entry = Generation::new(parent, Sequence(7), epoch, members, reason, 0);
     details.summary.lineage.append_generation(entry.clone());
     entry
 }
 
 #[test]
 fn divergent_branches_are_refused_until_one_is_given_up() {
-    for forced_epoch in [4, 5, 6] {
+    for forced_epoch in [4, 5, 6].map(Epoch) {
         let (_, mut replicas) = build_replicas();
-        append_generation(&mut replicas[0], 5, ChangeReason::MemberRemoved);
-        let old = append_generation(&mut replicas[0], 5, ChangeReason::MemberRestarted);
+        append_generation(&mut replicas[0], Epoch(5), ChangeReason::MemberRemoved);
+        let old = append_generation(&mut replicas[0], Epoch(5), ChangeReason::MemberRestarted);
         let forced = append_generation(&mut replicas[1], forced_epoch, ChangeReason::Forced);
         let refusal = rebuild_from_replicas(&replicas, &[]).unwrap_err().to_string();
         for branch in
@@ -243,7 +280,7 @@ fn divergent_branches_are_refused_until_one_is_given_up() {
 fn trace_of_a_promotion_makes_the_rebuild_wait_for_every_node() {
     let traces: [fn(&mut ReplicaDetails); 2] = [
         |details| details.summary.is_quarantined = true,
-        |details| details.fence = Fence { epoch: 9, owner_id: OwnerId(1) },
+        |details| details.fence = Fence { epoch: Epoch(9), owner_id: OwnerId(1) },
     ];
     for add_trace in traces {
         let (_, mut replicas) = build_replicas();
@@ -265,7 +302,8 @@ fn damaged_member_does_not_confirm_the_head() {
 fn restored_first_generation_that_no_replica_holds_yields_to_their_own() {
     let record = Fleet::with_one_volume(3, 1).get_record().clone();
     let (lost, mut replicas) = build_replicas();
-    let prepared = Generation::new(None, 0, 1, lost.members, ChangeReason::Created, 99);
+    let prepared =
+        Generation::new(None, Sequence::ZERO, Epoch(1), lost.members, ChangeReason::Created, 99);
     for details in &mut replicas {
         let instance = details.summary.instance;
         details.summary =
@@ -287,9 +325,9 @@ fn restored_first_generation_that_no_replica_holds_yields_to_their_own() {
 #[test]
 fn restored_head_that_no_replica_holds_is_kept_only_if_it_has_a_known_write() {
     let (first, replicas) = build_replicas();
-    let lost = build_child(&first, 7, 0..2).unwrap();
+    let lost = build_child(&first, Sequence(7), 0..2).unwrap();
     let nodes = &replicas.iter().map(|details| details.member.node.clone()).collect();
-    for (floor_sequence, expected) in [(7, &first), (8, &lost)] {
+    for (floor_sequence, expected) in [(Sequence(7), &first), (Sequence(8), &lost)] {
         let mut record = Fleet::with_one_volume(3, 1).get_record().clone();
         record.head = Some(lost.clone());
         record.floor.position = Position { generation: lost.id, sequence: floor_sequence };

@@ -7,7 +7,7 @@ use std::{
 
 use mirrorvol_core::{
     id::Name,
-    record::{ReplicaState, VolumeRecord},
+    record::{ReplicaReport, ReplicaState, VolumeRecord},
 };
 
 use crate::assessment::find_report;
@@ -34,6 +34,15 @@ pub struct ResyncRates {
     finished_bytes_per_second: BTreeMap<Name, f64>,
 }
 
+/// A replica whose resync has ended is behind until a generation names it. Unlike one whose resync
+/// has failed, it has a session that is not idle.
+fn is_following(report: &ReplicaReport) -> bool {
+    report.state == ReplicaState::InSync
+        || (report.state == ReplicaState::Behind
+            && report.incarnation.is_some()
+            && report.last_sequence.is_none())
+}
+
 impl ResyncMeter {
     pub fn record_change(&mut self, old: &VolumeRecord, new: &VolumeRecord, now: Duration) {
         let second = now.as_secs();
@@ -46,7 +55,7 @@ impl ResyncMeter {
                     after.copied_bytes.saturating_sub(before.copied_bytes),
                 ),
                 // No report covers the last part of a resync.
-                None if report.state == ReplicaState::InSync => {
+                None if is_following(report) => {
                     (before.get_remaining_bytes(), before.get_remaining_bytes())
                 }
                 None => (0, 0),
@@ -103,10 +112,27 @@ impl ResyncRates {
 
 #[cfg(test)]
 mod tests {
-    use mirrorvol_core::record::ResyncProgress;
+    use mirrorvol_core::{counter::Sequence, record::ResyncProgress};
 
     use super::*;
     use crate::{fixture::Fleet, summary::summarize_cluster};
+
+    #[test]
+    fn last_part_of_a_resync_counts_before_its_generation_unless_it_has_failed() {
+        for (last_sequence, expected_rate) in [(None, 16_000), (Some(Sequence::ZERO), 0)] {
+            let mut fleet = Fleet::with_one_volume(3, 1);
+            fleet.attach_gateway();
+            let mut old = fleet.get_record().clone();
+            old.report.replicas[0].progress =
+                Some(ResyncProgress { total_bytes: 32_000, ..ResyncProgress::default() });
+            let report = &mut fleet.edit_record().report.replicas[0];
+            (report.state, report.last_sequence) = (ReplicaState::Behind, last_sequence);
+            let mut meter = ResyncMeter::default();
+            meter.record_change(&old, fleet.get_record(), Duration::from_secs(100));
+            let rates = meter.get_rates(Duration::from_secs(102));
+            assert_eq!(rates.get_copied_bytes_per_second(), expected_rate);
+        }
+    }
 
     #[test]
     fn remaining_time_is_that_of_the_node_that_finishes_last() {

@@ -55,7 +55,8 @@ pub fn describe_volume(view: &View, assessment: &Assessment) -> VolumeStatus {
     let record = assessment.record;
     let replicas = assessment.iter_replicas();
     let replicas = replicas.map(|(entry, state)| describe_replica(view, assessment, entry, state));
-    let scrub = record.last_scrub;
+    let scrub = &record.last_scrub;
+    let has_scrub = scrub.replica_count > 0 || !scrub.unread_nodes.is_empty();
     let list_attachments = |is_active| {
         let attachments = record.attachments.iter_all().filter(|it| it.is_active() == is_active);
         attachments.map(|attachment| describe_attachment(&record.name, attachment)).collect()
@@ -91,9 +92,10 @@ pub fn describe_volume(view: &View, assessment: &Assessment) -> VolumeStatus {
             .map(|file| DiscardedWrites { node: file.node.clone(), path: file.path.clone() })
             .collect(),
         is_scrub_pending: is_scrub_pending(record),
-        last_scrub: (scrub.replica_count > 0).then_some(ScrubStatus {
+        last_scrub: has_scrub.then(|| ScrubStatus {
             request: scrub.request,
             replica_count: scrub.replica_count,
+            unread_nodes: scrub.unread_nodes.clone(),
             repaired_block_count: scrub.repaired_block_count,
             lost_block_count: scrub.lost_block_count,
         }),

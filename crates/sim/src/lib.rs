@@ -11,6 +11,7 @@ pub mod content;
 pub mod naming;
 pub mod observed_store;
 pub mod oracle;
+mod rebuild;
 pub mod search;
 pub mod simulation;
 pub mod swarm;

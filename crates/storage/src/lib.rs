@@ -22,7 +22,6 @@ mod replicas;
 #[cfg(feature = "simulation")]
 pub mod simulated;
 mod space;
-mod staging;
 mod table;
 
 pub use backend::{Backend, DirectoryError, FileDisk, get_image_path};
@@ -33,4 +32,3 @@ pub use format::{NodeIdentity, frame::FORMAT_VERSION as DISK_FORMAT};
 pub use recovery::{Fault, OpenError, RecoveryReport};
 #[cfg(feature = "simulation")]
 pub use simulated::SimulatedDisk;
-pub use staging::{BlockStager, StagedBlocks};

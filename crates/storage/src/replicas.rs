@@ -7,18 +7,20 @@ use std::{collections::BTreeMap, sync::Arc};
 use bytes::Bytes;
 use mirrorvol_core::{
     block::{BLOCK_BYTES, Checksums, Extent, iterate_blocks},
+    counter::Sequence,
     id::VolumeId,
     replica::{Content, ReplicaRecord, Write},
 };
 
 use crate::{
-    arena::SharedArena,
+    arena::BlockArena,
     config::StorageConfig,
     format::{
         batch::{LogEntry, lacks_data},
         checkpoint::{FileState, StoredReplica},
     },
     overlay::Overlay,
+    space::retention::Retention,
     table::{SharedTables, Table, TableAccess},
 };
 
@@ -83,21 +85,28 @@ impl ReplicaState {
 
 pub struct ReplicaMap {
     pub states: BTreeMap<VolumeId, ReplicaState>,
-    pub arena: SharedArena,
+    pub arena: BlockArena,
     pub tables: Arc<SharedTables>,
     /// The memory of all `active` overlays, overwritten blocks included. A zero range counts as
     /// one block, because it costs a checkpoint at least as much.
     pub active_bytes: u64,
     /// The data in `active_bytes` of the replicas for which no checkpoint has planned files.
     pub new_replica_bytes: u64,
+    pub retention: Retention,
 }
 
 impl ReplicaMap {
     pub fn new(replicas: Vec<StoredReplica>, config: &StorageConfig) -> Self {
-        let arena = SharedArena::new(config.overlay_bytes);
+        let arena = BlockArena::new(config.overlay_bytes);
         let tables = Arc::new(SharedTables::new(config.table_cache_bytes));
-        let mut map =
-            Self { states: BTreeMap::new(), arena, tables, active_bytes: 0, new_replica_bytes: 0 };
+        let mut map = Self {
+            states: BTreeMap::new(),
+            arena,
+            tables,
+            active_bytes: 0,
+            new_replica_bytes: 0,
+            retention: Retention::default(),
+        };
         replicas.into_iter().for_each(|stored| map.insert_replica(stored));
         map
     }
@@ -129,7 +138,10 @@ impl ReplicaMap {
     pub fn apply_aligned_entry(&mut self, entry: &LogEntry, data: Bytes) {
         match entry {
             LogEntry::Create(replica) => self.insert_replica((**replica).clone().into()),
-            LogEntry::Delete(volume) => drop(self.states.remove(volume)),
+            LogEntry::Delete(volume) => {
+                self.states.remove(volume);
+                self.retention.remove_replica(*volume);
+            }
             LogEntry::Record(volume, record) => self.apply_record(*volume, record, data),
             LogEntry::RetainedWrite(volume, write) => {
                 let replica =
@@ -144,6 +156,7 @@ impl ReplicaMap {
 
     fn insert_replica(&mut self, stored: StoredReplica) {
         let volume = stored.replica.volume.id;
+        self.retention.update_replica(&stored.replica, stored.replica.retained_writes.len());
         let (active, stamp_policy, hole_write_bytes, needs_direct_writes, unlogged_writes) =
             Default::default();
         let table = Arc::new(Table::new(&stored.replica.volume, self.tables.clone()));
@@ -170,8 +183,11 @@ impl ReplicaMap {
         let (replica, overlay) = (&mut state.stored.replica, &mut state.active);
         let old_block_count = replica.volume.get_block_count();
         replica.apply_record(record);
+        let is_write = matches!(record, ReplicaRecord::Write { .. });
+        self.retention.update_replica(replica, usize::from(is_write));
         state.stored.preallocated.apply_record(record);
-        let first_retained = replica.retained_writes.front().map_or(u64::MAX, |it| it.sequence);
+        let first_retained =
+            replica.retained_writes.front().map_or(Sequence::MAX, |it| it.sequence);
         state.unlogged_writes.retain(|write| write.sequence >= first_retained);
 
         let (old_zero_count, data_bytes) = (overlay.zero_ranges.len(), data.len());

@@ -10,12 +10,11 @@ use std::{
 };
 
 use mirrorvol_core::{
+    counter::Sequence,
     id::{Name, VolumeId},
     message::{PeerRequest, Priority, Request, SessionId},
 };
-use mirrorvol_wire::{
-    Authority, Credentials, LinkConfig, LinkPool, Listener, ListenerEvent, Role, ShardSet,
-};
+use mirrorvol_wire::{Authority, Credentials, LinkConfig, LinkPool, Listener, ListenerEvent, Role};
 use rustix::time::{ClockId, clock_gettime};
 use tokio::sync::mpsc;
 
@@ -36,8 +35,7 @@ async fn main() -> Result<(), Box<dyn Error>> {
     let credentials = Credentials::load(&directory.path().join("0"))?;
     let listener = Listener::bind("127.0.0.1:0".parse()?, &credentials)?;
     let (address, (sender, mut events)) = (listener.get_address(), mpsc::channel(8));
-    let shards = ShardSet::start("shard", 2, false, || Ok(sender.clone())).unwrap();
-    tokio::spawn(listener.serve(shards.into()));
+    tokio::spawn(listener.serve(tokio::runtime::Handle::current(), sender));
     let (start_memory, start_time, mut pools) = (read_resident_kib()?, Instant::now(), Vec::new());
     for _ in 0..LINK_COUNT {
         let resolve_address = move |_| std::future::ready(Some(address.to_string()));
@@ -45,14 +43,15 @@ async fn main() -> Result<(), Box<dyn Error>> {
         let pool =
             LinkPool::new(&credentials, LinkConfig::default(), resolve_address, handle_event);
         // An unanswered request keeps the link open.
-        let (volume, session, body) = (VolumeId(1), SessionId::default(), PeerRequest::ReadBitmap);
+        let (volume, session, body) =
+            (VolumeId(1), SessionId::default(), PeerRequest::Pull { extents: Vec::new() });
         pool.send(
             &name,
             Request::Peer {
                 volume,
                 session,
                 id: 0,
-                min_sequence: 0,
+                min_sequence: Sequence::ZERO,
                 priority: Priority::Normal,
                 body,
             },

@@ -14,13 +14,13 @@ use std::{
 
 use mirrorvol_core::{
     block::{BLOCK_BYTES, BlockHasher, Blocks, ChecksumKey, Extent},
+    counter::Sequence,
     id::{Name, VolumeId},
     message::{OwnerReply, OwnerRequest, Reply, Request, SessionId},
     replica::{Content, Write},
 };
 use mirrorvol_wire::{
-    Authority, Credentials, LinkConfig, LinkEvent, LinkPool, Listener, ListenerEvent, Role,
-    ShardSet,
+    Authority, Credentials, LinkConfig, LinkEvent, LinkPool, Listener, ListenerEvent, Role, Shard,
 };
 use rustix::time::{ClockId, clock_gettime};
 use tokio::{runtime::Runtime, sync::mpsc};
@@ -77,8 +77,8 @@ fn build_runtime(worker_count: usize) -> std::io::Result<Runtime> {
 
 async fn acknowledge_writes(listener: Listener) {
     let (sender, mut events) = mpsc::channel(8);
-    let shards = ShardSet::start("shard", 1, false, || Ok(sender.clone())).unwrap();
-    tokio::spawn(listener.serve(shards.into()));
+    let shard = Shard::start("shard".into(), false).unwrap();
+    tokio::spawn(listener.serve(shard.runtime.clone(), sender));
     let mut reply_senders = HashMap::new();
     while let Some(event) = events.recv().await {
         match event {
@@ -127,11 +127,14 @@ async fn run_workloads(
         let (workload, blocks) = &volumes[volume.0 as usize];
         let extent = Extent { first_block: 0, block_count: workload.block_count };
         let content = Content::Data(blocks.clone());
-        let write = Arc::new(Write { sequence: writes.len() as u64, extent, content });
+        let write = Arc::new(Write { sequence: Sequence(writes.len() as u64), extent, content });
         writes.push((Instant::now(), 0));
         for node in &nodes {
-            let body =
-                OwnerRequest::Write { write: write.clone(), acked_sequence: 0, latency_micros: 0 };
+            let body = OwnerRequest::Write {
+                write: write.clone(),
+                acked_sequence: Sequence::ZERO,
+                latency_micros: 0,
+            };
             pool.send(node, Request::Owner { volume, session: SessionId::default(), body });
         }
     };
@@ -146,7 +149,7 @@ async fn run_workloads(
             let Reply::Owner { volume, body: OwnerReply::Durable { sequence }, .. } = reply else {
                 panic!("unexpected reply {reply:?}");
             };
-            let (send_time, acknowledgement_count) = &mut writes[sequence as usize];
+            let (send_time, acknowledgement_count) = &mut writes[sequence.0 as usize];
             *acknowledgement_count += 1;
             if *acknowledgement_count == NODE_COUNT {
                 if (volume.0 as usize) < workloads[0].volume_count {

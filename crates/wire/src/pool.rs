@@ -7,24 +7,29 @@
 use std::{
     collections::HashMap,
     sync::{
-        Arc,
-        atomic::{AtomicU64, Ordering},
+        Arc, Weak,
+        atomic::{AtomicBool, AtomicU64, Ordering},
     },
     time::Duration,
 };
 
 use futures_util::{FutureExt, future::BoxFuture};
 use mirrorvol_core::{
+    deferred_requests::{DEFERRAL_INTERVAL, DeferredRequests},
     id::Name,
     message::{AdminReply, AdminRequest, NodeError, Reply, Request},
 };
 use parking_lot::{Mutex, RwLock};
-use tokio::{runtime::Handle, sync::oneshot};
+use tokio::{
+    runtime::Handle,
+    sync::oneshot,
+    time::{Instant, sleep_until},
+};
 use tokio_rustls::TlsConnector;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
-    Credentials, LinkError, PROTOCOL_NAME,
+    Balancer, Credentials, LinkError, PROTOCOL_NAME,
     credentials::Revocations,
     link::Link,
     queue::{QueueSender, create_queue},
@@ -37,6 +42,8 @@ pub struct LinkConfig {
     /// A link without sessions and unanswered requests closes after one to two such periods.
     pub idle_timeout: Duration,
     pub admin_timeout: Duration,
+    /// Runs the links. Without it they run in the runtime that has created the pool.
+    pub balancer: Option<Balancer>,
 }
 
 impl Default for LinkConfig {
@@ -45,6 +52,7 @@ impl Default for LinkConfig {
             queue_limit_bytes: 256 << 20,
             idle_timeout: Duration::from_secs(30),
             admin_timeout: Duration::from_secs(10),
+            balancer: None,
         }
     }
 }
@@ -82,6 +90,8 @@ pub(crate) struct LinkContext {
 
 struct LinkHandle {
     queue: QueueSender<Request>,
+    /// Locked before `queue`.
+    deferred: Mutex<DeferredRequests>,
     admin_calls: Arc<AdminCalls>,
     _task: AbortOnDropHandle<()>,
 }
@@ -91,6 +101,10 @@ struct PoolState {
     runtime: Handle,
     links: RwLock<HashMap<Name, LinkHandle>>,
     next_admin_id: AtomicU64,
+    /// The origin of the deferred requests' time.
+    start_time: Instant,
+    /// Whether `send_expired_requests` will visit every link again.
+    is_expiry_scheduled: AtomicBool,
 }
 
 /// Clones share the links. Dropping the last one closes them.
@@ -98,7 +112,7 @@ struct PoolState {
 pub struct LinkPool(Arc<PoolState>);
 
 impl LinkPool {
-    /// Must be called within a tokio runtime, which then runs the links.
+    /// Must be called within a tokio runtime.
     ///
     /// `resolve_address` returns a node's `host:port`, or `None` if it is unknown at present.
     /// `handle_event` runs on the node's link task, so one node's events never overlap. It must
@@ -123,12 +137,47 @@ impl LinkPool {
             runtime: Handle::current(),
             links: RwLock::default(),
             next_admin_id: AtomicU64::new(0),
+            start_time: Instant::now(),
+            is_expiry_scheduled: AtomicBool::new(false),
         }))
     }
 
     /// Queues an owner or peer request, and connects if necessary. It never blocks.
     pub fn send(&self, node: &Name, request: Request) {
-        self.access_link(node, |link| link.queue.push_message(request));
+        self.access_link(node, |link| {
+            let mut deferred = link.deferred.lock();
+            let get_time = || self.0.start_time.elapsed();
+            deferred.submit_request(request, get_time, |request| link.queue.push_message(request));
+            if deferred.get_deadline().is_some() {
+                self.schedule_expiry();
+            }
+        });
+    }
+
+    fn schedule_expiry(&self) {
+        let is_scheduled = &self.0.is_expiry_scheduled;
+        if !is_scheduled.load(Ordering::SeqCst) && !is_scheduled.swap(true, Ordering::SeqCst) {
+            let interval_millis = DEFERRAL_INTERVAL.as_millis();
+            let millis =
+                (self.0.start_time.elapsed().as_millis() + 1).next_multiple_of(interval_millis);
+            let time = self.0.start_time + Duration::from_millis(millis as u64);
+            self.0.runtime.spawn(Self::send_expired_requests(Arc::downgrade(&self.0), time));
+        }
+    }
+
+    /// All links share this timer. It runs only while a link has deferred requests.
+    async fn send_expired_requests(state: Weak<PoolState>, time: Instant) {
+        sleep_until(time).await;
+        let Some(pool) = state.upgrade().map(Self) else { return };
+        pool.0.is_expiry_scheduled.store(false, Ordering::SeqCst);
+        let now = pool.0.start_time.elapsed();
+        for link in pool.0.links.read().values() {
+            let mut deferred = link.deferred.lock();
+            deferred.take_expired(now).into_iter().for_each(|it| link.queue.push_message(it));
+            if deferred.get_deadline().is_some() {
+                pool.schedule_expiry();
+            }
+        }
     }
 
     /// Sends `body` and waits for its reply. Only `Refused` proves that it was not executed.
@@ -156,17 +205,23 @@ impl LinkPool {
         if let Some(link) = self.0.links.read().get(node) {
             return operation(link);
         }
-        operation(
-            self.0.links.write().entry(node.clone()).or_insert_with(|| self.spawn_link(node)),
-        );
+        let mut links = self.0.links.write();
+        // With few links, this keeps the first shard for the clients' connections.
+        let task_number = links.len() + 1;
+        operation(links.entry(node.clone()).or_insert_with(|| self.spawn_link(node, task_number)));
     }
 
-    fn spawn_link(&self, node: &Name) -> LinkHandle {
+    fn spawn_link(&self, node: &Name, task_number: usize) -> LinkHandle {
         let context = self.0.context.clone();
         let (queue, receiver) = create_queue(context.config.queue_limit_bytes);
         let admin_calls = Arc::<AdminCalls>::default();
         let link = Link::new(node.clone(), context, receiver, admin_calls.clone());
-        let task = AbortOnDropHandle::new(self.0.runtime.spawn(link.run_link()));
-        LinkHandle { queue, admin_calls, _task: task }
+        let task = match self.0.context.config.balancer.clone() {
+            Some(balancer) => (self.0.runtime)
+                .spawn(async move { balancer.run_task(task_number, link.run_link()).await }),
+            None => self.0.runtime.spawn(link.run_link()),
+        };
+        let _task = AbortOnDropHandle::new(task);
+        LinkHandle { queue, deferred: Mutex::default(), admin_calls, _task }
     }
 }

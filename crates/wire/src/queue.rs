@@ -22,6 +22,8 @@ use parking_lot::Mutex;
 
 use crate::LinkError;
 
+/// A batch ends with the message that reaches this size.
+pub(crate) const SEND_BATCH_BYTES: usize = 128 << 10;
 /// Charged to every message, on top of its bulk data.
 const MESSAGE_OVERHEAD_BYTES: usize = 128;
 /// The capacity, in messages, that an empty queue keeps.
@@ -95,12 +97,9 @@ impl QueuedMessage for Reply {
             Self::Owner { body: OwnerReply::RetainedWrites(writes), .. } => {
                 writes.iter().map(Arc::as_ref).map(Write::get_data_bytes).sum()
             }
-            Self::Peer { body: PeerReply::Bitmap { changes, .. }, .. } => changes
-                .blocks
-                .iter()
-                .chain([&changes.regions])
-                .map(|set| set.get_encoded_bytes())
-                .sum(),
+            Self::Peer { body: PeerReply::Bitmap { changes, summary, .. }, .. } => {
+                changes.get_encoded_bytes() + summary.get_encoded_bytes()
+            }
             Self::Peer { body: PeerReply::Compared(regions), .. } => {
                 regions.iter().map(|region| region.checksums.0.len()).sum()
             }
@@ -159,13 +158,6 @@ pub(crate) fn create_queue<T>(limit_bytes: usize) -> (QueueSender<T>, QueueRecei
 
 impl<T: QueuedMessage> QueueSender<T> {
     pub fn push_message(&self, message: T) {
-        if let Some(waker) = self.push_without_waking(message) {
-            waker.wake();
-        }
-    }
-
-    /// The caller must wake the result.
-    pub fn push_without_waking(&self, message: T) -> Option<Waker> {
         let cost_bytes = message.get_cost_bytes();
         let mut shared = self.0.lock();
         shared.has_overflowed |= shared.queued_bytes + cost_bytes > shared.limit_bytes;
@@ -173,7 +165,11 @@ impl<T: QueuedMessage> QueueSender<T> {
             shared.queued_bytes += cost_bytes;
             shared.arrivals.push((message, cost_bytes));
         }
-        shared.waker.take()
+        let waker = shared.waker.take();
+        drop(shared);
+        if let Some(waker) = waker {
+            waker.wake();
+        }
     }
 }
 
@@ -186,13 +182,20 @@ impl<T: QueuedMessage> QueueReceiver<T> {
             return Poll::Ready(Err(LinkError::QueueFull { limit_bytes: shared.limit_bytes }));
         }
         shared.queued_bytes -= std::mem::take(&mut self.popped_bytes);
-        shared.waker = Some(context.waker().clone());
+        if !shared.waker.as_ref().is_some_and(|waker| waker.will_wake(context.waker())) {
+            shared.waker = Some(context.waker().clone());
+        }
         std::mem::swap(&mut shared.arrivals, &mut self.spare_arrivals);
+        // Within one batch the order of the volumes does not matter.
+        let is_single_batch = self.backlog.is_empty() && shared.queued_bytes <= SEND_BATCH_BYTES;
         drop(shared);
         for (message, cost_bytes) in self.spare_arrivals.drain(..) {
-            let finish_time = self.finish_times.entry(message.get_volume()).or_default();
-            let start_time = self.virtual_time.max(*finish_time);
-            *finish_time = start_time + cost_bytes as u64;
+            let mut start_time = self.virtual_time;
+            if !is_single_batch {
+                let finish_time = self.finish_times.entry(message.get_volume()).or_default();
+                start_time = start_time.max(*finish_time);
+                *finish_time = start_time + cost_bytes as u64;
+            }
             self.arrival_count += 1;
             self.backlog_bytes += cost_bytes;
             self.backlog.push(Entry {

@@ -3,7 +3,7 @@
 //! A choice applies only to the positions that its preview showed. It is checked against the
 //! replicas, and the takeover is conditional on the epoch at which they were queried.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use axum::{
     Json,
@@ -16,13 +16,15 @@ use mirrorvol_api::{
 use mirrorvol_core::{
     coordinator::CloseReason,
     id::{Name, join_names},
-    record::{self, Availability, Branch, StoredRecord, VolumeRecord},
+    lineage::Generation,
+    record::{Availability, Branch, StoredRecord, VolumeRecord},
 };
 use mirrorvol_policy::{
-    assessment::{Assessment, find_report},
-    choice::{Choice, ChoiceError, evaluate_choice, has_same_content},
-    lineage::Survey,
+    assessment::Assessment,
+    choice::{Choice, ChoiceError, evaluate_choice, has_same_content, is_finding_recorded},
+    lineage::{Answer, Survey},
 };
+use tokio::time::{Instant, sleep};
 use utoipa_axum::routes;
 
 use super::{
@@ -30,9 +32,15 @@ use super::{
     lifecycle::{check_detached, read_detached_volume},
     volumes::read_status,
 };
-use crate::{context::Context, failure::Failure, ownership::Ownership, replicas::survey_volume};
+use crate::{
+    context::Context,
+    failure::Failure,
+    ownership::{Ownership, STEP_TIMEOUT},
+    replicas::{query_replica, survey_volume},
+};
 
 const MAX_TAKEOVER_ATTEMPTS: usize = 5;
+const ACTIVATION_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 pub fn build_routes() -> ApiRouter {
     ApiRouter::new()
@@ -85,7 +93,7 @@ async fn resolve_volume(
         let is_quarantined =
             |chosen| record.quarantined.iter().any(|branch| has_same_content(chosen, branch));
         discards.iter().all(is_quarantined)
-            && lossless_discards.iter().all(|branch| is_reported(record, &branch.node))
+            && lossless_discards.iter().all(|branch| is_finding_recorded(record, branch))
     };
     let quarantine =
         ownership.wait_for_step("the quarantine", |status| is_recorded(&status.record));
@@ -117,14 +125,6 @@ async fn resolve_volume(
     let _ = ownership.wait_for_step("the resolution", is_erased).await?;
     ownership.release().await;
     read_status(&context, &name).await
-}
-
-/// Returns whether the owner has written its finding on `node`, and so any quarantine of it.
-fn is_reported(record: &VolumeRecord, node: &Name) -> bool {
-    record.find_assignment(node).is_none()
-        || find_report(record, node).is_some_and(|report| {
-            report.incarnation.is_some() || report.state == record::ReplicaState::Offline
-        })
 }
 
 async fn read_choice(
@@ -174,8 +174,9 @@ async fn apply_choice(
             .wait_for_step("the takeover", |status| status.availability != Availability::Starting)
             .await?
         {
-            Ok(_) => {
+            Ok(status) => {
                 if choice.preview.needs_promotion {
+                    wait_for_activation(context, &status.record, node).await?;
                     context
                         .publish_volume_event(name, format!("an operator force-promoted {node}"));
                 }
@@ -186,4 +187,30 @@ async fn apply_choice(
         }
     }
     Err(CloseReason::Contended.into())
+}
+
+/// Waits until `node` has durably activated the promotion in `record`. Until then its replica looks
+/// like that of a failed promotion, so a restore of etcd would revert the promotion without a trace.
+async fn wait_for_activation(
+    context: &Context,
+    record: &VolumeRecord,
+    node: &Name,
+) -> Result<(), Failure> {
+    let is_promotion =
+        |entry: &Generation| entry.is_forced() && entry.epoch == record.last_forced_epoch;
+    let deadline = Instant::now() + STEP_TIMEOUT;
+    while let Answer::Replica(details) = query_replica(context, node, record.volume.id).await
+        && Instant::now() < deadline
+    {
+        if details.summary.lineage.iter().any(is_promotion) {
+            return Ok(());
+        }
+        sleep(ACTIVATION_POLL_INTERVAL).await;
+    }
+    let name = &record.name;
+    let message = format!(
+        "the promotion of {node} is recorded in etcd, but that node has not confirmed it; start \
+         {node}, and check `mirrorvol volume status {name}`"
+    );
+    Err(Failure::new(ErrorCode::Unavailable, message))
 }

@@ -11,6 +11,7 @@ use super::{
     table::{Access, Attachment, Attachments},
 };
 use crate::{
+    counter::Epoch,
     id::{AttachmentId, Name},
     lineage::Generation,
     record::{Availability, VolumeRecord},
@@ -23,7 +24,7 @@ pub struct Revocation {
     pub gateway: Name,
     pub access: Access,
     /// Every owner of a later epoch has read the revocation.
-    epoch: u64,
+    epoch: Epoch,
 }
 
 /// What a command must do before it reports that its clients have lost the volume.
@@ -156,7 +157,7 @@ impl Attachments {
     }
 
     /// Requires `has_fenced_former_owners` for the owner of `epoch`.
-    pub fn confirm_revocations_before(&mut self, epoch: u64) {
+    pub fn confirm_revocations_before(&mut self, epoch: Epoch) {
         self.revocations.retain(|revocation| revocation.epoch >= epoch);
     }
 }

@@ -5,7 +5,10 @@ use std::{collections::BTreeSet, fmt, net::IpAddr};
 use serde::{Deserialize, Serialize};
 
 use super::revocation::Revocation;
-use crate::id::{AttachmentId, Name};
+use crate::{
+    counter::Epoch,
+    id::{AttachmentId, Name},
+};
 
 /// Bounds the size of a volume's record. Fences count too.
 pub const MAX_ATTACHMENT_COUNT: usize = 128;
@@ -35,10 +38,21 @@ pub enum ClientIdentity {
     /// A peer of the gateway's shared Unix socket.
     Process(ProcessIdentity),
     /// A TCP peer. Its exit cannot be observed.
-    Network { address: IpAddr, certificate: Option<Name> },
+    Network {
+        address: IpAddr,
+        certificate: Option<Name>,
+        /// The `CLIENT` of the export name `VOLUME/CLIENT`.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        client_name: Option<Name>,
+    },
 }
 
 impl ClientIdentity {
+    /// Returns whether every program with this TCP client's address and certificate has its identity.
+    pub fn is_anonymous(&self) -> bool {
+        matches!(self, Self::Network { client_name: None, .. })
+    }
+
     pub fn get_process(&self) -> Option<&ProcessIdentity> {
         match self {
             Self::Process(process) => Some(process),
@@ -55,9 +69,10 @@ impl fmt::Display for ClientIdentity {
                 write!(formatter, "a dedicated socket for uid {uid}")
             }
             Self::Process(process) => write!(formatter, "process {}", process.pid),
-            Self::Network { address, certificate: None } => write!(formatter, "host {address}"),
-            Self::Network { address, certificate: Some(name) } => {
-                write!(formatter, "{name} at host {address}")
+            Self::Network { address, certificate, client_name } => {
+                client_name.iter().try_for_each(|name| write!(formatter, "client {name} of "))?;
+                certificate.iter().try_for_each(|name| write!(formatter, "{name} at "))?;
+                write!(formatter, "host {address}")
             }
         }
     }
@@ -156,10 +171,10 @@ pub struct Attachments {
     pub(super) is_shared: bool,
     /// The epoch that `cluster rebuild` gave the record, until a client attaches. The gateway that
     /// knew the preceding epoch restores the attachments that the metadata store lost.
-    pub(super) rebuild_epoch: Option<u64>,
+    pub(super) rebuild_epoch: Option<Epoch>,
     /// The epoch of the last rebuild, or 0. Any entry of a lower epoch may have been lost.
     #[serde(default)]
-    pub(super) last_rebuild_epoch: u64,
+    pub(super) last_rebuild_epoch: Epoch,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub(super) revocations: Vec<Revocation>,
     /// The ids that `volume detach` was last given, newest first. A command that failed before its
@@ -224,7 +239,7 @@ impl Attachments {
         self.fence_entries(|_| true);
     }
 
-    pub fn note_rebuild(&mut self, epoch: u64) {
+    pub fn note_rebuild(&mut self, epoch: Epoch) {
         (self.rebuild_epoch, self.last_rebuild_epoch) = (Some(epoch), epoch);
     }
 

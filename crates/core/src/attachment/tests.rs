@@ -9,6 +9,7 @@ use super::{
 };
 use crate::{
     block::ChecksumKey,
+    counter::{Epoch, Sequence},
     id::{AttachmentId, DiskId, Incarnation, InstanceId, Name, OwnerId, VolumeId},
     lineage::{ChangeReason, Generation, Member, WriteQuorum},
     record::{Availability, Owner, OwnerKind, VolumeRecord},
@@ -141,7 +142,8 @@ fn takeover_fences_former_owners_only_with_a_member_of_every_write_quorum() {
         incarnation: Incarnation(1),
         instance: InstanceId(1),
     });
-    let head = Generation::new(None, 0, 1, members.into(), ChangeReason::Created, 0);
+    let head =
+        Generation::new(None, Sequence::ZERO, Epoch(1), members.into(), ChangeReason::Created, 0);
     let volume = build_record(None).volume;
     let mut record = VolumeRecord::new(parse_name("volume"), volume, 2, nodes.clone());
     for (quorum, absent_count, expected) in [
@@ -164,8 +166,11 @@ fn fence_of_a_tcp_client_holds_on_another_host_unless_its_address_is_a_loopback_
         ("127.0.0.1", "second", Ok(())),
         ("::1", "second", Ok(())),
     ] {
-        let client =
-            &ClientIdentity::Network { address: address.parse().unwrap(), certificate: None };
+        let client = &ClientIdentity::Network {
+            address: address.parse().unwrap(),
+            certificate: None,
+            client_name: None,
+        };
         let admit = |record: &mut VolumeRecord, gateway, boot_id, id| {
             let (gateway, new_id) = (&parse_name(gateway), AttachmentId(id));
             let has_awaited_restart = false;

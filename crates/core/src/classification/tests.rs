@@ -1,6 +1,7 @@
 use super::*;
 use crate::{
     block::ChecksumKey,
+    counter::Epoch,
     id::{DiskId, Incarnation, InstanceId, VolumeId},
     lineage::{ChangeReason, Generation, RETAINED_GENERATION_COUNT},
     replica::VolumeDescriptor,
@@ -12,9 +13,14 @@ fn build_member() -> Member {
 }
 
 /// Appends a generation in a new epoch. `nonce` tells apart siblings.
-fn extend(lineage: &Lineage, start_sequence: u64, reason: ChangeReason, nonce: u64) -> Lineage {
+fn extend(
+    lineage: &Lineage,
+    start_sequence: Sequence,
+    reason: ChangeReason,
+    nonce: u64,
+) -> Lineage {
     let (parent, mut extended) = (lineage.get_last(), lineage.clone());
-    let epoch = parent.map_or(1, |parent| parent.epoch + 1);
+    let epoch = parent.map_or(Epoch(1), |parent| parent.epoch.get_next());
     let members = vec![build_member()];
     extended.append_generation(Generation::new(
         parent,
@@ -28,21 +34,25 @@ fn extend(lineage: &Lineage, start_sequence: u64, reason: ChangeReason, nonce: u
 }
 
 fn create_lineage() -> Lineage {
-    extend(&Lineage::default(), 0, ChangeReason::Created, 0)
+    extend(&Lineage::default(), Sequence::ZERO, ChangeReason::Created, 0)
 }
 
 fn build_record(ancestry: &Lineage) -> VolumeRecord {
     let volume = VolumeDescriptor::new(VolumeId(1), 4096, ChecksumKey(1));
     let forced = ancestry.iter().rfind(|entry| entry.is_forced());
     VolumeRecord {
-        epoch: 10_000,
+        epoch: Epoch(10_000),
         head: ancestry.get_last().cloned(),
-        last_forced_epoch: forced.map_or(0, |entry| entry.epoch),
+        last_forced_epoch: forced.map_or(Epoch::ZERO, |entry| entry.epoch),
         ..VolumeRecord::new("volume".parse().unwrap(), volume, 2, [build_member().node])
     }
 }
 
-fn build_summary(lineage: &Lineage, sequence: u64, acked_sequence: u64) -> ReplicaSummary {
+fn build_summary(
+    lineage: &Lineage,
+    sequence: Sequence,
+    acked_sequence: Sequence,
+) -> ReplicaSummary {
     ReplicaSummary { lineage: lineage.clone(), sequence, acked_sequence, ..Default::default() }
 }
 
@@ -53,26 +63,30 @@ fn classify_summary(ancestry: &Lineage, summary: &ReplicaSummary) -> Verdict {
 #[test]
 fn writes_past_the_fork_diverge_only_if_acknowledged_or_forced() {
     let first = create_lineage();
-    let ordinary = extend(&first, 8, ChangeReason::MemberRemoved, 0);
-    let forced = extend(&first, 8, ChangeReason::Forced, 0);
-    let diverged = Verdict::Diverged(Divergence::WritesPastFork { fork_sequence: 8 });
+    let ordinary = extend(&first, Sequence(8), ChangeReason::MemberRemoved, 0);
+    let forced = extend(&first, Sequence(8), ChangeReason::Forced, 0);
+    let diverged = Verdict::Diverged(Divergence::WritesPastFork { fork_sequence: Sequence(8) });
 
-    let unacknowledged = build_summary(&first, 10, 8);
+    let unacknowledged = build_summary(&first, Sequence(10), Sequence(8));
     assert_eq!(
         classify_summary(&ordinary, &unacknowledged),
-        Verdict::Behind { common_sequence: Some(8) }
+        Verdict::Behind { common_sequence: Some(Sequence(8)) }
     );
-    assert_eq!(classify_summary(&ordinary, &build_summary(&first, 10, 9)), diverged);
+    assert_eq!(
+        classify_summary(&ordinary, &build_summary(&first, Sequence(10), Sequence(9))),
+        diverged
+    );
     assert_eq!(classify_summary(&forced, &unacknowledged), diverged);
-    let before_fork = build_summary(&first, 8, 8);
+    let before_fork = build_summary(&first, Sequence(8), Sequence(8));
     assert_eq!(classify_summary(&forced, &before_fork), Verdict::Behind { common_sequence: None });
 }
 
 #[test]
 fn sibling_with_an_equal_number_diverges() {
     let first = create_lineage();
-    let [ours, theirs] = [1, 2].map(|nonce| extend(&first, 0, ChangeReason::OwnerChanged, nonce));
-    let verdict = classify_summary(&ours, &build_summary(&theirs, 0, 0));
+    let [ours, theirs] =
+        [1, 2].map(|nonce| extend(&first, Sequence::ZERO, ChangeReason::OwnerChanged, nonce));
+    let verdict = classify_summary(&ours, &build_summary(&theirs, Sequence::ZERO, Sequence::ZERO));
     assert_eq!(verdict, Verdict::Diverged(Divergence::NotAnAncestor));
 }
 
@@ -80,10 +94,10 @@ fn sibling_with_an_equal_number_diverges() {
 fn prepared_entry_is_activated_only_if_committed() {
     let first = create_lineage();
     let [committed, torn] =
-        [1, 2].map(|nonce| extend(&first, 5, ChangeReason::OwnerChanged, nonce));
-    let behind = Verdict::Behind { common_sequence: Some(5) };
+        [1, 2].map(|nonce| extend(&first, Sequence(5), ChangeReason::OwnerChanged, nonce));
+    let behind = Verdict::Behind { common_sequence: Some(Sequence(5)) };
     for (prepared, expected) in [(&committed, Verdict::HoldsHead), (&torn, behind)] {
-        let mut summary = build_summary(&first, 5, 5);
+        let mut summary = build_summary(&first, Sequence(5), Sequence(5));
         summary.prepared = prepared.get_last().cloned();
         settle_prepared(&build_record(&committed), Some(&committed), &mut summary);
         assert_eq!(classify_summary(&committed, &summary), expected);
@@ -93,15 +107,24 @@ fn prepared_entry_is_activated_only_if_committed() {
 #[test]
 fn nothing_diverges_without_the_ancestry() {
     let first = create_lineage();
-    let record = build_record(&extend(&first, 0, ChangeReason::Forced, 0));
-    let verdict = classify_replica(&record, None, &build_member(), &build_summary(&first, 9, 9));
+    let record = build_record(&extend(&first, Sequence::ZERO, ChangeReason::Forced, 0));
+    let verdict = classify_replica(
+        &record,
+        None,
+        &build_member(),
+        &build_summary(&first, Sequence(9), Sequence(9)),
+    );
     assert_eq!(verdict, Verdict::Pending);
 }
 
 #[test]
 fn descendant_of_the_head_shows_outdated_metadata() {
     let first = create_lineage();
-    let summary = build_summary(&extend(&first, 0, ChangeReason::OwnerChanged, 0), 0, 0);
+    let summary = build_summary(
+        &extend(&first, Sequence::ZERO, ChangeReason::OwnerChanged, 0),
+        Sequence::ZERO,
+        Sequence::ZERO,
+    );
     assert_eq!(classify_summary(&first, &summary), Verdict::MetadataOutdated);
     assert_eq!(classify_summary(&Lineage::default(), &summary), Verdict::MetadataOutdated);
 }
@@ -109,9 +132,15 @@ fn descendant_of_the_head_shows_outdated_metadata() {
 #[test]
 fn resyncing_member_does_not_hold_the_head() {
     let first = create_lineage();
-    let summary = ReplicaSummary { resync_epoch: Some(1), ..build_summary(&first, 3, 3) };
-    assert_eq!(classify_summary(&first, &summary), Verdict::Behind { common_sequence: Some(3) });
-    let forced = extend(&first, 3, ChangeReason::Forced, 0);
+    let summary = ReplicaSummary {
+        resync_epoch: Some(Epoch(1)),
+        ..build_summary(&first, Sequence(3), Sequence(3))
+    };
+    assert_eq!(
+        classify_summary(&first, &summary),
+        Verdict::Behind { common_sequence: Some(Sequence(3)) }
+    );
+    let forced = extend(&first, Sequence(3), ChangeReason::Forced, 0);
     assert_eq!(
         classify_summary(&forced, &summary),
         Verdict::Diverged(Divergence::ResyncBeforeForce)
@@ -124,11 +153,21 @@ fn replica_older_than_the_history_is_behind_unless_a_promotion_was_forced() {
     let mut ancestry = first.clone();
     for _ in 0..=RETAINED_GENERATION_COUNT {
         let (parent, reason) = (ancestry.get_last(), ChangeReason::OwnerChanged);
-        ancestry.append_generation(Generation::new(parent, 0, 2, Vec::new(), reason, 0));
+        ancestry.append_generation(Generation::new(
+            parent,
+            Sequence::ZERO,
+            Epoch(2),
+            Vec::new(),
+            reason,
+            0,
+        ));
     }
-    let summary = build_summary(&first, 9, 7);
-    assert_eq!(classify_summary(&ancestry, &summary), Verdict::Behind { common_sequence: Some(7) });
-    let forced = extend(&ancestry, 0, ChangeReason::Forced, 0);
+    let summary = build_summary(&first, Sequence(9), Sequence(7));
+    assert_eq!(
+        classify_summary(&ancestry, &summary),
+        Verdict::Behind { common_sequence: Some(Sequence(7)) }
+    );
+    let forced = extend(&ancestry, Sequence::ZERO, ChangeReason::Forced, 0);
     assert_eq!(
         classify_summary(&forced, &summary),
         Verdict::Diverged(Divergence::ForcedBeyondHistory)
@@ -137,13 +176,16 @@ fn replica_older_than_the_history_is_behind_unless_a_promotion_was_forced() {
 
 #[test]
 fn resync_target_diverges_if_a_later_owner_lacks_its_acknowledged_writes() {
-    let ancestry = extend(&create_lineage(), 8, ChangeReason::OwnerChanged, 0);
+    let ancestry = extend(&create_lineage(), Sequence(8), ChangeReason::OwnerChanged, 0);
     for (stream_acked_sequence, expected) in [
-        (8, Verdict::Behind { common_sequence: None }),
-        (9, Verdict::Diverged(Divergence::WritesPastFork { fork_sequence: 8 })),
+        (Sequence(8), Verdict::Behind { common_sequence: None }),
+        (Sequence(9), Verdict::Diverged(Divergence::WritesPastFork { fork_sequence: Sequence(8) })),
     ] {
-        let summary =
-            ReplicaSummary { resync_epoch: Some(1), stream_acked_sequence, ..Default::default() };
+        let summary = ReplicaSummary {
+            resync_epoch: Some(Epoch(1)),
+            stream_acked_sequence,
+            ..Default::default()
+        };
         assert_eq!(classify_summary(&ancestry, &summary), expected);
     }
 }

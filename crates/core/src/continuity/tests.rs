@@ -1,6 +1,7 @@
 use super::{Confirmation::*, NodeHistory::*, *};
 use crate::{
     block::ChecksumKey,
+    counter::{Epoch, Sequence},
     id::VolumeId,
     lineage::{ChangeReason, Generation, Lineage, Member, Position},
     replica::VolumeDescriptor,
@@ -24,7 +25,14 @@ fn build_record(min_write_replicas: usize, assigned_count: usize) -> VolumeRecor
         incarnation: Default::default(),
         instance: Default::default(),
     });
-    let head = Generation::new(None, 0, 1, members.collect(), ChangeReason::Created, 0);
+    let head = Generation::new(
+        None,
+        Sequence::ZERO,
+        Epoch(1),
+        members.collect(),
+        ChangeReason::Created,
+        0,
+    );
     let volume = VolumeDescriptor::new(VolumeId(1), 4096, ChecksumKey(1));
     let assigned_nodes = nodes[..assigned_count].iter().cloned();
     VolumeRecord {
@@ -127,7 +135,14 @@ fn members_of_a_prepared_child_must_be_intact_too() {
     let head = record.head.as_ref().unwrap();
     let added = Member { node: "d".parse().unwrap(), ..head.members[0].clone() };
     let members = vec![head.members[0].clone(), added];
-    let child = Generation::new(Some(head), 0, 1, members, ChangeReason::MemberAdded, 0);
+    let child = Generation::new(
+        Some(head),
+        Sequence::ZERO,
+        Epoch(1),
+        members,
+        ChangeReason::MemberAdded,
+        0,
+    );
     for (prepared, expected) in [(None, Some(Sufficient)), (Some(child), None)] {
         let summary = ReplicaSummary { prepared, ..build_summary(&record) };
         let mut survey = NodeSurvey::new(&record);
@@ -140,15 +155,27 @@ fn members_of_a_prepared_child_must_be_intact_too() {
 fn history_follows_the_decision_table() {
     let mut record = build_record(2, 4);
     let head = record.head.clone().unwrap();
-    record.floor.position = Position { generation: head.id, sequence: 5 };
-    let current = ReplicaSummary { sequence: 5, ..build_summary(&record) };
-    let first_copy = ReplicaSummary { resync_epoch: Some(1), ..ReplicaSummary::default() };
-    let forced = Generation::new(None, 0, 1, head.members.clone(), ChangeReason::Forced, 0);
+    record.floor.position = Position { generation: head.id, sequence: Sequence(5) };
+    let current = ReplicaSummary { sequence: Sequence(5), ..build_summary(&record) };
+    let first_copy = ReplicaSummary { resync_epoch: Some(Epoch(1)), ..ReplicaSummary::default() };
+    let forced = Generation::new(
+        None,
+        Sequence::ZERO,
+        Epoch(1),
+        head.members.clone(),
+        ChangeReason::Forced,
+        0,
+    );
     let promoted = ReplicaSummary { lineage: Lineage::from_iter([forced]), ..current.clone() };
+    let members = head.members.clone();
+    let child =
+        Generation::new(Some(&head), Sequence(5), Epoch(2), members, ChangeReason::MemberAdded, 0);
+    let lineage = Lineage::from_iter([head.clone(), child]);
     // Node b is a member, and node d is not.
     let rows = [
         ("b", current.clone(), Intact),
-        ("b", ReplicaSummary { sequence: 4, ..current.clone() }, Lost),
+        ("b", ReplicaSummary { lineage, ..current.clone() }, Later),
+        ("b", ReplicaSummary { sequence: Sequence(4), ..current.clone() }, Lost),
         ("b", ReplicaSummary { is_damaged: true, ..current }, Lost),
         ("b", first_copy.clone(), Lost),
         ("d", first_copy, Intact),

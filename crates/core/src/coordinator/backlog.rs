@@ -5,7 +5,10 @@
 
 use std::collections::VecDeque;
 
-use crate::replica::{MAX_WINDOW_BYTES, MAX_WINDOW_WRITES, Write};
+use crate::{
+    counter::Sequence,
+    replica::{MAX_WINDOW_BYTES, MAX_WINDOW_WRITES, Write},
+};
 
 const MAX_WRITE_COUNT: usize = 2 * MAX_WINDOW_WRITES;
 const MAX_DATA_BYTES: usize = 4 * MAX_WINDOW_BYTES;
@@ -13,7 +16,7 @@ const MAX_DATA_BYTES: usize = 4 * MAX_WINDOW_BYTES;
 #[derive(Clone, Default, Hash)]
 pub struct Backlog {
     /// The sequence and data size of each write.
-    writes: VecDeque<(u64, usize)>,
+    writes: VecDeque<(Sequence, usize)>,
     data_bytes: usize,
 }
 
@@ -23,7 +26,7 @@ impl Backlog {
         self.data_bytes += write.get_data_bytes();
     }
 
-    pub fn confirm_writes(&mut self, durable_sequence: u64) {
+    pub fn confirm_writes(&mut self, durable_sequence: Sequence) {
         while let Some((_, bytes)) = self.writes.pop_front_if(|entry| entry.0 <= durable_sequence) {
             self.data_bytes -= bytes;
         }

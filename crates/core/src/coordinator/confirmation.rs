@@ -6,7 +6,10 @@
 
 use std::time::Duration;
 
-use super::{context::Context, interface::CloseReason, session::Session, volume::OwnedVolume};
+use super::{
+    context::Context, interface::CloseReason, quorum::count_fence_quorum, session::Session,
+    volume::OwnedVolume,
+};
 use crate::{
     continuity::{Confirmation, NodeHistory, NodeSurvey, Term},
     message::{OwnerRequest, SessionId},
@@ -80,6 +83,8 @@ impl RecordConfirmation {
         let has_fence = has_position && has_member_quorum(volume, |it| attempt.is_checked(it));
         let confirmation =
             survey.confirm_record(first_term).or(has_fence.then_some(Confirmation::Sufficient));
+        // The owner of the head knows which of its entries were committed.
+        let successor_sequence = survey.find_successor_sequence().filter(|_| !volume.owns_head());
         if attempt.is_sufficient != confirmation.is_some() {
             (attempt.is_sufficient, attempt.verdict_time) = (confirmation.is_some(), now);
         }
@@ -90,8 +95,10 @@ impl RecordConfirmation {
         attempt.is_refused =
             confirmation.is_none() && unanswered.all(|check| context.poll_deadline(check.deadline));
         match confirmation {
-            Some(Confirmation::Complete) => volume.record.note_confirmation(),
-            Some(Confirmation::Sufficient) if has_waited => volume.record.note_confirmation(),
+            Some(Confirmation::Complete) => volume.record.note_confirmation(successor_sequence),
+            Some(Confirmation::Sufficient) if has_waited => {
+                volume.record.note_confirmation(successor_sequence)
+            }
             None if has_waited && has_position && !has_member_quorum(volume, |_| true) => {
                 return Err(CloseReason::MetadataRestarted);
             }
@@ -109,7 +116,7 @@ fn has_member_quorum(volume: &OwnedVolume, is_counted: impl Fn(&Session) -> bool
         session.get_open().is_some_and(|open| head.members.contains(&open.member))
     };
     let count = volume.sessions.iter().filter(is_member).filter(|it| is_counted(it)).count();
-    count >= if volume.owns_head() { head.count_write_quorum() } else { head.members.len() }
+    count >= count_fence_quorum(head, volume.record.get_stored().epoch)
 }
 
 impl Attempt {

@@ -1,78 +1,118 @@
-//! Detects a replica that makes no progress while others do. A stall that all share counts for none.
+//! Applies the timeouts to a replica that makes no progress while others do.
 //!
-//! After the ejection timeout it is stalled: the next generation omits it, but it keeps its session
-//! and is sent every write, so it rejoins as soon as it has caught up. Only a much longer stall or a
-//! full backlog ends the session, which costs a resync.
+//! After the stall timeout, which `Health` sets, the next generation omits it. But it keeps its
+//! session and is sent every write, so it rejoins as soon as it has caught up. Only a much longer
+//! stall or a full backlog ends the session, which costs a resync.
 
 use std::time::Duration;
 
 use super::{
     interface::SessionFailure,
     membership::Membership,
-    session::{OpenSession, Role, Session},
+    replica::{Replica, Role},
+    session::Session,
     volume::{MAX_FAILURE_TIMEOUT, OwnedVolume},
 };
 
 /// Multiplies the failure timeout for a replica without which writes cannot continue.
 const REQUIRED_REPLICA_MULTIPLE: u32 = 4;
 /// For how long a follower that nothing waits for may make no progress.
-const TRAILING_TIMEOUT: Duration = Duration::from_secs(3);
+pub const TRAILING_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// Starts and stops the stall timers. It must follow every batch of input.
+pub fn record_progress(volume: &mut OwnedVolume, membership: &Membership) {
+    let now = volume.context.get_time();
+    for session in &mut volume.sessions {
+        let is_proposed = membership.is_proposed_to(session);
+        let Some(open) = session.get_open_mut() else { continue };
+        if open.timers.prepare_wait.take_if(|(id, _)| *id != open.prepared_id).is_some() {
+            open.timers.last_prepared_time = now;
+        }
+        if is_proposed && !membership.is_prepared_on(open) {
+            open.timers.prepare_wait.get_or_insert((open.prepared_id, now));
+        }
+        let is_storing = open.has_unconfirmed_writes();
+        let is_committing = is_storing || open.timers.prepare_wait.is_some();
+        // A confirmation that is queued behind the writes of a stalled replica adds no information.
+        let is_confirming =
+            open.expected_round > open.confirmed_round && !(open.is_stalled() && is_storing);
+        let timers = &mut open.timers;
+        timers.commit.record_progress(
+            is_committing.then_some((open.durable_sequence, open.prepared_id)),
+            now,
+        );
+        timers.confirmation.record_progress(is_confirming.then_some(open.confirmed_round), now);
+    }
+}
+
+/// Returns when the first request becomes overdue. `request_time` is that of the oldest client request.
+pub fn find_overdue_start(
+    volume: &OwnedVolume,
+    request_time: Option<Duration>,
+) -> Option<Duration> {
+    let find_start = |session: &Session| {
+        let wait_start = session.get_open().and_then(|open| open.timers.get_wait_start());
+        Some(wait_start.into_iter().chain(request_time).min()? + session.get_overdue_time())
+    };
+    volume.sessions.iter().filter_map(find_start).min()
+}
 
 pub fn detect_lagging_sessions(
     volume: &mut OwnedVolume,
     membership: &Membership,
-    elapsed: Duration,
+    last_tick: Duration,
 ) {
+    record_progress(volume, membership);
     for index in 0..volume.sessions.len() {
-        if let Some(lag) = measure_lag(volume, membership, index, elapsed) {
-            volume.fail_session(index, SessionFailure::Lagged(lag));
+        if let Some(timeout) = measure_lag(volume, membership, index, last_tick) {
+            volume.fail_session(index, SessionFailure::Lagged(timeout));
         }
     }
 }
 
-/// Marks the session as stalled if that is due. Returns the failure timeout if it has exceeded it.
+/// Marks the replica as stalled if that is due. Returns the failure timeout if it has exceeded it.
 fn measure_lag(
     volume: &mut OwnedVolume,
     membership: &Membership,
     index: usize,
-    elapsed: Duration,
+    last_tick: Duration,
 ) -> Option<Duration> {
     let session = &volume.sessions[index];
-    let open = session.get_open()?;
-    let is_prepared = |open: &OpenSession| membership.is_prepared_on(open);
-    let is_preparing = membership.is_proposed_to(session) && !is_prepared(open);
-    let followers = || volume.sessions.iter().filter_map(Session::get_follower);
-    let commit_leader_count = followers()
-        .filter(|other| {
-            (session.has_unconfirmed_writes() && other.durable_sequence > open.durable_sequence)
-                || (is_preparing && is_prepared(other))
-        })
-        .count();
-    // A confirmation that is queued behind the writes of a stalled replica adds no information.
-    let is_confirming = open.expected_round > open.confirmed_round
-        && !(open.is_stalled && session.has_unconfirmed_writes());
-    let confirmation_leader_count = followers()
-        .filter(|other| is_confirming && other.confirmed_round > open.confirmed_round)
-        .count();
-    let leader_counts = [commit_leader_count, confirmation_leader_count];
-
-    let timeout = match open.role {
-        Role::Resyncing(_) if !open.backlog.is_full() => MAX_FAILURE_TIMEOUT,
-        Role::Resyncing(_) if volume.can_acknowledge() => volume.get_failure_timeout(),
-        _ if volume.is_awaited(session) => volume.get_failure_timeout() * REQUIRED_REPLICA_MULTIPLE,
-        _ => TRAILING_TIMEOUT + volume.get_failure_timeout(),
+    let open = session.get_open().filter(|open| open.timers.get_wait_start().is_some())?;
+    let is_preparing = membership.is_proposed_to(session) && !membership.is_prepared_on(open);
+    let compare_followers = |is_ahead: &dyn Fn(&Replica) -> bool| {
+        let followers = volume.sessions.iter().filter_map(Session::get_follower);
+        let count = followers.filter(|other| is_ahead(other)).count();
+        [count > 0, count >= volume.get_min_member_count()]
     };
-    let (eject_timeout, min_count) = (session.eject_timeout, volume.get_min_member_count());
-    let (progress, round) = ((open.durable_sequence, is_prepared(open)), open.confirmed_round);
+    let is_commit_behind = compare_followers(&|other| {
+        (open.has_unconfirmed_writes() && other.durable_sequence > open.durable_sequence)
+            || (is_preparing && membership.is_prepared_on(other))
+            || open
+                .timers
+                .prepare_wait
+                .is_some_and(|(_, start)| other.timers.last_prepared_time > start)
+    });
+    let is_round_behind = compare_followers(&|other| other.confirmed_round > open.confirmed_round);
+
+    let failure_timeout = volume.get_failure_timeout();
+    let timeout = match open.get_role() {
+        Role::Resyncing(_) if !open.backlog.is_full() => MAX_FAILURE_TIMEOUT,
+        Role::Resyncing(_) if volume.can_acknowledge() => failure_timeout,
+        _ if volume.is_awaited(session) => failure_timeout * REQUIRED_REPLICA_MULTIPLE,
+        _ => TRAILING_TIMEOUT + failure_timeout,
+    };
+    // An ejection is cheaper than the end of the session, so it comes first.
+    let stall_timeout =
+        session.health.stall_timeout.min(failure_timeout * (REQUIRED_REPLICA_MULTIPLE - 1));
+    let (overdue_time, now) = (session.get_overdue_time(), volume.context.get_time());
     let open = volume.sessions[index].get_open_mut()?;
-    let is_outvoted = leader_counts.map(|count| count >= min_count);
-    if open.lag_behind_enough.update_timers(progress, round, is_outvoted, elapsed) >= eject_timeout
-        && matches!(open.role, Role::Following)
-        && !std::mem::replace(&mut open.is_stalled, true)
-    {
+    open.timers.commit.record_tick(is_commit_behind, overdue_time, last_tick, now);
+    open.timers.confirmation.record_tick(is_round_behind, overdue_time, last_tick, now);
+    let lag = open.timers.get_lag();
+    if lag.behind_enough >= stall_timeout && open.set_stalled(true) {
+        open.timers.unreported_stall = open.timers.get_wait_start();
         volume.context.request_control();
     }
-    let is_lagging = leader_counts.map(|count| count > 0);
-    (open.lag_behind_any.update_timers(progress, round, is_lagging, elapsed) >= timeout)
-        .then_some(timeout)
+    (lag.behind_any >= timeout).then_some(timeout)
 }

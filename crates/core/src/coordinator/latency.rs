@@ -1,61 +1,226 @@
-//! Connects a volume's sessions to the `NodeMonitor` of its process, and probes slow nodes.
+//! Reports a volume's latencies to the `Health` of its process, and applies its verdicts.
 
-use std::time::Duration;
-
-use super::{request_timers::TimedRequest, volume::OwnedVolume};
-use crate::{
-    block::Extent,
-    message::{OwnerReply, OwnerRequest},
-    node_monitor::{LatencySample, NodeMonitor, RequestKind},
+use std::{
+    hash::{Hash, Hasher},
+    time::Duration,
 };
 
-/// How often an idle volume asks the monitor about a slow node.
-const SLOW_NODE_POLL_INTERVAL: Duration = Duration::from_millis(100);
+use super::{
+    replica::Role,
+    request_timers::TimedRequest,
+    session::{LatencyState, Session},
+    volume::OwnedVolume,
+};
+use crate::{
+    block::Extent,
+    health::{Health, LatencySample, NodeReport, RequestKind},
+    message::{OwnerReply, OwnerRequest},
+};
+
+/// A volume without an overdue request reports at most this often, and sets no timer for it.
+const REPORT_INTERVAL: Duration = Duration::from_millis(40);
+/// How often an idle volume asks about a node that has a verdict.
+const VERDICT_POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// A volume without requests ejects a stalled node only after this time, which most pauses end in.
+const IDLE_EJECTION_DELAY: Duration = Duration::from_millis(200);
 /// Client reads are numbered from 1, so the data of this read is discarded.
 const PROBE_READ_ID: u64 = 0;
 
-/// `last_read_block` is the block to read in a probe, if the volume has had reads.
-pub fn exchange_latencies(
-    volume: &mut OwnedVolume,
-    monitor: &mut NodeMonitor,
-    last_read_block: Option<u64>,
-) {
-    let now = volume.context.get_time();
-    for index in 0..volume.sessions.len() {
-        let Some(open) = volume.sessions[index].get_open_mut() else { continue };
-        let (samples, load) = open.timers.take_measurements();
-        let [can_time_commit, can_time_read] =
-            [RequestKind::Commit, RequestKind::Read].map(|kind| !open.timers.is_running(kind));
-        let was_read_late = open.slow_until > now;
-        let nodes = volume.sessions.iter().map(|session| &session.node);
-        let assessment =
-            monitor.assess_node(&volume.sessions[index].node, nodes, &samples, load, now);
-        let session = &mut volume.sessions[index];
-        session.eject_timeout = assessment.eject_timeout;
-        if std::mem::replace(&mut session.slowness, assessment.slowness) != assessment.slowness {
-            volume.context.request_control();
+#[derive(Clone, Default)]
+pub struct HealthReporter {
+    is_due: bool,
+    next_report_time: Duration,
+    swap_start: Duration,
+    /// Until it is reported.
+    swap_latency: Option<Duration>,
+    last_swap_latency: Duration,
+}
+
+/// The exhaustive search must not tell apart states that differ only in their statistics.
+impl Hash for HealthReporter {
+    fn hash<H: Hasher>(&self, _: &mut H) {}
+}
+
+impl HealthReporter {
+    pub fn is_due(&self) -> bool {
+        self.is_due
+    }
+
+    /// Only a serving owner reports a stall, so for any other one the report would stay due for ever.
+    pub fn record_tick(&mut self, volume: &OwnedVolume) {
+        let mut open_sessions = volume.sessions.iter().filter_map(Session::get_open);
+        self.is_due |= volume.record.is_serving()
+            && open_sessions.any(|open| open.timers.unreported_stall.is_some());
+    }
+
+    pub fn record_swap_start(&mut self, now: Duration) {
+        self.swap_start = now;
+    }
+
+    pub fn record_swap_end(&mut self, now: Duration) {
+        self.last_swap_latency = now - self.swap_start;
+        (self.swap_latency, self.is_due) = (Some(self.last_swap_latency), true);
+    }
+
+    pub fn get_last_swap_latency(&self) -> Duration {
+        self.last_swap_latency
+    }
+
+    /// `last_read_block` is the block to read in a probe, if the volume has had reads.
+    pub fn exchange_reports(
+        &mut self,
+        volume: &mut OwnedVolume,
+        health: &mut Health,
+        last_read_block: Option<u64>,
+    ) {
+        let now = volume.context.get_time();
+        (self.is_due, self.next_report_time) = (false, now + REPORT_INTERVAL);
+        if let Some(latency) = self.swap_latency.take() {
+            health.record_metadata_latency(latency, now);
         }
-        let can_read = session.get_writable_follower().is_some() && volume.owns_head();
-        if assessment.needs_probe && can_time_commit && volume.owns_head() {
-            probe_commits(volume, index);
+        if volume.record.is_serving() {
+            let is_wait_shared = is_wait_shared(volume);
+            for index in 0..volume.sessions.len() {
+                report_replica(volume, index, health, is_wait_shared, last_read_block);
+            }
         }
-        if let Some(block) = last_read_block
-            && (assessment.needs_probe || was_read_late)
-            && can_time_read
-            && can_read
+    }
+
+    /// Times a reply of the session at `index`, and ends that replica's stall if it has caught up.
+    pub fn record_reply(
+        &mut self,
+        volume: &mut OwnedVolume,
+        index: usize,
+        reply: Option<TimedRequest>,
+    ) {
+        let sample = reply.and_then(|reply| time_reply(volume, index, reply));
+        let (session, now) = (&mut volume.sessions[index], volume.context.get_time());
+        let timely_sample = sample.filter(|it| it.get_lag() < session.health.base_timeout / 2);
+        let stall_start = session.health.stall_start;
+        let Some(open) = session.get_open_mut() else { return };
+        match timely_sample {
+            Some(LatencySample { kind: RequestKind::Read, .. }) => {
+                open.timers.demotion_end = Duration::ZERO
+            }
+            Some(LatencySample { kind: RequestKind::Commit, start_time, .. }) => {
+                open.timers.last_timely_commit_time = start_time;
+            }
+            _ => {}
+        }
+        // A request's last reply is the one that can lag, and completes its samples.
+        let is_complete =
+            |it: LatencySample| it.kind == RequestKind::Read || !it.get_lag().is_zero();
+        self.is_due |= sample.is_some_and(|sample| {
+            (now >= self.next_report_time && is_complete(sample))
+                || open.is_stalled()
+                || stall_start.is_some()
+        });
+        if !open.is_stalled() {
+            return;
+        }
+        // Guests that saturate the other replicas would outrun this one for ever. So it also rejoins,
+        // and they wait for it, if it makes progress while half of its backlog is used.
+        let is_catching_up = matches!(reply, Some(TimedRequest::Write { .. }))
+            && (timely_sample.is_some() || open.backlog.is_half_full());
+        if is_catching_up {
+            open.timers.last_timely_commit_time = now;
+        }
+        if is_catching_up
+            || (!open.has_unanswered_requests() && find_node_stall(volume, index).is_none())
         {
-            probe_read(volume, index, block);
+            set_stalled(volume, index, false);
         }
     }
 }
 
+/// Returns whether no follower makes progress, so that the cause is in none of them.
+fn is_wait_shared(volume: &OwnedVolume) -> bool {
+    let is_waiting = |session: &Session| {
+        let wait_start = session.get_open().and_then(|open| open.timers.get_wait_start());
+        wait_start.is_some_and(|start| {
+            volume.context.get_time() >= start + session.health.base_timeout / 2
+        })
+    };
+    let followers = || volume.sessions.iter().filter(|it| it.get_writable_follower().is_some());
+    followers().count() > volume.get_min_member_count() && followers().all(is_waiting)
+}
+
+fn report_replica(
+    volume: &mut OwnedVolume,
+    index: usize,
+    health: &mut Health,
+    is_wait_shared: bool,
+    last_read_block: Option<u64>,
+) {
+    let (now, owns_head) = (volume.context.get_time(), volume.owns_head());
+    let had_node_stall = find_node_stall(volume, index).is_some();
+    let session = &mut volume.sessions[index];
+    let can_read = owns_head && session.get_writable_follower().is_some();
+    let is_resyncing = matches!(session.get_role(), Some(Role::Resyncing(_)));
+    let Some((node, open)) = session.get_node_and_open_mut() else { return };
+    let is_idle = !open.has_unanswered_requests();
+    let timers = &mut open.timers;
+    let report = NodeReport {
+        load: std::mem::take(&mut timers.load),
+        lag: timers.get_lag().behind_enough,
+        stall_start: timers.unreported_stall.take(),
+        is_wait_shared,
+        is_resyncing,
+        can_probe: owns_head && !timers.is_running(RequestKind::Commit),
+        samples: &timers.samples,
+    };
+    let assessment = health.assess_node(node, &report, now);
+    timers.samples.clear();
+    let needs_read = (assessment.needs_probe || timers.demotion_end > now)
+        && !timers.is_running(RequestKind::Read);
+    let previous = std::mem::replace(&mut session.health, assessment);
+    if (previous.slowness, previous.stall_start) != (assessment.slowness, assessment.stall_start) {
+        volume.context.request_control();
+    }
+    if had_node_stall && is_idle && find_node_stall(volume, index).is_none() {
+        set_stalled(volume, index, false);
+    }
+    if assessment.needs_probe {
+        probe_commits(volume, index);
+    }
+    if let Some(block) = last_read_block.filter(|_| needs_read && can_read) {
+        probe_read(volume, index, block);
+    }
+}
+
+/// Returns the start of the node's stall, unless this replica has shown that the node works since.
+fn find_node_stall(volume: &OwnedVolume, index: usize) -> Option<Duration> {
+    let session = &volume.sessions[index];
+    let start = session.health.stall_start?;
+    let last_timely_commit_time = session.get_writable_follower()?.timers.last_timely_commit_time;
+    (last_timely_commit_time <= start && volume.owns_head()).then_some(start)
+}
+
+/// Marks the replicas on stalled nodes, without waiting for their own timeouts.
+pub fn apply_node_stalls(volume: &mut OwnedVolume) {
+    for index in 0..volume.sessions.len() {
+        let Some(start) = find_node_stall(volume, index) else { continue };
+        let is_awaited =
+            volume.sessions[index].get_open().is_some_and(|it| it.has_unanswered_requests());
+        if is_awaited || volume.context.poll_deadline(start + IDLE_EJECTION_DELAY) {
+            set_stalled(volume, index, true);
+        }
+    }
+}
+
+fn set_stalled(volume: &mut OwnedVolume, index: usize, is_stalled: bool) {
+    if volume.sessions[index].get_open_mut().is_some_and(|open| open.set_stalled(is_stalled)) {
+        volume.context.request_control();
+    }
+}
+
 pub fn schedule_probes(volume: &mut OwnedVolume) {
-    if volume
-        .sessions
-        .iter()
-        .any(|session| session.slowness.is_some() && session.get_open().is_some())
-    {
-        volume.context.schedule_control(volume.context.get_time() + SLOW_NODE_POLL_INTERVAL);
+    let has_verdict = |session: &Session| {
+        session.get_open().is_some()
+            && (session.health.slowness.is_some() || session.health.stall_start.is_some())
+    };
+    if volume.sessions.iter().any(has_verdict) {
+        volume.context.schedule_control(volume.context.get_time() + VERDICT_POLL_INTERVAL);
     }
 }
 
@@ -91,37 +256,30 @@ pub fn identify_reply(reply: &OwnerReply) -> Option<TimedRequest> {
     }
 }
 
-/// Times a reply of the session at `index`, and ends that session's stall if it has caught up.
-pub fn note_reply(volume: &mut OwnedVolume, index: usize, reply: Option<TimedRequest>) {
-    let sample = reply.and_then(|reply| time_reply(volume, index, reply));
-    let session = &mut volume.sessions[index];
-    let is_punctual = sample.is_some_and(|sample| sample.get_lag() < session.eject_timeout);
-    let Some(open) = session.get_open_mut() else { return };
-    if is_punctual && matches!(reply, Some(TimedRequest::Read { .. })) {
-        open.slow_until = Duration::ZERO;
-    }
-    // Guests that saturate the other replicas would outrun this one for ever. So it also rejoins,
-    // and they wait for it, if it makes progress while half of its backlog is used.
-    let is_catching_up = matches!(reply, Some(TimedRequest::Write { .. }))
-        && (is_punctual || open.backlog.is_half_full());
-    if open.is_stalled && (is_catching_up || !open.has_unanswered_requests()) {
-        open.is_stalled = false;
-        volume.context.request_control();
-    }
-}
-
 fn time_reply(
     volume: &mut OwnedVolume,
     index: usize,
     reply: TimedRequest,
 ) -> Option<LatencySample> {
-    let now = volume.context.get_time();
-    let others = volume.sessions.iter_mut().enumerate().filter(|&(other, _)| other != index);
-    let read_latencies = others.filter_map(|(_, other)| {
-        let timers = &mut other.get_open_mut()?.timers;
-        timers.note_peer_reply(reply, now);
-        timers.get_mean_read_latency()
-    });
-    let peer_read_latency = read_latencies.min();
-    volume.sessions[index].get_open_mut()?.timers.note_reply(reply, peer_read_latency, now)
+    let is_peer = |session: &Session| {
+        session.get_latency_state() == LatencyState::Normal
+            && session.get_writable_follower().is_some()
+    };
+    let (now, is_peer_reply) = (volume.context.get_time(), is_peer(&volume.sessions[index]));
+    let (mut peer_count, mut peer_read_latency) = (0, None);
+    for (_, other) in volume.sessions.iter_mut().enumerate().filter(|&(other, _)| other != index) {
+        peer_count += usize::from(is_peer(other));
+        let Some(open) = other.get_open_mut() else { continue };
+        if is_peer_reply {
+            open.timers.note_peer_reply(index, reply, now);
+        }
+        peer_read_latency =
+            open.timers.get_mean_read_latency().into_iter().chain(peer_read_latency).min();
+    }
+    volume.sessions[index].get_open_mut()?.timers.note_reply(
+        reply,
+        peer_count,
+        peer_read_latency,
+        now,
+    )
 }

@@ -1,18 +1,25 @@
-//! Generation changes: prepare on every new member, commit in the record, then activate.
+//! Generation changes: prepare on every follower, commit in the record, then activate.
 //!
-//! No write is sequenced from the proposal until its outcome is known.
+//! The entry travels in the stream of writes. An owner that committed the head keeps sequencing
+//! writes behind it, and acknowledges those that the quorums of both generations have stored.
 
 use std::{sync::Arc, time::Duration};
 
 use super::{
+    abandonment::Abandonments,
     interface::{Event, SessionFailure},
+    planner::{self, Plan},
+    quorum,
+    replica::{Replica, Role},
     resync::{finish_resync, request_save},
-    selection::{list_candidates, select_members},
-    session::{OpenSession, Role, Session},
+    roles,
+    selection::{list_candidate_indexes, list_candidates, list_selected_indexes},
+    session::{LatencyState, Session},
     volume::OwnedVolume,
 };
 use crate::{
     classification::{Verdict, classify_replica, extract_ancestry, settle_prepared},
+    counter::Sequence,
     id::Name,
     lineage::{ChangeReason, Generation, Lineage, Member},
     message::{OwnerRequest, SessionId},
@@ -22,15 +29,15 @@ use crate::{
 /// A majority acknowledges writes without its third member. But that member is needed for a proof
 /// after a restart, until a generation omits it.
 const ABSENT_VOTER_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long a working head waits for a replica to store the end of its resync, before adding it anyway.
+const FINISH_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Hash)]
 struct Change {
     entry: Arc<Generation>,
-    /// The sessions that were sent the entry.
+    /// The sessions that were sent the entry, as members or not.
     sessions: Vec<SessionId>,
     start_time: Duration,
-    /// The swaps that have started since the state became `Committing`, including that one.
-    swap_count: u64,
 }
 
 #[derive(Clone, Default, Hash)]
@@ -62,6 +69,9 @@ pub struct Membership {
     ancestry: Option<Lineage>,
     /// When to remove the absent member of a head with a majority quorum.
     shrink_time: Option<Duration>,
+    /// The sessions with an unanswered `FinishResync`, and its deadline.
+    finishing_sessions: Vec<(SessionId, Duration)>,
+    pub abandonments: Abandonments,
 }
 
 impl Membership {
@@ -88,11 +98,19 @@ impl Membership {
         }
     }
 
-    pub fn is_proposed_to(&self, session: &Session) -> bool {
-        self.get_change().is_some_and(|change| change.sessions.contains(&session.id))
+    pub fn get_proposed_entry(&self) -> Option<&Arc<Generation>> {
+        self.get_change().map(|change| &change.entry)
     }
 
-    pub fn is_prepared_on(&self, open: &OpenSession) -> bool {
+    /// Returns whether the session is that of a member of the proposed entry, and was sent it.
+    pub fn is_proposed_to(&self, session: &Session) -> bool {
+        self.get_change().is_some_and(|change| {
+            change.sessions.contains(&session.id)
+                && change.entry.find_member(&session.node).is_some()
+        })
+    }
+
+    pub fn is_prepared_on(&self, open: &Replica) -> bool {
         self.get_proposal().is_some_and(|entry| open.prepared_id == Some(entry.id))
     }
 
@@ -108,22 +126,15 @@ impl Membership {
     /// Notes a compare-and-swap that writes `head`.
     pub fn note_swap(&mut self, head: Option<&Generation>) {
         self.state = match std::mem::take(&mut self.state) {
-            State::Preparing(change) if head == Some(&*change.entry) => {
-                State::Committing(Change { swap_count: 1, ..change })
-            }
-            State::Committing(change) => {
-                State::Committing(Change { swap_count: change.swap_count + 1, ..change })
-            }
+            State::Preparing(change) if head == Some(&*change.entry) => State::Committing(change),
             state => state,
         };
     }
 
-    /// Notes that the last swap has no effect. The present head then keeps working, unless an
-    /// earlier swap may still commit the entry.
-    pub fn note_refusal(&mut self) {
-        if !matches!(&self.state, State::Committing(change) if change.swap_count > 1) {
-            self.state = State::Stable;
-        }
+    /// Notes that no swap has committed the entry, and none will. The present head keeps working.
+    pub fn note_refusal(&mut self, volume: &mut OwnedVolume) {
+        self.note_head_kept();
+        self.abandon_change(volume);
     }
 
     /// Notes a later version of the record with the old head, which no earlier swap can replace.
@@ -134,9 +145,38 @@ impl Membership {
         };
     }
 
-    pub fn abandon_change(&mut self) {
+    pub fn abandon_change(&mut self, volume: &mut OwnedVolume) {
         assert!(self.get_unsettled_entry().is_none(), "the abandoned entry may be the head");
-        self.state = State::Stable;
+        let State::Preparing(change) = std::mem::take(&mut self.state) else { return };
+        // No write follows a new owner's entry. A torn generation 1 is all that a rebuild can find.
+        if !volume.owns_head() {
+            return;
+        }
+        for index in 0..volume.sessions.len() {
+            let session = &volume.sessions[index];
+            if change.sessions.contains(&session.id) && session.get_follower().is_some() {
+                self.abandonments.send_request(volume, index, change.entry.start_sequence);
+            }
+        }
+    }
+
+    /// Lets the members whose sessions were interrupted store writes again during an unsettled commit.
+    pub fn resume_members(&mut self, volume: &mut OwnedVolume) {
+        if self.get_unsettled_entry().is_none() || !volume.owns_head() {
+            return;
+        }
+        self.classify_sessions(volume);
+        if let State::Committing(change) = &mut self.state
+            && volume.record.is_serving()
+        {
+            change.sessions.retain(|&id| volume.find_session(id).is_some());
+            let resumed = roles::resume_members(volume, &mut self.abandonments, &change.entry);
+            change.sessions.extend(resumed);
+        }
+    }
+
+    pub fn note_finished_resync(&mut self, session: SessionId) {
+        self.finishing_sessions.retain(|&(id, _)| id != session);
     }
 
     /// Classifies each replica that has not been changed since it answered.
@@ -153,7 +193,7 @@ impl Membership {
         for session in &mut volume.sessions {
             let node = session.node.clone();
             let Some(open) = session.get_open_mut() else { continue };
-            if matches!(open.role, Role::Following | Role::Resyncing(_)) {
+            if !open.is_idle() {
                 continue;
             }
             let is_activated = settle_prepared(record, self.ancestry.as_ref(), &mut open.summary);
@@ -182,79 +222,72 @@ impl Membership {
     }
 
     /// Starts a change if the replicas that can be members are not the head's members.
-    pub fn propose_members(&mut self, volume: &mut OwnedVolume) {
-        let indexes = select_members(volume);
-        let mut members: Vec<Member> = (indexes.iter())
-            .filter_map(|&index| Some(volume.sessions[index].get_open()?.member.clone()))
-            .collect();
-        members.sort();
-        let head = volume.record.get_stored().head.as_ref();
-        let quorum = volume.record.get_stored().select_quorum(members.len());
-        let is_head_current = match head.filter(|_| volume.owns_head()) {
-            Some(head) if head.has_majority_quorum() => self.poll_majority_head(volume),
-            head => head.is_some_and(|head| head.members == members && head.quorum == quorum),
-        };
-        if is_head_current {
+    pub fn propose_members(&mut self, volume: &mut OwnedVolume, last_swap_latency: Duration) {
+        let Some(planner::Change { indexes, reason }) = self.poll_plan(volume) else {
             return self.finish_resyncs(volume);
-        }
-        // A commit that the metadata store does not answer blocks writes until it does. Without
-        // one, an absent member can still return, and a working head keeps working.
+        };
+        // While a commit is unsettled, writes need both quorums, and no resync can start. A removal
+        // adds no requirement, but a short stall has ended before a slow store answers.
+        let is_store_slow = last_swap_latency > volume.get_failure_timeout();
+        let needs_probe =
+            volume.can_acknowledge() && (is_store_slow || !is_removal(volume, &indexes));
         if volume.record.is_failing()
             || !volume.record.poll_refusal_end(&mut volume.context)
-            || (volume.can_acknowledge() && !volume.record.probe_store(volume.context.get_time()))
+            || (needs_probe && !volume.record.probe_store(volume.context.get_time()))
         {
             return;
         }
         self.finish_resyncs(volume);
-        if members.len() < volume.record.get_stored().min_write_replicas {
+        if indexes.len() < volume.record.get_stored().min_write_replicas
+            || self.await_finished_resyncs(volume, &indexes)
+        {
             return;
         }
         let head = volume.record.get_stored().head.clone();
-        let is_new =
-            |member: &Member| head.iter().all(|head| head.find_member(&member.node).is_none());
-        let reason = match &head {
-            None => ChangeReason::Created,
-            Some(_) if members.iter().any(is_new) => ChangeReason::MemberAdded,
-            Some(head) if members.len() < head.members.len() => ChangeReason::MemberRemoved,
-            Some(head) if members != head.members => ChangeReason::MemberRestarted,
-            Some(_) => ChangeReason::OwnerChanged,
-        };
         let start_sequence = volume.window.get_issued_sequence();
         self.start_change(volume, head.as_ref(), start_sequence, &indexes, reason);
     }
 
-    /// Returns whether a head with a majority quorum stays, since every change makes writes wait.
-    fn poll_majority_head(&mut self, volume: &mut OwnedVolume) -> bool {
-        let record = volume.record.get_stored();
-        let head = record.head.as_ref().expect("this owner committed the head");
-        let candidates = list_candidates(volume);
-        let is_voter = |&index: &usize| {
-            volume.sessions[index]
-                .get_follower()
-                .is_some_and(|open| head.members.contains(&open.member) && !open.was_resynced)
-        };
-        if record.select_quorum(head.members.len()) != head.quorum
-            || !candidates.iter().all(is_voter)
-        {
-            return false;
+    /// Returns the planned change, once it is due.
+    fn poll_plan(&mut self, volume: &mut OwnedVolume) -> Option<planner::Change> {
+        match planner::plan_change(volume.record.get_stored(), &list_candidates(volume)) {
+            Plan::Keep => {
+                self.shrink_time = None;
+                None
+            }
+            Plan::Shrink(change) => {
+                let now = volume.context.get_time();
+                let time = *self.shrink_time.get_or_insert(now + ABSENT_VOTER_TIMEOUT);
+                volume.context.poll_deadline(time).then_some(change)
+            }
+            Plan::Change(change) => Some(change),
         }
-        if candidates.len() == head.members.len() {
-            self.shrink_time = None;
-            return true;
-        }
-        let time =
-            *self.shrink_time.get_or_insert(volume.context.get_time() + ABSENT_VOTER_TIMEOUT);
-        !volume.context.poll_deadline(time)
     }
 
-    fn finish_resyncs(&self, volume: &mut OwnedVolume) {
+    fn finish_resyncs(&mut self, volume: &mut OwnedVolume) {
         let ancestry = self.ancestry.as_ref().expect("a proof requires the ancestry");
-        for index in list_candidates(volume) {
-            let open =
-                volume.sessions[index].get_open_mut().expect("a candidate's session is open");
-            open.was_resynced |= matches!(open.role, Role::Resyncing(_));
-            finish_resync(volume, index, ancestry);
+        self.finishing_sessions.retain(|&(id, _)| volume.find_session(id).is_some());
+        for index in list_candidate_indexes(volume) {
+            if volume.sessions[index].get_follower().is_none() {
+                finish_resync(volume, index, ancestry);
+                let deadline = volume.context.get_time() + FINISH_TIMEOUT;
+                self.finishing_sessions.push((volume.sessions[index].id, deadline));
+            }
         }
+    }
+
+    /// Returns whether a working head keeps a change with the sessions at `indexes` waiting. Writes
+    /// behind the entry would otherwise wait for a new member's backlog and for its `FinishResync`.
+    fn await_finished_resyncs(&self, volume: &mut OwnedVolume, indexes: &[usize]) -> bool {
+        let is_delaying_writes = |session: &Session| {
+            volume.is_head_member(session) && session.get_latency_state() != LatencyState::Normal
+        };
+        let is_selected = |id| volume.find_session(id).is_some_and(|it| indexes.contains(&it));
+        let deadlines = self.finishing_sessions.iter().filter(|it| is_selected(it.0));
+        let Some(deadline) = deadlines.map(|it| it.1).max() else { return false };
+        volume.can_acknowledge()
+            && !volume.sessions.iter().any(is_delaying_writes)
+            && !volume.context.poll_deadline(deadline)
     }
 
     /// Starts the forced generation, whose parent is the last one of the replica on `node`.
@@ -277,65 +310,70 @@ impl Membership {
         Ok(())
     }
 
-    /// Each session has been sent every write up to `start_sequence`, which precede the entry.
+    /// Sends the entry to the sessions at `indexes`, which are its members, and to all other followers.
     fn start_change(
         &mut self,
         volume: &mut OwnedVolume,
         parent: Option<&Generation>,
-        start_sequence: u64,
+        start_sequence: Sequence,
         indexes: &[usize],
         reason: ChangeReason,
     ) {
         assert!(!self.is_changing(), "a change for reason={reason:?} overlaps another");
         let nonce = volume.context.owner.id.0 ^ volume.context.allocate_attempt_number();
-        let sessions = || indexes.iter().map(|&index| &volume.sessions[index]);
-        let members = sessions().filter_map(Session::get_open).map(|open| open.member.clone());
+        let sessions = indexes.iter().map(|&index| &volume.sessions[index]);
+        let members = sessions.filter_map(Session::get_open).map(|open| open.member.clone());
         let epoch = volume.record.get_stored().epoch;
         let entry =
             Generation::new(parent, start_sequence, epoch, members.collect(), reason, nonce)
                 .with_quorum(volume.record.get_stored().select_quorum(indexes.len()));
-        for session in sessions() {
-            volume.context.send_request(session, OwnerRequest::Prepare(Box::new(entry.clone())));
+        let mut sessions = Vec::new();
+        for (index, session) in volume.sessions.iter().enumerate() {
+            if indexes.contains(&index) || session.get_writable_follower().is_some() {
+                volume
+                    .context
+                    .send_request(session, OwnerRequest::Prepare(Box::new(entry.clone())));
+                sessions.push(session.id);
+            }
         }
-        let sessions = sessions().map(|session| session.id).collect();
         let start_time = volume.context.get_time();
-        self.state = State::Preparing(Change {
-            entry: Arc::new(entry),
-            sessions,
-            start_time,
-            swap_count: 0,
-        });
+        self.state = State::Preparing(Change { entry: Arc::new(entry), sessions, start_time });
     }
 
-    /// Abandons an uncommitted change that has lost a session, that waits for a replica that it can do
-    /// without, or that is slow while a member of the head has returned.
-    /// All its own members may be silent, and then none of them lags.
+    /// Abandons an uncommitted change that has lost a member, that waits for a replica that it can do
+    /// without, that ejects one that has recovered, or that is slow while a member of the head has
+    /// returned. All its own members may be silent, and then none of them lags.
     pub fn abort_broken_change(&mut self, volume: &mut OwnedVolume) {
         let State::Preparing(change) = &self.state else { return };
-        let is_open = |&id: &SessionId| {
-            volume.find_session(id).is_some_and(|index| volume.sessions[index].get_open().is_some())
-        };
+        let is_open_member =
+            |session: &&Session| self.is_proposed_to(session) && session.get_open().is_some();
+        let has_lost_member =
+            volume.sessions.iter().filter(is_open_member).count() < change.entry.members.len();
         let has_returned = |session: &Session| {
             volume.is_head_member(session)
                 && session.get_open().is_some_and(|open| open.verdict == Verdict::Pending)
         };
-        let selected = select_members(volume);
-        let is_left_out = |&index: &usize| !self.is_proposed_to(&volume.sessions[index]);
+        let selected = list_selected_indexes(volume);
+        let mut left_out = (selected.iter().map(|&index| &volume.sessions[index]))
+            .filter(|session| !self.is_proposed_to(session));
         let has_alternative = !change.entry.is_forced()
-            && (selected.iter().any(is_left_out) || volume.sessions.iter().any(has_returned));
+            && (left_out.clone().next().is_some() || volume.sessions.iter().any(has_returned));
+        let is_needless = volume.can_acknowledge()
+            && change.entry.reason == ChangeReason::MemberRemoved
+            && left_out.any(|session| volume.is_head_member(session));
         let deadline = change.start_time + volume.get_failure_timeout();
         let is_blocking = |(index, session): (usize, &Session)| {
             self.is_proposed_to(session)
+                && !change.entry.is_forced()
                 && !selected.contains(&index)
-                && session
-                    .get_open()
-                    .is_some_and(|open| open.is_stalled && !self.is_prepared_on(open))
+                && session.get_latency_state() == LatencyState::Stalled
         };
-        if !change.sessions.iter().all(is_open)
+        if has_lost_member
+            || is_needless
             || volume.sessions.iter().enumerate().any(is_blocking)
             || (has_alternative && volume.context.poll_deadline(deadline))
         {
-            self.state = State::Stable;
+            self.abandon_change(volume);
         }
     }
 
@@ -348,35 +386,36 @@ impl Membership {
         };
         let Change { entry, sessions, .. } = change;
         let parent = self.ancestry.as_ref().and_then(Lineage::get_last);
-        let candidates = list_candidates(volume);
+        let candidates = list_candidate_indexes(volume);
         for index in 0..volume.sessions.len() {
             let session = &mut volume.sessions[index];
             let is_prepared = sessions.contains(&session.id);
+            let is_member = entry.find_member(&session.node).is_some();
             let Some(open) = session.get_open_mut() else { continue };
-            match open.role {
-                Role::Following if is_prepared => {
-                    open.was_resynced = false;
-                    if std::mem::take(&mut open.is_trailing) {
+            match open.get_role() {
+                Role::Following if is_prepared && is_member => {
+                    let was_trailing = open.is_trailing();
+                    open.record_join();
+                    if was_trailing {
                         volume
                             .context
                             .report_event(Event::ReplayFinished { node: session.node.clone() });
                     }
                     volume.context.send_request(session, OwnerRequest::Activate(entry.id));
                 }
-                Role::Following if candidates.contains(&index) => {
+                Role::Following if is_prepared && candidates.contains(&index) => {
                     if parent.is_some_and(|parent| parent.members.contains(&open.member)) {
-                        open.is_trailing = true;
-                        let cause = if session.slowness.is_some() {
+                        open.record_ejection();
+                        let cause = if session.health.slowness.is_some() {
                             SessionFailure::SlowNode
                         } else {
-                            SessionFailure::Lagged(session.eject_timeout)
+                            SessionFailure::Lagged(session.health.base_timeout)
                         };
                         volume
                             .context
                             .report_event(Event::Ejected { node: session.node.clone(), cause });
                     }
-                    let entry = Box::new(Generation::clone(&entry));
-                    volume.context.send_request(session, OwnerRequest::AppendGeneration(entry));
+                    volume.context.send_request(session, OwnerRequest::Activate(entry.id));
                 }
                 Role::Following => volume.restart_session(index),
                 // The promoted replica, which classification activates.
@@ -394,4 +433,11 @@ impl Membership {
         volume.window.restart_advancing();
         entry
     }
+}
+
+/// Returns whether the sessions at `indexes` store every write that the head can acknowledge.
+fn is_removal(volume: &OwnedVolume, indexes: &[usize]) -> bool {
+    let members = indexes.iter().filter_map(|&it| Some(&volume.sessions[it].get_open()?.member));
+    let head = volume.record.get_stored().head.as_ref();
+    head.is_some_and(|head| quorum::includes_quorum(head, members))
 }

@@ -4,23 +4,29 @@
 //! a batch of inputs is handled once.
 //!
 //! Invariants:
-//! - A write is sequenced only in a generation that this owner committed, and never during a
-//!   generation change. It is acknowledged once it is durable on the head's write quorum.
+//! - A write is sequenced only once this owner has committed the head. It is acknowledged once it is
+//!   durable on the head's write quorum and, during a generation change, on the proposed entry's.
 //! - A sequenced write is never withdrawn or renumbered.
 //! - No replica is read or changed, its fence aside, until some member is proven current.
 //!
 //! `Coordinator` only routes inputs and orders the steps. `RecordAccess`, `Takeover`, `Membership`
 //! and `Io` each own one state machine, and no module imports one that imports it.
 
+mod abandonment;
 mod backlog;
 mod confirmation;
 mod context;
+mod dependencies;
 mod failure_detector;
 mod interface;
 mod io;
 mod latency;
 mod membership;
+mod planner;
+mod quorum;
 mod record_access;
+mod replica;
+mod replica_view;
 mod report;
 mod request_timers;
 mod resync;
@@ -31,6 +37,7 @@ mod stall_timer;
 mod stream;
 mod takeover;
 mod volume;
+mod volume_access;
 mod window;
 
 use std::time::Duration;
@@ -40,27 +47,26 @@ pub use interface::*;
 use self::{
     context::Context,
     io::{Io, IoState},
+    latency::HealthReporter,
     membership::Membership,
     record_access::RecordUpdate,
+    replica::Role,
     report::Reporter,
-    session::{Pace, Role, Session, SessionState},
+    session::{LatencyState, Session, SessionState},
     takeover::Takeover,
     volume::OwnedVolume,
+    volume_access::VolumeAccess,
 };
 use crate::{
     continuity::Continuity,
+    health::Health,
     id::Name,
     message::{MIN_BATCH_REQUEST_ID, NodeError, OwnerReply, OwnerRequest, SessionId},
-    node_monitor::NodeMonitor,
     record::{Availability, Owner, OwnerReport, StoredRecord, SwapOutcome, VolumeRecord},
 };
 
-/// The resolution of the failure detector and of request timeouts.
+/// The resolution of all timeouts, while a request is overdue.
 const TICK_INTERVAL: Duration = Duration::from_millis(5);
-/// A pause of this process must not count against replicas whose replies it has not read.
-const MAX_TICK_DURATION: Duration = Duration::from_millis(10);
-/// A gateway admits no client during a release. With the drain, this stays below `OPEN_TIMEOUT`.
-const MAX_RELEASE_DELAY: Duration = Duration::from_secs(7);
 
 #[derive(Clone, Hash)]
 pub struct Coordinator {
@@ -68,9 +74,8 @@ pub struct Coordinator {
     takeover: Takeover,
     membership: Membership,
     io: Io,
+    health_reporter: HealthReporter,
     last_tick: Duration,
-    /// `MAX_RELEASE_DELAY` after the first call of `release`.
-    max_drain_start_time: Option<Duration>,
 }
 
 impl Coordinator {
@@ -87,8 +92,8 @@ impl Coordinator {
             takeover: Takeover::new(None),
             membership: Membership::default(),
             io: Io::default(),
+            health_reporter: HealthReporter::default(),
             last_tick: now,
-            max_drain_start_time: None,
         };
         if let Availability::MetadataOutdated { .. } = coordinator.get_record().report.availability
         {
@@ -132,19 +137,19 @@ impl Coordinator {
             && record.is_idle()
             && !self.membership.is_changing()
             && self.get_availability() != Availability::Starting
-            && !self.io.has_background_work(&self.volume)
+            && !self.io.has_background_work(self.get_record())
             && self.volume.sessions.iter().all(|session| self.is_session_settled(session))
     }
 
     /// Returns when `handle_tick` is due. Any input can make that earlier.
     pub fn get_deadline(&self) -> Duration {
-        let OwnedVolume { context, window, .. } = &self.volume;
-        let deadline = context.get_control_deadline().min(window.get_announcement_time());
-        let is_busy = self.io.has_requests()
-            || self.membership.is_changing()
-            || self.io.has_reads()
-            || self.volume.sessions.iter().any(Session::has_unconfirmed_writes);
-        if is_busy { deadline.min(self.last_tick + TICK_INTERVAL) } else { deadline }
+        let deadline = self.volume.context.get_control_deadline();
+        let tick_time = match self.find_overdue_start() {
+            _ if self.health_reporter.is_due() => self.volume.context.get_time(),
+            Some(start) if start <= self.last_tick => self.last_tick + TICK_INTERVAL,
+            start => start.unwrap_or(Duration::MAX),
+        };
+        deadline.min(tick_time)
     }
 
     /// Starts or ends a period in which new bulk writes are paced.
@@ -167,7 +172,7 @@ impl Coordinator {
 
     pub fn submit_request(&mut self, id: RequestId, request: IoRequest, now: Duration) {
         self.note_input(now);
-        self.io.submit_request(&mut self.volume, id, request);
+        self.io.submit_request(&mut VolumeAccess::new(&mut self.volume), id, request);
     }
 
     /// Forgets the requests of a closed connection. Its sequenced writes still take effect.
@@ -177,37 +182,34 @@ impl Coordinator {
         self.io.cancel_client(client);
     }
 
-    /// Answers the outstanding requests, seals the record and gives up ownership. If restored blocks
-    /// of a snapshot wait in memory for a resync, it waits up to `MAX_RELEASE_DELAY` to write them.
+    /// Answers the outstanding requests, seals the record and gives up ownership.
     pub fn release(&mut self, now: Duration) {
         self.note_input(now);
         self.volume.record.request_release();
-        self.max_drain_start_time.get_or_insert(now + MAX_RELEASE_DELAY);
         self.volume.context.request_control();
     }
 
-    /// Gives `monitor` this volume's latency samples, and adopts its assessment of the nodes. The
-    /// caller does this before each `handle_tick`, with one monitor for all its volumes.
-    pub fn exchange_latencies(&mut self, monitor: &mut NodeMonitor, now: Duration) {
+    /// Gives `health` this volume's latencies, and adopts its verdicts. The caller does this before
+    /// each `handle_tick`, and for all its volumes after each `HealthEvent`.
+    pub fn exchange_latencies(&mut self, health: &mut Health, now: Duration) {
         self.note_input(now);
-        if self.volume.record.is_serving() {
-            latency::exchange_latencies(&mut self.volume, monitor, self.io.get_last_read_block());
-        }
+        let last_read_block = self.io.get_last_read_block();
+        self.health_reporter.exchange_reports(&mut self.volume, health, last_read_block);
     }
 
     pub fn handle_tick(&mut self, now: Duration) {
         self.note_input(now);
         let now = self.volume.context.get_time();
-        let elapsed = (now - self.last_tick).min(MAX_TICK_DURATION);
-        self.last_tick = now;
-        self.io.expire_requests(&mut self.volume);
-        failure_detector::detect_lagging_sessions(&mut self.volume, &self.membership, elapsed);
-        self.io.expire_attempts(&mut self.volume);
-        self.volume.announce_acked_sequence();
+        let last_tick = std::mem::replace(&mut self.last_tick, now);
+        self.io.expire_requests(&mut VolumeAccess::new(&mut self.volume));
+        failure_detector::detect_lagging_sessions(&mut self.volume, &self.membership, last_tick);
+        self.health_reporter.record_tick(&self.volume);
+        self.io.expire_attempts(&mut VolumeAccess::new(&mut self.volume));
     }
 
     pub fn handle_swap_outcome(&mut self, outcome: SwapOutcome, now: Duration) {
         self.note_input(now);
+        self.health_reporter.record_swap_end(self.volume.context.get_time());
         let OwnedVolume { record, context, .. } = &mut self.volume;
         context.request_control();
         let update = record.handle_swap_outcome(outcome, self.membership.get_proposal(), context);
@@ -249,7 +251,7 @@ impl Coordinator {
         }
         let timed_reply = latency::identify_reply(&reply);
         match self.dispatch_reply(index, reply) {
-            Ok(()) => latency::note_reply(&mut self.volume, index, timed_reply),
+            Ok(()) => self.health_reporter.record_reply(&mut self.volume, index, timed_reply),
             Err(failure) => self.volume.fail_session(index, failure),
         }
     }
@@ -260,26 +262,40 @@ impl Coordinator {
                 self.run_control();
             }
             if !self.io.is_suspended() {
-                self.io.run_queues(&mut self.volume);
+                assert!(self.volume.record.is_serving(), "I/O requires a serving owner");
+                self.io.run_queues(&mut VolumeAccess::new(&mut self.volume));
+                self.volume.announce_acked_sequence();
                 if self.volume.record.is_draining() && self.is_drained() {
                     self.volume.context.request_control();
                 }
             }
+            failure_detector::record_progress(&mut self.volume, &self.membership);
+            latency::apply_node_stalls(&mut self.volume);
         }
         self.volume.context.pop_action()
     }
 
+    /// A generation change and the reads of a repair are rare, and count as overdue at once.
+    fn find_overdue_start(&self) -> Option<Duration> {
+        let request_time = self.io.get_oldest_request_time();
+        if self.membership.is_changing() || (self.io.has_reads() && request_time.is_none()) {
+            return Some(Duration::ZERO);
+        }
+        failure_detector::find_overdue_start(&self.volume, request_time)
+    }
+
     fn note_input(&mut self, now: Duration) {
         self.volume.context.note_input(now);
-        self.io.forget_ended_sessions(&mut self.volume);
+        self.io.forget_ended_sessions(&mut VolumeAccess::new(&mut self.volume));
     }
 
     fn get_reporter(&self) -> Reporter<'_> {
         let Self { volume, takeover, membership, io, .. } = self;
-        Reporter { volume, takeover, membership, io }
+        Reporter { volume, takeover, membership, io, is_final: volume.record.is_draining() }
     }
 
     fn dispatch_reply(&mut self, index: usize, reply: OwnerReply) -> Result<(), SessionFailure> {
+        let session_id = self.volume.sessions[index].id;
         let open = match (&mut self.volume.sessions[index].state, &reply) {
             (SessionState::Closed { .. }, _) => return Ok(()),
             (_, OwnerReply::Closed(error)) => return self.handle_refusal(index, error.clone()),
@@ -292,8 +308,16 @@ impl Coordinator {
         };
         match reply {
             OwnerReply::Durable { sequence } if sequence <= open.sent_sequence => {
-                open.durable_sequence = open.durable_sequence.max(sequence);
+                let counted = self.membership.abandonments.limit_sequence(session_id, sequence);
+                open.durable_sequence = open.durable_sequence.max(counted);
                 open.backlog.confirm_writes(sequence);
+            }
+            OwnerReply::Abandoned => {
+                open.durable_sequence = self.membership.abandonments.finish_request(session_id)?;
+            }
+            OwnerReply::ResyncFinished => {
+                self.membership.note_finished_resync(session_id);
+                self.volume.context.request_control();
             }
             OwnerReply::Confirmed { round } if round <= open.sent_round => {
                 open.confirmed_round = open.confirmed_round.max(round);
@@ -301,16 +325,23 @@ impl Coordinator {
             OwnerReply::Read { id, .. }
             | OwnerReply::Inspected { id, .. }
             | OwnerReply::Changes { id, .. }
+            | OwnerReply::BlockRewritten { id, .. }
                 if id >= MIN_BATCH_REQUEST_ID =>
             {
                 self.io.handle_batch_reply(self.volume.sessions[index].id, id, &reply);
             }
             OwnerReply::Read { id, blocks, corrupt_blocks } => {
-                self.io.handle_read_reply(&mut self.volume, index, id, blocks, corrupt_blocks)?;
+                self.io.handle_read_reply(
+                    &mut VolumeAccess::new(&mut self.volume),
+                    index,
+                    id,
+                    blocks,
+                    corrupt_blocks,
+                )?;
             }
             OwnerReply::Inspected { id, checksums, corrupt_blocks, hole_block_count } => {
                 self.io.handle_inspected(
-                    &mut self.volume,
+                    &mut VolumeAccess::new(&mut self.volume),
                     index,
                     id,
                     checksums,
@@ -322,7 +353,12 @@ impl Coordinator {
                 self.io.handle_reserved(self.volume.sessions[index].id, id, grants)?;
             }
             OwnerReply::SourceCorrupt { extents, is_lost } => {
-                self.io.handle_corrupt_source(&mut self.volume, index, extents, is_lost)?;
+                self.io.handle_corrupt_source(
+                    &mut VolumeAccess::new(&mut self.volume),
+                    index,
+                    extents,
+                    is_lost,
+                )?;
             }
             OwnerReply::Probed { .. } => {}
             OwnerReply::FenceChecked { id } => {
@@ -338,7 +374,7 @@ impl Coordinator {
                 for write in
                     self.takeover.handle_retained_writes(&mut self.volume, index, writes)?
                 {
-                    self.io.issue_write(&mut self.volume, write, None);
+                    self.io.issue_write(&mut VolumeAccess::new(&mut self.volume), write, None);
                 }
                 self.volume.context.request_control();
             }
@@ -369,13 +405,16 @@ impl Coordinator {
         match update {
             RecordUpdate::Acquired => self.takeover.note_acquisition(&self.volume),
             RecordUpdate::HeadKept => self.membership.note_head_kept(),
-            RecordUpdate::SwapRefused => self.membership.note_refusal(),
+            RecordUpdate::SwapRefused => self.membership.note_refusal(&mut self.volume),
             RecordUpdate::HeadCommitted => {
                 let entry = self.membership.activate_change(&mut self.volume);
                 if entry.is_forced() {
                     self.takeover.note_forced_commit();
                 } else {
-                    self.io.complete_writes(&mut self.volume, entry.start_sequence);
+                    self.io.complete_writes(
+                        &mut VolumeAccess::new(&mut self.volume),
+                        entry.start_sequence,
+                    );
                 }
                 self.volume.context.report_event(Event::GenerationCommitted(entry));
             }
@@ -401,7 +440,9 @@ impl Coordinator {
             latency::schedule_probes(&mut self.volume);
             self.membership.abort_broken_change(&mut self.volume);
             self.abort_change_after_gap();
-            if !self.membership.is_changing() {
+            if self.membership.is_changing() {
+                self.membership.resume_members(&mut self.volume);
+            } else {
                 self.membership.classify_sessions(&mut self.volume);
             }
         }
@@ -424,7 +465,7 @@ impl Coordinator {
             return;
         };
         if self.membership.get_unsettled_entry().is_none() && !entry.is_forced() {
-            self.membership.abandon_change();
+            self.membership.abandon_change(&mut self.volume);
         } else if record.get_continuity().is_some() {
             let floor = record.get_stored().floor;
             record.start_release(floor, OwnerReport::default(), CloseReason::MetadataRestarted);
@@ -448,10 +489,10 @@ impl Coordinator {
 
     fn update_members(&mut self) {
         let volume = &mut self.volume;
-        roles::assign_roles(volume);
+        roles::assign_roles(volume, &mut self.membership.abandonments);
         resync::drive_resyncs(volume);
         if volume.record.is_confirmed() {
-            self.membership.propose_members(volume);
+            self.membership.propose_members(volume, self.health_reporter.get_last_swap_latency());
         }
         if !self.membership.is_changing() && volume.window.poll_advance(&mut volume.context) {
             volume.send_advance();
@@ -462,8 +503,10 @@ impl Coordinator {
     fn derive_io_state(&self) -> IoState {
         if !self.volume.record.is_serving() || !self.takeover.is_adopted() {
             IoState::Suspended
-        } else if self.membership.is_changing() {
-            IoState::Changing { unsettled_entry: self.membership.get_unsettled_entry().cloned() }
+        } else if let Some(entry) = self.membership.get_proposed_entry() {
+            let is_commit_sent = self.membership.get_unsettled_entry().is_some();
+            let is_writable = self.volume.can_write_during(entry);
+            IoState::Changing { entry: entry.clone(), is_commit_sent, is_writable }
         } else if self.volume.can_acknowledge() {
             IoState::Writable
         } else {
@@ -482,6 +525,7 @@ impl Coordinator {
             && !(is_progress_report && access.defer_progress(&record, context))
         {
             self.membership.note_swap(record.head.as_ref());
+            self.health_reporter.record_swap_start(context.get_time());
             access.start_swap(record, floor, context);
         }
     }
@@ -499,32 +543,20 @@ impl Coordinator {
                 || (volume.window.is_empty() && !volume.sessions.iter().any(is_storing)))
     }
 
-    /// Returns whether a requested release waits for restored blocks that are only in memory.
-    fn poll_release_delay(&mut self) -> bool {
-        !self.volume.record.is_draining()
-            && self.io.has_unsaved_snapshot_blocks()
-            && self
-                .max_drain_start_time
-                .is_some_and(|time| !self.volume.context.poll_deadline(time))
-    }
-
     fn finish_draining(&mut self) {
-        if self.poll_release_delay() {
-            return;
-        }
         let OwnedVolume { record, context, .. } = &mut self.volume;
         let Some(deadline) = record.poll_drain_deadline(context.get_time()) else { return };
         if (context.poll_deadline(deadline) || self.is_drained())
             && self.membership.get_unsettled_entry().is_none()
         {
-            self.membership.abandon_change();
+            self.membership.abandon_change(&mut self.volume);
             self.start_release(CloseReason::Released);
         }
     }
 
     fn start_release(&mut self, reason: CloseReason) {
         self.volume.clear_bitmaps();
-        let reporter = self.get_reporter();
+        let reporter = Reporter { is_final: true, ..self.get_reporter() };
         let floor = reporter.compute_floor(self.volume.window.is_empty());
         let report = reporter.build_report();
         self.volume.record.start_release(floor, report, reason);
@@ -547,7 +579,7 @@ impl Coordinator {
             Some(Role::Idle) => {
                 !self.takeover.is_adopted() || !resync::is_resync_possible(volume, session)
             }
-            Some(Role::Following) if session.get_pace() == Pace::Slow => {
+            Some(Role::Following) if session.get_latency_state() == LatencyState::Slow => {
                 !session.has_unconfirmed_writes()
             }
             Some(Role::Following) => {

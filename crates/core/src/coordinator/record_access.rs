@@ -5,6 +5,8 @@
 //!
 //! A restore of the metadata store breaks that, since it may have erased a commit and a successor.
 //! So after a gap the record settles no commit and confirms no read, until its nodes confirm it.
+//! An owner that cannot reach the store sees no gap, so a confirmation is only as recent as the last
+//! operation that has **verified** it: a read or a swap that found the confirmed record.
 
 use std::time::Duration;
 
@@ -14,8 +16,9 @@ use super::{
 };
 use crate::{
     continuity::{Continuity, Term},
+    counter::Sequence,
     id::Name,
-    lineage::Generation,
+    lineage::{Generation, Position},
     record::{Availability, Floor, OwnerReport, StoredRecord, SwapOutcome, VolumeRecord},
 };
 
@@ -26,7 +29,8 @@ const OUTDATED_RETRY_DELAY: Duration = Duration::from_secs(1);
 const REFUSAL_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// An answer this recent shows that the metadata store is working.
 const PROBE_VALIDITY: Duration = Duration::from_millis(100);
-const PROGRESS_INTERVAL: Duration = Duration::from_millis(500);
+/// A resync's progress is published at a multiple of this, one to two intervals after it has changed.
+const PROGRESS_INTERVAL: Duration = Duration::from_secs(1);
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Clone, PartialEq, Hash)]
@@ -65,6 +69,7 @@ struct RolledBack;
 
 #[derive(Clone, Copy, Hash)]
 struct RecordRead {
+    operation_number: u64,
     /// The stored version when the read began. A linearizable answer cannot be older.
     min_version: u64,
     /// The last round of client reads that began before this read.
@@ -92,7 +97,15 @@ pub struct RecordAccess {
     acquired_term: Option<Term>,
     /// The last term in which the nodes have confirmed the record to this owner.
     confirmed_term: Option<Term>,
+    /// `NodeSurvey::find_successor_sequence` at that confirmation.
+    successor_sequence: Option<Sequence>,
     read: Option<RecordRead>,
+    /// Reads and swaps are numbered from 1, in the order of their start.
+    operation_count: u64,
+    swap_operation_number: u64,
+    verified_operation_number: u64,
+    /// Reads are repeated until `verified_operation_number` reaches this.
+    required_operation_number: u64,
     confirmed_round: u64,
     /// The previous operation got no usable answer. The next one waits until this time.
     retry_time: Option<Duration>,
@@ -118,7 +131,12 @@ impl RecordAccess {
             checked_rebuild_ms: None,
             acquired_term: None,
             confirmed_term: None,
+            successor_sequence: None,
             read: None,
+            operation_count: 0,
+            swap_operation_number: 0,
+            verified_operation_number: 0,
+            required_operation_number: 0,
             confirmed_round: 0,
             retry_time: None,
             refusal_end_time: Duration::ZERO,
@@ -178,8 +196,34 @@ impl RecordAccess {
             && !self.may_precede_rebuild()
     }
 
+    pub fn get_next_operation_number(&self) -> u64 {
+        self.operation_count + 1
+    }
+
+    /// Returns whether the operation with `operation_number`, or a later one, has verified the record.
+    pub fn is_verified_since(&self, operation_number: u64) -> bool {
+        self.is_confirmed() && self.verified_operation_number >= operation_number
+    }
+
+    /// Has the record read until `is_verified_since` holds for `operation_number`.
+    pub fn request_verification(&mut self, operation_number: u64) {
+        self.required_operation_number = self.required_operation_number.max(operation_number);
+    }
+
+    pub fn is_verification_due(&self) -> bool {
+        self.is_confirmed() && !self.is_verified_since(self.required_operation_number)
+    }
+
+    /// The operation with `operation_number` has been answered, and no gap was seen since its start.
+    fn note_verification(&mut self, operation_number: u64) {
+        if self.is_confirmed() && !self.is_failing() {
+            self.verified_operation_number = self.verified_operation_number.max(operation_number);
+        }
+    }
+
     /// Makes the next swap record that the nodes have confirmed the record.
-    pub fn note_confirmation(&mut self) {
+    pub fn note_confirmation(&mut self, successor_sequence: Option<Sequence>) {
+        self.successor_sequence = successor_sequence;
         self.confirmed_term = self.continuity.map(|continuity| continuity.terms.last);
     }
 
@@ -205,11 +249,16 @@ impl RecordAccess {
             && !self.may_precede_rebuild()
         {
             record.confirmed_term = term;
+            if !is_promotion && self.successor_sequence > record.get_min_takeover_sequence() {
+                let generation = record.get_head_id();
+                record.min_takeover_position =
+                    self.successor_sequence.map(|sequence| Position { generation, sequence });
+            }
         }
     }
 
     pub fn is_idle(&self) -> bool {
-        self.swap.is_none() && !self.is_write_needed
+        self.swap.is_none() && !self.is_write_needed && !self.is_verification_due()
     }
 
     pub fn is_failing(&self) -> bool {
@@ -284,7 +333,12 @@ impl RecordAccess {
         let record = self.swap.take().expect("a swap is outstanding");
         match outcome {
             SwapOutcome::Written { revision } => {
-                self.handle_answer(Some(StoredRecord { revision, record }), 0, proposal, context)
+                let stored = StoredRecord { revision, record };
+                let update = self.handle_answer(Some(stored), 0, proposal, context);
+                if self.continuity == self.swap_continuity {
+                    self.note_verification(self.swap_operation_number);
+                }
+                update
             }
             SwapOutcome::Conflict(stored) => {
                 self.handle_answer(stored.map(|stored| *stored), record.version, proposal, context)
@@ -309,7 +363,7 @@ impl RecordAccess {
         proposal: Option<&Generation>,
         context: &Context,
     ) -> Option<RecordUpdate> {
-        let RecordRead { min_version, round, continuity } =
+        let RecordRead { operation_number, min_version, round, continuity } =
             self.read.take().expect("a read is outstanding");
         let update = match result {
             Ok(stored) => self.handle_answer(stored, min_version, proposal, context),
@@ -322,6 +376,7 @@ impl RecordAccess {
             self.is_read_needed = true;
         } else if continuity == self.continuity {
             self.checked_rebuild_ms = self.get_rebuild_ms();
+            self.note_verification(operation_number);
             if self.is_confirmed() {
                 self.confirmed_round = round;
             }
@@ -412,14 +467,20 @@ impl RecordAccess {
                 self.schedule_floor(context);
                 Some(RecordUpdate::Acquired)
             }
+            // The epoch is unchanged, so the outdated mark, not another owner, ends the takeover.
             Phase::Acquiring
-                if self.changed_record.is_none()
-                    && theirs.epoch == ours.epoch
-                    && theirs.reserved_gateway == ours.reserved_gateway
-                    && !matches!(
+                if theirs.epoch == ours.epoch
+                    && matches!(
                         theirs.report.availability,
                         Availability::MetadataOutdated { .. }
                     ) =>
+            {
+                return end_ownership(CloseReason::MetadataOutdated);
+            }
+            Phase::Acquiring
+                if self.changed_record.is_none()
+                    && theirs.epoch == ours.epoch
+                    && theirs.reserved_gateway == ours.reserved_gateway =>
             {
                 None
             }
@@ -434,6 +495,8 @@ impl RecordAccess {
             _ if !is_owner || theirs.epoch > ours.epoch => {
                 return end_ownership(CloseReason::Fenced);
             }
+            // The nodes compare the descriptor only when an owner first opens a session.
+            _ if !theirs.volume.can_follow(&ours.volume) => return Err(RolledBack),
             _ if theirs.head == ours.head => {
                 let is_continuous = self.is_confirmed() && self.continuity == self.swap_continuity;
                 is_continuous.then_some(RecordUpdate::HeadKept)
@@ -474,7 +537,9 @@ impl RecordAccess {
         if self.read.is_none() && self.retry_time.is_none_or(|time| context.poll_deadline(time)) {
             self.is_read_needed = false;
             let (min_version, continuity) = (self.stored.record.version, self.continuity);
-            self.read = Some(RecordRead { min_version, round, continuity });
+            self.operation_count += 1;
+            let operation_number = self.operation_count;
+            self.read = Some(RecordRead { operation_number, min_version, round, continuity });
             context.push_action(Action::ReadRecord);
         }
     }
@@ -519,6 +584,7 @@ impl RecordAccess {
         let is_answer_needed = self.is_failing() || self.continuity.is_none();
         if self.is_read_needed
             || self.may_precede_rebuild()
+            || self.is_verification_due()
             || (is_answer_needed && !self.is_write_needed)
         {
             self.send_read(read_round, context);
@@ -539,7 +605,7 @@ impl RecordAccess {
             return false;
         }
         let interval_count = context.get_time().div_duration_f64(PROGRESS_INTERVAL) as u32;
-        let time = *self.progress_time.get_or_insert(PROGRESS_INTERVAL * (interval_count + 1));
+        let time = *self.progress_time.get_or_insert(PROGRESS_INTERVAL * (interval_count + 2));
         !context.poll_deadline(time)
     }
 
@@ -554,6 +620,8 @@ impl RecordAccess {
             record.floor = floor;
             self.schedule_floor(context);
         }
+        self.operation_count += 1;
+        self.swap_operation_number = self.operation_count;
         record.version += 1;
         self.swap = Some(record.clone());
         let (expected_revision, record) = (self.stored.revision, Box::new(record));

@@ -3,7 +3,8 @@
 use super::{
     io::Io,
     membership::Membership,
-    session::{Dependencies, OpenSession, Role, Session, SessionState},
+    replica::{Replica, Role},
+    session::{Session, SessionState},
     takeover::Takeover,
     volume::OwnedVolume,
 };
@@ -19,18 +20,14 @@ use crate::{
 /// A takeover that cannot succeed without a silent node waits this many more `takeover_timeout`s.
 const REQUIRED_ANSWER_TIMEOUT_COUNT: u32 = 9;
 
-const ONLY_COPY_REASON: &str = "it has the only copy of a snapshot's blocks, so its resync waits \
-    until another replica makes the volume writable, or the snapshot is deleted";
-const ONLY_DIRECTORY_REASON: &str = "it has the only intact copy of damaged snapshots, because the \
-    other replicas have lost the snapshot directory; its resync waits until those snapshots are \
-    deleted, or writes need this replica";
-
 /// Derives what the record should hold from the state of the coordinator's parts.
 pub struct Reporter<'a> {
     pub volume: &'a OwnedVolume,
     pub takeover: &'a Takeover,
     pub membership: &'a Membership,
     pub io: &'a Io,
+    /// The owner is about to release the volume, so it will not see another write confirmed.
+    pub is_final: bool,
 }
 
 impl Reporter<'_> {
@@ -52,7 +49,9 @@ impl Reporter<'_> {
                 if let Some(scrub) = &mut record.surplus_scrub {
                     scrub.nodes.retain(|node| entry.find_member(node).is_none());
                 }
+                record.lost_blocks.is_check_pending |= !record.lost_blocks.extents.is_empty();
                 record.head = Some(entry.clone());
+                record.min_takeover_position = None;
             } else if self.membership.is_changing() {
                 // Keep the record free for the commit, which writes are waiting for.
                 return record;
@@ -60,25 +59,36 @@ impl Reporter<'_> {
             if access.is_floor_due(context.get_time()) {
                 record.floor = self.compute_floor(false);
             }
-            if entry.is_some() || self.get_availability() != Availability::Starting {
+            // A quarantine waits for the verification, and is not reported before it is sent.
+            let is_undecided =
+                self.get_availability() == Availability::Starting || access.is_verification_due();
+            if entry.is_some() || !is_undecided {
                 record.report = self.build_report();
             }
         }
-        if let Some(result) = self.io.get_scrub_result() {
+        record.required_scrub_request =
+            record.required_scrub_request.max(self.volume.required_scrub_request);
+        if let Some(mut result) = self.io.get_scrub_result() {
+            // A scrub that read some block on no replica has not found all lost blocks.
+            if result.replica_count == 0 {
+                result.epoch = record.last_scrub.epoch;
+                if record.has_unknown_lost_blocks() {
+                    record.required_scrub_request =
+                        record.required_scrub_request.max(result.request + 1);
+                }
+            }
             record.last_scrub = result;
         }
         record.snapshots.withdraw_blocked_creations(&self.get_availability());
         self.io.publish_snapshots(&mut record.snapshots);
-        record.required_scrub_request =
-            record.required_scrub_request.max(self.volume.required_scrub_request);
-        if let Some(lost_blocks) = self.io.summarize_lost_blocks() {
+        if let Some(lost_blocks) = self.io.summarize_lost_blocks(record.get_head_id()) {
             record.lost_blocks = lost_blocks;
         }
         record.are_members_compared |= self.io.has_compared_members();
         for file in self.volume.unreported_files.get_files() {
             record.discarded_writes.add_file(file.clone());
         }
-        if self.takeover.is_adopted() {
+        if self.takeover.is_adopted() && !access.is_verification_due() {
             self.record_quarantines(&mut record);
         }
         record
@@ -159,12 +169,15 @@ impl Reporter<'_> {
                 _ => None,
             };
             let incarnation = open.map(|open| open.member.incarnation);
-            let idle = open.filter(|open| matches!(open.role, Role::Idle));
+            let idle = open.filter(|open| open.is_idle());
             let last_generation_number =
                 idle.and_then(|open| Some(open.summary.lineage.get_last()?.number));
             let node = session.node.clone();
             ReplicaReport {
-                slowness: session.slowness,
+                slowness: session.health.slowness,
+                may_have_diverged: idle.is_some_and(|open| {
+                    matches!(open.verdict, Verdict::Pending | Verdict::Diverged(_))
+                }),
                 node,
                 state,
                 incarnation,
@@ -198,7 +211,7 @@ impl Reporter<'_> {
     fn describe_replica(
         &self,
         session: &Session,
-        open: &OpenSession,
+        open: &Replica,
     ) -> (ReplicaState, Option<String>) {
         let head = self.membership.get_committable_entry(self.volume).or(self
             .volume
@@ -210,8 +223,15 @@ impl Reporter<'_> {
         let (record, verdict) = (self.volume.record.get_stored(), open.verdict);
         // Only the answer to a proposal shows that the end of a resync is durable.
         let has_stored_position =
-            !open.was_resynced || self.membership.get_committable_entry(self.volume).is_some();
-        let (state, reason) = match (&open.role, verdict) {
+            !open.was_resynced() || self.membership.get_committable_entry(self.volume).is_some();
+        // The controller retries no takeover for a quarantined replica, and `volume resolve` needs
+        // its entry in `quarantined`.
+        let is_quarantine_pending = self.volume.record.is_verification_due()
+            && record.quarantined.iter().all(|branch| branch.node != session.node);
+        let (state, reason) = match (open.get_role(), verdict) {
+            (Role::Idle, Verdict::Diverged(_)) if is_quarantine_pending => {
+                (ReplicaState::Behind, format!("{verdict}; its quarantine waits for etcd"))
+            }
             (Role::Idle, Verdict::Diverged(_)) => (ReplicaState::Quarantined, verdict.to_string()),
             _ if open.is_full => (ReplicaState::Offline, NodeError::DiskFull.to_string()),
             (Role::Following, _)
@@ -219,11 +239,14 @@ impl Reporter<'_> {
             {
                 return (ReplicaState::InSync, None);
             }
-            (Role::Following, _) if session.slowness.is_some() => {
+            (Role::Following, _) if session.health.slowness.is_some() => {
                 (ReplicaState::Behind, "its node is slow, so writes do not wait for it".into())
             }
-            (Role::Following, _) if open.is_stalled => {
+            (Role::Following, _) if open.is_stalled() => {
                 (ReplicaState::Behind, "it has stalled, so writes do not wait for it".into())
+            }
+            (Role::Following, _) if is_member && self.is_left_behind(session) => {
+                (ReplicaState::Behind, "it has not confirmed the last writes".into())
             }
             (Role::Following, _) => (
                 ReplicaState::Behind,
@@ -238,13 +261,10 @@ impl Reporter<'_> {
             {
                 (ReplicaState::Unproven, self.explain_missing_proof(&open.summary))
             }
-            (Role::Idle, _) if open.dependencies == Dependencies::OnlyCopy => {
-                (ReplicaState::Behind, ONLY_COPY_REASON.into())
+            (Role::Idle, _) => {
+                let reason = open.dependencies.explain_delay(record);
+                (ReplicaState::Behind, reason.unwrap_or_else(|| verdict.to_string()))
             }
-            (Role::Idle, _) if open.dependencies == Dependencies::OnlyDirectory => {
-                (ReplicaState::Behind, ONLY_DIRECTORY_REASON.into())
-            }
-            (Role::Idle, _) => (ReplicaState::Behind, verdict.to_string()),
         };
         (state, Some(reason))
     }
@@ -253,8 +273,7 @@ impl Reporter<'_> {
     fn is_left_behind(&self, session: &Session) -> bool {
         let volume = self.volume;
         volume.record.get_stored().has_majority_head()
-            && (!volume.is_awaited(session)
-                || (volume.record.is_draining() && session.has_unconfirmed_writes()))
+            && (!volume.is_awaited(session) || (self.is_final && session.has_unconfirmed_writes()))
     }
 
     fn explain_missing_proof(&self, summary: &ReplicaSummary) -> String {
@@ -284,7 +303,7 @@ impl Reporter<'_> {
             let is_other = |branch: &Branch| branch.node != session.node;
             match open.verdict {
                 Verdict::Pending => {}
-                Verdict::Diverged(_) if matches!(open.role, Role::Idle) => {
+                Verdict::Diverged(_) if open.is_idle() => {
                     let branch = Branch::from_summary(session.node.clone(), &open.summary);
                     if !record.quarantined.contains(&branch) {
                         record.quarantined.retain(is_other);

@@ -1,11 +1,16 @@
-//! Latency samples of one session. As in TCP, one request of each kind is timed at a time.
+//! The timers of one session. As in TCP, one request of each kind is sampled at a time.
 
 use std::{
     hash::{Hash, Hasher},
     time::Duration,
 };
 
-use crate::node_monitor::{LatencySample, RequestKind};
+use super::stall_timer::{Lag, StallTimer};
+use crate::{
+    counter::Sequence,
+    health::{LatencySample, RequestKind},
+    lineage::GenerationId,
+};
 
 /// A node is presumed to serve a request in this time, plus 10 ns for each byte.
 const NOMINAL_REQUEST_TIME: Duration = Duration::from_micros(50);
@@ -17,7 +22,7 @@ const MAX_SAMPLE_COUNT: usize = 64;
 /// Identifies a request, or the reply to it.
 #[derive(Clone, Copy, PartialEq)]
 pub enum TimedRequest {
-    Write { sequence: u64 },
+    Write { sequence: Sequence },
     Probe { id: u64 },
     Confirmation { round: u64 },
     Read { id: u64 },
@@ -45,23 +50,59 @@ impl TimedRequest {
 struct Timer {
     request: TimedRequest,
     start_time: Duration,
-    peer_latency: Option<Duration>,
+    /// The start, or the last sample of the wait so far.
+    sample_time: Duration,
+    /// The session index and the latency of the first two peers that answered.
+    peer_replies: [Option<(usize, Duration)>; 2],
 }
 
 #[derive(Clone, Default)]
 pub struct RequestTimers {
+    /// The progress is the durable sequence, and the last prepared generation.
+    pub commit: StallTimer<(Sequence, Option<GenerationId>)>,
+    /// The last prepared generation when an unanswered `Prepare` was sent, and that time. It outlasts
+    /// an abandoned change, or a series of those would hide a hung disk.
+    pub prepare_wait: Option<(Option<GenerationId>, Duration)>,
+    pub last_prepared_time: Duration,
+    /// Separate from `commit`, because a node with a hung disk still confirms reads.
+    pub confirmation: StallTimer<u64>,
+    /// This, `load` and `unreported_stall` are for the next `NodeReport`.
+    pub samples: Vec<LatencySample>,
+    pub load: Duration,
+    pub unreported_stall: Option<Duration>,
+    /// No stall of the node that began before this time applies to this replica.
+    pub last_timely_commit_time: Duration,
+    /// Reads avoid the replica until this time.
+    pub demotion_end: Duration,
     timers: [Option<Timer>; RequestKind::COUNT],
-    samples: Vec<LatencySample>,
-    load: Duration,
     mean_read_latency: Option<Duration>,
 }
 
 /// The exhaustive search must not tell apart states that differ only in their statistics.
 impl Hash for RequestTimers {
-    fn hash<H: Hasher>(&self, _: &mut H) {}
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        (&self.commit, &self.confirmation, self.demotion_end).hash(state);
+    }
 }
 
 impl RequestTimers {
+    pub fn new(now: Duration) -> Self {
+        Self { last_timely_commit_time: now, ..Self::default() }
+    }
+
+    /// Returns since when some request has waited without progress.
+    pub fn get_wait_start(&self) -> Option<Duration> {
+        self.commit.get_wait_start().into_iter().chain(self.confirmation.get_wait_start()).min()
+    }
+
+    pub fn get_lag(&self) -> Lag {
+        let (commit, confirmation) = (self.commit.get_lag(), self.confirmation.get_lag());
+        Lag {
+            behind_any: commit.behind_any.max(confirmation.behind_any),
+            behind_enough: commit.behind_enough.max(confirmation.behind_enough),
+        }
+    }
+
     pub fn is_running(&self, kind: RequestKind) -> bool {
         self.timers[kind as usize].is_some()
     }
@@ -73,34 +114,41 @@ impl RequestTimers {
     pub fn note_request(&mut self, request: TimedRequest, data_bytes: usize, now: Duration) {
         self.load +=
             NOMINAL_REQUEST_TIME + Duration::from_nanos(NOMINAL_NANOS_PER_BYTE * data_bytes as u64);
-        let timer = Timer { request, start_time: now, peer_latency: None };
+        let timer = Timer { request, start_time: now, sample_time: now, peer_replies: [None; 2] };
         self.timers[request.get_kind() as usize].get_or_insert(timer);
     }
 
-    /// Notes that another replica has sent `reply`.
-    pub fn note_peer_reply(&mut self, reply: TimedRequest, now: Duration) {
+    /// Notes that the session at `peer_index` has sent `reply`.
+    pub fn note_peer_reply(&mut self, peer_index: usize, reply: TimedRequest, now: Duration) {
         if let Some(timer) = &mut self.timers[reply.get_kind() as usize]
             && timer.request.is_answered_by(reply)
         {
-            timer.peer_latency.get_or_insert(now - timer.start_time);
+            let is_second = timer.peer_replies[0].is_some_and(|(index, _)| index != peer_index);
+            timer.peer_replies[usize::from(is_second)]
+                .get_or_insert((peer_index, now - timer.start_time));
         }
     }
 
-    /// A read goes to one replica only, so it is compared with `peer_read_latency`.
+    /// A commit is compared with the second of `peer_count` peers, which it would wait for anyway.
+    /// A round's reader sends no confirmation, so that is compared with the first. A read goes to
+    /// one replica only, so it is compared with `peer_read_latency`.
     pub fn note_reply(
         &mut self,
         reply: TimedRequest,
+        peer_count: usize,
         peer_read_latency: Option<Duration>,
         now: Duration,
     ) -> Option<LatencySample> {
         let kind = reply.get_kind();
         let slot = &mut self.timers[kind as usize];
-        let Timer { request, start_time, mut peer_latency } = slot.clone()?;
+        let Timer { request, start_time, sample_time, peer_replies } = slot.clone()?;
         let latency = now - start_time;
+        let peer_reply = peer_replies[usize::from(kind == RequestKind::Commit && peer_count > 1)];
+        let mut peer_latency = peer_reply.map(|(_, latency)| latency);
         if request.is_answered_by(reply) {
             *slot = None;
-        } else if latency >= MAX_SAMPLE_INTERVAL && peer_latency.is_some() {
-            *slot = Some(Timer { request, start_time: now, peer_latency });
+        } else if now >= sample_time + MAX_SAMPLE_INTERVAL && peer_latency.is_some() {
+            *slot = Some(Timer { request, start_time, sample_time: now, peer_replies });
         } else {
             return None;
         }
@@ -115,10 +163,5 @@ impl RequestTimers {
             self.samples.push(sample);
         }
         Some(sample)
-    }
-
-    /// Returns the samples, and the nominal service time of the requests, since the previous call.
-    pub fn take_measurements(&mut self) -> (Vec<LatencySample>, Duration) {
-        (std::mem::take(&mut self.samples), std::mem::take(&mut self.load))
     }
 }

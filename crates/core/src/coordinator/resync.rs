@@ -5,12 +5,14 @@ use std::time::Duration;
 use super::{
     context::Context,
     interface::{Event, SessionFailure},
-    session::{Dependencies, OpenSession, Role, Session},
+    replica::{Replica, Role},
+    session::Session,
     stream::Stream,
     volume::OwnedVolume,
 };
 use crate::{
-    classification::{Verdict, is_member_at_head},
+    classification::Verdict,
+    counter::Sequence,
     discarded_writes::SavedFile,
     lineage::Lineage,
     message::{OwnerReply, OwnerRequest, Priority, ResyncPlan, ResyncSource, SessionId},
@@ -23,10 +25,12 @@ const UNIQUE_WRITES_POLL_INTERVAL: Duration = Duration::from_millis(10);
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(30);
 /// A read-only volume stops relying on a resync that has not advanced for this long.
 pub const STALL_TIMEOUT: Duration = Duration::from_secs(5);
+/// A source that comes last gets no batch that could show its recovery, so its timeout expires.
+const SOURCE_DEMOTION_PERIOD: Duration = Duration::from_secs(300);
 
 /// A full replica gets no writes, so it is a source only while no other member has more of them,
 /// and no majority has acknowledged one without it.
-fn list_sources(volume: &OwnedVolume) -> impl Iterator<Item = &Session> {
+pub fn list_sources(volume: &OwnedVolume) -> impl Iterator<Item = &Session> {
     let get_sequence = |session: &Session| {
         let has_head = volume.record.get_stored().head.is_some();
         let member = session.get_follower().filter(|_| !has_head || volume.is_head_member(session));
@@ -42,9 +46,11 @@ fn list_sources(volume: &OwnedVolume) -> impl Iterator<Item = &Session> {
 }
 
 /// Returns the index of a source's session. A node with a hung disk opens a new session at once and
-/// is not assessed as slow, so the sources that have timed out come last.
+/// is not assessed as slow, so the sources that have timed out recently come last.
 pub fn find_fastest_source(volume: &OwnedVolume) -> Option<usize> {
-    let source = list_sources(volume).min_by_key(|it| (it.batch_timeout_time, it.get_pace()))?;
+    let is_recent = |&time: &Duration| volume.context.get_time() < time + SOURCE_DEMOTION_PERIOD;
+    let source = list_sources(volume)
+        .min_by_key(|it| (it.batch_timeout_time.filter(is_recent), it.get_latency_state()))?;
     volume.find_session(source.id)
 }
 
@@ -53,76 +59,11 @@ pub fn is_replaceable_source(volume: &OwnedVolume, session: SessionId) -> bool {
     list_sources(volume).count() > 1 && list_sources(volume).any(|source| source.id == session)
 }
 
-/// Returns the latest `Stream::last_advance` of the replicas other than that at `index`. One whose
-/// resync needs no check and has not started counts as zero. `None` if no replica is joining.
-fn find_last_join_advance(volume: &OwnedVolume, index: usize) -> Option<Duration> {
-    let others = volume.sessions.iter().enumerate().filter(|it| it.0 != index);
-    let targets = others.map(|it| it.1).filter(|session| is_resync_possible(volume, session));
-    let times = targets.filter_map(Session::get_open).filter_map(|open| match &open.role {
-        Role::Resyncing(stream) => Some(stream.last_advance),
-        _ => may_overwrite_replica(volume, open).then_some(Duration::ZERO),
-    });
-    times.max()
-}
-
-/// Returns whether a replica other than that at `index` is joining, and has not stalled.
-pub fn poll_other_join(
-    volume: &mut OwnedVolume,
-    index: usize,
-    start_time: &mut Option<Duration>,
-) -> bool {
-    let Some(last_advance) = find_last_join_advance(volume, index) else { return false };
-    let start_time = *start_time.get_or_insert(volume.context.get_time());
-    !volume.context.poll_deadline(last_advance.max(start_time) + STALL_TIMEOUT)
-}
-
-pub fn count_followers_with_space(volume: &OwnedVolume) -> usize {
-    let followers = volume.sessions.iter().filter(|it| it.get_writable_follower().is_some());
-    followers.filter(|it| !it.is_space_low).count()
-}
-
-/// Returns whether `min_write_replicas` followers have space once the replica at `index` has joined.
-pub fn can_resync_provide_space(volume: &OwnedVolume, index: usize) -> bool {
-    !volume.sessions[index].is_space_low
-        && count_followers_with_space(volume) + 1 >= volume.record.get_stored().min_write_replicas
-}
-
 pub fn is_resync_possible(volume: &OwnedVolume, session: &Session) -> bool {
-    session.get_open().is_some_and(|open| !open.is_full && volume.is_outdated(open))
-        && !volume.is_surplus(session)
-        && !may_hold_unknown_promotion(volume, session)
-        && list_sources(volume).next().is_some()
-}
-
-/// A resync removes a prepared entry. Only a confirmed record shows that a forced one, which needs
-/// no fence on the head's members, is not committed.
-fn may_hold_unknown_promotion(volume: &OwnedVolume, session: &Session) -> bool {
-    let prepared = session.get_open().and_then(|open| open.summary.prepared.as_ref());
-    prepared.is_some_and(|entry| entry.is_forced()) && !volume.record.is_confirmed()
-}
-
-/// Returns whether the replica may hold a snapshot whole, which its resync would overwrite.
-fn may_hold_snapshots(volume: &OwnedVolume, open: &OpenSession) -> bool {
-    let list = &volume.record.get_stored().snapshots;
-    open.summary.is_intact()
-        && open.summary.lineage.get_last().is_some()
-        && volume.record.get_stored().volume.snapshot_area.is_some()
-        && (!list.published.is_empty() || list.has_work())
-}
-
-fn may_overwrite_replica(volume: &OwnedVolume, open: &OpenSession) -> bool {
-    match open.dependencies {
-        Dependencies::Unchecked => !may_hold_snapshots(volume, open),
-        Dependencies::Checking | Dependencies::OnlyCopy | Dependencies::OnlyDirectory => false,
-        Dependencies::Readable => true,
-    }
-}
-
-pub fn needs_dependency_check(volume: &OwnedVolume, session: &Session) -> bool {
     session.get_open().is_some_and(|open| {
-        matches!((&open.role, open.dependencies), (Role::Idle, Dependencies::Unchecked))
-            && may_hold_snapshots(volume, open)
-    }) && is_resync_possible(volume, session)
+        !open.is_full && volume.is_outdated(open) && !volume.needs_verification(open)
+    }) && !volume.is_surplus(session)
+        && list_sources(volume).next().is_some()
 }
 
 /// Requires an adopted position: no replica is changed until some member is proven current.
@@ -172,7 +113,7 @@ pub fn choose_priority(volume: &OwnedVolume) -> Priority {
 fn send_priority(volume: &mut OwnedVolume) {
     let priority = choose_priority(volume);
     for session in &mut volume.sessions {
-        if let Some(OpenSession { role: Role::Resyncing(stream), .. }) = session.get_open_mut()
+        if let Some(stream) = session.get_open_mut().and_then(Replica::get_stream_mut)
             && std::mem::replace(&mut stream.priority, priority) != priority
         {
             volume.context.send_request(session, OwnerRequest::SetResyncPriority(priority));
@@ -180,7 +121,7 @@ fn send_priority(volume: &mut OwnedVolume) {
     }
 }
 
-pub fn get_common_sequence(volume: &OwnedVolume, open: &OpenSession) -> Option<u64> {
+pub fn get_common_sequence(volume: &OwnedVolume, open: &Replica) -> Option<Sequence> {
     let common_sequence = match open.verdict {
         Verdict::Behind { common_sequence } => common_sequence,
         Verdict::HoldsHead => Some(open.summary.sequence),
@@ -191,27 +132,28 @@ pub fn get_common_sequence(volume: &OwnedVolume, open: &OpenSession) -> Option<u
 
 /// Returns whether `target` holds writes that are stored nowhere else. The start of a resync clears
 /// its retained writes and keeps its position, which would then stop the proof of a lower member.
-fn has_unique_writes(volume: &OwnedVolume, target: &OpenSession) -> bool {
-    let is_at_head = is_member_at_head(volume.record.get_stored(), &target.member, &target.summary);
+/// A replica that was about to join can be the highest too, and its sources must reach it first.
+fn has_unique_writes(volume: &OwnedVolume, target: &Replica) -> bool {
+    let is_at_head =
+        target.summary.lineage.get_last_id() == volume.record.get_stored().get_head_id();
     let sequence = target.summary.sequence.min(volume.window.get_issued_sequence());
     let mut followers = volume.sessions.iter().filter_map(Session::get_writable_follower);
-    target.is_saving_writes
+    target.is_saving_writes()
         || volume.unreported_files.get_files().iter().any(|file| file.node == target.member.node)
         || (is_at_head && followers.any(|follower| follower.durable_sequence < sequence))
 }
 
 /// Has the node of `session` save its retained writes past `fork_sequence` before its next resync.
-pub fn request_save(context: &mut Context, session: &mut Session, fork_sequence: u64) {
+pub fn request_save(context: &mut Context, session: &mut Session, fork_sequence: Sequence) {
     let open = session.get_open_mut().expect("a classified session is open");
-    if !std::mem::replace(&mut open.is_save_requested, true) {
-        open.is_saving_writes = true;
+    if open.start_save() {
         context.send_request(session, OwnerRequest::SaveRetainedWrites { fork_sequence });
     }
 }
 
 /// Like `find_unproven_fork`, for an earlier owner's stream that no generation follows yet. A resync
 /// can precede this owner's first generation, and the fork is then the adopted position.
-fn find_uncommitted_fork(volume: &OwnedVolume, target: &Session) -> Option<u64> {
+fn find_uncommitted_fork(volume: &OwnedVolume, target: &Session) -> Option<Sequence> {
     let record = volume.record.get_stored();
     let (head, resync_epoch) = (record.head.as_ref()?, target.get_open()?.summary.resync_epoch?);
     let followers = volume.sessions.iter().filter_map(Session::get_follower);
@@ -236,7 +178,7 @@ fn begin_resync(volume: &mut OwnedVolume, index: usize) {
     }
     let session = &volume.sessions[index];
     let open = session.get_open().expect("the target's session is open");
-    if !may_overwrite_replica(volume, open) {
+    if !open.dependencies.permits_overwrite(volume.record.get_stored(), &open.summary) {
         return;
     }
     let sources = list_sources(volume)
@@ -246,7 +188,10 @@ fn begin_resync(volume: &mut OwnedVolume, index: usize) {
         priority: choose_priority(volume),
         current_replica_count,
         stream_start: volume.window.get_acked_sequence(),
-        common_sequence: get_common_sequence(volume, open),
+        generation: volume.record.get_stored().get_head_id(),
+        // The target can be ahead of a full source, which may lack every unacknowledged write.
+        common_sequence: get_common_sequence(volume, open)
+            .map(|sequence| sequence.min(volume.window.get_acked_sequence())),
         is_source_space_low: list_sources(volume).any(|source| source.is_space_low),
     };
     let stream = Stream::new(plan.sources.clone(), plan.priority, volume.context.get_time());
@@ -255,8 +200,7 @@ fn begin_resync(volume: &mut OwnedVolume, index: usize) {
         Event::ResyncStarted { node: session.node.clone(), sources: stream.describe_sources() };
     volume.context.report_event(event);
     let open = session.get_open_mut().expect("the target's session is open");
-    (open.sent_sequence, open.durable_sequence) = (plan.stream_start, plan.stream_start);
-    open.role = Role::Resyncing(stream);
+    open.start_resync(stream, plan.stream_start);
     volume.context.send_request(session, OwnerRequest::BeginResync(Box::new(plan)));
     volume.window.send_writes(session, &mut volume.context);
 }
@@ -267,9 +211,9 @@ pub fn handle_resync_reply(
     reply: OwnerReply,
 ) -> Result<(), SessionFailure> {
     let open = volume.sessions[index].get_open_mut().expect("replies belong to open sessions");
-    match (&mut open.role, reply) {
+    match (open.get_stream_mut(), reply) {
         (_, OwnerReply::RetainedWritesSaved { path }) => {
-            if let (true, Some(path)) = (std::mem::take(&mut open.is_saving_writes), path) {
+            if let (true, Some(path)) = (open.finish_save(), path) {
                 let node = open.member.node.clone();
                 volume
                     .unreported_files
@@ -278,10 +222,10 @@ pub fn handle_resync_reply(
             }
         }
 
-        (Role::Resyncing(stream), OwnerReply::ResyncProgress(progress)) => {
+        (Some(stream), OwnerReply::ResyncProgress(progress)) => {
             stream.note_progress(progress, volume.context.get_time());
         }
-        (Role::Resyncing(stream), OwnerReply::ResyncCopied) => {
+        (Some(stream), OwnerReply::ResyncCopied) => {
             stream.is_copied = true;
             volume.window.send_writes(&mut volume.sessions[index], &mut volume.context);
         }
@@ -297,8 +241,7 @@ pub fn handle_resync_reply(
 pub fn finish_resync(volume: &mut OwnedVolume, index: usize, ancestry: &Lineage) {
     let session = &mut volume.sessions[index];
     let Some(open) = session.get_open_mut() else { return };
-    if let Role::Resyncing(_) = open.role {
-        open.role = Role::Following;
+    if open.finish_resync() {
         let lineage = ancestry.copy_suffix(open.summary.lineage.get_last());
         (session.failure, session.failure_count) = (None, 0);
         session.rejoin.note_join(volume.context.get_time());

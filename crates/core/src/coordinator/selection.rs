@@ -1,28 +1,34 @@
-//! Which replicas the next generation should have.
+//! Describes the sessions to the planner.
 
-use super::{session::Pace, volume::OwnedVolume};
+use super::{
+    planner::{self, Candidate},
+    session::Session,
+    volume::OwnedVolume,
+};
 
-/// Returns the indexes of the sessions that can be members.
-pub fn list_candidates(volume: &OwnedVolume) -> Vec<usize> {
-    let is_candidate = |&index: &usize| {
-        let session = &volume.sessions[index];
-        session.can_be_member() && !volume.is_surplus(session)
+/// Returns the replicas that can be members.
+pub fn list_candidates<'a>(volume: &'a OwnedVolume) -> Vec<Candidate<'a>> {
+    let describe_session = |(index, session): (usize, &'a Session)| {
+        let open = session
+            .get_open()
+            .filter(|_| session.can_be_member() && !volume.is_surplus(session))?;
+        let is_resynced = !open.is_following() || open.was_resynced();
+        Some(Candidate {
+            index,
+            member: &open.member,
+            latency_state: session.get_latency_state(),
+            is_resynced,
+        })
     };
-    (0..volume.sessions.len()).filter(is_candidate).collect()
+    volume.sessions.iter().enumerate().filter_map(describe_session).collect()
 }
 
-/// Returns the candidates, without the slow and stalled ones that writes can do without.
-pub fn select_members(volume: &OwnedVolume) -> Vec<usize> {
-    let mut indexes = list_candidates(volume);
-    let get_pace = |index: usize| volume.sessions[index].get_pace();
-    indexes
-        .sort_by_key(|&index| (get_pace(index), !volume.is_head_member(&volume.sessions[index])));
-    let normal_count = indexes.partition_point(|&index| get_pace(index) == Pace::Normal);
-    let member_count = normal_count.max(volume.get_min_member_count());
-    // While writes wait for one stalled replica, ejecting another would gain nothing.
-    if indexes.get(member_count - 1).is_some_and(|&index| get_pace(index) != Pace::Stalled) {
-        indexes.truncate(member_count);
-    }
-    indexes.sort_unstable();
-    indexes
+pub fn list_candidate_indexes(volume: &OwnedVolume) -> Vec<usize> {
+    list_candidates(volume).iter().map(|candidate| candidate.index).collect()
+}
+
+/// Returns the indexes of the sessions that the next generation should have.
+pub fn list_selected_indexes(volume: &OwnedVolume) -> Vec<usize> {
+    let selected = planner::select_members(volume.record.get_stored(), &list_candidates(volume));
+    selected.iter().map(|candidate| candidate.index).collect()
 }

@@ -3,18 +3,17 @@
 use std::time::Duration;
 
 use super::{
-    backlog::Backlog, interface::SessionFailure, request_timers::RequestTimers,
-    stall_timer::LagTimers, stream::Stream,
+    interface::SessionFailure,
+    replica::{Replica, Role},
 };
 use crate::{
-    classification::Verdict,
+    health::Assessment,
     id::Name,
-    lineage::{GenerationId, Member},
     message::{NodeError, SessionId},
-    proof::Answer,
-    record::Slowness,
-    replica::ReplicaSummary,
 };
+
+/// Ticks also apply the timeouts that do not scale with the ejection timeout.
+const MAX_OVERDUE_TIME: Duration = Duration::from_millis(50);
 
 #[derive(Clone, Hash)]
 pub struct Session {
@@ -31,128 +30,19 @@ pub struct Session {
     pub rejoin: RejoinBackoff,
     /// What the node last reported in this session.
     pub is_space_low: bool,
-    /// This and `eject_timeout` are the `NodeMonitor`'s last assessment.
-    pub slowness: Option<Slowness>,
-    pub eject_timeout: Duration,
+    pub health: Assessment,
 }
 
 #[derive(Clone, Hash)]
 pub enum SessionState {
     Closed { reopen_time: Duration },
     Opening { deadline: Duration },
-    Open(Box<OpenSession>),
-}
-
-#[derive(Clone, Hash)]
-pub struct OpenSession {
-    pub member: Member,
-    /// As of the opening. It stays exact until the replica follows or is resynced.
-    pub summary: ReplicaSummary,
-    pub verdict: Verdict,
-    pub role: Role,
-    /// The owner asked for its unacknowledged writes, and they did not reach its position.
-    pub lacks_retained_writes: bool,
-    /// Its node is saving the writes past its fork, and the resync that discards them must wait.
-    pub is_saving_writes: bool,
-    /// `SaveRetainedWrites` is sent at most once in a session.
-    pub is_save_requested: bool,
-    pub dependencies: Dependencies,
-    pub is_full: bool,
-    pub size_bytes: u64,
-    pub has_snapshot_area: bool,
-    pub sent_sequence: u64,
-    pub durable_sequence: u64,
-    pub prepared_id: Option<GenerationId>,
-    /// The last read round that a `Confirm` or a `Read` was sent for.
-    pub sent_round: u64,
-    /// The last read round that a `Confirm` was sent for.
-    pub expected_round: u64,
-    pub confirmed_round: u64,
-    /// Reads avoid the replica until this time.
-    pub slow_until: Duration,
-    /// When the node last reported that a scrub waits for its scheduler.
-    pub deferral_time: Duration,
-    pub backlog: Backlog,
-    pub timers: RequestTimers,
-    pub lag_behind_any: LagTimers,
-    /// Runs while the replicas that are ahead suffice for a generation.
-    pub lag_behind_enough: LagTimers,
-    /// It made no progress for its ejection timeout, and has not caught up since.
-    pub is_stalled: bool,
-    /// It was ejected, and has followed the writes since.
-    pub is_trailing: bool,
-    /// It was resynced in the head generation. It confirmed writes before the record that gives it
-    /// their position was durable, so it counts toward no majority until the next generation.
-    pub was_resynced: bool,
-}
-
-impl OpenSession {
-    pub fn new(member: Member, summary: ReplicaSummary, is_full: bool) -> Self {
-        Self {
-            member,
-            verdict: Verdict::Pending,
-            role: Role::Idle,
-            lacks_retained_writes: false,
-            is_saving_writes: false,
-            is_save_requested: false,
-            dependencies: Dependencies::Unchecked,
-            is_full,
-            size_bytes: 0,
-            has_snapshot_area: false,
-            sent_sequence: summary.sequence,
-            durable_sequence: summary.sequence,
-            summary,
-            prepared_id: None,
-            sent_round: 0,
-            expected_round: 0,
-            confirmed_round: 0,
-            slow_until: Duration::ZERO,
-            deferral_time: Duration::ZERO,
-            backlog: Backlog::default(),
-            timers: RequestTimers::default(),
-            lag_behind_any: LagTimers::default(),
-            lag_behind_enough: LagTimers::default(),
-            is_stalled: false,
-            is_trailing: false,
-            was_resynced: false,
-        }
-    }
-
-    pub fn has_unanswered_requests(&self) -> bool {
-        self.sent_sequence > self.durable_sequence || self.expected_round > self.confirmed_round
-    }
-
-    pub fn get_answer(&self) -> Answer<'_> {
-        let Self { ref member, ref summary, verdict, lacks_retained_writes, .. } = *self;
-        Answer { member, summary, verdict, lacks_retained_writes }
-    }
-}
-
-#[derive(Clone, Hash)]
-pub enum Role {
-    /// Not classified yet, unproven, quarantined, or waiting for its resync to begin.
-    Idle,
-
-    Resyncing(Stream),
-    /// It has been sent a prefix of this owner's writes that includes all acknowledged ones.
-    Following,
-}
-
-/// Whether the members can read what the snapshots of an outdated replica would need after a resync.
-#[derive(Clone, Copy, PartialEq, Hash)]
-pub enum Dependencies {
-    Unchecked,
-    Checking,
-    /// It has the only copy of a snapshot's blocks, and the volume is not writable.
-    OnlyCopy,
-    /// It holds snapshots that the members' directory has lost.
-    OnlyDirectory,
-    Readable,
+    Open(Box<Replica>),
 }
 
 /// Ordered by how much waiting for the replica would cost.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Pace {
+pub enum LatencyState {
     Normal,
     Slow,
     Stalled,
@@ -175,7 +65,7 @@ impl RejoinBackoff {
     }
 
     /// Each attempt compares checksums again, and is in vain while the node is full or slow.
-    pub fn note_futile_attempt(&mut self, now: Duration, failure_count: u32) {
+    pub fn record_failed_attempt(&mut self, now: Duration, failure_count: u32) {
         self.not_before = now + Self::MIN_DELAY * (1 << failure_count.min(5));
     }
 
@@ -201,34 +91,42 @@ impl Session {
 
             rejoin: RejoinBackoff::default(),
             is_space_low: false,
-            slowness: None,
-            eject_timeout,
+            health: Assessment::new(eject_timeout),
         }
     }
 
-    pub fn get_open(&self) -> Option<&OpenSession> {
+    pub fn get_open(&self) -> Option<&Replica> {
         match &self.state {
             SessionState::Open(open) => Some(open),
             _ => None,
         }
     }
 
-    pub fn get_open_mut(&mut self) -> Option<&mut OpenSession> {
+    pub fn get_open_mut(&mut self) -> Option<&mut Replica> {
+        self.get_node_and_open_mut().map(|(_, open)| open)
+    }
+
+    pub fn get_node_and_open_mut(&mut self) -> Option<(&Name, &mut Replica)> {
         match &mut self.state {
-            SessionState::Open(open) => Some(open),
+            SessionState::Open(open) => Some((&self.node, open)),
             _ => None,
         }
     }
 
-    pub fn get_role(&self) -> Option<&Role> {
-        self.get_open().map(|open| &open.role)
+    /// Returns the wait after which a request is overdue, and the volume needs ticks.
+    pub fn get_overdue_time(&self) -> Duration {
+        (self.health.base_timeout * 3 / 4).min(MAX_OVERDUE_TIME)
     }
 
-    pub fn get_follower(&self) -> Option<&OpenSession> {
-        self.get_open().filter(|open| matches!(open.role, Role::Following))
+    pub fn get_role(&self) -> Option<Role<'_>> {
+        self.get_open().map(Replica::get_role)
     }
 
-    pub fn get_writable_follower(&self) -> Option<&OpenSession> {
+    pub fn get_follower(&self) -> Option<&Replica> {
+        self.get_open().filter(|open| open.is_following())
+    }
+
+    pub fn get_writable_follower(&self) -> Option<&Replica> {
         self.get_follower().filter(|open| !open.is_full)
     }
 
@@ -237,18 +135,18 @@ impl Session {
             || matches!(self.get_role(), Some(Role::Resyncing(stream)) if stream.is_copied)
     }
 
-    pub fn get_pace(&self) -> Pace {
-        if self.get_open().is_some_and(|open| open.is_stalled) {
-            Pace::Stalled
-        } else if self.slowness.is_some() {
-            Pace::Slow
+    pub fn get_latency_state(&self) -> LatencyState {
+        if self.get_open().is_some_and(|open| open.is_stalled()) {
+            LatencyState::Stalled
+        } else if self.health.slowness.is_some() {
+            LatencyState::Slow
         } else {
-            Pace::Normal
+            LatencyState::Normal
         }
     }
 
     pub fn has_unconfirmed_writes(&self) -> bool {
-        self.get_open().is_some_and(|open| open.sent_sequence > open.durable_sequence)
+        self.get_open().is_some_and(Replica::has_unconfirmed_writes)
     }
 
     /// Returns whether the node is presumed reachable, and has not answered yet.

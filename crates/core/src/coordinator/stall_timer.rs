@@ -1,44 +1,70 @@
-//! Timers that measure for how long a replica has made no progress.
+//! Measures for how long a replica has made no progress while others were ahead.
 
-use std::time::Duration;
+use std::{
+    hash::{Hash, Hasher},
+    time::Duration,
+};
 
-/// Separate timers, because a node with a hung disk still confirms reads.
-#[derive(Clone, Default, Hash)]
-pub struct LagTimers {
-    commit: StallTimer<(u64, bool)>,
-    confirmation: StallTimer<u64>,
+/// A pause of this process must not count against replicas whose replies it has not read.
+const MAX_TICK_DURATION: Duration = Duration::from_millis(10);
+
+/// For how long other replicas were ahead.
+#[derive(Clone, Copy, Default, Hash)]
+pub struct Lag {
+    pub behind_any: Duration,
+    /// The replicas that were ahead suffice for a generation.
+    pub behind_enough: Duration,
 }
 
-impl LagTimers {
-    /// `commit_progress` is the durable sequence, and whether the proposed generation is prepared.
-    /// `is_lagging` is for commits and for confirmations. Returns the longer stall.
-    pub fn update_timers(
-        &mut self,
-        commit_progress: (u64, bool),
-        confirmed_round: u64,
-        is_lagging: [bool; 2],
-        elapsed: Duration,
-    ) -> Duration {
-        let commit_stall = self.commit.update(commit_progress, is_lagging[0], elapsed);
-        commit_stall.max(self.confirmation.update(confirmed_round, is_lagging[1], elapsed))
+#[derive(Clone, Default)]
+pub struct StallTimer<T> {
+    /// The replica's progress, and since when a request has waited at that value.
+    wait: Option<(T, Duration)>,
+    lag: Lag,
+}
+
+/// The exhaustive search must not tell apart states that differ only in a timestamp.
+impl<T> Hash for StallTimer<T> {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        self.lag.hash(state);
     }
 }
 
-/// Measures for how long `progress` has not changed while other replicas were ahead.
-#[derive(Clone, Default, Hash)]
-struct StallTimer<T> {
-    progress: T,
-    /// `None` unless the previous update found the replica lagging.
-    stalled: Option<Duration>,
-}
+impl<T: Copy + PartialEq> StallTimer<T> {
+    /// `progress` is `None` unless a request is unanswered.
+    pub fn record_progress(&mut self, progress: Option<T>, now: Duration) {
+        if progress != self.wait.map(|(progress, _)| progress) {
+            *self = Self { wait: progress.map(|progress| (progress, now)), lag: Lag::default() };
+        }
+    }
 
-impl<T: PartialEq> StallTimer<T> {
-    fn update(&mut self, progress: T, is_lagging: bool, elapsed: Duration) -> Duration {
-        // The lag may have begun just now, so the time before it is first seen does not count.
-        let continued = self.stalled.filter(|_| progress == self.progress);
-        self.stalled = is_lagging.then(|| continued.map_or(Duration::ZERO, |time| time + elapsed));
-        self.progress = progress;
-        self.stalled.unwrap_or_default()
+    pub fn get_wait_start(&self) -> Option<Duration> {
+        self.wait.map(|(_, start)| start)
+    }
+
+    pub fn get_lag(&self) -> Lag {
+        self.lag
+    }
+
+    /// Adds the time since `last_tick`. No tick is due in the first `overdue_time` of a wait, so all
+    /// of that counts. `is_behind` is for any replica, and for enough.
+    pub fn record_tick(
+        &mut self,
+        is_behind: [bool; 2],
+        overdue_time: Duration,
+        last_tick: Duration,
+        now: Duration,
+    ) {
+        let Some(start) = self.get_wait_start() else { return };
+        let overdue_start = start + overdue_time;
+        let limit =
+            if last_tick < overdue_start { overdue_start } else { last_tick + MAX_TICK_DURATION };
+        let elapsed = now.min(limit).saturating_sub(last_tick.max(start));
+        let extend_lag = |lag, is_behind| if is_behind { lag + elapsed } else { Duration::ZERO };
+        self.lag = Lag {
+            behind_any: extend_lag(self.lag.behind_any, is_behind[0]),
+            behind_enough: extend_lag(self.lag.behind_enough, is_behind[1]),
+        };
     }
 }
 
@@ -47,10 +73,16 @@ mod tests {
     use super::*;
 
     #[test]
-    fn stall_starts_when_the_lag_is_first_seen() {
-        let (mut timer, elapsed) = (StallTimer::default(), Duration::from_millis(20));
-        assert_eq!(timer.update(0, true, elapsed), Duration::ZERO);
-        assert_eq!(timer.update(0, true, elapsed), elapsed);
-        assert_eq!(timer.update(1, true, elapsed), Duration::ZERO, "progress resets the timer");
+    fn pause_of_the_process_adds_little_and_progress_resets_the_lag() {
+        let [overdue_time, first_tick, second_tick] = [15, 500, 900].map(Duration::from_millis);
+        let mut timer = StallTimer::default();
+        timer.record_progress(Some(1), Duration::ZERO);
+        timer.record_tick([true, false], overdue_time, Duration::ZERO, first_tick);
+        assert_eq!(timer.get_lag().behind_any, overdue_time);
+        timer.record_tick([true, true], overdue_time, first_tick, second_tick);
+        assert_eq!(timer.get_lag().behind_any, overdue_time + MAX_TICK_DURATION);
+        assert_eq!(timer.get_lag().behind_enough, MAX_TICK_DURATION);
+        timer.record_progress(Some(2), second_tick);
+        assert_eq!(timer.get_lag().behind_any, Duration::ZERO);
     }
 }

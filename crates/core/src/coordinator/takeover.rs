@@ -5,11 +5,13 @@ use std::{sync::Arc, time::Duration};
 use super::{
     confirmation::RecordConfirmation,
     interface::{CloseReason, SessionFailure},
-    session::{OpenSession, Role, Session},
+    replica::Replica,
+    session::Session,
     volume::OwnedVolume,
 };
 use crate::{
     classification::Verdict,
+    counter::Sequence,
     id::Name,
     lineage::Position,
     message::{OwnerRequest, SessionId},
@@ -41,7 +43,7 @@ enum State {
 #[derive(Clone, Copy)]
 struct Selection {
     index: usize,
-    sequence: u64,
+    sequence: Sequence,
     is_proof_exact: bool,
 }
 
@@ -71,8 +73,17 @@ impl Takeover {
         volume.record.is_confirmed()
     }
 
+    /// A member that `needs_verification` cannot follow the writes, so the first generation would omit it.
+    fn can_trust_record(&self, volume: &OwnedVolume) -> bool {
+        let members = volume.sessions.iter().filter(|session| volume.is_head_member(session));
+        volume.record.is_confirmed()
+            && !members
+                .filter_map(Session::get_open)
+                .any(|open| open.verdict == Verdict::HoldsHead && volume.needs_verification(open))
+    }
+
     fn is_confirmation_pending(&self, volume: &OwnedVolume) -> bool {
-        !volume.record.is_confirmed() && !self.confirmation.is_refused()
+        !self.can_trust_record(volume) && !self.confirmation.is_refused()
     }
 
     pub fn is_adopted(&self) -> bool {
@@ -80,9 +91,10 @@ impl Takeover {
     }
 
     /// Returns the highest sequence of the head that the record or a replica showed to be acknowledged.
-    pub fn get_floor_sequence(&self, record: &VolumeRecord) -> u64 {
+    pub fn get_floor_sequence(&self, record: &VolumeRecord) -> Sequence {
         let is_of_head = self.floor.generation == record.get_head_id();
-        compute_floor(record, &[]).max(if is_of_head { self.floor.sequence } else { 0 })
+        let known_sequence = if is_of_head { self.floor.sequence } else { Sequence::ZERO };
+        compute_floor(record, &[]).max(known_sequence)
     }
 
     /// Returns the node to force-promote, until its generation is committed.
@@ -144,20 +156,24 @@ impl Takeover {
     /// Adopts the highest position once a member is proven. A member that answers late can still
     /// raise it, until this owner has committed a generation: otherwise it would lose its eligibility.
     pub fn prove_replicas(&mut self, volume: &mut OwnedVolume) -> Result<(), CloseReason> {
+        volume.request_verification();
         self.raise_floor(volume)?;
         self.confirmation.confirm_record(volume, self.state == State::Adopted)?;
         if self.poll_loading(volume) || self.is_collecting_answers(volume) {
             return Ok(());
         }
-        let is_confirmed = volume.record.is_confirmed();
+        let is_confirmed = self.can_trust_record(volume);
         if is_confirmed && volume.record.get_stored().head.is_none() {
             self.state = State::Adopted;
             return Ok(());
         }
-        // The wait for absent members overlaps that of the confirmation.
-        if let Some(selection) = self.select_member(volume)
-            && !self.confirmation.is_refused()
-        {
+        let selection = self.select_member(volume);
+        if let Some(selection) = selection.filter(|_| self.is_adopted()) {
+            // This needs no confirmation, since the member's resync needs none. That resync clears
+            // its retained writes, and its position would then stop every later proof.
+            self.adopt_position(volume, selection);
+        } else if let Some(selection) = selection.filter(|_| !self.confirmation.is_refused()) {
+            // The wait for absent members overlaps that of the confirmation.
             if (selection.is_proof_exact || !self.await_absent_members(volume)) && is_confirmed {
                 self.adopt_position(volume, selection);
             }
@@ -246,7 +262,7 @@ impl Takeover {
     fn select_member(&self, volume: &OwnedVolume) -> Option<Selection> {
         let record = volume.record.get_stored();
         let open_sessions = volume.sessions.iter().filter_map(Session::get_open);
-        let answers: Vec<Answer> = open_sessions.map(OpenSession::get_answer).collect();
+        let answers: Vec<Answer> = open_sessions.map(Replica::get_answer).collect();
         let evidence = Evidence {
             record,
             answers: &answers,
@@ -258,10 +274,11 @@ impl Takeover {
         (volume.sessions.iter().enumerate())
             .filter_map(|(index, session)| Some((index, session.get_open()?)))
             .filter(|(_, open)| {
-                matches!(open.role, Role::Idle)
+                open.is_idle()
                     && matches!(open.verdict, Verdict::HoldsHead | Verdict::Behind { .. })
                     && open.summary.lineage.get_last_id() == record.get_head_id()
                     && !open.lacks_retained_writes
+                    && Some(open.summary.sequence) >= record.get_min_takeover_sequence()
             })
             .max_by_key(|(_, open)| (open.summary.sequence, open.summary.is_intact()))
             .map(|(index, open)| Selection {
@@ -286,18 +303,19 @@ impl Takeover {
         };
         let open = session.get_open_mut().expect("replies belong to open sessions");
         let issued_sequence = volume.window.get_issued_sequence();
-        let missing_sequences = issued_sequence + 1..=open.summary.sequence;
+        let missing_sequences = issued_sequence.get_next()..=open.summary.sequence;
         writes.retain(|write| missing_sequences.contains(&write.sequence));
         if !writes.iter().all(|write| write.is_well_formed(&volume.record.get_stored().volume)) {
             return Err(SessionFailure::InvalidReply);
         }
+        let expected_sequences = issued_sequence.iterate_until(open.summary.sequence);
         // A replica that has answered during the load may have raised the floor, and voided the proof.
         if !was_adopted
             && open.summary.sequence < self.get_floor_sequence(volume.record.get_stored())
         {
             self.abandon_load(was_adopted, volume.context.get_time());
             Ok(Vec::new())
-        } else if writes.iter().map(|write| write.sequence).eq(missing_sequences) {
+        } else if writes.iter().map(|write| write.sequence).eq(expected_sequences) {
             self.state = State::Adopted;
             Ok(writes)
         } else if open.summary.is_intact() {

@@ -5,13 +5,16 @@ use std::{collections::VecDeque, time::Duration};
 use super::{
     context::Context,
     interface::{Event, SessionFailure},
+    planner, quorum,
     record_access::RecordAccess,
-    session::{OpenSession, Pace, Role, Session, SessionState},
+    replica::{Replica, Role},
+    session::{LatencyState, Session, SessionState},
     window::{CLEARING_ADVANCE_COUNT, Window},
 };
 use crate::{
     block::BlockHasher,
     classification::Verdict,
+    counter::Sequence,
     discarded_writes::SavedFiles,
     lineage::{Generation, Member},
     lost_blocks::may_hide_lost_blocks,
@@ -31,19 +34,6 @@ pub const MAX_FAILURE_TIMEOUT: Duration = Duration::from_secs(2);
 /// The timeout is at least this multiple of the mean write latency, so that overload alone does
 /// not eject the slowest member.
 const LATENCY_MULTIPLE: u32 = 4;
-
-/// Returns the highest value that `quorum_count` of `values` have reached.
-fn find_quorum_value(
-    values: impl ExactSizeIterator<Item = Option<u64>>,
-    quorum_count: usize,
-) -> Option<u64> {
-    if quorum_count == values.len() {
-        return values.min().flatten();
-    }
-    let mut values: Vec<_> = values.collect();
-    values.sort_unstable();
-    values[values.len() - quorum_count]
-}
 
 #[derive(Clone, Hash)]
 pub struct OwnedVolume {
@@ -92,19 +82,21 @@ impl OwnedVolume {
     }
 
     /// Returns the session's state if it may serve reads: it is a proven member of the head.
-    pub fn get_reader<'a>(&self, session: &'a Session) -> Option<&'a OpenSession> {
+    pub fn get_reader<'a>(&self, session: &'a Session) -> Option<&'a Replica> {
         // A full replica is sent no writes, and a majority acknowledges them without it.
         session.get_follower().filter(|open| {
             open.sent_sequence >= self.window.get_acked_sequence() && self.is_head_member(session)
         })
     }
 
+    fn find_follower(&self, member: &Member) -> Option<&Replica> {
+        self.find_open(member).filter(|open| open.is_following())
+    }
+
     /// Returns the session of `member`, if its confirmations count toward an acknowledgement.
-    fn find_voter(&self, member: &Member) -> Option<&OpenSession> {
+    fn find_voter(&self, member: &Member) -> Option<&Replica> {
         let is_majority = self.record.get_stored().has_majority_head();
-        self.find_open(member).filter(|open| {
-            matches!(open.role, Role::Following) && !(is_majority && open.was_resynced)
-        })
+        self.find_follower(member).filter(|open| !(is_majority && open.was_resynced()))
     }
 
     fn get_owned_head(&self) -> Option<&Generation> {
@@ -114,33 +106,38 @@ impl OwnedVolume {
     /// Returns whether a write quorum of a head that this owner committed can store writes.
     pub fn can_acknowledge(&self) -> bool {
         self.get_owned_head().is_some_and(|head| {
-            let voters = head.members.iter().filter_map(|member| self.find_voter(member));
-            voters.filter(|open| !open.is_full).count()
-                >= head.count_write_quorum().max(self.record.get_stored().min_write_replicas)
+            quorum::has_write_quorum(head, self.record.get_stored().min_write_replicas, |member| {
+                self.find_voter(member).is_some_and(|open| !open.is_full)
+            })
         })
     }
 
-    /// Returns the last write that is durable on a write quorum of a head that this owner committed.
-    pub fn find_durable_sequence(&self) -> Option<u64> {
-        let head = self.get_owned_head()?;
-        let sequences =
-            head.members.iter().map(|member| Some(self.find_voter(member)?.durable_sequence));
-        find_quorum_value(sequences, head.count_write_quorum())
+    /// Returns whether a write quorum of `proposal` can store the writes that follow its entry.
+    pub fn can_write_during(&self, proposal: &Generation) -> bool {
+        let min_write_replicas = self.record.get_stored().min_write_replicas;
+        self.owns_head()
+            && quorum::has_write_quorum(proposal, min_write_replicas, |member| {
+                self.find_follower(member).is_some_and(|open| !open.is_full)
+            })
+    }
+
+    /// Returns the last write that is durable on a write quorum of a head that this owner committed,
+    /// and on one of `proposal`.
+    pub fn find_durable_sequence(&self, proposal: Option<&Generation>) -> Option<Sequence> {
+        quorum::find_acknowledged_sequence(
+            self.get_owned_head()?,
+            proposal,
+            |member| Some(self.find_voter(member)?.durable_sequence),
+            |member| Some(self.find_follower(member)?.durable_sequence),
+        )
     }
 
     /// Returns the last read round that enough members of `entry` have confirmed to exclude a successor.
-    ///
-    /// A successor of the owner that committed `entry` fences a takeover quorum. Any other owner's
-    /// successor may need only one member, because of a seal. Only the named incarnation counts: a
-    /// restarted node may have lost its fence with its disk.
+    /// Only the named incarnation counts: a restarted node may have lost its fence with its disk.
     pub fn find_confirmed_round(&self, entry: &Generation) -> Option<u64> {
-        let is_own = entry.epoch == self.record.get_stored().epoch;
-        let rounds =
-            entry.members.iter().map(|member| Some(self.find_open(member)?.confirmed_round));
-        find_quorum_value(
-            rounds,
-            if is_own { entry.count_write_quorum() } else { entry.members.len() },
-        )
+        quorum::find_confirmed_round(entry, self.record.get_stored().epoch, |member| {
+            Some(self.find_open(member)?.confirmed_round)
+        })
     }
 
     pub fn count_writable_followers(&self) -> usize {
@@ -159,15 +156,31 @@ impl OwnedVolume {
         is_retiring(session)
             && !self.record.get_stored().requires_all_replicas()
             && staying
-                .filter(|other| other.can_be_member() && other.get_pace() == Pace::Normal)
+                .filter(|other| {
+                    other.can_be_member() && other.get_latency_state() == LatencyState::Normal
+                })
                 .count()
                 >= REPLICA_COUNT
     }
 
+    /// Returns whether the replica must not be changed yet. A restore may have erased this owner, and
+    /// an operator may have promoted the replica since. Only the metadata store can show that.
+    pub fn needs_verification(&self, open: &Replica) -> bool {
+        open.may_hold_promotion() && !self.record.is_verified_since(open.first_operation_number)
+    }
+
+    /// Has the record read until no replica `needs_verification`.
+    pub fn request_verification(&mut self) {
+        let open_sessions = self.sessions.iter().filter_map(Session::get_open);
+        for open in open_sessions.filter(|open| open.may_hold_promotion()) {
+            self.record.request_verification(open.first_operation_number);
+        }
+    }
+
     /// Returns whether the replica can become current only through a resync.
-    pub fn is_outdated(&self, open: &OpenSession) -> bool {
+    pub fn is_outdated(&self, open: &Replica) -> bool {
         match open.verdict {
-            _ if matches!(open.role, Role::Following) => false,
+            _ if open.is_following() => false,
             Verdict::Blank | Verdict::Behind { .. } => true,
             Verdict::HoldsHead => open.summary.sequence < self.window.get_acked_sequence(),
             _ => false,
@@ -181,20 +194,20 @@ impl OwnedVolume {
 
     /// Returns the fewest members that slowness may leave. It never leaves a single copy.
     pub fn get_min_member_count(&self) -> usize {
-        self.record.get_stored().min_write_replicas.max(2)
+        planner::get_min_member_count(self.record.get_stored())
     }
 
     /// Returns whether new writes may have to wait for the session.
     pub fn is_awaited(&self, session: &Session) -> bool {
         let is_fast_voter = |other: &&Session| {
-            other.get_pace() == Pace::Normal
+            other.get_latency_state() == LatencyState::Normal
                 && other.get_writable_follower().is_some()
                 && self.is_head_member(other)
         };
         let is_needed = |head: &Generation| {
             self.sessions.iter().filter(is_fast_voter).count() < head.count_write_quorum()
         };
-        session.get_pace() == Pace::Normal
+        session.get_latency_state() == LatencyState::Normal
             || !self.can_acknowledge()
             || (self.is_head_member(session) && self.get_owned_head().is_some_and(is_needed))
     }
@@ -228,7 +241,7 @@ impl OwnedVolume {
     }
 
     /// Returns the open session with exactly this node process.
-    pub fn find_open(&self, member: &Member) -> Option<&OpenSession> {
+    pub fn find_open(&self, member: &Member) -> Option<&Replica> {
         self.sessions.iter().filter_map(Session::get_open).find(|open| open.member == *member)
     }
 
@@ -243,16 +256,20 @@ impl OwnedVolume {
         let session = &mut self.sessions[index];
         if member.node != session.node
             || !is_authentic
-            || (summary.lineage.get_last().is_none() && summary.sequence > 0)
+            || (summary.lineage.get_last().is_none() && summary.sequence > Sequence::ZERO)
             || summary.prepared.as_ref().is_some_and(|entry| !summary.lineage.can_append(entry))
         {
             return Err(SessionFailure::InvalidReply);
         }
         let record = self.record.get_stored();
         if may_hide_lost_blocks(record, &member, &summary) {
-            self.required_scrub_request = record.scrub_request.max(record.last_scrub.request) + 1;
+            // A pending request suffices, because only this owner or a later one can complete it.
+            self.required_scrub_request = record.scrub_request.max(record.last_scrub.request + 1);
         }
-        session.state = SessionState::Open(Box::new(OpenSession::new(member, *summary, is_full)));
+        let operation_number = self.record.get_next_operation_number();
+        let open =
+            Replica::new(member, *summary, is_full, operation_number, self.context.get_time());
+        session.state = SessionState::Open(Box::new(open));
         self.context.request_control();
         Ok(())
     }
@@ -277,7 +294,7 @@ impl OwnedVolume {
         }
         if matches!(cause, SessionFailure::Node(NodeError::DiskFull) | SessionFailure::BacklogFull)
         {
-            session.rejoin.note_futile_attempt(self.context.get_time(), session.failure_count);
+            session.rejoin.record_failed_attempt(self.context.get_time(), session.failure_count);
         }
         let max_delay = match cause {
             SessionFailure::Node(_) | SessionFailure::InvalidReply => MAX_REFUSAL_DELAY,
@@ -396,7 +413,7 @@ impl OwnedVolume {
         }
         // The base waits for every assigned replica, so that an absent one keeps its cheap resync.
         let is_reached_by = |session: &Session| {
-            session.get_open().is_some_and(|open| match open.role {
+            session.get_open().is_some_and(|open| match open.get_role() {
                 Role::Following => self.is_head_member(session),
                 Role::Idle => matches!(open.verdict, Verdict::Diverged(_)),
                 _ => false,
@@ -405,23 +422,21 @@ impl OwnedVolume {
         let acked_sequence = self.window.get_acked_sequence();
         let followers = self.sessions.iter().filter_map(Session::get_follower);
         let common_sequence =
-            followers.map(|open| open.durable_sequence).fold(acked_sequence, u64::min);
+            followers.map(|open| open.durable_sequence).fold(acked_sequence, Sequence::min);
         let base_limit = self.sessions.iter().all(is_reached_by).then_some(common_sequence);
         self.send_to_followers(&OwnerRequest::Advance { acked_sequence, base_limit });
     }
 
     /// Tells the replicas that their last writes are acknowledged. Without that, a takeover that
     /// proves two rolled-back members would take the third one's writes for unacknowledged ones.
+    /// The links defer these messages: see `DeferredRequests`.
     pub fn announce_acked_sequence(&mut self) {
-        let Some(acked_sequence) = self.window.poll_announcement(self.context.get_time()) else {
+        let Some(acked_sequence) = self.window.poll_announcement() else {
             return;
         };
         // A resync target may hold the only copy of those writes after a rollback.
         for session in &self.sessions {
-            if session
-                .get_open()
-                .is_some_and(|open| !open.is_full && !matches!(open.role, Role::Idle))
-            {
+            if session.get_open().is_some_and(|open| !open.is_full && !open.is_idle()) {
                 let request = OwnerRequest::Advance { acked_sequence, base_limit: None };
                 self.context.send_request(session, request);
             }

@@ -2,13 +2,10 @@
 
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
-use super::{
-    context::Context,
-    request_timers::TimedRequest,
-    session::{Role, Session},
-};
+use super::{context::Context, request_timers::TimedRequest, session::Session};
 use crate::{
     block::{BLOCK_BYTES, Extent, MAX_MESSAGE_BLOCKS},
+    counter::Sequence,
     message::OwnerRequest,
     replica::{MAX_WINDOW_BYTES, MAX_WINDOW_WRITES, Write},
 };
@@ -17,9 +14,6 @@ use crate::{
 const ADVANCE_INTERVAL: Duration = Duration::from_secs(1);
 /// One `Advance` for each of the bitmap's two sets.
 pub const CLEARING_ADVANCE_COUNT: u8 = 2;
-/// If no write carries a new `acked_sequence` to the replicas, an `Advance` does after one to two of
-/// these intervals. A process's volumes share the due times, so their messages are batched.
-const ANNOUNCEMENT_INTERVAL_MILLIS: u64 = 4;
 /// An older latency says nothing about the present load.
 const LATENCY_SAMPLE_VALIDITY: Duration = Duration::from_millis(250);
 
@@ -45,9 +39,9 @@ struct Entry {
 
 #[derive(Clone, Default, Hash)]
 pub struct Window {
-    acked_sequence: u64,
+    acked_sequence: Sequence,
     /// The last write that was loaded from a member. An earlier owner may have acknowledged it.
-    inherited_sequence: u64,
+    inherited_sequence: Sequence,
     entries: VecDeque<Entry>,
     data_bytes: usize,
     mean_latency: Duration,
@@ -55,27 +49,27 @@ pub struct Window {
     unreported_latency: (Duration, Duration),
     /// The latency that the newest write carries.
     reported_latency: Duration,
-    /// When to send `acked_sequence`, if the replicas have not been sent its present value.
-    announcement_time: Option<Duration>,
+    /// No write or `Advance` has carried the present `acked_sequence` to the links.
+    is_announcement_needed: bool,
     remaining_advance_count: u8,
     next_advance_time: Duration,
 }
 
 impl Window {
-    pub fn start_at(&mut self, acked_sequence: u64) {
+    pub fn start_at(&mut self, acked_sequence: Sequence) {
         assert!(self.entries.is_empty(), "the window already holds writes");
         self.acked_sequence = acked_sequence;
     }
 
-    pub fn get_acked_sequence(&self) -> u64 {
+    pub fn get_acked_sequence(&self) -> Sequence {
         self.acked_sequence
     }
 
-    pub fn get_issued_sequence(&self) -> u64 {
+    pub fn get_issued_sequence(&self) -> Sequence {
         self.acked_sequence + self.entries.len() as u64
     }
 
-    pub fn get_inherited_sequence(&self) -> u64 {
+    pub fn get_inherited_sequence(&self) -> Sequence {
         self.inherited_sequence
     }
 
@@ -100,11 +94,11 @@ impl Window {
 
     /// Returns the sequence of the newest write that may change the content of `extent`, or 0.
     /// A repair rewrites the present content.
-    pub fn find_last_change(&self, extent: Extent) -> u64 {
+    pub fn find_last_change(&self, extent: Extent) -> Sequence {
         let is_change = |entry: &&Entry| {
             entry.write.extent.overlaps(extent) && !matches!(entry.origin, Some(Origin::Repair))
         };
-        self.entries.iter().rfind(is_change).map_or(0, |entry| entry.write.sequence)
+        self.entries.iter().rfind(is_change).map_or(Sequence::ZERO, |entry| entry.write.sequence)
     }
 
     pub fn restart_advancing(&mut self) {
@@ -113,21 +107,32 @@ impl Window {
 
     /// Sends the writes that `session` has not been sent, if it follows or is being resynced.
     pub fn send_writes(&self, session: &mut Session, context: &mut Context) {
+        self.send_writes_until(session, context, self.get_issued_sequence());
+    }
+
+    /// Like `send_writes`, up to `last_sequence`, which is not below the last write that was sent.
+    pub fn send_writes_until(
+        &self,
+        session: &mut Session,
+        context: &mut Context,
+        last_sequence: Sequence,
+    ) {
         let Some(open) = session.get_open_mut() else { return };
-        if open.is_full || !matches!(open.role, Role::Following | Role::Resyncing(_)) {
+        if open.is_full || open.is_idle() {
             return;
         }
         let first_index = (open.sent_sequence - self.acked_sequence) as usize;
-        open.sent_sequence = self.get_issued_sequence();
-        for Entry { write, .. } in self.entries.range(first_index..) {
+        let indexes = first_index..(last_sequence - self.acked_sequence) as usize;
+        open.sent_sequence = last_sequence;
+        for Entry { write, .. } in self.entries.range(indexes.clone()) {
             open.backlog.add_write(write);
-            if matches!(open.role, Role::Following) {
+            if open.is_following() {
                 let request = TimedRequest::Write { sequence: write.sequence };
                 open.timers.note_request(request, write.get_data_bytes(), context.get_time());
             }
         }
         let latency_micros = self.reported_latency.as_micros().try_into().unwrap_or(u32::MAX);
-        for Entry { write, .. } in self.entries.range(first_index..) {
+        for Entry { write, .. } in self.entries.range(indexes) {
             // A member that answers a takeover late can extend the window beyond its limit. The
             // earlier owner kept that limit, so it had acknowledged everything below it.
             let window_start = write.sequence.saturating_sub(MAX_WINDOW_WRITES as u64);
@@ -139,13 +144,9 @@ impl Window {
         }
     }
 
-    pub fn get_announcement_time(&self) -> Duration {
-        self.announcement_time.unwrap_or(Duration::MAX)
-    }
-
-    /// Returns `acked_sequence` if it is due to be sent.
-    pub fn poll_announcement(&mut self, now: Duration) -> Option<u64> {
-        self.announcement_time.take_if(|time| *time <= now).map(|_| self.acked_sequence)
+    /// Returns `acked_sequence` if it has to be sent.
+    pub fn poll_announcement(&mut self) -> Option<Sequence> {
+        std::mem::take(&mut self.is_announcement_needed).then_some(self.acked_sequence)
     }
 
     /// Returns whether the periodic `Advance` is due, and then schedules the next one.
@@ -161,20 +162,20 @@ impl Window {
 
     /// Appends `write` to the total order.
     pub fn push_write(&mut self, write: Arc<Write>, origin: Option<Origin>, now: Duration) {
-        assert_eq!(write.sequence, self.get_issued_sequence() + 1);
+        assert_eq!(write.sequence, self.get_issued_sequence().get_next());
         let (latency, time) = std::mem::take(&mut self.unreported_latency);
         let is_recent = now <= time + LATENCY_SAMPLE_VALIDITY;
         self.reported_latency = if is_recent { latency } else { Duration::ZERO };
         if origin.is_none() {
             self.inherited_sequence = write.sequence;
         }
-        self.announcement_time = None;
+        self.is_announcement_needed = false;
         self.data_bytes += write.get_data_bytes();
         self.entries.push_back(Entry { write, origin, issue_time: now });
     }
 
     /// Removes the oldest write as acknowledged, unless it is later than `durable_sequence`.
-    pub fn pop_write(&mut self, durable_sequence: u64) -> Option<(Extent, Option<Origin>)> {
+    pub fn pop_write(&mut self, durable_sequence: Sequence) -> Option<(Extent, Option<Origin>)> {
         let entry = self.entries.pop_front_if(|entry| entry.write.sequence <= durable_sequence)?;
         self.acked_sequence = entry.write.sequence;
         self.data_bytes -= entry.write.get_data_bytes();
@@ -183,14 +184,11 @@ impl Window {
     }
 
     /// If `durable_sequence` acknowledges a write, records its latency and schedules its announcement.
-    pub fn note_acknowledgement(&mut self, durable_sequence: u64, now: Duration) {
+    pub fn note_acknowledgement(&mut self, durable_sequence: Sequence, now: Duration) {
         let oldest = self.entries.front().filter(|entry| entry.write.sequence <= durable_sequence);
         let Some(latency) = oldest.map(|entry| now - entry.issue_time) else { return };
         self.mean_latency = (self.mean_latency * 7 + latency.min(Duration::from_secs(1))) / 8;
         self.unreported_latency = (self.unreported_latency.0.max(latency), now);
-        self.announcement_time.get_or_insert_with(|| {
-            let interval_count = now.as_millis() as u64 / ANNOUNCEMENT_INTERVAL_MILLIS;
-            Duration::from_millis((interval_count + 2) * ANNOUNCEMENT_INTERVAL_MILLIS)
-        });
+        self.is_announcement_needed = true;
     }
 }

@@ -8,6 +8,7 @@ use super::{
 };
 use crate::{
     block::Extent,
+    counter::{Epoch, Sequence},
     id::{InstanceId, OwnerId, VolumeId},
     lineage::Position,
     message::{AdminReply, AdminRequest, NodeError, Priority, ReplicaDetails, Reply},
@@ -100,7 +101,7 @@ impl<S: Store> Node<S> {
         requester: Requester,
     ) {
         let job = ReadJob { volume, session: None, connection, extents, requester };
-        self.reads.queue_background(&mut self.context, job, Priority::Normal, 0);
+        self.reads.queue_background(&mut self.context, job, Priority::Normal, Sequence::ZERO);
     }
 
     pub fn describe_replica(&self, volume: VolumeId) -> Result<ReplicaDetails, NodeError> {
@@ -114,10 +115,10 @@ impl<S: Store> Node<S> {
         })
     }
 
-    fn fence_replica(&mut self, volume: VolumeId, epoch: u64) -> Result<(), NodeError> {
+    fn fence_replica(&mut self, volume: VolumeId, epoch: Epoch) -> Result<(), NodeError> {
         let present_epoch = self.context.get_replica(volume)?.fence.epoch;
         require(
-            (present_epoch + 1..u64::MAX / 2).contains(&epoch),
+            (present_epoch.get_next()..Epoch::LIMIT).contains(&epoch),
             "the epoch must exceed the fence",
         )?;
         if !self.context.store.has_log_space() {

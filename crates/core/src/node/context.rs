@@ -11,6 +11,7 @@ use super::{
 };
 use crate::{
     block::{BlockHasher, Extent},
+    counter::Sequence,
     id::{Incarnation, Name, VolumeId},
     lineage::Member,
     message::{NodeError, OwnerReply, Reply, Request, SessionId},
@@ -39,7 +40,7 @@ pub enum DurableAction {
     /// `start_time` is `None` if the write carried its owner's latency, which includes this node's.
     ConfirmWrite {
         owner: OwnerAddress,
-        sequence: u64,
+        sequence: Sequence,
         start_time: Option<Duration>,
     },
     SendReply(ConnectionId, Box<Reply>),
@@ -51,7 +52,7 @@ pub struct Context<S> {
     pub store: S,
     pub scheduler: Scheduler,
     pub statistics: NodeStatistics,
-    name: Name,
+    pub name: Name,
     incarnation: Incarnation,
     now: Duration,
     deadline: Option<Duration>,
@@ -183,7 +184,7 @@ impl<S: Store> Context<S> {
         connection: ConnectionId,
         requester: SaveRequester,
         volume: VolumeId,
-        fork_sequence: u64,
+        fork_sequence: Sequence,
     ) -> Result<(), NodeError> {
         let replica = self.get_replica(volume)?;
         let (position, resync_epoch) =
@@ -210,6 +211,7 @@ impl<S: Store> Context<S> {
     }
 
     pub fn await_durability(&mut self, action: DurableAction) {
+        self.store.request_commit();
         self.awaiting_durability.push_back((self.store.get_appended_index(), action));
     }
 

@@ -3,6 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use crate::{
+    counter::Epoch,
     id::{Name, VolumeId},
     lineage::Position,
     message::{AdminReply, NodeError, OwnerReply, Reply, Request, SessionId},
@@ -62,7 +63,7 @@ pub struct DiscardedWrites {
     pub requester: SaveRequester,
     /// The replica's position, which is that of the last write unless a resync streamed `writes`.
     pub position: Position,
-    pub resync_epoch: Option<u64>,
+    pub resync_epoch: Option<Epoch>,
     pub writes: Vec<Arc<Write>>,
 }
 

@@ -2,19 +2,22 @@
 
 use std::{sync::Arc, time::Duration};
 
+use bytes::Bytes;
+
 use super::{
     DurableAction, Node, OwnerAddress,
     deferral::SessionRequest,
     interface::SaveRequester,
     read_job::{ReadJob, Requester},
     require,
-    verifier::has_valid_blocks,
 };
 use crate::{
-    block::{BLOCK_BYTES, ChecksumKey, Extent},
+    block::{BLOCK_BYTES, BlockHasher, Blocks, Extent},
+    counter::Sequence,
+    id::VolumeId,
     lineage::Generation,
     message::{NodeError, OwnerReply, OwnerRequest},
-    replica::{MAX_WINDOW_WRITES, Replica, ReplicaRecord, VolumeDescriptor, Write},
+    replica::{Content, MAX_WINDOW_WRITES, Replica, ReplicaRecord, VolumeDescriptor, Write},
     store::Store,
 };
 
@@ -48,13 +51,14 @@ fn check_descriptor(descriptor: VolumeDescriptor, max_file_bytes: u64) -> Result
     Ok(())
 }
 
+fn has_valid_blocks(write: &Write, hasher: &BlockHasher) -> bool {
+    let Content::Data(blocks) = &write.content else { return true };
+    blocks.has_block_count(write.extent.block_count)
+        && blocks.find_mismatches(hasher, write.extent.to_range()).is_empty()
+}
+
 impl<S: Store> Node<S> {
-    pub(super) fn handle_owner_request(
-        &mut self,
-        owner: OwnerAddress,
-        request: OwnerRequest,
-        verified_key: Option<ChecksumKey>,
-    ) {
+    pub(super) fn handle_owner_request(&mut self, owner: OwnerAddress, request: OwnerRequest) {
         let (context, is_open) = (&mut self.context, self.sessions.is_open(owner));
         let refusal = match request {
             OwnerRequest::Open { volume, label, epoch } => {
@@ -68,7 +72,7 @@ impl<S: Store> Node<S> {
             OwnerRequest::Close if !is_open => Ok(()),
             _ if !is_open => Err(self.sessions.explain_closed_session(context, owner)),
             request => {
-                let request = SessionRequest { owner, request, verified_key };
+                let request = SessionRequest { owner, request };
                 match self.deferred.admit_request(context, request) {
                     Ok(Some(request)) => self.run_session_request(request),
                     Ok(None) => {}
@@ -92,23 +96,15 @@ impl<S: Store> Node<S> {
         }
     }
 
-    fn run_session_request(
-        &mut self,
-        SessionRequest { owner, request, verified_key }: SessionRequest,
-    ) {
+    fn run_session_request(&mut self, SessionRequest { owner, request }: SessionRequest) {
         let result = self.context.check_disk();
-        if let Err(error) = result.and_then(|()| self.run_request(owner, request, verified_key)) {
+        if let Err(error) = result.and_then(|()| self.run_request(owner, request)) {
             self.close_session(owner.volume, Some(error));
         }
     }
 
     /// Runs a request of the open session. An error ends the session.
-    fn run_request(
-        &mut self,
-        owner: OwnerAddress,
-        request: OwnerRequest,
-        verified_key: Option<ChecksumKey>,
-    ) -> Result<(), NodeError> {
+    fn run_request(&mut self, owner: OwnerAddress, request: OwnerRequest) -> Result<(), NodeError> {
         let volume = owner.volume;
         let replica = self.context.get_replica(volume)?;
         match request {
@@ -121,6 +117,11 @@ impl<S: Store> Node<S> {
             OwnerRequest::Advance { .. } if !self.context.store.has_log_space() => {}
             OwnerRequest::Resize { size_bytes } if size_bytes <= replica.volume.size_bytes => {}
             OwnerRequest::AddSnapshotArea(area) if replica.volume.snapshot_area == Some(area) => {}
+            OwnerRequest::RewriteBlock { id, block, data } => {
+                let has_space = self.rewrite_block(volume, block, &data)?;
+                self.context
+                    .reply_when_durable(owner, OwnerReply::BlockRewritten { id, has_space });
+            }
             request if !self.context.store.has_log_space() && may_append_record(&request) => {
                 return Err(NodeError::DiskFull);
             }
@@ -129,10 +130,13 @@ impl<S: Store> Node<S> {
             }
             OwnerRequest::Write { write, acked_sequence, latency_micros } => {
                 let start_time = (latency_micros == 0).then(|| self.context.get_time());
-                self.store_write(owner, write, acked_sequence, start_time, verified_key)?;
+                let known_sequence =
+                    replica.summary.acked_sequence.max(replica.summary.stream_acked_sequence);
+                self.store_write(owner, write, acked_sequence, start_time)?;
                 if latency_micros > 0 {
-                    self.context.scheduler.record_latency(
+                    self.context.scheduler.record_write_latencies(
                         Duration::from_micros(latency_micros.into()),
+                        acked_sequence.count_writes_since(known_sequence),
                         self.context.get_time(),
                     );
                 }
@@ -150,7 +154,7 @@ impl<S: Store> Node<S> {
                 let job = self.create_owner_job(owner, extent, requester)?;
                 if let Some(priority) = verify {
                     self.reads.check_queue(volume, priority)?;
-                    self.reads.queue_background(&mut self.context, job, priority, 0);
+                    self.reads.queue_background(&mut self.context, job, priority, Sequence::ZERO);
                 } else {
                     self.reads.start_foreground(&mut self.context, job);
                 }
@@ -176,15 +180,9 @@ impl<S: Store> Node<S> {
                 require(prepared_id == Some(id), "the generation must be prepared")?;
                 self.context.activate_generation(volume)?;
             }
-            OwnerRequest::AppendGeneration(entry) => {
-                require(
-                    replica.summary.is_intact()
-                        && !entry.is_forced()
-                        && continues_replica(&entry, replica),
-                    "the generation must start at the position of the intact replica",
-                )?;
-                self.context.store.append_record(volume, ReplicaRecord::Prepare(*entry));
-                self.context.store.append_record(volume, ReplicaRecord::Activate);
+            OwnerRequest::Abandon => {
+                self.context.store.append_record(volume, ReplicaRecord::Abandon);
+                self.context.reply_when_durable(owner, OwnerReply::Abandoned);
             }
             OwnerRequest::Probe { id } => {
                 let fence = replica.fence;
@@ -226,6 +224,7 @@ impl<S: Store> Node<S> {
             }
             OwnerRequest::FinishResync { lineage, acked_sequence } => {
                 self.resyncs.finish_resync(&mut self.context, volume, lineage, acked_sequence)?;
+                self.context.reply_when_durable(owner, OwnerReply::ResyncFinished);
             }
             OwnerRequest::Quarantine => {
                 self.context.store.append_record(volume, ReplicaRecord::Quarantine)
@@ -265,14 +264,13 @@ impl<S: Store> Node<S> {
         &mut self,
         owner: OwnerAddress,
         write: Arc<Write>,
-        acked_sequence: u64,
+        acked_sequence: Sequence,
         start_time: Option<Duration>,
-        verified_key: Option<ChecksumKey>,
     ) -> Result<(), NodeError> {
         let (volume, sequence) = (owner.volume, write.sequence);
         let replica = self.context.get_replica(volume)?;
         require(
-            sequence.checked_sub(1) == Some(replica.stream_sequence),
+            sequence.count_writes_since(replica.stream_sequence) == 1,
             "write sequences must be consecutive",
         )?;
         require(write.is_well_formed(&replica.volume), "the write must fit its extent and volume")?;
@@ -285,8 +283,7 @@ impl<S: Store> Node<S> {
             "the replica must be intact or in a resync",
         )?;
         require(
-            verified_key == Some(replica.volume.checksum_key)
-                || has_valid_blocks(&write, self.sessions.get_hasher(volume)),
+            has_valid_blocks(&write, self.sessions.get_hasher(volume)),
             "the blocks must match their checksums",
         )?;
         self.space.admit_write(&mut self.context, volume, &write)?;
@@ -305,18 +302,48 @@ impl<S: Store> Node<S> {
         Ok(())
     }
 
+    /// Returns whether the store had the space. A refusal keeps the session, which serves reads.
+    fn rewrite_block(
+        &mut self,
+        volume: VolumeId,
+        block: u64,
+        data: &Bytes,
+    ) -> Result<bool, NodeError> {
+        let Replica { volume: descriptor, summary, .. } = self.context.get_replica(volume)?;
+        let is_in_area = descriptor
+            .snapshot_area
+            .is_some_and(|it| (it.first_block..it.end_block).contains(&block));
+        require(
+            summary.is_intact() && is_in_area && data.len() == BLOCK_BYTES,
+            "a rewritten block must be one whole block of an intact replica's snapshot area",
+        )?;
+        let checksum = self.sessions.get_hasher(volume).compute_checksum(block, data);
+        let (extent, blocks) =
+            (Extent::from_block(block), Blocks::from_iter([(checksum, &data[..])]));
+        let write =
+            Write { sequence: Sequence::ZERO, extent, content: Content::Data(blocks.clone()) };
+        let has_space = self.context.check_space().is_ok()
+            && self.context.store.can_store_write(volume, &write);
+        if has_space {
+            let record = ReplicaRecord::Install { extents: vec![extent], blocks };
+            self.context.store.append_record(volume, record);
+        }
+        Ok(has_space)
+    }
+
     fn prepare_generation(
         &mut self,
         owner: OwnerAddress,
         entry: Generation,
     ) -> Result<(), NodeError> {
         let replica = self.context.get_replica(owner.volume)?;
-        let summary = &replica.summary;
+        let member = self.context.get_member(replica);
+        let named_member = entry.find_member(&member.node);
         require(
             continues_replica(&entry, replica)
-                && entry.members.contains(&self.context.get_member(replica))
-                && (summary.is_intact() || entry.is_forced()),
-            "the generation must name the replica and start at its position",
+                && named_member.map_or(!entry.is_forced(), |named| *named == member)
+                && (replica.summary.is_intact() || entry.is_forced()),
+            "the generation must start at the replica's position, and name no other on its node",
         )?;
         let id = entry.id;
         self.context.store.append_record(owner.volume, ReplicaRecord::Prepare(entry));

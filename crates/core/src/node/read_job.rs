@@ -11,8 +11,9 @@ use crate::{
     block::{
         BLOCK_BYTES, CHECKSUM_BYTES, Checksums, Extent, MAX_CHECKSUM_BLOCKS, MAX_MESSAGE_BLOCKS,
     },
+    counter::{Epoch, Sequence},
     digest::{DigestLevel, MAX_DIGEST_COUNT},
-    id::VolumeId,
+    id::{Name, VolumeId},
     lineage::Position,
     message::{
         AdminReply, MAX_INTACT_READ_BLOCKS, NodeError, OwnerReply, PeerReply, PeerRequest, Reply,
@@ -33,6 +34,8 @@ pub enum Requester {
     /// Needs no read, but must wait for `min_sequence` like one.
     Bitmap {
         id: u64,
+        node: Name,
+        common_sequence: Sequence,
     },
     Comparison {
         id: u64,
@@ -51,7 +54,7 @@ pub enum Requester {
         id: u64,
         is_table_read: bool,
         /// Set for `AdminRequest::ReadIntact`.
-        head_epoch: Option<u64>,
+        head_epoch: Option<Epoch>,
     },
 }
 
@@ -59,7 +62,7 @@ impl Requester {
     /// Returns the id of the request, if a resync target sent it.
     pub fn get_peer_id(&self) -> Option<u64> {
         match *self {
-            Self::Bitmap { id }
+            Self::Bitmap { id, .. }
             | Self::Comparison { id, .. }
             | Self::Pull { id }
             | Self::DigestComparison { id, .. } => Some(id),
@@ -88,7 +91,9 @@ impl ReadJob {
         request: PeerRequest,
     ) -> Self {
         let (extents, requester) = match request {
-            PeerRequest::ReadBitmap => (Vec::new(), Requester::Bitmap { id }),
+            PeerRequest::ReadBitmap { node, common_sequence } => {
+                (Vec::new(), Requester::Bitmap { id, node, common_sequence })
+            }
             PeerRequest::Compare { extents, digests } => {
                 (extents, Requester::Comparison { id, digests })
             }
@@ -189,11 +194,11 @@ pub fn refuse_job(context: &mut Context<impl Store>, job: ReadJob, error: NodeEr
     let reply = match job.requester {
         // A queued job of an owner fails only if its session has ended.
         Requester::OwnerRead { .. } | Requester::Inspection { .. } => return,
-        Requester::Bitmap { id }
+        Requester::Bitmap { id, .. }
         | Requester::Comparison { id, .. }
         | Requester::Pull { id }
         | Requester::DigestComparison { id, .. } => {
-            Reply::Peer { volume, id, sequence: 0, body: PeerReply::Refused(error) }
+            Reply::Peer { volume, id, sequence: Sequence::ZERO, body: PeerReply::Refused(error) }
         }
         Requester::Admin { id, .. } => Reply::Admin { id, result: Err(error) },
     };
@@ -211,6 +216,11 @@ pub fn answer_job(
     let owner = job.session.and_then(|session| sessions.find_owner(volume, session));
     if job.session.is_some() && owner.is_none() {
         return refuse_job(context, job, NodeError::SessionClosed);
+    }
+    // The owner abandons its running reads of a replica when it starts that replica's resync.
+    let is_intact = context.store.get_replica(volume).is_some_and(|it| it.summary.is_intact());
+    if matches!(job.requester, Requester::OwnerRead { .. }) && !is_intact {
+        return;
     }
     let build_owner_reply =
         |body| Reply::Owner { volume, session: job.session.expect("an owner has a session"), body };

@@ -9,9 +9,10 @@ use super::{
     scheduler::{Direction, Permit, PriorityQueue},
 };
 use crate::{
+    counter::Sequence,
     id::VolumeId,
     lineage::Position,
-    message::{Changes, NodeError, OwnerReply, PeerReply, Priority, Reply},
+    message::{NodeError, OwnerReply, PeerReply, Priority, Reply},
     store::{ReadResult, ReadToken, Store},
 };
 
@@ -27,7 +28,7 @@ const DEFERRAL_INTERVAL: Duration = Duration::from_secs(2);
 #[derive(Clone, Hash)]
 struct BackgroundRead {
     job: ReadJob,
-    min_sequence: u64,
+    min_sequence: Sequence,
 }
 
 impl BackgroundRead {
@@ -88,7 +89,7 @@ impl Reads {
         context: &mut Context<impl Store>,
         job: ReadJob,
         priority: Priority,
-        min_sequence: u64,
+        min_sequence: Sequence,
     ) {
         match self.check_queue(job.volume, priority) {
             Ok(()) => self.queued.push_entry(priority, BackgroundRead { job, min_sequence }),
@@ -117,12 +118,12 @@ impl Reads {
         let volume = job.volume;
         let replica = context.store.get_replica(volume).expect("the job was checked");
         let position @ Position { sequence, .. } = replica.summary.get_position();
-        if let Requester::Bitmap { id } = job.requester {
-            let changes = Changes::from_bitmap(&replica.bitmap);
-            let baseline_micros =
-                context.scheduler.get_baseline().as_micros().try_into().unwrap_or(u32::MAX);
+        if let Requester::Bitmap { id, ref node, common_sequence } = job.requester {
+            let bitmap = replica.get_source_bitmap(node);
+            let changes = bitmap.list_changes_since(common_sequence);
+            let summary = Box::new(bitmap.build_summary(node));
             let used_bytes = context.store.get_used_bytes(volume);
-            let body = PeerReply::Bitmap { changes, used_bytes, baseline_micros };
+            let body = PeerReply::Bitmap { changes, summary, used_bytes };
             return context.send_reply(job.connection, Reply::Peer { volume, id, sequence, body });
         }
         let token = context.allocate_read_token();
@@ -153,8 +154,7 @@ impl Reads {
                 if !context.scheduler.can_start(Direction::Outgoing, priority, context.get_time()) {
                     return;
                 }
-
-                permit = Some(context.scheduler.take_permit(Direction::Outgoing, cost));
+                permit = Some(context.scheduler.take_read_permit(priority, cost));
             }
             let read = self.queued.pop_first_if(|read| is_ready(read, context, sessions));
             let job = read.expect("the read is still queued").job;
@@ -187,7 +187,7 @@ impl Reads {
             let ReadJob { volume, session, connection, ref requester, .. } = read.job;
             let reply = match (requester.get_peer_id(), session) {
                 (Some(id), _) if read.is_sequence_reached(&context.store) => {
-                    Reply::Peer { volume, id, sequence: 0, body: PeerReply::Deferred }
+                    Reply::Peer { volume, id, sequence: Sequence::ZERO, body: PeerReply::Deferred }
                 }
                 (None, Some(session)) => {
                     Reply::Owner { volume, session, body: OwnerReply::InspectionDeferred }

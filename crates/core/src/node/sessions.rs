@@ -7,6 +7,7 @@ use std::{collections::BTreeMap, time::Duration};
 use super::{Context, OwnerAddress, require};
 use crate::{
     block::BlockHasher,
+    counter::Epoch,
     id::{InstanceId, OwnerId, VolumeId},
     message::{NodeError, OwnerReply, SessionId},
     replica::{Fence, Replica, ReplicaRecord, VolumeDescriptor, VolumeLabel},
@@ -102,13 +103,13 @@ impl Sessions {
         owner: OwnerAddress,
         descriptor: VolumeDescriptor,
         label: VolumeLabel,
-        epoch: u64,
+        epoch: Epoch,
         is_full: bool,
     ) -> Result<(), NodeError> {
         let OwnerAddress { volume, session: id, .. } = owner;
         require(descriptor.id == volume, "the volume ids must be equal")?;
         context.check_disk()?;
-        require(epoch < u64::MAX / 2, "the epoch must leave room for later owners")?;
+        require(epoch < Epoch::LIMIT, "the epoch must leave room for later owners")?;
         if context.store.get_replica(volume).is_none() {
             context.check_space()?;
             let instance = InstanceId(context.allocate_serial());
@@ -120,11 +121,7 @@ impl Sessions {
         }
         let fence = Fence { epoch, owner_id: id.owner_id };
         let is_same_owner = fence == replica.fence;
-        // Volumes only grow, so a new owner with a smaller size has a restored record. Its resyncs
-        // would omit the blocks beyond that size.
-        let is_outdated = epoch <= replica.fence.epoch
-            || descriptor.size_bytes < replica.volume.size_bytes
-            || descriptor.get_block_count() < replica.volume.get_block_count();
+        let is_outdated = epoch <= replica.fence.epoch || !descriptor.can_follow(&replica.volume);
         if !is_same_owner && is_outdated {
             return Err(NodeError::Fenced { epoch: replica.fence.epoch });
         }

@@ -2,13 +2,14 @@ use super::*;
 use crate::{
     block::ChecksumKey,
     classification::classify_replica,
+    counter::Epoch,
     id::{DiskId, Incarnation, InstanceId, VolumeId},
     lineage::{ChangeReason, Generation, Lineage, Position, WriteQuorum},
     record::Floor,
     replica::VolumeDescriptor,
 };
 
-const FLOOR_SEQUENCE: u64 = 10;
+const FLOOR_SEQUENCE: Sequence = Sequence(10);
 
 /// The state of one member. The number is its sequence.
 #[derive(Clone, Copy, Debug)]
@@ -50,14 +51,14 @@ fn create_summary(state: MemberState, lineage: &Lineage) -> Option<ReplicaSummar
         Absent | Removed => None,
         Blank => Some(ReplicaSummary::default()),
         DamagedAfterAcknowledgement(acked_sequence) => Some(ReplicaSummary {
-            acked_sequence,
+            acked_sequence: Sequence(acked_sequence),
             ..create_summary(Damaged(acked_sequence), lineage)?
         }),
         Running(sequence) | Restarted(sequence) | Resyncing(sequence) | Damaged(sequence) => {
             Some(ReplicaSummary {
                 lineage: lineage.clone(),
-                sequence,
-                resync_epoch: matches!(state, Resyncing(_) | Damaged(_)).then_some(1),
+                sequence: Sequence(sequence),
+                resync_epoch: matches!(state, Resyncing(_) | Damaged(_)).then_some(Epoch(1)),
                 is_damaged: matches!(state, Damaged(_)),
                 ..ReplicaSummary::default()
             })
@@ -73,7 +74,8 @@ fn prove_first_member(
 ) -> Option<Proof> {
     let members: Vec<Member> = (0..states.len()).map(|index| create_member(index, 1)).collect();
     let head =
-        Generation::new(None, 0, 1, members.clone(), ChangeReason::Created, 0).with_quorum(quorum);
+        Generation::new(None, Sequence::ZERO, Epoch(1), members.clone(), ChangeReason::Created, 0)
+            .with_quorum(quorum);
     let mut lineage = Lineage::default();
     lineage.append_generation(head.clone());
     let volume = VolumeDescriptor::new(VolumeId(1), 4096, ChecksumKey(1));
@@ -82,7 +84,7 @@ fn prove_first_member(
     let mut record = VolumeRecord::new("volume".parse().unwrap(), volume, 2, nodes);
     let position = Position { generation: head.id, sequence: FLOOR_SEQUENCE };
     record.floor = Floor { position, is_sealed: floor_state == Sealed };
-    (record.epoch, record.head) = (2, Some(head));
+    (record.epoch, record.head) = (Epoch(2), Some(head));
 
     let replicas: Vec<(Member, ReplicaSummary)> = (states.into_iter().enumerate())
         .filter_map(|(index, state)| {

@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 
 use super::RebuildInput;
 use crate::{
+    counter::Sequence,
     id::Name,
     lineage::{Generation, GenerationId, Lineage},
     message::ReplicaDetails,
@@ -26,6 +27,14 @@ impl<'a> Candidate<'a> {
         let mut lineages = input.replicas.iter().map(|details| &details.summary.lineage);
         let history = lineages.find(|lineage| lineage.contains(entry) || lineage.can_append(entry));
         Self { entry, is_committed, history }
+    }
+
+    /// Returns the parent of an entry that is only prepared, unless that entry is a promotion, which
+    /// gives up the parent's other successors.
+    pub fn find_unreplaced_parent(&self) -> Option<Self> {
+        let history = self.history.filter(|_| !self.is_committed && !self.entry.is_forced())?;
+        let entry = history.iter().find(|entry| entry.id == self.entry.parent_id)?;
+        Some(Self { entry, is_committed: true, history: self.history })
     }
 
     /// Beyond the known history, every generation of an earlier epoch counts as an ancestor. The
@@ -115,7 +124,8 @@ fn reject_tips<'a>(tips: &mut Vec<Candidate<'a>>, is_rejected: impl Fn(&Candidat
 fn find_recorded_head<'a>(input: &RebuildInput<'a>) -> Option<&'a Generation> {
     let record = input.record?;
     let head = record.head.as_ref()?;
-    let floor_sequence = record.get_head_floor().map_or(0, |floor| floor.position.sequence);
+    let floor_sequence =
+        record.get_head_floor().map_or(Sequence::ZERO, |floor| floor.position.sequence);
     let is_unused = floor_sequence <= head.start_sequence
         && !head.is_forced()
         && (head.number == 1 || is_disproved(input, head))
@@ -140,14 +150,19 @@ fn list_tips<'a>(input: &RebuildInput<'a>) -> Vec<Candidate<'a>> {
 }
 
 /// A prepared entry counts unless a replica disproves it: it may have been committed, and writes
-/// may have been acknowledged because of that. Prepared children of one parent hold no writes of
-/// their own, so they do not diverge, and the later attempt includes what the earlier acknowledged.
+/// may have been acknowledged because of that. Until it is disproved, its quorum stores every
+/// acknowledged write. Prepared children of one parent do not diverge, and the later attempt includes
+/// what the earlier acknowledged. An entry that none of its members holds could never be proven.
 fn find_prepared_child<'a>(
     input: &RebuildInput<'a>,
     parent_id: GenerationId,
 ) -> Option<Candidate<'a>> {
     let is_torn = |entry| is_disproved(input, entry);
-    (input.replicas.iter().filter_map(|details| details.summary.prepared.as_ref()))
+    let get_own_entry = |details: &'a ReplicaDetails| {
+        let prepared = details.summary.prepared.as_ref();
+        prepared.filter(|entry| entry.find_member(&details.member.node).is_some())
+    };
+    (input.replicas.iter().filter_map(get_own_entry))
         .filter(|entry| entry.parent_id == parent_id && !entry.is_forced())
         .filter(|entry| !is_torn(entry))
         .max_by_key(|entry| (entry.epoch, entry.start_sequence))
@@ -158,9 +173,9 @@ fn is_disproved(input: &RebuildInput, entry: &Generation) -> bool {
     input.replicas.iter().any(|details| disproves_commit(details, entry))
 }
 
-/// Returns whether the replica shows that `entry` was never committed: it is a member that has every
-/// earlier write but not the entry, or the owner that prepared the entry sent it later writes in the
-/// parent generation. A member that lacks earlier writes may have been rolled back.
+/// Returns whether the replica shows that `entry` was never committed. It lacks the entry, although it
+/// is a member that has every earlier write, or has later writes of the owner that prepared the entry.
+/// A member that lacks earlier writes may have been rolled back.
 fn disproves_commit(details: &ReplicaDetails, entry: &Generation) -> bool {
     let ReplicaDetails { member, summary, .. } = details;
     let is_member =
@@ -172,8 +187,8 @@ fn disproves_commit(details: &ReplicaDetails, entry: &Generation) -> bool {
     let has_parent = entry.number == 1 || summary.lineage.iter().any(|it| it.id == entry.parent_id);
     let has_earlier_writes =
         has_parent && summary.sequence >= entry.start_sequence && !summary.is_damaged;
-    (is_member && has_earlier_writes && !holds_generation(details, entry))
-        || (is_in_parent && summary.sequence > entry.start_sequence)
+    let has_later_writes = is_in_parent && summary.sequence > entry.start_sequence;
+    !holds_generation(details, entry) && ((is_member && has_earlier_writes) || has_later_writes)
 }
 
 fn holds_generation(details: &ReplicaDetails, entry: &Generation) -> bool {

@@ -31,7 +31,7 @@ impl Creation {
         let (name, created_millis) = (self.name.clone(), self.created_millis);
         let request = SnapshotRequest::Create { name: name.clone(), created_millis };
         let list = &record.snapshots;
-        if list.requests.contains(&request) || self.find_snapshot(list).is_some() {
+        if list.requests.contains(&request) || self.find_listed_snapshot(list).is_some() {
             return Ok(request);
         }
         let slot_count = record.volume.snapshot_area.unwrap_or(new_area).slot_count;
@@ -43,8 +43,13 @@ impl Creation {
         Ok(request)
     }
 
-    /// An earlier command's snapshot of this name is no result of this one.
+    /// Returns the command's snapshot once a write quorum has stored it.
     pub fn find_snapshot<'a>(&self, list: &'a SnapshotList) -> Option<&'a Snapshot> {
+        self.find_listed_snapshot(list).filter(|_| !list.is_provisional)
+    }
+
+    /// An earlier command's snapshot of this name is no result of this one.
+    fn find_listed_snapshot<'a>(&self, list: &'a SnapshotList) -> Option<&'a Snapshot> {
         list.find_snapshot(&self.name).ok().filter(|it| it.created_millis == self.created_millis)
     }
 

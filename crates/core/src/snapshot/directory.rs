@@ -7,6 +7,7 @@ use bytes::{Buf, BufMut, Bytes};
 use super::{Snapshot, SnapshotArea};
 use crate::{
     block::{BLOCK_BYTES, ZERO_BLOCK},
+    counter::Epoch,
     id::SnapshotId,
 };
 
@@ -92,7 +93,7 @@ impl Directory {
 pub fn encode_header(snapshot: &Snapshot) -> Bytes {
     let Snapshot { id, name, size_bytes, created_millis, epoch } = snapshot;
     let mut data = Vec::new();
-    for value in [id.0, *size_bytes, *created_millis, *epoch] {
+    for value in [id.0, *size_bytes, *created_millis, epoch.0] {
         data.put_u64_le(value);
     }
     data.put_u8(name.as_str().len() as u8);
@@ -104,5 +105,5 @@ pub fn decode_header(mut data: &[u8]) -> Option<Snapshot> {
     let [id, size_bytes, created_millis, epoch] = [(); 4].map(|()| data.get_u64_le());
     let length = usize::from(data.get_u8());
     let name = str::from_utf8(&data[..length]).ok()?.parse().ok()?;
-    Some(Snapshot { id: SnapshotId(id), name, size_bytes, created_millis, epoch })
+    Some(Snapshot { id: SnapshotId(id), name, size_bytes, created_millis, epoch: Epoch(epoch) })
 }

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use super::SnapshotArea;
 use crate::{
     block::{Extent, cover_bytes},
+    counter::Epoch,
     id::{Name, NameError, SnapshotId},
     record::VolumeRecord,
 };
@@ -22,7 +23,7 @@ pub struct Snapshot {
     /// The Unix time of its request.
     pub created_millis: u64,
     /// The epoch of the owner that created it.
-    pub epoch: u64,
+    pub epoch: Epoch,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -55,11 +56,15 @@ pub struct SnapshotList {
     /// may lack snapshots.
     #[serde(default)]
     pub is_unconfirmed: bool,
+    /// A read-only owner has published the list, so it may include an unacknowledged creation that a
+    /// later owner drops.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_provisional: bool,
     /// Format 2 kept damage only here: the snapshots of earlier epochs are damaged. The first
     /// writable owner moves that to the directory and sets this to 0. Nothing raises it. It is always
     /// stored, since format 2 requires the field.
     #[serde(default, rename = "damaged_epoch")]
-    pub format_2_damage_epoch: u64,
+    pub format_2_damage_epoch: Epoch,
 }
 
 #[derive(Debug, PartialEq, thiserror::Error)]
@@ -116,7 +121,7 @@ impl SnapshotList {
         self.is_reclaiming
             || self.is_unconfirmed
             || self.is_loss_scan_pending
-            || self.format_2_damage_epoch > 0
+            || self.format_2_damage_epoch > Epoch::ZERO
             || !self.requests.is_empty()
             || self.iterate_pending().next().is_some()
     }

@@ -3,6 +3,10 @@
 //! The proof of a query has two parts. The node answers only if its replica has a history and the
 //! content of its position. A snapshot's id is unique to the write that created it, so a directory
 //! with that id shows that this position, and each later one, holds the whole snapshot.
+//!
+//! Disk format 1 had no digests, so a migrated replica can hold an old block that passes every local
+//! check. Until the record has `are_members_compared`, and so lists such blocks, a query that depends
+//! on the volume's own blocks runs on every replica. A snapshot is equal at all their positions.
 
 use std::collections::BTreeMap;
 
@@ -23,6 +27,8 @@ pub enum QueryError {
     NotFound,
     #[error("block {block} of the replica is corrupt")]
     Corrupt { block: u64 },
+    #[error("block {block} of the snapshot differs from another replica's copy")]
+    Conflict { block: u64 },
     #[error("the replica's generation or its snapshots changed during the query")]
     Interrupted,
     #[error("the node sent an invalid reply")]
@@ -42,6 +48,10 @@ pub enum ReplicaRead {
 /// A sequence of requests to one replica. `QueryRunner` chooses the replicas.
 pub trait SnapshotQuery {
     type Output;
+
+    /// Returns whether the query must continue on the other replicas after an output. Each output
+    /// then includes the earlier ones.
+    fn needs_all_replicas(&self) -> bool;
 
     /// Forgets all that is specific to one replica.
     fn restart_query(&mut self);

@@ -22,6 +22,9 @@ pub struct SnapshotRead {
     extent: Extent,
     /// One entry for each block of `extent`.
     contents: Vec<Option<Bytes>>,
+    needs_all_replicas: bool,
+    /// The blocks of `extent` that the present replica has yet to supply.
+    missing_blocks: Vec<u64>,
     /// The replica's blocks for the next request, ascending.
     indexes: Vec<u64>,
 }
@@ -32,17 +35,29 @@ impl SnapshotRead {
         let limit = (extent.first_block + 1).next_multiple_of(MAX_MESSAGE_BLOCKS);
         assert!(extent.get_end() <= limit, "{extent:?} crosses block {limit}");
         let area = record.volume.snapshot_area.expect("a volume with a snapshot has an area");
-        let contents = vec![None; extent.block_count as usize];
-        Self { indexes: area.get_directory_blocks().into(), area, snapshot, extent, contents }
+        Self {
+            area,
+            snapshot,
+            extent,
+            contents: vec![None; extent.block_count as usize],
+            needs_all_replicas: !record.are_members_compared,
+            missing_blocks: extent.to_range().collect(),
+            indexes: area.get_directory_blocks().into(),
+        }
     }
 
     fn is_requested(&self, block: &u64) -> bool {
         self.indexes.binary_search(block).is_ok()
     }
 
-    fn list_missing_blocks(&self) -> Vec<u64> {
-        let pairs = self.extent.to_range().zip(&self.contents);
-        pairs.filter(|(_, content)| content.is_none()).map(|(block, _)| block).collect()
+    fn store_block(&mut self, block: u64, content: Bytes) -> Result<(), QueryError> {
+        self.missing_blocks.retain(|&missing| missing != block);
+        let stored = &mut self.contents[(block - self.extent.first_block) as usize];
+        if stored.as_ref().is_some_and(|stored| *stored != content) {
+            return Err(QueryError::Conflict { block });
+        }
+        *stored = Some(content);
+        Ok(())
     }
 
     /// Stores the blocks that `sample` supplies, and returns the addresses of the others. A corrupt
@@ -55,16 +70,20 @@ impl SnapshotRead {
         let read_page = |&block: &u64| sample.get_block(block).ok().cloned();
         let pages = LayerPages::from_blocks(&Vec::from_iter(map_blocks.iter().map(read_page)));
         let (mut addresses, mut first_error) = (Vec::new(), None);
-        for block in self.list_missing_blocks() {
+        for block in self.missing_blocks.clone() {
             match pages.locate_block(&self.area, block) {
                 Ok(address) => {
                     let content = match address {
                         Some(address) => sample.get_block(address).cloned(),
                         None => Ok(Bytes::from_static(&ZERO_BLOCK)),
                     };
-                    addresses.extend(address.filter(|_| content.is_err()));
-                    first_error = first_error.or(content.clone().err());
-                    self.contents[(block - self.extent.first_block) as usize] = content.ok();
+                    match content {
+                        Ok(content) => self.store_block(block, content)?,
+                        Err(error) => {
+                            addresses.extend(address);
+                            first_error.get_or_insert(error);
+                        }
+                    }
                 }
                 Err(index) => {
                     _ = first_error.get_or_insert(QueryError::Corrupt { block: map_blocks[index] })
@@ -72,14 +91,26 @@ impl SnapshotRead {
             }
         }
         let is_final = addresses.iter().all(|address| self.is_requested(address));
-        first_error.filter(|_| is_final).map_or(Ok(addresses), Err)
+        match first_error.filter(|_| is_final) {
+            None => Ok(addresses),
+            // Earlier replicas have supplied the corrupt blocks, and a corrupt copy contradicts none.
+            Some(_) if self.contents.iter().all(Option::is_some) => Ok(Vec::new()),
+            Some(error) => Err(error),
+        }
     }
 }
 
 impl SnapshotQuery for SnapshotRead {
     type Output = Bytes;
 
+    fn needs_all_replicas(&self) -> bool {
+        self.needs_all_replicas
+    }
+
     fn restart_query(&mut self) {
+        if self.needs_all_replicas {
+            self.missing_blocks = self.extent.to_range().collect();
+        }
         self.indexes = self.area.get_directory_blocks().into();
     }
 
@@ -100,7 +131,7 @@ impl SnapshotQuery for SnapshotRead {
             }
             indexes.extend(addresses);
         } else {
-            indexes.extend(self.list_missing_blocks());
+            indexes.extend(&self.missing_blocks);
         }
         indexes.extend(self.area.get_directory_blocks());
         indexes.sort_unstable();

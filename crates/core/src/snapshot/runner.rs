@@ -12,6 +12,7 @@ use super::{
 };
 use crate::{
     block::Extent,
+    counter::Epoch,
     id::Name,
     message::{AdminReply, AdminRequest},
     record::VolumeRecord,
@@ -19,6 +20,9 @@ use crate::{
 
 /// A silent node is skipped after this long. Each round waits that much longer.
 const REPLY_TIMEOUT: Duration = Duration::from_secs(1);
+/// Replaces `REPLY_TIMEOUT` if the query needs all replicas. It equals the owner's timeout for a
+/// member's part in a comparison.
+const COMPARISON_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Debug, PartialEq, thiserror::Error)]
 pub enum SnapshotReadError {
@@ -59,15 +63,18 @@ struct IncompleteSample {
     donor_offset: usize,
 }
 
-pub struct QueryRunner<Q> {
+pub struct QueryRunner<Q: SnapshotQuery> {
     query: Q,
     record: Arc<VolumeRecord>,
     /// The snapshots that `query` reads.
     snapshots: Vec<Snapshot>,
     first_index: usize,
     reply_timeout: Duration,
-    /// One for each replica that this round has tried.
+    /// The replicas that this round has tried.
+    attempt_count: usize,
     failures: Vec<(Name, QueryError)>,
+    /// The latest output of this round, if the query needs all replicas.
+    output: Option<Q::Output>,
     incomplete: Option<IncompleteSample>,
     corrupt_copies: Vec<(Name, u64)>,
 }
@@ -81,14 +88,17 @@ impl<Q: SnapshotQuery> QueryRunner<Q> {
         first_index: usize,
     ) -> Self {
         let (failures, incomplete, corrupt_copies) = Default::default();
-        let reply_timeout = REPLY_TIMEOUT;
+        let reply_timeout =
+            if query.needs_all_replicas() { COMPARISON_TIMEOUT } else { REPLY_TIMEOUT };
         Self {
             query,
             record,
             snapshots,
             first_index,
             reply_timeout,
+            attempt_count: 0,
             failures,
+            output: None,
             incomplete,
             corrupt_copies,
         }
@@ -100,7 +110,7 @@ impl<Q: SnapshotQuery> QueryRunner<Q> {
 
     /// Returns the index of the assignment that runs the query, or that has answered it.
     pub fn get_assignment_index(&self) -> usize {
-        (self.first_index + self.failures.len()) % self.record.assignments.len().max(1)
+        (self.first_index + self.attempt_count) % self.record.assignments.len().max(1)
     }
 
     /// Returns the replicas that have failed in the latest round.
@@ -115,20 +125,29 @@ impl<Q: SnapshotQuery> QueryRunner<Q> {
 
     pub fn start_round(&mut self) -> RunnerStep<Q::Output> {
         self.failures.clear();
+        (self.attempt_count, self.output) = (0, None);
         self.start_attempt()
     }
 
     /// The error describes a refusal, a failed link or a timeout.
     pub fn handle_reply(&mut self, reply: Result<AdminReply, String>) -> RunnerStep<Q::Output> {
         match self.apply_reply(reply) {
-            Ok(Some(output)) => RunnerStep::Finish(Ok(output)),
-            Ok(None) => self.build_call(),
+            Ok(None) => return self.build_call(),
+            Ok(Some(output)) if self.query.needs_all_replicas() => self.output = Some(output),
+            Ok(Some(output)) => return RunnerStep::Finish(Ok(output)),
+            // The requested scrub gives the volume an owner, which records the conflict.
+            Err(QueryError::Conflict { block }) => {
+                let node = self.get_called_node();
+                self.corrupt_copies.push((node, block));
+                return RunnerStep::Finish(Err(SnapshotReadError::Corrupt { block }));
+            }
             Err(error) => {
                 self.incomplete = None;
                 self.failures.push((self.get_called_node(), error));
-                self.start_attempt()
             }
         }
+        self.attempt_count += 1;
+        self.start_attempt()
     }
 
     /// `is_last_round` ends the query, with the most specific error that `read` allows.
@@ -165,9 +184,15 @@ impl<Q: SnapshotQuery> QueryRunner<Q> {
     }
 
     fn start_attempt(&mut self) -> RunnerStep<Q::Output> {
-        if self.failures.len() < self.record.assignments.len() {
+        if self.attempt_count < self.record.assignments.len() {
             self.query.restart_query();
             return self.build_call();
+        }
+        // An interrupted replica is present, so the next round must compare it.
+        if self.failures.iter().all(|(_, error)| *error != QueryError::Interrupted)
+            && let Some(output) = self.output.take()
+        {
+            return RunnerStep::Finish(Ok(output));
         }
         let is_corrupt = |(_, error): &(_, _)| matches!(error, QueryError::Corrupt { .. });
         match self.failures.last() {
@@ -197,7 +222,7 @@ impl<Q: SnapshotQuery> QueryRunner<Q> {
             ReplicaRead::Checksums(extent) => (vec![extent], true),
         };
         let volume = self.record.volume.id;
-        let head_epoch = self.record.head.as_ref().map_or(0, |head| head.epoch);
+        let head_epoch = self.record.head.as_ref().map_or(Epoch::ZERO, |head| head.epoch);
         let request = AdminRequest::ReadIntact { volume, head_epoch, extents, is_table_read };
         RunnerStep::CallNode { node: self.get_called_node(), request, timeout: self.reply_timeout }
     }

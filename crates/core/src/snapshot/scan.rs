@@ -29,6 +29,7 @@ pub struct SnapshotScan {
     /// The later snapshot of a search for changes.
     end_snapshot: Option<SnapshotId>,
     blocks: Range<u64>,
+    needs_all_replicas: bool,
     /// `None` until a reply has shown that the replica holds the snapshots.
     position: Option<Position>,
     /// `None` until the volume's own blocks are scanned, and the directory has been read after them.
@@ -50,7 +51,9 @@ impl SnapshotScan {
         new: SnapshotId,
         blocks: Range<u64>,
     ) -> Self {
-        Self { end_snapshot: Some(new), ..Self::for_data(record, old, blocks) }
+        // Only maps are read, and disk format 1 had none.
+        let needs_all_replicas = false;
+        Self { end_snapshot: Some(new), needs_all_replicas, ..Self::for_data(record, old, blocks) }
     }
 
     /// Finds a superset of those of `blocks` that are not zero in `snapshot`.
@@ -61,6 +64,7 @@ impl SnapshotScan {
             end_snapshot: None,
             unscanned: 0..0,
             blocks,
+            needs_all_replicas: !record.are_members_compared,
             position: None,
             layers: None,
             layer_index: 0,
@@ -163,9 +167,16 @@ impl SnapshotScan {
 impl SnapshotQuery for SnapshotScan {
     type Output = BlockSet;
 
+    fn needs_all_replicas(&self) -> bool {
+        self.needs_all_replicas
+    }
+
     fn restart_query(&mut self) {
         (self.position, self.layers, self.layer_index, self.unscanned) = (None, None, 0, 0..0);
-        (self.unread_pages, self.result) = Default::default();
+        self.unread_pages = BlockSet::default();
+        if !self.needs_all_replicas {
+            self.result = BlockSet::default();
+        }
     }
 
     fn get_next_read(&self) -> ReplicaRead {
@@ -187,7 +198,7 @@ impl SnapshotQuery for SnapshotScan {
         }
         self.add_pages(sample, present)?;
         if self.layer_index == 0 && self.unread_pages.is_empty() {
-            return Ok(Some(std::mem::take(&mut self.result)));
+            return Ok(Some(self.result.clone()));
         }
         self.advance_layer();
         Ok(None)

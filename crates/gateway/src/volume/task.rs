@@ -20,7 +20,7 @@ use mirrorvol_owner::{OwnedVolume, VolumeStatus};
 use mirrorvol_wire::credentials::generate_random_bytes;
 use tokio::{
     sync::{mpsc, watch},
-    time::sleep_until,
+    time::{sleep_until, timeout},
 };
 use tokio_util::task::task_tracker::TaskTrackerToken;
 
@@ -40,6 +40,8 @@ use crate::{
 const EXIT_POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// How soon a new TCP connection notices that an earlier one has answered a probe.
 const PROBE_POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// Bounds a new connection's wait for the unread commands of closed TCP connections.
+const LAST_COMMAND_TIMEOUT: Duration = Duration::from_secs(1);
 
 enum CallResult {
     Read(ReadResult),
@@ -92,11 +94,9 @@ async fn wait_if_present<F: Future>(future: Option<F>) -> F::Output {
 impl VolumeTask {
     pub fn start(gateway: &Arc<Gateway>, name: &Name) -> Arc<VolumeHandle> {
         let (sender, messages) = mpsc::unbounded_channel();
-        let shard = gateway.shards.assign_shard();
         let handle = Arc::new(VolumeHandle {
             messages: sender,
-            clients: shard.state.create_clients(),
-            shard,
+            clients: gateway.pool.create_clients(),
             waiting_requests: Default::default(),
             record: Default::default(),
             limiter: Default::default(),
@@ -119,7 +119,7 @@ impl VolumeTask {
             exit_poll_time: Instant::now() + EXIT_POLL_INTERVAL,
             probe_time: Instant::now(),
         };
-        gateway.tasks.spawn_on(task.run_until_finished(), &handle.shard.runtime);
+        gateway.tasks.spawn_on(task.run_until_finished(), gateway.balancer.get_first_runtime());
         handle
     }
 
@@ -172,7 +172,7 @@ impl VolumeTask {
             () = sleep_until(self.exit_poll_time.into()), if has_unconnected => {
                 self.report_exits().await;
             }
-            () = sleep_until(self.probe_time.into()), if has_rivals => self.probe_rivals(),
+            () = sleep_until(self.probe_time.into()), if has_rivals => self.probe_rivals().await,
             () = self.handle.waiting_requests.notified() => {}
             () = wait_if_present(deadline.map(|time| sleep_until(time.into()))) => {}
             () = self.gateway.shutdown.cancelled(), if self.manager.is_released() => {}
@@ -185,7 +185,7 @@ impl VolumeTask {
         self.manager.handle_process_exits(&exited_processes, self.get_time());
     }
 
-    fn probe_rivals(&mut self) {
+    async fn probe_rivals(&mut self) {
         self.probe_time = Instant::now() + PROBE_POLL_INTERVAL;
         for id in self.manager.list_rivals() {
             let now = self.get_time();
@@ -195,7 +195,7 @@ impl VolumeTask {
             }
         }
         // The packet that closes a connection is an answer too.
-        self.remove_predecessors();
+        self.remove_predecessors().await;
     }
 
     async fn handle_message(&mut self, message: Message) {
@@ -211,7 +211,7 @@ impl VolumeTask {
                 self.connections
                     .insert(id, (connection, Some(PendingOpen { reply, client_description })));
                 // Without etcd no read would show that the new client's predecessor is gone.
-                self.remove_predecessors();
+                self.remove_predecessors().await;
                 self.report_exits().await;
             }
             Message::Close(id) => self.remove_connection(id),
@@ -289,7 +289,7 @@ impl VolumeTask {
                 if let Some(key) = self.index_key.as_mut().filter(|key| key.is_read_started) {
                     (key.is_read_finished, key.startup_token) = (true, None);
                 }
-                self.remove_predecessors();
+                self.remove_predecessors().await;
                 self.manager.handle_read(Ok((volume, observation)), self.get_time());
             }
         }
@@ -297,12 +297,19 @@ impl VolumeTask {
 
     /// Removes the connections that their clients have closed, although their tasks have not read
     /// to the end yet. Otherwise a new client would get a read-only export because of them.
-    fn remove_predecessors(&mut self) {
+    async fn remove_predecessors(&mut self) {
         if self.connections.values().any(|(_, reply)| reply.is_some()) {
-            let connections = self.connections.values().map(|(connection, _)| connection);
-            let ids: Vec<_> =
-                connections.filter(|it| it.is_disconnected()).map(|it| it.id).collect();
-            ids.into_iter().for_each(|id| self.remove_connection(id));
+            let (closed, accepted): (Vec<_>, Vec<_>) = (self.connections.values())
+                .filter(|(connection, _)| connection.is_disconnected())
+                .map(|(it, reply)| (it.id, reply.is_none().then(|| it.clone())))
+                .unzip();
+            let last_commands = async {
+                for connection in accepted.into_iter().flatten() {
+                    connection.wait_for_last_command().await;
+                }
+            };
+            timeout(LAST_COMMAND_TIMEOUT, last_commands).await.ok();
+            closed.into_iter().for_each(|id| self.remove_connection(id));
         }
     }
 
@@ -345,7 +352,7 @@ impl VolumeTask {
                 }));
             }
             Action::Acquire { stored, record } => {
-                let volume = handle.shard.state.acquire_with_change(*stored, *record);
+                let volume = gateway.pool.acquire_with_change(*stored, *record);
                 let mut status = volume.watch_status();
                 status.mark_changed();
                 self.ownership = Some((volume, status));
@@ -370,7 +377,8 @@ impl VolumeTask {
                 connection.close_connection(&refusal.to_string());
                 handle.clients.remove_connection(id);
                 if let Some(PendingOpen { reply, client_description }) = reply {
-                    let refusal = explain_refusal(name, &gateway.name, &refusal);
+                    let refusal =
+                        explain_refusal(name, &gateway.name, &connection.client, &refusal);
                     tracing::warn!(volume = %name, client = %client_description, "refused a client: {refusal}");
                     reply.send(Err(refusal)).ok();
                 }

@@ -3,6 +3,9 @@
 //! An operation is sent at once if no transaction is outstanding, so batches form only under load.
 //! A transaction starts after all of its operations were submitted, which keeps batched reads
 //! linearizable.
+//!
+//! etcd's cost is mostly per transaction, so expedited operations are batched too. But they are first
+//! in the queue, and wait only for an outstanding transaction that has an expedited operation.
 
 use std::{
     collections::{HashSet, VecDeque},
@@ -11,7 +14,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use futures_util::{StreamExt, stream::FuturesUnordered};
+use futures_util::{FutureExt, StreamExt, stream::FuturesUnordered};
 use prost::Message;
 use tokio::{
     sync::{mpsc, oneshot},
@@ -33,6 +36,8 @@ const MIN_BATCH_TIMEOUT: Duration = Duration::from_millis(50);
 const MAX_BATCH_TIMEOUT: Duration = Duration::from_millis(700);
 /// etcd allows 128 operations by default, and counts those of one nested transaction too.
 const MAX_BATCH_OPERATIONS: usize = 120;
+/// Each batch scans this many. Later operations stay in the queue, in their order of arrival.
+const MAX_BACKLOG_OPERATIONS: usize = 8 * MAX_BATCH_OPERATIONS;
 /// etcd allows 1.5 MiB per request by default.
 const MAX_BATCH_BYTES: usize = 512 << 10;
 
@@ -45,10 +50,16 @@ pub struct OperationResult {
     pub is_repeated: bool,
 }
 
+#[derive(Clone, Copy, Default)]
+pub struct OperationOptions {
+    /// See `Transport::call_guarded`.
+    pub guard: Option<u64>,
+    pub is_expedited: bool,
+}
+
 struct Pending {
     operation: RequestOp,
-    /// See `Transport::call_guarded`.
-    guard: Option<u64>,
+    options: OperationOptions,
     reply: oneshot::Sender<Result<OperationResult, Error>>,
 }
 
@@ -64,18 +75,69 @@ impl Batcher {
     }
 
     pub async fn execute_operation(&self, operation: RequestOp) -> Result<OperationResult, Error> {
-        self.execute_guarded(operation, None).await
+        self.execute_with(operation, OperationOptions::default()).await
     }
 
-    pub async fn execute_guarded(
+    pub async fn execute_with(
         &self,
         operation: RequestOp,
-        guard: Option<u64>,
+        options: OperationOptions,
     ) -> Result<OperationResult, Error> {
         let (reply, receiver) = oneshot::channel();
         let overloaded = Error::Overloaded(MAX_QUEUED_OPERATIONS);
-        self.queue.try_send(Pending { operation, guard, reply }).map_err(|_| overloaded)?;
+        self.queue.try_send(Pending { operation, options, reply }).map_err(|_| overloaded)?;
         receiver.await.map_err(|_| Error::Unavailable("the transaction was abandoned".into()))?
+    }
+}
+
+/// The operations that have not been sent, and the counts that decide when they are.
+#[derive(Default)]
+struct Backlog {
+    /// The expedited ones are first.
+    operations: VecDeque<Pending>,
+    outstanding_count: usize,
+    outstanding_expedited_count: usize,
+}
+
+impl Backlog {
+    fn push_operation(&mut self, pending: Pending) {
+        let index = match pending.options.is_expedited {
+            true => self.operations.partition_point(|it| it.options.is_expedited),
+            false => self.operations.len(),
+        };
+        self.operations.insert(index, pending);
+    }
+
+    fn is_expedited(&self) -> bool {
+        self.operations.front().is_some_and(|pending| pending.options.is_expedited)
+    }
+
+    /// Returns the number of outstanding transactions that the next one has to consider.
+    fn count_predecessors(&self) -> usize {
+        if self.is_expedited() { self.outstanding_expedited_count } else { self.outstanding_count }
+    }
+
+    fn can_send(&self) -> bool {
+        !self.operations.is_empty() && self.count_predecessors() < MAX_BATCHES_IN_FLIGHT
+    }
+
+    /// Returns whether a batch starts without waiting for the batch timeout.
+    fn is_due(&self) -> bool {
+        self.can_send()
+            && (self.count_predecessors() == 0 || self.operations.len() >= MAX_BATCH_OPERATIONS)
+    }
+
+    /// Returns the next batch, and whether it is expedited.
+    fn start_batch(&mut self) -> (Vec<Pending>, bool) {
+        let is_expedited = self.is_expedited();
+        self.outstanding_count += 1;
+        self.outstanding_expedited_count += usize::from(is_expedited);
+        (take_batch(&mut self.operations), is_expedited)
+    }
+
+    fn finish_batch(&mut self, is_expedited: bool) {
+        self.outstanding_count -= 1;
+        self.outstanding_expedited_count -= usize::from(is_expedited);
     }
 }
 
@@ -84,34 +146,37 @@ async fn run_batches(
     priority: Priority,
     mut receiver: mpsc::Receiver<Pending>,
 ) {
-    let mut backlog = VecDeque::new();
+    let mut backlog = Backlog::default();
     let mut in_flight = FuturesUnordered::new();
     let mut send_deadline = Instant::now();
     loop {
-        while backlog.len() < 4 * MAX_BATCH_OPERATIONS
+        while backlog.operations.len() < MAX_BACKLOG_OPERATIONS
             && let Ok(pending) = receiver.try_recv()
         {
-            backlog.push_back(pending);
+            backlog.push_operation(pending);
         }
-        let can_send = !backlog.is_empty() && in_flight.len() < MAX_BATCHES_IN_FLIGHT;
-        let is_full = backlog.len() >= MAX_BATCH_OPERATIONS;
-        if can_send && (is_full || in_flight.is_empty() || Instant::now() >= send_deadline) {
+        let can_send = backlog.can_send();
+        if backlog.is_due() || (can_send && Instant::now() >= send_deadline) {
             send_deadline = Instant::now()
                 + (2 * transport.get_mean_latency()).clamp(MIN_BATCH_TIMEOUT, MAX_BATCH_TIMEOUT);
-            in_flight.push(send_batch(&transport, priority, take_batch(&mut backlog)));
+            let (batch, is_expedited) = backlog.start_batch();
+            in_flight
+                .push(send_batch(&transport, priority, batch).map(move |it| (it, is_expedited)));
             continue;
         }
+        let has_room = backlog.operations.len() < MAX_BACKLOG_OPERATIONS;
         tokio::select! {
-            Some(result) = in_flight.next() => {
+            Some((result, is_expedited)) = in_flight.next() => {
+                backlog.finish_batch(is_expedited);
                 // Otherwise the operations behind this batch would each wait for several timeouts.
                 if let Err(error @ Error::Unavailable(_)) = result {
                     let queued = std::iter::from_fn(|| receiver.try_recv().ok());
-                    fail_operations(backlog.drain(..).chain(queued), &error);
+                    fail_operations(backlog.operations.drain(..).chain(queued), &error);
                 }
             }
             () = sleep_until(send_deadline), if can_send => {}
-            pending = receiver.recv(), if !is_full => match pending {
-                Some(pending) => backlog.push_back(pending),
+            pending = receiver.recv(), if has_room => match pending {
+                Some(pending) => backlog.push_operation(pending),
                 None => return,
             },
         }
@@ -150,13 +215,14 @@ async fn send_batch(
     transport.metrics.batched_operations.inc_by(batch.len() as u64);
     let mut is_resent = false;
     let answer = loop {
-        let guard = batch.iter().filter_map(|pending| pending.guard).min();
+        let guard = batch.iter().filter_map(|pending| pending.options.guard).min();
         let success = batch.iter().map(|pending| pending.operation.clone()).collect();
         let request = build_transaction(success);
         match transport.call_guarded(request, priority, guard).await {
             Ok(answer) => break answer,
             Err(error) if transport.is_guard_expired(guard) => {
-                let is_expired = |pending: &mut Pending| transport.is_guard_expired(pending.guard);
+                let is_expired =
+                    |pending: &mut Pending| transport.is_guard_expired(pending.options.guard);
                 fail_operations(batch.extract_if(.., is_expired), &error);
                 if batch.is_empty() {
                     return Ok(());
@@ -189,5 +255,41 @@ fn build_transaction(success: Vec<RequestOp>) -> TxnRequest {
 fn fail_operations(operations: impl IntoIterator<Item = Pending>, error: &Error) {
     for pending in operations {
         let _ = pending.reply.send(Err(error.clone()));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn push_put(backlog: &mut Backlog, key: &str, is_expedited: bool) {
+        backlog.push_operation(Pending {
+            operation: RequestOp::new_put(key, Bytes::new(), 0),
+            options: OperationOptions { guard: None, is_expedited },
+            reply: oneshot::channel().0,
+        });
+    }
+
+    fn start_due_batch(backlog: &mut Backlog) -> Vec<String> {
+        assert!(backlog.is_due());
+        let (batch, _) = backlog.start_batch();
+        batch.iter().map(|pending| pending.operation.get_written_keys().concat()).collect()
+    }
+
+    #[test]
+    fn commit_waits_for_no_report_and_later_commits_share_a_transaction() {
+        let mut backlog = Backlog::default();
+        for index in 0..(MAX_BATCHES_IN_FLIGHT + 1) * MAX_BATCH_OPERATIONS {
+            push_put(&mut backlog, &format!("report-{index}"), false);
+        }
+        (0..MAX_BATCHES_IN_FLIGHT).for_each(|_| drop(start_due_batch(&mut backlog)));
+        assert!(!backlog.can_send());
+        push_put(&mut backlog, "commit-0", true);
+        assert_eq!(start_due_batch(&mut backlog)[0], "commit-0");
+
+        ["commit-1", "commit-2"].into_iter().for_each(|key| push_put(&mut backlog, key, true));
+        assert!(!backlog.is_due());
+        backlog.finish_batch(true);
+        assert_eq!(start_due_batch(&mut backlog)[..2], ["commit-1", "commit-2"]);
     }
 }

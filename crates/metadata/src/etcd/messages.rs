@@ -31,6 +31,7 @@ macro_rules! define_calls {
 define_calls! {
     RangeRequest => RangeResponse, "/etcdserverpb.KV/Range";
     TxnRequest => TxnResponse, "/etcdserverpb.KV/Txn";
+    DeleteRangeRequest => EmptyResponse, "/etcdserverpb.KV/DeleteRange";
     CompactionRequest => EmptyResponse, "/etcdserverpb.KV/Compact";
     LeaseGrantRequest => LeaseResponse, "/etcdserverpb.Lease/LeaseGrant";
     LeaseRevokeRequest => EmptyResponse, "/etcdserverpb.Lease/LeaseRevoke";

@@ -91,6 +91,7 @@ mod tests {
     use std::ops::RangeInclusive;
 
     use mirrorvol_api::{GenerationInfo, ReplicaLineage, ReplicaPosition, ReplicaState, Verdict};
+    use mirrorvol_core::counter::{Epoch, Sequence};
 
     use super::*;
 
@@ -109,8 +110,8 @@ mod tests {
                 if number == first_number { parent } else { branch },
                 number - 1
             )),
-            start_sequence: number * 10,
-            epoch: 1,
+            start_sequence: Sequence(number * 10),
+            epoch: Epoch(1),
             members: vec!["n".parse().unwrap()],
             reason: "changed".into(),
             is_forced: false,
@@ -123,7 +124,7 @@ mod tests {
         node: &str,
         verdict: Verdict,
         generation_id: &str,
-        sequence: u64,
+        sequence: Sequence,
     ) -> ReplicaLineage {
         let position = ReplicaPosition {
             generation_id: generation_id.into(),
@@ -161,8 +162,8 @@ mod tests {
     fn longer_diverged_branch_is_drawn_beside_the_head() {
         let chains = [build_chain("b", 2..=3, "a"), build_chain("a", 1..=2, "a")];
         let replicas = vec![
-            build_replica("x", Verdict::Current, "a2", 25),
-            build_replica("y", Verdict::Diverged, "b3", 35),
+            build_replica("x", Verdict::Current, "a2", Sequence(25)),
+            build_replica("y", Verdict::Diverged, "b3", Sequence(35)),
         ];
         let expected = "\
 * 2 a2 (HEAD, x) changed after write 20; members n
@@ -176,8 +177,8 @@ mod tests {
     #[test]
     fn writes_past_the_fork_form_a_branch_only_if_diverged() {
         let replicas = vec![
-            build_replica("x", Verdict::Behind, "a1", 22),
-            build_replica("y", Verdict::Diverged, "a1", 27),
+            build_replica("x", Verdict::Behind, "a1", Sequence(22)),
+            build_replica("y", Verdict::Diverged, "a1", Sequence(27)),
         ];
         let expected = "\
 * 2 a2 (HEAD) changed after write 20; members n
@@ -191,8 +192,8 @@ mod tests {
     fn long_histories_keep_their_fork_and_replicas() {
         let chains = [build_chain("a", 1..=10_000, "a"), build_chain("b", 501..=4000, "a")];
         let replicas = vec![
-            build_replica("x", Verdict::Behind, "a7000", 70_000),
-            build_replica("y", Verdict::Diverged, "b4000", 40_000),
+            build_replica("x", Verdict::Behind, "a7000", Sequence(70_000)),
+            build_replica("y", Verdict::Diverged, "b4000", Sequence(40_000)),
         ];
         let expected = "\
 * 10000 a10000 (HEAD) changed after write 100000; members n

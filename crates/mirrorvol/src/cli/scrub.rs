@@ -2,9 +2,12 @@
 
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use mirrorvol_api::{Empty, ReplicaState, ScrubStatus, VolumeState, VolumeStatus, routes};
-use mirrorvol_core::{id::Name, record::REPLICA_COUNT};
+use mirrorvol_core::{
+    id::{Name, join_names},
+    record::REPLICA_COUNT,
+};
 use tokio::time::sleep;
 
 use super::{
@@ -35,30 +38,33 @@ pub async fn scrub_volume(context: &Context, name: &Name, should_wait: bool) -> 
     }
     context
         .print_result(&result, |result| format!("Scrubbed {name}: {}.", render_scrub(result)))?;
-    if result.replica_count < REPLICA_COUNT as u64 {
-        eprintln!(
-            "warning: only the replicas in sync were read; see `mirrorvol volume status {name}`"
-        );
+    let mut errors = Vec::new();
+    if !result.unread_nodes.is_empty() {
+        errors.push(format!(
+            "the scrub of {name} could not read the replica on {}: see `mirrorvol volume status \
+             {name}`, and scrub again when every replica is in sync",
+            join_names(&result.unread_nodes)
+        ));
+    } else if result.replica_count < REPLICA_COUNT as u64 {
+        eprintln!("warning: {name} has only {}", format_count(result.replica_count, "replica"));
     }
-    ensure!(
-        result.lost_block_count == 0,
-        "{name} has {} without a valid copy: overwrite them, or restore the volume from a backup",
-        format_count(result.lost_block_count, "block")
-    );
+    if result.lost_block_count > 0 {
+        errors.push(format!(
+"{name} has {} without a valid copy: overwrite them, or restore the volume from a backup", format_count(result.lost_block_count, "block")));
+    }
+    ensure!(errors.is_empty(), "{}", errors.join("\n"));
     Ok(())
 }
 
-/// Returns whether more replicas are usable than the scrub read, as after a node's restart.
+/// Returns whether a replica that the scrub did not read is usable now, as after a node's restart.
 async fn has_missed_replica(context: &Context, name: &Name, result: &ScrubStatus) -> Result<bool> {
-    if result.replica_count >= REPLICA_COUNT as u64 {
+    if result.unread_nodes.is_empty() {
         return Ok(false);
     }
     sleep(REJOIN_DELAY).await;
     let status: VolumeStatus = context.api.poll_value(routes::GET_VOLUME, &[name]).await?;
-    let usable = (status.replicas.iter()).filter(|replica| {
-        !matches!(replica.state, ReplicaState::Offline | ReplicaState::Quarantined)
-    });
-    Ok(usable.count() as u64 > result.replica_count)
+    let mut unread = status.replicas.iter().filter(|it| result.unread_nodes.contains(&it.node));
+    Ok(unread.any(|it| !matches!(it.state, ReplicaState::Offline | ReplicaState::Quarantined)))
 }
 
 async fn run_scrub(context: &Context, name: &Name) -> Result<ScrubStatus> {
@@ -72,12 +78,15 @@ async fn run_scrub(context: &Context, name: &Name) -> Result<ScrubStatus> {
         let is_blocked = matches!(status.state, VolumeState::ReadOnly | VolumeState::Unavailable);
         blocked_duration =
             if is_blocked { blocked_duration + POLL_INTERVAL } else { Duration::ZERO };
-        ensure!(
-            blocked_duration <= REJOIN_DELAY,
-            "volume {name} is {}, so its scrub stays pending until it takes writes again; see \
-             `mirrorvol volume status {name}`",
-            format_state(status.state)
-        );
+        if blocked_duration > REJOIN_DELAY {
+            let replicas = status.replicas.iter().filter(|it| it.state != ReplicaState::InSync);
+            bail!(
+                "volume {name} is {}, so its scrub stays pending until it takes writes again; see \
+                 `mirrorvol volume status {name}` for the replicas on [{}]",
+                format_state(status.state),
+                join_names(replicas.map(|it| &it.node))
+            );
+        }
         sleep(POLL_INTERVAL).await;
     }
 }

@@ -15,6 +15,7 @@ use mirrorvol_bench::{
     sector::SECTOR_BYTES,
 };
 use mirrorvol_core::id::Name;
+use mirrorvol_wire::credentials::generate_random_bytes;
 
 use super::{
     Context, POLL_INTERVAL,
@@ -81,7 +82,12 @@ impl GatewayOptions {
                 if let Address::Tls { credentials_dir, .. } = &mut address {
                     credentials_dir.get_or_insert(context.cluster_file.credentials_dir.clone());
                 }
-                vec![NbdUri { address, export: volume.to_string() }]
+                // An interrupted command then leaves no fence for other programs on this host.
+                let export = match address {
+                    Address::Unix(_) => volume.to_string(),
+                    _ => format!("{volume}/cli-{:x}", u64::from_le_bytes(generate_random_bytes())),
+                };
+                vec![NbdUri { address, export }]
             }
             None => sockets.map(|socket| NbdUri::from_socket(socket, volume)).collect(),
         };

@@ -109,10 +109,14 @@ pub fn render_limits(limits: &VolumeLimits) -> String {
 }
 
 pub fn render_scrub(scrub: &ScrubStatus) -> String {
-    format!(
+    let counts = format!(
         "{} read, {} repaired, {} lost",
         format_count(scrub.replica_count, "replica"),
         format_count(scrub.repaired_block_count, "block"),
         scrub.lost_block_count
-    )
+    );
+    match scrub.unread_nodes.as_slice() {
+        [] => counts,
+        nodes => format!("{counts}; not read: {}", mirrorvol_core::id::join_names(nodes)),
+    }
 }

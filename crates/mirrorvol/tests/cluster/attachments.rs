@@ -329,7 +329,7 @@ fn tcp_client_that_dies_with_an_unacknowledged_reply_loses_its_volume() {
     let cluster = TestCluster::start_with_options(Topology::default(), &options);
     cluster.create_volume("vm", 16 * MIB);
     let address = cluster.get_tcp_address("gateway-0");
-    let mut stream = open_partitioned_connection(address);
+    let mut stream = open_partitioned_connection(address, "vm");
     assert_eq!(cluster.get_status("vm").attachments[0].client, "host 127.0.0.1");
 
     stream.write_all(RawClient::build_request(CMD_READ, 0, 0, 4096).as_bytes()).unwrap();

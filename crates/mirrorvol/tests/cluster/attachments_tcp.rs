@@ -1,4 +1,4 @@
-//! TCP clients, which the gateway knows only by their address and certificate.
+//! TCP clients, which the gateway knows only by their address, certificate and client name.
 
 use std::{
     io::{Read, Write},
@@ -27,8 +27,12 @@ fn start_cluster(options: &[&str]) -> (TestCluster, [NbdUri; 2]) {
     (cluster, uris)
 }
 
-/// Opens `vm` on a connection whose client drops every later packet, as in a network partition.
-pub fn open_partitioned_connection(address: SocketAddr) -> TcpStream {
+fn add_client_name(uri: &NbdUri, client_name: &str) -> NbdUri {
+    NbdUri { export: format!("{}/{client_name}", uri.export), ..uri.clone() }
+}
+
+/// Opens `export` on a connection whose client drops every later packet, as in a network partition.
+pub fn open_partitioned_connection(address: SocketAddr, export: &str) -> TcpStream {
     /// The classic BPF instruction that returns a constant: here 0 bytes of each packet to keep.
     const BPF_RETURN: u16 = 6;
     let mut stream = TcpStream::connect(address).unwrap();
@@ -36,10 +40,12 @@ pub fn open_partitioned_connection(address: SocketAddr) -> TcpStream {
     let option = OptionHeader {
         magic: OPTION_MAGIC.into(),
         option: OPT_EXPORT_NAME.into(),
-        length: 2.into(),
+        length: (export.len() as u32).into(),
     };
-    stream.write_all(&[&flags, option.as_bytes(), b"vm"].concat()).unwrap();
+    stream.write_all(&[&flags, option.as_bytes(), export.as_bytes()].concat()).unwrap();
     stream.read_exact(&mut [0; size_of::<Greeting>() + size_of::<ExportDetails>()]).unwrap();
+    // A delayed acknowledgement would be sent in the partition, and count as an answer.
+    SockRef::from(&stream).set_tcp_quickack(true).unwrap();
     SockRef::from(&stream).attach_filter(&[SockFilter::new(BPF_RETURN, 0, 0, 0)]).unwrap();
     stream
 }
@@ -77,7 +83,8 @@ fn second_tcp_client_of_one_address_reads_until_the_first_has_left() {
 #[test]
 fn tcp_client_that_lost_its_connection_gets_a_writable_one_after_that_has_ended() {
     let (cluster, [uri, _]) = start_cluster(&["--set=gateway.tcp_timeout=3s"]);
-    let mut lost_stream = open_partitioned_connection(cluster.get_tcp_address("gateway-0"));
+    let address = cluster.get_tcp_address("gateway-0");
+    let mut lost_stream = open_partitioned_connection(address, &uri.export);
     let guest = wait_until("the client reconnects", || {
         let result = Guest::try_start(&uri, |command| command);
         result.inspect_err(|output| assert!(output.contains("earlier connection"), "{output}"))
@@ -91,6 +98,60 @@ fn tcp_client_that_lost_its_connection_gets_a_writable_one_after_that_has_ended(
         (count == 1).then_some(()).ok_or(count)
     });
     guest.verify_block(1);
+}
+
+#[test]
+fn anonymous_writer_resumes_after_a_restart_of_its_gateway() {
+    let (cluster, [uri, _]) = start_cluster(&[]);
+    let first = Guest::start(&uri);
+    first.write_block(1);
+    cluster.restart_tcp_gateway("gateway-0");
+    Guest::assert_read_only(&add_client_name(&uri, "second"));
+    first.write_block(2);
+    first.verify_block(2);
+}
+
+#[test]
+fn named_writer_keeps_its_volume_across_a_restart_of_its_gateway() {
+    let (cluster, [uri, _]) = start_cluster(&[]);
+    let first = Guest::start(&add_client_name(&uri, "first"));
+    first.write_block(1);
+    cluster.restart_tcp_gateway("gateway-0");
+    Guest::assert_read_only(&add_client_name(&uri, "second"));
+    Guest::assert_read_only(&uri);
+    first.write_block(2);
+    first.verify_block(2);
+    assert_eq!(cluster.get_status("vm").attachments[0].client, "client first of host 127.0.0.1");
+    Guest::assert_refused(&add_client_name(&uri, "a/b"), "correct the client name");
+}
+
+#[test]
+fn named_writer_resumes_after_a_hangup_until_another_client_attaches() {
+    let (cluster, [uri, _]) = start_cluster(&[]);
+    let first_uri = add_client_name(&uri, "first");
+    for byte in [1, 2] {
+        Guest::start(&first_uri).write_block(byte);
+        cluster.wait_for_status("vm", "is detached", |status| status.attachments.is_empty());
+    }
+    let second = Guest::start(&add_client_name(&uri, "second"));
+    second.write_block(3);
+    second.disconnect();
+    Guest::assert_refused(&first_uri, "this client is fenced");
+}
+
+#[test]
+fn named_client_does_not_reach_its_successor_on_another_gateway() {
+    let (cluster, uris) = start_cluster(&[]);
+    let first = Guest::start(&add_client_name(&uris[0], "first"));
+    first.write_block(1);
+    cluster.kill(&["gateway-0"]);
+    cluster.run(&["volume", "takeover", "vm", "--gateway", "gateway-1"]);
+    let second = Guest::start(&add_client_name(&uris[1], "second"));
+    second.write_block(2);
+    let uri = add_client_name(&uris[1], "first");
+    let output = Guest::try_start(&uri, |command| command.arg("--read-only")).err();
+    assert!(output.expect("the reader started").contains("this client is fenced"));
+    second.verify_block(2);
 }
 
 #[test]

@@ -120,7 +120,8 @@ fn qemu_io_writes_trims_and_zeroes_parts_of_blocks() {
 #[test]
 fn fio_verifies_concurrent_small_writes_and_trims() {
     run_on_each_transport(|_, uri| {
-        let uri = format!("--uri={uri}");
+        // fio closes each connection without `NBD_CMD_DISC`.
+        let uri = format!("--uri={uri}{}", if uri.starts_with("nbd:") { "/fio" } else { "" });
         let common =
             ["--name=job", "--ioengine=nbd", &uri, "--iodepth=32", "--verify_state_save=0"];
         let jobs: [&[&str]; 5] = [

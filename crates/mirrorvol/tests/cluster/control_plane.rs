@@ -1,6 +1,7 @@
 //! No fault of etcd, and no second process with its name, disturbs a gateway that works.
 
 use std::{
+    io::Write,
     process::Command,
     sync::{
         Arc,
@@ -8,10 +9,13 @@ use std::{
     },
 };
 
+use mirrorvol_core::counter::Epoch;
 use mirrorvol_metadata::{Error, Event, EventLevel};
 
 use crate::harness::{
-    BINARY, Disk, TestCluster, VolumeState, run_program,
+    BINARY, Disk, TestCluster, VolumeState,
+    etcd::RequestCapture,
+    run_program,
     scenario::{NODE_A, NODE_C, VOLUME, assert_contains, get_region},
     wait_until,
 };
@@ -19,13 +23,13 @@ use crate::harness::{
 const EXPIRY_METRIC: &str = "mirrorvol_etcd_expired_leases_total";
 
 /// Returns the epoch, which every takeover raises.
-fn read_epoch(cluster: &TestCluster) -> u64 {
+fn read_epoch(cluster: &TestCluster) -> Epoch {
     let stored = Disk::block_on(cluster.connect_etcd().read_record(&VOLUME.parse().unwrap()));
     stored.unwrap().unwrap().record.epoch
 }
 
 #[track_caller]
-fn assert_undisturbed(cluster: &TestCluster, disk: &Disk, expected_epoch: u64) {
+fn assert_undisturbed(cluster: &TestCluster, disk: &Disk, expected_epoch: Epoch) {
     disk.write(get_region(0));
     disk.verify_writes();
     assert_eq!(read_epoch(cluster), expected_epoch, "the volume was taken over");
@@ -139,6 +143,48 @@ fn ejection_that_a_full_etcd_refuses_stops_writes_only_until_the_member_answers(
     free_etcd(&cluster);
     cluster.stop(&[NODE_C]);
     assert_undisturbed(&cluster, &disk, epoch);
+}
+
+#[test]
+fn ejection_that_times_out_on_a_full_etcd_is_cancelled() {
+    let cluster = TestCluster::start_with_volume(&[]);
+    let _etcd = cluster.restart_etcd_with_option("etcd-0", "--quota-backend-bytes=2000000");
+    let capture = Arc::new(RequestCapture::default());
+    cluster.redirect_etcd_endpoint("gateway-0", &cluster.start_capturing_proxy(capture.clone()));
+    let disk = wait_until("the volume attaches", || cluster.try_attach("gateway-0", VOLUME));
+    disk.write(get_region(0));
+    cluster.wait_for_state(VOLUME, VolumeState::Healthy);
+    let epoch = read_epoch(&cluster);
+
+    capture.arm_capture();
+    cluster.pause(&[NODE_C]);
+    let write = disk.spawn_write(get_region(1));
+    wait_until("the commit is sent", || capture.has_captured().then_some(()).ok_or(()));
+    fill_etcd(&cluster);
+    let (mut etcd_connection, delayed_commit) = capture.take_request();
+    // The write needs no cancellation once its member answers, so it does not show one.
+    wait_until("the gateway cancels its commits", || {
+        let guard = cluster.run_etcdctl("etcd-0", &["get", "/mirrorvol/commit-guard"]);
+        guard.trim().is_empty().then_some(()).ok_or(guard)
+    });
+    cluster.resume(&[NODE_C]);
+    Disk::block_on(write).unwrap().unwrap();
+    assert_undisturbed(&cluster, &disk, epoch);
+
+    // The paused gateway writes no later version of the record, which would also fail the commit.
+    cluster.pause(&["gateway-0", "controller-0"]);
+    free_etcd(&cluster);
+    let (client, name) = (cluster.connect_etcd(), VOLUME.parse().unwrap());
+    let read_head = || Disk::block_on(client.read_record(&name)).unwrap().unwrap().record.head;
+    let head = read_head();
+    etcd_connection.write_all(&delayed_commit).unwrap();
+    for _ in 0..100 {
+        assert_eq!(read_head(), head, "the cancelled commit took effect");
+    }
+    cluster.resume(&["gateway-0"]);
+    cluster.stop(&[NODE_C]);
+    assert_undisturbed(&cluster, &disk, epoch);
+    cluster.resume(&["controller-0"]);
 }
 
 #[test]

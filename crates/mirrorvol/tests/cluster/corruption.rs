@@ -157,13 +157,35 @@ fn resync_copies_no_corrupt_block_from_its_sources() {
 }
 
 #[test]
-fn scrub_reads_two_replicas_and_does_not_wait_for_a_read_only_volume() {
+fn scrub_fails_for_an_absent_replica_and_does_not_wait_for_a_read_only_volume() {
     let cluster = start_with_full_images(&[]);
     let scrub = ["volume", "scrub", VOLUME, "--wait"];
     cluster.stop(&[NODE_C]);
-    assert_eq!(scrub_volume(&cluster).replica_count, 2);
+    cluster.assert_refused(&scrub, &format!("could not read the replica on {NODE_C}:"));
+    let result = cluster.get_status(VOLUME).last_scrub.unwrap();
+    assert_eq!((result.replica_count, result.unread_nodes), (2, vec![NODE_C.parse().unwrap()]));
+    cluster.wait_for_status_text(&format!("not read: {NODE_C}"));
     cluster.stop(&[NODE_B]);
-    cluster.assert_refused(&scrub, "read_only");
+    let error = cluster.run_failing(&scrub);
+    ["read_only", NODE_B, NODE_C].iter().for_each(|expected| assert_contains(&error, expected));
+
+    cluster.start_processes(&[NODE_B, NODE_C]);
+    cluster.wait_for_state(VOLUME, VolumeState::Healthy);
+    assert_eq!(scrub_volume(&cluster).unread_nodes, []);
+}
+
+#[test]
+fn scrub_fails_for_a_paused_replica_and_repairs_the_others() {
+    let cluster = start_with_full_images(&[]);
+    corrupt_blocks(&cluster, NODE_A, [9]);
+    let disk = cluster.attach(VOLUME);
+    cluster.pause(&[NODE_B]);
+    disk.write_blocks([0]);
+    let scrub = ["volume", "scrub", VOLUME, "--wait"];
+    cluster.assert_refused(&scrub, &format!("could not read the replica on {NODE_B}:"));
+    cluster.resume(&[NODE_B]);
+    cluster.detach(VOLUME, disk);
+    cluster.assert_recovery();
 }
 
 #[test]

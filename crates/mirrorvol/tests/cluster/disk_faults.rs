@@ -82,12 +82,13 @@ fn f12_full_disks_refuse_writes_and_recover_without_a_restart() {
 
 #[test]
 fn f12_nodes_restart_on_full_disks_and_keep_their_data() {
-    let faulty = FaultyCluster::start(&["--set", "gateway.io_timeout=2s"]);
+    let faulty = FaultyCluster::start(&[]);
     let FaultyCluster { cluster, disks } = &faulty;
     let disk = cluster.attach(VOLUME);
     disks.iter().for_each(|disk| disk.set_fault(Some(DiskFault::Full)));
     disk.write(0..MIB / 2);
-    assert!(Disk::block_on(disk.spawn_write(MIB..VOLUME_BYTES)).unwrap().is_err());
+    let result = Disk::block_on(disk.spawn_write(MIB..VOLUME_BYTES)).unwrap();
+    assert_contains(&result.unwrap_err().to_string(), "No space left");
     cluster.crash_cluster();
     cluster.start_processes(&["node"]);
     let disk = cluster.attach(VOLUME);

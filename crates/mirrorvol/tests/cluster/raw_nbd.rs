@@ -23,6 +23,16 @@ impl TestCluster {
         let address: SocketAddr = rest.split_whitespace().next().unwrap().parse().unwrap();
         ([127, 0, 0, 1], address.port()).into()
     }
+
+    /// Kills `gateway`, and starts it on the same TCP port.
+    pub fn restart_tcp_gateway(&self, gateway: &str) {
+        let address = self.get_tcp_address(gateway).to_string();
+        self.kill(&[gateway]);
+        self.edit_config(gateway, |it| {
+            drop(it.insert("nbd_address".into(), address.clone().into()))
+        });
+        self.start_processes(&[gateway]);
+    }
 }
 
 /// Uses simple replies, as the kernel's client does.

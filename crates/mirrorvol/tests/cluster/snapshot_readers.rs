@@ -238,12 +238,7 @@ fn tcp_host_reaches_a_recreated_snapshot_only_after_a_disconnect_or_an_unfence()
     replace_snapshot(&cluster, 1);
     let path = cluster.get_scratch_path("interrupted");
     let backup = start_backup(&format_source(&cluster, true), &path);
-    let address = cluster.get_tcp_address("gateway-0").to_string();
-    cluster.kill(&["gateway-0"]);
-    cluster.edit_config("gateway-0", |it| {
-        drop(it.insert("nbd_address".into(), address.clone().into()))
-    });
-    cluster.start_processes(&["gateway-0"]);
+    cluster.restart_tcp_gateway("gateway-0");
     let source = format_source(&cluster, true);
     // This client has the identity of `backup`, and its disconnect must not end that binding.
     read_with_new_client(&source, 1);
@@ -251,12 +246,26 @@ fn tcp_host_reaches_a_recreated_snapshot_only_after_a_disconnect_or_an_unfence()
     assert_backup_is_not_mixed(backup, &path);
     let refused =
         Command::new("qemu-img").args(["info", "--image-opts", &source]).output().unwrap();
-    assert_contains(&String::from_utf8_lossy(&refused.stderr), "snapshot unfence vm@nightly");
+    for next_step in ["export vm@nightly/CLIENT", "snapshot unfence vm@nightly"] {
+        assert_contains(&String::from_utf8_lossy(&refused.stderr), next_step);
+    }
+    read_with_new_client(&source.replace(SNAPSHOT, &format!("{SNAPSHOT}/next")), 2);
     assert_contains(&cluster.run_failing(&["snapshot", "unfence", SNAPSHOT]), "--yes");
     cluster.run(&["snapshot", "unfence", SNAPSHOT, "--yes"]);
     read_with_new_client(&source, 2);
     let error = cluster.run_failing(&["snapshot", "unfence", SNAPSHOT, "--yes"]);
     assert_contains(&error, "no fenced client");
+}
+
+#[test]
+fn interrupted_tcp_client_with_a_name_affects_no_other_client_of_its_host() {
+    let cluster = start_with_snapshot(&[LOOPBACK_TCP_OPTION]);
+    let (source, path) = (format_source(&cluster, true), cluster.get_scratch_path("copy"));
+    let backup = start_backup(&source.replace(SNAPSHOT, &format!("{SNAPSHOT}/backup")), &path);
+    cluster.restart_tcp_gateway("gateway-0");
+    replace_snapshot(&cluster, 2);
+    read_with_new_client(&source, 2);
+    assert_backup_is_not_mixed(backup, &path);
 }
 
 #[test]

@@ -82,7 +82,8 @@ impl Controller {
     pub fn fence_owner(&self, world: &mut World) {
         world.record_line(format_args!("takeover, are_nodes_blocked={}", self.are_nodes_blocked));
         world.metadata.update_record(|record| {
-            (record.epoch, record.owner, record.handover_request) = (record.epoch + 1, None, None);
+            (record.epoch, record.owner, record.handover_request) =
+                (record.epoch.get_next(), None, None);
             let availability = if self.are_nodes_blocked {
                 let nodes = record.assignments.iter().map(|assignment| assignment.node.clone());
                 Availability::Unavailable { waiting_for: nodes.collect() }

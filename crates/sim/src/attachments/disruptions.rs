@@ -263,7 +263,11 @@ impl Run {
     fn start_guest(&mut self, gateway_index: usize, explicit_client: Option<ClientIdentity>) {
         let pid = self.world.generate_id() as i32;
         let identity = explicit_client.unwrap_or(match self.world.rng.u8(..3) {
-            0 => ClientIdentity::Network { address: pid.to_be_bytes().into(), certificate: None },
+            0 => ClientIdentity::Network {
+                address: pid.to_be_bytes().into(),
+                certificate: None,
+                client_name: (pid % 2 == 0).then(|| "guest".parse().expect("it is a valid name")),
+            },
             _ => ClientIdentity::Process(build_process(pid)),
         });
         self.world.record_line(format_args!("guest {pid} starts as {identity:?}"));

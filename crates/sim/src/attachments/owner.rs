@@ -6,6 +6,7 @@ use std::{collections::VecDeque, time::Duration};
 use mirrorvol_core::{
     attachment::RequestSink,
     coordinator::{CloseReason, IoRequest, RequestId},
+    counter::Sequence,
     id::{DiskId, Incarnation, InstanceId},
     lineage::{ChangeReason, Generation, Member, Position},
     record::{Assignment, Availability, Floor, Owner, SwapOutcome, VolumeRecord},
@@ -46,13 +47,14 @@ fn commit_generation(record: &mut VolumeRecord) {
     };
     let (parent, members) = (record.head.as_ref(), record.assignments.iter().map(build_member));
     let reason = ChangeReason::Created;
-    record.head = Some(Generation::new(parent, 0, record.epoch, members.collect(), reason, 0));
+    record.head =
+        Some(Generation::new(parent, Sequence::ZERO, record.epoch, members.collect(), reason, 0));
 }
 
 fn release_record(record: &mut VolumeRecord) {
     record.owner = None;
     if owns_head(record) {
-        let position = Position { generation: record.get_head_id(), sequence: 0 };
+        let position = Position { generation: record.get_head_id(), sequence: Sequence::ZERO };
         record.floor = Floor { position, is_sealed: true };
     }
 }
@@ -71,7 +73,7 @@ impl RequestSink for ModelOwner {
 impl ModelOwner {
     pub fn new(owner: Owner, expected_revision: i64, mut record: VolumeRecord) -> Self {
         record.reserved_gateway.take_if(|gateway| *gateway == owner.name);
-        (record.version, record.epoch) = (record.version + 1, record.epoch + 1);
+        (record.version, record.epoch) = (record.version + 1, record.epoch.get_next());
         (record.owner, record.handover_request) = (Some(owner), None);
         Self {
             record,

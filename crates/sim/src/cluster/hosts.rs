@@ -8,9 +8,11 @@ use std::{
 use mirrorvol_core::{
     continuity::Term,
     coordinator::{Action, CloseReason, Coordinator, CoordinatorConfig, RequestId},
+    counter::Epoch,
+    deferred_requests::DeferredRequests,
+    health::Health,
     id::{Incarnation, OwnerId},
     message::{OwnerRequest, Reply, Request},
-    node_monitor::NodeMonitor,
     record::{Availability, Owner, OwnerKind, SwapOutcome},
     store::Store,
 };
@@ -36,7 +38,7 @@ struct ActiveOwner {
     coordinator: Coordinator,
     id: OwnerId,
     /// The epoch that it has acquired or tries to acquire.
-    epoch: u64,
+    epoch: Epoch,
     /// The metadata store's term at its start. Only a gap or a rebuild starts another.
     first_term: Term,
     /// `Term::rebuilt_at_ms` at its start, or at its last successful swap.
@@ -48,6 +50,8 @@ struct ActiveOwner {
     departed_clients: BTreeSet<u64>,
     knowledge: OwnerKnowledge,
     late_start_deadline: Duration,
+    /// For each link that has some. A host has one volume, so no other volume shortens the delay.
+    deferred_requests: BTreeMap<NodeIndex, DeferredRequests>,
 }
 
 /// Returns whether only an owner that has proved a member current sends `request`.
@@ -130,7 +134,7 @@ impl<S: Store> Cluster<S> {
         let name = get_host_name(host);
         let incarnation = Incarnation(state.incarnation);
         let owner = Owner { kind: state.kind, name, incarnation, id };
-        let (config, epoch) = (self.coordinator_config.clone(), stored.record.epoch + 1);
+        let (config, epoch) = (self.coordinator_config.clone(), stored.record.epoch.get_next());
         let mut coordinator = match promoted_node.map(get_node_name) {
             Some(node) => Coordinator::new_promotion(config, owner, stored, node, self.now),
             None => Coordinator::new(config, owner, stored, self.now),
@@ -149,6 +153,7 @@ impl<S: Store> Cluster<S> {
             knowledge: OwnerKnowledge::default(),
             late_start_deadline: self.now
                 + self.coordinator_config.takeover_timeout * LATE_START_TIMEOUT_COUNT,
+            deferred_requests: BTreeMap::new(),
         });
         self.flush_host(host)
     }
@@ -245,22 +250,34 @@ impl<S: Store> Cluster<S> {
     pub fn exchange_latencies(
         &mut self,
         host: HostIndex,
-        monitors: &mut BTreeMap<HostIndex, NodeMonitor>,
+        monitors: &mut BTreeMap<HostIndex, Health>,
     ) {
         let kind = self.hosts[host].kind;
         if let Some(owner) = &mut self.hosts[host].owner {
-            let create_monitor =
-                || NodeMonitor::for_owner(kind, self.coordinator_config.eject_timeout);
-            owner
-                .coordinator
-                .exchange_latencies(monitors.entry(host).or_insert_with(create_monitor), self.now);
+            let create_monitor = || Health::new(kind, self.coordinator_config.eject_timeout);
+            let health = monitors.entry(host).or_insert_with(create_monitor);
+            owner.coordinator.exchange_latencies(health, self.now);
+            // A host has one volume, which has adopted the verdicts.
+            health.take_events();
         }
     }
 
+    pub(super) fn get_host_deadline(&self, host: HostIndex) -> Option<Duration> {
+        let owner = self.hosts[host].owner.as_ref()?;
+        let deadlines = owner.deferred_requests.values().filter_map(DeferredRequests::get_deadline);
+        Some(deadlines.fold(owner.coordinator.get_deadline(), Duration::min))
+    }
+
     pub(super) fn tick_host(&mut self, host: HostIndex) {
-        if let Some(owner) = &mut self.hosts[host].owner {
-            owner.coordinator.handle_tick(self.now);
-        }
+        let Some(owner) = &mut self.hosts[host].owner else { return };
+        owner.coordinator.handle_tick(self.now);
+        owner.deferred_requests.retain(|&node, deferred| {
+            let is_running = self.nodes[node].is_running();
+            for request in deferred.take_expired(self.now) {
+                self.network.send_request(Process::Host(host), node, is_running, request);
+            }
+            deferred.get_deadline().is_some()
+        });
     }
 
     pub(super) fn deliver_to_host(&mut self, host: HostIndex, channel: Channel, message: Message) {
@@ -277,11 +294,11 @@ impl<S: Store> Cluster<S> {
         }
         match (channel, message) {
             (Channel::Replies(connection), Message::Reply(Reply::Owner { session, body, .. })) => {
-                knowledge.record_reply(oracle, connection.node, &body);
+                knowledge.record_reply(oracle, connection.node, session, &body);
                 coordinator.handle_reply(&get_node_name(connection.node), session, body, now);
             }
             (Channel::Replies(connection), Message::Closed) => {
-                knowledge.forget_answer(connection.node);
+                knowledge.end_session(connection.node);
                 coordinator.handle_link_failure(&get_node_name(connection.node), now);
             }
             (Channel::Watch(_), Message::Record(stored)) => {
@@ -329,22 +346,17 @@ impl<S: Store> Cluster<S> {
         match action {
             Action::Send { node, request } => {
                 let node = get_node_index(&node);
-                if let Request::Owner { body: OwnerRequest::Prepare(_), .. } = request {
-                    owner.knowledge.record_proposal(node);
+                if let Request::Owner { session, body, .. } = &request {
+                    owner.knowledge.record_request(node, *session, body);
                 }
-                if let Request::Owner {
-                    body: OwnerRequest::Open { .. } | OwnerRequest::Close,
-                    ..
-                } = request
-                {
-                    owner.knowledge.forget_answer(node);
+                let is_running = self.nodes[node].is_running();
+                let send_request =
+                    |it| self.network.send_request(Process::Host(host), node, is_running, it);
+                let deferred = owner.deferred_requests.entry(node).or_default();
+                deferred.submit_request(request, || self.now, send_request);
+                if deferred.get_deadline().is_none() {
+                    owner.deferred_requests.remove(&node);
                 }
-                self.network.send_request(
-                    Process::Host(host),
-                    node,
-                    self.nodes[node].is_running(),
-                    request,
-                );
             }
             Action::SwapRecord { record, .. } => {
                 let expected = Box::new(owner.coordinator.get_record().clone());

@@ -129,6 +129,18 @@ impl<S: Store> Cluster<S> {
         }
     }
 
+    /// Models the deletion of the key `commit-guard`.
+    fn cancel_pending_commits(&mut self) {
+        for channel in Vec::from_iter(self.network.iterate_channels()) {
+            if let Some(Message::SwapRecord { expected, record }) =
+                self.network.peek_message(channel)
+                && expected.head != record.head
+            {
+                self.network.pop_message(channel);
+            }
+        }
+    }
+
     /// A call takes effect even if its caller has timed out or crashed. A swap compares values,
     /// because a restored store reuses revisions.
     pub(super) fn execute_call(&mut self, call: Call, message: Message) -> CheckResult {
@@ -141,6 +153,7 @@ impl<S: Store> Cluster<S> {
                 Message::SwapOutcome(SwapOutcome::Unknown)
             }
             Message::SwapRecord { .. } if self.is_metadata_full => {
+                self.cancel_pending_commits();
                 Message::SwapOutcome(SwapOutcome::Refused)
             }
             Message::SwapRecord { expected, record }

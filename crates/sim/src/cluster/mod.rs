@@ -188,7 +188,7 @@ impl<S: Store> Cluster<S> {
 
     pub fn get_deadline(&self, process: Process) -> Option<Duration> {
         match process {
-            Process::Host(host) => self.get_coordinator(host).map(|owner| owner.get_deadline()),
+            Process::Host(host) => self.get_host_deadline(host),
             Process::Node(node) => self.get_node(node)?.get_deadline(),
             Process::Metadata => None,
         }

@@ -96,7 +96,12 @@ impl Oracle {
         self.layout.get_block_stamps(image, block).filter(|stamps| stamps[0] != Stamp::UNREADABLE)
     }
 
-    fn has_valid_copy(&self, node: NodeIndex, snapshot: &ReplicaSnapshot, block: u64) -> bool {
+    pub(super) fn has_valid_copy(
+        &self,
+        node: NodeIndex,
+        snapshot: &ReplicaSnapshot,
+        block: u64,
+    ) -> bool {
         let damage = &self.nodes[node].damage;
         let stored = match damage.unreadable_blocks.get(&block) {
             Some(unreadable) => Some(unreadable.stamps),
@@ -117,7 +122,7 @@ impl Oracle {
         unreadable.is_some_and(|it| it.stamps.iter().all(|&stamp| stamp == Stamp::ZERO))
     }
 
-    fn is_readable(&self, node: NodeIndex, block: u64) -> bool {
+    pub(super) fn is_readable(&self, node: NodeIndex, block: u64) -> bool {
         let BlockDamage { changed_blocks, unreadable_blocks, .. } = &self.nodes[node].damage;
         !changed_blocks.contains(&block) && !unreadable_blocks.contains_key(&block)
     }
@@ -250,6 +255,25 @@ impl Oracle {
         let is_member = self.iterate_intact_members().any(|member| member == node);
         ensure!(!is_member, LastCopyRemoved, "node {node} deletes an intact member of the head");
         Ok(())
+    }
+
+    /// Lists the blocks that the record reports as lost and that some member cannot read, although
+    /// another, on which a fault had affected them, has just recovered them as valid zeros.
+    pub fn list_zeroed_blocks(&self) -> Vec<u64> {
+        let members = || self.iterate_members().map(|member| get_node_index(&member.node));
+        let holds_only = |node: NodeIndex, block, stamp| {
+            let snapshot = self.nodes[node].replica.get_latest();
+            snapshot.and_then(|it| self.layout.get_block_stamps(&it.image, block))
+                == Some([stamp; _])
+        };
+        let is_zeroed = |&block: &u64| {
+            members().any(|node| holds_only(node, block, Stamp::UNREADABLE))
+                && members().any(|node| {
+                    holds_only(node, block, Stamp::ZERO)
+                        && self.nodes[node].faults.has_affected(block)
+                })
+        };
+        iterate_blocks(&self.record.lost_blocks.extents).filter(is_zeroed).collect()
     }
 
     /// Checks an idle, scrubbed volume whose nodes have all just recovered: a block is lost only if

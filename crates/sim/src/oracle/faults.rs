@@ -4,7 +4,7 @@
 
 use std::{collections::BTreeSet, ops::Range};
 
-use mirrorvol_core::message::OwnerReply;
+use mirrorvol_core::{counter::Epoch, message::OwnerReply};
 
 use super::{Oracle, register::Instant};
 use crate::{
@@ -33,7 +33,7 @@ pub(super) struct NodeFaults {
     /// The time of the last reservation that the node has refused.
     refusal_time: Option<Instant>,
     /// The epochs whose last session began while the replica took no writes.
-    refused_epochs: BTreeSet<u64>,
+    refused_epochs: BTreeSet<Epoch>,
 }
 
 impl NodeFaults {
@@ -84,7 +84,7 @@ impl Oracle {
         let faulty_count =
             nodes().filter(|it| it.lost_incarnation > 0 || it.faults.has_affected(block)).count();
         let has_single_copies =
-            self.record.min_write_replicas == 1 || self.record.last_forced_epoch > 0;
+            self.record.min_write_replicas == 1 || self.record.last_forced_epoch > Epoch::ZERO;
         nodes().any(|node| node.faults.has_affected(block))
             && (has_single_copies || faulty_count > 1)
     }
@@ -127,7 +127,8 @@ impl Oracle {
 
     /// Checks that `node` refuses writes only for lack of space.
     pub fn check_space_reply(&mut self, node: NodeIndex, reply: &OwnerReply) -> CheckResult {
-        let epoch = self.nodes[node].replica.get_latest().map_or(0, |it| it.replica.fence.epoch);
+        let epoch =
+            self.nodes[node].replica.get_latest().map_or(Epoch::ZERO, |it| it.replica.fence.epoch);
         let faults = &mut self.nodes[node].faults;
         match reply {
             OwnerReply::Reserved { grants: Some(grants), .. } if grants.contains(&false) => {
@@ -156,7 +157,7 @@ impl Oracle {
     }
 
     /// Returns whether a node has refused space since `start`, or still does so in `epoch`.
-    pub(super) fn has_space_refusal(&self, epoch: u64, start: Instant) -> bool {
+    pub(super) fn has_space_refusal(&self, epoch: Epoch, start: Instant) -> bool {
         (self.nodes.iter().map(|node| &node.faults)).any(|faults| {
             faults.refusal_time >= Some(start) || faults.refused_epochs.contains(&epoch)
         })

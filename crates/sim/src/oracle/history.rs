@@ -2,18 +2,25 @@
 
 use std::collections::BTreeMap;
 
-use mirrorvol_core::lineage::{Generation, GenerationId, Position};
+use mirrorvol_core::{
+    counter::{Epoch, Sequence},
+    lineage::{Generation, GenerationId, Position},
+};
 
+use super::register::Instant;
 use crate::content::{Image, Stamp};
 
 #[derive(Clone, Debug, Default, Hash)]
 pub struct History {
     /// Each generation's epoch, and the position at which it leaves its parent.
-    forks: BTreeMap<GenerationId, (u64, Position)>,
-    images: BTreeMap<(GenerationId, u64), Image>,
+    forks: BTreeMap<GenerationId, (Epoch, Position)>,
+    /// The generations that have their parent's owner, and when a replica first prepared each. Its
+    /// writes follow the entry before the commit, and so have a position in both generations.
+    prepare_times: BTreeMap<GenerationId, Instant>,
+    images: BTreeMap<(GenerationId, Sequence), Image>,
     /// The blocks of each write that a resync target stored, by epoch and sequence. The target may
     /// be the only replica that ever gets the write, and it passes through no position.
-    streamed_writes: BTreeMap<(u64, u64), Image>,
+    streamed_writes: BTreeMap<(Epoch, Sequence), Image>,
 }
 
 impl History {
@@ -25,26 +32,44 @@ impl History {
         Position { generation: entry.id, sequence }
     }
 
+    /// Notes that a replica has prepared `entry` at `now`.
+    pub fn record_prepare(&mut self, entry: &Generation, now: Instant) {
+        let parent_epoch = self.forks.get(&entry.parent_id).map(|fork| fork.0);
+        if parent_epoch == Some(entry.epoch) && !entry.is_forced() {
+            self.prepare_times.entry(entry.id).or_insert(now);
+        }
+    }
+
+    /// Returns `None` unless writes may have followed the entry before its commit.
+    pub fn get_prepare_time(&self, generation: GenerationId) -> Option<Instant> {
+        self.prepare_times.get(&generation).copied()
+    }
+
     pub fn get_image(&self, position: Position) -> Option<&Image> {
         self.images.get(&(position.generation, position.sequence))
     }
 
     pub fn has_later_position(&self, Position { generation, sequence }: Position) -> bool {
-        self.images.range((generation, sequence + 1)..=(generation, u64::MAX)).next().is_some()
+        let later_keys = (generation, sequence.get_next())..=(generation, Sequence::MAX);
+        self.images.range(later_keys).next().is_some()
     }
 
     /// Returns whether the history that leads to `end` passes through `position`.
     pub fn is_ancestor(&self, position: Position, mut end: Position) -> bool {
         while end.generation != position.generation {
             let Some(&(_, fork)) = self.forks.get(&end.generation) else { return false };
-            end = fork;
+            let keys = (end.generation, Sequence::ZERO)..=(end.generation, end.sequence);
+            let last_shared = (self.images.range(keys).next_back())
+                .filter(|_| self.prepare_times.contains_key(&end.generation))
+                .map_or(fork.sequence, |(key, _)| key.1);
+            end = Position { sequence: last_shared, ..fork };
         }
         position.sequence <= end.sequence
     }
 
     /// Returns the content at each position that descends from `position`, or belongs to `head`.
     pub fn list_later_images(&self, position: Position, head: GenerationId) -> Vec<&Image> {
-        let is_later = |&(generation, sequence): &(GenerationId, u64)| {
+        let is_later = |&(generation, sequence): &(GenerationId, Sequence)| {
             self.is_ancestor(position, Position { generation, sequence })
                 || generation == head && head != position.generation
         };
@@ -52,7 +77,8 @@ impl History {
     }
 
     pub fn get_newest_image(&self, generation: GenerationId) -> Option<&Image> {
-        Some(self.images.range((generation, 0)..=(generation, u64::MAX)).next_back()?.1)
+        let keys = (generation, Sequence::ZERO)..=(generation, Sequence::MAX);
+        Some(self.images.range(keys).next_back()?.1)
     }
 
     /// No write stores an unreadable block, so such a block at `position` still has its content of
@@ -85,16 +111,17 @@ impl History {
         None
     }
 
-    pub fn insert_streamed_write(&mut self, epoch: u64, sequence: u64, blocks: Image) {
+    pub fn insert_streamed_write(&mut self, epoch: Epoch, sequence: Sequence, blocks: Image) {
         self.streamed_writes.insert((epoch, sequence), blocks);
     }
 
     /// Returns whether sector `index` held `stamp` at any point in the ancestry of `head`.
     pub fn contains_stamp(&self, head: GenerationId, index: usize, stamp: Stamp) -> bool {
-        let mut end = Position { generation: head, sequence: u64::MAX };
+        let mut end = Position { generation: head, sequence: Sequence::MAX };
         while let Some(&(epoch, fork)) = self.forks.get(&end.generation) {
-            let images = self.images.range((end.generation, 0)..=(end.generation, end.sequence));
-            let writes = self.streamed_writes.range((epoch, 0)..=(epoch, end.sequence));
+            let Position { generation, sequence } = end;
+            let images = self.images.range((generation, Sequence::ZERO)..=(generation, sequence));
+            let writes = self.streamed_writes.range((epoch, Sequence::ZERO)..=(epoch, sequence));
             let mut contents =
                 images.map(|(_, image)| image).chain(writes.map(|(_, blocks)| blocks));
             if contents.any(|image| image[index] == stamp) {

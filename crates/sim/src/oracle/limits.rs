@@ -8,8 +8,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use mirrorvol_core::{
     coordinator::Event,
+    counter::{Epoch, Sequence},
     lineage::{GenerationId, Member, Position},
-    message::OwnerReply,
+    message::{OwnerReply, OwnerRequest, SessionId},
     record::VolumeRecord,
     replica::ReplicaSummary,
 };
@@ -26,13 +27,31 @@ use crate::{
 pub(super) struct Adoption {
     time: Instant,
     head: GenerationId,
-    epoch: u64,
+    epoch: Epoch,
     /// The newest committed head at that time.
     replaced_head: GenerationId,
     /// The sequence of the adopted position.
-    sequence: u64,
+    sequence: Sequence,
     /// The highest epoch of any record until that time.
-    max_epoch: u64,
+    max_epoch: Epoch,
+}
+
+/// The `resync_epoch`, `stream_generation` and `stream_acked_sequence` of an unfinished resync.
+#[derive(Clone, Copy, Debug, Hash)]
+pub(super) struct Stream {
+    epoch: Epoch,
+    generation: Option<GenerationId>,
+    acked_sequence: Sequence,
+}
+
+impl Stream {
+    pub(super) fn from_summary(summary: &ReplicaSummary) -> Option<Self> {
+        Some(Self {
+            epoch: summary.resync_epoch?,
+            generation: summary.stream_generation,
+            acked_sequence: summary.stream_acked_sequence,
+        })
+    }
 }
 
 /// What one owner has been told.
@@ -42,19 +61,24 @@ pub struct OwnerKnowledge {
     answers: Vec<(NodeIndex, Position)>,
     /// The same for the nodes that have failed since their last answer.
     former_answers: Vec<(NodeIndex, Position)>,
-    /// The `resync_epoch` and the `stream_acked_sequence` of each resync target among the answers.
-    streams: BTreeMap<NodeIndex, (u64, u64)>,
+    /// The resync targets among the answers.
+    streams: BTreeMap<NodeIndex, Stream>,
     /// The `acked_sequence` of each replica that has answered as quarantined.
-    quarantined_sequences: BTreeMap<NodeIndex, u64>,
+    quarantined_sequences: BTreeMap<NodeIndex, Sequence>,
     /// The nodes that have answered with an undamaged history, or during its first copy.
     history_nodes: BTreeSet<NodeIndex>,
     adoption: Option<Adoption>,
     is_exempt: bool,
     /// The nodes that have answered with an acknowledged sequence that a reset has discarded.
     pre_reset_nodes: BTreeSet<NodeIndex>,
-    /// The nodes that it has ejected since it last proposed a generation to them.
-    ejected_nodes: BTreeSet<NodeIndex>,
-    /// The members of its last generation that it has not ejected, and the last request before it.
+    /// Its present session with each node. It ignores the replies in any other.
+    sessions: BTreeMap<NodeIndex, SessionId>,
+    /// The nodes whose present session has been sent a generation to prepare.
+    proposed_nodes: BTreeSet<NodeIndex>,
+    /// The forced generations that it has proposed.
+    proposed_promotions: BTreeSet<GenerationId>,
+    /// The members of its last generation that still have the session in which they prepared it,
+    /// and the last request before it.
     pub(super) followers: (BTreeSet<NodeIndex>, Stamp),
 }
 
@@ -74,7 +98,9 @@ impl OwnerKnowledge {
     }
 
     /// A node that fails before the proof is like an absent one: its later writes may be unacknowledged.
-    pub fn forget_answer(&mut self, node: NodeIndex) {
+    pub fn end_session(&mut self, node: NodeIndex) {
+        self.sessions.remove(&node);
+        self.proposed_nodes.remove(&node);
         self.former_answers.extend(self.answers.extract_if(.., |answer| answer.0 == node));
         self.streams.remove(&node);
         self.followers.0.remove(&node);
@@ -115,17 +141,37 @@ impl OwnerKnowledge {
         Ok(())
     }
 
-    pub fn record_proposal(&mut self, node: NodeIndex) {
-        self.ejected_nodes.remove(&node);
+    pub fn record_request(&mut self, node: NodeIndex, session: SessionId, request: &OwnerRequest) {
+        match request {
+            OwnerRequest::Open { .. } => {
+                self.end_session(node);
+                self.sessions.insert(node, session);
+            }
+            OwnerRequest::Close => self.end_session(node),
+            OwnerRequest::Prepare(entry) => {
+                self.proposed_nodes.insert(node);
+                self.proposed_promotions.extend(entry.is_forced().then_some(entry.id));
+            }
+            _ => {}
+        }
     }
 
-    pub fn record_reply(&mut self, oracle: &Oracle, node: NodeIndex, reply: &OwnerReply) {
+    pub fn record_reply(
+        &mut self,
+        oracle: &Oracle,
+        node: NodeIndex,
+        session: SessionId,
+        reply: &OwnerReply,
+    ) {
+        if self.sessions.get(&node) != Some(&session) {
+            return;
+        }
         match reply {
             OwnerReply::Opened { summary, .. } => {
                 self.pre_reset_nodes.extend(oracle.has_discarded_sequence(summary).then_some(node));
                 self.record_answer(node, summary);
             }
-            OwnerReply::Closed(_) => self.forget_answer(node),
+            OwnerReply::Closed(_) => self.end_session(node),
             _ => {}
         }
     }
@@ -138,8 +184,9 @@ impl OwnerKnowledge {
             self.history_nodes.insert(node);
         }
         if self.adoption.is_none() {
-            if let Some(epoch) = summary.resync_epoch.filter(|_| !summary.is_quarantined) {
-                self.streams.insert(node, (epoch, summary.stream_acked_sequence));
+            if let Some(stream) = Stream::from_summary(summary).filter(|_| !summary.is_quarantined)
+            {
+                self.streams.insert(node, stream);
             }
             self.quarantined_sequences.remove(&node);
             if summary.is_quarantined {
@@ -180,20 +227,21 @@ impl Oracle {
         })
     }
 
+    /// Returns whether another owner's promotion has followed this owner's proof. After a restore,
+    /// that promotion need not have a higher epoch.
+    pub(super) fn precedes_promotion(&self, knowledge: &OwnerKnowledge) -> bool {
+        self.promotions.last().is_some_and(|start| {
+            self.is_restored()
+                && !knowledge.proposed_promotions.contains(&start.generation)
+                && knowledge.adoption.is_some_and(|it| it.time <= self.promotion_time)
+        })
+    }
+
     pub fn record_event(&self, knowledge: &mut OwnerKnowledge, event: &Event) {
-        match event {
-            Event::GenerationCommitted(entry) => {
-                let members = entry.members.iter().map(|member| get_node_index(&member.node));
-                knowledge.followers = (
-                    &members.collect::<BTreeSet<_>>() - &knowledge.ejected_nodes,
-                    Stamp(self.request_count),
-                );
-            }
-            Event::Ejected { node, .. } => {
-                knowledge.followers.0.remove(&get_node_index(node));
-                knowledge.ejected_nodes.insert(get_node_index(node));
-            }
-            _ => {}
+        if let Event::GenerationCommitted(entry) = event {
+            let members = entry.members.iter().map(|member| get_node_index(&member.node));
+            let followers = members.filter(|node| knowledge.proposed_nodes.contains(node));
+            knowledge.followers = (followers.collect(), Stamp(self.request_count));
         }
     }
 
@@ -212,8 +260,8 @@ impl Oracle {
         let head = record.get_head_id();
         let floor = record.get_head_floor().map(|floor| floor.position);
         let streamed = (knowledge.streams.values())
-            .filter(|(epoch, _)| !self.may_have_abandoned_stream(*epoch))
-            .map(|&(_, sequence)| Position { generation: head, sequence })
+            .filter(|&&stream| !self.may_have_abandoned_stream(stream))
+            .map(|stream| Position { generation: head, sequence: stream.acked_sequence })
             .filter(|&position| self.history.get_image(position).is_some());
         // If the newest head is lost, the reset makes the highest trace acknowledged. No owner may
         // adopt a quarantined replica's position, so only its `acked_sequence` is a trace then.
@@ -225,15 +273,14 @@ impl Oracle {
         });
         let traces = answered.chain(floor).chain(streamed);
         let sequence = traces.filter(|it| it.generation == head).map(|it| it.sequence).max();
-        let position = Position { generation: head, sequence: sequence.unwrap_or(0) };
+        let position = Position { generation: head, sequence: sequence.unwrap_or(Sequence::ZERO) };
         knowledge.restore_former_answers(position);
         knowledge.is_exempt = if head == self.record.get_head_id() {
             self.history.has_later_position(position)
                 && !self.excludes_later_acknowledgement(position)
                 && self.is_rollback_untraceable(knowledge, has_waited)
         } else {
-            head == stored_head
-                && (self.may_have_lost_all_copies() || self.is_head_untraceable(head, knowledge))
+            head == stored_head && self.may_revert_head(head, knowledge)
         };
         if knowledge.is_exempt {
             self.reset_to_position(position, record.epoch);
@@ -243,21 +290,43 @@ impl Oracle {
         knowledge.streams.clear();
     }
 
-    /// Returns whether a promotion, a reset or a restore may have given up the writes that a target
-    /// has received since `resync_epoch`.
-    pub(super) fn may_have_abandoned_stream(&self, resync_epoch: u64) -> bool {
-        resync_epoch < self.record.last_forced_epoch
-            || self.resets.iter().any(|reset| resync_epoch < reset.epoch)
-            || self.is_affected_by_restore(resync_epoch)
+    /// Returns whether an owner with `knowledge` cannot know that `old_head` has a successor.
+    ///
+    /// An inactive promotion excuses only its own loss. The head that it replaced must be `old_head`,
+    /// or be untraceable too.
+    pub fn may_revert_head(&self, old_head: GenerationId, knowledge: &OwnerKnowledge) -> bool {
+        if self.may_have_lost_all_copies() || self.is_head_untraceable(old_head, knowledge) {
+            return true;
+        }
+        let replaced = self.replaced_records.get(&self.record.get_head_id());
+        replaced.filter(|_| self.is_promotion_inactive() && !self.is_rebuilt).is_some_and(
+            |record| {
+                record.get_head_id() == old_head
+                    || Self { record: record.clone(), ..self.clone() }
+                        .may_revert_head(old_head, knowledge)
+            },
+        )
+    }
+
+    /// Returns whether a promotion, a reset or a restore may have given up the writes of `stream`.
+    ///
+    /// Only its generation orders it against a promotion, since a rebuild can commit a prepared
+    /// promotion of a lower epoch. A rebuild also counts a truncated lineage in `last_forced_epoch`.
+    pub(super) fn may_have_abandoned_stream(&self, stream: Stream) -> bool {
+        let Stream { epoch, generation, .. } = stream;
+        generation.is_some_and(|generation| self.lacks_promotion(generation))
+            || (epoch < self.record.last_forced_epoch && (self.is_rebuilt || generation.is_none()))
+            || self.resets.iter().any(|reset| epoch < reset.epoch)
+            || self.is_affected_by_restore(epoch)
     }
 
     /// Returns the head of the last reset, if the owner of `epoch` adopted it and has committed no other.
-    pub(super) fn find_reset_head(&self, epoch: u64) -> Option<GenerationId> {
+    pub(super) fn find_reset_head(&self, epoch: Epoch) -> Option<GenerationId> {
         let reset = self.resets.last().filter(|reset| reset.epoch == epoch)?;
         (reset.replaced_head == self.record.get_head_id()).then_some(reset.head)
     }
 
-    fn create_adoption(&mut self, position: Position, epoch: u64) -> Adoption {
+    fn create_adoption(&mut self, position: Position, epoch: Epoch) -> Adoption {
         Adoption {
             time: self.advance_clock(),
             head: position.generation,
@@ -269,7 +338,7 @@ impl Oracle {
     }
 
     /// Makes `position` the last acknowledged one, on behalf of the owner of `epoch`.
-    pub(super) fn reset_to_position(&mut self, position: Position, epoch: u64) {
+    pub(super) fn reset_to_position(&mut self, position: Position, epoch: Epoch) {
         let reset = self.create_adoption(position, epoch);
         self.resets.push(reset);
         let blank_image = self.layout.create_image();
@@ -329,7 +398,8 @@ impl Oracle {
     /// Returns whether the current record comes from a rebuild that found no intact member of the
     /// head of `previous`, whose floor shows no write in that head.
     pub(super) fn is_rebuilt_without_trace(&self, previous: &VolumeRecord) -> bool {
-        let floor_sequence = previous.get_head_floor().map_or(0, |floor| floor.position.sequence);
+        let floor_sequence =
+            previous.get_head_floor().map_or(Sequence::ZERO, |floor| floor.position.sequence);
         let rebuilt = (self.record.get_head_id(), self.record.epoch);
         self.record.owner.is_none()
             && self.resets.last().is_some_and(|reset| (reset.head, reset.epoch) == rebuilt)

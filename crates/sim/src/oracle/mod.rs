@@ -4,6 +4,7 @@
 //! append. It shares no decision logic with the protocol.
 
 mod copies;
+mod current_blocks;
 mod faults;
 mod history;
 mod limits;
@@ -15,12 +16,14 @@ mod snapshots;
 use std::collections::{BTreeMap, BTreeSet};
 
 use mirrorvol_core::{
+    counter::{Epoch, Sequence},
     lineage::{Generation, GenerationId, Member, Position},
     record::{Branch, ReplicaState, VolumeRecord},
 };
 
 use self::{
     copies::BlockDamage,
+    current_blocks::WriteLog,
     faults::NodeFaults,
     history::History,
     limits::Adoption,
@@ -76,6 +79,7 @@ pub struct Oracle {
     /// The writes that a node has saved in a file before a resync discarded them.
     saved_writes: BTreeSet<Stamp>,
     history: History,
+    write_log: WriteLog,
     snapshots: SnapshotModel,
     nodes: Vec<NodeModel>,
     /// The histories that the operator has chosen to discard.
@@ -85,16 +89,24 @@ pub struct Oracle {
     resets: Vec<Adoption>,
 
     /// The highest epoch that the metadata store has held.
-    max_epoch: u64,
+    max_epoch: Epoch,
     /// The highest size in bytes, and block count, that the metadata store has held.
     max_size: (u64, u64),
     /// `max_epoch` at the last loss or restore of the metadata store.
-    restored_epoch: Option<u64>,
+    restored_epoch: Option<Epoch>,
     /// The first epoch above `restored_epoch` whose owner has committed a generation.
-    recovered_epoch: Option<u64>,
+    recovered_epoch: Option<Epoch>,
+    /// The epoch of the restored record, until the next owner or rebuild changes it.
+    backup_epoch: Option<Epoch>,
     /// A rebuild has checked the record since the last restore.
     is_rebuilt: bool,
     committed_generations: BTreeSet<GenerationId>,
+    /// The start of each committed forced generation.
+    promotions: Vec<Position>,
+    /// The value of `clock` at the last of those commits.
+    promotion_time: Instant,
+    /// The record that each of those generations replaced.
+    replaced_records: BTreeMap<GenerationId, VolumeRecord>,
     /// No member of these generations was a member of the next, so none of them knows of it.
     abandoned_generations: BTreeSet<GenerationId>,
 }
@@ -111,16 +123,21 @@ impl Oracle {
             acknowledged_writes: BTreeSet::new(),
             saved_writes: BTreeSet::new(),
             history: History::default(),
+            write_log: WriteLog::default(),
             snapshots: SnapshotModel::default(),
             nodes: vec![NodeModel::default(); node_count],
             discards: Vec::new(),
 
             resets: Vec::new(),
-            max_epoch: 0,
+            max_epoch: Epoch::ZERO,
             max_size: (0, 0),
             restored_epoch: None,
             recovered_epoch: None,
+            backup_epoch: None,
             is_rebuilt: false,
+            promotions: Vec::new(),
+            promotion_time: 0,
+            replaced_records: BTreeMap::new(),
             abandoned_generations: BTreeSet::new(),
             committed_generations: BTreeSet::from([GenerationId::NONE]),
         }
@@ -145,8 +162,10 @@ impl Oracle {
     /// Precedes `check_record`, and also gets the records that name an outdated head.
     pub fn record_write(&mut self, record: &VolumeRecord) {
         self.max_epoch = self.max_epoch.max(record.epoch);
+        self.backup_epoch.take_if(|epoch| *epoch != record.epoch);
         self.max_size.0 = self.max_size.0.max(record.volume.size_bytes);
         self.max_size.1 = self.max_size.1.max(record.volume.get_block_count());
+        self.write_log.record_assignments(record, self.nodes.len());
         self.discards.retain(|branch| !record.discards.contains(branch));
         self.discards.extend_from_slice(&record.discards);
     }
@@ -157,7 +176,7 @@ impl Oracle {
             self.record.report = backup.report.clone();
         }
         (self.restored_epoch, self.recovered_epoch) = (Some(self.max_epoch), None);
-        self.is_rebuilt = false;
+        (self.backup_epoch, self.is_rebuilt) = (Some(backup.epoch), false);
     }
 
     pub fn record_rebuild(&mut self) {
@@ -169,7 +188,7 @@ impl Oracle {
     }
 
     /// Returns whether the owner of `epoch` may have a record that lacks a change, or share its epoch.
-    pub fn is_affected_by_restore(&self, epoch: u64) -> bool {
+    pub fn is_affected_by_restore(&self, epoch: Epoch) -> bool {
         self.is_restored() && self.recovered_epoch.is_none_or(|recovered| epoch < recovered)
     }
 
@@ -189,13 +208,16 @@ impl Oracle {
     /// Returns whether histories may have diverged: by a forced promotion, by the exemption, or
     /// because a generation without writes was lost with the metadata.
     fn may_diverge(&self) -> bool {
-        self.record.last_forced_epoch > 0 || self.is_restored() || self.has_reached_limit()
+        self.record.last_forced_epoch > Epoch::ZERO
+            || self.is_restored()
+            || self.has_reached_limit()
     }
 
     /// Returns whether a committed generation neither precedes nor continues `position`.
     fn has_diverged(&self, position: Position) -> bool {
         self.committed_generations.iter().any(|&generation| {
-            let [start, end] = [0, u64::MAX].map(|sequence| Position { generation, sequence });
+            let [start, end] =
+                [Sequence::ZERO, Sequence::MAX].map(|sequence| Position { generation, sequence });
             !self.history.is_ancestor(start, position) && !self.history.is_ancestor(position, end)
         })
     }
@@ -260,7 +282,7 @@ impl Oracle {
 
     /// A rebuild may choose an entry that only some of its members have prepared. It cannot find a
     /// head of which no member is intact.
-    fn record_rebuilt_head(&mut self, head: &Generation, epoch: u64) {
+    fn record_rebuilt_head(&mut self, head: &Generation, epoch: Epoch) {
         if self.may_have_lost_all_copies() {
             let start = self.history.insert_generation(head);
             self.reset_to_position(start, epoch);
@@ -282,6 +304,9 @@ impl Oracle {
             fail!(UnpreparedCommit, "no node has prepared {head:?}");
         };
         if head.is_forced() {
+            self.promotions.push(start);
+            self.promotion_time = self.clock;
+            self.replaced_records.entry(head.id).or_insert_with(|| previous.clone());
             self.registers = image.into_iter().map(Register::new).collect();
             let waiting = self.requests.iter().filter(|(_, request)| request.epoch >= head.epoch);
             for (&stamp, request) in waiting {
@@ -299,9 +324,11 @@ impl Oracle {
         );
         let (now, observer) =
             (self.advance_clock(), Observer { epoch: head.epoch, is_permanent: true });
+        // The writes after the entry are checked on the members' disks below.
+        let start_time = self.history.get_prepare_time(head.id).unwrap_or(now);
         for (index, (register, stamp)) in self.registers.iter_mut().zip(image).enumerate() {
             ensure!(
-                register.observe_value(stamp, observer, now, now),
+                register.observe_value(stamp, observer, start_time, now),
                 LostWrite,
                 "generation {:?} starts with {stamp:?} in {}",
                 head.id,
@@ -323,15 +350,15 @@ impl Oracle {
                 && self
                     .find_intact_snapshot(node)
                     .is_some_and(|it| it.replica.summary.resync_epoch == Some(self.record.epoch));
-            // A restore lets a fenced owner write again. It repeats what the backup says about a node
-            // until that node tells it of the successor.
+            // A restore lets the backup's owner write again although it is fenced. It repeats what the
+            // backup says about a node until that node tells it of the successor.
             let is_fenced = (self.nodes[node].replica.get_latest())
                 .is_some_and(|it| it.replica.fence.epoch > self.record.epoch);
             let is_repeated = previous.report.replicas.iter().any(|it| {
                 (&it.node, it.state, it.incarnation)
                     == (&report.node, report.state, report.incarnation)
             });
-            let is_from_backup = self.is_restored() && is_fenced && is_repeated;
+            let is_from_backup = self.backup_epoch.is_some() && is_fenced && is_repeated;
             if report.state == ReplicaState::InSync && is_live && !is_overtaken && !is_from_backup {
                 let is_member = self.record.head.is_none()
                     || self.iterate_members().any(|member| member.node == report.node);

@@ -6,6 +6,8 @@
 //! A read-only volume may expose an unacknowledged write of an earlier owner, and drop it at the next
 //! takeover. So a read of such a write constrains only later reads through the same owner.
 
+use mirrorvol_core::counter::Epoch;
+
 use crate::content::Stamp;
 
 /// A logical time. It advances at each client event and each commit.
@@ -15,7 +17,7 @@ const NEVER: Instant = Instant::MAX;
 /// Summarizes the observations of one version through one owner.
 #[derive(Clone, Debug, Hash)]
 struct Observations {
-    epoch: u64,
+    epoch: Epoch,
     latest_start: Instant,
     earliest_finish: Instant,
 }
@@ -25,7 +27,7 @@ struct Version {
     write: Stamp,
     value: Stamp,
     /// The epoch of the owner that received the write.
-    epoch: u64,
+    epoch: Epoch,
     write_start: Instant,
     /// The maximum over the write and `observations`.
     latest_start: Instant,
@@ -36,11 +38,11 @@ struct Version {
     abandoned_at: Instant,
     is_acknowledged: bool,
     /// The epoch of the last owner that returned this value, and when it first did.
-    exposure: Option<(u64, Instant)>,
+    exposure: Option<(Epoch, Instant)>,
 }
 
 impl Version {
-    fn get_finish(&self, epoch: Option<u64>) -> Instant {
+    fn get_finish(&self, epoch: Option<Epoch>) -> Instant {
         match self.exposure {
             Some((exposing_epoch, time)) if Some(exposing_epoch) == epoch => {
                 self.earliest_finish.min(time)
@@ -51,7 +53,7 @@ impl Version {
 
     /// Returns whether this version precedes `other` for a read that starts at `start` on the owner
     /// of `epoch`. A later owner may drop an exposed write while that read is outstanding.
-    fn precedes(&self, other: &Self, start: Instant, epoch: Option<u64>) -> bool {
+    fn precedes(&self, other: &Self, start: Instant, epoch: Option<Epoch>) -> bool {
         let finish = self.get_finish(epoch);
         let is_binding = |observations: &Observations| {
             finish < observations.latest_start
@@ -63,7 +65,7 @@ impl Version {
             || other.observations.iter().any(is_binding)
     }
 
-    fn record_observation(&mut self, epoch: u64, start: Instant, now: Instant) {
+    fn record_observation(&mut self, epoch: Epoch, start: Instant, now: Instant) {
         self.latest_start = self.latest_start.max(start);
         match self.observations.iter_mut().rfind(|observations| observations.epoch == epoch) {
             Some(observations) => observations.latest_start = observations.latest_start.max(start),
@@ -80,7 +82,7 @@ impl Version {
 #[derive(Clone, Copy)]
 pub struct Observer {
     /// The epoch of the owner that serves the read or commits the generation.
-    pub epoch: u64,
+    pub epoch: Epoch,
     /// No takeover may drop the value.
     pub is_permanent: bool,
 }
@@ -93,12 +95,12 @@ pub struct Register {
 impl Register {
     pub fn new(value: Stamp) -> Self {
         let mut register = Self { versions: Vec::new() };
-        register.start_write(Stamp::ZERO, value, 0, 0);
+        register.start_write(Stamp::ZERO, value, Epoch::ZERO, 0);
         register.versions[0].earliest_finish = 0;
         register
     }
 
-    pub fn start_write(&mut self, write: Stamp, value: Stamp, epoch: u64, now: Instant) {
+    pub fn start_write(&mut self, write: Stamp, value: Stamp, epoch: Epoch, now: Instant) {
         self.versions.push(Version {
             write,
             value,
@@ -129,7 +131,7 @@ impl Register {
             // `Stamp::ZERO` identifies the first version.
             let write = if later_value == Stamp::ZERO { Stamp::INVALID } else { later_value };
             if self.versions.iter().all(|version| version.write != write) {
-                self.start_write(write, later_value, 0, now);
+                self.start_write(write, later_value, Epoch::ZERO, now);
                 self.abandon_write(write, now);
             }
         }
@@ -159,7 +161,7 @@ impl Register {
         &self,
         value: Stamp,
         start: Instant,
-        epoch: Option<u64>,
+        epoch: Option<Epoch>,
     ) -> impl Iterator<Item = usize> {
         (0..self.versions.len()).rev().filter(move |&index| {
             let version = &self.versions[index];
@@ -208,8 +210,8 @@ mod tests {
 
     const FIRST: Stamp = Stamp(1);
     const SECOND: Stamp = Stamp(2);
-    const WRITER_EPOCH: u64 = 1;
-    const OWNER: Observer = Observer { epoch: 2, is_permanent: false };
+    const WRITER_EPOCH: Epoch = Epoch(1);
+    const OWNER: Observer = Observer { epoch: Epoch(2), is_permanent: false };
 
     fn create_register_with_pending_write() -> Register {
         let mut register = Register::new(Stamp::ZERO);
@@ -232,14 +234,14 @@ mod tests {
         let mut register = create_register_with_pending_write();
         assert!(register.observe_value(FIRST, OWNER, 2, 3));
         assert!(!register.observe_value(Stamp::ZERO, OWNER, 4, 5));
-        assert!(register.observe_value(Stamp::ZERO, Observer { epoch: 3, ..OWNER }, 4, 5));
+        assert!(register.observe_value(Stamp::ZERO, Observer { epoch: Epoch(3), ..OWNER }, 4, 5));
     }
 
     #[test]
     fn dropped_write_is_returned_only_by_a_read_that_was_already_outstanding() {
         let mut register = create_register_with_pending_write();
         assert!(register.observe_value(FIRST, OWNER, 2, 3));
-        assert!(register.observe_value(Stamp::ZERO, Observer { epoch: 3, ..OWNER }, 5, 6));
+        assert!(register.observe_value(Stamp::ZERO, Observer { epoch: Epoch(3), ..OWNER }, 5, 6));
         assert!(register.observe_value(FIRST, OWNER, 4, 7));
         assert!(!register.observe_value(FIRST, OWNER, 8, 9));
     }

@@ -8,13 +8,14 @@ use std::{
 
 use mirrorvol_core::{
     block::{Extent, iterate_blocks},
+    counter::Sequence,
     lineage::{Generation, GenerationId, Member, Position},
     record::Branch,
     replica::{Content, Replica, ReplicaRecord, Write},
     store::LogIndex,
 };
 
-use super::{DataLoss, Oracle};
+use super::{DataLoss, Oracle, limits::Stream};
 use crate::{
     content::{BLOCK_SECTORS, Image, Layout, Stamp, list_unreadable_blocks},
     naming::{NodeIndex, get_node_index, get_node_name},
@@ -60,6 +61,17 @@ impl ReplicaSnapshot {
     fn matches(&self, other: &Self) -> bool {
         self.replica == other.replica
             && self.image.iter().zip(&other.image).all(|(stamp, other)| stamp.matches(*other))
+    }
+
+    /// Each recovery marks the replica again until its damaged file is replaced. That restores the
+    /// `resync_epoch` which a `DiscardHistory` has cleared.
+    fn matches_recovery(&self, recovered: &Self) -> bool {
+        self.matches(recovered)
+            || (self.replica.summary.is_damaged && {
+                let mut marked = self.clone();
+                marked.replica.apply_record(&ReplicaRecord::MarkDamaged);
+                marked.matches(recovered)
+            })
     }
 }
 
@@ -139,7 +151,7 @@ impl Oracle {
         if model.incarnation > model.lost_incarnation {
             let (durable, mut states) = (&model.replica.durable, model.replica.iterate_states());
             let is_expected = states.any(|expected| match (expected, &recovered) {
-                (Some(expected), Some(actual)) => expected.matches(actual),
+                (Some(expected), Some(actual)) => expected.matches_recovery(actual),
                 (expected, actual) => expected.is_none() && actual.is_none(),
             });
             let describe = |snapshot: &ReplicaSnapshot| snapshot.describe_state(&self.layout);
@@ -176,6 +188,9 @@ impl Oracle {
     pub fn check_change(&mut self, node: NodeIndex, change: StoreChange) -> CheckResult {
         let StoreChange { index, record, replica, .. } = change;
         let before = self.nodes[node].replica.get_latest().cloned();
+        if let (Some(before), Some(record)) = (&before, &record) {
+            self.check_current_blocks(node, before, record)?;
+        }
         let after = replica.map(|replica| {
             let image = match (&before, &record) {
                 (Some(before), Some(ReplicaRecord::SetChecksums { extents, checksums })) => {
@@ -211,7 +226,8 @@ impl Oracle {
         }
         match &record {
             ReplicaRecord::Prepare(entry) => {
-                let start = self.history.insert_generation(entry);
+                let (start, now) = (self.history.insert_generation(entry), self.advance_clock());
+                self.history.record_prepare(entry, now);
                 self.check_image(node, start, &after.image)?;
                 if !entry.is_forced() {
                     self.history.inherit_unreadable_blocks(
@@ -224,7 +240,8 @@ impl Oracle {
                 // A resync target's blocks are not those of its position.
                 let summary = &before.replica.summary;
                 let is_explained = self.may_diverge()
-                    && (summary.resync_epoch.is_some_and(|it| self.may_have_abandoned_stream(it))
+                    && (Stream::from_summary(summary)
+                        .is_some_and(|it| self.may_have_abandoned_stream(it))
                         || self.has_diverged(summary.get_position()));
                 ensure!(is_explained, FalseQuarantine, "on node {node}");
             }
@@ -234,10 +251,11 @@ impl Oracle {
                 ensure!(is_chosen, SilentDiscard, "no operator chose to discard {branch:?}");
                 self.nodes[node].replica.discarded_writes.extend(&before.image);
             }
-            ReplicaRecord::BeginResync { .. }
-                if before.replica.fence.epoch >= self.record.last_forced_epoch =>
-            {
-                self.check_discarded_writes(node, &before, "a resync")?;
+            &ReplicaRecord::BeginResync { generation, .. } => {
+                // An owner that a promotion has displaced may keep resyncing within its own history.
+                let head = (generation.filter(|&it| self.lacks_promotion(it)))
+                    .unwrap_or_else(|| self.find_served_head(&before));
+                self.check_writes_in_history(node, &before, head, "a resync")?;
             }
             // An operator's promotion marks the snapshots of a partly resynced replica as damaged.
             ReplicaRecord::Install { extents, .. }
@@ -256,7 +274,8 @@ impl Oracle {
 
     pub fn record_saved_writes(&mut self, writes: &[Arc<Write>]) {
         for write in writes {
-            let record = ReplicaRecord::Write { write: write.clone(), acked_sequence: 0 };
+            let record =
+                ReplicaRecord::Write { write: write.clone(), acked_sequence: Sequence::ZERO };
             self.saved_writes.extend(self.apply_blocks(self.layout.create_image(), &record));
         }
     }
@@ -302,9 +321,40 @@ impl Oracle {
         target: &ReplicaSnapshot,
         action: &str,
     ) -> CheckResult {
-        // An exempt owner serves an older head, which replaces the lost one only at its first commit.
-        let reset_head = self.find_reset_head(target.replica.fence.epoch);
-        let head = reset_head.unwrap_or(self.record.get_head_id());
+        self.check_writes_in_history(node, target, self.find_served_head(target), action)
+    }
+
+    /// An exempt owner serves an older head, which replaces the lost one only at its first commit.
+    fn find_served_head(&self, target: &ReplicaSnapshot) -> GenerationId {
+        self.find_reset_head(target.replica.fence.epoch).unwrap_or(self.record.get_head_id())
+    }
+
+    /// Returns whether the head descends from a promotion from which `generation` does not.
+    pub(super) fn lacks_promotion(&self, generation: GenerationId) -> bool {
+        let descends_from = |start, generation| {
+            self.history.is_ancestor(start, Position { generation, sequence: Sequence::MAX })
+        };
+        self.promotions.iter().any(|&start| {
+            descends_from(start, self.record.get_head_id()) && !descends_from(start, generation)
+        })
+    }
+
+    /// Returns whether the head is a promotion that its member has only prepared. It has acknowledged
+    /// no write and its command has not succeeded. Without the record it looks like a failed one.
+    pub(super) fn is_promotion_inactive(&self) -> bool {
+        self.record.head.as_ref().filter(|head| head.is_forced()).is_some_and(|head| {
+            let member = self.find_intact_snapshot(get_node_index(&head.members[0].node));
+            member.is_some_and(|it| !it.replica.summary.lineage.contains(head))
+        })
+    }
+
+    fn check_writes_in_history(
+        &self,
+        node: NodeIndex,
+        target: &ReplicaSnapshot,
+        head: GenerationId,
+        action: &str,
+    ) -> CheckResult {
         for (index, &stamp) in target.image.iter().enumerate() {
             ensure!(
                 !self.acknowledged_writes.contains(&stamp)
@@ -325,10 +375,14 @@ impl Oracle {
         if summary.resync_epoch.is_some() || summary.lineage.get_last().is_none() {
             return Ok(());
         }
-        let position = summary.get_position();
-        self.check_image(node, position, &snapshot.image)?;
-        let previous = Position { sequence: position.sequence.saturating_sub(1), ..position };
-        self.history.inherit_unreadable_blocks(position, previous);
+        // The writes after a prepared entry belong to it or to its parent, as its commit decides.
+        let entry = summary.prepared.as_ref().filter(|it| it.start_sequence < summary.sequence);
+        for generation in entry.map(|it| it.id).into_iter().chain([summary.lineage.get_last_id()]) {
+            let position = Position { generation, sequence: summary.sequence };
+            self.check_image(node, position, &snapshot.image)?;
+            let previous = Position { sequence: position.sequence.saturating_sub(1), ..position };
+            self.history.inherit_unreadable_blocks(position, previous);
+        }
         Ok(())
     }
 

@@ -2,7 +2,10 @@
 
 use std::ops::Range;
 
-use mirrorvol_core::coordinator::{AllocationRun, IoError, IoReply, IoRequest, RequestId};
+use mirrorvol_core::{
+    coordinator::{AllocationRun, IoError, IoReply, IoRequest, RequestId},
+    counter::Epoch,
+};
 
 use super::{
     Oracle, OwnerKnowledge,
@@ -39,7 +42,7 @@ pub(super) struct PendingRequest {
     pub operation: Operation,
     start: Instant,
     /// The epoch of the owner that received it.
-    pub epoch: u64,
+    pub epoch: Epoch,
 }
 
 impl PendingRequest {
@@ -58,7 +61,7 @@ impl PendingRequest {
 
 impl Oracle {
     /// Returns the request's tag, which is also a write's stamp, and the request.
-    pub fn start_request(&mut self, operation: Operation, epoch: u64) -> (u64, IoRequest) {
+    pub fn start_request(&mut self, operation: Operation, epoch: Epoch) -> (u64, IoRequest) {
         let start = self.advance_clock();
         self.request_count += 1;
         let stamp = Stamp(self.request_count);
@@ -111,8 +114,9 @@ impl Oracle {
             self.check_error(knowledge, id, &request, error)?;
         }
         // A forced promotion voids the promises of the owners before it.
-        let is_void =
-            request.epoch < self.record.last_forced_epoch || self.is_superseded(knowledge);
+        let is_void = request.epoch < self.record.last_forced_epoch
+            || self.precedes_promotion(knowledge)
+            || self.is_superseded(knowledge);
         let reply = result.as_ref().ok().filter(|_| !is_void);
         let Some(reply) = reply else {
             self.abandon_request(id);

@@ -9,6 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use mirrorvol_core::{
     bitmap::BlockSet,
     block::{Extent, iterate_blocks},
+    counter::{Epoch, Sequence},
     id::OwnerId,
     id::SnapshotId,
     lineage::{Generation, GenerationId, Position},
@@ -34,7 +35,7 @@ const PAGE_BLOCKS: u64 = 1024;
 #[derive(Clone, Debug, Hash)]
 struct Head {
     fork: Position,
-    epoch: u64,
+    epoch: Epoch,
     /// Epochs repeat after a restore. `None` if a rebuild has made a prepared entry the head.
     owner_id: Option<OwnerId>,
     /// The snapshots that had a header or a directory entry at its commit, if it is forced.
@@ -51,16 +52,16 @@ pub(super) struct SnapshotModel {
     creation_fences: BTreeMap<SnapshotId, Fence>,
     /// The sequence of the creating write, and the content then. `Stamp::UNREADABLE` marks a sector
     /// that no replica has shown yet.
-    creations: BTreeMap<SnapshotId, (u64, Image)>,
+    creations: BTreeMap<SnapshotId, (Sequence, Image)>,
     /// The ids in the stored headers. A creation may end before it writes the directory.
     header_ids: BTreeSet<SnapshotId>,
     /// The highest sequence of a write to each block of the volume, since the first creation.
-    write_sequences: BTreeMap<u64, u64>,
+    write_sequences: BTreeMap<u64, Sequence>,
     /// The blocks that a write has covered since the first creation, also the untracked ones.
     overwritten_blocks: BlockSet,
     /// The last client request and the registers at the time of each request, by its `created_millis`.
     requests: BTreeMap<u64, (Stamp, Vec<Register>)>,
-    /// Published, with no deletion requested since.
+    /// Published by a writable owner or within the floor, with no deletion requested since.
     required: BTreeSet<SnapshotId>,
     deletion_requests: BTreeSet<SnapshotId>,
     /// An owner has confirmed their deletion.
@@ -78,7 +79,7 @@ impl SnapshotModel {
     /// Yields `head` and its ancestors, each with its last position in that history.
     fn iterate_ancestry(&self, head: GenerationId) -> impl Iterator<Item = (Position, &Head)> {
         let find_head = |end: Position| Some((end, self.heads.get(&end.generation)?));
-        let newest = find_head(Position { generation: head, sequence: u64::MAX });
+        let newest = find_head(Position { generation: head, sequence: Sequence::MAX });
         std::iter::successors(newest, move |(_, head)| find_head(head.fork))
     }
 
@@ -89,7 +90,7 @@ impl SnapshotModel {
     }
 
     /// A promoted replica at `start_sequence` may have a block's map entry without the client's write.
-    fn record_discarded_writes(&mut self, start_sequence: u64) {
+    fn record_discarded_writes(&mut self, start_sequence: Sequence) {
         for (block, _) in self.write_sequences.extract_if(.., |_, it| *it > start_sequence) {
             self.uncertain_blocks.insert_range(block..block + 1);
         }
@@ -101,7 +102,7 @@ impl SnapshotModel {
         self.iterate_ancestry(head).any(|(end, head)| {
             head.epoch == fence.epoch
                 && head.owner_id.is_none_or(|owner_id| owner_id == fence.owner_id)
-                && (head.fork.sequence + 1..=end.sequence).contains(&sequence)
+                && (head.fork.sequence.get_next()..=end.sequence).contains(&sequence)
         })
     }
 
@@ -224,10 +225,23 @@ impl Oracle {
         {
             let [old, new] = [&previous.snapshots, list]
                 .map(|list| BTreeSet::from_iter(list.published.iter().map(|it| it.id)));
-            model.required.extend(&new - &old);
+            let floor = self.record.floor.position;
+            // A read-only owner may list a creation that was never acknowledged.
+            let is_acknowledged = |id: &SnapshotId| {
+                !list.is_provisional
+                    || model.is_created_in(*id, floor.generation)
+                        && model.creations[id].0 <= floor.sequence
+            };
+            let is_confirmation = previous.snapshots.is_provisional && !list.is_provisional;
+            let added = if is_confirmation { new.clone() } else { &new - &old };
+            let added = Vec::from_iter(added.into_iter().filter(is_acknowledged));
+            model.required.extend(added);
             let was_requested =
                 |&id: &_| previous.snapshots.requests.contains(&SnapshotRequest::Delete(id));
-            model.deleted.extend((&old - &new).into_iter().filter(was_requested));
+            // A rebuild can repeat the last owner's epoch, and no owner has published its list.
+            if !list.is_unconfirmed {
+                model.deleted.extend((&old - &new).into_iter().filter(was_requested));
+            }
         }
         model.required.retain(|id| !model.deletion_requests.contains(id));
     }
@@ -307,7 +321,8 @@ impl Oracle {
                 "{snapshot:?} was deleted, or belongs to another history"
             );
         }
-        let has_other_histories = self.record.last_forced_epoch > 0 || self.has_reached_limit();
+        let has_other_histories =
+            self.record.last_forced_epoch > Epoch::ZERO || self.has_reached_limit();
         for &id in &model.required {
             ensure!(
                 list.published.iter().any(|snapshot| snapshot.id == id)

@@ -37,6 +37,8 @@ pub enum Start {
     Healthy,
     /// The third replica missed that write. Its owner has just reconnected to it.
     OneBehind,
+    /// It has since been resynced, and the owner has just proposed the generation that adds it.
+    Joining,
 }
 
 /// How often each event may occur in one execution. Messages are not limited.
@@ -55,6 +57,9 @@ pub struct Bounds {
     pub reads: u8,
     #[arg(long, default_value_t, value_parser = clap::value_parser!(u8).range(..=2))]
     pub takeovers: u8,
+    /// Takeovers whose former owners have crashed, which need far fewer states.
+    #[arg(long, default_value_t, value_parser = clap::value_parser!(u8).range(..=1))]
+    pub crashes: u8,
     #[arg(long, default_value_t, value_parser = clap::value_parser!(u8).range(..=1))]
     pub promotions: u8,
     #[arg(long, default_value_t)]
@@ -65,6 +70,12 @@ pub struct Bounds {
     pub wipes: u8,
     #[arg(long, default_value_t)]
     pub rollbacks: u8,
+    /// The record returns to that of the start state, and its owners keep running.
+    #[arg(long, default_value_t, value_parser = clap::value_parser!(u8).range(..=1))]
+    pub restores: u8,
+    /// All owners crash, the record is restored, and a rebuild replaces it.
+    #[arg(long, default_value_t, value_parser = clap::value_parser!(u8).range(..=1))]
+    pub rebuilds: u8,
     #[arg(long, default_value_t)]
     pub link_failures: u8,
     #[arg(long, default_value_t)]

@@ -10,8 +10,10 @@ use mirrorvol_core::{
     lineage::WriteQuorum,
     message::{OwnerRequest, Request},
     node::{NodeConfig, Pacing},
-    record::{Availability, OwnerKind, REPLICA_COUNT},
+    rebuild::RebuildRefusal,
+    record::{Availability, OwnerKind, REPLICA_COUNT, StoredRecord},
 };
+use mirrorvol_policy::assessment::is_marked_outdated;
 
 use super::{Bounds, Start, memory_store::MemoryStore};
 use crate::{
@@ -41,6 +43,7 @@ pub enum Transition {
     Read(HostIndex),
     /// A new owner displaces the present one, which keeps running.
     TakeOver,
+    ReplaceOwner,
     ForcePromote(NodeIndex),
     /// The operator chooses the other write quorum, and the newest owner learns of it.
     SwitchQuorum,
@@ -49,6 +52,8 @@ pub enum Transition {
     WipeNode(NodeIndex),
     /// Restores the disk as it was before the last write of the start state.
     RollBackNode(NodeIndex),
+    RestoreRecord,
+    RebuildRecord,
     BreakConnection(Connection),
     /// The caller gets an unknown outcome. The request can still take effect.
     TimeOutCall(Call),
@@ -64,8 +69,11 @@ pub struct State {
     newest_host: HostIndex,
 }
 
-/// The disks of the start state, before its last write.
-pub type Backups = Vec<MemoryStore>;
+pub struct Backups {
+    /// The disks of the start state, before its last write.
+    disks: Vec<MemoryStore>,
+    record: StoredRecord,
+}
 
 impl State {
     pub fn create(bounds: Bounds) -> CheckResult<(Self, Backups)> {
@@ -98,21 +106,37 @@ impl State {
         }
         state.cluster.start_owner(0, None)?;
         if bounds.start == Start::Created {
-            return Ok((state, Vec::new()));
+            let record = state.cluster.read_record(0);
+            return Ok((state, Backups { disks: Vec::new(), record }));
         }
         state.deliver_all_messages(&trace)?;
-        let backups: Backups = (0..REPLICA_COUNT).map(|node| state.copy_disk(node)).collect();
-        if bounds.start == Start::OneBehind {
+        let disks: Vec<_> = (0..REPLICA_COUNT).map(|node| state.copy_disk(node)).collect();
+        if bounds.start != Start::Healthy {
             state.cluster.stop_node(2, |_| 0)?;
         }
         state.submit_operation(0, OperationKind::Write, REGION_BLOCKS)?;
         state.deliver_all_messages(&trace)?;
-        if bounds.start == Start::OneBehind {
-            state.start_node(2, backups[2].clone())?;
+        if bounds.start != Start::Healthy {
+            state.start_node(2, disks[2].clone())?;
             state.advance_time(0)?;
         }
+        while bounds.start == Start::Joining && !state.has_proposal_in_transit() {
+            let channel = state.cluster.network.iterate_channels().next();
+            state.deliver_message(channel.expect("the rejoin needs no timer"), &trace)?;
+        }
         state.discard_outputs();
-        Ok((state, backups))
+        let record = state.cluster.read_record(0);
+        Ok((state, Backups { disks, record }))
+    }
+
+    fn has_proposal_in_transit(&self) -> bool {
+        let network = &self.cluster.network;
+        network.iterate_channels().filter_map(|it| network.peek_message(it)).any(|message| {
+            matches!(
+                message,
+                Message::Request(Request::Owner { body: OwnerRequest::Prepare(_), .. })
+            )
+        })
     }
 
     pub fn list_transitions(&self) -> Vec<Transition> {
@@ -120,6 +144,9 @@ impl State {
         let mut transitions: Vec<_> = network.iterate_channels().map(Transition::Deliver).collect();
         let mut add = |count: u8, transition| transitions.extend((count > 0).then_some(transition));
         add(budget.takeovers, Transition::TakeOver);
+        add(budget.crashes, Transition::ReplaceOwner);
+        add(budget.restores, Transition::RestoreRecord);
+        add(budget.rebuilds, Transition::RebuildRecord);
         add(budget.quorum_switches, Transition::SwitchQuorum);
         for host in (0..HOST_COUNT).filter(|&host| self.cluster.get_coordinator(host).is_some()) {
             add(budget.timeouts, Transition::AdvanceTime(host));
@@ -170,6 +197,9 @@ impl State {
             Transition::RestartNode(_) => &mut budget.restarts,
             Transition::WipeNode(_) => &mut budget.wipes,
             Transition::RollBackNode(_) => &mut budget.rollbacks,
+            Transition::ReplaceOwner => &mut budget.crashes,
+            Transition::RestoreRecord => &mut budget.restores,
+            Transition::RebuildRecord => &mut budget.rebuilds,
             Transition::BreakConnection(_) => &mut budget.link_failures,
             Transition::TimeOutCall(_) => &mut budget.metadata_timeouts,
             Transition::AdvanceTime(_) => &mut budget.timeouts,
@@ -197,7 +227,17 @@ impl State {
                 self.restart_node(node, disk, Some(DataLoss::Detectable))?;
             }
             Transition::RollBackNode(node) => {
-                self.restart_node(node, backups[node].clone(), Some(DataLoss::Rollback))?;
+                self.restart_node(node, backups.disks[node].clone(), Some(DataLoss::Rollback))?;
+            }
+            Transition::ReplaceOwner => {
+                self.crash_hosts(trace)?;
+                self.cluster.start_owner(self.newest_host, None)?;
+            }
+            Transition::RestoreRecord => self.cluster.restore_record(0, backups.record.clone()),
+            Transition::RebuildRecord => {
+                self.crash_hosts(trace)?;
+                self.cluster.restore_record(0, backups.record.clone());
+                self.rebuild_record(trace)?;
             }
             Transition::BreakConnection(connection) => {
                 self.cluster.network.break_connection(connection, |count| count);
@@ -326,14 +366,35 @@ impl State {
         self.start_node(node, disk)
     }
 
-    /// Crashes all owners. If a member of the head is intact, a new owner must then make every
-    /// replica a member, with no operator but to discard quarantined histories.
-    pub fn check_recovery(mut self, trace: &Trace) -> CheckResult {
-        trace.record_line(self.cluster.now, format_args!("all owners crash, and a new one starts"));
+    /// The requests in transit to nodes are lost.
+    fn crash_hosts(&mut self, trace: &Trace) -> CheckResult {
         for host in 0..HOST_COUNT {
             self.cluster.crash_host(host, |_| 0);
         }
-        self.deliver_all_messages(trace)?;
+        self.deliver_all_messages(trace)
+    }
+
+    /// The operator gives up what the nodes have lost, so only divergent histories are refused.
+    fn rebuild_record(&mut self, trace: &Trace) -> CheckResult {
+        let nodes = Vec::from_iter(0..REPLICA_COUNT);
+        if let Err(RebuildRefusal::UnfencedOwner { epoch }) = self.cluster.derive_record(&nodes) {
+            self.cluster.send_fences(HOST_COUNT - 1, epoch);
+            self.deliver_all_messages(trace)?;
+        }
+        match self.cluster.derive_record(&nodes) {
+            Ok(rebuilt) => {
+                self.cluster.finish_rebuild();
+                self.cluster.update_record(0, |record| *record = rebuilt)
+            }
+            Err(refusal) => fail!(NoConvergence, "the rebuild is refused: {refusal}"),
+        }
+    }
+
+    /// Crashes all owners. If a member of the head is intact, a new owner must then make every
+    /// replica a member, with no operator but to rebuild the record and discard histories.
+    pub fn check_recovery(mut self, trace: &Trace) -> CheckResult {
+        trace.record_line(self.cluster.now, format_args!("all owners crash, and a new one starts"));
+        self.crash_hosts(trace)?;
         let has_head = self.cluster.get_record(0).head.is_some();
         if has_head && !self.cluster.get_oracle(0).has_provable_head() {
             return Ok(());
@@ -346,6 +407,11 @@ impl State {
                 && record.head.as_ref().is_some_and(|head| head.members.len() == REPLICA_COUNT)
             {
                 return self.cluster.get_oracle(0).check_identical_members();
+            }
+            if is_marked_outdated(record) {
+                self.rebuild_record(trace)?;
+                self.cluster.start_owner(0, None)?;
+                continue;
             }
             self.cluster.update_record(0, |record| record.discards = record.quarantined.clone())?;
             self.deliver_message(Channel::Watch(0), trace)?;

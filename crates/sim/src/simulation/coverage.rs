@@ -57,7 +57,7 @@ impl Coverage {
 
                 OwnerRequest::BeginResync(_) => Some("resync: by bitmap, audited"),
                 OwnerRequest::Write { write, acked_sequence, .. }
-                    if write.sequence.saturating_sub(*acked_sequence)
+                    if write.sequence.count_writes_since(*acked_sequence)
                         == MAX_WINDOW_WRITES as u64 =>
                 {
                     Some("write: window full")
@@ -146,7 +146,9 @@ fn describe_event(event: &Event) -> &'static str {
             Verdict::Diverged(divergence) => match divergence {
                 Divergence::AlreadyQuarantined => "verdict: already quarantined",
                 Divergence::ForcedBeyondHistory => "verdict: diverged beyond the history",
-                Divergence::NotAnAncestor => "verdict: diverged, not an ancestor",
+                Divergence::NotAnAncestor | Divergence::ResyncFromOtherHistory => {
+                    "verdict: diverged, not an ancestor"
+                }
                 Divergence::WritesPastFork { .. } => "verdict: diverged, writes past the fork",
                 Divergence::ResyncBeforeForce => "verdict: diverged, resync before a promotion",
             },

@@ -6,7 +6,7 @@ use mirrorvol_core::{
     block::{BLOCK_BYTES, CHECKSUM_BYTES},
     id::VolumeId,
 };
-use mirrorvol_storage::{Disk, FileId, SimulatedDisk};
+use mirrorvol_storage::{FileId, SimulatedDisk};
 
 use super::Simulation;
 use crate::{
@@ -55,10 +55,32 @@ impl Simulation {
         Ok(())
     }
 
+    /// Replaces `file` with its copy in `backup`. A stamp of an abandoned checkpoint makes the
+    /// watermark or the log look old, which damages every replica.
+    pub(super) fn restore_file(
+        &mut self,
+        node: NodeIndex,
+        file: FileId,
+        backup: &SimulatedDisk,
+    ) -> CheckResult {
+        if self.machines[node].has_abandoned_stamp(backup, file) {
+            self.record_file_damage(node, FileId::Watermark);
+        }
+        self.damage_file(node, file, |disk| disk.restore_file(backup, file))
+    }
+
+    fn record_stamp_damage(&mut self, node: NodeIndex, file: FileId) {
+        if let FileId::Image(volume) = file {
+            self.cluster.get_oracle_mut(volume.0 as usize).record_damaged_trailer(node);
+        }
+        self.record_file_damage(node, file);
+    }
+
     fn record_file_damage(&mut self, node: NodeIndex, file: FileId) {
         for volume in self.list_affected_volumes(file) {
             self.cluster.get_oracle_mut(volume).record_block_fault(node, ALL_BLOCKS);
         }
+        self.machines[node].has_damaged_watermark |= file == FileId::Watermark;
         self.machines[node].damaged_files.insert(file);
         self.machines[node].has_unrecovered_damage = true;
     }
@@ -83,13 +105,6 @@ impl Simulation {
                     for block in range.start / PAGE_BYTES..range.end.div_ceil(PAGE_BYTES) {
                         oracle.record_changed_block(node, block);
                     }
-                    // The last page of an image is its trailer.
-                    let lengths =
-                        self.machines[node].disk.list_files().expect("listing cannot fail");
-                    if lengths.get(&file).is_some_and(|&length| range.end + PAGE_BYTES > length) {
-                        self.cluster.get_oracle_mut(volume.0 as usize).record_damaged_trailer(node);
-                        self.record_file_damage(node, file);
-                    }
                 }
                 FileId::Table(volume) if range.start >= TABLE_HEADER_BYTES => {
                     let blocks = find_table_blocks(range);
@@ -97,6 +112,9 @@ impl Simulation {
                 }
                 _ => self.record_file_damage(node, file),
             }
+        }
+        for file in self.machines[node].disk.take_damaged_stamps() {
+            self.record_stamp_damage(node, file);
         }
         if self.cluster.get_node(node).is_some() {
             return;
@@ -145,8 +163,14 @@ impl Simulation {
         let disk = &mut machine.disk;
         match corruption {
             Corruption::DataBit => {
+                // Until a checkpoint has grown the image, the first new block holds its stamp.
+                let is_stamp = disk.has_stamp(image, &data);
                 disk.flip_bit(image, self.rng.u64(data));
-                return oracle.record_changed_block(node, block);
+                oracle.record_changed_block(node, block);
+                if is_stamp {
+                    self.record_stamp_damage(node, image);
+                }
+                return;
             }
             Corruption::ChecksumBit => disk.flip_bit(table, self.rng.u64(entry.clone())),
             Corruption::ChecksumValue(value) => {

@@ -140,7 +140,7 @@ impl Simulation {
             Fault::RestoreFiles(node, files) => {
                 if let Some(backup) = self.machines[node].backup.clone() {
                     for file in files {
-                        self.damage_file(node, file, |disk| disk.restore_file(&backup, file))?;
+                        self.restore_file(node, file, &backup)?;
                     }
                 }
             }

@@ -66,6 +66,11 @@ pub(super) struct Machine {
     pub damaged_files: BTreeSet<FileId>,
     /// A fault has damaged a file since the last start, so a recovery may have to allocate space.
     pub has_unrecovered_damage: bool,
+    /// A fault has affected the watermark since the last start.
+    pub has_damaged_watermark: bool,
+    /// The stamps on `disk` and `backup` at the first start after each such fault. They may name
+    /// checkpoints that the node's log and watermark have lost.
+    abandoned_stamps: BTreeSet<Vec<u8>>,
     /// The pending disk operations that have a step to complete them.
     scheduled_operation_count: usize,
     /// A delivery is parked until the node accepts requests again.
@@ -84,8 +89,27 @@ impl Machine {
             has_foreign_data: false,
             damaged_files: BTreeSet::new(),
             has_unrecovered_damage: false,
+            has_damaged_watermark: false,
+            abandoned_stamps: BTreeSet::new(),
             scheduled_operation_count: 0,
             has_backpressure: false,
+        }
+    }
+
+    /// Returns whether `file` in `backup` may have the stamp of an abandoned checkpoint.
+    pub fn has_abandoned_stamp(&self, backup: &SimulatedDisk, file: FileId) -> bool {
+        let mut stamps = backup.iterate_stamps(file);
+        stamps.any(|stamp| self.has_damaged_watermark || self.abandoned_stamps.contains(&stamp))
+    }
+
+    fn record_recovery(&mut self) {
+        (self.is_disk_new, self.has_unrecovered_damage) = (false, false);
+        if std::mem::take(&mut self.has_damaged_watermark) {
+            for disk in self.backup.iter_mut().chain([&mut self.disk]) {
+                for file in disk.list_files().expect("listing cannot fail").into_keys() {
+                    self.abandoned_stamps.extend(disk.iterate_stamps(file));
+                }
+            }
         }
     }
 
@@ -194,7 +218,7 @@ impl Simulation {
         let mut engine =
             match open_engine(&mut machine.disk, node, &self.storage_config, self.rng.u128(..)) {
                 Ok((engine, report)) => {
-                    (machine.is_disk_new, machine.has_unrecovered_damage) = (false, false);
+                    machine.record_recovery();
                     self.trace
                         .record_line(self.cluster.now, format_args!("node {node}: {report:?}"));
                     engine

@@ -18,7 +18,7 @@ use std::{
 };
 
 use fastrand::Rng;
-use mirrorvol_core::node_monitor::NodeMonitor;
+use mirrorvol_core::health::Health;
 use mirrorvol_storage::{Engine, StorageConfig};
 
 use self::machine::Machine;
@@ -105,7 +105,7 @@ pub struct Simulation {
     /// The share of messages that are changed in transit. That is outside the fault model.
     pub mutation_percent: u8,
     /// One for each running host process.
-    pub monitors: BTreeMap<HostIndex, NodeMonitor>,
+    pub monitors: BTreeMap<HostIndex, Health>,
     machines: Vec<Machine>,
     /// Keyed by time, then by the order of insertion.
     steps: BTreeMap<(Duration, u64), Step>,

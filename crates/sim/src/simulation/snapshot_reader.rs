@@ -135,7 +135,7 @@ impl Origin {
     }
 }
 
-struct Driver<Q, F> {
+struct Driver<Q: SnapshotQuery, F> {
     origin: Origin,
     runner: QueryRunner<Q>,
     check_output: F,
@@ -194,7 +194,9 @@ impl<Q: SnapshotQuery, F: Fn(&mut Oracle, Q::Output) -> CheckResult> Driver<Q, F
                 QueryError::Corrupt { .. } => "snapshot: corrupt on the replica",
                 QueryError::Interrupted => "snapshot: scan interrupted",
                 QueryError::Node(_) => "snapshot: refused or unanswered",
-                QueryError::InvalidReply => fail!(UnexpectedError, "{error}"),
+                QueryError::InvalidReply | QueryError::Conflict { .. } => {
+                    fail!(UnexpectedError, "{error}")
+                }
             });
         }
         let blocks = Vec::from_iter(self.runner.take_corrupt_copies().into_iter().map(|it| it.1));

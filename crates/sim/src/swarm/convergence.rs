@@ -3,15 +3,17 @@
 //! The operator acts only where the design needs one: to rebuild outdated metadata, to discard
 //! quarantined histories, and to promote a replica when no member of the head is intact.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use mirrorvol_core::{
+    block::BLOCK_BYTES,
     coordinator::IoError,
     id::VolumeId,
     lineage::Member,
+    node::Pacing,
     record::{Availability, OwnerKind, REPLICA_COUNT, ReplicaState},
 };
-use mirrorvol_policy::lineage::is_newer_than_record;
+use mirrorvol_policy::{assessment::is_scrub_pending, lineage::is_newer_than_record};
 
 use super::{Outcome, Run};
 use crate::{
@@ -69,14 +71,8 @@ impl Run {
                 self.check_snapshots(volume)?;
             }
         }
-        // The last reads may have started repairs.
-        self.run_for(POLL_INTERVAL)?;
-        self.wait_for_third_members()?;
-        // Recovery compares what each disk really holds with the oracle's model of it.
-        for node in 0..self.simulation.cluster.get_node_count() {
-            self.simulation.inject_fault(Fault::CutPower(node))?;
-            self.simulation.inject_fault(Fault::StartNode(node))?;
-        }
+        self.restart_nodes()?;
+        self.repair_zeroed_blocks()?;
         for volume in self.simulation.cluster.list_existing_volumes() {
             let oracle = self.simulation.cluster.get_oracle(volume);
             oracle.check_identical_members()?;
@@ -88,6 +84,41 @@ impl Run {
             }
         }
         Ok(Outcome::Converged)
+    }
+
+    /// Recovery compares what each disk really holds with the oracle's model of it.
+    fn restart_nodes(&mut self) -> CheckResult {
+        // The last reads may have started repairs.
+        self.run_for(POLL_INTERVAL)?;
+        self.wait_for_third_members()?;
+        for node in 0..self.simulation.cluster.get_node_count() {
+            self.simulation.inject_fault(Fault::CutPower(node))?;
+            self.simulation.inject_fault(Fault::StartNode(node))?;
+        }
+        Ok(())
+    }
+
+    /// A recovery may zero the stray data in a region whose checksums are all zero, and so give a
+    /// lost block a valid copy. The owner then gets one scrub to repair the other members from it.
+    fn repair_zeroed_blocks(&mut self) -> CheckResult {
+        let volumes = self.simulation.cluster.list_existing_volumes();
+        let mut scrubbed_blocks = BTreeSet::new();
+        loop {
+            let scrubbed_count = scrubbed_blocks.len();
+            for &volume in &volumes {
+                let blocks = self.simulation.cluster.get_oracle(volume).list_zeroed_blocks();
+                scrubbed_blocks.extend(blocks.into_iter().map(|block| (volume, block)));
+            }
+            if scrubbed_blocks.len() == scrubbed_count {
+                return Ok(());
+            }
+            self.simulation.coverage.count_state("lost block: zeroed by a recovery");
+            for &volume in &volumes {
+                self.wait_until_healthy(volume, true)?;
+                self.scrub_members(volume)?;
+            }
+            self.restart_nodes()?;
+        }
     }
 
     /// A scrub skips a member while that is ejected as slow, so it is repeated until it has read all.
@@ -219,6 +250,8 @@ impl Run {
     ) -> CheckResult<bool> {
         let start = self.simulation.get_time();
         let mut operator_time = start + OPERATOR_DELAY;
+        let mut deadline = start + CONVERGENCE_TIMEOUT;
+        let mut scrub_duration = self.compute_scrub_duration();
         loop {
             let now = self.simulation.get_time();
             let record = self.simulation.cluster.get_record(volume);
@@ -249,10 +282,28 @@ impl Run {
                 }
                 result => result,
             };
-            if result.is_ok() || self.simulation.get_time() >= start + CONVERGENCE_TIMEOUT {
+            let now = self.simulation.get_time();
+            if now >= deadline && is_scrub_pending(self.simulation.cluster.get_record(volume)) {
+                // Only once, so that a stalled scrub and an endless series of scrubs still fail.
+                deadline += std::mem::take(&mut scrub_duration);
+            }
+            if result.is_ok() || now >= deadline {
                 return result.map(|()| true);
             }
         }
+    }
+
+    /// Returns the time in which a node's fixed rate permits one scrub of each volume, or zero
+    /// without a fixed rate.
+    fn compute_scrub_duration(&self) -> Duration {
+        let cluster = &self.simulation.cluster;
+        let Pacing::FixedRate { bytes_per_second } = cluster.node_config.pacing else {
+            return Duration::ZERO;
+        };
+        let volumes = cluster.list_existing_volumes().into_iter();
+        let block_count: u64 =
+            volumes.map(|volume| cluster.get_record(volume).volume.get_block_count()).sum();
+        Duration::from_millis(block_count * BLOCK_BYTES as u64 * 1000 / bytes_per_second)
     }
 
     /// Fails with `problem` as the signature, unless `is_met`.

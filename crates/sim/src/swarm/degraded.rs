@@ -23,6 +23,8 @@ use crate::{
 
 /// Exceeds the timeouts that may expire one after another, such as that of a resync source.
 const SERVICE_TIMEOUT: Duration = Duration::from_secs(15);
+/// From the deletion of a blocking snapshot. It exceeds the 2 s between two attempts to restore it.
+const DELETION_TIMEOUT: Duration = Duration::from_millis(2500);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// The fault strikes while the volume is still recovering from the earlier ones.
 const MAX_FAULT_DELAY: Duration = Duration::from_millis(10);
@@ -63,9 +65,12 @@ impl Run {
             }
         }
 
-        let deadline = self.simulation.get_time() + SERVICE_TIMEOUT;
-        let mut retained_nodes = full_nodes.clone();
-        while self.is_service_expected(volume, &nodes, &retained_nodes) {
+        let mut deadline = self.simulation.get_time() + SERVICE_TIMEOUT;
+        let operator_time = deadline - SERVICE_TIMEOUT / 2;
+        // One deletion for each slot, so that an owner that drops the requests still fails.
+        let area = self.simulation.cluster.get_record(volume).volume.snapshot_area;
+        let max_deadline = deadline + DELETION_TIMEOUT * area.map_or(0, |it| it.slot_count.into());
+        while self.is_service_expected(volume, &nodes, &full_nodes) {
             self.connect_clients(volume)?;
             let Err(error) = self.try_requests(volume)? else {
                 self.simulation.coverage.count_state(match nodes.len() {
@@ -74,20 +79,32 @@ impl Run {
                 });
                 break;
             };
-            let record = self.simulation.cluster.get_record(volume);
-            // A write that a full member refuses reaches no other member, so it ejects none.
-            let replicas = record.report.replicas.iter();
-            let in_sync = replicas.filter(|entry| entry.state == ReplicaState::InSync);
-            let in_sync = BTreeSet::from_iter(in_sync.map(|entry| get_node_index(&entry.node)));
-            if matches!(error, Some(IoError::NoSpace)) && !in_sync.is_disjoint(&full_nodes) {
-                retained_nodes.extend(in_sync);
+            // The status names one snapshot at a time, and the operator reads it between requests.
+            if self.simulation.get_time() >= operator_time && self.delete_named_snapshots(volume)? {
+                deadline =
+                    (self.simulation.get_time() + DELETION_TIMEOUT).clamp(deadline, max_deadline);
             }
-            ensure!(
-                self.simulation.get_time() < deadline,
-                Unavailable,
-                "the working nodes serve no write or no read: {}",
-                describe_record(record)
-            );
+            if self.simulation.get_time() >= deadline {
+                // A write that a full member refuses reaches no other member, so it ejects none
+                // that is silent. A node without power closes its connections, and is ejected.
+                let record = self.simulation.cluster.get_record(volume);
+                let replicas = record.report.replicas.iter();
+                let in_sync = replicas.filter(|entry| entry.state == ReplicaState::InSync);
+                let in_sync = in_sync.map(|entry| get_node_index(&entry.node));
+                let retained_nodes = BTreeSet::from_iter(
+                    in_sync.filter(|&node| self.simulation.cluster.get_node(node).is_some()),
+                );
+                ensure!(
+                    matches!(error, Some(IoError::NoSpace))
+                        && !retained_nodes.is_disjoint(&full_nodes)
+                        && !self.is_service_expected(volume, &nodes, &retained_nodes),
+                    Unavailable,
+                    "the working nodes serve no write or no read: {}",
+                    describe_record(record)
+                );
+                self.simulation.coverage.count_state("service: a full member hides a silent one");
+                break;
+            }
             self.run_for(POLL_INTERVAL)?;
         }
         Ok(())

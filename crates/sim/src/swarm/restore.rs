@@ -30,6 +30,8 @@ pub(super) struct Backup {
     /// One per volume.
     records: Vec<StoredRecord>,
     witness_request_count: u64,
+    /// The store already had the outdated witness counters of an earlier restore, or their mark.
+    has_witnessed_restore: bool,
     /// These stopped when the backup was taken, and start when it is restored.
     stale_nodes: Vec<NodeIndex>,
     /// The owner was displaced after the backup, and every process keeps running.
@@ -48,6 +50,7 @@ impl Run {
         let backup = Backup {
             records: (0..cluster.get_volume_count()).map(|it| cluster.read_record(it)).collect(),
             witness_request_count: cluster.witness_request_count,
+            has_witnessed_restore: self.has_witnessed_restore,
             stale_nodes,
             splits_owners,
         };
@@ -81,11 +84,12 @@ impl Run {
     pub(super) fn restore_metadata(&mut self, backup: Backup) -> CheckResult {
         let rng = &mut self.simulation.rng;
         let (bumps_revision, are_hosts_running) = (rng.bool(), rng.bool() || backup.splits_owners);
+        self.has_witnessed_restore = self.has_later_witness(&backup);
         // A running daemon sees the revision decrease, and the witness counters may show any restore.
         let is_detected = (are_hosts_running
             && (!bumps_revision || self.has_owner_seen_later_record(&backup)))
             || self.simulation.rng.u8(..4) == 0
-            || self.has_later_witness(&backup);
+            || self.has_witnessed_restore;
         let line =
             format_args!("FAULT restore etcd, bumped {bumps_revision}, detected {is_detected}");
         self.simulation.trace.record_line(self.simulation.get_time(), line);
@@ -150,7 +154,8 @@ impl Run {
     /// request, or because a node has created a replica.
     fn has_later_witness(&self, backup: &Backup) -> bool {
         let cluster = &self.simulation.cluster;
-        cluster.witness_request_count > backup.witness_request_count
+        backup.has_witnessed_restore
+            || cluster.witness_request_count > backup.witness_request_count
             || backup.records.iter().enumerate().any(|(volume, stored)| {
                 let mut members = cluster.get_oracle(volume).iterate_intact_members();
                 members.any(|node| stored.record.find_assignment(&get_node_name(node)).is_none())
@@ -238,7 +243,7 @@ impl Run {
     }
 
     /// Returns whether the only trace of the floor's write is in an unfinished copy of a history
-    /// that the metadata has lost. The copy names only its epoch, and epochs repeat after a restore.
+    /// that the metadata and its members have lost.
     pub(super) fn is_floor_from_lost_history(&self, volume: VolumeIndex) -> bool {
         let cluster = &self.simulation.cluster;
         let (record, oracle) = (cluster.get_record(volume), cluster.get_oracle(volume));
@@ -247,7 +252,7 @@ impl Run {
             .filter_map(|it| cluster.get_replica(get_node_index(&it.node), volume))
             .map(|replica| &replica.summary);
         oracle.is_restored()
-            && (oracle.has_reached_limit() || record.last_forced_epoch > 0)
+            && oracle.has_reached_limit()
             && summaries.clone().any(|it| it.stream_acked_sequence == floor.position.sequence)
             && summaries
                 .filter(|it| it.is_intact() && it.lineage.get_last_id() == record.get_head_id())
@@ -336,6 +341,7 @@ impl Run {
     fn apply_rebuild(&mut self, steps: Vec<RebuildStep>) -> CheckResult {
         if self.simulation.cluster.is_marked_outdated {
             self.simulation.cluster.finish_rebuild();
+            self.has_witnessed_restore = false;
         }
         for RebuildStep { write, result, fences, .. } in steps {
             // The record stays marked until a later rebuild finds these fences in place.

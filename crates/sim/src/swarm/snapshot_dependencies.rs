@@ -1,8 +1,10 @@
 //! One member is absent while the others change the snapshots, and then lose one block of theirs.
 
+use std::time::Duration;
+
 use mirrorvol_core::{
     block::{BLOCK_LENGTH, iterate_blocks},
-    snapshot::{SnapshotRequest, request_deletion},
+    snapshot::{Snapshot, SnapshotRequest, request_deletion},
 };
 
 use super::Run;
@@ -12,6 +14,9 @@ use crate::{
     simulation::{Corruption, Fault},
     violation::{CheckResult, ensure},
 };
+
+/// The owner crashes at most this long after the return of the replica that writes need.
+const MAX_CRASH_DELAY: Duration = Duration::from_millis(500);
 
 impl Run {
     /// Requires a healthy volume, whose whole snapshots must stay so.
@@ -50,6 +55,16 @@ impl Run {
         } else {
             corrupt_block(third)
         })?;
+        if self.simulation.rng.bool() {
+            self.simulation.inject_fault(Fault::KillNode(third))?;
+            self.simulation.inject_fault(Fault::StartNode(absent))?;
+            let delay = self.sample_duration(MAX_CRASH_DELAY);
+            self.run_for(delay)?;
+            if let Some(host) = self.find_live_gateway(volume) {
+                self.simulation.inject_fault(Fault::CrashHost(host))?;
+                self.handle_notifications();
+            }
+        }
         self.simulation.heal_faults()?;
         self.wait_until_healthy(volume, true)?;
         self.simulation.request_scrub(volume)?;
@@ -74,23 +89,60 @@ impl Run {
         Ok(())
     }
 
-    /// Deletes the damaged snapshots if a replica's status says that its resync waits for that.
+    /// Deletes the snapshots for which a replica's resync waits, according to its status.
     pub(super) fn delete_blocking_snapshots(&mut self, volume: VolumeIndex) -> CheckResult {
-        let record = self.simulation.cluster.get_record(volume);
-        let mut reasons = record.report.replicas.iter().flat_map(|it| &it.reason);
-        if !reasons.any(|reason| reason.contains("lost the snapshot directory"))
-            || !record.snapshots.requests.is_empty()
-        {
-            return Ok(());
+        if self.has_replica_reason(volume, "lost the snapshot directory") {
+            self.delete_snapshots_if(volume, |run, it| {
+                run.simulation.cluster.get_record(volume).snapshots.is_damaged(it)
+            })?;
         }
-        let list = record.snapshots.clone();
-        for snapshot in list.published.iter().filter(|it| list.is_damaged(it)) {
+        self.delete_named_snapshots(volume).map(drop)
+    }
+
+    /// Deletes the snapshots that a replica's status names. Writes may wait for no other deletion.
+    /// Returns whether it requested a deletion.
+    pub(super) fn delete_named_snapshots(&mut self, volume: VolumeIndex) -> CheckResult<bool> {
+        self.delete_snapshots_if(volume, |run, it| {
+            !run.simulation.cluster.get_record(volume).snapshots.is_damaged(it)
+                && run.has_replica_reason(volume, &format!("@{})", it.name))
+                && run.may_have_lost_entry(volume)
+        })
+    }
+
+    fn has_replica_reason(&self, volume: VolumeIndex, text: &str) -> bool {
+        let replicas = &self.simulation.cluster.get_record(volume).report.replicas;
+        replicas.iter().flat_map(|it| &it.reason).any(|it| it.contains(text))
+    }
+
+    fn delete_snapshots_if(
+        &mut self,
+        volume: VolumeIndex,
+        is_selected: impl Fn(&Self, &Snapshot) -> bool,
+    ) -> CheckResult<bool> {
+        let list = &self.simulation.cluster.get_record(volume).snapshots;
+        let is_blocking = |it: &&Snapshot| {
+            !list.requests.contains(&SnapshotRequest::Delete(it.id)) && is_selected(self, it)
+        };
+        let snapshots = Vec::from_iter(list.published.iter().filter(is_blocking).cloned());
+        for snapshot in &snapshots {
             self.simulation.coverage.count_state("snapshot: deleted for a resync");
-            self.simulation.update_record(volume, "delete a damaged snapshot", |record| {
+            self.simulation.update_record(volume, "delete a blocking snapshot", |record| {
                 request_deletion(record, &snapshot.name).expect("the snapshot is published");
             })?;
         }
-        Ok(())
+        Ok(!snapshots.is_empty())
+    }
+
+    /// Returns whether faults explain that a source lacks a map's entry. A saved block that is only
+    /// corrupt is repaired in place, and never needs an operator.
+    fn may_have_lost_entry(&self, volume: VolumeIndex) -> bool {
+        let (cluster, oracle) =
+            (&self.simulation.cluster, self.simulation.cluster.get_oracle(volume));
+        let Some(area) = cluster.get_record(volume).volume.snapshot_area else { return false };
+        let is_corrupt =
+            |block| (0..cluster.get_node_count()).any(|node| oracle.may_be_corrupt(node, block));
+        (area.get_map(0).start..area.get_pool().start).any(is_corrupt)
+            || (0..area.get_pool().start).any(|block| oracle.may_be_lost(block))
     }
 
     fn change_snapshots(&mut self, volume: VolumeIndex) -> CheckResult {

@@ -156,6 +156,8 @@ impl Run {
             let nodes = Vec::from_iter(members.map(|member| get_node_index(&member.node)));
             let oracle = self.simulation.cluster.get_oracle(volume);
             oracle.check_snapshot_list()?;
+            let is_provisional = record.snapshots.is_provisional;
+            ensure!(!is_provisional, WrongSnapshot, "a writable owner's list is provisional");
             let (list, coverage) = (&record.snapshots, &mut self.simulation.coverage);
             list.damaged.iter().for_each(|_| coverage.count_state("snapshot: damaged"));
             list.lost_ranges.keys().for_each(|_| coverage.count_state("snapshot: lost range"));
@@ -187,7 +189,7 @@ impl Run {
             let outcome = reader.wait_for_outcome(&mut self.simulation)?;
             self.handle_notifications();
             let is_reported_lost = self.is_reported_lost(volume, &query);
-            if outcome.is_ok() && is_reported_lost && self.recover_lost_blocks(volume)? {
+            if outcome.is_ok() && is_reported_lost && self.recover_lost_blocks(volume, &query)? {
                 return self.check_member_snapshots(volume, node);
             }
             let cluster = &self.simulation.cluster;
@@ -227,9 +229,18 @@ impl Run {
     }
 
     /// A write can make a lost page of checksums verifiable again, which the owner detects only at
-    /// its next retry or scrub. Returns whether a scrub reduces the record's count of lost blocks.
-    fn recover_lost_blocks(&mut self, volume: VolumeIndex) -> CheckResult<bool> {
-        let old_count = self.simulation.cluster.get_record(volume).lost_blocks.block_count;
+    /// its next retry or scrub. Returns whether the record has a lost block that `query` may need,
+    /// and a scrub reduces its count of lost blocks.
+    fn recover_lost_blocks(&mut self, volume: VolumeIndex, query: &Query) -> CheckResult<bool> {
+        let lost_blocks = &self.simulation.cluster.get_record(volume).lost_blocks;
+        let may_be_needed = |lost: &Extent| {
+            lost.get_end() > AREA.first_block
+                || matches!(query, Query::Read(_, extent) if lost.overlaps(*extent))
+        };
+        if !lost_blocks.extents.iter().any(may_be_needed) {
+            return Ok(false);
+        }
+        let old_count = lost_blocks.block_count;
         self.simulation.request_scrub(volume)?;
         self.wait_for_snapshot_work(volume)?;
         Ok(self.simulation.cluster.get_record(volume).lost_blocks.block_count < old_count)

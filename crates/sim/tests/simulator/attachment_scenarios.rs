@@ -4,10 +4,11 @@ use std::time::Duration;
 
 use mirrorvol_core::{
     attachment::{
-        Action, AttachmentManager, ClientIdentity, CloseCause, ConnectionId, Observation,
-        StoredVolume, WriterScope,
+        Action, AttachmentManager, AttachmentState, ClientIdentity, CloseCause, ConnectionId,
+        Observation, StoredVolume, WriterScope,
     },
     block::ChecksumKey,
+    counter::Epoch,
     id::{AttachmentId, Incarnation, Name, OwnerId, VolumeId},
     record::{Availability, Owner, OwnerKind, StoredRecord, SwapOutcome, VolumeRecord},
     replica::VolumeDescriptor,
@@ -60,11 +61,15 @@ fn answer_read(
     manager.poll_action(now)
 }
 
-#[test]
-fn client_is_not_accepted_while_a_delayed_swap_can_end_its_attachment() {
+/// Returns a manager that has accepted `ConnectionId(1)` of a TCP client, its record and that client.
+fn accept_tcp_client(
+    client_name: Option<&str>,
+) -> (AttachmentManager, VolumeRecord, ClientIdentity) {
     let (name, now): (Name, _) = ("gateway".parse().unwrap(), Duration::ZERO);
+    let client_name = client_name.map(|name| name.parse().unwrap());
     let volume = VolumeDescriptor::new(VolumeId(1), 4096, ChecksumKey(1));
-    let client = ClientIdentity::Network { address: [127, 0, 0, 1].into(), certificate: None };
+    let client =
+        ClientIdentity::Network { address: [127, 0, 0, 1].into(), certificate: None, client_name };
     let mut manager = AttachmentManager::new(name.clone(), Vec::new());
     manager.open_connection(
         ConnectionId(1),
@@ -77,11 +82,34 @@ fn client_is_not_accepted_while_a_delayed_swap_can_end_its_attachment() {
     let Some(Action::Acquire { record, .. }) = action else { panic!("{action:?}") };
     let owner =
         Owner { kind: OwnerKind::Gateway, name, incarnation: Incarnation(1), id: OwnerId(1) };
-    let record = VolumeRecord { version: 2, epoch: 1, owner: Some(owner), ..*record };
+    let record = VolumeRecord { version: 2, epoch: Epoch(1), owner: Some(owner), ..*record };
     manager.handle_owner_status(record.clone().into(), Availability::Writable, now);
     assert!(matches!(manager.poll_action(now), Some(Action::StartForwarding)));
     assert!(matches!(manager.poll_action(now), Some(Action::Accept { .. })));
+    (manager, record, client)
+}
 
+#[test]
+fn tcp_writer_without_a_disconnect_command_is_suspended_if_it_has_a_name() {
+    for (client_name, cause, expected) in [
+        (None, CloseCause::Client, None),
+        (None, CloseCause::Hangup, None),
+        (None, CloseCause::Timeout, Some(AttachmentState::Suspended)),
+        (Some("guest"), CloseCause::Client, None),
+        (Some("guest"), CloseCause::Hangup, Some(AttachmentState::Suspended)),
+    ] {
+        let (mut manager, record, _) = accept_tcp_client(client_name);
+        manager.close_connection(ConnectionId(1), cause, Duration::ZERO);
+        let action = answer_read(&mut manager, &record, Duration::ZERO);
+        let Some(Action::SwapRecord { record, .. }) = action else { panic!("{action:?}") };
+        let state = record.attachments.iter_all().next().map(|entry| entry.state);
+        assert_eq!(state, expected, "client_name={client_name:?} cause={cause:?}");
+    }
+}
+
+#[test]
+fn client_is_not_accepted_while_a_delayed_swap_can_end_its_attachment() {
+    let ((mut manager, record, client), now) = (accept_tcp_client(None), Duration::ZERO);
     manager.close_connection(ConnectionId(1), CloseCause::Client, now);
     assert!(matches!(answer_read(&mut manager, &record, now), Some(Action::SwapRecord { .. })));
     manager.handle_swap_outcome(SwapOutcome::Unknown, now);

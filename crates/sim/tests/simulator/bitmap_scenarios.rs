@@ -1,6 +1,12 @@
 //! Resyncs that depend on one rule of the bitmaps. The oracle fails any audit mismatch.
 
-use mirrorvol_sim::{cluster::Process, content::Stamp, simulation::Fault};
+use mirrorvol_core::counter::Sequence;
+use mirrorvol_sim::{
+    cluster::Process,
+    content::{BLOCK_SECTORS, Stamp},
+    oracle::{Operation, OperationKind},
+    simulation::{DISK_BYTES, Fault},
+};
 
 use crate::script::{A, B, BLOCKS, C, SECOND, Script};
 
@@ -9,7 +15,7 @@ use crate::script::{A, B, BLOCKS, C, SECOND, Script};
 #[test]
 fn write_that_only_the_target_holds_is_undone() {
     let mut script = Script::start(1);
-    script.hold_writes([(A, 0), (B, 0)]);
+    script.hold_writes([(A, Sequence::ZERO), (B, Sequence::ZERO)]);
     script.submit_write(BLOCKS[1]);
     script.run_for(SECOND / 100);
     script.abandon_writer();
@@ -38,7 +44,9 @@ fn replica_that_is_rolled_back_while_bits_are_cleared_gets_the_write() {
         script.run_for(3 * SECOND);
         script.inject_fault(Fault::BackUpDisk(C));
         let stamp = script.write_block(BLOCKS[1]);
-        script.wait_until("the advance", |script| script.get_summary(A).acked_sequence == 2);
+        script.wait_until("the advance", |script| {
+            script.get_summary(A).acked_sequence == Sequence(2)
+        });
         script.run_for(if is_bit_cleared { 2 * SECOND } else { SECOND / 100 });
         script.restart_from_backup(C);
         script.assert_converged(&[(BLOCKS[1], stamp)]);
@@ -56,4 +64,36 @@ fn resynced_replica_has_the_bitmap_that_a_third_one_needs() {
     script.start_nodes(&[B]);
     script.wait_until_in_sync(&[B, C]);
     assert_eq!(script.get_stored_stamp(B, BLOCKS[1]), stamp);
+}
+
+/// C stores a write during the commit that adds it, and A and B refuse that write. Its resync then
+/// compares the blocks before the stream repeats the write.
+#[test]
+fn target_that_is_ahead_of_its_full_sources_passes_the_audit() {
+    let mut script = Script::start(1);
+    script.cut_power(&[C]);
+    script.write_block(BLOCKS[0]);
+    script.wait_until_in_sync(&[A, B]);
+    script.start_nodes(&[C]);
+    script.wait_until("the new entry", |script| script.get_summary(C).prepared.is_some());
+    script.cut_off_host(script.host, &[Process::Metadata]);
+    let sequence = script.get_summary(A).sequence;
+    script.hold_writes([(A, sequence), (B, sequence)]);
+    // The preallocation exceeds the space that A and B have reserved.
+    let kind = OperationKind::WriteZeros { keep_allocated: true };
+    script.submit_operation(script.host, Operation { kind, sectors: 0..800 * BLOCK_SECTORS });
+    script.run_for(SECOND / 100);
+    let stamp = Stamp::from_request(script.submit_write(BLOCKS[1]));
+    script.wait_until("the write", |script| script.get_stored_stamp(C, BLOCKS[1]) == stamp);
+    script.run_for(SECOND / 100);
+    script.abandon_writer();
+    script.set_available_bytes(&[A, B], 0);
+    script.hold_writes([(C, sequence)]);
+    script.attach_writer();
+    script.wait_until("the resync", |script| script.get_summary(C).resync_epoch.is_some());
+    script.run_for(SECOND / 10);
+    assert!([A, B].iter().all(|&node| script.get_stored_stamp(node, BLOCKS[1]) != stamp));
+    script.release_messages();
+    script.set_available_bytes(&[A, B], DISK_BYTES);
+    script.assert_converged(&[(BLOCKS[1], stamp)]);
 }

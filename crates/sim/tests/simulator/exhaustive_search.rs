@@ -32,6 +32,12 @@ fn rejoin_races_with_a_write_and_an_unknown_commit() {
 }
 
 #[test]
+fn rebuild_follows_a_write_during_a_rejoin() {
+    let start = Start::OneBehind;
+    check_bounds(Bounds { start, writes: 1, rebuilds: 1, ..Bounds::default() });
+}
+
+#[test]
 fn any_replica_can_be_promoted() {
     check_bounds(Bounds { promotions: 1, ..Bounds::default() });
 }

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use mirrorvol_core::{
     block::BLOCK_BYTES,
+    counter::Sequence,
     id::VolumeId,
     message::{OwnerRequest, PeerReply, Reply},
     record::{Availability, Branch, ReplicaState},
@@ -151,7 +152,7 @@ fn f5_partly_delivered_overwrites_read_the_same_from_every_replica() {
     let flushed = script.write_block(BLOCKS[2]);
     let sequence = script.get_summary(A).sequence;
     // A gets both overwrites, B gets the first, and C gets none.
-    script.hold_writes([(B, sequence + 1), (C, sequence)]);
+    script.hold_writes([(B, sequence.get_next()), (C, sequence)]);
     script.submit_write(BLOCKS[0]);
     script.submit_write(BLOCKS[1]);
     script.run_for(SECOND / 100);
@@ -228,7 +229,7 @@ fn f7_copy_that_finishes_before_the_stream_is_not_in_sync() {
     let mut script = Script::start(7);
     script.cut_power(&[C]);
     script.write_block(BLOCKS[0]);
-    script.hold_writes([(C, 0)]);
+    script.hold_writes([(C, Sequence::ZERO)]);
     script.start_nodes(&[C]);
     script.wait_until("the resync", |script| script.get_summary(C).resync_epoch.is_some());
     let id = script.submit_write(BLOCKS[1]);

@@ -2,16 +2,16 @@
 
 use std::cell::Cell;
 
-use mirrorvol_core::{message::OwnerRequest, record::SwapOutcome};
+use mirrorvol_core::{counter::Sequence, message::OwnerRequest, record::SwapOutcome};
 use mirrorvol_sim::{
-    cluster::{Channel, Message},
+    cluster::{Channel, Message, Process},
     content::Stamp,
 };
 
 use crate::script::{A, B, BLOCKS, C, SECOND, Script, get_owner_request};
 
-fn start_without_third_member() -> Script {
-    let mut script = Script::start(1);
+fn start_without_third_member(seed: u64) -> Script {
+    let mut script = Script::start(seed);
     script.cut_power(&[C]);
     script.write_block(BLOCKS[0]);
     script.wait_until_in_sync(&[A, B]);
@@ -20,7 +20,7 @@ fn start_without_third_member() -> Script {
 
 #[test]
 fn refused_commit_of_a_returning_replica_stops_no_write() {
-    let mut script = start_without_third_member();
+    let mut script = start_without_third_member(1);
     script.simulation.cluster.is_metadata_full = true;
     script.start_nodes(&[C]);
     let mut stamp = Stamp::ZERO;
@@ -34,9 +34,14 @@ fn refused_commit_of_a_returning_replica_stops_no_write() {
     script.assert_converged(&[(BLOCKS[0], stamp)]);
 }
 
+/// C fails during the commit that adds it. With some seeds that commit stays in transit after its timeout.
 #[test]
-fn refusal_does_not_settle_an_earlier_commit_without_an_answer() {
-    let mut script = start_without_third_member();
+fn commit_without_an_answer_stops_writes_only_until_a_refusal_cancels_it() {
+    (1..=8).for_each(cancel_unanswered_commit);
+}
+
+fn cancel_unanswered_commit(seed: u64) {
+    let mut script = start_without_third_member(seed);
     let first_commit = Cell::new(None);
     script.hold_messages(move |channel, message| match (channel, message) {
         (Channel::MetadataRequest(_), Message::SwapRecord { expected, record })
@@ -51,12 +56,13 @@ fn refusal_does_not_settle_an_earlier_commit_without_an_answer() {
     script.wait_until("the new entry", |script| script.get_summary(C).prepared.is_some());
     script.run_for(SECOND / 50);
     script.simulation.cluster.is_metadata_full = true;
-    script.run_for(15 * SECOND);
-    let id = script.submit_write(BLOCKS[0]);
-    assert!(!script.wait_for_acknowledgement(id), "a write passed an unsettled commit");
+    script.cut_off_host(script.host, &[Process::Node(C)]);
+    let stamp = script.write_block(BLOCKS[0]);
+    assert_eq!(script.count_members(), 2);
     script.simulation.cluster.is_metadata_full = false;
     script.release_messages();
-    let stamp = script.write_block(BLOCKS[0]);
+    script.run_for(SECOND / 50);
+    script.reconnect_host(script.host, &[Process::Node(C)]);
     script.assert_converged(&[(BLOCKS[0], stamp)]);
 }
 
@@ -66,7 +72,7 @@ fn refused_ejection_stops_writes_only_until_the_member_answers() {
     script.write_block(BLOCKS[0]);
     script.run_for(SECOND);
     script.simulation.cluster.is_metadata_full = true;
-    script.hold_writes([(C, 1)]);
+    script.hold_writes([(C, Sequence(1))]);
     script.submit_write(BLOCKS[1]);
     script.wait_until("the new entry", |script| script.get_summary(A).prepared.is_some());
     script.run_for(SECOND / 10);

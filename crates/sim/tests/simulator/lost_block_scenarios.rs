@@ -233,5 +233,25 @@ fn write_does_not_wait_for_the_repair_of_another_block() {
     let sequence = script.get_summary(C).sequence;
     script.submit_write(BLOCKS[1]);
     script.run_for(SECOND / 50);
-    assert_eq!(script.get_summary(C).sequence, sequence + 1);
+    assert_eq!(script.get_summary(C).sequence, sequence.get_next());
+}
+
+/// The drain ends with the commit, so this owner never starts the check of the new members.
+#[test]
+fn release_during_a_commit_leaves_the_check_of_the_new_members_pending() {
+    let mut script = Script::start(1);
+    script.write_block(BLOCK);
+    script.release_writer();
+    script.cut_power(&[C]);
+    script.update_record(|record| record.lost_blocks.extents = vec![Extent::from_block(BLOCK)]);
+    script.attach_writer();
+    script.wait_until_in_sync(&[A, B]);
+    script.run_for(SECOND);
+    // Two members cannot verify a suspect block.
+    let lost_blocks = &script.get_record().lost_blocks;
+    assert!(lost_blocks.contains_block(BLOCK) && !lost_blocks.is_check_pending);
+    script.start_nodes(&[C]);
+    script.wait_until("C is a member", |script| script.count_members() == 3);
+    script.release_writer();
+    assert!(script.get_record().lost_blocks.is_check_pending);
 }

@@ -1,6 +1,6 @@
 //! A volume that acknowledges each write on two of its three members.
 
-use mirrorvol_core::record::ReplicaState;
+use mirrorvol_core::{counter::Sequence, record::ReplicaState};
 use mirrorvol_sim::{
     cluster::Process,
     content::Stamp,
@@ -10,7 +10,7 @@ use mirrorvol_sim::{
 
 use crate::{
     open_loop::MILLISECOND,
-    script::{A, B, BLOCKS, C, D, SECOND, Script},
+    script::{A, B, BLOCKS, C, D, SECOND, Script, expect_no_violation},
 };
 
 fn start_with_majority() -> Script {
@@ -25,7 +25,7 @@ fn start_with_majority() -> Script {
 fn start_with_lagging_member() -> (Script, Stamp) {
     let mut script = start_with_majority();
     script.inject_fault(Fault::BackUpDisk(A));
-    script.hold_writes([(C, 0)]);
+    script.hold_writes([(C, Sequence::ZERO)]);
     let stamp = script.write_block(BLOCKS[0]);
     script.abandon_writer();
     (script, stamp)
@@ -97,7 +97,7 @@ fn two_running_members_continue_with_the_write_that_one_lacks() {
 #[test]
 fn member_that_lags_at_the_release_is_not_reported_in_sync() {
     let mut script = start_with_majority();
-    script.hold_writes([(C, 0)]);
+    script.hold_writes([(C, Sequence::ZERO)]);
     script.write_block(BLOCKS[0]);
     script.release_writer();
     assert_eq!(script.list_nodes(ReplicaState::InSync), [A, B]);
@@ -133,4 +133,18 @@ fn switch_back_to_all_members_makes_a_lone_member_provable() {
     script.cut_power(&[A, B]);
     script.attach_writer();
     assert_eq!(script.read_block(BLOCKS[0]), Some(stamp));
+}
+
+/// The simulated time cannot advance while the owner's deadline stays at the present.
+#[test]
+fn owner_does_not_spin_if_a_member_stalls_during_the_release() {
+    let mut script = start_with_majority();
+    script.hold_writes([(C, Sequence::ZERO)]);
+    script.write_block(BLOCKS[0]);
+    script.cut_off_host(script.host, &[Process::Metadata]);
+    let (host, start_time) = (script.host, script.simulation.cluster.now);
+    expect_no_violation(script.simulation.release_owner(host));
+    script.run_steps(2000);
+    let elapsed = script.simulation.cluster.now - start_time;
+    assert!(elapsed >= SECOND, "2000 steps took {elapsed:?}");
 }

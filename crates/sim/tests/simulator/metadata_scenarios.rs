@@ -1,6 +1,7 @@
 //! A metadata store that is unreachable, or restored from an old backup.
 
 use mirrorvol_core::{
+    counter::Epoch,
     message::{OwnerReply, OwnerRequest, Reply},
     record::Availability,
 };
@@ -77,6 +78,35 @@ fn takeover_from_an_old_record_before_the_activation_serves_no_old_data() {
         assert_eq!(script.read_block(BLOCKS[0]), (!is_activated).then_some(stamp), "seed {seed}");
     }
     assert!(unactivated_count > 0);
+}
+
+/// The second owner reads the record before the first marks it as outdated, and swaps afterwards.
+#[test]
+fn takeover_that_conflicts_with_the_outdated_mark_does_not_report_contention() {
+    let mut script = Script::start(1);
+    let backup = script.simulation.cluster.read_record(0);
+    script.cut_power(&[C]);
+    script.write_block(BLOCKS[0]);
+    script.wait_until("the activation", |it| it.get_summary(A).prepared.is_none());
+    script.crash_writer();
+    script.run_for(SECOND);
+    script.simulation.cluster.restore_record(0, backup);
+
+    let epoch = script.get_record().epoch.get_next();
+    script.attach_writer();
+    script.wait_until("the acquisition", |it| it.get_record().epoch == epoch);
+    script.attach_writer();
+    let host = script.host;
+    script.hold_messages(
+        move |channel, _| matches!(channel, Channel::MetadataRequest(call) if call.host == host),
+    );
+    script.wait_until("the outdated mark", |it| is_marked_outdated(it.get_record()));
+    assert!(script.simulation.cluster.get_coordinator(host).is_some());
+    script.release_messages();
+    script.wait_until("the close", |it| it.simulation.cluster.get_coordinator(host).is_none());
+    assert_eq!(script.get_count("owner: contended"), 0);
+    assert_eq!(script.get_record().epoch, epoch);
+    assert!(is_marked_outdated(script.get_record()));
 }
 
 #[test]
@@ -481,7 +511,7 @@ fn promote_beside_an_erased_owner(is_activated: bool) -> Script {
     script.crash_writer();
     script.reconnect_host(erased_host, &[Process::Node(C)]);
     script.run_for(3 * SECOND);
-    assert_eq!(script.get_replica(C).fence.epoch, 3, "the erased owner has not opened C");
+    assert_eq!(script.get_replica(C).fence.epoch, Epoch(3), "the erased owner has not opened C");
     script
 }
 

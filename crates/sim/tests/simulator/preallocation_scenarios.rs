@@ -24,7 +24,7 @@ fn strand_preallocations() -> (Script, Vec<RequestId>) {
     script.wait_until_in_sync(&[A, B]);
     let sequence = script.get_summary(B).sequence;
     // The first write is reserved alone, and the others together.
-    script.hold_writes([(B, sequence + 1)]);
+    script.hold_writes([(B, sequence.get_next())]);
     let submit_preallocation = |index| {
         let sector_count = WRITE_BLOCKS * BLOCK_SECTORS;
         let sectors = index * sector_count..(index + 1) * sector_count;

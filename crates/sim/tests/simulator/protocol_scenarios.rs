@@ -1,6 +1,7 @@
 //! Interleavings that need one particular rule of the protocol. Random runs reach some only rarely.
 
 use mirrorvol_core::{
+    counter::{Epoch, Sequence},
     id::VolumeId,
     message::{OwnerReply, Reply},
     record::ReplicaState,
@@ -92,7 +93,11 @@ fn node_that_lost_its_fence_confirms_no_read() {
     // This stalls A's resync, and not its replies to the former owner.
     script.hold_messages(|channel, _| channel.get_ends() == (Process::Node(A), Process::Node(B)));
     script.run_for(SECOND);
-    assert_eq!(script.get_replica(A).fence.epoch, 1, "the former owner has opened the empty node");
+    assert_eq!(
+        script.get_replica(A).fence.epoch,
+        Epoch(1),
+        "the former owner has opened the empty node"
+    );
     assert_eq!(script.read_block_on(former_host, BLOCKS[0]), None);
 }
 
@@ -175,7 +180,7 @@ fn last_acknowledged_write_past_a_forced_fork_is_quarantined() {
     let stamp = script.write_block(BLOCKS[0]);
     script.crash_writer();
     script.restart_from_backup(A);
-    assert_eq!(script.get_summary(B).acked_sequence, 0);
+    assert_eq!(script.get_summary(B).acked_sequence, Sequence::ZERO);
 
     script.force_promote(A);
     script.wait_until_quarantined(&[B, C]);
@@ -188,7 +193,7 @@ fn resync_covers_a_write_that_its_source_receives_late() {
     let mut script = Script::start(1);
     script.cut_power(&[C]);
     script.write_block(BLOCKS[0]);
-    script.hold_writes([(A, 0), (B, 0)]);
+    script.hold_writes([(A, Sequence::ZERO), (B, Sequence::ZERO)]);
     let id = script.submit_write(BLOCKS[1]);
     script.start_nodes(&[C]);
     script.run_for(SECOND);
@@ -221,7 +226,8 @@ fn promotion_is_refused_if_the_replica_is_marked_damaged_in_its_epoch() {
     let newer = script.write_block(BLOCKS[0]);
     script.run_for(SECOND);
     script.release_writer();
-    let (head_id, epoch) = (script.get_record().get_head_id(), script.get_record().epoch + 1);
+    let (head_id, epoch) =
+        (script.get_record().get_head_id(), script.get_record().epoch.get_next());
     script.hold_messages(|channel, _| matches!(channel, Channel::Replies(_)));
     script.host += 1;
     expect_no_violation(script.simulation.start_owner(script.host, Some(C)));
@@ -244,7 +250,9 @@ fn published_floor_exposes_two_rolled_back_members() {
     let mut script = Script::start(1);
     [A, B].into_iter().for_each(|node| script.inject_fault(Fault::BackUpDisk(node)));
     script.write_block(BLOCKS[0]);
-    script.wait_until("the floor", |script| script.get_record().floor.position.sequence == 1);
+    script.wait_until("the floor", |script| {
+        script.get_record().floor.position.sequence == Sequence(1)
+    });
     let stamp = script.write_block(BLOCKS[0]);
     script.write_block(BLOCKS[1]);
     script.crash_writer();
@@ -260,7 +268,7 @@ fn published_floor_exposes_two_rolled_back_members() {
 #[test]
 fn floor_excludes_a_write_that_no_member_received() {
     let mut script = Script::start(1);
-    script.hold_writes([(A, 0), (B, 0), (C, 0)]);
+    script.hold_writes([(A, Sequence::ZERO), (B, Sequence::ZERO), (C, Sequence::ZERO)]);
     script.submit_write(BLOCKS[0]);
     script.release_writer();
     script.abandon_writer();

@@ -1,19 +1,23 @@
-//! The head that `cluster rebuild` selects when the replica of a promotion is quarantined.
+//! The head that `cluster rebuild` selects beside a quarantined promotion, and the fences that it sends.
 
 use std::collections::BTreeSet;
 
 use mirrorvol_core::{
     id::VolumeId,
-    message::OwnerRequest,
+    lineage::GenerationId,
+    message::{AdminRequest, OwnerRequest, Request},
     rebuild::{RebuildInput, RebuildRefusal, rebuild_record},
-    record::VolumeRecord,
+    record::{OwnerReport, VolumeRecord},
+    replica::ReplicaRecord,
+    store::Store,
 };
 use mirrorvol_sim::{
-    cluster::{Channel, Process},
+    cluster::{Channel, Message, Process},
     naming::{NodeIndex, get_node_name},
+    simulation::Fault,
 };
 
-use crate::script::{A, B, BLOCKS, C, SECOND, Script, get_owner_request};
+use crate::script::{A, B, BLOCKS, C, SECOND, Script, expect_no_violation, get_owner_request};
 
 fn derive_record(
     script: &Script,
@@ -78,6 +82,108 @@ fn quarantine_by_the_owner_of_an_erased_record_does_not_revert_a_promotion() {
     script.run_for(SECOND);
     script.crash_writer();
     script.reconnect_host(old_host, &[Process::Node(C)]);
-    script.wait_until("the quarantine of C", |script| script.get_summary(C).is_quarantined);
+    script.run_for(3 * SECOND);
+    assert!(!script.get_summary(C).is_quarantined);
     assert_promotion_is_kept(&script, &[A, B]);
+
+    // An owner of a released version quarantines C here.
+    let store = script.simulation.cluster.get_store_mut(C).unwrap();
+    store.append_record(VolumeId(0), ReplicaRecord::Quarantine);
+    assert!(script.get_summary(C).is_quarantined);
+    assert_promotion_is_kept(&script, &[A, B]);
+}
+
+/// Each refused rebuild fences A, while its requests to B and C stay in transit. A is then lost, so
+/// the successful rebuild cannot see the epoch of those requests.
+#[test]
+fn delayed_fence_of_a_refused_rebuild_does_not_displace_a_later_owner() {
+    let mut script = Script::start(1);
+    let stamp = script.write_block(BLOCKS[0]);
+    script.hold_messages(|channel, message| {
+        matches!(get_owner_request(channel, message, &[A, B, C]), Some(OwnerRequest::Activate(_)))
+    });
+    script.attach_writer();
+    script.run_for(SECOND);
+    script.abandon_writer();
+    let mut backup = script.simulation.cluster.read_record(0);
+    backup.record.head = script.get_summary(A).lineage.get_last().cloned();
+    script.simulation.cluster.restore_record(0, backup);
+    let (controller, delayed_nodes) = (7, [B, C].map(Process::Node));
+    script.cut_off_host(controller, &delayed_nodes);
+    for _ in 0..4 {
+        let Err(RebuildRefusal::UnfencedOwner { epoch }) = derive_record(&script, &[]) else {
+            panic!("the rebuild must request a fence");
+        };
+        for node in [A, B, C] {
+            let request = AdminRequest::FenceReplica { volume: VolumeId(0), epoch };
+            script.simulation.cluster.send_admin_request(controller, node, request);
+        }
+        script.run_for(SECOND);
+    }
+    script.inject_fault(Fault::WipeDisk(A));
+    script.start_nodes(&[A]);
+
+    let committed = script.simulation.cluster.get_oracle(0).get_record().clone();
+    script.simulation.cluster.finish_rebuild();
+    script.update_record(|record| {
+        (record.head, record.owner) = (committed.head, None);
+        record.epoch += 1;
+        record.report = OwnerReport::default();
+    });
+    script.attach_writer();
+    script.wait_until_in_sync(&[A, B, C]);
+    script.reconnect_host(controller, &delayed_nodes);
+    script.run_for(SECOND);
+    script.assert_converged(&[(BLOCKS[0], stamp)]);
+}
+
+/// Leaves a failed promotion prepared on C, and an unfinished copy on B from the next owner, which
+/// cannot reach C. Returns the record's head, which that copy names.
+fn start_copy_after_failed_promotion(script: &mut Script) -> GenerationId {
+    script.write_block(BLOCKS[0]);
+    script.release_writer();
+    let backup = script.simulation.cluster.read_record(0);
+    script.simulation.cluster.restore_record(0, backup);
+    script.simulation.cluster.finish_rebuild();
+    script.host += 1;
+    expect_no_violation(script.simulation.start_owner(script.host, Some(C)));
+    script.wait_until("the prepared promotion", |script| script.get_summary(C).prepared.is_some());
+    script.crash_writer();
+
+    script.inject_fault(Fault::WipeDisk(B));
+    script.start_nodes(&[B]);
+    script.cut_off_host(script.host + 1, &[Process::Node(C)]);
+    script.hold_messages(|channel, message| {
+        matches!(message, Message::Request(Request::Peer { .. }))
+            || matches!(get_owner_request(channel, message, &[A]), Some(OwnerRequest::Prepare(_)))
+    });
+    script.attach_writer();
+    script.run_for(SECOND);
+    script.wait_until("the resync of B", |script| script.get_summary(B).resync_epoch.is_some());
+    script.abandon_writer();
+    script.get_record().get_head_id()
+}
+
+/// The rebuild cannot distinguish the failed promotion from one that a restore has erased. The copy
+/// has the higher epoch, but its blocks belong to the history that the promotion replaces.
+#[test]
+fn copy_with_a_higher_epoch_than_a_rebuilt_promotion_is_quarantined() {
+    let mut script = Script::start(1);
+    let generation = start_copy_after_failed_promotion(&mut script);
+    assert_eq!(script.get_summary(B).stream_generation, Some(generation));
+    let Err(RebuildRefusal::UnfencedOwner { epoch }) = derive_record(&script, &[]) else {
+        panic!("the rebuild must request a fence");
+    };
+    for node in [A, B, C] {
+        let request = AdminRequest::FenceReplica { volume: VolumeId(0), epoch };
+        script.simulation.cluster.send_admin_request(7, node, request);
+    }
+    script.run_for(SECOND);
+    let rebuilt = derive_record(&script, &[]).unwrap();
+    assert_eq!(rebuilt.head, script.get_summary(C).prepared);
+    assert!(script.get_summary(B).resync_epoch > Some(rebuilt.last_forced_epoch));
+    script.simulation.cluster.finish_rebuild();
+    script.update_record(|record| *record = rebuilt);
+    script.attach_writer();
+    script.wait_until("the quarantine of B", |script| script.get_summary(B).is_quarantined);
 }

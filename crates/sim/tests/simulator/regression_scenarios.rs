@@ -4,6 +4,7 @@
 use mirrorvol_core::{
     bitmap::REGION_BLOCKS,
     block::BlockHasher,
+    counter::Sequence,
     message::{OwnerReply, OwnerRequest, Reply, Request},
     record::{Availability, ReplicaState},
     replica::MAX_WINDOW_WRITES,
@@ -149,11 +150,11 @@ fn read_of_a_corrupt_block_waits_for_a_repair_that_has_its_content() {
 #[test]
 fn late_member_may_extend_a_full_window() {
     let mut script = Script::start(1);
-    let window_end = MAX_WINDOW_WRITES as u64;
+    let window_end = Sequence(MAX_WINDOW_WRITES as u64);
     script.hold_writes([(B, window_end), (C, window_end)]);
     let zeros =
         Operation::from_block(OperationKind::WriteZeros { keep_allocated: false }, BLOCKS[1]);
-    for _ in 0..window_end {
+    for _ in 0..MAX_WINDOW_WRITES {
         script.submit_operation(script.host, zeros.clone());
     }
     let last = Stamp::from_request(script.submit_write(BLOCKS[0]));

@@ -1,9 +1,14 @@
 //! Restored records that lack a resize or a promotion, or whose replacement was assigned after a gap.
 
-use mirrorvol_core::record::Assignment;
+use mirrorvol_core::{id::Incarnation, record::Assignment};
 use mirrorvol_policy::assessment::is_marked_outdated;
 use mirrorvol_sim::{
-    cluster::Process, content::SECTOR_BYTES, naming::get_node_name, simulation::Fault,
+    cluster::{Channel, Process},
+    content::SECTOR_BYTES,
+    naming::get_node_name,
+    oracle::{DataLoss, ReplicaSnapshot},
+    simulation::Fault,
+    violation::Check,
 };
 
 use crate::script::{A, B, BLOCKS, C, D, SECOND, Script, expect_no_violation};
@@ -52,6 +57,34 @@ fn replacement_in_a_restored_record_counts_as_a_possible_member() {
     script.attach_writer();
     script.run_for(20 * SECOND);
     script.assert_unavailable();
+}
+
+/// A and B keep the owner's fence, while a successor writes on C and on D, which the backup lacks.
+#[test]
+fn serving_owner_waits_for_an_absent_member_after_a_gap() {
+    let mut script = Script::start_with(1, 2, 4);
+    script.write_block(BLOCKS[0]);
+    script.run_for(20 * SECOND);
+    let (old_host, backup) = (script.host, script.simulation.cluster.read_record(0));
+    let head = backup.record.head.clone();
+    script.cut_off_host(old_host, &[Process::Metadata, Process::Node(C), Process::Node(D)]);
+    script.hold_messages(move |channel, _| channel == Channel::Watch(old_host));
+    script.cut_off_host(old_host + 1, &[Process::Node(A), Process::Node(B)]);
+    script.assign_node(D);
+    script.attach_writer();
+    script.write_block(BLOCKS[0]);
+    script.crash_writer();
+
+    script.simulation.cluster.restore_record(0, backup);
+    script.release_messages();
+    script.reconnect_host(old_host, &[Process::Metadata]);
+    script.host = old_host;
+    script.submit_write(BLOCKS[1]);
+    script.run_for(3 * SECOND);
+    script.reconnect_host(old_host, &[Process::Node(C)]);
+    script.run_for(20 * SECOND);
+    assert_eq!(script.get_record().head, head);
+    assert!(is_marked_outdated(script.get_record()));
 }
 
 /// Both sizes end in the same block, so the replica's block count does not show the resize.
@@ -129,4 +162,37 @@ fn unacknowledged_write_of_a_quarantined_member_is_not_required_after_a_restore(
     script.start_nodes(&[B]);
     script.run_for(20 * SECOND);
     assert_eq!(script.read_block(BLOCKS[0]), Some(stamp));
+}
+
+/// Returns the check that fails if the owner repeats `InSync` for a fenced replica that is resyncing.
+fn forge_repeated_report(script: &Script) -> Option<Check> {
+    let mut oracle = script.simulation.cluster.get_oracle(0).clone();
+    let mut replica = script.get_replica(C).clone();
+    replica.fence.epoch += 1;
+    replica.summary.resync_epoch = Some(replica.fence.epoch);
+    let incarnation = script.simulation.cluster.get_incarnation(C).0;
+    let snapshot = ReplicaSnapshot { replica, image: oracle.get_layout().create_image() };
+    oracle.record_data_loss(C, DataLoss::Detectable);
+    expect_no_violation(oracle.check_recovery(C, incarnation + 1, Some(snapshot.clone())));
+
+    // The first report names the replica's next incarnation, so only its repetition is checked.
+    let mut record = script.get_record().clone();
+    let report = record.report.replicas.iter_mut().find(|it| it.node == get_node_name(C)).unwrap();
+    report.incarnation = Some(Incarnation(incarnation + 2));
+    expect_no_violation(oracle.check_record(&record));
+    expect_no_violation(oracle.check_recovery(C, incarnation + 2, Some(snapshot)));
+    record.report.replicas.reverse();
+    oracle.check_record(&record).err().map(|violation| violation.check)
+}
+
+#[test]
+fn only_the_owner_of_a_backup_may_repeat_an_outdated_report() {
+    let mut script = Script::start(1);
+    assert_eq!(forge_repeated_report(&script), Some(Check::StaleReplicaUsed));
+    let backup = script.simulation.cluster.read_record(0);
+    script.simulation.cluster.restore_record(0, backup);
+    assert_eq!(forge_repeated_report(&script), None);
+    script.attach_writer();
+    script.wait_until_in_sync(&[A, B, C]);
+    assert_eq!(forge_repeated_report(&script), Some(Check::StaleReplicaUsed));
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use mirrorvol_core::{message::OwnerRequest, record::ReplicaState};
+use mirrorvol_core::{counter::Sequence, message::OwnerRequest, record::ReplicaState};
 use mirrorvol_sim::{
     cluster::Process,
     cluster::{Channel, Message},
@@ -18,7 +18,7 @@ use crate::{
 };
 
 /// Long enough for the replicas to store that the write was acknowledged.
-const ANNOUNCEMENT_TIME: Duration = Duration::from_millis(30);
+const ANNOUNCEMENT_TIME: Duration = Duration::from_millis(130);
 const SAVED_WRITES_STATE: &str = "resync: discarded writes saved";
 
 /// Stops everything `idle_time` after a write, which `nodes` then lose. Returns its stamp.
@@ -81,7 +81,7 @@ fn acknowledgement_outlives_the_member_and_the_owner_that_saw_it() {
 #[test]
 fn resync_of_a_damaged_member_waits_until_its_writes_are_stored_elsewhere() {
     let mut script = Script::start(1);
-    script.hold_writes([(A, 0), (B, 0)]);
+    script.hold_writes([(A, Sequence::ZERO), (B, Sequence::ZERO)]);
     let id = script.submit_write(BLOCKS[0]);
     script.run_for(Duration::from_millis(10));
     script.inject_fault(Fault::RemoveFile(C, FileId::Watermark));
@@ -91,6 +91,35 @@ fn resync_of_a_damaged_member_waits_until_its_writes_are_stored_elsewhere() {
     script.cut_power(&[A, B, C]);
     script.start_nodes(&[A, B, C]);
     assert_eq!(script.get_count("resync: started"), 0);
+    script.attach_writer();
+    script.assert_converged(&[(BLOCKS[0], Stamp::from_request(id))]);
+}
+
+/// Only A stores a write, and returns damaged to a read-only owner whose record is unconfirmed. A
+/// resync that cleared that write would leave a position which stops the proof of the restarted B.
+#[test]
+fn late_damaged_member_supplies_its_writes_before_its_resync_after_a_gap() {
+    let mut script = Script::start(1);
+    script.cut_power(&[C]);
+    script.wait_until_in_sync(&[A, B]);
+    script.hold_writes([(B, Sequence::ZERO)]);
+    let id = script.submit_write(BLOCKS[0]);
+    script.run_for(Duration::from_millis(10));
+    script.abandon_writer();
+    script.inject_fault(Fault::RemoveFile(A, FileId::Watermark));
+    script.attach_writer();
+    assert_eq!(script.read_block(BLOCKS[0]), Some(Stamp::ZERO));
+    script.simulation.cluster.restart_metadata();
+    script.simulation.cluster.resume_watches();
+    script.run_for(SECOND / 10);
+    script.hold_messages(|_, message| is_copy_report(message));
+    script.start_nodes(&[A]);
+    script.wait_until("the resync of A", |script| script.get_count("resync: started") > 0);
+    assert!(!script.simulation.cluster.continuity.covers_record(script.get_record()));
+    script.run_for(SECOND / 10);
+    script.abandon_writer();
+    script.cut_power(&[A, B]);
+    script.start_nodes(&[A, B, C]);
     script.attach_writer();
     script.assert_converged(&[(BLOCKS[0], Stamp::from_request(id))]);
 }
@@ -141,7 +170,7 @@ fn saved_writes_are_discarded_only_after_the_record_reports_them() {
 fn writes_past_the_fork_are_saved_only_if_every_other_member_restarted() {
     for (stopped_nodes, expected_count) in [(&[A, B][..], 1), (&[A], 0)] {
         let mut script = Script::start(1);
-        script.hold_writes([(A, 0), (B, 0)]);
+        script.hold_writes([(A, Sequence::ZERO), (B, Sequence::ZERO)]);
         assert_eq!(count_saves_of_unacknowledged_write(script, stopped_nodes), expected_count);
     }
 }
@@ -285,7 +314,7 @@ fn unacknowledged_streamed_writes_cause_no_quarantine() {
 fn rollback_of_unacknowledged_writes_grants_no_exemption() {
     let mut script = Script::start_with(1, 3, 3);
     script.wait_until("the activation", |script| script.get_summary(C).prepared.is_none());
-    script.hold_writes([(C, 0)]);
+    script.hold_writes([(C, Sequence::ZERO)]);
     let id = script.submit_write(BLOCKS[0]);
     script.run_for(ANNOUNCEMENT_TIME);
     [A, B].into_iter().for_each(|node| script.inject_fault(Fault::BackUpDisk(node)));

@@ -9,6 +9,7 @@ use mirrorvol_core::{
     bitmap::REGION_BLOCKS,
     block::{BLOCK_BYTES, MAX_MESSAGE_BLOCKS},
     coordinator::{CoordinatorConfig, IoReply, RequestId},
+    counter::Sequence,
     message::{OwnerRequest, PeerRequest, Request},
     node::{NodeConfig, NodeStatistics},
     record::{Assignment, Availability, OwnerKind, ReplicaState, VolumeRecord},
@@ -172,7 +173,7 @@ impl Script {
     }
 
     /// Holds back each node's writes after the sequence that it is paired with.
-    pub fn hold_writes<const COUNT: usize>(&mut self, limits: [(NodeIndex, u64); COUNT]) {
+    pub fn hold_writes<const COUNT: usize>(&mut self, limits: [(NodeIndex, Sequence); COUNT]) {
         self.hold_messages(move |channel, message| {
             limits.iter().any(|&(node, limit)| {
                 let request = get_owner_request(channel, message, &[node]);
@@ -230,7 +231,7 @@ impl Script {
     pub fn force_promote(&mut self, node: NodeIndex) {
         self.host += 1;
         expect_no_violation(self.simulation.start_owner(self.host, Some(node)));
-        let epoch = self.get_record().epoch + 1;
+        let epoch = self.get_record().epoch.get_next();
         self.wait_until("the promotion", |script| script.get_record().last_forced_epoch == epoch);
     }
 

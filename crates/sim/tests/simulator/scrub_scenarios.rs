@@ -2,28 +2,33 @@
 
 use mirrorvol_core::{
     block::{BLOCK_BYTES, BlockHasher, Blocks, Extent},
+    counter::{Epoch, Sequence},
     message::OwnerRequest,
     replica::ReplicaRecord,
     store::Store,
 };
 use mirrorvol_sim::{
     content::{BLOCK_SECTORS, Stamp},
-    naming::NodeIndex,
+    naming::{NodeIndex, get_node_name},
     simulation::{Corruption, Fault},
 };
 
-use crate::script::{A, B, BLOCKS, C, FAR_BLOCKS, SECOND, Script, get_owner_request};
+use crate::script::{A, B, BLOCKS, C, D, FAR_BLOCKS, SECOND, Script, get_owner_request};
 
-const BLOCK: u64 = BLOCKS[0];
+pub const BLOCK: u64 = BLOCKS[0];
 
 /// Gives `node` an old `BLOCK` that its digest tree vouches for, as the migration of a disk that had
 /// lost a write does.
-fn install_verified_block(script: &mut Script, node: NodeIndex, stamp: Stamp) {
+pub fn install_verified_block(script: &mut Script, node: NodeIndex, stamp: Stamp) {
     let replica = script.get_replica(node).clone();
     let hasher = BlockHasher::new(replica.volume.checksum_key);
-    let blocks = Blocks::from_data(&hasher, BLOCK, stamp.encode_sectors(0..BLOCK_SECTORS));
+    let data = match stamp {
+        Stamp::ZERO => vec![0; BLOCK_BYTES].into(),
+        _ => stamp.encode_sectors(0..BLOCK_SECTORS),
+    };
+    let blocks = Blocks::from_data(&hasher, BLOCK, data);
     let records = [
-        ReplicaRecord::BeginResync { stream_start: replica.summary.sequence },
+        ReplicaRecord::BeginResync { stream_start: replica.summary.sequence, generation: None },
         ReplicaRecord::Install { extents: vec![Extent::from_block(BLOCK)], blocks },
         ReplicaRecord::FinishResync {
             lineage: replica.summary.lineage,
@@ -31,6 +36,7 @@ fn install_verified_block(script: &mut Script, node: NodeIndex, stamp: Stamp) {
             source_base: replica.bitmap.get_base(),
             source_regions: replica.bitmap.get_regions(),
             covers_stream: true,
+            source_departures: Vec::new(),
         },
     ];
     let cluster = &mut script.simulation.cluster;
@@ -68,6 +74,73 @@ fn scrub_does_not_outvote_the_only_current_copy() {
     let rewritten = script.write_block(BLOCK);
     script.wait_until("the recovery", |script| script.get_record().lost_blocks.block_count == 0);
     assert_eq!(script.read_block(BLOCK), Some(rewritten));
+}
+
+/// The sessions stay open, and only the inspections time out.
+#[test]
+fn scrub_names_each_replica_that_it_could_not_read() {
+    let cases: [&[NodeIndex]; 3] = [&[], &[B], &[A, C]];
+    for silent_nodes in cases {
+        let mut script = Script::start_with(1, 1, 3);
+        script.write_block(BLOCK);
+        script.hold_messages(move |channel, message| {
+            matches!(
+                get_owner_request(channel, message, silent_nodes),
+                Some(OwnerRequest::Inspect { .. })
+            )
+        });
+        script.update_record(|record| record.scrub_request = 1);
+        script.run_for(61 * SECOND);
+        script.release_messages();
+        script.wait_until("the scrub", |script| script.get_record().last_scrub.request == 1);
+        let expected = Vec::from_iter(silent_nodes.iter().copied().map(get_node_name));
+        assert_eq!(script.get_record().last_scrub.unread_nodes, expected);
+    }
+}
+
+/// Each timeout makes the volume read-only, which restarts the scrub once C has rejoined.
+#[test]
+fn scrub_fails_after_three_timeouts_on_one_node() {
+    let mut script = Script::start_with(1, 3, 3);
+    script.write_block(BLOCK);
+    let is_inspection = |channel, message: &_| {
+        matches!(get_owner_request(channel, message, &[C]), Some(OwnerRequest::Inspect { .. }))
+    };
+    script.hold_messages(is_inspection);
+    script.update_record(|record| (record.scrub_request, record.required_scrub_request) = (1, 1));
+    for _ in 0..3 {
+        assert_eq!(script.get_record().last_scrub.request, 0);
+        script.run_for(62 * SECOND);
+        script.break_connection(script.host, C);
+    }
+    script.wait_until("the failure", |script| script.get_record().last_scrub.request == 1);
+    let record = script.get_record();
+    assert_eq!(record.last_scrub.unread_nodes, [A, B, C].map(get_node_name));
+    assert_eq!((record.last_scrub.replica_count, record.last_scrub.epoch), (0, Epoch::ZERO));
+    assert!(record.has_unknown_lost_blocks());
+
+    script.release_messages();
+    script.wait_until_in_sync(&[A, B, C]);
+    script.update_record(|record| record.scrub_request = 2);
+    script.wait_until("the scrub", |script| script.get_record().last_scrub.request == 2);
+    assert_eq!(script.get_record().last_scrub.replica_count, 3);
+    assert!(!script.get_record().has_unknown_lost_blocks());
+}
+
+/// The takeover for the scrub finds a retired replica whose last generation does not include it.
+#[test]
+fn move_of_a_detached_volume_requires_one_scrub() {
+    let mut script = Script::start_with(1, 2, 4);
+    script.write_block(BLOCK);
+    script.assign_node(D);
+    script.update_record(|record| record.assignments[C].is_retiring = true);
+    script.wait_until_in_sync(&[A, B, D]);
+    script.run_for(SECOND);
+    script.release_writer();
+    script.update_record(|record| record.scrub_request = 1);
+    script.attach_writer();
+    script.wait_until("the scrub", |script| script.get_record().last_scrub.request == 1);
+    assert_eq!(script.get_record().required_scrub_request, 1);
 }
 
 #[test]
@@ -158,7 +231,7 @@ fn ejected_member_is_compared_when_it_rejoins_by_replay() {
     script.update_record(|record| record.are_members_compared = true);
     script.attach_writer();
     script.wait_until_in_sync(&[A, B, C]);
-    script.hold_writes([(C, 0)]);
+    script.hold_writes([(C, Sequence::ZERO)]);
     script.write_block(BLOCKS[1]);
     script.update_record(|record| record.are_members_compared = false);
     script.run_for(SECOND / 10);
@@ -184,7 +257,7 @@ fn no_snapshot_precedes_the_comparison_of_migrated_members() {
 fn ejected_member_that_stays_silent_does_not_stop_the_comparison() {
     let mut script = Script::start(1);
     script.write_block(BLOCK);
-    script.hold_writes([(C, 1)]);
+    script.hold_writes([(C, Sequence(1))]);
     script.write_block(BLOCKS[1]);
     script.update_record(|record| record.are_members_compared = false);
     script.wait_until("the comparison", |script| script.get_record().are_members_compared);

@@ -1,17 +1,18 @@
 //! Damaged snapshots, lost blocks of the snapshot area, and the guest's independence of both.
 
-use std::collections::BTreeSet;
+use std::{cell::Cell, collections::BTreeSet, rc::Rc};
 
 use mirrorvol_core::{
     block::{Extent, MAX_MESSAGE_BLOCKS},
     coordinator::IoError,
+    counter::Epoch,
     message::{OwnerRequest, PeerRequest, Request},
     rebuild::{RebuildInput, rebuild_record},
     record::{Availability, ReplicaState},
     snapshot::SnapshotReadError,
 };
 use mirrorvol_sim::{
-    cluster::{Message, Process},
+    cluster::{Channel, Message, Process},
     content::BLOCK_SECTORS,
     naming::get_node_name,
     oracle::{Operation, OperationKind},
@@ -163,7 +164,7 @@ fn damage_is_recorded_although_etcd_and_the_node_restart_during_the_promotion() 
         script.run_for(5 * SECOND);
         script.start_nodes(&[C]);
         script.run_for(5 * SECOND);
-        assert_eq!(script.get_record().last_forced_epoch > 0, !restarts_etcd);
+        assert_eq!(script.get_record().last_forced_epoch > Epoch::ZERO, !restarts_etcd);
         script.crash_writer();
         script.force_promote(C);
         assert_eq!(script.list_damage(), [true]);
@@ -233,7 +234,7 @@ fn damage_in_a_record_of_format_2_moves_to_the_directory() {
 
     script.attach_writer();
     script.wait_for_snapshot_count(2);
-    assert_eq!(script.get_record().snapshots.format_2_damage_epoch, 0);
+    assert_eq!(script.get_record().snapshots.format_2_damage_epoch, Epoch::ZERO);
     script.rebuild_lost_record();
     script.wait_for_snapshot_count(2);
     assert_eq!(list_damage(&script), [true, false]);
@@ -375,6 +376,62 @@ fn deletion_passes_a_lost_page_to_the_earlier_snapshot() {
     script.assert_deletion_recovers();
 }
 
+/// The page is a hole to the merge's search, which ends before the write replaces that page.
+#[test]
+fn deletion_merges_a_page_that_a_write_replaces_after_the_search() {
+    let mut script = Script::start_with_snapshot();
+    script.request_snapshot("second");
+    script.wait_for_snapshot_count(2);
+    script.lose_blocks(&[script.get_area().get_map_block(1, 0)]);
+    let sequence = script.get_summary(A).sequence;
+    script.hold_writes([A, B, C].map(|node| (node, sequence)));
+    script.request_snapshot_deletion("second");
+    script.run_for(SECOND / 10);
+    let id = script.submit_write(1);
+    script.release_messages();
+    assert!(script.wait_for_acknowledgement(id));
+    script.wait_for_snapshot_count(1);
+    assert_eq!(script.list_readable_blocks(0), [false; 3]);
+    assert_eq!(script.list_lost_extents(), [[FIRST_PAGE]]);
+    script.assert_deletion_recovers();
+}
+
+/// Only C has the deletion. It answers after the new owner has read the directory from A.
+#[test]
+fn deletion_from_a_late_member_damages_no_snapshot() {
+    let mut script = Script::start_with(1, 3, 3);
+    script.write_block(0);
+    script.request_snapshot("first");
+    script.wait_for_snapshot_count(1);
+    script.run_for(SECOND);
+    let sequence = script.get_summary(A).sequence;
+    script.hold_writes([(A, sequence), (B, sequence)]);
+    script.request_snapshot_deletion("first");
+    script.run_for(SECOND / 10);
+    script.abandon_writer();
+    script.cut_power(&[B]);
+
+    let directory_block = script.get_area().get_directory_block();
+    let is_read_sent = Rc::new(Cell::new(false));
+    let filter_flag = is_read_sent.clone();
+    script.hold_messages(move |channel, message| {
+        let request = get_owner_request(channel, message, &[A]);
+        if matches!(request, Some(OwnerRequest::Read { extent, .. }) if extent.first_block == directory_block) {
+            filter_flag.set(true);
+        }
+        get_owner_request(channel, message, &[C]).is_some()
+    });
+    script.update_record(|record| record.snapshots.is_unconfirmed = true);
+    script.attach_writer();
+    script.wait_until("the read of the directory", |_| is_read_sent.get());
+    // The read completes only when etcd has confirmed the owner.
+    script.hold_messages(|channel, _| matches!(channel, Channel::MetadataRequest(_)));
+    script.run_for(SECOND / 100);
+    assert!(script.get_record().snapshots.is_unconfirmed);
+    script.release_messages();
+    assert_eq!(script.list_damage(), [false; 0]);
+}
+
 #[test]
 fn lost_pool_block_is_reported_in_the_snapshots_that_need_it() {
     let mut script = Script::start_with_snapshot();
@@ -428,8 +485,15 @@ fn write_continues_if_no_block_of_the_pool_is_known_to_be_free() {
     script.wait_until("the report", |it| !it.get_record().snapshots.lost_ranges.is_empty());
     assert_eq!(script.list_lost_extents(), [[Extent::from_block(0)]]);
     script.start_nodes(&[C]);
+    script.assert_only_copy_is_kept();
+    let sequence = script.get_summary(A).sequence;
+    script.run_for(10 * SECOND);
+    assert_eq!(script.get_summary(A).sequence, sequence, "a failed restoration must not write");
+    script.write_block(2);
+    script.request_snapshot_deletion("first");
     script.wait_until_in_sync(&[A, B, C]);
-    script.assert_deletion_recovers();
+    script.wait_for_snapshot_count(0);
+    script.assert_next_snapshot_is_whole();
 }
 
 /// An allocation query that needs every member takes a second of simulated time.

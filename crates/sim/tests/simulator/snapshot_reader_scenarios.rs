@@ -7,7 +7,10 @@ use mirrorvol_core::{
     lineage::WriteQuorum,
     message::{OwnerRequest, PeerRequest, Request},
     record::Availability,
-    snapshot::{Creation, QueryError, Snapshot, SnapshotArea, SnapshotBinding, SnapshotReadError},
+    snapshot::{
+        Creation, QueryError, Snapshot, SnapshotArea, SnapshotBinding, SnapshotReadError,
+        SnapshotRequest,
+    },
 };
 use mirrorvol_sim::{
     cluster::Message,
@@ -277,7 +280,7 @@ fn creation_that_was_in_flight_at_an_outage_stays_listed_and_unconfirmed() {
     let sequence = script.get_summary(A).sequence;
     script.hold_writes([(B, sequence), (C, sequence)]);
     script.submit_creation(1);
-    script.wait_until("A has the directory", |it| it.get_summary(A).sequence > sequence + 1);
+    script.wait_until("A has the directory", |it| it.get_summary(A).sequence > sequence.get_next());
     script.cut_power(&[B, C]);
     script.release_messages();
     script.wait_until_read_only();
@@ -290,4 +293,50 @@ fn creation_that_was_in_flight_at_an_outage_stays_listed_and_unconfirmed() {
     script.wait_for_snapshot_count(2);
     script.update_record(|it| assert_eq!(retry.confirm_snapshot(&mut it.snapshots), None));
     assert!(script.get_record().snapshots.open_creations.contains_key(&retry.name));
+}
+
+/// Only A has the creation, and a read-only owner lists it after a rebuild.
+#[test]
+fn creation_that_a_read_only_owner_lists_succeeds_only_once_a_write_quorum_has_it() {
+    for (nodes, expected_count) in [([B, C], 1), ([A, B], 2)] {
+        let mut script = Script::start_with_snapshot();
+        let sequence = script.get_summary(A).sequence;
+        script.hold_writes([(B, sequence), (C, sequence)]);
+        let creation = script.submit_creation(1);
+        script.run_for(SECOND / 200);
+        assert_eq!(script.get_summary(A).sequence.0, sequence.0 + 3);
+        script.abandon_writer();
+        script.cut_power(&[B, C]);
+        script.update_record(|record| record.snapshots.note_rebuild());
+        script.attach_writer();
+        script.wait_until("the list", |it| it.get_record().snapshots.published.len() == 2);
+        script.submit_creation(1);
+        script.update_record(|it| assert_eq!(creation.confirm_snapshot(&mut it.snapshots), None));
+
+        script.abandon_writer();
+        script.cut_power(&[A]);
+        script.start_nodes(&nodes);
+        script.attach_writer();
+        script.wait_for_snapshot_count(expected_count);
+        let is_created = creation.find_snapshot(&script.get_record().snapshots).is_some();
+        assert_eq!(is_created, expected_count == 2);
+        script.simulation.cluster.get_oracle(0).check_snapshot_list().unwrap();
+    }
+}
+
+/// The rebuilt record has the last owner's epoch, and the list of a backup without the snapshot.
+#[test]
+fn rebuild_cancels_a_deletion_that_no_owner_has_executed() {
+    let mut script = Script::start_with_snapshot();
+    let id = script.get_record().snapshots.published[0].id;
+    script.abandon_writer();
+    script.update_record(|record| record.snapshots.requests.push(SnapshotRequest::Delete(id)));
+    script.update_record(|record| {
+        record.owner = None;
+        record.snapshots.published.clear();
+        record.snapshots.note_rebuild();
+    });
+    script.attach_writer();
+    script.wait_for_snapshot_count(1);
+    script.simulation.cluster.get_oracle(0).check_snapshot_list().unwrap();
 }

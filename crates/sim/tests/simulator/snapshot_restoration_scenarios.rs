@@ -1,19 +1,22 @@
 //! A replica that is behind holds a snapshot whole, and the current ones have lost a part of it.
 
-use std::{cell::Cell, rc::Rc};
+use std::{
+    cell::{Cell, RefCell},
+    collections::BTreeSet,
+    rc::Rc,
+};
 
 use mirrorvol_core::{
     block::Extent,
-    message::{OwnerRequest, Priority, Request},
+    message::{MIN_BATCH_REQUEST_ID, OwnerRequest, Priority, Request},
 };
 use mirrorvol_sim::{
     cluster::{Message, Process},
+    naming::NodeIndex,
     simulation::{Corruption, DISK_BYTES, Fault, Query},
 };
 
-use crate::script::{
-    A, B, C, LONG_RUN_BLOCKS, SECOND, Script, expect_no_violation, get_owner_request,
-};
+use crate::script::{A, B, C, LONG_RUN_BLOCKS, SECOND, Script, get_owner_request};
 
 impl Script {
     /// Leaves C stopped, as the only replica that holds block 1 of the snapshot.
@@ -79,14 +82,65 @@ impl Script {
         script
     }
 
-    /// Leaves a saved block only in the owner's memory, and holds the resync of C, which writes need.
-    fn start_with_deferred_block() -> Self {
+    /// Requires that C is reported as the only copy of the first snapshot, and stays intact.
+    pub fn assert_only_copy_is_kept(&mut self) {
+        self.wait_until("the reason", |script| {
+            let mut reasons = script.get_record().report.replicas.iter().flat_map(|it| &it.reason);
+            reasons.any(|it| it.contains("the only copy of a snapshot") && it.contains("@first)"))
+        });
+        self.run_for(20 * SECOND);
+        assert!(!self.are_in_sync(&[A, B, C]) && self.get_summary(C).is_intact());
+        assert_eq!(self.read_first_snapshot(Some(C)), Ok(()));
+    }
+
+    /// Leaves the volume read-only on A, whose changed map page is corrupt. B is stopped.
+    fn start_with_lost_page() -> Self {
         let mut script = Self::start_with_outdated_replica();
-        script.lose_blocks_without_c(&[script.get_first_saved_block()]);
-        script.hold_peer_requests();
+        script.lose_blocks_without_c(&[script.list_dependencies()[1]]);
         script.start_nodes(&[A, C]);
         script.attach_writer();
-        script.wait_until("the resync", |script| !script.get_summary(C).is_intact());
+        script
+    }
+
+    /// Leaves C stopped. It has the first snapshot's page, and lacks the second snapshot. Returns the
+    /// block that was saved for that.
+    fn start_with_unchanged_page() -> (Self, u64) {
+        let mut script = Self::start_with_snapshot();
+        script.write_block(0);
+        let first_saved_block = script.get_first_saved_block();
+        script.inject_fault(Fault::ShutDownNode(C));
+        script.wait_until_in_sync(&[A, B]);
+        script.request_snapshot("second");
+        script.wait_for_snapshot_count(2);
+        script.write_block(1);
+        let pool = script.get_area().get_pool();
+        let blocks = script.simulation.cluster.get_oracle(0).list_snapshot_blocks();
+        let block = { blocks }.find(|it| pool.contains(it) && *it != first_saved_block).unwrap();
+        (script, block)
+    }
+
+    /// Leaves no owner. A's changed map page is corrupt, and so is block 1 on `corrupt_node`.
+    fn start_with_two_outdated_replicas(corrupt_node: Option<NodeIndex>) -> Self {
+        let mut script = Self::start_with(1, 1, 3);
+        (0..3).for_each(|block| _ = script.write_block(block));
+        script.request_snapshot("first");
+        script.wait_for_snapshot_count(1);
+        script.run_for(60 * SECOND);
+        for node in [B, C] {
+            script.inject_fault(Fault::ShutDownNode(node));
+        }
+        script.wait_until_in_sync(&[A]);
+        (0..3).for_each(|block| _ = script.write_block(block));
+        script.release_writer();
+        script.update_record(|record| record.min_write_replicas = 2);
+        script.run_for(60 * SECOND);
+        let page = script.list_dependencies()[1];
+        for (node, block) in corrupt_node.map(|node| (node, 1)).into_iter().chain([(A, page)]) {
+            let corruption = Corruption::DataBit;
+            script.inject_fault(Fault::CorruptBlock { node, volume: 0, block, corruption });
+        }
+        script.cut_power(&[A]);
+        script.start_nodes(&[A, B, C]);
         script
     }
 
@@ -145,10 +199,86 @@ fn lost_ranges_that_a_guest_left_are_restored() {
     }
 }
 
+/// Leaves only A running. Only B has the overwrite of block 1 and its lost entry, and only C has
+/// that block's old content. With `is_page_changed`, A's map page differs from C's.
+fn start_with_lost_entry_on_absent_member(is_page_changed: bool) -> Script {
+    let mut script = Script::start_with_snapshot();
+    script.inject_fault(Fault::ShutDownNode(C));
+    script.wait_until_in_sync(&[A, B]);
+    if is_page_changed {
+        script.write_block(0);
+    }
+    script.lose_blocks_without_c(&[1]);
+    script.start_nodes(&[A, B]);
+    script.attach_writer();
+    script.wait_until("the takeover", |it| it.get_record().owner.is_some());
+    script.run_for(SECOND);
+    let sequence = script.get_summary(A).sequence;
+    script.hold_writes([(A, sequence)]);
+    script.submit_write(1);
+    script.wait_until("the overwrite on B", |it| it.get_summary(B).sequence >= sequence + 2);
+    script.run_for(SECOND / 100);
+    script.abandon_writer();
+    script.cut_power(&[B]);
+    script
+}
+
+/// Lets B answer the takeover while the request of C's check with `held_index` is in transit.
+/// Returns false if the check sends fewer requests.
+fn start_member_during_check(script: &mut Script, held_index: usize) -> bool {
+    let (request_ids, is_adopted) =
+        (Rc::new(RefCell::new(BTreeSet::new())), Rc::new(Cell::new(false)));
+    let (filter_ids, filter_flag) = (request_ids.clone(), is_adopted.clone());
+    script.hold_messages(move |channel, message| {
+        match get_owner_request(channel, message, &[A, B, C]) {
+            Some(
+                &(OwnerRequest::ListChanges { id, .. }
+                | OwnerRequest::Inspect { id, .. }
+                | OwnerRequest::Read { id, .. }),
+            ) if id >= MIN_BATCH_REQUEST_ID => {
+                filter_ids.borrow_mut().insert(id);
+                filter_ids.borrow().iter().nth(held_index) == Some(&id)
+            }
+            request => {
+                filter_flag
+                    .set(filter_flag.get() || matches!(request, Some(OwnerRequest::Prepare(_))));
+                false
+            }
+        }
+    });
+    script.start_nodes(&[C]);
+    script.attach_writer();
+    let is_held = || request_ids.borrow().len() > held_index;
+    script.wait_until("a held request or the resync", |it| {
+        is_held() || !it.get_summary(C).is_intact()
+    });
+    if !is_held() {
+        return false;
+    }
+    script.start_nodes(&[B]);
+    script.wait_until("the adoption of B's writes", |_| is_adopted.get());
+    script.release_messages();
+    true
+}
+
+#[test]
+fn lost_entry_from_a_late_member_is_restored() {
+    for (is_page_changed, min_request_count) in [(false, 3), (true, 10)] {
+        for held_index in 0.. {
+            let mut script = start_with_lost_entry_on_absent_member(is_page_changed);
+            if !start_member_during_check(&mut script, held_index) {
+                assert!(held_index >= min_request_count, "the check sent {held_index} requests");
+                break;
+            }
+            script.assert_snapshots_are_whole();
+        }
+    }
+}
+
 #[test]
 fn only_copy_is_kept_while_another_replica_is_about_to_make_the_volume_writable() {
     let mut script = Script::start_with_outdated_replica();
-    script.lose_blocks_without_c(&[script.get_first_saved_block()]);
+    script.lose_blocks_without_c(&[script.list_dependencies()[1]]);
     script.inject_fault(Fault::WipeDisk(B));
     script.hold_peer_requests();
     script.start_nodes(&[A, B, C]);
@@ -164,31 +294,85 @@ fn only_copy_is_kept_while_another_replica_is_about_to_make_the_volume_writable(
 }
 
 #[test]
-fn writes_do_not_wait_for_a_restoration_that_needs_the_resync() {
-    for index in 1..3 {
-        let mut script = Script::start_with_outdated_replica();
-        script.run_for(60 * SECOND);
-        let (block, corruption) = (script.list_dependencies()[index], Corruption::DataBit);
-        script.inject_fault(Fault::CorruptBlock { node: A, volume: 0, block, corruption });
-        script.inject_fault(Fault::KillNode(B));
-        script.start_nodes(&[C]);
-        script.write_block(0);
-        script.run_for(SECOND);
-        assert_eq!(script.read_first_snapshot(Some(C)), Ok(()));
-        script.start_nodes(&[B]);
+fn writes_do_not_wait_for_a_corrupt_saved_block_of_the_only_source() {
+    let mut script = Script::start_with_outdated_replica();
+    script.run_for(60 * SECOND);
+    let (block, corruption) = (script.get_first_saved_block(), Corruption::DataBit);
+    script.inject_fault(Fault::CorruptBlock { node: A, volume: 0, block, corruption });
+    script.inject_fault(Fault::KillNode(B));
+    script.start_nodes(&[C]);
+    script.write_block(0);
+    script.run_for(SECOND);
+    assert_eq!(script.read_first_snapshot(Some(C)), Ok(()));
+    script.start_nodes(&[B]);
+    script.assert_snapshots_are_whole();
+}
+
+#[test]
+fn writes_do_not_wait_for_a_corrupt_page_that_the_replica_has_too() {
+    let (mut script, saved_block) = Script::start_with_unchanged_page();
+    script.lose_blocks_without_c(&[script.list_dependencies()[1], saved_block]);
+    script.start_nodes(&[A, C]);
+    script.attach_writer();
+    script.write_block(2);
+    script.start_nodes(&[B]);
+    script.assert_snapshots_are_whole();
+}
+
+#[test]
+fn only_copy_of_a_lost_page_outlives_its_owners_until_another_replica_returns() {
+    let mut script = Script::start_with_lost_page();
+    script.assert_only_copy_is_kept();
+    script.crash_writer();
+    script.attach_writer();
+    script.assert_only_copy_is_kept();
+    script.release_writer();
+    script.attach_writer();
+    script.inject_fault(Fault::WipeDisk(B));
+    script.start_nodes(&[B]);
+    script.write_block(0);
+    script.assert_snapshots_are_whole();
+}
+
+#[test]
+fn deletion_of_the_snapshot_starts_the_resync_that_writes_need() {
+    let mut script = Script::start_with_lost_page();
+    script.assert_only_copy_is_kept();
+    script.request_snapshot_deletion("first");
+    script.write_block(0);
+    script.wait_for_snapshot_count(0);
+}
+
+/// With a corrupt block on B or C, only the resync of that replica loses nothing.
+#[test]
+fn one_of_two_outdated_replicas_is_resynced_while_the_other_keeps_the_snapshot() {
+    for corrupt_node in [None, Some(B), Some(C)] {
+        let mut script = Script::start_with_two_outdated_replicas(corrupt_node);
+        script.attach_writer();
         script.assert_snapshots_are_whole();
     }
 }
 
+/// With `min_write_replicas` 3 no write can repair the page, and only B can supply it.
 #[test]
-fn owner_with_deferred_blocks_has_work_while_the_volume_is_read_only() {
-    let mut script = Script::start_with_deferred_block();
-    script.inject_fault(Fault::KillNode(C));
-    script.run_for(10 * SECOND);
-    assert!(!script.simulation.cluster.get_coordinator(script.host).unwrap().is_settled());
-    script.release_messages();
-    script.start_nodes(&[B, C]);
-    script.assert_snapshots_are_whole();
+fn corrupt_page_of_one_source_delays_no_resync() {
+    for min_write_replicas in [2, 3] {
+        let (mut script, saved_block) = Script::start_with_unchanged_page();
+        let page = script.get_area().get_map_block(1, 0);
+        script.release_writer();
+        script.update_record(|record| record.min_write_replicas = min_write_replicas);
+        script.run_for(60 * SECOND);
+        for block in [page, saved_block] {
+            let corruption = Corruption::DataBit;
+            script.inject_fault(Fault::CorruptBlock { node: A, volume: 0, block, corruption });
+        }
+        script.cut_power(&[A]);
+        script.start_nodes(&[A]);
+        script.attach_writer();
+        script.run_for(SECOND);
+        script.start_nodes(&[C]);
+        script.assert_snapshots_are_whole();
+    }
 }
 
 #[test]
@@ -216,21 +400,6 @@ fn check_reads_only_the_blocks_that_were_saved_during_the_absence() {
 }
 
 #[test]
-fn restored_blocks_wait_for_the_resync_that_makes_the_pool_readable() {
-    let mut script = Script::start_with_lost_entry();
-    script.release_writer();
-    let pool = Extent::from_range(script.get_area().get_pool());
-    script.update_record(|record| record.lost_blocks.conflicting_extents = vec![pool]);
-    script.attach_writer();
-    script.hold_peer_requests();
-    script.start_nodes(&[C]);
-    script.wait_until("the resync", |script| !script.get_summary(C).is_intact());
-    script.run_for(2 * SECOND);
-    script.release_messages();
-    script.assert_snapshots_are_whole();
-}
-
-#[test]
 fn restoration_without_space_backs_off_and_keeps_the_replica() {
     let mut script = Script::start_with_lost_entry();
     script.set_available_bytes(&[A, B], 0);
@@ -251,12 +420,11 @@ fn restoration_without_space_backs_off_and_keeps_the_replica() {
 }
 
 #[test]
-fn restoration_without_space_does_not_delay_the_resync_that_replaces_a_full_member() {
+fn only_copy_is_kept_until_a_full_member_has_space() {
     let mut script = Script::start_with_lost_entry();
     script.set_available_bytes(&[B], 0);
     script.start_nodes(&[C]);
-    script.run_for(5 * SECOND);
-    script.write_block(2);
+    script.assert_only_copy_is_kept();
     script.set_available_bytes(&[B], DISK_BYTES);
     script.assert_snapshots_are_whole();
 }
@@ -341,25 +509,6 @@ fn writes_do_not_wait_for_the_deletion_of_snapshots_without_a_directory() {
 }
 
 #[test]
-fn release_writes_the_deferred_blocks_first() {
-    let mut script = Script::start_with_deferred_block();
-    expect_no_violation(script.simulation.release_owner(script.host));
-    script.run_for(SECOND / 2);
-    script.release_messages();
-    script.wait_until("the release", |script| script.get_record().owner.is_none());
-    for node in [A, C] {
-        assert_eq!(script.read_first_snapshot(Some(node)), Ok(()), "node {node}");
-    }
-}
-
-#[test]
-fn release_does_not_wait_for_a_stalled_resync() {
-    let mut script = Script::start_with_deferred_block();
-    script.inject_fault(Fault::KillNode(C));
-    script.release_writer();
-}
-
-#[test]
 fn lost_entry_that_a_crashed_owner_did_not_publish_is_reported_and_restored() {
     for is_reported_first in [false, true] {
         let mut script = Script::start_with_lost_entry();
@@ -402,4 +551,113 @@ fn promotion_of_the_replica_with_the_only_directory_restores_its_snapshot() {
     script.wait_until("the list", |script| !script.get_record().snapshots.is_unconfirmed);
     assert_eq!(script.get_record().snapshots.damaged, []);
     assert_eq!(script.read_first_snapshot(Some(C)), Ok(()));
+}
+
+#[test]
+fn saved_block_survives_a_crash_of_the_owner_during_the_resync_that_writes_need() {
+    let mut script = Script::start_with_outdated_replica();
+    script.lose_blocks_without_c(&[script.get_first_saved_block()]);
+    script.start_nodes(&[A, C]);
+    script.attach_writer();
+    script.wait_until("the resync", |script| !script.get_summary(C).is_intact());
+    script.crash_writer();
+    script.cut_power(&[A]);
+    script.start_nodes(&[A, B]);
+    script.attach_writer();
+    script.assert_snapshots_are_whole();
+}
+
+/// The members' disks hang when the first restored block reaches them, and then lose power.
+#[test]
+fn restored_entry_is_durable_before_the_resync() {
+    let mut script = Script::start_with_lost_entry();
+    // The members then read the directory and both pages from memory.
+    script.request_snapshot("second");
+    script.wait_for_snapshot_count(2);
+    script.write_block(2);
+    let has_write = Rc::new(Cell::new(false));
+    let flag = has_write.clone();
+    let pool = script.get_area().get_pool();
+    script.hold_messages(move |channel, message| {
+        if let Some(OwnerRequest::Write { write, .. }) =
+            get_owner_request(channel, message, &[A, B])
+        {
+            flag.set(flag.get() || pool.contains(&write.extent.first_block));
+        }
+        false
+    });
+    script.start_nodes(&[C]);
+    script.wait_until("the restoration", |_| has_write.get());
+    for node in [A, B] {
+        script.inject_fault(Fault::SetDiskHung(node, true));
+    }
+    script.run_for(2 * SECOND);
+    assert!(script.get_summary(C).is_intact());
+    script.crash_writer();
+    script.cut_power(&[A, B]);
+    for node in [A, B] {
+        script.inject_fault(Fault::SetDiskHung(node, false));
+    }
+    script.start_nodes(&[A, B]);
+    script.attach_writer();
+    script.assert_snapshots_are_whole();
+}
+
+/// The check of one replica reads the other, whose disk hangs after `read_count` reads.
+#[test]
+fn read_of_an_outdated_replica_is_canceled_by_its_resync() {
+    for (node, read_count) in (1..=20).flat_map(|count| [(B, count), (C, count)]) {
+        let mut script = Script::start_with_two_outdated_replicas(None);
+        let read_ids = Rc::new(RefCell::new(BTreeSet::new()));
+        let seen_ids = read_ids.clone();
+        script.hold_messages(move |channel, message| {
+            if let Some(OwnerRequest::Read { id, .. }) =
+                get_owner_request(channel, message, &[node])
+            {
+                seen_ids.borrow_mut().insert(*id);
+            }
+            false
+        });
+        script.attach_writer();
+        script.wait_until("the reads", |script| {
+            read_ids.borrow().len() >= read_count || script.are_in_sync(&[A, B, C])
+        });
+        script.inject_fault(Fault::SetDiskHung(node, true));
+        script.run_for(SECOND / 10);
+        script.inject_fault(Fault::SetDiskHung(node, false));
+        script.assert_snapshots_are_whole();
+    }
+}
+
+/// Without a directory the sources can store no restored block.
+#[test]
+fn lost_page_beside_a_lost_directory_delays_no_write_and_no_promotion() {
+    for is_promoted in [false, true] {
+        let mut script = Script::start_with_outdated_replica();
+        script.request_snapshot("second");
+        script.wait_for_snapshot_count(2);
+        let [directory, copy] = script.get_area().get_directory_blocks();
+        script.lose_blocks_without_c(&[directory, copy, script.list_dependencies()[1]]);
+        script.start_nodes(&[A]);
+        if is_promoted {
+            script.force_promote(A);
+            script.start_nodes(&[B, C]);
+            script.wait_until_in_sync(&[A, B, C]);
+        } else {
+            script.start_nodes(&[C]);
+            script.attach_writer();
+        }
+        script.write_block(2);
+    }
+}
+
+#[test]
+fn unchanged_directory_is_repaired_so_that_a_lost_page_can_be_restored() {
+    let mut script = Script::start_with_outdated_replica();
+    let [directory, copy] = script.get_area().get_directory_blocks();
+    script.lose_blocks_without_c(&[directory, copy, script.list_dependencies()[1]]);
+    script.start_nodes(&[A, B, C]);
+    script.attach_writer();
+    script.assert_snapshots_are_whole();
+    assert_eq!(script.get_record().snapshots.damaged, []);
 }

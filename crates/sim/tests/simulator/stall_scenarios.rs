@@ -44,19 +44,23 @@ fn restoration_does_not_wait_for_the_stalled_resync_of_another_replica() {
 }
 
 #[test]
-fn dependency_check_leaves_a_hung_source_and_then_avoids_it() {
+fn dependency_check_leaves_a_hung_source_and_avoids_it_for_a_limited_time() {
     let mut script = Script::start_with_outdated_replica();
-    for (max_delay, block) in [(7 * SECOND, BLOCKS[1]), (2 * SECOND, BLOCKS[2])] {
+    for (idle_time, hung_node, max_delay, block) in [
+        (60 * SECOND, A, 7 * SECOND, BLOCKS[1]),
+        (60 * SECOND, A, 2 * SECOND, BLOCKS[2]),
+        (300 * SECOND, B, 2 * SECOND, BLOCKS[0]),
+    ] {
         script.write_block(block);
-        script.run_for(60 * SECOND);
-        script.inject_fault(Fault::SetDiskHung(A, true));
+        script.run_for(idle_time);
+        script.inject_fault(Fault::SetDiskHung(hung_node, true));
         script.start_nodes(&[C]);
         script.run_for(max_delay);
         let has_started = [ReplicaState::Resyncing, ReplicaState::InSync]
             .into_iter()
             .any(|state| script.list_nodes(state).contains(&C));
         assert!(has_started, "the resync has not started after max_delay={max_delay:?}");
-        script.inject_fault(Fault::SetDiskHung(A, false));
+        script.inject_fault(Fault::SetDiskHung(hung_node, false));
         script.wait_until_in_sync(&[A, B, C]);
         script.inject_fault(Fault::ShutDownNode(C));
         script.wait_until_in_sync(&[A, B]);

@@ -8,6 +8,7 @@ mod usage;
 use std::{
     collections::VecDeque,
     error::Error,
+    iter::repeat_n,
     path::PathBuf,
     sync::Barrier,
     time::{Duration, Instant},
@@ -26,6 +27,9 @@ use crate::{
 };
 
 type BenchResult<T> = Result<T, Box<dyn Error + Send + Sync>>;
+
+/// Block counts, each with its percentage.
+const MIXED_SIZES: [(u64, u8); 6] = [(1, 50), (2, 15), (4, 10), (8, 5), (16, 12), (32, 8)];
 
 #[derive(Clone, Copy, ValueEnum)]
 enum Pattern {
@@ -53,10 +57,13 @@ struct Options {
     pattern: Pattern,
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u64).range(1..=MAX_MESSAGE_BLOCKS))]
     write_blocks: u64,
+    /// Draws each write's size from those of `mirrorvol bench --preset cloud`.
+    #[arg(long, conflicts_with = "write_blocks")]
+    mixed_sizes: bool,
     /// The most unfinished writes per node.
     #[arg(long, default_value_t = 128)]
     depth: usize,
-    /// Writes per second per node, with latency from the scheduled time. Default: closed loop.
+    /// Poisson arrivals per second per node, with latency from the scheduled time. Default: closed loop.
     #[arg(long)]
     rate: Option<u32>,
     #[arg(long, default_value_t = 10)]
@@ -66,6 +73,8 @@ struct Options {
     warmup_seconds: u64,
     #[arg(long, default_value = "auto")]
     backend: Backend,
+    #[arg(long, default_value_t = StorageConfig::default().log_bytes >> 20)]
+    log_mib: u64,
     #[arg(long, default_value_t = StorageConfig::default().overlay_bytes >> 20)]
     overlay_mib: u64,
     #[arg(long, default_value_t = StorageConfig::default().table_backlog_bytes >> 10)]
@@ -89,14 +98,26 @@ impl Options {
 
     /// Returns the volume index and the extent of write number `index`.
     fn choose_extent(&self, index: u64, random: &mut Rng) -> (u64, Extent) {
-        let slot_count = self.get_block_count() / self.write_blocks;
+        let block_count = self.choose_block_count(random);
+        let slot_count = self.get_block_count() / block_count;
         let slot = match self.pattern {
             Pattern::Uniform => random.u64(0..slot_count),
             Pattern::Zipf => (slot_count as f64).powf(random.f64()) as u64 * 2_654_435_761,
             Pattern::Sequential => index / self.volume_count,
         };
-        let first_block = slot % slot_count * self.write_blocks;
-        (index % self.volume_count, Extent { first_block, block_count: self.write_blocks })
+        let first_block = slot % slot_count * block_count;
+        (index % self.volume_count, Extent { first_block, block_count })
+    }
+
+    fn choose_block_count(&self, random: &mut Rng) -> u64 {
+        let mut sizes =
+            MIXED_SIZES.iter().flat_map(|&(count, share)| repeat_n(count, share.into()));
+        sizes.nth(random.usize(0..100)).filter(|_| self.mixed_sizes).unwrap_or(self.write_blocks)
+    }
+
+    /// Returns the time between two writes of an open loop.
+    fn choose_interval(&self, random: &mut Rng) -> Option<Duration> {
+        Some(Duration::from_secs_f64(-(1.0 - random.f64()).ln() / f64::from(self.rate?)))
     }
 }
 
@@ -129,8 +150,8 @@ fn prefill_volumes(
     Ok(())
 }
 
-/// Returns a histogram of latencies in microseconds for each measured second.
-fn run_node(options: &Options, barrier: &Barrier) -> BenchResult<Vec<Histogram<u64>>> {
+/// Returns the latencies in microseconds and the written blocks of each measured second.
+fn run_node(options: &Options, barrier: &Barrier) -> BenchResult<Vec<(Histogram<u64>, u64)>> {
     let directory = tempfile::tempdir_in(&options.directory)?;
     let mut disk = FileDisk::open(directory.path(), options.backend)?;
     let mut target: Box<dyn Target> = match options.in_place {
@@ -143,20 +164,24 @@ fn run_node(options: &Options, barrier: &Barrier) -> BenchResult<Vec<Histogram<u
     barrier.wait();
 
     let mut histograms =
-        vec![Histogram::new(3)?; (options.warmup_seconds + options.seconds) as usize];
+        vec![(Histogram::new(3)?, 0); (options.warmup_seconds + options.seconds) as usize];
     let (origin, mut random, mut write_count) = (Instant::now(), Rng::new(), 0);
     let mut start_times = VecDeque::new();
-    let get_due_time = |index| options.rate.map(|rate| Duration::from_secs(index) / rate);
-    while let Some(histogram) = histograms.get_mut(origin.elapsed().as_secs() as usize) {
+    let mut due_time = options.choose_interval(&mut random);
+    while let Some((histogram, block_count)) =
+        histograms.get_mut(origin.elapsed().as_secs() as usize)
+    {
         let old_count = write_count;
         let now = origin.elapsed();
         while start_times.len() < options.depth
             && target.has_capacity()
-            && get_due_time(write_count).is_none_or(|due_time| due_time <= now)
+            && due_time.is_none_or(|due_time| due_time <= now)
         {
             let (volume_index, extent) = options.choose_extent(write_count, &mut random);
             let number = target.begin_write(volume_index, extent);
-            start_times.push_back((number, get_due_time(write_count).unwrap_or(now)));
+            start_times.push_back((number, due_time.unwrap_or(now)));
+            due_time = due_time.zip(options.choose_interval(&mut random)).map(|it| it.0 + it.1);
+            *block_count += extent.block_count;
             write_count += 1;
         }
         let has_changed = target.drive(&mut disk)?;
@@ -167,8 +192,10 @@ fn run_node(options: &Options, barrier: &Barrier) -> BenchResult<Vec<Histogram<u
             histogram.record((now - start_time).as_micros() as u64)?;
         }
         if !has_changed && write_count == old_count {
-            let timeout = get_due_time(write_count).and_then(|due_time| due_time.checked_sub(now));
-            wait_for_disk(&disk, timeout.unwrap_or(Duration::from_millis(1)))?;
+            let can_write = start_times.len() < options.depth && target.has_capacity();
+            let timeout = due_time.filter(|_| can_write).map(|time| time.saturating_sub(now));
+            let timeouts = timeout.into_iter().chain(target.get_timeout());
+            wait_for_disk(&disk, timeouts.fold(Duration::from_millis(100), Duration::min))?;
         }
     }
     // Deleting one node's files would disturb the other nodes' last second.
@@ -203,19 +230,29 @@ fn main() -> BenchResult<()> {
             usages,
         )
     });
+    let (seconds, block_counts): (Vec<Histogram<u64>>, Vec<u64>) = seconds.into_iter().unzip();
+    let block_count: u64 = block_counts.iter().sum();
     let mut total = Histogram::<u64>::new(3)?;
     seconds.iter().try_for_each(|second| total.add(second))?;
     let rate = total.len() / seconds.len() as u64;
     println!(
         "per node: {rate} writes/s, {} MiB/s, slowest second {}; \
          latency in us: p50 {}, p99 {}, p99.9 {}, worst second's p99 {}",
-        (rate * options.write_blocks * BLOCK_BYTES as u64) >> 20,
+        (block_count * BLOCK_BYTES as u64 / seconds.len() as u64) >> 20,
         seconds.iter().map(Histogram::len).min().unwrap_or(0),
         total.value_at_quantile(0.5),
         total.value_at_quantile(0.99),
         total.value_at_quantile(0.999),
         seconds.iter().map(|second| second.value_at_quantile(0.99)).max().unwrap_or(0),
     );
-    println!("per block: {}", end?.format_per_block(&start?, total.len() * options.write_blocks));
+    let mut merged = vec![Histogram::<u64>::new(3)?; options.seconds as usize];
+    for (index, second) in seconds.iter().enumerate() {
+        merged[index % options.seconds as usize].add(second)?;
+    }
+    let quantiles: Vec<_> = merged.iter().map(|second| second.value_at_quantile(0.99)).collect();
+    println!("p99 of all nodes in each second: {quantiles:?}");
+    let (start, end) = (start?, end?);
+    println!("per block: {}", end.format_increase(&start, block_count));
+    println!("per write: {}", end.format_increase(&start, total.len()));
     Ok(())
 }

@@ -3,7 +3,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
-    time::Instant,
+    time::{Duration, Instant},
 };
 
 use bytes::{Buf, Bytes};
@@ -11,6 +11,7 @@ use fastrand::Rng;
 use mirrorvol_core::{
     bitmap::REGION_BLOCKS,
     block::{BLOCK_BYTES, BlockHasher, Blocks, ChecksumKey, Extent, MAX_MESSAGE_BLOCKS},
+    counter::Sequence,
     id::{ClusterId, InstanceId, VolumeId},
     replica::{Content, Replica, ReplicaRecord, VolumeDescriptor, VolumeLabel, Write},
     store::{ReadResult, ReadToken, Store, StoreHealth},
@@ -33,6 +34,10 @@ pub trait Target {
     fn drive(&mut self, disk: &mut FileDisk) -> BenchResult<bool>;
     /// Returns the number up to which all writes are durable.
     fn get_durable_number(&self) -> u64;
+    /// Returns how soon `drive` is due without a completion.
+    fn get_timeout(&self) -> Option<Duration> {
+        None
+    }
     fn verify_content(&mut self, _disk: &mut FileDisk) -> BenchResult<()> {
         Ok(())
     }
@@ -73,7 +78,7 @@ pub struct EngineTarget {
 impl EngineTarget {
     pub fn new(options: &Options, disk: &mut FileDisk) -> BenchResult<Self> {
         let config = StorageConfig {
-            log_bytes: options.overlay_mib << 21,
+            log_bytes: options.log_mib << 20,
             overlay_bytes: options.overlay_mib << 20,
             table_backlog_bytes: options.table_backlog_kib << 10,
             commit_depth: options.commit_depth,
@@ -87,7 +92,10 @@ impl EngineTarget {
             let label = VolumeLabel { name: "bench".parse()?, min_write_replicas: 2 };
             engine.create_replica(Replica::new(volume, label, InstanceId(1)));
             if options.install {
-                engine.append_record(id, ReplicaRecord::BeginResync { stream_start: 0 });
+                engine.append_record(
+                    id,
+                    ReplicaRecord::BeginResync { stream_start: Sequence::ZERO, generation: None },
+                );
             }
         }
         let (hasher, source) = (BlockHasher::new(CHECKSUM_KEY), DataSource::new());
@@ -122,14 +130,19 @@ impl Target for EngineTarget {
                 data.slice(index * BLOCK_BYTES..(index + 1) * BLOCK_BYTES),
             );
         }
-        let acked_sequence =
-            self.engine.get_replica(volume).map_or(0, |replica| replica.stream_sequence);
+        let acked_sequence = self
+            .engine
+            .get_replica(volume)
+            .map_or(Sequence::ZERO, |replica| replica.stream_sequence);
         let blocks = Blocks::from_data(&self.hasher, extent.first_block, data);
         let record = if self.is_resyncing {
             ReplicaRecord::Install { extents: vec![extent], blocks }
         } else {
-            let write =
-                Write { sequence: acked_sequence + 1, extent, content: Content::Data(blocks) };
+            let write = Write {
+                sequence: acked_sequence.get_next(),
+                extent,
+                content: Content::Data(blocks),
+            };
             ReplicaRecord::Write { write: Arc::new(write), acked_sequence }
         };
         self.engine.append_record(volume, record);
@@ -146,6 +159,10 @@ impl Target for EngineTarget {
 
     fn get_durable_number(&self) -> u64 {
         self.engine.get_durable_index().0
+    }
+
+    fn get_timeout(&self) -> Option<Duration> {
+        Some(self.engine.get_deadline()?.saturating_sub(self.origin.elapsed()))
     }
 
     fn verify_content(&mut self, disk: &mut FileDisk) -> BenchResult<()> {

@@ -38,11 +38,11 @@ impl Usage {
         Ok(Self(counters))
     }
 
-    /// Describes the increase since `start`, divided by `block_count`.
-    pub fn format_per_block(&self, start: &Self, block_count: u64) -> String {
+    /// Describes the increase since `start`, divided by `divisor`.
+    pub fn format_increase(&self, start: &Self, divisor: u64) -> String {
         let pairs = self.0.iter().zip(&start.0);
         let parts = pairs.map(|((name, end), (_, start))| {
-            format!("{:.3} {name}", (end - start) / block_count as f64)
+            format!("{:.3} {name}", (end - start) / divisor as f64)
         });
         parts.collect::<Vec<_>>().join(", ")
     }

@@ -103,8 +103,9 @@ impl Directory {
         self.is_in_memory
     }
 
-    pub fn release_lock(&self) {
-        // Closing the handle releases it too, once the last worker has dropped its reference.
+    /// Releases all locks. Dropping the directory does too, but only after the last worker's exit.
+    pub fn release_resources(&self) {
+        self.files.close_files();
         let _ = self.handle.unlock();
     }
 

@@ -52,6 +52,10 @@ impl ReserveFile {
             size_bytes: block_count.saturating_mul(statistics.f_frsize),
             available_bytes: statistics.f_bavail.saturating_mul(statistics.f_frsize),
             reserve_bytes,
+            slot_bytes: [
+                self.measure_file(FileId::Checkpoint(0))?,
+                self.measure_file(FileId::Checkpoint(1))?,
+            ],
             used_bytes,
         })
     }
@@ -82,12 +86,14 @@ impl ReserveFile {
     }
 
     fn measure_replica(&self, volume: VolumeId) -> io::Result<u64> {
-        let measure_file = |file: FileId| match fs::metadata(self.directory.join(file.to_string()))
-        {
+        FileId::list_for_volume(volume).into_iter().map(|file| self.measure_file(file)).sum()
+    }
+
+    fn measure_file(&self, file: FileId) -> io::Result<u64> {
+        match fs::metadata(self.directory.join(file.to_string())) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(0),
             result => result.map(|metadata| metadata.blocks() * SECTOR_BYTES),
-        };
-        FileId::list_for_volume(volume).into_iter().map(measure_file).sum()
+        }
     }
 }
 

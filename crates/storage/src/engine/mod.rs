@@ -10,7 +10,7 @@ mod scheduling;
 mod space;
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, VecDeque, btree_map},
     ops::Range,
     time::Duration,
 };
@@ -38,6 +38,7 @@ use crate::{
     format::{DiskLabel, batch::LogEntry},
     job::Job,
     log::LogWriter,
+    overlay::OverlayBlock,
     read::{start_block_read, start_checksum_read, start_digest_read, start_search},
     recovery::RecoveredState,
     replicas::{ReplicaMap, StampPolicy},
@@ -94,6 +95,10 @@ pub struct Engine {
     /// The log position at which the active overlays begin.
     active_position: u64,
     running: Option<RunningCheckpoint>,
+    /// The blocks of applied overlays that have not been dropped yet.
+    applied_blocks: Vec<btree_map::IntoIter<u64, OverlayBlock>>,
+    /// Set while an operation with `Purpose::Yield` runs.
+    is_yielding: bool,
     next_checkpoint_number: u64,
     next_checkpoint_slot: u8,
     slot_lineages: [SlotLineages; 2],
@@ -140,6 +145,8 @@ impl Engine {
             space,
             active_position: tail_position,
             running: None,
+            applied_blocks: Vec::new(),
+            is_yielding: false,
             next_checkpoint_number: state.next_checkpoint_number,
             next_checkpoint_slot: state.next_checkpoint_slot,
             slot_lineages: Default::default(),
@@ -187,6 +194,7 @@ impl Engine {
     /// Like `drive`, without system calls: it takes the completions of `batch`, and adds the
     /// operations that the caller must submit.
     pub fn drive_batch(&mut self, batch: &mut DiskBatch, now: Duration) -> bool {
+        (self.replicas.arena.now, self.direct.arena.now) = (Some(now), Some(now));
         let had_capacity = self.has_capacity();
         let completions = &mut batch.completions;
         let has_completions = !completions.is_empty();
@@ -207,6 +215,7 @@ impl Engine {
         }
         self.submit_direct_writes();
         self.remove_deleted_files();
+        self.continue_overlay_passes();
         self.continue_checkpoint(now);
         self.operations.flush_queue(batch, now);
         has_completions || self.has_capacity() != had_capacity
@@ -311,6 +320,7 @@ impl Engine {
                 self.health = StoreHealth::Failed(format!("write to {}: {error}", FileId::Log));
             }
             (Purpose::Checkpoint(step), result) => self.handle_step(step, result.err(), now),
+            (Purpose::Yield, _) => self.is_yielding = false,
             (Purpose::Reserve, result) => self.handle_measurement(result),
             (Purpose::Removal(file), Ok(_)) => {
                 let index = self.removed_files.iter().position(|&removed| removed == file);
@@ -441,12 +451,22 @@ impl Store for Engine {
 
     fn append_record(&mut self, volume: VolumeId, record: ReplicaRecord) {
         let state = self.replicas.states.get_mut(&volume).expect("a record has a replica");
+        // A new `acked_sequence` is evidence of a rollback on other nodes, so it is committed soon.
+        let only_discards_state = matches!(record, ReplicaRecord::Advance { acked_sequence, .. }
+            if acked_sequence <= state.stored.replica.summary.acked_sequence);
         self.space.charge_record(state, &record);
         self.append_entry(LogEntry::Record(volume, record));
+        if !only_discards_state {
+            self.request_commit();
+        }
     }
 
     fn get_appended_index(&self) -> LogIndex {
         LogIndex(self.log.get_appended_index().0 + self.direct.get_waiting_count())
+    }
+
+    fn request_commit(&mut self) {
+        self.log.request_commit(self.get_appended_index());
     }
 
     fn get_durable_index(&self) -> LogIndex {

@@ -70,7 +70,9 @@ impl Space {
         let used_bytes = volumes.iter().copied().zip(measurement.used_bytes.clone()).collect();
         let costs = replicas.states.values().map(|state| estimate_overlay_bytes(&state.active));
         let replayed_bytes = (replicas.active_bytes > 0).then(|| costs.sum());
-        let mut ledger = Ledger::new(config, measurement, volumes.len(), replayed_bytes);
+        let retained_bytes = replicas.retention.get_total_bytes();
+        let mut ledger =
+            Ledger::new(config, measurement, volumes.len(), retained_bytes, replayed_bytes);
         if let Some(length) = ledger.poll_resize(0, Duration::ZERO) {
             ledger.handle_measurement(resize_reserve(Some(length))?);
         }
@@ -232,7 +234,7 @@ impl Engine {
     /// Decides reservations, and starts the resize or the measurement that is due.
     pub(super) fn maintain_reserve(&mut self, now: Duration) {
         let Space { ledger, reservations, measured_volumes, .. } = &mut self.space;
-        ledger.replica_count = self.replicas.states.len();
+        ledger.set_retention(self.replicas.states.len(), self.replicas.retention.get_total_bytes());
         let requested_bytes = reservations.decide_all(ledger);
         if let Some(length) = ledger.poll_resize(requested_bytes, now) {
             *measured_volumes = self.replicas.states.keys().copied().collect();

@@ -18,10 +18,7 @@ use super::{
     frame::{self, FrameError, Magic},
     stored::StoredEntry,
 };
-use crate::{
-    StagedBlocks,
-    buffer::{PAGE_BYTES, copy_to_pages},
-};
+use crate::buffer::{PAGE_BYTES, copy_to_pages};
 
 const BATCH_MAGIC: &Magic = b"MVOLBTCH";
 /// The header's frame is padded to this size, so that it can be verified without the entries.
@@ -40,6 +37,21 @@ pub enum LogEntry {
 /// Returns whether `blocks` are those of a replayed direct write.
 pub fn lacks_data(blocks: &Blocks) -> bool {
     blocks.data.is_empty() && !blocks.checksums.is_all_zero()
+}
+
+/// Gives the `entries` of `batch` the meaning that they had in its format. Before format 3, every
+/// write also dropped the replica's prepared generation.
+pub fn upgrade_entries(batch: &[u8], entries: Vec<LogEntry>) -> Vec<LogEntry> {
+    if frame::get_version(batch) >= Some(3) {
+        return entries;
+    }
+    let upgrade_entry = |entry: LogEntry| match entry {
+        LogEntry::Record(volume, ReplicaRecord::Write { .. }) => {
+            vec![LogEntry::Record(volume, ReplicaRecord::Abandon), entry]
+        }
+        _ => vec![entry],
+    };
+    entries.into_iter().flat_map(upgrade_entry).collect()
 }
 
 impl LogEntry {
@@ -113,23 +125,14 @@ pub struct BatchBuilder {
     entries: Vec<u8>,
     data: Vec<Bytes>,
     data_bytes: u64,
-    /// The blocks that the next entry is expected to have.
-    pub staged: Option<StagedBlocks>,
 }
 
 impl BatchBuilder {
-    /// `staged` keeps its memory allocated and unchanged, so an equal address means equal bytes.
-    pub fn find_staged(&self, data: &[u8]) -> Option<&StagedBlocks> {
-        self.staged.as_ref().filter(|staged| std::ptr::eq(&*staged.data, data))
-    }
-
     /// `data` is an aligned copy of the entry's data.
     pub fn add_entry(&mut self, hasher: &BlockHasher, entry: &LogEntry, data: Bytes) {
         let without_data = entry.replace_data(Bytes::new());
         let stored = StoredEntry::from_domain(without_data.as_ref().unwrap_or(entry));
-        let digest =
-            self.find_staged(&data).map_or_else(|| hasher.compute_digest(&data), |it| it.digest);
-        let value = (stored, data.len(), digest);
+        let value = (stored, data.len(), hasher.compute_digest(&data));
         rmp_serde::encode::write(&mut self.entries, &value).expect("log entries have an encoding");
         self.data_bytes += data.len() as u64;
         if !data.is_empty() {

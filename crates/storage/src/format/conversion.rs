@@ -5,6 +5,7 @@ use std::{collections::VecDeque, sync::Arc};
 use bytes::Bytes;
 use mirrorvol_core::{
     block::{ChecksumKey, Checksums},
+    counter::{Epoch, Sequence},
     id::{DiskId, Incarnation, InstanceId, Name, OwnerId, VolumeId},
     index_set::IndexSet,
     lineage::GenerationId,
@@ -98,7 +99,7 @@ macro_rules! define_newtypes {
 }
 
 define_identities!(bool, u16, u64, usize, Bytes, Name, IndexSet);
-define_newtypes!(u64: DiskId, Incarnation, InstanceId, OwnerId, VolumeId);
+define_newtypes!(u64: DiskId, Epoch, Incarnation, InstanceId, OwnerId, Sequence, VolumeId);
 define_newtypes!(u128: ChecksumKey, GenerationId);
 define_newtypes!(Bytes: Checksums);
 

@@ -8,7 +8,7 @@ use serde::{Serialize, de::DeserializeOwned};
 
 use crate::buffer::copy_to_pages;
 
-pub const FORMAT_VERSION: u32 = 2;
+pub const FORMAT_VERSION: u32 = 3;
 /// Digest (16), magic (8), version (4) and payload length (4), all little-endian.
 pub const FRAME_HEADER_BYTES: usize = 32;
 const DIGEST_BYTES: usize = 16;
@@ -59,9 +59,14 @@ fn get_field(bytes: &[u8], offset: usize) -> Option<u32> {
 }
 
 /// Returns the unpadded length of the frame that `bytes` claim to start with.
-fn get_frame_length(magic: &Magic, bytes: &[u8]) -> Option<usize> {
+pub fn get_frame_length(magic: &Magic, bytes: &[u8]) -> Option<usize> {
     let payload_bytes = get_field(bytes, 28)? as usize;
     bytes[DIGEST_BYTES..].starts_with(magic).then_some(FRAME_HEADER_BYTES + payload_bytes)
+}
+
+/// Returns the format version of the frame that `bytes` start with.
+pub fn get_version(bytes: &[u8]) -> Option<u32> {
+    get_field(bytes, 24)
 }
 
 pub fn decode_frame<'a>(
@@ -75,7 +80,7 @@ pub fn decode_frame<'a>(
     if !frame.starts_with(&digest.to_le_bytes()) {
         return Err(FrameError::Invalid);
     }
-    match get_field(frame, 24).ok_or(FrameError::Invalid)? {
+    match get_version(frame).ok_or(FrameError::Invalid)? {
         1..=FORMAT_VERSION => Ok(Frame { digest, payload: &frame[FRAME_HEADER_BYTES..] }),
         version => Err(FrameError::Unsupported(format!(
             "it has format version {version}, and this release reads versions 1 to {FORMAT_VERSION}"

@@ -90,6 +90,12 @@ pub fn build_stamp_write(
     Operation::from_buffer(file, locate_stamp(file, block_count).start, page, is_durable)
 }
 
+/// Returns whether `page` claims to be a stamp. Its digest is not verified.
+#[cfg(feature = "simulation")]
+pub fn has_stamp_magic(page: &[u8]) -> bool {
+    frame::get_frame_length(STAMP_MAGIC, page).is_some()
+}
+
 pub fn decode_stamp(
     hasher: &BlockHasher,
     file: FileId,

@@ -7,7 +7,7 @@
 
 use bytes::Bytes;
 use mirrorvol_core::{
-    bitmap::{BlockSet, ChangedBlocks, IntentBitmap, RegionSet},
+    bitmap::{BlockSet, ChangedBlocks, Changes, Departure, IntentBitmap, RegionSet},
     block::{Blocks, Extent},
     id::Name,
     lineage::{ChangeReason, Generation, Lineage, Member, WriteQuorum},
@@ -40,7 +40,11 @@ define_stored_enum!(StoredRecord for ReplicaRecord {
     Activate,
     Advance { acked_sequence: u64, base_limit: Option<u64> },
     Resize { size_bytes: u64 },
-    BeginResync { stream_start: u64 },
+    BeginResync {
+        stream_start: u64,
+        #[serde(default)]
+        generation: Option<u128>,
+    },
     FinishResync {
         lineage: StoredLineage,
         acked_sequence: u64,
@@ -48,12 +52,15 @@ define_stored_enum!(StoredRecord for ReplicaRecord {
         source_regions: StoredRegions,
         #[serde(default)]
         covers_stream: bool,
+        #[serde(default)]
+        source_departures: Vec<StoredDeparture>,
     },
     SetChecksums { extents: Vec<StoredExtent>, checksums: Bytes },
     Quarantine,
     DiscardHistory,
     MarkDamaged,
     AddSnapshotArea(area: StoredArea),
+    Abandon,
 });
 
 define_stored_struct!(StoredState for Replica {
@@ -101,6 +108,8 @@ define_stored_struct!(StoredSummary for ReplicaSummary {
     is_quarantined: bool,
     #[serde(default)]
     stream_acked_sequence: u64,
+    #[serde(default)]
+    stream_generation: Option<u128>,
 });
 
 define_stored_struct!(StoredBitmap for IntentBitmap {
@@ -112,6 +121,20 @@ define_stored_struct!(StoredBitmap for IntentBitmap {
     older_blocks: Option<BlockSet>,
     #[serde(default)]
     newer_blocks: Option<BlockSet>,
+    #[serde(default)]
+    departures: Vec<StoredDeparture>,
+});
+
+define_stored_struct!(StoredDeparture for Departure {
+    node: Option<Name>,
+    last_writes: Vec<StoredExtent>,
+    changes: StoredChanges,
+});
+
+define_stored_struct!(StoredChanges for Changes {
+    base: u64,
+    regions: RegionSet,
+    blocks: Option<BlockSet>,
 });
 
 #[derive(serde::Serialize, serde::Deserialize)]

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use fastrand::Rng;
 use mirrorvol_core::{
     block::{BLOCK_BYTES, BlockHasher, Blocks, ChecksumKey, Extent},
+    counter::Sequence,
     id::{ClusterId, DiskId, InstanceId, VolumeId},
     replica::{Content, Replica, ReplicaRecord, VolumeDescriptor, VolumeLabel, Write},
 };
@@ -26,9 +27,12 @@ fn build_entries() -> (Replica, Vec<LogEntry>) {
     let label = VolumeLabel { name: "disk".parse().unwrap(), min_write_replicas: 2 };
     let mut replica = Replica::new(volume, label, InstanceId(3));
     let blocks = Blocks::from_data(&UNKEYED_HASHER, 9, vec![7; BLOCK_BYTES].into());
-    let write =
-        Write { sequence: 1, extent: Extent::from_block(9), content: Content::Data(blocks) };
-    let record = ReplicaRecord::Write { write: Arc::new(write), acked_sequence: 0 };
+    let write = Write {
+        sequence: Sequence(1),
+        extent: Extent::from_block(9),
+        content: Content::Data(blocks),
+    };
+    let record = ReplicaRecord::Write { write: Arc::new(write), acked_sequence: Sequence::ZERO };
     let create = LogEntry::Create(Box::new(replica.clone()));
     replica.apply_record(&record);
     (replica, vec![create, LogEntry::Record(volume.id, record), LogEntry::Delete(volume.id)])
@@ -94,7 +98,8 @@ fn checkpoint_decoder_accepts_no_changed_checkpoint() {
         DiskLabel { identity, disk_id: DiskId(2), digest_key: ChecksumKey(3), log_bytes: 4096 };
     let replicas = vec![StoredReplica::from(build_entries().0); 2];
     let mut header = CheckpointHeader::new(label, Stamp::default());
-    let frames: Vec<_> = replicas.iter().map(|replica| header.add_replica(replica).1).collect();
+    let frames: Vec<_> =
+        replicas.iter().map(|replica| header.add_replica(replica, Vec::new())).collect();
     let file = [header.encode_header(), frames.concat().into()].concat();
     check_mutations(&file, (header, replicas), |bytes| {
         let header = CheckpointHeader::decode_header(bytes)?;
@@ -123,5 +128,5 @@ fn frame_of_a_later_version_is_not_taken_for_damage() {
     let digest = UNKEYED_HASHER.compute_digest(&bytes[16..]);
     bytes[..16].copy_from_slice(&digest.to_le_bytes());
     let error = CheckpointHeader::decode_header(&bytes).unwrap_err();
-    assert!(error.to_string().contains("format version 3"), "{error}");
+    assert!(error.to_string().contains("format version 4"), "{error}");
 }

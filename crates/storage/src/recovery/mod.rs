@@ -250,8 +250,13 @@ impl<D: Disk> Recovery<'_, D> {
 
     /// Disposes of the images and tables that no replica names. After a fault they may be the
     /// last copy of a volume, so they are renamed instead of removed.
+    ///
+    /// Without a fault, that includes the files of a replica's interrupted first checkpoint. The
+    /// reserve file then takes their space, which a later truncation would free for any program.
     fn remove_unknown_files(&mut self, replicas: &ReplicaMap, keep: bool) -> Result<(), OpenError> {
-        let is_unknown = |volume| !replicas.states.contains_key(&volume);
+        let is_unknown = |volume| {
+            replicas.states.get(&volume).is_none_or(|state| !keep && state.stored.files.is_none())
+        };
         let files = self.lengths.keys().filter(|file| file.get_volume().is_some_and(is_unknown));
         for file in files.copied().collect::<Vec<_>>() {
             if keep && matches!(file, FileId::Image(_)) {

@@ -12,7 +12,7 @@ use crate::{
     disk::{Disk, FileId},
     format::{
         LogCursor,
-        batch::{BatchHeader, LogEntry},
+        batch::{BatchHeader, LogEntry, upgrade_entries},
     },
     replicas::ReplicaMap,
 };
@@ -84,7 +84,7 @@ impl<D: Disk> LogReader<'_, '_, D> {
         let length = self.log_bytes.min(end.position - start.position);
         let batch = self.read_bytes(start.position, length)?;
         let entries = check_frame(FileId::Log, header.decode_entries(hasher, &batch))?;
-        Ok(entries.map(|entries| (entries, end)))
+        Ok(entries.map(|entries| (upgrade_entries(&batch, entries), end)))
     }
 
     /// Returns the highest durable position in any batch header within `positions`.

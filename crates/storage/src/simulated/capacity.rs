@@ -20,6 +20,8 @@ pub(super) struct Capacity {
     /// The submitted operations that found no space and have not succeeded since, each with the
     /// length of the reserve file at that time.
     refused_operations: Vec<(Operation, u64)>,
+    /// The entries of `refused_operations` that have succeeded in the running checkpoint.
+    retried_operations: Vec<(Operation, u64)>,
 }
 
 impl Capacity {
@@ -30,6 +32,7 @@ impl Capacity {
             reserve_bytes: 0,
             file_system_id,
             refused_operations: Vec::new(),
+            retried_operations: Vec::new(),
         }
     }
 }
@@ -57,17 +60,36 @@ impl SimulatedDisk {
         if self.faults.is_full { 0 } else { available_bytes }
     }
 
-    /// Returns whether the reserve file has shrunk for an operation that has yet to be repeated.
+    /// Returns whether the reserve file has shrunk for an operation that has yet to be repeated,
+    /// or whose allocation a power loss has undone.
     pub fn is_released_space_unused(&self) -> bool {
         let Capacity { refused_operations, reserve_bytes, .. } = &self.capacity;
         refused_operations.iter().any(|(_, earlier_bytes)| earlier_bytes > reserve_bytes)
     }
 
     pub(super) fn track_refusal(&mut self, operation: Operation, error: Option<&DiskError>) {
-        let Capacity { refused_operations, reserve_bytes, .. } = &mut self.capacity;
-        refused_operations.retain(|(refused, _)| *refused != operation);
+        let Capacity { refused_operations, retried_operations, reserve_bytes, .. } =
+            &mut self.capacity;
+        retried_operations.extend(refused_operations.extract_if(.., |it| it.0 == operation));
         if error == Some(&DiskError::NoSpace) {
             refused_operations.push((operation, *reserve_bytes));
+        } else if matches!(operation, Operation::Sync(FileId::Checkpoint(_))) {
+            retried_operations.clear();
+        }
+    }
+
+    /// Runs `drop_changes`. The retried operations on files that it shrinks count as refused again.
+    pub(super) fn track_undone_retries(&mut self, drop_changes: impl FnOnce(&mut Self)) {
+        let measure_file = |disk: &Self, operation: &Operation| {
+            operation.get_file().map(|file| disk.get_allocated_bytes(file))
+        };
+        let retries = std::mem::take(&mut self.capacity.retried_operations);
+        let old_sizes = Vec::from_iter(retries.iter().map(|it| measure_file(self, &it.0)));
+        drop_changes(self);
+        for (retry, old_bytes) in retries.into_iter().zip(old_sizes) {
+            if measure_file(self, &retry.0) < old_bytes {
+                self.capacity.refused_operations.push(retry);
+            }
         }
     }
 
@@ -101,6 +123,7 @@ impl SimulatedDisk {
             size_bytes,
             available_bytes: self.get_available_bytes(),
             reserve_bytes,
+            slot_bytes: [0, 1].map(|slot| self.get_allocated_bytes(FileId::Checkpoint(slot))),
             used_bytes: volumes.iter().map(measure_replica).collect(),
         }
     }
@@ -117,9 +140,9 @@ mod tests {
         disk.is_released_space_unused()
     }
 
-    #[test]
-    fn released_space_is_unused_from_the_release_until_the_retry() {
-        let (mut disk, file, length) = (SimulatedDisk::new(1), FileId::Log, 1 << 16);
+    /// Returns a disk with an unsynced file, which has taken the space of the reserve file.
+    fn retry_with_released_space(seed: u64) -> SimulatedDisk {
+        let (mut disk, file, length) = (SimulatedDisk::new(seed), FileId::Log, 1 << 16);
         let resize = |length| Operation::ResizeReserve { length: Some(length), volumes: vec![] };
         run_operation(&mut disk, Operation::SetLength { file, length, discard: false });
         run_operation(&mut disk, resize(length));
@@ -127,5 +150,18 @@ mod tests {
         let zero = Operation::Zero { file, range: 0..length, keep_allocated: true };
         let states = [zero.clone(), resize(0), zero].map(|it| run_operation(&mut disk, it));
         assert_eq!(states, [false, true, false]);
+        disk
+    }
+
+    #[test]
+    fn released_space_is_unused_until_the_retry_and_after_its_loss() {
+        let cut_power = |seed| {
+            let mut disk = retry_with_released_space(seed);
+            disk.cut_power();
+            assert_eq!(disk.is_released_space_unused(), disk.get_available_bytes() > 0);
+            disk.is_released_space_unused()
+        };
+        let states = Vec::from_iter((0..16).map(cut_power));
+        assert!(states.contains(&false) && states.contains(&true), "states={states:?}");
     }
 }

@@ -131,6 +131,10 @@ impl SimulatedDisk {
     /// and directory entries.
     pub fn cut_power(&mut self) {
         self.kill_process();
+        self.track_undone_retries(Self::drop_unsynced_changes);
+    }
+
+    fn drop_unsynced_changes(&mut self) {
         self.unsynced_entries.retain(|_| self.random.bool());
         self.sync_directory();
         self.entries = self.durable_entries.clone();

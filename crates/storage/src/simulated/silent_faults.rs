@@ -6,7 +6,10 @@ use super::{
     SimulatedDisk,
     file::{Change, FileContent, PAGE},
 };
-use crate::disk::{DiskError, FileId};
+use crate::{
+    disk::{DiskError, FileId},
+    format::stamp::has_stamp_magic,
+};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum SilentFaultKind {
@@ -33,11 +36,45 @@ pub struct SilentFaults {
 #[derive(Clone, Default)]
 pub(super) struct SilentDamage {
     damaged_ranges: Vec<(FileId, Range<u64>)>,
+    damaged_stamps: Vec<FileId>,
     /// The range of each `Reverted` write, and the content of its file before it.
     revertible_writes: Vec<(FileId, Range<u64>, FileContent)>,
 }
 
+fn contains_stamp(content: &FileContent, range: &Range<u64>) -> bool {
+    let mut pages = content.pages.range(range.start / PAGE..range.end.div_ceil(PAGE));
+    pages.any(|(_, page)| has_stamp_magic(page))
+}
+
+impl SilentDamage {
+    /// `expected` is the content that `file` would have without the fault.
+    fn record_range(&mut self, file: FileId, range: Range<u64>, expected: &FileContent) {
+        if contains_stamp(expected, &range) {
+            self.damaged_stamps.push(file);
+        }
+        self.damaged_ranges.push((file, range));
+    }
+}
+
 impl SimulatedDisk {
+    /// Returns whether a page that overlaps `range` holds a stamp. While an image grows, that need
+    /// not be its last page.
+    pub fn has_stamp(&self, file: FileId, range: &Range<u64>) -> bool {
+        self.get_file(file).is_ok_and(|file| contains_stamp(&file.visible, range))
+    }
+
+    /// Yields the pages of `file` that hold a stamp.
+    pub fn iterate_stamps(&self, file: FileId) -> impl Iterator<Item = Vec<u8>> {
+        let pages = self.get_file(file).into_iter().flat_map(|file| file.visible.pages.values());
+        pages.filter(|page| has_stamp_magic(page)).map(|page| page.to_vec())
+    }
+
+    /// Returns the files in which the faults of `take_damaged_ranges` have lost or replaced a stamp
+    /// since the last call.
+    pub fn take_damaged_stamps(&mut self) -> Vec<FileId> {
+        std::mem::take(&mut self.silent_damage.damaged_stamps)
+    }
+
     /// Durably undoes the writes that `SilentFaultKind::Reverted` has affected, and any later ones
     /// to the same bytes.
     pub fn revert_writes(&mut self) {
@@ -77,12 +114,12 @@ impl SimulatedDisk {
             self.get_file_mut(file)?.apply_change(change, is_durable);
             return Ok(());
         }
+        content.apply_change(&change);
         if kind == SilentFaultKind::Misdirected && matches!(change, Change::Write { .. }) {
-            content.apply_change(&change);
             let pages = range.start / PAGE * PAGE..range.end.next_multiple_of(PAGE);
             self.overwrite_random_pages(&content.read_range(pages));
         }
-        self.silent_damage.damaged_ranges.push((file, range));
+        self.silent_damage.record_range(file, range, &content);
         Ok(())
     }
 
@@ -102,7 +139,7 @@ impl SimulatedDisk {
         let start = self.random.choice(content.pages.keys())? * PAGE;
         let end = content.length.min(start + data.len() as u64);
         self.overwrite_bytes(file, start, &data[..(end - start) as usize]);
-        self.silent_damage.damaged_ranges.push((file, start..end));
+        self.silent_damage.record_range(file, start..end, &content);
         Some(())
     }
 
@@ -112,12 +149,13 @@ impl SimulatedDisk {
         if range.is_empty() {
             return;
         }
+        let expected = target.visible.clone();
         target.apply_change(Change::Zero(range.clone()), true);
         for part in source.list_allocated_parts(range.clone()) {
             let change = Change::Write { offset: part.start, data: source.read_range(part) };
             target.apply_change(change, true);
         }
-        self.silent_damage.damaged_ranges.push((file, range));
+        self.silent_damage.record_range(file, range, &expected);
     }
 }
 

@@ -6,16 +6,13 @@
 //!
 //! Invariant: a charge is accepted only if the reserve file then holds all charges, plus half of
 //! `min_reserve_bytes` for checkpoint slots, stamps and the file system's own metadata, plus the
-//! space for every replica's retained writes.
+//! space for retained writes: those that the replicas hold, and a shared allowance for further ones.
 
 use std::time::Duration;
 
-use mirrorvol_core::{
-    block::{Extent, MAX_MESSAGE_BLOCKS},
-    replica::MAX_WINDOW_BYTES,
-};
+use mirrorvol_core::block::{Extent, MAX_MESSAGE_BLOCKS};
 
-use super::{SpaceMeasurement, cost::estimate_extent_bytes};
+use super::{SpaceMeasurement, cost::estimate_extent_bytes, retention::WINDOW_SLOT_BYTES};
 use crate::config::StorageConfig;
 
 const MARGIN_PERCENT: u64 = 5;
@@ -23,9 +20,8 @@ const MARGIN_PERCENT: u64 = 5;
 const MEASUREMENT_INTERVAL: Duration = Duration::from_secs(1);
 /// The free space that a file system needs for its own metadata to grow the reserve file.
 const GROWTH_OVERHEAD_BYTES: u64 = 64 << 10;
-/// Both checkpoint slots can hold a replica's full window of retained writes. A sixteenth is added
-/// for their checksums and headers.
-const RETAINED_BYTES_PER_REPLICA: u64 = 2 * (MAX_WINDOW_BYTES + MAX_WINDOW_BYTES / 16) as u64;
+/// The least allowance for further retained writes, in full windows.
+const MIN_ALLOWANCE_WINDOW_COUNT: u64 = 3;
 /// Limits the space for retained writes, as a percentage of the file system.
 const MAX_RETAINED_PERCENT: u64 = 5;
 
@@ -60,8 +56,14 @@ struct Resize {
 
 pub struct Ledger {
     min_reserve_bytes: u64,
-    pub replica_count: usize,
-    /// The most that this process has written to each checkpoint slot. The files never shrink.
+    replica_count: usize,
+    /// The space in one slot of the writes that the replicas retain now.
+    retained_bytes: u64,
+    /// The largest `retained_bytes` since the last checkpoint ended. It covers the running one, and
+    /// keeps the reserve file from shrinking with each acknowledgement.
+    peak_retained_bytes: u64,
+    /// The durable allocation of each checkpoint slot. The files never shrink. Only the first
+    /// measurement sets it, since later ones can include writes that a power loss undoes.
     slot_bytes: [u64; 2],
     /// The most that the reserve file keeps beyond its required length. It exceeds the variation
     /// of the charges under a steady load.
@@ -96,19 +98,6 @@ fn compute_margin_bytes(measurement: &SpaceMeasurement, max_margin_bytes: u64) -
     (measurement.size_bytes / 100 * MARGIN_PERCENT).min(max_margin_bytes)
 }
 
-/// Returns the checkpoint slots' space for retained writes, less the three eighths of
-/// `min_reserve_bytes` that hold a part of it. Overwrites need that space too, and cannot be
-/// refused, so it is reserved in advance instead of charged.
-fn compute_retained_bytes(
-    measurement: &SpaceMeasurement,
-    replica_count: usize,
-    min_reserve_bytes: u64,
-) -> u64 {
-    (replica_count as u64 * RETAINED_BYTES_PER_REPLICA)
-        .saturating_sub(min_reserve_bytes / 8 * 3)
-        .min(measurement.size_bytes / 100 * MAX_RETAINED_PERCENT)
-}
-
 impl Ledger {
     /// `replayed_bytes` bounds the cost of the replayed changes, if there are any. Their charges are
     /// unknown. The reserve file held all of them unless it was lost, so it grows for the estimate
@@ -117,28 +106,27 @@ impl Ledger {
         config: &StorageConfig,
         measurement: SpaceMeasurement,
         replica_count: usize,
+        retained_bytes: u64,
         replayed_bytes: Option<u64>,
     ) -> Self {
         let min_reserve_bytes = config.get_min_reserve_bytes();
         let margin_bytes = compute_margin_bytes(&measurement, config.max_margin_bytes);
         let room_bytes = measurement.available_bytes.saturating_sub(margin_bytes);
-        let max_bytes = measurement.reserve_bytes.saturating_add(room_bytes).saturating_sub(
-            min_reserve_bytes / 2
-                + compute_retained_bytes(&measurement, replica_count, min_reserve_bytes),
-        );
-        let charge_replay =
-            |bytes: u64| Charges { cost_bytes: bytes.min(max_bytes), has_trims: true };
+        let slot_bytes = measurement.slot_bytes;
+        let usable_bytes = measurement.reserve_bytes.saturating_add(room_bytes);
         // This extent crosses a page boundary in every file.
         let largest_write = Extent { first_block: (1 << 31) - 1, block_count: MAX_MESSAGE_BLOCKS };
-        Self {
+        let mut ledger = Self {
             min_reserve_bytes,
             replica_count,
-            slot_bytes: [0; 2],
+            retained_bytes,
+            peak_retained_bytes: retained_bytes,
+            slot_bytes,
             max_excess_bytes: 3 * config.overlay_bytes.min(config.log_bytes),
             max_margin_bytes: config.max_margin_bytes,
             max_write_cost_bytes: estimate_extent_bytes(largest_write),
             measurement,
-            active: replayed_bytes.map(charge_replay).unwrap_or_default(),
+            active: Charges::default(),
             frozen: None,
             unmeasured_bytes: 0,
             granted_bytes: 0,
@@ -151,7 +139,38 @@ impl Ledger {
             has_new_charges: false,
             has_growth_failed: false,
             release_bytes: None,
+        };
+        if let Some(bytes) = replayed_bytes {
+            let max_bytes = usable_bytes.saturating_sub(ledger.get_metadata_bytes());
+            ledger.active = Charges { cost_bytes: bytes.min(max_bytes), has_trims: true };
         }
+        ledger
+    }
+
+    pub fn set_retention(&mut self, replica_count: usize, retained_bytes: u64) {
+        (self.replica_count, self.retained_bytes) = (replica_count, retained_bytes);
+        self.peak_retained_bytes = self.peak_retained_bytes.max(retained_bytes);
+    }
+
+    /// Returns the space that both slots need for retained writes, less what they occupy and the
+    /// three eighths of `min_reserve_bytes` that hold a part of it. Overwrites need that space too,
+    /// and cannot be refused, so an allowance for them is reserved in advance.
+    fn get_slot_growth_bytes(&self) -> u64 {
+        let allowance_bytes =
+            (self.min_reserve_bytes / 2).max(MIN_ALLOWANCE_WINDOW_COUNT * WINDOW_SLOT_BYTES);
+        let required_bytes = (self.peak_retained_bytes + allowance_bytes)
+            .min(self.replica_count as u64 * WINDOW_SLOT_BYTES);
+        // One slot cannot use the other's excess.
+        let occupied_bytes = self.slot_bytes.map(|bytes| bytes.min(required_bytes));
+        (2 * required_bytes)
+            .saturating_sub(self.min_reserve_bytes / 8 * 3)
+            .min(self.measurement.size_bytes / 100 * MAX_RETAINED_PERCENT)
+            .saturating_sub(occupied_bytes.iter().sum())
+    }
+
+    /// Returns the part of the reserve file that no charge may use.
+    fn get_metadata_bytes(&self) -> u64 {
+        self.get_idle_reserve_bytes() - self.min_reserve_bytes / 2
     }
 
     pub fn get_measurement(&self) -> &SpaceMeasurement {
@@ -164,9 +183,7 @@ impl Ledger {
 
     /// Returns the length of the reserve file without any charge.
     fn get_idle_reserve_bytes(&self) -> u64 {
-        let retained_bytes =
-            compute_retained_bytes(&self.measurement, self.replica_count, self.min_reserve_bytes);
-        self.min_reserve_bytes + retained_bytes.saturating_sub(self.slot_bytes.iter().sum())
+        self.min_reserve_bytes + self.get_slot_growth_bytes()
     }
 
     /// Returns the free space as if the reserve file had its smallest length.
@@ -197,8 +214,7 @@ impl Ledger {
 
     /// Returns whether the reserve file holds a further charge of `cost_bytes`.
     pub fn can_charge(&self, cost_bytes: u64) -> bool {
-        let metadata_bytes = self.get_idle_reserve_bytes() - self.min_reserve_bytes / 2;
-        let required_bytes = metadata_bytes + self.get_claimed_bytes() + cost_bytes;
+        let required_bytes = self.get_metadata_bytes() + self.get_claimed_bytes() + cost_bytes;
         cost_bytes == 0 || required_bytes <= self.measurement.reserve_bytes
     }
 
@@ -260,6 +276,7 @@ impl Ledger {
     pub fn finish_checkpoint(&mut self, slot: u8, length_bytes: u64) {
         let slot_bytes = &mut self.slot_bytes[usize::from(slot)];
         *slot_bytes = length_bytes.max(*slot_bytes);
+        self.peak_retained_bytes = self.retained_bytes;
         self.unmeasured_bytes += self.frozen.take().map_or(0, |frozen| frozen.cost_bytes);
         self.progress.checkpoint_count += 1;
         self.release_bytes = None;

@@ -6,6 +6,7 @@ pub mod cost;
 pub mod ledger;
 pub mod preallocation;
 pub mod reservations;
+pub mod retention;
 
 use bytes::{Buf, Bytes};
 
@@ -18,6 +19,8 @@ pub struct SpaceMeasurement {
     pub available_bytes: u64,
     /// The allocated length of the reserve file.
     pub reserve_bytes: u64,
+    /// The space that each checkpoint slot occupies.
+    pub slot_bytes: [u64; 2],
     /// The space that the files of each of the operation's `volumes` occupy.
     pub used_bytes: Vec<u64>,
 }
@@ -26,7 +29,8 @@ impl SpaceMeasurement {
     pub fn to_bytes(&self) -> Bytes {
         let fields =
             [self.file_system_id, self.size_bytes, self.available_bytes, self.reserve_bytes];
-        fields.iter().chain(&self.used_bytes).flat_map(|value| value.to_le_bytes()).collect()
+        let values = fields.iter().chain(&self.slot_bytes).chain(&self.used_bytes);
+        values.flat_map(|value| value.to_le_bytes()).collect()
     }
 
     pub fn from_bytes(mut bytes: Bytes) -> Self {
@@ -35,6 +39,7 @@ impl SpaceMeasurement {
             size_bytes: bytes.get_u64_le(),
             available_bytes: bytes.get_u64_le(),
             reserve_bytes: bytes.get_u64_le(),
+            slot_bytes: [bytes.get_u64_le(), bytes.get_u64_le()],
             used_bytes: std::iter::from_fn(|| bytes.try_get_u64_le().ok()).collect(),
         }
     }

@@ -1,8 +1,9 @@
 //! Backpressure, a full file system, and the cost of idle and large replicas.
 
 use mirrorvol_core::{
-    bitmap::{REGION_BLOCKS, RegionSet},
+    bitmap::{BlockSet, Changes, Departure, MAX_ADOPTED_BYTES, REGION_BLOCKS, RegionSet},
     block::{BLOCK_BYTES, Extent, MAX_MESSAGE_BLOCKS, MAX_VOLUME_BYTES},
+    counter::{Epoch, Sequence},
     id::{DiskId, Incarnation, InstanceId, MAX_NAME_LENGTH, OwnerId, VolumeId},
     lineage::{ChangeReason, Generation, Lineage, Member, RETAINED_GENERATION_COUNT},
     replica::{Content, Fence, ReplicaRecord},
@@ -31,7 +32,10 @@ fn full_file_system_keeps_the_data_and_recovers() {
     assert!(store.engine.get_deadline().is_some() && !store.engine.has_background_capacity());
 
     assert!(store.engine.has_capacity());
-    store.append_record(VOLUME, ReplicaRecord::Fence(Fence { epoch: 9, owner_id: OwnerId(1) }));
+    store.append_record(
+        VOLUME,
+        ReplicaRecord::Fence(Fence { epoch: Epoch(9), owner_id: OwnerId(1) }),
+    );
     store.delete_replica(VolumeId(1));
     store.run_checkpoint();
     assert_eq!(store.engine.get_durable_index(), store.engine.get_appended_index());
@@ -111,8 +115,8 @@ fn smallest_log_takes_the_largest_record_at_every_fill_level() {
         let (members, reason) = (vec![member.clone(); 3], ChangeReason::MemberRestarted);
         lineage.append_generation(Generation::new(
             lineage.get_last(),
-            1 << 40,
-            1 << 40,
+            Sequence(1 << 40),
+            Epoch(1 << 40),
             members,
             reason,
             u64::MAX,
@@ -121,12 +125,17 @@ fn smallest_log_takes_the_largest_record_at_every_fill_level() {
     let block_count = MAX_VOLUME_BYTES / BLOCK_BYTES as u64;
     let mut source_regions = RegionSet::default();
     source_regions.insert_range(0..block_count / REGION_BLOCKS);
+    // Every second index takes one bit for each, which no run length encoding shortens.
+    let blocks = Some(BlockSet::from_bits(&vec![0x55; MAX_ADOPTED_BYTES]));
+    let changes = Changes { blocks, ..Changes::new(Sequence::ZERO) };
+    let departure = Departure { node: Some(member.node), last_writes: Vec::new(), changes };
     let record = ReplicaRecord::FinishResync {
         lineage,
-        acked_sequence: 0,
-        source_base: 0,
+        acked_sequence: Sequence::ZERO,
+        source_base: Sequence::ZERO,
         source_regions,
         covers_stream: true,
+        source_departures: vec![departure],
     };
 
     let config = build_default_config(MIN_LOG_BYTES);
@@ -240,7 +249,14 @@ fn checkpoint_of_one_write_rewrites_no_lineage_bitmap_or_table() {
     for generation_count in [300, 1] {
         for _ in 0..generation_count {
             let parent = store.get_state()[&VOLUME].replica.summary.lineage.get_last();
-            let entry = Generation::new(parent, 0, 0, Vec::new(), ChangeReason::OwnerChanged, 0);
+            let entry = Generation::new(
+                parent,
+                Sequence::ZERO,
+                Epoch::ZERO,
+                Vec::new(),
+                ChangeReason::OwnerChanged,
+                0,
+            );
             store.append_record(VOLUME, ReplicaRecord::Prepare(entry));
             store.append_record(VOLUME, ReplicaRecord::Activate);
         }
@@ -258,6 +274,40 @@ fn checkpoint_of_one_write_rewrites_no_lineage_bitmap_or_table() {
             store.recover_copy();
         }
     }
+}
+
+#[test]
+fn checkpoint_after_a_generation_change_writes_only_the_changed_segments_of_a_full_lineage() {
+    let mut store = TestStore::open(SimulatedDisk::new(1), build_default_config(8 << 20), 1);
+    store.create_replica(VOLUME, 16);
+    let mut lineage = Lineage::default();
+    let mut append_generations = |store: &mut TestStore, count: usize| {
+        for _ in 0..count {
+            let (parent, reason) = (lineage.get_last(), ChangeReason::OwnerChanged);
+            let entry = Generation::new(parent, Sequence::ZERO, Epoch::ZERO, Vec::new(), reason, 0);
+            lineage.append_generation(entry.clone());
+            store.append_record(VOLUME, ReplicaRecord::Prepare(entry));
+            store.append_record(VOLUME, ReplicaRecord::Activate);
+        }
+    };
+    append_generations(&mut store, RETAINED_GENERATION_COUNT + 60);
+    let mut page_counts = Vec::new();
+    for _ in 0..40 {
+        append_generations(&mut store, 1);
+        store.write_blocks(VOLUME, 0..1);
+        let mut slot_bytes = 0;
+        for operation in record_checkpoint(&mut store) {
+            if let Operation::Write { file: FileId::Checkpoint(_), segments, .. } = operation {
+                slot_bytes += segments.iter().map(|segment| segment.get_length()).sum::<u64>();
+            }
+        }
+        page_counts.push(slot_bytes / BLOCK_BYTES as u64);
+        store.recover_copy();
+    }
+    // Each slot needs the whole lineage once. It then misses two changes at a time, and takes a
+    // header, the replica, and up to three segments of three pages.
+    let full_count = page_counts.iter().filter(|&&count| count > 2 + 3 * 3).count();
+    assert_eq!(full_count, 2, "page_counts={page_counts:?}");
 }
 
 #[test]

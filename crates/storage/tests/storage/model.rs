@@ -260,7 +260,7 @@ impl<D: Disk> TestStore<D> {
     pub fn append_write(&mut self, volume: VolumeId, extent: Extent, content: Content) {
         let last_sequence = self.get_state()[&volume].replica.stream_sequence;
         let acked_sequence = last_sequence.saturating_sub(self.unacknowledged_count);
-        let write = Arc::new(Write { sequence: last_sequence + 1, extent, content });
+        let write = Arc::new(Write { sequence: last_sequence.get_next(), extent, content });
         self.append_record(volume, ReplicaRecord::Write { write, acked_sequence });
     }
 

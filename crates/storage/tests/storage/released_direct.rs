@@ -6,6 +6,7 @@
 use mirrorvol_core::{
     bitmap::REGION_BLOCKS,
     block::{BLOCK_BYTES, BlockHasher, Blocks, Extent},
+    counter::Sequence,
     id::VolumeId,
     replica::{Content, ReplicaRecord, Write},
     store::{ReadResult, Store},
@@ -28,7 +29,7 @@ fn build_write(store: &TestStore, sequence: usize, (region, block_count): (u64, 
     let extent = Extent { first_block: region * REGION_BLOCKS, block_count };
     let data = vec![sequence as u8; block_count as usize * BLOCK_BYTES].into();
     let blocks = Blocks::from_data(&BlockHasher::new(key), extent.first_block, data);
-    Write { sequence: sequence as u64, extent, content: Content::Data(blocks) }
+    Write { sequence: Sequence(sequence as u64), extent, content: Content::Data(blocks) }
 }
 
 /// Requires a prefix of `writes` with at least `min_count` of them, and returns its length.
@@ -37,10 +38,10 @@ fn verify_directory(disk: SimulatedDisk, writes: &[(u64, u64)], min_count: usize
     let mut store = TestStore::open(disk, build_small_config(), 2);
     assert_eq!(store.report.damaged_volumes, [], "{:?}", store.report);
     let replica = store.engine.get_replica(VOLUME).unwrap().clone();
-    let writes = &writes[..replica.stream_sequence as usize];
+    let writes = &writes[..replica.stream_sequence.0 as usize];
     assert!(writes.len() >= min_count && replica.retained_writes.len() >= min_count.min(4));
     for write in &replica.retained_writes {
-        let sequence = write.sequence as usize;
+        let sequence = write.sequence.0 as usize;
         assert!(**write == build_write(&store, sequence, writes[sequence - 1]), "write {sequence}");
     }
     for (region, index) in (0..6).flat_map(|region| [(region, 0), (region, 1)]) {
@@ -63,7 +64,9 @@ fn released_direct_writes_stay_retained_while_later_writes_replace_their_blocks(
         let mut store = TestStore::open(directory, build_small_config(), 1);
         let writes = [&WRITES[..count], &[WRITES[count - 1]]].concat();
         let write = build_write(&store, count + 1, writes[count]).into();
-        store.engine.append_record(VOLUME, ReplicaRecord::Write { write, acked_sequence: 0 });
+        store
+            .engine
+            .append_record(VOLUME, ReplicaRecord::Write { write, acked_sequence: Sequence::ZERO });
         store.engine.begin_shutdown();
         store.drive();
         while !store.engine.is_shut_down() {

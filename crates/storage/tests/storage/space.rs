@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use mirrorvol_core::{
     block::{BLOCK_BYTES, Extent},
+    counter::Sequence,
     id::VolumeId,
     replica::{Content, MAX_WINDOW_BYTES, ReplicaRecord, Write},
     store::{Store, StoreHealth, space::ReservationPurpose},
@@ -120,6 +121,53 @@ fn full_windows_of_overwrites_are_applied_without_free_space() {
     store.assert_log_is_applied();
 }
 
+/// Returns a store with `replica_count` idle replicas of eight allocated blocks each.
+fn build_idle_store(replica_count: u64) -> TestStore {
+    let mut store = TestStore::open(SimulatedDisk::new(1), StorageConfig::for_simulation(), 1);
+    for volume in (0..replica_count).map(VolumeId) {
+        store.create_replica(volume, 8);
+        store.write_blocks(volume, 0..8);
+    }
+    store.run_checkpoint();
+    store.complete_operations();
+    store
+}
+
+#[test]
+fn idle_replicas_do_not_lengthen_the_reserve_file() {
+    let [few_bytes, many_bytes] = [4, 40].map(|it| build_idle_store(it).disk.get_reserve_bytes());
+    assert!(many_bytes <= few_bytes + (2 << 20), "{few_bytes} and {many_bytes} bytes");
+}
+
+#[test]
+fn retained_writes_beyond_the_allowance_are_applied_without_free_space() {
+    const REPLICA_COUNT: u64 = 12;
+    let window_write_count = (MAX_WINDOW_BYTES / BLOCK_BYTES) as u64 / 8;
+    let mut store = build_idle_store(REPLICA_COUNT);
+    store.engine.shut_down(&mut store.disk).unwrap();
+    let state = store.get_state().clone();
+    let mut store = TestStore::recover(store.disk, store.config, 2, &[state]);
+    store.unacknowledged_count = window_write_count - 1;
+    for index in 0..REPLICA_COUNT {
+        if index == REPLICA_COUNT - 3 {
+            store.complete_operations();
+            store.disk.set_available_bytes(0);
+            store.engine.request_space_measurement();
+        }
+        let (volume, extents) = (VolumeId(index), [Extent::from_range(0..8)]);
+        for _ in 0..window_write_count {
+            store.complete_operations();
+            store.engine.poll_reservation(volume, ReservationPurpose::Write, &extents);
+            store.complete_operations();
+            let grants = store.engine.poll_reservation(volume, ReservationPurpose::Write, &extents);
+            assert_eq!(grants, Some(vec![true]), "health={:?}", store.engine.get_health());
+            store.write_blocks(volume, 0..8);
+        }
+    }
+    store.run_checkpoint();
+    store.assert_log_is_applied();
+}
+
 #[test]
 fn preallocated_blocks_stay_writable_on_a_full_disk_after_a_restart() {
     let mut store = build_store(3);
@@ -148,7 +196,7 @@ fn every_admitted_write_is_applied_whenever_another_program_fills_the_disk() {
             let extent = Extent { first_block: next_block, block_count: store.random.u64(1..16) };
             next_block = extent.get_end() + store.random.u64(..512);
             let content = Content::Data(store.generate_blocks(VOLUME, &[extent], 0));
-            let write = Write { sequence: 0, extent, content };
+            let write = Write { sequence: Sequence::ZERO, extent, content };
             if !store.engine.can_store_write(VOLUME, &write) {
                 assert!(index >= full_index, "write {index} was refused on a disk with space");
                 break;
@@ -223,6 +271,49 @@ fn recovery_replaces_a_lost_file_from_the_reserve_on_a_full_disk() {
         assert_eq!(store.report.damaged_volumes, [VOLUME]);
         store.assert_log_is_applied();
     }
+}
+
+#[test]
+fn restart_does_not_reserve_the_space_that_the_checkpoint_slots_occupy() {
+    let mut store = TestStore::open(SimulatedDisk::new(1), StorageConfig::for_simulation(), 1);
+    store.create_replica(VOLUME, 8);
+    store.unacknowledged_count = 32;
+    (0..40).for_each(|_| store.write_blocks(VOLUME, 0..8));
+    store.assert_log_is_applied();
+    let slots = [0, 1].map(FileId::Checkpoint);
+    assert!(slots.iter().all(|&slot| store.disk.get_allocated_bytes(slot) > 1 << 20));
+    let restarted = TestStore::open(store.crash_copy(), store.config.clone(), 2);
+    store.engine.request_space_measurement();
+    store.complete_operations();
+    let free_bytes = store.engine.build_space_report().free_bytes;
+    assert_eq!(restarted.engine.build_space_report().free_bytes, free_bytes);
+}
+
+#[test]
+fn restart_during_the_first_checkpoint_keeps_the_space_of_the_image() {
+    const PREALLOCATED_BLOCKS: Range<u64> = 0..600;
+    let mut store = build_store(8);
+    assert!(store.reserve_blocks(PREALLOCATED_BLOCKS));
+    store.write_zeros(PREALLOCATED_BLOCKS, true);
+    store.complete_operations();
+    store.disk.set_available_bytes(0);
+    let run_step = |store: &mut TestStore| {
+        store.now += store.config.idle_timeout;
+        store.drive();
+        store.disk.complete_random_operation();
+    };
+    let has_image = |store: &TestStore| store.disk.get_allocated_bytes(FileId::Image(VOLUME)) > 0;
+    assert!((0..100).any(|_| (run_step(&mut store), has_image(&store)).1));
+    store.disk.kill_process();
+    let mut store = TestStore::open(store.disk, store.config, 9);
+    // Another program takes every freed byte, until the reserve file shrinks for the checkpoint.
+    let reserve_bytes = store.disk.get_reserve_bytes();
+    while store.disk.get_reserve_bytes() >= reserve_bytes {
+        assert_eq!(store.engine.get_statistics().checkpoint_count, 0);
+        store.disk.set_available_bytes(0);
+        run_step(&mut store);
+    }
+    store.assert_log_is_applied();
 }
 
 #[test]

@@ -3,6 +3,7 @@
 use mirrorvol_core::{
     bitmap::REGION_BLOCKS,
     block::{BLOCK_BYTES, Checksum, Extent, MAX_VOLUME_BYTES},
+    counter::Sequence,
     digest::GROUP_BLOCKS,
     id::VolumeId,
     replica::{Content, ReplicaRecord},
@@ -268,7 +269,10 @@ fn replaced_checksum_leaves_the_bytes_of_its_block() {
     let (mut store, _) = write_twice();
     let (model, extents) = (store.get_state()[&VOLUME].clone(), vec![Extent::from_block(1)]);
     let valid_checksum = model.build_hasher().compute_checksum(1, model.get_block(1));
-    store.append_record(VOLUME, ReplicaRecord::BeginResync { stream_start: 0 });
+    store.append_record(
+        VOLUME,
+        ReplicaRecord::BeginResync { stream_start: Sequence::ZERO, generation: None },
+    );
     for (checksum, expected) in [(Checksum::LOST, vec![1]), (valid_checksum, vec![])] {
         let (extents, checksums) = (extents.clone(), [checksum].into_iter().collect());
         store.append_record(VOLUME, ReplicaRecord::SetChecksums { extents, checksums });
@@ -289,7 +293,10 @@ fn backlog_and_index_stay_bounded_on_the_largest_volume() {
     };
     let mut store = TestStore::open(SimulatedDisk::new(1), config, 1);
     store.create_replica(VOLUME, block_count);
-    store.append_record(VOLUME, ReplicaRecord::BeginResync { stream_start: 0 });
+    store.append_record(
+        VOLUME,
+        ReplicaRecord::BeginResync { stream_start: Sequence::ZERO, generation: None },
+    );
     for _ in 0..15_000 {
         let first_block = store.random.u64(0..60) * (block_count / 60);
         let extents = vec![Extent::from_block(first_block + store.random.u64(0..GROUP_BLOCKS))];

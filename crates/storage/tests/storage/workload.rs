@@ -3,8 +3,9 @@
 use mirrorvol_core::{
     bitmap::RegionSet,
     block::{BLOCK_BYTES, Extent},
+    counter::Sequence,
     id::{OwnerId, VolumeId},
-    lineage::{ChangeReason, Generation},
+    lineage::{ChangeReason, Generation, GenerationId},
     replica::{Content, Fence, Replica, ReplicaRecord},
     store::Store,
 };
@@ -63,18 +64,23 @@ impl<D: Disk> TestStore<D> {
     fn generate_state_record(&mut self, replica: &Replica) -> ReplicaRecord {
         let (summary, sequence) = (&replica.summary, replica.stream_sequence);
         match self.random.u8(0..4) {
-            0 => {
-                ReplicaRecord::Fence(Fence { epoch: replica.fence.epoch + 1, owner_id: OwnerId(1) })
-            }
+            0 => ReplicaRecord::Fence(Fence {
+                epoch: replica.fence.epoch.get_next(),
+                owner_id: OwnerId(1),
+            }),
             1 => ReplicaRecord::Advance { acked_sequence: sequence, base_limit: Some(sequence) },
             _ if summary.resync_epoch.is_some() => ReplicaRecord::FinishResync {
                 lineage: summary.lineage.clone(),
                 acked_sequence: sequence,
-                source_base: 0,
+                source_base: Sequence::ZERO,
                 source_regions: RegionSet::default(),
                 covers_stream: true,
+                source_departures: Vec::new(),
             },
-            2 => ReplicaRecord::BeginResync { stream_start: sequence + 10 },
+            2 => ReplicaRecord::BeginResync {
+                stream_start: sequence + 10,
+                generation: Some(GenerationId(sequence.0.into())),
+            },
             _ if summary.prepared.is_some() => ReplicaRecord::Activate,
             _ => {
                 let (parent, epoch) = (summary.lineage.get_last(), replica.fence.epoch);

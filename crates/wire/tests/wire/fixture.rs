@@ -4,6 +4,7 @@ use std::{net::SocketAddr, path::PathBuf, sync::Arc, time::Duration};
 
 use mirrorvol_core::{
     block::{BLOCK_BYTES, BlockHasher, Blocks, ChecksumKey, Extent},
+    counter::Sequence,
     id::{Name, VolumeId},
     message::{OwnerRequest, Request, SessionId},
     node::ConnectionId,
@@ -11,7 +12,7 @@ use mirrorvol_core::{
 };
 use mirrorvol_wire::{
     Authority, Credentials, LinkConfig, LinkError, LinkEvent, LinkPool, Listener, ListenerEvent,
-    ReplySender, Role, ShardSet,
+    ReplySender, Role,
 };
 use parking_lot::Mutex;
 use tempfile::TempDir;
@@ -37,8 +38,11 @@ pub fn build_request(volume: u64, body: OwnerRequest) -> Request {
 pub fn build_write(volume: u64, sequence: u64, block_count: u64) -> Request {
     let extent = Extent { first_block: 0, block_count };
     let content = Content::Data(build_blocks(block_count));
-    let write = Arc::new(Write { sequence, extent, content });
-    build_request(volume, OwnerRequest::Write { write, acked_sequence: 0, latency_micros: 0 })
+    let write = Arc::new(Write { sequence: Sequence(sequence), extent, content });
+    build_request(
+        volume,
+        OwnerRequest::Write { write, acked_sequence: Sequence::ZERO, latency_micros: 0 },
+    )
 }
 
 pub struct TestCluster {
@@ -65,8 +69,7 @@ impl TestCluster {
         let credentials = self.issue_credentials(role, name);
         let listener = Listener::bind("127.0.0.1:0".parse().unwrap(), &credentials).unwrap();
         let (address, (sender, events)) = (listener.get_address(), mpsc::channel(1));
-        let shards = ShardSet::start("shard", 2, false, || Ok(sender.clone())).unwrap();
-        tokio::spawn(listener.serve(shards.into()));
+        tokio::spawn(listener.serve(tokio::runtime::Handle::current(), sender));
         TestServer { address, events }
     }
 

@@ -4,6 +4,7 @@ use std::{net::SocketAddr, sync::Arc, time::Duration};
 
 use mirrorvol_core::{
     block::{ChecksumKey, Extent},
+    counter::{Epoch, Sequence},
     id::VolumeId,
     message::{
         AdminReply, AdminRequest, NodeError, OwnerReply, OwnerRequest, PeerRequest, Priority,
@@ -129,9 +130,9 @@ async fn each_role_sends_only_its_requests() {
         volume,
         session,
         id: 1,
-        min_sequence: 0,
+        min_sequence: Sequence::ZERO,
         priority: Priority::Normal,
-        body: PeerRequest::ReadBitmap,
+        body: PeerRequest::Pull { extents: Vec::new() },
     };
     let admin = Request::Admin { id: 1, body: AdminRequest::ListReplicas };
     for (request, permitted_roles) in [
@@ -258,7 +259,7 @@ async fn idle_link_closes_only_without_sessions() {
     let open = OwnerRequest::Open {
         volume: VolumeDescriptor::new(VolumeId(1), 512, ChecksumKey(1)),
         label: VolumeLabel { name: parse_name("volume"), min_write_replicas: 2 },
-        epoch: 1,
+        epoch: Epoch(1),
     };
     for is_closed_by_client in [true, false] {
         client.send_request(build_request(1, open.clone()));

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use crate::{attachment::Attachments, id::AttachmentId, record::VolumeRecord};
+use crate::{attachment::Attachments, counter::Epoch, id::AttachmentId, record::VolumeRecord};
 
 #[derive(Default)]
 pub struct RecordCache {
@@ -14,7 +14,7 @@ pub struct RecordCache {
     unsettled_endings: Option<BTreeSet<AttachmentId>>,
 }
 
-fn get_age_key(record: &VolumeRecord) -> (u64, u64) {
+fn get_age_key(record: &VolumeRecord) -> (Epoch, u64) {
     (record.epoch, record.version)
 }
 

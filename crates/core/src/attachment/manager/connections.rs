@@ -101,6 +101,7 @@ struct AcceptedConnection {
     attachment_id: AttachmentId,
     scope: WriterScope,
     access: Access,
+    is_anonymous: bool,
     /// The latest time at which the client's host is known to have held the connection.
     answer_time: Duration,
 }
@@ -206,7 +207,9 @@ impl Connections {
             }
         }
         let (attachment_id, answer_time) = (entry.id, Duration::ZERO);
-        let accepted = AcceptedConnection { attachment_id, scope, access, answer_time };
+        let is_anonymous = entry.client.is_anonymous();
+        let accepted =
+            AcceptedConnection { attachment_id, scope, access, is_anonymous, answer_time };
         self.accepted.insert(connection, accepted);
         is_new_writer
     }
@@ -219,10 +222,17 @@ impl Connections {
             let cause = if opening.is_moving { CloseCause::Gateway } else { CloseCause::Client };
             return self.note_departure(opening.new_id, cause);
         }
-        let Some(AcceptedConnection { attachment_id: id, scope, access, .. }) =
+        let Some(AcceptedConnection { attachment_id: id, scope, access, is_anonymous, .. }) =
             self.accepted.remove(&connection)
         else {
             return false;
+        };
+        let is_named_writer =
+            (&scope, access) == (&WriterScope::Connection, Access::ReadWrite) && !is_anonymous;
+        let cause = match cause {
+            CloseCause::Hangup if is_named_writer => CloseCause::Timeout,
+            CloseCause::Hangup => CloseCause::Client,
+            cause => cause,
         };
         match scope {
             // The connections may be those of two clients, of which one will come back.

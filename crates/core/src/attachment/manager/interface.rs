@@ -29,6 +29,10 @@ pub enum WriterScope {
 pub enum CloseCause {
     /// The client is finished with the volume, and its attachment ends.
     Client,
+    /// The peer closed the socket without `NBD_CMD_DISC`. A proxy or a firewall may have done that,
+    /// so it counts as `Timeout` for a TCP writer with a client name, and otherwise as `Client`: the fence
+    /// of an anonymous one would apply to every later program on its host.
+    Hangup,
     /// The client's host is dead or cut off, and its attachment is suspended.
     Timeout,
     /// The client will reconnect and resend, and its attachment stays.

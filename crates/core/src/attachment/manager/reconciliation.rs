@@ -12,6 +12,7 @@ use crate::{
         admission::{Applicant, TakeoverDecision, admit_client, decide_takeover},
     },
     coordinator::CloseReason,
+    counter::Epoch,
     id::Name,
     record::{Availability, StoredRecord, SwapOutcome, VolumeRecord},
 };
@@ -41,7 +42,7 @@ fn recover_attachments(
 ) -> Option<VolumeRecord> {
     let is_same_volume = record.volume.id == known.volume.id;
     let is_rebuilt_successor =
-        is_same_volume && record.attachments.rebuild_epoch == Some(known.epoch + 1);
+        is_same_volume && record.attachments.rebuild_epoch == Some(known.epoch.get_next());
     if is_rebuilt_successor || is_older(record, known) {
         Some(VolumeRecord {
             attachments: known.attachments.clone(),
@@ -79,7 +80,7 @@ impl AttachmentManager {
             }
             (StoredVolume::Present(stored), Some(attachments)) => {
                 let record = VolumeRecord { attachments, ..stored.record.clone() };
-                self.restore_attachments(stored, record, 0, observation, now);
+                self.restore_attachments(stored, record, Epoch::ZERO, observation, now);
             }
             (StoredVolume::Present(stored), None) => {
                 if let Some(known) = known
@@ -161,7 +162,7 @@ impl AttachmentManager {
         &mut self,
         stored: Box<StoredRecord>,
         record: VolumeRecord,
-        known_epoch: u64,
+        known_epoch: Epoch,
         observation: Observation,
         now: Duration,
     ) {

@@ -12,7 +12,10 @@ use super::{loss_tracker::LossTracker, session_batch::SessionBatch};
 use crate::{
     bitmap::BlockSet,
     block::{Checksum, Extent, MAX_CHECKSUM_BLOCKS, MAX_MESSAGE_BLOCKS},
-    coordinator::{interface::SessionFailure, session::Session, volume::OwnedVolume},
+    coordinator::{
+        interface::SessionFailure, replica_view::ReplicaView, volume_access::VolumeAccess,
+    },
+    counter::Sequence,
     message::{OwnerReply, OwnerRequest, SessionId},
 };
 
@@ -64,10 +67,10 @@ fn parse_answer(extent: Extent, reply: OwnerReply) -> Option<(Vec<Checksum>, u64
 
 impl ChunkComparison {
     /// A session that ends gives no answer, and `follow_readers` then drops the comparison.
-    fn collect_answers(&mut self, volume: &mut OwnedVolume) {
+    fn collect_answers(&mut self, volume: &mut VolumeAccess) {
         let Request { extent, unanswered, answers } = &mut self.request;
         unanswered.retain_mut(|batch| {
-            let parse_reply = |_: &OwnedVolume, extent, reply| parse_answer(extent, reply);
+            let parse_reply = |_: &_, extent, reply| parse_answer(extent, reply);
             let Some(result) = batch.poll_replies(volume, parse_reply) else { return true };
             for (checksums, hole_block_count) in result.into_iter().flatten() {
                 let hole_end_block = extent.get_end().saturating_add(hole_block_count);
@@ -103,7 +106,7 @@ pub struct Comparison {
     running: BTreeMap<u64, ChunkComparison>,
     rejoin_deadline: Option<Duration>,
     /// The last write that was issued before the scan ended. Blocks that it changes were skipped.
-    final_sequence: Option<u64>,
+    final_sequence: Option<Sequence>,
     is_finished: bool,
 }
 
@@ -152,11 +155,11 @@ impl Comparison {
     /// Call this before sending reads. `waiting_reads` are their extents.
     pub fn run_comparisons(
         &mut self,
-        volume: &mut OwnedVolume,
+        volume: &mut VolumeAccess,
         losses: &mut LossTracker,
         waiting_reads: impl Iterator<Item = Extent>,
     ) {
-        if self.is_finished || volume.record.get_stored().are_members_compared {
+        if self.is_finished || volume.get_record().are_members_compared {
             self.running.clear();
             self.gate = Gate::Open;
             return;
@@ -169,15 +172,15 @@ impl Comparison {
                 self.start_chunk(volume, chunk);
             }
         }
-        let member_count = volume.record.get_stored().head.as_ref().map(|head| head.members.len());
+        let member_count = volume.get_record().head.as_ref().map(|head| head.members.len());
         if member_count == Some(self.readers.len()) && self.poll_followers(volume) {
             self.continue_scan(volume);
         }
     }
 
-    fn follow_readers(&mut self, volume: &OwnedVolume) {
-        let readers = volume.sessions.iter().filter(|it| volume.get_reader(it).is_some());
-        let readers: Vec<_> = readers.map(|session| session.id).collect();
+    fn follow_readers(&mut self, volume: &VolumeAccess) {
+        let readers = volume.list_replicas().filter(ReplicaView::is_reader);
+        let readers: Vec<_> = readers.map(|replica| replica.get_session_id()).collect();
         if readers.iter().any(|reader| !self.readers.contains(reader)) {
             let Self { next_scan_chunk, scanned_readers, .. } = std::mem::take(self);
             // Otherwise ejections that are more frequent than the scan's duration would never let it end.
@@ -189,38 +192,33 @@ impl Comparison {
             self.running.clear();
         }
         self.readers = readers;
-        let is_expected = |session: &Session| {
-            volume.is_head_member(session)
-                && session.get_open().is_none()
-                && session.is_answer_expected(volume.context.get_time())
-        };
+        let is_expected = |it: ReplicaView| it.is_head_member() && it.is_answer_expected();
         self.gate = match self.readers.len() {
             2.. => Gate::ComparedChunks,
-            _ if volume.sessions.iter().any(is_expected) => Gate::Closed,
+            _ if volume.list_replicas().any(is_expected) => Gate::Closed,
             _ => Gate::Open,
         };
     }
 
     /// Returns whether every follower is a reader. An ejected one rejoins by replay, which compares
     /// nothing, so the scan waits for it. If it stays out it gets a resync, which does compare.
-    fn poll_followers(&mut self, volume: &mut OwnedVolume) -> bool {
+    fn poll_followers(&mut self, volume: &mut VolumeAccess) -> bool {
         let is_ejected =
-            |it: &Session| it.get_follower().is_some() && !self.readers.contains(&it.id);
-        let Some(index) = volume.sessions.iter().position(is_ejected) else {
+            |it: ReplicaView| it.is_follower() && !self.readers.contains(&it.get_session_id());
+        let Some(index) = volume.list_replicas().position(is_ejected) else {
             self.rejoin_deadline = None;
             return true;
         };
-        let deadline =
-            self.rejoin_deadline.get_or_insert(volume.context.get_time() + ANSWER_TIMEOUT);
-        if volume.context.poll_deadline(*deadline) {
+        let deadline = self.rejoin_deadline.get_or_insert(volume.get_time() + ANSWER_TIMEOUT);
+        if volume.get_context().poll_deadline(*deadline) {
             volume.fail_session(index, SessionFailure::Lagged(ANSWER_TIMEOUT));
         }
         false
     }
 
     /// The scan has one request at a time, which bounds its share of the nodes' disks.
-    fn continue_scan(&mut self, volume: &mut OwnedVolume) {
-        let block_count = volume.record.get_stored().volume.get_block_count();
+    fn continue_scan(&mut self, volume: &mut VolumeAccess) {
+        let block_count = volume.get_record().volume.get_block_count();
         let chunks = self.next_scan_chunk..u64::MAX;
         if let Some(run) = self.compared_chunks.iterate_ranges(chunks).next()
             && run.start == self.next_scan_chunk
@@ -231,27 +229,32 @@ impl Comparison {
         if self.next_scan_chunk * CHUNK_BLOCKS < block_count {
             return self.start_chunk(volume, self.next_scan_chunk);
         }
-        let sequence = *self.final_sequence.get_or_insert(volume.window.get_issued_sequence());
-        if volume.window.get_acked_sequence() >= sequence {
+        let sequence =
+            *self.final_sequence.get_or_insert(volume.get_window().get_issued_sequence());
+        if volume.get_window().get_acked_sequence() >= sequence {
             self.is_finished = true;
-            volume.context.request_control();
+            volume.get_context().request_control();
         }
     }
 
-    fn start_chunk(&mut self, volume: &mut OwnedVolume, chunk: u64) {
+    fn start_chunk(&mut self, volume: &mut VolumeAccess, chunk: u64) {
         if self.compared_chunks.contains(chunk)
             || self.running.contains_key(&chunk)
             || self.running.len() == MAX_RUNNING_COUNT
         {
             return;
         }
-        let block_count = volume.record.get_stored().volume.get_block_count();
+        let block_count = volume.get_record().volume.get_block_count();
         let first_block = chunk * CHUNK_BLOCKS;
         let extent = Extent::from_range(first_block..block_count.min(first_block + CHUNK_BLOCKS));
         let comparison = ChunkComparison {
             differing_blocks: None,
             hole_end_block: block_count,
-            written: volume.window.list_overlapping(extent).map(|write| write.extent).collect(),
+            written: volume
+                .get_window()
+                .list_overlapping(extent)
+                .map(|write| write.extent)
+                .collect(),
             request: self.send_request(volume, extent, |id, extent| OwnerRequest::Inspect {
                 id,
                 extent,
@@ -263,12 +266,12 @@ impl Comparison {
 
     fn send_request(
         &self,
-        volume: &mut OwnedVolume,
+        volume: &mut VolumeAccess,
         extent: Extent,
         build_request: impl Fn(u64, Extent) -> OwnerRequest,
     ) -> Request {
         let batches = self.readers.iter().filter_map(|&reader| {
-            let index = volume.find_session(reader)?;
+            let index = volume.find_replica(reader)?.get_index();
             let mut batch = SessionBatch::start(volume, index, [extent], &build_request);
             batch.set_reply_timeout(ANSWER_TIMEOUT);
             Some(batch)
@@ -276,7 +279,7 @@ impl Comparison {
         Request { extent, unanswered: batches.collect(), answers: Vec::new() }
     }
 
-    fn handle_complete_requests(&mut self, volume: &mut OwnedVolume, losses: &mut LossTracker) {
+    fn handle_complete_requests(&mut self, volume: &mut VolumeAccess, losses: &mut LossTracker) {
         let is_complete =
             |_: &u64, it: &mut ChunkComparison| it.request.answers.len() == self.readers.len();
         for (chunk, mut comparison) in Vec::from_iter(self.running.extract_if(.., is_complete)) {
@@ -285,7 +288,7 @@ impl Comparison {
                 None => comparison.differing_blocks.insert(differences),
                 Some(blocks) => {
                     differences.into_iter().for_each(|block| losses.mark_conflicting(block));
-                    volume.context.request_control();
+                    volume.get_context().request_control();
                     blocks.retain(|&block| block >= comparison.request.extent.get_end());
                     blocks
                 }

@@ -22,7 +22,7 @@ use crate::{
     block::{BLOCK_BYTES, CHECKSUM_BYTES, Checksum, Checksums, Extent, MAX_CHECKSUM_BLOCKS},
     coordinator::{
         interface::{AllocationRun, IoError, IoReply, SessionFailure},
-        volume::OwnedVolume,
+        volume_access::VolumeAccess,
         window::Serial,
     },
     id::Name,
@@ -62,14 +62,14 @@ pub struct Inspection {
     written: Vec<Extent>,
 }
 
-fn get_scrub_deadline(volume: &OwnedVolume, session: SessionId) -> Duration {
-    let open = volume.find_session(session).and_then(|index| volume.sessions[index].get_open());
-    open.map_or(Duration::ZERO, |open| open.deferral_time + SCRUB_TIMEOUT)
+fn get_scrub_deadline(volume: &VolumeAccess, session: SessionId) -> Duration {
+    let deferral_time = volume.find_replica(session).and_then(|it| it.get_deferral_time());
+    deferral_time.map_or(Duration::ZERO, |time| time + SCRUB_TIMEOUT)
 }
 
 impl Inspection {
     /// A scrub does not time out on a node that defers it in favor of other background I/O.
-    fn compute_deadline(&self, volume: &OwnedVolume) -> Duration {
+    fn compute_deadline(&self, volume: &VolumeAccess) -> Duration {
         let deadlines = self.waiting.iter().map(|&session| get_scrub_deadline(volume, session));
         deadlines.min().filter(|_| self.query.is_none()).unwrap_or_default().max(self.deadline)
     }
@@ -103,6 +103,10 @@ impl Inspection {
 
     pub fn count_answers(&self) -> usize {
         self.answers.len()
+    }
+
+    pub fn has_answer_from(&self, node: &Name) -> bool {
+        self.answers.iter().any(|(answered, _)| answered == node)
     }
 
     pub fn list_copies(&self, block: u64) -> impl Iterator<Item = (&Name, StoredCopy)> {
@@ -153,8 +157,8 @@ impl Inspection {
 }
 
 /// The parts of the coordinator through which inspections answer queries and start repairs.
-pub struct InspectionIo<'a> {
-    pub volume: &'a mut OwnedVolume,
+pub struct InspectionIo<'a, 'b> {
+    pub volume: &'a mut VolumeAccess<'b>,
     pub state: &'a IoState,
     pub requests: &'a mut Requests,
     pub reads: &'a mut Reads,
@@ -269,13 +273,13 @@ impl Inspections {
         query: Option<(Serial, Range<u64>)>,
     ) -> &mut Inspection {
         let verify = query.is_none();
-        let block_count = io.volume.record.get_stored().volume.get_block_count();
+        let block_count = io.volume.get_record().volume.get_block_count();
         let mut inspection = Inspection {
             extent,
             hole_end_block: block_count,
             query,
             is_hole_search: false,
-            deadline: io.volume.context.get_time()
+            deadline: io.volume.get_time()
                 + if verify { SCRUB_TIMEOUT } else { ALLOCATION_TIMEOUT },
             waiting: Vec::new(),
             answers: Vec::new(),
@@ -283,24 +287,22 @@ impl Inspections {
             is_incomplete: !io.volume.can_acknowledge(),
             written: Vec::new(),
         };
-        for write in
-            io.volume.window.list_overlapping(Extent::from_range(extent.first_block..block_count))
+        for write in io
+            .volume
+            .get_window()
+            .list_overlapping(Extent::from_range(extent.first_block..block_count))
         {
             inspection.note_write(write.extent);
         }
         if inspection.is_incomplete {
-            io.volume.context.request_io();
+            io.volume.get_context().request_io();
         }
         self.next_id += 1;
         let id = self.next_id;
-        for session in &io.volume.sessions {
-            if !inspection.is_incomplete && io.volume.get_reader(session).is_some() {
-                inspection.waiting.push(session.id);
-                io.volume.context.send_request(
-                    session,
-                    OwnerRequest::Inspect { id, extent, verify: verify.then_some(Priority::Scrub) },
-                );
-            }
+        for index in io.volume.list_indexes(|it| !inspection.is_incomplete && it.is_reader()) {
+            inspection.waiting.push(io.volume.get_replica(index).get_session_id());
+            let verify = verify.then_some(Priority::Scrub);
+            io.volume.send_request(index, OwnerRequest::Inspect { id, extent, verify });
         }
         self.running.entry(id).or_insert(inspection)
     }
@@ -314,7 +316,7 @@ impl Inspections {
         let Some((serial, bytes)) = inspection.query.clone() else { return Some(inspection) };
         if inspection.is_hole_search {
             if inspection.answers.is_empty() {
-                io.requests.fail_request(serial, IoError::Timeout, &mut io.volume.context);
+                io.requests.fail_request(serial, IoError::Timeout, io.volume.get_context());
                 return None;
             }
             inspection.is_incomplete = false;
@@ -329,7 +331,7 @@ impl Inspections {
             let length_bytes: u64 = runs.iter().map(|run| run.length_bytes).sum();
             self.answered_bytes = bytes.start..bytes.start + length_bytes;
         }
-        io.requests.complete_part(serial, &mut io.volume.context, |reply| {
+        io.requests.complete_part(serial, io.volume.get_context(), |reply| {
             *reply = IoReply::Allocation(runs)
         });
         None
@@ -337,21 +339,22 @@ impl Inspections {
 
     pub fn handle_inspected(
         &mut self,
-        volume: &mut OwnedVolume,
+        volume: &mut VolumeAccess,
         index: usize,
         id: u64,
         checksums: Checksums,
         corrupt_blocks: Vec<u64>,
         hole_block_count: u64,
     ) -> Result<(), SessionFailure> {
-        let session = &volume.sessions[index];
+        let replica = volume.get_replica(index);
+        let session = replica.get_session_id();
         let Some(inspection) = self.running.get_mut(&id) else { return Ok(()) };
         let Extent { first_block, block_count } = inspection.extent;
         let mut checksums: Vec<Checksum> = checksums.iter().collect();
         if checksums.is_empty() {
             checksums.resize(block_count as usize, Checksum::ZERO);
         }
-        if checksums.len() as u64 != block_count || !inspection.waiting.contains(&session.id) {
+        if checksums.len() as u64 != block_count || !inspection.waiting.contains(&session) {
             return Err(SessionFailure::InvalidReply);
         }
         let to_copy = |checksum| StoredCopy { checksum, is_valid: checksum != Checksum::LOST };
@@ -360,28 +363,30 @@ impl Inspections {
             let copy = copies.get_mut(block.wrapping_sub(first_block) as usize);
             copy.ok_or(SessionFailure::InvalidReply)?.is_valid = false;
         }
-        inspection.waiting.retain(|&waiting| waiting != session.id);
+        inspection.waiting.retain(|&waiting| waiting != session);
         inspection.end_hole_at(inspection.extent.get_end().saturating_add(hole_block_count));
-        inspection.answers.push((session.node.clone(), copies));
+        inspection.answers.push((replica.get_node().clone(), copies));
         Ok(())
     }
 
-    pub fn expire_inspections(&mut self, volume: &mut OwnedVolume) {
+    /// Returns the nodes on which a verification has timed out.
+    pub fn expire_inspections(&mut self, volume: &mut VolumeAccess) -> Vec<Name> {
         let mut hung_sessions = Vec::new();
         for inspection in self.running.values_mut() {
-            if inspection.compute_deadline(volume) <= volume.context.get_time() {
+            if inspection.compute_deadline(volume) <= volume.get_time() {
                 inspection.is_incomplete = true;
                 let waiting = std::mem::take(&mut inspection.waiting);
                 hung_sessions.extend(waiting.into_iter().filter(|&session| {
                     inspection.query.is_none()
-                        && get_scrub_deadline(volume, session) <= volume.context.get_time()
+                        && get_scrub_deadline(volume, session) <= volume.get_time()
                 }));
             }
         }
-        for index in 0..volume.sessions.len() {
-            if hung_sessions.contains(&volume.sessions[index].id) {
-                volume.fail_session(index, SessionFailure::Lagged(SCRUB_TIMEOUT));
-            }
+        let mut hung_nodes = Vec::new();
+        for index in volume.list_indexes(|it| hung_sessions.contains(&it.get_session_id())) {
+            hung_nodes.push(volume.get_replica(index).get_node().clone());
+            volume.fail_session(index, SessionFailure::Lagged(SCRUB_TIMEOUT));
         }
+        hung_nodes
     }
 }

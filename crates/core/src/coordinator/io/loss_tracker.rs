@@ -52,9 +52,10 @@ impl LossTracker {
         }
     }
 
-    /// Returns `None` until `follow_record` has run.
-    pub fn build_summary(&self) -> Option<LostBlocks> {
-        self.checked_head?;
+    /// Returns `None` until `follow_record` has run. A release can precede the start of the check
+    /// for `head_id`, which then stays pending for the next owner.
+    pub fn build_summary(&self, head_id: GenerationId) -> Option<LostBlocks> {
+        let is_check_due = self.checked_head? != head_id && !self.suspect_blocks.is_empty();
         let cover_blocks =
             |blocks: &BlockSet| cover_runs(&blocks.iterate_ranges(0..u64::MAX).collect::<Vec<_>>());
         let inherited_count = self.inherited_count.min(self.suspect_blocks.get_count());
@@ -62,7 +63,7 @@ impl LossTracker {
             block_count: self.count_lost_blocks().max(inherited_count),
             extents: cover_blocks(&self.suspect_blocks),
             conflicting_extents: cover_blocks(&self.conflicting_blocks),
-            is_check_pending: self.is_check_pending,
+            is_check_pending: self.is_check_pending || is_check_due,
         })
     }
 

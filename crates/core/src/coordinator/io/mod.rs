@@ -33,14 +33,16 @@ use self::{
 };
 use super::{
     interface::{Action, Event, IoError, IoReply, IoRequest, RequestId, SessionFailure},
-    volume::OwnedVolume,
+    volume_access::VolumeAccess,
     window::{Origin, Serial},
 };
 use crate::{
     block::{Blocks, Checksums, Extent, MAX_MESSAGE_BLOCKS},
+    counter::Sequence,
+    lineage::GenerationId,
     lost_blocks::LostBlocks,
     message::{OwnerReply, OwnerRequest, SessionId},
-    record::ScrubResult,
+    record::{ScrubResult, VolumeRecord},
     replica::Write,
     snapshot::SnapshotList,
 };
@@ -76,12 +78,15 @@ impl Io {
         !self.requests.is_empty()
     }
 
+    pub fn get_oldest_request_time(&self) -> Option<std::time::Duration> {
+        self.requests.get_oldest_time()
+    }
+
     pub fn has_reads(&self) -> bool {
         !self.reads.is_empty()
     }
 
-    pub fn has_background_work(&self, volume: &OwnedVolume) -> bool {
-        let record = volume.record.get_stored();
+    pub fn has_background_work(&self, record: &VolumeRecord) -> bool {
         let has_snapshot_work = record.volume.snapshot_area.is_some()
             && self.snapshots.has_work(&record.snapshots, &self.state);
         self.scrubber.is_scrubbing()
@@ -89,10 +94,6 @@ impl Io {
             || has_snapshot_work
             || (self.losses.is_check_pending() && matches!(self.state, IoState::Writable))
             || self.writes.get_repair_count() > 0
-    }
-
-    pub fn has_unsaved_snapshot_blocks(&self) -> bool {
-        self.snapshots.has_deferred_blocks()
     }
 
     pub fn get_read_round(&self) -> u64 {
@@ -112,24 +113,23 @@ impl Io {
     }
 
     /// Returns `None` while the record's value is still the previous owner's.
-    pub fn summarize_lost_blocks(&self) -> Option<LostBlocks> {
-        self.losses.build_summary()
+    pub fn summarize_lost_blocks(&self, head_id: GenerationId) -> Option<LostBlocks> {
+        self.losses.build_summary(head_id)
     }
 
     pub fn publish_snapshots(&self, list: &mut SnapshotList) {
         self.snapshots.publish_snapshots(list);
     }
 
-    pub fn submit_request(&mut self, volume: &mut OwnedVolume, id: RequestId, request: IoRequest) {
-        let (bytes, descriptor) = (request.get_bytes(), &volume.record.get_stored().volume);
-        // Until this owner has committed the head, the record may be outdated or restored, and lack
-        // the volume's first snapshot.
-        let may_have_snapshots = descriptor.snapshot_area.is_some() || !volume.owns_head();
+    pub fn submit_request(&mut self, volume: &mut VolumeAccess, id: RequestId, request: IoRequest) {
+        let (bytes, descriptor) = (request.get_bytes(), &volume.get_record().volume);
+        // An outdated record may lack the volume's first snapshot.
+        let may_have_snapshots = descriptor.snapshot_area.is_some() || !volume.is_record_current();
         let must_hold_write =
             (may_have_snapshots || self.snapshots.has_held_writes()) && !bytes.is_empty();
         if bytes.end > descriptor.size_bytes {
             let result = Err(IoError::OutOfRange);
-            return volume.context.push_action(Action::Complete { id, result });
+            return volume.get_context().push_action(Action::Complete { id, result });
         }
         let serial = self.requests.allocate_serial();
         let reads = &mut self.reads;
@@ -152,7 +152,7 @@ impl Io {
                 (self.inspections.queue_allocation(serial, bytes), IoReply::Allocation(Vec::new()))
             }
         };
-        self.requests.insert_request(serial, Some(id), part_count, reply, &mut volume.context);
+        self.requests.insert_request(serial, Some(id), part_count, reply, volume.get_context());
     }
 
     pub fn cancel_client(&mut self, client: u64) {
@@ -160,29 +160,30 @@ impl Io {
         self.discard_orphaned_parts();
     }
 
-    pub fn expire_requests(&mut self, volume: &mut OwnedVolume) {
-        if self.requests.expire_requests(&mut volume.context) {
+    pub fn expire_requests(&mut self, volume: &mut VolumeAccess) {
+        if self.requests.expire_requests(volume.get_context()) {
             self.discard_orphaned_parts();
         }
     }
 
     /// Stops waiting for the members that are slow to answer a read or an inspection.
-    pub fn expire_attempts(&mut self, volume: &mut OwnedVolume) {
+    pub fn expire_attempts(&mut self, volume: &mut VolumeAccess) {
         self.forget_ended_sessions(volume);
         self.reads.retry_slow_reads(volume);
-        self.inspections.expire_inspections(volume);
+        let hung_nodes = self.inspections.expire_inspections(volume);
+        self.scrubber.note_timeouts(hung_nodes);
         self.reservations.expire_answers(volume);
     }
 
-    pub fn forget_ended_sessions(&mut self, volume: &mut OwnedVolume) {
+    pub fn forget_ended_sessions(&mut self, volume: &mut VolumeAccess) {
         while let Some(session) = volume.pop_ended_session() {
             self.reads.forget_session(session);
             self.inspections.forget_session(session);
         }
     }
 
-    fn fail_request(&mut self, volume: &mut OwnedVolume, serial: Serial, error: IoError) {
-        if self.requests.fail_request(serial, error, &mut volume.context) {
+    fn fail_request(&mut self, volume: &mut VolumeAccess, serial: Serial, error: IoError) {
+        if self.requests.fail_request(serial, error, volume.get_context()) {
             self.discard_orphaned_parts();
         }
     }
@@ -199,12 +200,12 @@ impl Io {
     /// the generation that adds the target, so nothing takes that target for a valid copy of them.
     pub fn handle_corrupt_source(
         &mut self,
-        volume: &mut OwnedVolume,
+        volume: &mut VolumeAccess,
         index: usize,
         extents: Vec<Extent>,
         is_lost: bool,
     ) -> Result<(), SessionFailure> {
-        let record = volume.record.get_stored();
+        let record = volume.get_record();
         if !extents.iter().all(|&extent| record.volume.contains_extent(extent)) {
             return Err(SessionFailure::InvalidReply);
         }
@@ -218,14 +219,14 @@ impl Io {
         let repairs = extents.iter().flat_map(|&extent| self.writes.list_known_blocks(extent));
         let request =
             OwnerRequest::InstallRepairs(repairs.take(MAX_MESSAGE_BLOCKS as usize).collect());
-        volume.context.send_request(&volume.sessions[index], request);
-        volume.context.request_control();
+        volume.send_request(index, request);
+        volume.get_context().request_control();
         Ok(())
     }
 
     pub fn handle_read_reply(
         &mut self,
-        volume: &mut OwnedVolume,
+        volume: &mut VolumeAccess,
         index: usize,
         id: u64,
         blocks: Blocks,
@@ -238,8 +239,8 @@ impl Io {
             self.writes.set_fetched_block(block, content);
         }
         for block in findings.invalid_blocks {
-            let node = volume.sessions[index].node.clone();
-            volume.context.report_event(Event::CorruptionFound { node, block });
+            let node = volume.get_replica(index).get_node().clone();
+            volume.get_context().report_event(Event::CorruptionFound { node, block });
             self.writes.start_repair(volume, &mut self.reads, block, Vec::new());
         }
         Ok(())
@@ -247,7 +248,7 @@ impl Io {
 
     pub fn handle_inspected(
         &mut self,
-        volume: &mut OwnedVolume,
+        volume: &mut VolumeAccess,
         index: usize,
         id: u64,
         checksums: Checksums,
@@ -279,16 +280,15 @@ impl Io {
     }
 
     /// Advances every queue as far as the state permits.
-    pub fn run_queues(&mut self, volume: &mut OwnedVolume) {
-        assert!(volume.record.is_serving(), "I/O requires a serving owner");
+    pub fn run_queues(&mut self, volume: &mut VolumeAccess) {
         self.forget_ended_sessions(volume);
-        self.losses.follow_record(volume.record.get_stored());
+        self.losses.follow_record(volume.get_record());
         self.acknowledge_writes(volume);
-        if let Some(area) = volume.record.get_stored().volume.snapshot_area {
+        if let Some(area) = volume.get_record().volume.snapshot_area {
             let Self { state, requests, reads, writes, inspections, losses, snapshots, .. } = self;
             let io = &mut SnapshotIo { area, volume, requests, reads, writes, inspections, losses };
             snapshots.run_operations(io, state);
-        } else if volume.owns_head() {
+        } else if volume.is_record_current() {
             while let Some((serial, request)) = self.snapshots.pop_held_write() {
                 let part_count =
                     self.writes.queue_request(volume, &mut self.reads, serial, request);
@@ -307,9 +307,9 @@ impl Io {
         scrubber.start_verifications(io, inspections);
     }
 
-    fn sequence_writes(&mut self, volume: &mut OwnedVolume) {
+    fn sequence_writes(&mut self, volume: &mut VolumeAccess) {
         let mut refused = Vec::new();
-        while matches!(self.state, IoState::Writable)
+        while self.state.is_writable()
             && self.writes.is_next_ready(volume)
             && !volume.poll_full_backlogs()
         {
@@ -325,7 +325,7 @@ impl Io {
             if let Origin::Client(serial) = origin
                 && self.snapshots.is_copy_write(serial)
             {
-                self.requests.complete_part(serial, &mut volume.context, |_| {});
+                self.requests.complete_part(serial, volume.get_context(), |_| {});
                 origin = Origin::SnapshotCopy;
             }
             self.issue_write(volume, Arc::new(write), Some(origin));
@@ -339,21 +339,24 @@ impl Io {
         self.reservations.finish_batch(volume, &self.requests);
     }
 
-    fn dispatch_reads(&mut self, volume: &mut OwnedVolume) {
+    fn dispatch_reads(&mut self, volume: &mut VolumeAccess) {
         self.comparison.run_comparisons(volume, &mut self.losses, self.reads.list_unsent_extents());
         let can_read = |extent| self.comparison.can_read(extent);
         for id in self.reads.send_reads(volume, can_read).into_iter().rev() {
-            match self
-                .reads
-                .defer_read(volume, id, &self.requests, |block| self.writes.is_repair_ready(block))
-            {
+            match self.reads.defer_read(
+                volume,
+                id,
+                &self.requests,
+                |block| self.writes.is_repair_ready(block),
+                |block| self.writes.has_partial_write(block),
+            ) {
                 None => {}
                 Some(UnreadableBlock::Client { serial, block }) => {
                     self.fail_request(volume, serial, IoError::Corrupt { block });
                 }
                 Some(UnreadableBlock::Fetch { block }) => {
                     self.losses.mark_lost(Extent::from_block(block));
-                    volume.context.request_control();
+                    volume.get_context().request_control();
                     for (origin, extent) in self.writes.remove_writes_to(block, &mut self.reads) {
                         self.finish_write(volume, origin, extent, Err(IoError::Corrupt { block }));
                     }
@@ -366,30 +369,29 @@ impl Io {
     /// Appends `write` to the total order, and sends it. `origin` is `None` for an inherited write.
     pub fn issue_write(
         &mut self,
-        volume: &mut OwnedVolume,
+        volume: &mut VolumeAccess,
         write: Arc<Write>,
         origin: Option<Origin>,
     ) {
         self.writes.update_blocks(&write, &mut self.reads);
         self.inspections.note_write(write.extent);
         self.comparison.note_write(write.extent);
-        volume.window.push_write(write, origin, volume.context.get_time());
-        for session in &mut volume.sessions {
-            volume.window.send_writes(session, &mut volume.context);
+        if origin.is_none() {
+            self.snapshots.restart_dependency_checks(volume);
         }
+        volume.send_write(write, origin);
     }
 
-    fn acknowledge_writes(&mut self, volume: &mut OwnedVolume) {
-        if let Some(sequence) = volume.find_durable_sequence() {
-            volume.window.note_acknowledgement(sequence, volume.context.get_time());
+    fn acknowledge_writes(&mut self, volume: &mut VolumeAccess) {
+        if let Some(sequence) = volume.poll_durable_sequence(self.state.get_proposal()) {
             self.complete_writes(volume, sequence);
         }
     }
 
-    pub fn complete_writes(&mut self, volume: &mut OwnedVolume, durable_sequence: u64) {
-        while let Some((extent, origin)) = volume.window.pop_write(durable_sequence) {
+    pub fn complete_writes(&mut self, volume: &mut VolumeAccess, durable_sequence: Sequence) {
+        while let Some((extent, origin)) = volume.pop_write(durable_sequence) {
             if self.losses.clear_extent(extent) {
-                volume.context.request_control();
+                volume.get_context().request_control();
             }
             if let Some(origin) = origin {
                 self.finish_write(volume, origin, extent, Ok(()));
@@ -399,14 +401,14 @@ impl Io {
 
     fn finish_write(
         &mut self,
-        volume: &mut OwnedVolume,
+        volume: &mut VolumeAccess,
         origin: Origin,
         extent: Extent,
         result: Result<(), IoError>,
     ) {
         match (origin, result) {
             (Origin::Client(serial), Ok(())) => {
-                self.requests.complete_part(serial, &mut volume.context, |_| {})
+                self.requests.complete_part(serial, volume.get_context(), |_| {})
             }
             (Origin::Client(serial), Err(error)) => self.fail_request(volume, serial, error),
             (Origin::SnapshotCopy, _) => {}
@@ -415,7 +417,7 @@ impl Io {
                 self.writes.finish_repair(block);
                 if result.is_ok() {
                     self.scrubber.note_repair();
-                    volume.context.report_event(Event::BlockRepaired { block });
+                    volume.get_context().report_event(Event::BlockRepaired { block });
                 }
             }
         }

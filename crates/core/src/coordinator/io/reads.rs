@@ -18,24 +18,25 @@ use super::{
 };
 use crate::{
     bitmap::BlockSet,
-    block::{BLOCK_BYTES, Blocks, Extent},
+    block::{Blocks, Extent},
     coordinator::{
+        failure_detector::TRAILING_TIMEOUT,
         interface::{IoReply, SessionFailure},
-        request_timers::TimedRequest,
-        session::{OpenSession, Pace, Session},
-        volume::OwnedVolume,
+        replica_view::ReplicaView,
+        volume_access::VolumeAccess,
         window::Serial,
     },
+    counter::Sequence,
     id::Name,
-    message::{OwnerRequest, SessionId},
+    message::SessionId,
 };
 
 /// Bounds the replies that one volume can have queued on its nodes.
 const MAX_SENT_BLOCKS: u64 = 2048;
 /// For how long reads avoid a replica after it was slow to answer one.
 const SLOW_REPLICA_DELAY: Duration = Duration::from_secs(2);
-/// The owner's own read of a corrupt block waits this many failure timeouts for a silent replica.
-/// That may have the last copy, but a client's write is waiting. So the read then ejects it.
+/// A read of a corrupt block that delays writes waits this many failure timeouts for a silent
+/// replica, which may have the last copy. The read then ejects that replica.
 const SILENT_REPLICA_MULTIPLE: u32 = 4;
 /// It waits at most this fraction of the I/O timeout, since one copy can need several such reads.
 const IO_TIMEOUT_DIVISOR: u32 = 8;
@@ -55,7 +56,7 @@ struct Read {
     /// The first confirmation round that began after the read arrived. 0 until it is sent.
     round: u64,
     /// The newest write that the data may contain and that was unacknowledged, repairs aside.
-    barrier: u64,
+    barrier: Sequence,
     /// The sessions whose answer is outstanding.
     attempts: Vec<SessionId>,
     sent_time: Duration,
@@ -64,7 +65,7 @@ struct Read {
     assembly: ReadAssembly,
     /// Every member has failed once, and is being asked again.
     is_last_pass: bool,
-    /// When an answer was invalid, and no other member could be asked.
+    /// Since when the read has delayed writes, with an invalid answer and no other member to ask.
     exhaustion_time: Option<Duration>,
     /// Twice the timeout after which the read last ejected a required replica, which may only be slow.
     min_silence_timeout: Duration,
@@ -138,7 +139,7 @@ impl Reads {
             purpose,
             extent,
             round: 0,
-            barrier: 0,
+            barrier: Sequence::ZERO,
             attempts: Vec::new(),
             sent_time: Duration::MAX,
             excluded_nodes: excluded_nodes.to_vec(),
@@ -184,34 +185,30 @@ impl Reads {
 
     /// Picks a reader for `read`. All reads of a round prefer the same one.
     fn select_reader(
-        volume: &OwnedVolume,
+        volume: &VolumeAccess,
         read: &Read,
-        min_sequence: u64,
+        min_sequence: Sequence,
         round: u64,
     ) -> Option<usize> {
-        let count = volume.sessions.len();
+        let count = volume.count_replicas();
         let rotation = (0..count).map(|offset| (round as usize % count + offset) % count);
-        let eligible = rotation.filter_map(|index| {
-            let session = &volume.sessions[index];
-            let is_retry = !read.excluded_nodes.is_empty();
-            let fallback = || get_trailing_follower(volume, session).filter(|_| is_retry);
-            let open = volume.get_reader(session).or_else(fallback)?;
-            // A full replica is sent no writes, so it may lack inherited ones.
-            let is_eligible = open.sent_sequence
-                >= min_sequence.max(volume.window.get_inherited_sequence())
-                && !read.attempts.contains(&session.id)
-                && !read.excluded_nodes.contains(&session.node);
-            let was_late = open.slow_until > volume.context.get_time();
-            is_eligible.then_some((index, (open.is_trailing, session.get_pace(), was_late)))
+        // A full replica is sent no writes, so it may lack inherited ones.
+        let min_sequence = min_sequence.max(volume.get_window().get_inherited_sequence());
+        let is_retry = !read.excluded_nodes.is_empty();
+        let eligible = rotation.map(|index| volume.get_replica(index)).filter(|replica| {
+            (replica.is_reader() || (is_retry && replica.is_fallback_reader()))
+                && replica.get_progress().is_some_and(|it| it.sent_sequence >= min_sequence)
+                && !read.attempts.contains(&replica.get_session_id())
+                && !read.excluded_nodes.contains(replica.get_node())
         });
-        eligible.min_by_key(|&(_, cost)| cost).map(|(index, _)| index)
+        eligible.min_by_key(ReplicaView::get_read_cost).map(|replica| replica.get_index())
     }
 
     /// Sends the unsent reads as one round. Returns the ids of those that no member can serve now.
     /// A read stays unsent until `can_read` accepts its extent.
     pub fn send_reads(
         &mut self,
-        volume: &mut OwnedVolume,
+        volume: &mut VolumeAccess,
         can_read: impl Fn(Extent) -> bool,
     ) -> Vec<u64> {
         let round = self.round + 1;
@@ -228,29 +225,23 @@ impl Reads {
                 self.unsent.push_front(id);
                 break;
             }
-            let newest = volume.window.list_overlapping(read.extent).next();
-            let min_sequence = newest.map_or(0, |write| write.sequence);
-            let barrier = newest.map_or(0, |_| volume.window.find_last_change(read.extent));
+            let newest = volume.get_window().list_overlapping(read.extent).next();
+            let min_sequence = newest.map_or(Sequence::ZERO, |write| write.sequence);
+            let barrier = newest
+                .map_or(Sequence::ZERO, |_| volume.get_window().find_last_change(read.extent));
             let Some(index) = Self::select_reader(volume, read, min_sequence, round) else {
                 unserved_ids.push(id);
                 continue;
             };
-            let (read, session) = (self.pending.get_mut(&id), &mut volume.sessions[index]);
-            let read = read.expect("the read is pending");
+            let read = self.pending.get_mut(&id).expect("the read is pending");
             if read.round == 0 {
                 read.round = round;
                 self.sent_block_count += read.extent.block_count;
             }
-            (read.barrier, read.sent_time) = (read.barrier.max(barrier), volume.context.get_time());
-            read.attempts.push(session.id);
+            (read.barrier, read.sent_time) = (read.barrier.max(barrier), volume.get_time());
+            read.attempts.push(volume.get_replica(index).get_session_id());
             self.last_block = Some(read.extent.first_block);
-            let timers = &mut session.get_open_mut().expect("a reader's session is open").timers;
-            timers.note_request(
-                TimedRequest::Read { id },
-                read.extent.block_count as usize * BLOCK_BYTES,
-                read.sent_time,
-            );
-            volume.context.send_request(session, OwnerRequest::Read { id, extent: read.extent });
+            volume.send_read(index, id, read.extent);
             if let Purpose::Client { .. } = read.purpose {
                 readers |= 1 << index.min(63);
             }
@@ -259,12 +250,8 @@ impl Reads {
         if readers != 0 {
             self.round = round;
         }
-        // Each read's own reply confirms it, so a round's only reader needs no `Confirm`.
-        if readers.is_power_of_two()
-            && let Some(open) = volume.sessions[readers.ilog2() as usize].get_open_mut()
-            && open.sent_round + 1 == round
-        {
-            open.sent_round = round;
+        if readers.is_power_of_two() {
+            volume.skip_confirmation(readers.ilog2() as usize, round);
         }
         unserved_ids
     }
@@ -272,29 +259,35 @@ impl Reads {
     /// Keeps a read that no member can serve now, or removes it if none ever will.
     pub fn defer_read(
         &mut self,
-        volume: &mut OwnedVolume,
+        volume: &mut VolumeAccess,
         id: u64,
         requests: &Requests,
         is_repair_ready: impl Fn(u64) -> bool,
+        has_partial_write: impl Fn(u64) -> bool,
     ) -> Option<UnreadableBlock> {
-        let (read, now) = (self.pending.get_mut(&id)?, volume.context.get_time());
-        if !read.excluded_nodes.is_empty() && volume.can_acknowledge() {
+        let (read, now) = (self.pending.get_mut(&id)?, volume.get_time());
+        // While writes wait for this read, none is sent, so the failure detector sees no lag. A
+        // partial write fails without its block, so it waits as long as that detector would.
+        let (delays_writes, min_timeout) = match read.purpose {
+            Purpose::Client { serial, .. } => (requests.is_own(serial), Duration::ZERO),
+            Purpose::Fetch => (has_partial_write(read.extent.first_block), TRAILING_TIMEOUT),
+        };
+        if !delays_writes {
+            read.exhaustion_time = None;
+        } else if !read.excluded_nodes.is_empty() && volume.can_acknowledge() {
             read.exhaustion_time.get_or_insert(now);
         }
         let timeout = (volume.get_failure_timeout() * SILENT_REPLICA_MULTIPLE)
+            .max(min_timeout)
             .max(read.min_silence_timeout)
-            .min(volume.context.config.io_timeout / IO_TIMEOUT_DIVISOR);
+            .min(volume.get_io_timeout() / IO_TIMEOUT_DIVISOR);
         let is_overdue = read.exhaustion_time.is_some_and(|time| now >= time + timeout)
-            && matches!(read.purpose, Purpose::Client { serial, .. } if requests.is_own(serial))
             && volume.can_acknowledge();
-        let may_have_copy = |session: &Session| {
-            (volume.is_head_member(session) || get_trailing_follower(volume, session).is_some())
-                && !read.excluded_nodes.contains(&session.node)
-                && !volume.is_waiting_for_resync(session)
-        };
-        let mut silent_indexes = Vec::from_iter(
-            (0..volume.sessions.len()).filter(|&it| may_have_copy(&volume.sessions[it])),
-        );
+        let mut silent_indexes = volume.list_indexes(|replica| {
+            (replica.is_head_member() || replica.is_fallback_reader())
+                && !read.excluded_nodes.contains(replica.get_node())
+                && !replica.is_waiting_for_resync()
+        });
         if read.excluded_nodes.is_empty() || (!silent_indexes.is_empty() && !is_overdue) {
             self.unsent.push_front(id);
             return None;
@@ -308,14 +301,14 @@ impl Reads {
                 read.is_last_pass = !is_repair_ready;
                 if read.is_last_pass {
                     read.excluded_nodes.clear();
-                    volume.context.request_io();
+                    volume.get_context().request_io();
                 }
                 self.unsent.push_front(id);
                 return None;
             }
         }
         // A follower would replay the write that destroys its copy. A resync first restores from it.
-        silent_indexes.retain(|&index| volume.sessions[index].get_writable_follower().is_some());
+        silent_indexes.retain(|&index| volume.get_replica(index).is_follower());
         for &index in &silent_indexes {
             volume.fail_session(index, SessionFailure::Lagged(timeout));
         }
@@ -327,66 +320,56 @@ impl Reads {
             return None;
         }
         let read = self.remove_read(id).expect("the read is pending");
-        volume.context.request_io();
+        volume.get_context().request_io();
         Some(match read.purpose {
             Purpose::Client { serial, .. } => UnreadableBlock::Client { serial, block },
             Purpose::Fetch => UnreadableBlock::Fetch { block },
         })
     }
 
-    pub fn request_confirmations(&mut self, volume: &mut OwnedVolume, state: &IoState) {
+    pub fn request_confirmations(&mut self, volume: &mut VolumeAccess, state: &IoState) {
         if self.is_empty() {
             return;
         }
-        let round = self.round;
-        for index in 0..volume.sessions.len() {
-            let is_needed = volume.sessions[index].get_open().is_some_and(|open| {
-                open.sent_round < round
-                    && state
-                        .list_possible_heads(volume.record.get_stored())
-                        .any(|entry| entry.members.contains(&open.member))
+        for index in 0..volume.count_replicas() {
+            let is_needed = volume.get_replica(index).get_member().is_some_and(|member| {
+                state
+                    .list_possible_heads(volume.get_record())
+                    .any(|entry| entry.members.contains(member))
             });
-            let session = &mut volume.sessions[index];
-            if let Some(open) = session.get_open_mut().filter(|_| is_needed) {
-                (open.sent_round, open.expected_round) = (round, round);
-                open.timers.note_request(
-                    TimedRequest::Confirmation { round },
-                    0,
-                    volume.context.get_time(),
-                );
-                volume.context.send_request(session, OwnerRequest::Confirm { round });
+            if is_needed {
+                volume.request_confirmation(index, self.round);
             }
         }
     }
 
     pub fn handle_read_reply(
         &mut self,
-        volume: &mut OwnedVolume,
+        volume: &mut VolumeAccess,
         index: usize,
         id: u64,
         blocks: Blocks,
         mut invalid_blocks: Vec<u64>,
         conflicting_blocks: &BlockSet,
     ) -> Result<ReadFindings, SessionFailure> {
-        let session = &mut volume.sessions[index];
         let Some(read) = self.pending.get_mut(&id) else { return Ok(ReadFindings::default()) };
         let range = read.extent.to_range();
         if !blocks.has_block_count(read.extent.block_count)
             || !invalid_blocks.iter().all(|block| range.contains(block))
-            || !read.end_attempt(session.id)
+            || !read.end_attempt(volume.get_replica(index).get_session_id())
         {
             return Err(SessionFailure::InvalidReply);
         }
-        if let (Purpose::Client { .. }, Some(open)) = (&read.purpose, session.get_open_mut()) {
-            open.confirmed_round = open.confirmed_round.max(read.round);
+        if let Purpose::Client { .. } = read.purpose {
+            volume.record_confirmation(index, read.round);
         }
         let unusable_blocks: Vec<_> =
             conflicting_blocks.iterate_ranges(range.clone()).flatten().collect();
         invalid_blocks.extend(&unusable_blocks);
-        invalid_blocks.extend(blocks.find_mismatches(&volume.hasher, range));
+        invalid_blocks.extend(blocks.find_mismatches(volume.get_hasher(), range));
         let mut fetched_block = None;
         if let Some(data) = read.assembly.add_answer(
-            &volume.hasher,
+            volume.get_hasher(),
             read.extent.first_block,
             &blocks,
             &invalid_blocks,
@@ -398,7 +381,7 @@ impl Reads {
                 Purpose::Fetch => fetched_block = Some((read.extent.first_block, data)),
             }
         } else {
-            read.excluded_nodes.push(session.node.clone());
+            read.excluded_nodes.push(volume.get_replica(index).get_node().clone());
             if read.schedule_retry() {
                 self.unsent.push_front(id);
             }
@@ -407,51 +390,49 @@ impl Reads {
     }
 
     /// Also asks another member for each read that has waited too long. The first answer counts.
-    pub fn retry_slow_reads(&mut self, volume: &mut OwnedVolume) {
-        let now = volume.context.get_time();
+    pub fn retry_slow_reads(&mut self, volume: &mut VolumeAccess) {
+        let now = volume.get_time();
         for (&id, read) in &mut self.pending {
-            let readers = volume.sessions.iter().filter(|it| read.attempts.contains(&it.id));
-            let Some(timeout) = readers.map(|session| session.eject_timeout).max() else {
+            let is_asked = |it: &ReplicaView| read.attempts.contains(&it.get_session_id());
+            let readers = volume.list_replicas().filter(is_asked);
+            let Some(timeout) = readers.map(|replica| replica.get_read_timeout()).max() else {
                 continue;
             };
             if now.saturating_sub(read.sent_time) >= timeout && read.schedule_retry() {
-                self.unsent.push_front(id);
-                let readers =
-                    volume.sessions.iter_mut().filter(|it| read.attempts.contains(&it.id));
-                for open in readers.filter_map(Session::get_open_mut) {
-                    open.slow_until = now + SLOW_REPLICA_DELAY;
+                for index in volume.list_indexes(|it| read.attempts.contains(&it.get_session_id()))
+                {
+                    volume.demote_reader(index, now + SLOW_REPLICA_DELAY);
                 }
+                self.unsent.push_front(id);
             }
         }
     }
 
     pub fn complete_reads(
         &mut self,
-        volume: &mut OwnedVolume,
+        volume: &mut VolumeAccess,
         state: &IoState,
         requests: &mut Requests,
     ) {
         if self.answered.is_empty() {
             return;
         }
-        let heads = state.list_possible_heads(volume.record.get_stored());
-        let round_confirmed_by_members =
-            heads.map(|entry| volume.find_confirmed_round(entry)).min().flatten();
+        let heads = state.list_possible_heads(volume.get_record());
+        let round_confirmed_by_members = volume.find_member_round(heads);
         let confirmed_round =
-            round_confirmed_by_members.unwrap_or(0).max(volume.record.get_confirmed_round());
-        let exposed_sequence = if volume.count_writable_followers()
-            < volume.record.get_stored().min_write_replicas
-        {
+            round_confirmed_by_members.unwrap_or(0).max(volume.get_metadata_round());
+        let exposed_sequence = if !volume.has_enough_followers() {
             // An inherited write may have been acknowledged, and no commit is coming to settle
             // that, so it waits only for a proven replica. This owner's own writes were not.
-            let readers = volume.sessions.iter().filter_map(|session| volume.get_reader(session));
+            let readers = volume.list_replicas().filter(ReplicaView::is_reader);
             readers
-                .map(|open| open.durable_sequence.min(volume.window.get_inherited_sequence()))
+                .filter_map(|it| it.get_progress())
+                .map(|it| it.durable_sequence.min(volume.get_window().get_inherited_sequence()))
                 .max()
-                .max(Some(volume.window.get_acked_sequence()))
+                .max(Some(volume.get_window().get_acked_sequence()))
         } else {
             // Until this owner's first commit, a late member can still raise the position.
-            volume.owns_head().then(|| volume.window.get_acked_sequence())
+            volume.is_record_current().then(|| volume.get_window().get_acked_sequence())
         };
         let mut answered = std::mem::take(&mut self.answered);
         let is_complete = |(read, _): &mut (Read, Bytes)| {
@@ -459,7 +440,7 @@ impl Reads {
         };
         for (read, data) in answered.extract_if(.., is_complete) {
             if let Purpose::Client { serial, part_index, bytes } = read.purpose {
-                requests.complete_part(serial, &mut volume.context, |reply| {
+                requests.complete_part(serial, volume.get_context(), |reply| {
                     if let IoReply::Data(parts) = reply {
                         parts[part_index] = data.slice(bytes);
                     }
@@ -468,25 +449,13 @@ impl Reads {
         }
         let is_unconfirmed = answered.iter().any(|(read, _)| read.round > confirmed_round);
         self.answered = answered;
-        let is_stalled =
-            |session: &Session| session.get_pace() == Pace::Stalled && volume.is_awaited(session);
+
         if is_unconfirmed
-            && (round_confirmed_by_members.is_none() || volume.sessions.iter().any(is_stalled))
+            && (round_confirmed_by_members.is_none() || volume.is_waiting_for_stalled_replica())
         {
-            volume.record.start_read(self.round, &mut volume.context);
+            volume.request_metadata_confirmation(self.round);
         }
     }
-}
-
-/// Returns the state of a follower that was ejected for its latency. A read reaches it behind every
-/// acknowledged write, so it supplies the blocks that members cannot read. Waiting for it to become
-/// a member would never end if it is retiring, or if its node stays slow.
-fn get_trailing_follower<'a>(
-    volume: &OwnedVolume,
-    session: &'a Session,
-) -> Option<&'a OpenSession> {
-    let acked_sequence = volume.window.get_acked_sequence();
-    session.get_follower().filter(|open| open.is_trailing && open.sent_sequence >= acked_sequence)
 }
 
 impl Read {

@@ -13,7 +13,7 @@ use crate::coordinator::{
 struct PendingRequest {
     /// `None` for a request of the owner itself.
     id: Option<RequestId>,
-    deadline: Duration,
+    start_time: Duration,
     remaining_part_count: usize,
     reply: IoReply,
 }
@@ -28,6 +28,10 @@ pub struct Requests {
 impl Requests {
     pub fn is_empty(&self) -> bool {
         self.pending.is_empty()
+    }
+
+    pub fn get_oldest_time(&self) -> Option<Duration> {
+        self.pending.first_key_value().map(|(_, request)| request.start_time)
     }
 
     pub fn contains(&self, serial: Serial) -> bool {
@@ -62,8 +66,8 @@ impl Requests {
         if part_count == 0 {
             return self.deliver_result(serial, id, Ok(reply), context);
         }
-        let deadline = context.get_time() + context.config.io_timeout;
-        let request = PendingRequest { id, deadline, remaining_part_count: part_count, reply };
+        let start_time = context.get_time();
+        let request = PendingRequest { id, start_time, remaining_part_count: part_count, reply };
         self.pending.insert(serial, request);
     }
 
@@ -101,7 +105,7 @@ impl Requests {
     pub fn expire_requests(&mut self, context: &mut Context) -> bool {
         let count_before = self.pending.len();
         while let Some((&serial, request)) = self.pending.first_key_value()
-            && request.deadline <= context.get_time()
+            && request.start_time + context.config.io_timeout <= context.get_time()
         {
             self.fail_request(serial, IoError::Timeout, context);
         }

@@ -11,9 +11,7 @@ use super::{requests::Requests, writes::Allocation};
 use crate::{
     block::{BLOCK_BYTES, Extent},
     coordinator::{
-        interface::SessionFailure,
-        session::{Role, Session},
-        volume::OwnedVolume,
+        interface::SessionFailure, replica_view::ReplicaView, volume_access::VolumeAccess,
         window::Serial,
     },
     message::{MAX_RESERVED_EXTENTS, NodeError, OwnerRequest, SessionId},
@@ -69,48 +67,51 @@ pub struct Reservations {
 }
 
 /// A trailing replica that is short of space is asked too, or its writes would use up its margin.
-fn must_ask(session: &Session, has_preallocation: bool) -> bool {
-    (session.is_space_low || has_preallocation)
-        && (session
-            .get_writable_follower()
-            .is_some_and(|open| session.is_space_low || !open.is_trailing)
-            || matches!(session.get_role(), Some(Role::Resyncing(_))))
+fn must_ask(replica: &ReplicaView, has_preallocation: bool) -> bool {
+    (replica.is_space_low() || has_preallocation)
+        && ((replica.is_writable_follower() && (replica.is_space_low() || !replica.is_trailing()))
+            || replica.is_resyncing())
 }
 
 impl Batch {
-    fn find_answer(&self, session: &Session) -> Option<&Answer> {
-        self.answers.iter().find(|(id, _)| *id == session.id).map(|(_, answer)| answer)
+    fn find_answer(&self, replica: &ReplicaView) -> Option<&Answer> {
+        self.answers
+            .iter()
+            .find(|(id, _)| *id == replica.get_session_id())
+            .map(|(_, answer)| answer)
     }
 
-    fn is_awaited(&self, session: &Session) -> bool {
-        must_ask(session, self.has_preallocation)
-            && matches!(self.find_answer(session), Some(Answer::Missing { .. }))
+    fn is_awaited(&self, replica: &ReplicaView) -> bool {
+        must_ask(replica, self.has_preallocation)
+            && matches!(self.find_answer(replica), Some(Answer::Missing { .. }))
     }
 
-    fn has_refused(&self, session: &Session, part_index: usize) -> bool {
-        session.get_open().is_some()
-            && matches!(self.find_answer(session), Some(Answer::Grants(it)) if !it[part_index])
+    fn has_refused(&self, replica: &ReplicaView, part_index: usize) -> bool {
+        replica.is_open()
+            && matches!(self.find_answer(replica), Some(Answer::Grants(it)) if !it[part_index])
     }
 
     /// Gives up the replicas that refused if enough others have room. Otherwise the requests fail
     /// and the volume keeps its redundancy, since the other members would be full soon after.
-    fn decide_parts(&mut self, volume: &mut OwnedVolume) -> Admission {
+    fn decide_parts(&mut self, volume: &mut VolumeAccess) -> Admission {
         let part_indexes = 0..self.parts.len();
-        let has_refused_any =
-            |session: &Session| part_indexes.clone().any(|index| self.has_refused(session, index));
-        let is_follower = |session: &&Session| session.get_writable_follower().is_some();
-        let followers = || volume.sessions.iter().filter(is_follower);
-        let spare_count = followers().filter(|it| !it.is_space_low && !has_refused_any(it)).count();
-        let can_eject = spare_count >= volume.record.get_stored().min_write_replicas
-            && !volume.record.is_failing();
-        let is_refused = |&index: &usize| followers().any(|it| self.has_refused(it, index));
+        let has_refused_any = |replica: &ReplicaView| {
+            part_indexes.clone().any(|index| self.has_refused(replica, index))
+        };
+        let followers = || volume.list_replicas().filter(ReplicaView::is_writable_follower);
+        let spare_count =
+            followers().filter(|it| !it.is_space_low() && !has_refused_any(it)).count();
+        let can_eject =
+            spare_count >= volume.get_record().min_write_replicas && !volume.is_metadata_failing();
+        let is_refused = |&index: &usize| followers().any(|it| self.has_refused(&it, index));
         let refused_indexes = part_indexes.clone().filter(|index| !can_eject && is_refused(index));
         let refused: Vec<_> = refused_indexes.map(|index| self.parts[index].0).collect();
         let mut has_failed_session = false;
-        for index in 0..volume.sessions.len() {
+        for index in 0..volume.count_replicas() {
             let mut remaining =
                 part_indexes.clone().filter(|&it| !refused.contains(&self.parts[it].0));
-            if remaining.any(|part_index| self.has_refused(&volume.sessions[index], part_index)) {
+            if remaining.any(|part_index| self.has_refused(&volume.get_replica(index), part_index))
+            {
                 volume.fail_session(index, SessionFailure::Node(NodeError::DiskFull));
                 has_failed_session = true;
             }
@@ -119,7 +120,7 @@ impl Batch {
         if refused.is_empty() && !has_failed_session {
             return Admission::Granted;
         }
-        volume.context.request_io();
+        volume.get_context().request_io();
         Admission::Refused(refused)
     }
 }
@@ -128,17 +129,17 @@ impl Reservations {
     /// Decides whether the first of the `waiting` writes may be sequenced now.
     pub fn admit_first(
         &mut self,
-        volume: &mut OwnedVolume,
+        volume: &mut VolumeAccess,
         waiting: impl Iterator<Item = (Extent, Option<Allocation>)> + Clone,
     ) -> Admission {
         let Some((extent, Some(allocation))) = waiting.clone().next() else {
             return Admission::Granted;
         };
         let asked =
-            || volume.sessions.iter().filter(|it| must_ask(it, allocation.is_preallocation));
+            || volume.list_replicas().filter(|it| must_ask(it, allocation.is_preallocation));
         let found = self.batch.as_mut().and_then(|batch| {
             let index = batch.parts.iter().position(|&part| part == (allocation.serial, extent))?;
-            asked().all(|session| batch.find_answer(session).is_some()).then_some((batch, index))
+            asked().all(|replica| batch.find_answer(&replica).is_some()).then_some((batch, index))
         });
         let Some((batch, index)) = found else {
             if asked().next().is_none() {
@@ -148,7 +149,7 @@ impl Reservations {
             return Admission::Pending;
         };
         if !batch.is_decided {
-            if volume.sessions.iter().any(|session| batch.is_awaited(session)) {
+            if volume.list_replicas().any(|replica| batch.is_awaited(&replica)) {
                 return Admission::Pending;
             }
             if let refusal @ Admission::Refused(_) = batch.decide_parts(volume) {
@@ -162,7 +163,7 @@ impl Reservations {
     /// A batch ends before a write that overlaps an earlier one, which may free its blocks.
     fn start_batch(
         &mut self,
-        volume: &mut OwnedVolume,
+        volume: &mut VolumeAccess,
         waiting: impl Iterator<Item = (Extent, Option<Allocation>)>,
     ) {
         self.cancel_batch(volume);
@@ -182,34 +183,33 @@ impl Reservations {
         parts.sort_by_key(|(_, extent)| extent.first_block);
         self.batch_count += 1;
         let (id, mut answers) = (self.batch_count, Vec::new());
-        for session in volume.sessions.iter().filter(|it| must_ask(it, has_preallocation)) {
+        for index in volume.list_indexes(|it| must_ask(it, has_preallocation)) {
+            let session = volume.get_replica(index).get_session_id();
             let extents = parts.iter().map(|&(_, extent)| extent).collect();
-            volume.context.send_request(session, OwnerRequest::Reserve { id, extents });
-            let earlier = self.unanswered.iter().find(|(id, _)| *id == session.id).cloned();
-            answers
-                .push(earlier.unwrap_or((session.id, Answer::Missing { stalled: Duration::ZERO })));
+            volume.send_request(index, OwnerRequest::Reserve { id, extents });
+            let earlier = self.unanswered.iter().find(|(id, _)| *id == session).cloned();
+            answers.push(earlier.unwrap_or((session, Answer::Missing { stalled: Duration::ZERO })));
         }
-        let (is_decided, last_tick) = (false, volume.context.get_time());
+        let (is_decided, last_tick) = (false, volume.get_time());
         self.batch = Some(Batch { id, parts, has_preallocation, answers, is_decided, last_tick });
     }
 
     /// Lets the nodes free the space of the parts that will not be sequenced.
-    fn cancel_batch(&mut self, volume: &mut OwnedVolume) {
+    fn cancel_batch(&mut self, volume: &mut VolumeAccess) {
         let Some(batch) = self.batch.take() else { return };
-        for session in volume.sessions.iter().filter(|session| session.get_open().is_some()) {
-            let is_unused =
-                |answer: &Answer| !batch.parts.is_empty() || !matches!(answer, Answer::Grants(_));
-            if batch.find_answer(session).is_some_and(is_unused) {
-                let request = OwnerRequest::Reserve { id: batch.id, extents: Vec::new() };
-                volume.context.send_request(session, request);
-            }
+        let is_unused =
+            |answer: &Answer| !batch.parts.is_empty() || !matches!(answer, Answer::Grants(_));
+        for index in
+            volume.list_indexes(|it| it.is_open() && batch.find_answer(it).is_some_and(is_unused))
+        {
+            volume.send_request(index, OwnerRequest::Reserve { id: batch.id, extents: Vec::new() });
         }
         self.unanswered = batch.answers;
         self.unanswered.retain(|(_, answer)| matches!(answer, Answer::Missing { .. }));
     }
 
     /// Ends the batch once each of its parts is sequenced, or belongs to no pending request.
-    pub fn finish_batch(&mut self, volume: &mut OwnedVolume, requests: &Requests) {
+    pub fn finish_batch(&mut self, volume: &mut VolumeAccess, requests: &Requests) {
         let is_waiting = |&(serial, _): &(Serial, Extent)| requests.contains(serial);
         if self.batch.as_ref().is_some_and(|batch| !batch.parts.iter().any(is_waiting)) {
             self.cancel_batch(volume);
@@ -235,36 +235,36 @@ impl Reservations {
     }
 
     /// Ejects a replica whose answer alone is holding up the writes.
-    pub fn expire_answers(&mut self, volume: &mut OwnedVolume) {
+    pub fn expire_answers(&mut self, volume: &mut VolumeAccess) {
         let Some(batch) = self.batch.as_mut().filter(|batch| !batch.is_decided) else { return };
-        let now = volume.context.get_time();
+        let now = volume.get_time();
         let elapsed = (now - std::mem::replace(&mut batch.last_tick, now)).min(MAX_TICK_DURATION);
-        let is_ready = |it: &Session| it.get_writable_follower().is_some() && !batch.is_awaited(it);
-        if !volume.sessions.iter().any(is_ready) {
+        let is_ready = |it: ReplicaView| it.is_writable_follower() && !batch.is_awaited(&it);
+        if !volume.list_replicas().any(is_ready) {
             return;
         }
         let timeout = TIMEOUT_MULTIPLE * volume.get_failure_timeout();
         for (session, answer) in &mut batch.answers {
-            if let (Answer::Missing { stalled }, Some(index)) =
-                (answer, volume.find_session(*session))
-                && must_ask(&volume.sessions[index], batch.has_preallocation)
+            if let (Answer::Missing { stalled }, Some(replica)) =
+                (answer, volume.find_replica(*session))
+                && must_ask(&replica, batch.has_preallocation)
             {
                 *stalled += elapsed;
                 if *stalled >= timeout {
-                    volume.fail_session(index, SessionFailure::Lagged(timeout));
+                    volume.fail_session(replica.get_index(), SessionFailure::Lagged(timeout));
                 }
             }
         }
     }
 
     /// Returns whether writes must fail, because replicas that take none are required for them.
-    pub fn poll_exhaustion(&mut self, volume: &OwnedVolume) -> bool {
-        let min_count = volume.record.get_stored().min_write_replicas;
-        let is_full = volume.count_writable_followers() < min_count
-            && volume.sessions.iter().filter_map(Session::get_follower).count() >= min_count;
-        let now = volume.context.get_time();
+    pub fn poll_exhaustion(&mut self, volume: &VolumeAccess) -> bool {
+        let min_count = volume.get_record().min_write_replicas;
+        let is_full = !volume.has_enough_followers()
+            && volume.list_replicas().filter(ReplicaView::is_follower).count() >= min_count;
+        let now = volume.get_time();
         self.full_since = is_full.then(|| self.full_since.unwrap_or(now));
-        let timeout = FULL_MEMBER_TIMEOUT.min(volume.context.config.io_timeout / 2);
+        let timeout = FULL_MEMBER_TIMEOUT.min(volume.get_io_timeout() / 2);
         self.full_since.is_some_and(|since| now >= since + timeout)
     }
 }

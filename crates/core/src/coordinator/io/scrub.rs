@@ -4,6 +4,8 @@
 //! Invariant: a repair replaces only copies that fail their checksum. Valid copies that disagree
 //! are all kept, because the minority may be the only one with the acknowledged write.
 
+use std::collections::BTreeMap;
+
 use super::{
     inspection::{Inspection, InspectionIo, Inspections, MAX_INSPECTION_COUNT, StoredCopy},
     state::IoState,
@@ -11,23 +13,55 @@ use super::{
 };
 use crate::{
     block::{Checksum, Extent, MAX_MESSAGE_BLOCKS},
-    coordinator::{
-        interface::Event,
-        session::{Role, Session},
-    },
-    record::ScrubResult,
+    coordinator::interface::Event,
+    id::Name,
+    record::{REPLICA_COUNT, ScrubResult, VolumeRecord},
 };
+
+/// A scrub fails once one node has this many timeouts. Each can restart the scrub, and the node
+/// rejoins after each.
+const MAX_TIMEOUT_COUNT: usize = 3;
 
 #[derive(Clone, Hash)]
 struct Scrub {
     result: ScrubResult,
     next_block: u64,
+    /// The replicas that were assigned at the start, and have answered every inspection since.
+    read_nodes: Vec<Name>,
+}
+
+impl Scrub {
+    fn new(record: &VolumeRecord) -> Self {
+        let (request, epoch) = (record.scrub_request, record.epoch);
+        Self {
+            result: ScrubResult {
+                request,
+                epoch,
+                replica_count: u64::MAX,
+                ..ScrubResult::default()
+            },
+            next_block: 0,
+            read_nodes: record.assignments.iter().map(|entry| entry.node.clone()).collect(),
+        }
+    }
+
+    fn list_unread_nodes(&self, record: &VolumeRecord) -> Vec<Name> {
+        let has_read_enough = self.read_nodes.len() >= REPLICA_COUNT;
+        let required = record.assignments.iter().filter(|it| !(it.is_retiring && has_read_enough));
+        required
+            .map(|entry| &entry.node)
+            .filter(|it| !self.read_nodes.contains(it))
+            .cloned()
+            .collect()
+    }
 }
 
 #[derive(Clone, Default, Hash)]
 pub struct Scrubber {
     scrub: Option<Scrub>,
     last_result: Option<ScrubResult>,
+    /// By node, for all attempts since `last_result`.
+    timeout_counts: BTreeMap<Name, usize>,
 }
 
 impl Scrubber {
@@ -36,7 +70,7 @@ impl Scrubber {
     }
 
     pub fn get_result(&self) -> Option<ScrubResult> {
-        self.last_result
+        self.last_result.clone()
     }
 
     pub fn note_repair(&mut self) {
@@ -45,9 +79,16 @@ impl Scrubber {
         }
     }
 
+    pub fn note_timeouts(&mut self, nodes: Vec<Name>) {
+        if self.scrub.is_some() {
+            nodes.into_iter().for_each(|node| *self.timeout_counts.entry(node).or_default() += 1);
+        }
+    }
+
     pub fn finish_verification(&mut self, io: &mut InspectionIo, inspection: &Inspection) {
         let extent = inspection.get_extent();
-        if let Some(Scrub { result, next_block }) = &mut self.scrub {
+        if let Some(Scrub { result, next_block, read_nodes }) = &mut self.scrub {
+            read_nodes.retain(|node| inspection.has_answer_from(node));
             result.replica_count = result.replica_count.min(inspection.count_answers() as u64);
             // An inspection of suspect blocks or of an abandoned scrub may be ahead of this scrub.
             if extent.get_end() <= *next_block {
@@ -63,22 +104,24 @@ impl Scrubber {
     }
 
     pub fn start_verifications(&mut self, io: &mut InspectionIo, inspections: &mut Inspections) {
-        let is_joining = |session: &Session| {
-            session.get_role().is_some_and(|role| !matches!(role, Role::Idle | Role::Following))
-                || session
-                    .get_open()
-                    .is_some_and(|open| open.is_stalled && session.slowness.is_none())
-        };
+        if self.timeout_counts.values().any(|&count| count >= MAX_TIMEOUT_COUNT)
+            && let Some(scrub) = &mut self.scrub
+        {
+            // The remaining blocks are read on no replica.
+            scrub.result.replica_count = 0;
+            scrub.read_nodes.clear();
+            self.finish_scrub(io);
+        }
         if matches!(io.state, IoState::ReadOnly) {
             // Nothing can be repaired. The scrub starts again when the volume is writable.
             self.scrub = None;
             return;
         }
-        let record = io.volume.record.get_stored();
-        let request = record.scrub_request;
-        let is_scrub_due = request > self.last_result.unwrap_or(record.last_scrub).request;
-        io.losses.retry_lost_blocks(io.volume.context.get_time());
-        if io.state.is_changing() || io.volume.sessions.iter().any(is_joining) {
+        let record = io.volume.get_record();
+        let last_result = self.last_result.as_ref().unwrap_or(&record.last_scrub);
+        let is_scrub_due = record.scrub_request > last_result.request;
+        io.losses.retry_lost_blocks(io.volume.get_time());
+        if io.state.is_changing() || io.volume.list_replicas().any(|it| it.is_joining()) {
             return;
         }
         while has_capacity(io, inspections)
@@ -87,31 +130,37 @@ impl Scrubber {
             inspections.start_verification(io, extent);
         }
         if is_idle(io, inspections) && io.losses.finish_check() {
-            io.volume.context.request_control();
+            io.volume.get_context().request_control();
         }
         if is_scrub_due {
-            self.run_scrub(io, inspections, request);
+            self.run_scrub(io, inspections);
         }
     }
 
-    fn run_scrub(&mut self, io: &mut InspectionIo, inspections: &mut Inspections, request: u64) {
-        let record = io.volume.record.get_stored();
-        let (block_count, epoch) = (record.volume.get_block_count(), record.epoch);
-        let result =
-            ScrubResult { request, epoch, replica_count: u64::MAX, ..ScrubResult::default() };
-        let scrub = self.scrub.get_or_insert(Scrub { result, next_block: 0 });
+    fn run_scrub(&mut self, io: &mut InspectionIo, inspections: &mut Inspections) {
+        let block_count = io.volume.get_record().volume.get_block_count();
+        let scrub = self.scrub.get_or_insert_with(|| Scrub::new(io.volume.get_record()));
         while scrub.next_block < block_count && has_capacity(io, inspections) {
             let end = (scrub.next_block + MAX_MESSAGE_BLOCKS).min(block_count);
             inspections.start_verification(io, Extent::from_range(scrub.next_block..end));
             scrub.next_block = end;
         }
         if scrub.next_block == block_count && is_idle(io, inspections) {
-            let result =
-                ScrubResult { lost_block_count: io.losses.count_lost_blocks(), ..scrub.result };
-            (self.scrub, self.last_result) = (None, Some(result));
-            io.volume.context.report_event(Event::ScrubFinished(result));
-            io.volume.context.request_control();
+            self.finish_scrub(io);
         }
+    }
+
+    fn finish_scrub(&mut self, io: &mut InspectionIo) {
+        let scrub = self.scrub.take().expect("a scrub is running");
+        let result = ScrubResult {
+            lost_block_count: io.losses.count_lost_blocks(),
+            unread_nodes: scrub.list_unread_nodes(io.volume.get_record()),
+            ..scrub.result
+        };
+        self.last_result = Some(result.clone());
+        self.timeout_counts.clear();
+        io.volume.get_context().report_event(Event::ScrubFinished(result));
+        io.volume.get_context().request_control();
     }
 }
 
@@ -141,7 +190,7 @@ fn compare_copies(io: &mut InspectionIo, inspection: &Inspection, block: u64) {
     }
     let was_lost = io.losses.is_lost(block);
     for node in suspect_nodes.iter().filter(|_| !was_lost) {
-        io.volume.context.report_event(Event::CorruptionFound { node: node.clone(), block });
+        io.volume.get_context().report_event(Event::CorruptionFound { node: node.clone(), block });
     }
     // The data of a member that lost its checksum may match the checksum of another member.
     let has_checksum = |(_, copy): (_, StoredCopy)| copy.checksum != Checksum::LOST;

@@ -4,8 +4,11 @@ use std::time::Duration;
 
 use super::snapshots::Contents;
 use crate::{
-    block::{Extent, MAX_MESSAGE_BLOCKS},
-    coordinator::{interface::SessionFailure, resync::is_replaceable_source, volume::OwnedVolume},
+    block::{BlockHasher, Extent, MAX_MESSAGE_BLOCKS},
+    coordinator::{
+        interface::SessionFailure, replica_view::ReplicaView, volume_access::VolumeAccess,
+    },
+    counter::Sequence,
     message::{MIN_BATCH_REQUEST_ID, OwnerReply, OwnerRequest, SessionId},
 };
 
@@ -22,6 +25,8 @@ pub struct SessionBatch {
     session: SessionId,
     start_time: Duration,
     reply_timeout: Duration,
+    /// The replies count only once the replica has stored this write.
+    min_durable_sequence: Sequence,
     /// The id of each request, the blocks that it names, and its reply.
     requests: Vec<(u64, Extent, Option<OwnerReply>)>,
 }
@@ -29,24 +34,34 @@ pub struct SessionBatch {
 impl SessionBatch {
     /// Sends one request for each of `extents`.
     pub fn start(
-        volume: &mut OwnedVolume,
+        volume: &mut VolumeAccess,
         index: usize,
         extents: impl IntoIterator<Item = Extent>,
         build_request: impl Fn(u64, Extent) -> OwnerRequest,
     ) -> Self {
-        let reply_timeout = match is_replaceable_source(volume, volume.sessions[index].id) {
+        let reply_timeout = match volume.get_replica(index).is_replaceable_source() {
             true => REPLACEABLE_SOURCE_TIMEOUT,
             false => REPLY_TIMEOUT,
         };
-        let OwnedVolume { context, sessions, .. } = volume;
+
         let requests = Vec::from_iter(extents.into_iter().map(|extent| {
-            let id = MIN_BATCH_REQUEST_ID + context.allocate_attempt_number();
-            context.send_request(&sessions[index], build_request(id, extent));
+            let id = MIN_BATCH_REQUEST_ID + volume.get_context().allocate_attempt_number();
+            volume.send_request(index, build_request(id, extent));
             (id, extent, None)
         }));
-        context.request_io();
-        let (session, start_time) = (sessions[index].id, context.get_time());
-        Self { session, start_time, reply_timeout, requests }
+        volume.get_context().request_io();
+        let (session, start_time) = (volume.get_replica(index).get_session_id(), volume.get_time());
+        Self { session, start_time, reply_timeout, min_durable_sequence: Sequence::ZERO, requests }
+    }
+
+    pub fn get_session(&self) -> SessionId {
+        self.session
+    }
+
+    /// Delays the result until the writes that preceded the requests to `replica` are durable.
+    pub fn await_sent_writes(&mut self, replica: ReplicaView) {
+        self.min_durable_sequence =
+            replica.get_progress().map_or(Sequence::ZERO, |it| it.sent_sequence);
     }
 
     pub fn set_reply_timeout(&mut self, reply_timeout: Duration) {
@@ -54,7 +69,7 @@ impl SessionBatch {
     }
 
     /// Starts a batch whose result `poll_contents` returns.
-    pub fn start_read(volume: &mut OwnedVolume, index: usize, blocks: &[u64]) -> Self {
+    pub fn start_read(volume: &mut VolumeAccess, index: usize, blocks: &[u64]) -> Self {
         let parts = blocks.chunks(MAX_MESSAGE_BLOCKS as usize);
         let extents = parts.flat_map(|part| Extent::merge_blocks(part.iter().copied()));
         Self::start(volume, index, extents, |id, extent| OwnerRequest::Read { id, extent })
@@ -69,42 +84,42 @@ impl SessionBatch {
     /// Returns `parse_reply`'s result for each request. Its `None` ends the session, as a timeout does.
     pub fn poll_replies<T>(
         &mut self,
-        volume: &mut OwnedVolume,
-        parse_reply: impl Fn(&OwnedVolume, Extent, OwnerReply) -> Option<T>,
+        volume: &mut VolumeAccess,
+        parse_reply: impl Fn(&BlockHasher, Extent, OwnerReply) -> Option<T>,
     ) -> Option<Result<Vec<T>, SessionEnded>> {
-        let index = volume.find_session(self.session);
-        let Some((index, open)) = index.and_then(|it| Some((it, volume.sessions[it].get_open()?)))
-        else {
+        let replica = volume.find_replica(self.session);
+        let state = replica
+            .and_then(|it| Some((it.get_index(), it.get_progress()?, it.get_deferral_time()?)));
+        let Some((index, progress, deferral_time)) = state else {
             return Some(Err(SessionEnded));
         };
-        let failure = if self.requests.iter().all(|it| it.2.is_some()) {
-            let requests = self.requests.drain(..);
-            match requests.map(|(_, extent, reply)| parse_reply(volume, extent, reply?)).collect() {
+        let is_durable = progress.durable_sequence >= self.min_durable_sequence;
+        if is_durable && self.requests.iter().all(|it| it.2.is_some()) {
+            let (requests, hasher) = (self.requests.drain(..), volume.get_hasher());
+            match requests.map(|(_, extent, reply)| parse_reply(hasher, extent, reply?)).collect() {
                 Some(results) => return Some(Ok(results)),
-                None => SessionFailure::InvalidReply,
+                None => volume.fail_session(index, SessionFailure::InvalidReply),
             }
         } else {
-            let deadline = self.start_time.max(open.deferral_time) + self.reply_timeout;
-            volume.context.poll_deadline(deadline).then_some(())?;
-            volume.sessions[index].batch_timeout_time = Some(volume.context.get_time());
-            SessionFailure::Lagged(self.reply_timeout)
-        };
-        volume.fail_session(index, failure);
+            let deadline = self.start_time.max(deferral_time) + self.reply_timeout;
+            volume.get_context().poll_deadline(deadline).then_some(())?;
+            volume.fail_hung_session(index, self.reply_timeout);
+        }
         Some(Err(SessionEnded))
     }
 
     pub fn poll_contents(
         &mut self,
-        volume: &mut OwnedVolume,
+        volume: &mut VolumeAccess,
     ) -> Option<Result<Contents, SessionEnded>> {
         Some(self.poll_replies(volume, verify_blocks)?.map(|parts| parts.concat()))
     }
 }
 
-fn verify_blocks(volume: &OwnedVolume, extent: Extent, reply: OwnerReply) -> Option<Contents> {
+fn verify_blocks(hasher: &BlockHasher, extent: Extent, reply: OwnerReply) -> Option<Contents> {
     let OwnerReply::Read { blocks, mut corrupt_blocks, .. } = reply else { return None };
     blocks.has_block_count(extent.block_count).then(|| {
-        corrupt_blocks.extend(blocks.find_mismatches(&volume.hasher, extent.to_range()));
+        corrupt_blocks.extend(blocks.find_mismatches(hasher, extent.to_range()));
         let pairs = extent.to_range().zip(blocks.iter());
         let contents = pairs.map(|(block, (_, data))| {
             (!corrupt_blocks.contains(&block)).then(|| data.to_vec().into())

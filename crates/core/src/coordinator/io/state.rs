@@ -11,9 +11,11 @@ pub enum IoState {
     Suspended,
     /// The head is an earlier owner's, or one of its members cannot store writes. Writes wait.
     ReadOnly,
-    /// Writes wait for a generation change. `unsettled_entry` is set once its commit is sent.
+    /// `entry` is proposed. Writes wait unless `is_writable`, and then need its quorum too.
     Changing {
-        unsettled_entry: Option<Arc<Generation>>,
+        entry: Arc<Generation>,
+        is_commit_sent: bool,
+        is_writable: bool,
     },
     Writable,
 }
@@ -23,13 +25,25 @@ impl IoState {
         matches!(self, Self::Changing { .. })
     }
 
+    /// Returns whether writes may be sequenced.
+    pub fn is_writable(&self) -> bool {
+        matches!(self, Self::Writable | Self::Changing { is_writable: true, .. })
+    }
+
+    pub fn get_proposal(&self) -> Option<&Generation> {
+        match self {
+            Self::Changing { entry, .. } => Some(entry),
+            _ => None,
+        }
+    }
+
     /// While a commit's outcome is unknown, a successor could start from either generation.
     pub fn list_possible_heads<'a>(
         &'a self,
         record: &'a VolumeRecord,
     ) -> impl Iterator<Item = &'a Generation> {
         let unsettled_entry = match self {
-            Self::Changing { unsettled_entry } => unsettled_entry.as_deref(),
+            Self::Changing { entry, is_commit_sent: true, .. } => Some(&**entry),
             _ => None,
         };
         record.head.iter().chain(unsettled_entry)

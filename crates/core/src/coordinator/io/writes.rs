@@ -20,7 +20,7 @@ use crate::{
     block::{BLOCK_BYTES, Blocks, Extent, MAX_MESSAGE_BLOCKS, ZERO_BLOCK},
     coordinator::{
         interface::{BULK_WRITE_BYTES, IoRequest},
-        volume::OwnedVolume,
+        volume_access::VolumeAccess,
         window::{Origin, Serial},
     },
     id::Name,
@@ -137,6 +137,12 @@ impl Writes {
             && self.pins.get(&block).is_some_and(|pin| matches!(pin.content, PinContent::Known(_)))
     }
 
+    /// Returns whether a write other than a repair waits for the content of `block`.
+    pub fn has_partial_write(&self, block: u64) -> bool {
+        let repair_count = usize::from(self.repairs.contains(&block));
+        self.pins.get(&block).is_some_and(|pin| pin.reference_count > repair_count)
+    }
+
     /// Accounts for a write that is being sequenced.
     pub fn update_blocks(&mut self, write: &Write, reads: &mut Reads) {
         for (&block, pin) in self.pins.range_mut(write.extent.to_range()) {
@@ -209,7 +215,7 @@ impl Writes {
     /// Returns the number of parts. `request` must change blocks.
     pub fn queue_request(
         &mut self,
-        volume: &mut OwnedVolume,
+        volume: &mut VolumeAccess,
         reads: &mut Reads,
         serial: Serial,
         request: IoRequest,
@@ -227,14 +233,13 @@ impl Writes {
 
     fn queue_write(
         &mut self,
-        volume: &mut OwnedVolume,
+        volume: &mut VolumeAccess,
         reads: &mut Reads,
         serial: Serial,
         offset_bytes: u64,
         data: Bytes,
     ) -> usize {
-        let is_paced =
-            self.pacer.is_contended(volume.context.get_time()) && data.len() >= BULK_WRITE_BYTES;
+        let is_paced = self.pacer.is_contended(volume.get_time()) && data.len() >= BULK_WRITE_BYTES;
         let part_blocks =
             if is_paced { (PACED_PART_BYTES / BLOCK_BYTES) as u64 } else { MAX_MESSAGE_BLOCKS };
         let parts = split_bytes(offset_bytes..offset_bytes + data.len() as u64, part_blocks);
@@ -253,7 +258,7 @@ impl Writes {
 
     fn queue_zeros(
         &mut self,
-        volume: &mut OwnedVolume,
+        volume: &mut VolumeAccess,
         reads: &mut Reads,
         serial: Serial,
         bytes: Range<u64>,
@@ -279,13 +284,13 @@ impl Writes {
     /// Rewrites `block` on all members, from a valid copy that is not on `excluded_nodes`.
     pub fn start_repair(
         &mut self,
-        volume: &mut OwnedVolume,
+        volume: &mut VolumeAccess,
         reads: &mut Reads,
         block: u64,
         excluded_nodes: Vec<Name>,
     ) {
         let extent = Extent::from_block(block);
-        if volume.record.get_stored().volume.contains_extent(extent)
+        if volume.get_record().volume.contains_extent(extent)
             && self.repairs.len() < MAX_REPAIR_COUNT
             && self.repairs.insert(block)
         {
@@ -297,26 +302,26 @@ impl Writes {
 
     fn push_waiting(
         &mut self,
-        volume: &mut OwnedVolume,
+        volume: &mut VolumeAccess,
         reads: &mut Reads,
         write: WaitingWrite,
         excluded_nodes: &[Name],
     ) {
         for block in write.list_partial_blocks() {
             let pin = self.pins.entry(block).or_insert_with(|| {
-                let content = match volume.window.list_overlapping(Extent::from_block(block)).next()
-                {
-                    Some(newest) => PinContent::Known(extract_block(newest, block)),
-                    None => {
-                        PinContent::Fetching { read_id: reads.queue_fetch(block, excluded_nodes) }
-                    }
-                };
+                let content =
+                    match volume.get_window().list_overlapping(Extent::from_block(block)).next() {
+                        Some(newest) => PinContent::Known(extract_block(newest, block)),
+                        None => PinContent::Fetching {
+                            read_id: reads.queue_fetch(block, excluded_nodes),
+                        },
+                    };
                 Pin { reference_count: 0, content }
             });
             pin.reference_count += 1;
         }
         self.waiting.push_back(write);
-        volume.context.request_io();
+        volume.get_context().request_io();
     }
 
     /// Removes and returns the waiting writes that need `block`, which has no valid copy.
@@ -341,33 +346,33 @@ impl Writes {
     }
 
     /// Returns whether the first waiting write has its blocks, and the window has room for it.
-    pub fn is_next_ready(&self, volume: &OwnedVolume) -> bool {
+    pub fn is_next_ready(&self, volume: &VolumeAccess) -> bool {
         let Some(next) = self.waiting.front() else { return false };
         let must_wait =
             next.list_partial_blocks().any(|block| self.get_pinned_block(block).is_none())
-                || volume.window.is_full()
+                || volume.get_window().is_full()
                 || (next.is_paced
-                    && !volume.window.is_empty()
-                    && !self.pacer.is_part_due(volume.context.get_time()));
+                    && !volume.get_window().is_empty()
+                    && !self.pacer.is_part_due(volume.get_time()));
         !must_wait
     }
 
     /// Gives the first waiting write the next sequence. Requires `is_next_ready`.
-    pub fn sequence_next(&mut self, volume: &OwnedVolume, reads: &mut Reads) -> (Write, Origin) {
+    pub fn sequence_next(&mut self, volume: &VolumeAccess, reads: &mut Reads) -> (Write, Origin) {
         let next = self.waiting.pop_front().expect("the queue has a first write");
         if next.is_paced {
-            self.pacer.record_part(volume.context.get_time());
+            self.pacer.record_part(volume.get_time());
         }
         let content = match &next.payload {
             Payload::Data { offset_bytes, data } => {
                 let data = self.merge_blocks(&next, *offset_bytes, data);
-                Content::Data(Blocks::from_data(&volume.hasher, next.extent.first_block, data))
+                Content::Data(Blocks::from_data(volume.get_hasher(), next.extent.first_block, data))
             }
             &Payload::Zeros { keep_allocated } => Content::Zeros { keep_allocated },
         };
         self.unpin_blocks(&next, reads);
         self.postpone_repairs();
-        let sequence = volume.window.get_issued_sequence() + 1;
+        let sequence = volume.get_window().get_issued_sequence().get_next();
         (Write { sequence, extent: next.extent, content }, next.origin)
     }
 }

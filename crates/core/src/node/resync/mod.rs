@@ -22,6 +22,7 @@ use self::{
 };
 use super::{Context, OwnerAddress, require};
 use crate::{
+    counter::Sequence,
     id::{Name, VolumeId},
     lineage::Lineage,
     message::{NodeError, Priority, Reply, ResyncPlan},
@@ -88,7 +89,7 @@ impl Resyncs {
         context: &mut Context<impl Store>,
         volume: VolumeId,
         lineage: Lineage,
-        acked_sequence: u64,
+        acked_sequence: Sequence,
     ) -> Result<(), NodeError> {
         let is_copied = self.running.get(&volume).is_some_and(Resync::is_copied);
         require(is_copied && lineage.is_authentic(), "the copy and the lineage must be complete")?;
@@ -133,7 +134,7 @@ impl Resyncs {
         write: &Write,
     ) {
         if let Some(resync) = self.running.get_mut(&volume) {
-            resync.note_write(write.extent);
+            resync.note_write(write.extent, context.get_time());
         }
         if !self.running.is_empty() {
             context.scheduler.require_cost(self.catch_up.compute_required_cost(volume, write));

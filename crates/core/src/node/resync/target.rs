@@ -29,9 +29,10 @@ use self::{
 use super::catch_up::CatchUp;
 use crate::{
     block::{BLOCK_BYTES, Extent},
+    counter::Sequence,
     id::Name,
     lineage::Lineage,
-    message::{Changes, NodeError, OwnerReply, PeerReply, PeerRequest, Priority, ResyncPlan},
+    message::{NodeError, OwnerReply, PeerReply, Priority, ResyncPlan},
     node::{
         Context, OwnerAddress, require,
         scheduler::{Direction, Scheduler},
@@ -90,12 +91,17 @@ impl Resync {
         require(!replica.summary.is_quarantined, "the replica must not be quarantined")?;
         require(!plan.sources.is_empty(), "the plan must name a source")?;
         let missed_write_count =
-            plan.common_sequence.map(|sequence| plan.stream_start.saturating_sub(sequence));
-        let now = context.get_time();
+            plan.common_sequence.map(|sequence| plan.stream_start.count_writes_since(sequence));
+        let record = ReplicaRecord::BeginResync {
+            stream_start: plan.stream_start,
+            generation: Some(plan.generation),
+        };
+        context.store.append_record(owner.volume, record);
+        let (replica, now) = (context.get_replica(owner.volume)?, context.get_time());
         let mut resync = Self {
             owner,
             phase: Phase::ReadingBitmap { inexact_nodes: Vec::new() },
-            scope: Scope::new(replica, &plan),
+            scope: Scope::new(context.name.clone(), replica, &plan),
             sources: Sources::new(owner.volume, &plan),
             scan: Scan::new(replica),
             comparisons: Comparisons::new(replica.volume),
@@ -106,9 +112,7 @@ impl Resync {
             is_waiting_for_store: false,
             last_report: (now, ResyncProgress::default()),
         };
-        let record = ReplicaRecord::BeginResync { stream_start: plan.stream_start };
-        context.store.append_record(owner.volume, record);
-        resync.sources.send_request(context, PeerRequest::ReadBitmap, &[]);
+        resync.sources.send_request(context, resync.scope.build_bitmap_request(), &[]);
         if missed_write_count > Some(0) {
             context.scheduler.expect_foreground_load(now);
         }
@@ -145,7 +149,8 @@ impl Resync {
         self.sources.set_priority(priority);
     }
 
-    pub fn note_write(&mut self, extent: Extent) {
+    pub fn note_write(&mut self, extent: Extent, now: Duration) {
+        self.sources.note_write(now);
         self.pulls.note_write(extent);
     }
 
@@ -167,7 +172,7 @@ impl Resync {
         context: &mut Context<impl Store>,
         node: &Name,
         id: u64,
-        sequence: u64,
+        sequence: Sequence,
         body: PeerReply,
     ) {
         self.sources.handle_reply(context, SourceReply { node: node.clone(), id, sequence, body });
@@ -199,18 +204,17 @@ impl Resync {
         self,
         context: &mut Context<impl Store>,
         lineage: Lineage,
-        acked_sequence: u64,
+        acked_sequence: Sequence,
     ) {
         assert!(self.is_copied(), "the copy of volume={:?} is incomplete", self.owner.volume);
-        let Changes { base: source_base, regions: mut source_regions, .. } =
-            self.scope.into_source_changes();
-        self.pulls.add_streamed_regions(&mut source_regions);
+        let summary = self.scope.into_summary(self.pulls.into_streamed_blocks(), &lineage);
         let record = ReplicaRecord::FinishResync {
             lineage,
             acked_sequence,
-            source_base,
-            source_regions,
+            source_base: summary.base,
+            source_regions: summary.regions,
             covers_stream: true,
+            source_departures: summary.departures,
         };
         context.store.append_record(self.owner.volume, record);
         context.statistics.finished_resync_count += 1;
@@ -239,7 +243,7 @@ impl Resync {
             self.use_reply(context, catch_up, reply)?;
         }
         self.is_waiting_for_store =
-            self.pulls.has_pending_repairs() || self.sources.peek_reply(u64::MAX).is_some();
+            self.pulls.has_pending_repairs() || self.sources.peek_reply(Sequence::MAX).is_some();
         self.advance_phase(context)?;
         if should_report && !self.is_copied() {
             self.pulls.check_memory()?;
@@ -265,15 +269,14 @@ impl Resync {
                 _ => comparisons.finish_comparison(context, reply, scope, pulls, sources),
             };
         };
-        let PeerReply::Bitmap { changes, used_bytes, baseline_micros } = reply.body else {
+        let PeerReply::Bitmap { changes, summary, used_bytes } = reply.body else {
             return Err(report_malformed_reply());
         };
-        context.scheduler.adopt_baseline(Duration::from_micros(baseline_micros.into()));
         inexact_nodes.push(reply.node);
         if changes.blocks.is_none() && sources.has_source_except(inexact_nodes) {
-            sources.send_request(context, PeerRequest::ReadBitmap, inexact_nodes);
+            sources.send_request(context, scope.build_bitmap_request(), inexact_nodes);
         } else {
-            scope.set_source_changes(changes);
+            scope.set_source_bitmap(changes, *summary);
             if let Some(blocks) = scope.list_missed_blocks() {
                 let cost = pulls.queue_missed_blocks(&blocks);
                 catch_up.add_volume(self.owner.volume, self.missed_write_count, cost);

@@ -3,10 +3,9 @@
 //! The rate bounds the mean load, and the bytes in flight bound the queue that a foreground request
 //! can find ahead of it. Without foreground load only a large bound on the bytes in flight applies.
 
-mod baseline;
 mod feedback;
+mod pause_comparison;
 mod queue;
-mod slow_share;
 
 use std::{
     hash::{Hash, Hasher},
@@ -29,6 +28,7 @@ const TABLE_COST_DIVISOR: u64 = 32;
 pub const DIGEST_COST: u64 = BLOCK_BYTES as u64;
 /// The node is idle if it has seen no foreground request for this long.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(1);
+const MAX_REPORTED_WRITE_COUNT: u64 = 64;
 /// Unused rate accumulates for this long, which covers the resolution of timers.
 const BURST_SECONDS: f64 = 0.005;
 /// The work in flight takes this long at the present rate.
@@ -123,19 +123,18 @@ impl Scheduler {
         self.fixed_rate.or((!is_idle).then(|| self.feedback.get_rate()))
     }
 
-    /// Returns the root mean square of the foreground latency without background I/O, or zero if
-    /// that latency is within the target.
-    pub fn get_baseline(&self) -> Duration {
-        self.feedback.get_baseline()
-    }
-
-    pub fn adopt_baseline(&mut self, baseline: Duration) {
-        self.feedback.adopt_baseline(baseline);
-    }
-
     pub fn record_latency(&mut self, latency: Duration, now: Duration) {
         self.last_sample = Some(now);
         self.feedback.record_latency(latency);
+    }
+
+    /// An owner reports only the longest latency of the `write_count` writes that it has
+    /// acknowledged since its last report. The others arrived later, and waited for the same commit.
+    pub fn record_write_latencies(&mut self, longest: Duration, write_count: u64, now: Duration) {
+        let write_count = write_count.clamp(1, MAX_REPORTED_WRITE_COUNT) as u32;
+        for index in 1..=write_count {
+            self.record_latency(longest * index / write_count, now);
+        }
     }
 
     pub fn record_foreground_request(&mut self, data_bytes: u64) {
@@ -148,9 +147,18 @@ impl Scheduler {
     }
 
     /// Returns the priority with which a source must serve a resync that has `priority` here.
-    pub fn choose_request_priority(&self, priority: Priority) -> Priority {
-        if priority == Priority::Normal && self.feedback.is_overdue() {
-            Priority::Overdue
+    ///
+    /// The writes of a volume carry its sources' latency to this node, whose rate therefore protects
+    /// the sources of a volume with a recent `last_write_time`.
+    pub fn choose_request_priority(
+        &self,
+        priority: Priority,
+        last_write_time: Option<Duration>,
+        now: Duration,
+    ) -> Priority {
+        let is_measured = last_write_time.is_some_and(|time| now < time + IDLE_TIMEOUT);
+        if priority == Priority::Normal && (is_measured || self.feedback.is_overdue()) {
+            Priority::Paced
         } else {
             priority
         }
@@ -194,16 +202,12 @@ impl Scheduler {
         if priority == Priority::Urgent {
             self.credit = self.credit.max(-rate * MAX_URGENT_DELAY_SECONDS);
         }
-        if priority == Priority::Urgent || !has_room {
+        if priority == Priority::Urgent || self.is_paced_by_target(priority) || !has_room {
             return has_room;
         }
         if let Some(end) = self.feedback.find_pause_end(now).filter(|_| self.fixed_rate.is_none()) {
             self.deadline = Some(end);
             return false;
-        }
-        if priority == Priority::Overdue && self.fixed_rate.is_none() {
-            self.feedback.record_demand(self.credit < 0.0, now);
-            return true;
         }
         if self.credit < 0.0 {
             let delay = Duration::from_secs_f64(-self.credit / rate);
@@ -212,6 +216,19 @@ impl Scheduler {
         let can_start = self.credit >= 0.0 && in_flight as f64 <= rate * IN_FLIGHT_SECONDS;
         self.feedback.record_demand(!can_start, now);
         can_start
+    }
+
+    /// A fixed rate limits a link, so it applies to every request.
+    fn is_paced_by_target(&self, priority: Priority) -> bool {
+        priority == Priority::Paced && self.fixed_rate.is_none()
+    }
+
+    /// Takes the permit for a read that another process has requested.
+    pub fn take_read_permit(&mut self, priority: Priority, cost: u64) -> Permit {
+        if self.is_paced_by_target(priority) {
+            self.credit += cost as f64;
+        }
+        self.take_permit(Direction::Outgoing, cost)
     }
 
     pub fn take_permit(&mut self, direction: Direction, cost: u64) -> Permit {
@@ -232,7 +249,9 @@ impl Scheduler {
 
     /// Gives back the rate that was charged for the data of the zero blocks in `blocks`.
     pub fn refund_zero_blocks(&mut self, blocks: &Blocks) {
-        self.credit += (blocks.checksums.get_count() * BLOCK_BYTES - blocks.data.len()) as f64;
+        let cost = blocks.checksums.get_count() * BLOCK_BYTES - blocks.data.len();
+        self.credit += cost as f64;
+        self.feedback.refund_background_cost(cost as u64);
     }
 
     pub fn return_permit(&mut self, permit: Permit) {
@@ -248,6 +267,28 @@ impl Scheduler {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn source_neither_delays_nor_charges_a_request_that_its_target_paces() {
+        let (mut scheduler, now) = (Scheduler::new(&NodeConfig::default()), Duration::ZERO);
+        scheduler.expect_foreground_load(now);
+        for priority in [Priority::Paced, Priority::Paced, Priority::Normal] {
+            assert!(scheduler.can_start(Direction::Outgoing, priority, now), "{priority:?}");
+            let permit = scheduler.take_read_permit(priority, 256 << 10);
+            scheduler.return_permit(permit);
+        }
+        assert!(!scheduler.can_start(Direction::Outgoing, Priority::Normal, now));
+        assert!(scheduler.can_start(Direction::Outgoing, Priority::Paced, now));
+    }
+
+    #[test]
+    fn source_paces_the_resync_of_a_volume_without_recent_writes() {
+        let scheduler = Scheduler::new(&NodeConfig::default());
+        let choose_priority =
+            |now| scheduler.choose_request_priority(Priority::Normal, Some(Duration::ZERO), now);
+        assert_eq!(choose_priority(IDLE_TIMEOUT / 2), Priority::Paced);
+        assert_eq!(choose_priority(IDLE_TIMEOUT), Priority::Normal);
+    }
 
     #[test]
     fn finished_urgent_work_delays_other_work_only_briefly() {

@@ -103,3 +103,35 @@ fn region_digest_proves_the_last_valid_copy_when_no_bitmap_does() {
     cluster.wait_for_state(VOLUME, VolumeState::Healthy);
     assert_scrub_converges(&cluster, [NODE_A, NODE_B, NODE_C], &expected);
 }
+
+#[test]
+fn replica_that_left_second_keeps_the_blocks_that_were_not_written_since() {
+    let cluster = TestCluster::start_with_volume(&[]);
+    let [old_image, image] = [NODE_A, NODE_C].map(|node| cluster.get_image_path(VOLUME, node));
+    cluster.fill_regions(&[(0, 1)]);
+    cluster.wait_for_state(VOLUME, VolumeState::Healthy);
+    cluster.stop(&[NODE_A]);
+    cluster.fill_regions(&[(0, 2)]);
+    cluster.stop(&[NODE_B, NODE_C]);
+    // One reverted block and checksum cost C the checksums of the whole region.
+    let [old_table, table] = [&old_image, &image].map(|path| path.with_extension("checksums"));
+    copy_range(&old_table, &table, BLOCK_BYTES..BLOCK_BYTES + 16);
+    copy_range(&old_image, &image, 0..BLOCK_BYTES);
+    cluster.start_processes(&[NODE_B, NODE_C]);
+
+    let disk = cluster.attach(VOLUME);
+    let mut expected = build_content(&[(0, 2)]);
+    let mut write_block = |block: u64| {
+        disk.fill_range(block * BLOCK_BYTES..(block + 1) * BLOCK_BYTES, 3);
+        expected[(block * BLOCK_BYTES) as usize..][..BLOCK_BYTES as usize].fill(3);
+    };
+    write_block(256);
+    cluster.kill(&[NODE_B]);
+    cluster.start_processes(&[NODE_A]);
+    write_block(100);
+    cluster.wait_for_status(VOLUME, "has lost blocks", |status| status.lost_block_count > 0);
+    cluster.start_processes(&[NODE_B]);
+    cluster.wait_for_state(VOLUME, VolumeState::Healthy);
+    cluster.detach(VOLUME, disk);
+    assert_scrub_converges(&cluster, [NODE_A, NODE_B, NODE_C], &expected);
+}

@@ -43,7 +43,9 @@ fn read_key(cluster: &TestCluster, key: &str) -> serde_json::Value {
 
 fn read_node_files(cluster: &TestCluster) -> Vec<(PathBuf, Vec<u8>)> {
     let paths = NODES.iter().flat_map(|node| list_tree(cluster.get_process(node).get_data_dir()));
-    paths.filter(|path| path.is_file()).map(|it| (it.clone(), fs::read(it).unwrap())).collect()
+    // The sparse files of a volume with snapshots are too long to read.
+    let is_readable = |path: &PathBuf| path.is_file() && path.metadata().unwrap().len() < 1 << 30;
+    paths.filter(is_readable).map(|it| (it.clone(), fs::read(it).unwrap())).collect()
 }
 
 fn wait_for_log(cluster: &TestCluster, process: &str, expected: &str) {
@@ -91,6 +93,34 @@ fn no_format_changes_while_an_older_daemon_is_registered() {
     fs::write(&cluster.get_process(NODES[1]).log_file, "").unwrap();
     cluster.start_processes(&[NODES[1]]);
     wait_for_log(&cluster, NODES[1], "node started");
+}
+
+#[test]
+fn directory_of_format_2_changes_only_after_the_older_daemons_stop() {
+    let cluster = TestCluster::start(Topology::default());
+    replace_cluster_state(&cluster, "format-2.tar.gz");
+    register_old_controller(&cluster, 2);
+    // An older release refuses the directory if one of these headers has a later version.
+    let read_versions = |node| {
+        let data_dir = cluster.get_process(node).get_data_dir();
+        let read_version = |slot| {
+            let bytes = fs::read(data_dir.join(format!("mirrorvol.checkpoint-{slot}"))).unwrap();
+            u32::from_le_bytes(bytes[24..28].try_into().unwrap())
+        };
+        read_version(0).max(read_version(1))
+    };
+    let expected_files = read_node_files(&cluster);
+    assert_eq!(NODES.map(read_versions), [2; 3]);
+    NODES.iter().for_each(|node| fs::write(&cluster.get_process(node).log_file, "").unwrap());
+
+    cluster.start_processes(&["node"]);
+    NODES.iter().for_each(|node| wait_for_log(&cluster, node, "release to stop: controller/c1"));
+    assert!(read_node_files(&cluster) == expected_files, "a node changed its data_dir");
+
+    cluster.run_etcdctl("etcd-0", &["del", OLD_KEY]);
+    NODES.iter().for_each(|node| wait_for_log(&cluster, node, "node started"));
+    cluster.stop(&["node"]);
+    assert_eq!(NODES.map(read_versions), [3; 3]);
 }
 
 #[test]

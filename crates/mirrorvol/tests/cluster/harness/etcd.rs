@@ -4,7 +4,7 @@ use std::{
     io::{self, Read, Write},
     net::{Shutdown, TcpListener, TcpStream},
     process::{Child, Command, Stdio},
-    sync::Arc,
+    sync::{Arc, Mutex},
     thread,
 };
 
@@ -78,20 +78,36 @@ impl TestCluster {
         &self,
         should_forward: impl Fn() -> bool + Send + Sync + 'static,
     ) -> String {
+        self.start_proxy(move |client, server| {
+            thread::scope(|scope| {
+                scope.spawn(|| forward_bytes(client, server, &|| true));
+                forward_bytes(server, client, &should_forward).ok();
+            })
+        })
+    }
+
+    /// Returns the endpoint of a proxy for `etcd-0`, which `capture` controls.
+    pub fn start_capturing_proxy(&self, capture: Arc<RequestCapture>) -> String {
+        self.start_proxy(move |client, server| {
+            thread::scope(|scope| {
+                scope.spawn(|| capture.forward_requests(client, server));
+                forward_bytes(server, client, &|| true).ok();
+            })
+        })
+    }
+
+    fn start_proxy(
+        &self,
+        serve: impl Fn(&TcpStream, &TcpStream) + Send + Sync + 'static,
+    ) -> String {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let endpoint = format!("https://{}", listener.local_addr().unwrap());
-        let address = self.read_manifest_field("etcd-0", "address");
-        let should_forward = Arc::new(should_forward);
+        let (address, serve) = (self.read_manifest_field("etcd-0", "address"), Arc::new(serve));
         thread::spawn(move || {
             for client in listener.incoming().flatten() {
                 let Ok(server) = TcpStream::connect(&address) else { continue };
-                let should_forward = should_forward.clone();
-                thread::spawn(move || {
-                    thread::scope(|scope| {
-                        scope.spawn(|| forward_bytes(&client, &server, &|| true));
-                        forward_bytes(&server, &client, &*should_forward)
-                    })
-                });
+                let serve = serve.clone();
+                thread::spawn(move || serve(&client, &server));
             }
         });
         endpoint
@@ -104,6 +120,57 @@ impl TestCluster {
             config.insert("etcd_endpoints".into(), vec![endpoint].into());
         });
         self.start_processes(&[process]);
+    }
+}
+
+/// Delays one request that carries a volume's record, while its sender times out.
+#[derive(Default)]
+pub struct RequestCapture(Mutex<CaptureState>);
+
+#[derive(Default)]
+enum CaptureState {
+    #[default]
+    Forwarding,
+    Armed,
+    /// The request's connection is cut off for good, and so is each one that is used in this state.
+    Captured(TcpStream, Vec<u8>),
+}
+
+impl RequestCapture {
+    /// Every read and lease renewal is shorter.
+    const MIN_RECORD_BYTES: usize = 1000;
+
+    pub fn arm_capture(&self) {
+        *self.0.lock().unwrap() = CaptureState::Armed;
+    }
+
+    pub fn has_captured(&self) -> bool {
+        matches!(*self.0.lock().unwrap(), CaptureState::Captured(..))
+    }
+
+    /// Forwards new connections again. Returns the request and its connection to etcd.
+    pub fn take_request(&self) -> (TcpStream, Vec<u8>) {
+        match std::mem::take(&mut *self.0.lock().unwrap()) {
+            CaptureState::Captured(server, request) => (server, request),
+            _ => panic!("no request was captured"),
+        }
+    }
+
+    fn forward_requests(&self, mut client: &TcpStream, mut server: &TcpStream) -> io::Result<()> {
+        server.set_nodelay(true)?;
+        let mut buffer = vec![0; 64 << 10];
+        while let Ok(length @ 1..) = client.read(&mut buffer) {
+            let mut state = self.0.lock().unwrap();
+            match *state {
+                CaptureState::Armed if length >= Self::MIN_RECORD_BYTES => {
+                    *state = CaptureState::Captured(server.try_clone()?, buffer[..length].into());
+                    return Ok(());
+                }
+                CaptureState::Captured(..) => break,
+                _ => server.write_all(&buffer[..length])?,
+            }
+        }
+        server.shutdown(Shutdown::Both)
     }
 }
 

@@ -85,6 +85,12 @@ impl Guest {
         format!("process {}", self.process.id())
     }
 
+    /// Ends the process after it has sent `NBD_CMD_DISC`.
+    pub fn disconnect(mut self) {
+        drop(self.process.stdin.take());
+        assert!(self.process.wait().unwrap().success());
+    }
+
     pub fn start_write(&self, byte: u8) {
         writeln!(self.process.stdin.as_ref().unwrap(), "write -P {byte} 0 4k").unwrap();
     }

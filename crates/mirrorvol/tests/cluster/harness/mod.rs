@@ -205,8 +205,19 @@ impl TestCluster {
     /// Sends SIGSTOP.
     pub fn pause(&self, selectors: &[&str]) {
         self.check_audit_counters(selectors);
-        self.mark_paused(selectors, true)
-            .for_each(|process| process.send_signal(Signal::STOP).unwrap());
+        for process in self.mark_paused(selectors, true) {
+            process.send_signal(Signal::STOP).unwrap();
+            // The other threads run until one of them has been scheduled to take the signal.
+            let path = format!("/proc/{}/task", process.read_pid().unwrap().as_raw_nonzero());
+            wait_until("every thread has stopped", || {
+                let states = fs::read_dir(&path).unwrap().filter_map(|task| {
+                    let stat = fs::read_to_string(task.ok()?.path().join("stat")).ok()?;
+                    stat.rsplit_once(") ")?.1.chars().next()
+                });
+                let states: String = states.collect();
+                if states.contains(['R', 'S']) { Err(states) } else { Ok(()) }
+            });
+        }
     }
 
     pub fn resume(&self, selectors: &[&str]) {

@@ -39,8 +39,14 @@ enum Stage {
     Restoring { read: BlockRead, map_blocks: Vec<u64>, contents: BTreeMap<u64, Bytes> },
     /// The content of a lost block is `None`.
     Allocating { map_block: u64, page: MapPage, old_blocks: BTreeMap<u64, Option<Bytes>> },
-    /// `serial` completes as soon as it is sequenced.
-    Writing { serial: Serial, blocks: Vec<u64>, addresses: Vec<u64>, has_lost_entries: bool },
+    /// `serial` completes as soon as it is sequenced. `map_blocks` are the pages that it writes.
+    Writing {
+        serial: Serial,
+        map_blocks: Vec<u64>,
+        blocks: Vec<u64>,
+        addresses: Vec<u64>,
+        has_lost_entries: bool,
+    },
     /// The map was not written, so nothing else would free the blocks that reached the pool.
     Reverting { serial: Serial, error: IoError },
 }
@@ -86,7 +92,7 @@ fn write_blocks(
     let serial = io.start_writes(writes.chain([build_write(map_block, page.to_block())]));
     let blocks = Vec::from_iter(old_blocks.keys().copied());
     let has_lost_entries = blocks.iter().any(|&it| page.get_entry(it) == Some(SavedBlock::Lost));
-    Stage::Writing { serial, blocks, addresses, has_lost_entries }
+    Stage::Writing { serial, map_blocks: vec![map_block], blocks, addresses, has_lost_entries }
 }
 
 /// Rewrites the suspect pool blocks that `contents` covers or, if there are none, the lost entries of
@@ -117,6 +123,7 @@ fn plan_restoration(
         },
         None => Stage::Writing {
             serial: io.start_writes(pool_writes),
+            map_blocks: Vec::new(),
             blocks: Vec::new(),
             addresses: Vec::new(),
             has_lost_entries: false,
@@ -137,18 +144,14 @@ pub struct Copier {
     saved_count: u64,
     /// A `SavedBlock::Lost` was written or restored since the last `poll_changed_losses`.
     has_changed_losses: bool,
-    /// Why the last restoration could not store its blocks in the pool.
-    restoration_failure: Option<Exhaustion>,
+    /// The map blocks that were written since the last `take_written_pages`, or may have been.
+    written_pages: Vec<u64>,
     pool: Pool,
 }
 
 impl Copier {
     pub fn is_idle(&self) -> bool {
         self.copies.is_empty() && self.queries.is_empty()
-    }
-
-    pub fn get_restoration_failure(&self) -> Option<Exhaustion> {
-        self.restoration_failure
     }
 
     pub fn is_using_page(&self, page_index: u64) -> bool {
@@ -166,6 +169,10 @@ impl Copier {
 
     pub fn poll_changed_losses(&mut self) -> bool {
         std::mem::take(&mut self.has_changed_losses)
+    }
+
+    pub fn take_written_pages(&mut self) -> Vec<u64> {
+        std::mem::take(&mut self.written_pages)
     }
 
     fn cache_blocks(&mut self, blocks: impl IntoIterator<Item = u64>) {
@@ -192,15 +199,6 @@ impl Copier {
                 self.copies.insert(page_index, copy);
                 continue;
             };
-            if copy.claims.is_empty() {
-                self.restoration_failure = match (&result, &copy.stage) {
-                    (Err(IoError::NoSpace), _) => Some(Exhaustion::Full),
-                    (_, Stage::Writing { has_lost_entries: true, .. }) => {
-                        Some(Exhaustion::Unreadable)
-                    }
-                    _ => None,
-                };
-            }
             for (serial, blocks) in copy.claims {
                 match (&result, held.find_write(serial)) {
                     (Err(error), _) => held.fail_write(io, serial, error),
@@ -264,12 +262,19 @@ impl Copier {
                     let addresses = match self.pool.poll_allocation(count as u64)? {
                         Ok(addresses) => addresses,
                         Err(Exhaustion::Full) => return Some(Err(IoError::NoSpace)),
+                        // A restoration is repeated, and would rewrite the same lost entries each time.
+                        Err(Exhaustion::Unreadable)
+                            if claims.is_empty() && count == old_blocks.len() =>
+                        {
+                            return Some(Ok(()));
+                        }
                         Err(Exhaustion::Unreadable) => Vec::new(),
                     };
                     write_blocks(io, *map_block, page, old_blocks, addresses)
                 }
-                Stage::Writing { serial, blocks, addresses, has_lost_entries } => {
+                Stage::Writing { serial, map_blocks, blocks, addresses, has_lost_entries } => {
                     let result = io.poll_writes(*serial)?;
+                    self.written_pages.append(map_blocks);
                     self.has_changed_losses |= *has_lost_entries || claims.is_empty();
                     self.pool.finish_allocation(addresses);
                     let Err(error) = result else {
@@ -300,14 +305,12 @@ impl Copier {
         contents: Contents,
     ) -> Stage {
         let mut contents = contents.into_iter();
-        let (mut pages, mut lost_page_writes) = (Vec::new(), Vec::new());
+        let (mut pages, mut lost_pages) = (Vec::new(), Vec::new());
         for (layer, content) in layers.iter().zip(&mut contents) {
             let map_block = io.area.get_map_block(layer.slot, page_index);
             match content {
                 Some(data) => pages.push(MapPage::from_block(&data)),
-                None => {
-                    lost_page_writes.push(build_write(map_block, MapPage::new_lost().to_block()))
-                }
+                None => lost_pages.push(map_block),
             }
         }
         for page in &pages {
@@ -327,16 +330,18 @@ impl Copier {
                 content => _ = old_blocks.insert(block, content),
             }
         }
-        if lost_page_writes.is_empty() {
+        if lost_pages.is_empty() {
             let map_block = io.area.get_map_block(layers[0].slot, page_index);
             return Stage::Allocating { map_block, page: pages.swap_remove(0), old_blocks };
         }
         // Nothing shows whether the blocks are saved. A lost page that became readable again might
         // lack their entries, and the snapshots would then have the new content.
-        lost_page_writes.retain(|_| !old_blocks.is_empty());
+        lost_pages.retain(|_| !old_blocks.is_empty());
+        let writes = lost_pages.iter().map(|&it| build_write(it, MapPage::new_lost().to_block()));
         Stage::Writing {
-            has_lost_entries: !lost_page_writes.is_empty(),
-            serial: io.start_writes(lost_page_writes),
+            has_lost_entries: !lost_pages.is_empty(),
+            serial: io.start_writes(writes),
+            map_blocks: lost_pages,
             blocks: old_blocks.into_keys().collect(),
             addresses: Vec::new(),
         }

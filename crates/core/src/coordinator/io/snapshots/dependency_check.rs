@@ -13,12 +13,10 @@ use super::{
 };
 use crate::{
     bitmap::BlockSet,
-    block::{Checksum, Extent, MAX_MESSAGE_BLOCKS},
+    block::{BlockHasher, Checksum, Extent, MAX_MESSAGE_BLOCKS},
     coordinator::{
+        dependencies::Dependencies,
         io::session_batch::{SessionBatch, SessionEnded},
-        resync::{choose_priority, find_fastest_source, get_common_sequence},
-        session::Dependencies,
-        volume::OwnedVolume,
     },
     message::{OwnerReply, OwnerRequest, SessionId},
 };
@@ -56,7 +54,7 @@ struct Inspection {
     corrupt_blocks: Vec<u64>,
 }
 
-fn parse_inspection(_: &OwnedVolume, extent: Extent, reply: OwnerReply) -> Option<Inspection> {
+fn parse_inspection(_: &BlockHasher, extent: Extent, reply: OwnerReply) -> Option<Inspection> {
     let OwnerReply::Inspected { checksums, corrupt_blocks, hole_block_count, .. } = reply else {
         return None;
     };
@@ -91,10 +89,6 @@ impl DependencyCheck {
         }
     }
 
-    pub fn has_deferred_blocks(&self) -> bool {
-        matches!(&self.stage, Stage::Restoring(restorer) if restorer.has_deferred_blocks())
-    }
-
     /// Returns false once it has no more work. `may_have_lost_entries` is about `SavedBlock::Lost`.
     pub fn advance_check(
         &mut self,
@@ -102,38 +96,28 @@ impl DependencyCheck {
         may_have_lost_entries: bool,
         access: &mut Option<WriteAccess>,
     ) -> bool {
-        if let Stage::Restoring(restorer) = &mut self.stage
-            && !restorer.needs_replica()
-        {
-            restorer.advance_restoration(io, None, access);
-            return !restorer.is_finished();
-        }
-        let index = io.volume.find_session(self.target);
-        let Some(index) = index.filter(|&it| io.volume.sessions[it].get_open().is_some()) else {
+        let target = io.volume.find_replica(self.target).filter(|it| it.is_open());
+        let Some(index) = target.map(|it| it.get_index()) else {
             return false;
         };
         while let Some(stage) = self.poll_next_stage(io, index, may_have_lost_entries) {
             self.stage = stage;
         }
-        if let Stage::Restoring(restorer) = &mut self.stage {
-            restorer.advance_restoration(io, Some(index), access);
-        }
-        let state = match &self.stage {
+        let state = match &mut self.stage {
             Stage::CheckingDirectory(check) if check.has_only_copy() => Dependencies::OnlyDirectory,
-            Stage::Restoring(restorer) if !restorer.needs_replica() => Dependencies::Readable,
-            Stage::Restoring(restorer)
-                if restorer.is_waiting_to_write() && !io.volume.can_acknowledge() =>
-            {
-                Dependencies::OnlyCopy
-            }
+            Stage::Restoring(restorer) => match restorer.poll_permission(io, index, access) {
+                Some(()) => Dependencies::Readable,
+                None => {
+                    let snapshot = restorer.get_blocking_snapshot();
+                    snapshot.map_or(Dependencies::Checking, Dependencies::OnlyCopy)
+                }
+            },
             _ => Dependencies::Checking,
         };
-        if let Some(open) = io.volume.sessions[index].get_open_mut()
-            && std::mem::replace(&mut open.dependencies, state) != state
-        {
-            io.volume.context.request_control();
+        if io.volume.set_dependencies(index, state) {
+            io.volume.get_context().request_control();
         }
-        !matches!(&self.stage, Stage::Restoring(restorer) if restorer.is_finished())
+        state != Dependencies::Readable
     }
 
     fn poll_next_stage(
@@ -144,7 +128,9 @@ impl DependencyCheck {
     ) -> Option<Stage> {
         let result = match &mut self.stage {
             Stage::Restoring(_) => return None,
-            Stage::Paused { resume_time } if !io.volume.context.poll_deadline(*resume_time) => {
+            Stage::Paused { resume_time }
+                if !io.volume.get_context().poll_deadline(*resume_time) =>
+            {
                 return None;
             }
             Stage::Paused { .. }
@@ -163,7 +149,8 @@ impl DependencyCheck {
                 } else {
                     BlockSet::default()
                 };
-                return Some(Stage::Restoring(Box::new(Restorer::new(page_indexes))));
+                let restorer = Restorer::new(page_indexes, self.is_directory_changed);
+                return Some(Stage::Restoring(Box::new(restorer)));
             }
             Stage::Paused { .. } => return self.start_batch(io, target_index),
             Stage::ListingChanges(batch) => {
@@ -183,16 +170,17 @@ impl DependencyCheck {
                 .map(|replies| replies.into_iter().for_each(|it| self.note_inspection(io, it))),
         };
         let delay = result.map_or_else(|SessionEnded| RETRY_DELAY, |()| Duration::ZERO);
-        Some(Stage::Paused { resume_time: io.volume.context.get_time() + delay })
+        Some(Stage::Paused { resume_time: io.volume.get_time() + delay })
     }
 
     /// Returns `None` while no replica is a source.
     fn start_batch(&mut self, io: &mut SnapshotIo, target_index: usize) -> Option<Stage> {
         let volume = &mut *io.volume;
-        let index = find_fastest_source(volume)?;
+        let index = volume.find_fastest_source()?;
         let (first_block, end_block) = (io.area.get_directory_block(), io.area.get_pool().end);
         let Some(unverified) = &mut self.unverified_blocks else {
-            let sequence = get_common_sequence(volume, volume.sessions[target_index].get_open()?);
+            let target = Some(volume.get_replica(target_index)).filter(|it| it.is_open())?;
+            let sequence = target.find_common_sequence();
             let extents = [Extent::from_range(first_block..end_block)];
             let build_request = |id, extent| OwnerRequest::ListChanges { id, extent, sequence };
             return Some(Stage::ListingChanges(SessionBatch::start(
@@ -213,7 +201,7 @@ impl DependencyCheck {
             std::iter::successors(find_extent(first_block), |it| find_extent(it.get_end()));
         let extents = Vec::from_iter(extents.take(MAX_INSPECTION_COUNT));
 
-        let verify = Some(choose_priority(volume));
+        let verify = Some(volume.choose_resync_priority());
         let build_request = |id, extent| OwnerRequest::Inspect { id, extent, verify };
         Some(Stage::Verifying(SessionBatch::start(volume, index, extents, build_request)))
     }
@@ -233,7 +221,7 @@ impl DependencyCheck {
         }
         for block in corrupt_blocks {
             io.losses.mark_suspect(Extent::from_block(block));
-            io.volume.context.request_control();
+            io.volume.get_context().request_control();
         }
     }
 }

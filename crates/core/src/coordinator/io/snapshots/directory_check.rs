@@ -5,16 +5,11 @@
 
 use std::time::Duration;
 
-use super::{operations::SnapshotIo, restorer::is_kept};
+use super::{operations::SnapshotIo, restorer::is_kept, source_read::SourceRead};
 use crate::{
-    block::Extent,
     coordinator::{
-        io::session_batch::SessionBatch,
-        resync::{
-            can_resync_provide_space, count_followers_with_space, find_fastest_source,
-            poll_other_join,
-        },
-        volume::OwnedVolume,
+        io::session_batch::SessionBatch, replica_view::ReplicaView, resync::STALL_TIMEOUT,
+        volume_access::VolumeAccess,
     },
     id::SnapshotId,
     message::{OwnerReply, SessionId},
@@ -29,7 +24,7 @@ enum Step {
     Paused {
         resume_time: Duration,
     },
-    ReadingSource(SessionBatch),
+    ReadingSource(SourceRead),
     /// The source's directory is `None` if it is lost.
     ReadingReplica(Option<Directory>, SessionBatch),
 }
@@ -47,9 +42,17 @@ pub struct DirectoryCheck {
 
 /// Returns whether an operator has promoted another replica since the last generation of this one,
 /// and has so accepted the damage that the promotion caused.
-fn precedes_promotion(volume: &OwnedVolume, index: usize) -> bool {
-    let generation = volume.sessions[index].get_open().and_then(|it| it.summary.lineage.get_last());
-    generation.is_none_or(|it| it.epoch < volume.record.get_stored().last_forced_epoch)
+fn precedes_promotion(volume: &VolumeAccess, index: usize) -> bool {
+    volume
+        .get_replica(index)
+        .get_last_epoch()
+        .is_none_or(|epoch| epoch < volume.get_record().last_forced_epoch)
+}
+
+/// Returns when the resync of a replica other than that at `index` last advanced, if one is joining.
+fn find_last_join_advance(volume: &VolumeAccess, index: usize) -> Option<Duration> {
+    let others = volume.list_replicas().filter(|it| it.get_index() != index);
+    others.filter_map(|it| it.find_resync_advance()).max()
 }
 
 impl DirectoryCheck {
@@ -63,8 +66,10 @@ impl DirectoryCheck {
     }
 
     pub fn handle_reply(&mut self, session: SessionId, id: u64, reply: &OwnerReply) {
-        if let Step::ReadingSource(batch) | Step::ReadingReplica(_, batch) = &mut self.step {
-            batch.handle_reply(session, id, reply);
+        match &mut self.step {
+            Step::Paused { .. } => {}
+            Step::ReadingSource(read) => read.handle_reply(session, id, reply),
+            Step::ReadingReplica(_, batch) => batch.handle_reply(session, id, reply),
         }
     }
 
@@ -75,22 +80,14 @@ impl DirectoryCheck {
             return Some(());
         }
         while !(self.has_only_copy && self.is_replica_required(io.volume, index)) {
-            let pause = Step::Paused { resume_time: io.volume.context.get_time() + RETRY_DELAY };
+            let pause = Step::Paused { resume_time: io.volume.get_time() + RETRY_DELAY };
             self.step = match &mut self.step {
                 Step::Paused { resume_time } => {
-                    io.volume.context.poll_deadline(*resume_time).then_some(())?;
-                    let source_index = find_fastest_source(io.volume)?;
-                    Step::ReadingSource(SessionBatch::start_read(io.volume, source_index, &blocks))
+                    io.volume.get_context().poll_deadline(*resume_time).then_some(())?;
+                    Step::ReadingSource(SourceRead::start(io, blocks.into())?)
                 }
-                Step::ReadingSource(batch) => match batch.poll_contents(io.volume)? {
+                Step::ReadingSource(read) => match read.poll_contents(io)? {
                     Ok(contents) => {
-                        // Another member, or the owner's catalog, may be able to repair them.
-                        for (block, content) in blocks.into_iter().zip(&contents) {
-                            if content.is_none() && !io.losses.has_suspect_block(block..block + 1) {
-                                io.losses.mark_suspect(Extent::from_block(block));
-                                io.volume.context.request_control();
-                            }
-                        }
                         let directory = Directory::from_copies(&area, &contents);
                         if !self.may_lose_snapshot(directory.as_ref(), |_| true) {
                             break;
@@ -104,7 +101,7 @@ impl DirectoryCheck {
                     if let Ok(contents) = batch.poll_contents(io.volume)? {
                         let source_directory = source_directory.take();
                         let directory = Directory::from_copies(&area, &contents);
-                        let list = &io.volume.record.get_stored().snapshots;
+                        let list = &io.volume.get_record().snapshots;
                         self.has_only_copy = directory.iter().any(|directory| {
                             let ids = directory.0.iter().map(|entry| entry.id);
                             ids.filter(|&id| directory.find_layers(id).is_some()).any(|id| {
@@ -137,11 +134,18 @@ impl DirectoryCheck {
     }
 
     /// Returns whether the guest's writes wait for the resync of the replica at `index`.
-    fn is_replica_required(&mut self, volume: &mut OwnedVolume, index: usize) -> bool {
-        let min_count = volume.record.get_stored().min_write_replicas;
-        let needs_space = count_followers_with_space(volume) < min_count
-            && can_resync_provide_space(volume, index);
-        (volume.count_writable_followers() < min_count || needs_space)
-            && !poll_other_join(volume, index, &mut self.wait_start_time)
+    fn is_replica_required(&mut self, volume: &mut VolumeAccess, index: usize) -> bool {
+        let min_count = volume.get_record().min_write_replicas;
+        let is_usable = |it: &ReplicaView| it.is_writable_follower() && !it.is_space_low();
+        let provides_space = !volume.get_replica(index).is_space_low()
+            && volume.list_replicas().filter(is_usable).count() + 1 == min_count;
+        if volume.has_enough_followers() && !provides_space {
+            return false;
+        }
+        // Another replica that is joining makes this one unnecessary, unless it has stalled.
+        find_last_join_advance(volume, index).is_none_or(|last_advance| {
+            let start_time = *self.wait_start_time.get_or_insert(volume.get_time());
+            volume.get_context().poll_deadline(last_advance.max(start_time) + STALL_TIMEOUT)
+        })
     }
 }

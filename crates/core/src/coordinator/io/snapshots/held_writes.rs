@@ -92,7 +92,7 @@ impl HeldWrites {
 
     pub fn fail_write(&mut self, io: &mut SnapshotIo, serial: Serial, error: &IoError) {
         if self.0.remove(&serial).is_some() {
-            io.requests.fail_request(serial, error.clone(), &mut io.volume.context);
+            io.requests.fail_request(serial, error.clone(), io.volume.get_context());
         }
     }
 

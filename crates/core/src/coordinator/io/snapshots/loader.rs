@@ -8,6 +8,7 @@ use super::{
 use crate::{
     block::ZERO_BLOCK,
     coordinator::interface::IoError,
+    counter::{Epoch, Sequence},
     id::SnapshotId,
     record::VolumeRecord,
     snapshot::{
@@ -21,6 +22,8 @@ pub struct Loader {
     /// The contents of `SnapshotArea::get_directory_blocks`, once they are read.
     directory_blocks: Option<Contents>,
     read: BlockRead,
+    /// `Window::get_inherited_sequence` at the start of the first read.
+    inherited_sequence: Sequence,
 }
 
 /// Returns the slots whose headers are needed.
@@ -35,7 +38,11 @@ fn list_slots(area: &SnapshotArea, directory: Option<&Directory>) -> Vec<u16> {
 
 impl Loader {
     pub fn start(io: &mut SnapshotIo) -> Self {
-        Self { directory_blocks: None, read: BlockRead::start(io, io.area.get_directory_blocks()) }
+        Self {
+            directory_blocks: None,
+            read: BlockRead::start(io, io.area.get_directory_blocks()),
+            inherited_sequence: io.volume.get_window().get_inherited_sequence(),
+        }
     }
 
     pub fn poll_catalog(&mut self, io: &mut SnapshotIo) -> Option<Result<Catalog, IoError>> {
@@ -44,13 +51,19 @@ impl Loader {
             Ok(contents) => contents,
             Err(error) => return Some(Err(error)),
         };
+        // A late member has added writes of the previous owner, so the blocks that were read may
+        // belong to different positions.
+        if self.inherited_sequence != io.volume.get_window().get_inherited_sequence() {
+            *self = Self::start(io);
+            return None;
+        }
         let Some(blocks) = self.directory_blocks.take() else {
             let slots = list_slots(&area, Directory::from_copies(&area, &contents).as_ref());
             self.read = BlockRead::start(io, slots.into_iter().map(|it| area.get_header_block(it)));
             self.directory_blocks = Some(contents);
             return None;
         };
-        let record = io.volume.record.get_stored();
+        let record = io.volume.get_record();
         let stored = Directory::from_copies(&area, &blocks);
         let slots = list_slots(&area, stored.as_ref());
         let is_lost = stored.is_none() && blocks.iter().flatten().all(|it| it[..] != DAMAGE_MARKER);
@@ -95,7 +108,13 @@ fn join_headers(
 /// Describes a snapshot whose header and record are both lost. It is zero past its former size.
 fn name_snapshot(record: &VolumeRecord, id: SnapshotId) -> Snapshot {
     let name = format!("recovered-{id}").parse().expect("an id forms a valid name");
-    Snapshot { id, name, size_bytes: record.volume.size_bytes, created_millis: 0, epoch: 0 }
+    Snapshot {
+        id,
+        name,
+        size_bytes: record.volume.size_bytes,
+        created_millis: 0,
+        epoch: Epoch::ZERO,
+    }
 }
 
 /// Builds a directory of damaged entries, so that the operator learns which snapshots are gone.

@@ -85,7 +85,7 @@ impl LossScan {
         }
         if let Some(pass) = self.pass.take_if(|pass| may_start && !pass.start_step(io, catalog)) {
             self.result = Some(pass.result);
-            io.volume.context.request_control();
+            io.volume.get_context().request_control();
         }
     }
 }
@@ -107,7 +107,7 @@ impl Pass {
     fn poll_step(&mut self, io: &mut SnapshotIo) -> Option<()> {
         match &mut self.step {
             Step::Paused { resume_time } => {
-                return io.volume.context.poll_deadline(*resume_time).then_some(());
+                return io.volume.get_context().poll_deadline(*resume_time).then_some(());
             }
             Step::Searching(serial) => {
                 let answer = io.poll_query(*serial, self.unsearched.start)?;
@@ -126,7 +126,7 @@ impl Pass {
                 }
             }
         }
-        self.step = Step::Paused { resume_time: io.volume.context.get_time() + STEP_PAUSE };
+        self.step = Step::Paused { resume_time: io.volume.get_time() + STEP_PAUSE };
         self.poll_step(io)
     }
 
@@ -143,7 +143,7 @@ impl Pass {
             self.finish_layer(catalog);
             let next = self.directory.0[..self.layer_index].last();
             let Some(entry) = next.filter(|entry| !entry.is_damaged) else { return false };
-            let block_count = io.volume.record.get_stored().volume.get_client_block_count();
+            let block_count = io.volume.get_record().volume.get_client_block_count();
             let start = io.area.get_map(entry.slot).start;
             self.unsearched = start..start + block_count.div_ceil(MAP_PAGE_ENTRIES);
             // An empty page with corrupt data is a hole to the search.

@@ -6,10 +6,12 @@
 //!   or being written. So each of them is ordered entirely before or after a change of the directory.
 //! - No lost block fails a client write that covers it. If the write's old content cannot be saved,
 //!   the snapshots' loss is sequenced before the write, so no later recovery gives wrong data.
+//! - A slot is freed only after each write to its map was merged.
 
 mod block_read;
 mod catalog;
 mod copier;
+
 mod dependency_check;
 mod directory_check;
 mod held_writes;
@@ -18,7 +20,10 @@ mod loss_scan;
 mod operations;
 mod pool;
 mod reclaimer;
+mod replica_read;
 mod restorer;
+mod source_read;
+mod source_repair;
 
 use std::time::Duration;
 
@@ -38,8 +43,10 @@ use crate::{
     bitmap::BlockSet,
     block::Extent,
     coordinator::{
-        interface::IoRequest, resync::needs_dependency_check, session::Dependencies, window::Serial,
+        dependencies::Dependencies, interface::IoRequest, volume_access::VolumeAccess,
+        window::Serial,
     },
+    counter::Epoch,
     id::SnapshotId,
     message::{OwnerReply, SessionId},
     snapshot::SnapshotList,
@@ -116,7 +123,6 @@ impl Snapshots {
             self.has_failed || self.reclaimer.as_ref().is_some_and(Reclaimer::is_retrying);
         match (io_state, &self.state) {
             (IoState::Writable, _) if !self.dependency_checks.is_empty() => true,
-            _ if self.has_deferred_blocks() => true,
             _ if has_failed => false,
             (IoState::ReadOnly, _) => list.is_unconfirmed,
             (IoState::Writable, State::Known(catalog)) if catalog.source == Source::Lost => {
@@ -133,22 +139,21 @@ impl Snapshots {
         }
     }
 
-    /// Returns whether restored blocks wait in memory for a resync.
-    pub fn has_deferred_blocks(&self) -> bool {
-        self.dependency_checks.iter().any(DependencyCheck::has_deferred_blocks)
-    }
-
     pub fn publish_snapshots(&self, list: &mut SnapshotList) {
         match &self.state {
-            State::Provisional(catalog) => catalog.publish_snapshots(list),
+            State::Provisional(catalog) => {
+                catalog.publish_snapshots(list);
+                list.is_provisional = true;
+            }
             State::Known(catalog) if catalog.is_directory_stored() || !catalog.needs_repair() => {
                 self.loss_scan.publish_ranges(list);
                 catalog.publish_snapshots(list);
+                list.is_provisional = false;
                 catalog.remove_answered_requests(list);
                 list.is_reclaiming = catalog.directory.0.iter().any(|entry| entry.is_deleted)
                     || self.reclaimer.as_ref().is_some_and(|it| !it.is_finished());
                 if catalog.source == Source::Stored {
-                    list.format_2_damage_epoch = 0;
+                    list.format_2_damage_epoch = Epoch::ZERO;
                 }
             }
             _ => {}
@@ -160,19 +165,25 @@ impl Snapshots {
         self.dependency_checks.iter_mut().for_each(|check| check.handle_reply(session, id, reply));
     }
 
+    /// Discards each check and each result. An inherited write may be a lost entry or the overwrite
+    /// of its block, and the checks have listed and read the sources' pages without it.
+    pub fn restart_dependency_checks(&mut self, volume: &mut VolumeAccess) {
+        self.dependency_checks.clear();
+        for index in 0..volume.count_replicas() {
+            volume.set_dependencies(index, Dependencies::Unchecked);
+        }
+    }
+
     fn check_dependencies(&mut self, io: &mut SnapshotIo, may_start: bool) {
-        for index in 0..io.volume.sessions.len() {
-            if needs_dependency_check(io.volume, &io.volume.sessions[index]) {
-                let session = &mut io.volume.sessions[index];
-                session.get_open_mut().expect("an outdated replica has answered").dependencies =
-                    Dependencies::Checking;
-                self.dependency_checks.push(DependencyCheck::new(session.id));
-            }
+        for index in io.volume.list_indexes(|replica| replica.needs_dependency_check()) {
+            io.volume.set_dependencies(index, Dependencies::Checking);
+            self.dependency_checks
+                .push(DependencyCheck::new(io.volume.get_replica(index).get_session_id()));
         }
         if self.dependency_checks.is_empty() {
             return;
         }
-        let list = &io.volume.record.get_stored().snapshots;
+        let list = &io.volume.get_record().snapshots;
         let may_have_lost_entries = list.is_loss_scan_pending
             || !list.lost_ranges.is_empty()
             || self.loss_scan.may_have_ranges();
@@ -193,13 +204,13 @@ impl Snapshots {
         let check_count = self.dependency_checks.len();
         self.dependency_checks.retain_mut(|it| it.advance_check(io, may_have_lost_entries, access));
         if self.dependency_checks.len() < check_count {
-            io.volume.context.request_control();
+            io.volume.get_context().request_control();
         }
     }
 
     pub fn run_operations(&mut self, io: &mut SnapshotIo, io_state: &IoState) {
-        let is_writable = matches!(io_state, IoState::Writable);
-        let may_start = is_writable && !io.volume.record.is_draining();
+        let is_writable = can_change_area(io, io_state);
+        let may_start = is_writable && !io.volume.is_draining();
         while let Some(state) = self.poll_next_state(io, io_state) {
             self.state = state;
         }
@@ -216,24 +227,27 @@ impl Snapshots {
             is_stored && (layers.is_none() || write.unsaved.is_empty())
         });
         reclaimer.iter_mut().for_each(|reclaimer| reclaimer.advance_step(io));
+        for map_block in copier.take_written_pages() {
+            reclaimer.iter_mut().for_each(|it| it.note_written_page(&io.area, map_block));
+        }
         if copier.poll_changed_losses() {
             loss_scan.request_scan();
-            io.volume.context.request_control();
+            io.volume.get_context().request_control();
         }
         loss_scan.advance_scan(io, catalog, may_start);
 
         let reached_goal =
             reclaimer.as_ref().filter(|it| it.is_finished()).map(Reclaimer::get_goal);
-        let record = io.volume.record.get_stored();
+        let record = io.volume.get_record();
         if let Some(change) = catalog.choose_change(&record.snapshots, reached_goal, !held.is_empty())
             // A snapshot is read from one replica, so the record must list every conflict first.
             && (record.are_members_compared || !matches!(change, Change::Create { .. }))
             && (may_start || (is_writable && !is_stored))
-            && io.volume.context.poll_deadline(self.next_change_time)
+            && io.volume.get_context().poll_deadline(self.next_change_time)
         {
             if copier.is_idle() && reclaimer.as_ref().is_none_or(Reclaimer::is_idle) {
                 let (mut catalog, new_id) = (catalog.clone(), SnapshotId(io.generate_number()));
-                let writes = catalog.apply_change(change, io.volume.record.get_stored(), new_id);
+                let writes = catalog.apply_change(change, io.volume.get_record(), new_id);
                 self.state = State::Writing(io.start_writes(writes), catalog);
             }
             return;
@@ -250,7 +264,7 @@ impl Snapshots {
     /// Requests a scan after each scrub, each change of the lost blocks, and a takeover that needs one.
     fn follow_losses(&mut self, io: &mut SnapshotIo) {
         let State::Known(catalog) = &mut self.state else { return };
-        let (lost_blocks, record) = (io.losses.get_lost_blocks(), io.volume.record.get_stored());
+        let (lost_blocks, record) = (io.losses.get_lost_blocks(), io.volume.get_record());
         let has_changed = self.lost_blocks != *lost_blocks;
         if has_changed {
             self.lost_blocks.clone_from(lost_blocks);
@@ -264,21 +278,20 @@ impl Snapshots {
         };
         if has_changed || is_due {
             self.loss_scan.request_scan();
-            io.volume.context.request_control();
+            io.volume.get_context().request_control();
         }
     }
 
     fn poll_next_state(&mut self, io: &mut SnapshotIo, io_state: &IoState) -> Option<State> {
-        let (now, is_writable) =
-            (io.volume.context.get_time(), matches!(io_state, IoState::Writable));
+        let (now, is_writable) = (io.volume.get_time(), can_change_area(io, io_state));
         let is_recovered = |block| self.lost_blocks.contains(block) && !io.losses.is_lost(block);
         let is_recovered = io.area.get_directory_blocks().into_iter().any(is_recovered);
         Some(match &mut self.state {
             State::Unknown { retry_time } => {
                 let is_needed = is_writable
                     || (matches!(io_state, IoState::ReadOnly)
-                        && io.volume.record.get_stored().snapshots.is_unconfirmed);
-                if !is_needed || !io.volume.context.poll_deadline(*retry_time) {
+                        && io.volume.get_record().snapshots.is_unconfirmed);
+                if !is_needed || !io.volume.get_context().poll_deadline(*retry_time) {
                     return None;
                 }
                 State::Loading { loader: Loader::start(io), is_final: is_writable }
@@ -286,7 +299,7 @@ impl Snapshots {
             State::Loading { loader, is_final } => match loader.poll_catalog(io)? {
                 Ok(catalog) if *is_final => self.adopt_catalog(io, catalog),
                 Ok(catalog) => {
-                    io.volume.context.request_control();
+                    io.volume.get_context().request_control();
                     State::Provisional(catalog)
                 }
                 Err(_) => {
@@ -323,11 +336,16 @@ impl Snapshots {
             self.lost_blocks.clone_from(io.losses.get_lost_blocks());
             self.loss_scan.request_scan();
         }
-        self.has_failed = io.volume.context.get_time() < self.next_change_time;
+        self.has_failed = io.volume.get_time() < self.next_change_time;
         self.held.restart_writes();
         self.copier.forget_saved_blocks();
         self.reclaimer = Reclaimer::new(&io.area, &catalog.directory);
-        io.volume.context.request_control();
+        io.volume.get_context().request_control();
         State::Known(catalog)
     }
+}
+
+/// Writes are also sequenced while an absent member is ejected, but the area's queries need its answer.
+fn can_change_area(io: &SnapshotIo, io_state: &IoState) -> bool {
+    io_state.is_writable() && io.volume.can_acknowledge()
 }

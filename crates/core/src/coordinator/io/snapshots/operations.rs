@@ -16,7 +16,7 @@ use crate::{
             requests::{BLOCK_LENGTH, Requests, split_bytes},
             writes::Writes,
         },
-        volume::OwnedVolume,
+        volume_access::VolumeAccess,
         window::Serial,
     },
     snapshot::SnapshotArea,
@@ -31,9 +31,9 @@ pub struct Allocation {
     pub end_block: u64,
 }
 
-pub struct SnapshotIo<'a> {
+pub struct SnapshotIo<'a, 'b> {
     pub area: SnapshotArea,
-    pub volume: &'a mut OwnedVolume,
+    pub volume: &'a mut VolumeAccess<'b>,
     pub requests: &'a mut Requests,
     pub reads: &'a mut Reads,
     pub writes: &'a mut Writes,
@@ -54,10 +54,10 @@ pub fn build_trim(extent: Extent) -> IoRequest {
     IoRequest::WriteZeros { offset_bytes: start, length_bytes: end - start, keep_allocated: false }
 }
 
-impl SnapshotIo<'_> {
+impl SnapshotIo<'_, '_> {
     fn insert_request(&mut self, serial: Serial, part_count: usize, reply: IoReply) -> Serial {
-        self.requests.insert_request(serial, None, part_count, reply, &mut self.volume.context);
-        self.volume.context.request_io();
+        self.requests.insert_request(serial, None, part_count, reply, self.volume.get_context());
+        self.volume.get_context().request_io();
         serial
     }
 
@@ -116,14 +116,15 @@ impl SnapshotIo<'_> {
     }
 
     pub fn are_all_replicas_readable(&self) -> bool {
-        self.volume.sessions.iter().all(|session| self.volume.get_reader(session).is_some())
+        self.volume.list_replicas().all(|replica| replica.is_reader())
     }
 
     /// Returns a number that no other call returns, in this owner or another. It is never 0.
     pub fn generate_number(&mut self) -> u64 {
-        let OwnedVolume { context, hasher, record, .. } = &mut *self.volume;
-        let inputs =
-            [context.owner.id.0, record.get_stored().epoch, context.allocate_attempt_number()];
-        (hasher.compute_digest(inputs.map(u64::to_le_bytes).as_flattened()) as u64).max(1)
+        let (epoch, context) = (self.volume.get_record().epoch, self.volume.get_context());
+        let inputs = [context.owner.id.0, epoch.0, context.allocate_attempt_number()];
+        (self.volume.get_hasher().compute_digest(inputs.map(u64::to_le_bytes).as_flattened())
+            as u64)
+            .max(1)
     }
 }

@@ -113,6 +113,18 @@ impl Reclaimer {
         }
     }
 
+    /// Merges `map_block` again if it belongs to the merged map. The copier replaces and restores
+    /// lost pages of deleted snapshots too, and client writes then rely on those entries.
+    pub fn note_written_page(&mut self, area: &SnapshotArea, map_block: u64) {
+        if matches!(self.goal, Goal::Merge { slot, .. } if area.get_map(slot).contains(&map_block))
+        {
+            self.unmerged_pages.insert_range(map_block..map_block + 1);
+            if self.is_finished() {
+                self.stage = Stage::Paused { resume_time: Duration::ZERO };
+            }
+        }
+    }
+
     /// Handles the running operation's result.
     pub fn advance_step(&mut self, io: &mut SnapshotIo) {
         if let Some(stage) = self.poll_next_stage(io) {
@@ -159,7 +171,7 @@ impl Reclaimer {
                 }
             }
         }
-        Some(Stage::Paused { resume_time: io.volume.context.get_time() + STEP_PAUSE })
+        Some(Stage::Paused { resume_time: io.volume.get_time() + STEP_PAUSE })
     }
 
     /// Returns the pages of the deleted snapshot, its predecessor and `successors`.
@@ -224,7 +236,7 @@ impl Reclaimer {
     /// Starts the next operation if it is due, unless it needs a page for which `is_page_used` holds.
     pub fn start_step(&mut self, io: &mut SnapshotIo, is_page_used: impl Fn(u64) -> bool) {
         let Stage::Paused { resume_time } = self.stage else { return };
-        if !io.volume.context.poll_deadline(resume_time) {
+        if !io.volume.get_context().poll_deadline(resume_time) {
             return;
         }
         let (area, next_block) = (io.area, self.unmerged_pages.iterate_from(0).next());
@@ -238,13 +250,13 @@ impl Reclaimer {
         } else if !self.unsearched.is_empty() {
             self.stage = Stage::Searching(io.start_query(self.unsearched.clone()));
         } else if self.has_failed {
-            let resume_time = io.volume.context.get_time() + RETRY_DELAY;
-            io.volume.context.schedule_control(resume_time);
+            let resume_time = io.volume.get_time() + RETRY_DELAY;
+            io.volume.get_context().schedule_control(resume_time);
             (self.stage, self.has_failed) = (Stage::Paused { resume_time }, false);
             (self.unsearched, self.is_retrying) = (self.goal.get_blocks(&area), true);
         } else {
             (self.stage, self.is_retrying) = (Stage::Finished, false);
-            io.volume.context.request_control();
+            io.volume.get_context().request_control();
         }
     }
 }

@@ -1,39 +1,39 @@
 //! Restores the lost blocks of snapshots from an intact replica that is behind and holds them.
 //!
-//! That replica does not change before its resync, so its separate replies have one position. A
-//! snapshot's content never changes, so what it supplies stays valid while the members' maps change.
+//! A snapshot's content never changes, so what the replica supplies stays valid while the members'
+//! maps change. The restoration ends only when the sources' own durable state lacks nothing that the
+//! replica alone can supply. It has three methods, in this order:
 //!
-//! The blocks need a writable volume, space and a readable pool. If that takes this replica's resync, they
-//! wait in memory, and a second pass over their pages writes them afterwards.
+//! 1. Ordinary writes. They need a writable volume, space and a readable pool.
+//! 2. A `SourceRepair`. It needs the block's checksum on the source, and the same content.
+//! 3. Another outdated replica has the blocks too, and its own check then keeps it.
+//!
+//! If none works, it repeats them, and the replica's resync waits.
 
 use std::{collections::BTreeMap, time::Duration};
-
-use bytes::Bytes;
 
 use super::{
     block_read::Contents,
     copier::{Copier, MAX_COPY_BLOCKS},
     operations::SnapshotIo,
-    pool::Exhaustion,
+    replica_read::{BlockMap, ReplicaRead},
+    source_read::SourceRead,
+    source_repair::SourceRepair,
 };
 use crate::{
     bitmap::BlockSet,
-    block::ZERO_BLOCK,
-    coordinator::{
-        io::session_batch::SessionBatch,
-        resync::{can_resync_provide_space, find_fastest_source, poll_other_join},
-    },
+    coordinator::io::session_batch::SessionBatch,
     id::SnapshotId,
     message::{OwnerReply, SessionId},
-    snapshot::{Directory, LayerPages, MAP_PAGE_ENTRIES, SnapshotRequest},
+    snapshot::{Directory, LayerPages, SavedBlock, SnapshotRequest},
 };
 
-/// Follows each write, so that it is usually acknowledged before the next plan, and each failure.
+/// Follows each attempt and each failed read.
 const STEP_PAUSE: Duration = Duration::from_millis(20);
 /// The pause doubles up to this while the same blocks remain lost, since each attempt writes to etcd.
 const MAX_RETRY_PAUSE: Duration = Duration::from_secs(2);
-/// Bounds `deferred_blocks` to 64 MiB.
-const MAX_DEFERRED_COUNT: usize = 16_384;
+/// Ordinary writes count as failing once they have left the same blocks lost this many times.
+const MAX_WRITE_ATTEMPT_COUNT: u32 = 3;
 
 /// What a restoration needs from the other parts of `Snapshots` in order to write.
 pub struct WriteAccess<'a> {
@@ -46,325 +46,326 @@ pub struct WriteAccess<'a> {
 #[derive(Clone, PartialEq, Hash)]
 struct Plan {
     snapshot: SnapshotId,
-    blocks: Vec<u64>,
+    /// Each has its address in the sources' pool, unless its entry or its page is lost.
+    blocks: BTreeMap<u64, Option<u64>>,
+    /// The addresses of the snapshot's pages that no source can read.
+    corrupt_pages: Vec<u64>,
 }
 
-/// One attempt to write a plan's blocks.
-#[derive(Clone, Hash)]
-struct Attempt {
-    plan: Plan,
-    pause: Duration,
-    /// The blocks may be skipped if it fails.
-    may_skip: bool,
-}
-
-/// What the blocks of a read are.
-#[derive(Clone, Hash)]
-enum Subject {
-    ReplicaDirectory,
-    SourceDirectory,
-    /// A source's page of each entry of its directory.
-    SourcePages(Directory),
-    /// The replica's page of each of the snapshot's layers.
-    ReplicaPages(Plan),
-    /// The replica's copies of the plan's blocks. The map has further blocks, which are zero.
-    ReplicaBlocks(Plan, BTreeMap<u64, Bytes>),
+impl Plan {
+    fn list_blocks(&self) -> Vec<u64> {
+        self.blocks.keys().copied().collect()
+    }
 }
 
 #[derive(Clone, Hash)]
 enum Step {
-    Paused { resume_time: Duration },
-    Reading(Subject, SessionBatch),
-    Writing(SnapshotId, BTreeMap<u64, Bytes>),
+    Paused {
+        resume_time: Duration,
+    },
+    ReadingReplicaDirectory(SessionBatch),
+    ReadingSourceDirectory(SourceRead),
+    /// It reads the present page of each entry of the sources' directory.
+    ReadingSourcePages(Directory, SourceRead),
+    /// A block stays suspect after a repair or a transient error, until three members verify it.
+    ReadingSourcePool(Plan, SourceRead),
+    ReadingReplica(Plan, ReplicaRead),
+    Writing(Plan, BlockMap),
+    RepairingSource(Plan, SourceRepair),
+    ReadingOtherReplica(Plan, ReplicaRead),
 }
 
 const RESUME: Step = Step::Paused { resume_time: Duration::ZERO };
 
 #[derive(Clone, Hash)]
 pub struct Restorer {
-    /// The first one is the present page.
     page_indexes: BlockSet,
+    /// The pages before it need no restoration.
+    first_page_index: u64,
+    /// The resync would not keep the replica's directory, so the `DirectoryCheck` decides on its loss.
+    is_directory_changed: bool,
     replica_directory: Option<Directory>,
-    /// The blocks of the present page that are deferred, or that the replica cannot read either.
+    /// The present plan uses `replica_directory`, because no source can read its own.
+    is_source_directory_corrupt: bool,
+    /// The blocks of the present page that the replica cannot read, or that another one can.
     skipped_blocks: BTreeMap<SnapshotId, BlockSet>,
-    deferred_blocks: BTreeMap<(SnapshotId, u64), Bytes>,
-    is_second_pass: bool,
-    /// When it first waited for the resync of another replica.
-    wait_start_time: Option<Duration>,
-    last_attempt: Option<Attempt>,
+    /// The outdated replicas on account of which blocks were skipped.
+    other_holders: Vec<SessionId>,
+    /// The last plan that reached `Step::Writing`, and how often it did so in sequence.
+    last_attempt: Option<(Plan, u32)>,
+    /// No method could store the last plan's blocks of this snapshot.
+    blocking_snapshot: Option<SnapshotId>,
     step: Step,
 }
 
 fn start_pause(io: &SnapshotIo) -> Step {
-    Step::Paused { resume_time: io.volume.context.get_time() + STEP_PAUSE }
+    Step::Paused { resume_time: io.volume.get_time() + STEP_PAUSE }
 }
 
-/// `index` is that of the session to read from, or `None` if there is none now.
-fn start_read(io: &mut SnapshotIo, index: Option<usize>, subject: Subject, blocks: &[u64]) -> Step {
-    match index {
-        Some(index) => Step::Reading(subject, SessionBatch::start_read(io.volume, index, blocks)),
-        None => start_pause(io),
-    }
+fn start_source_read(
+    io: &mut SnapshotIo,
+    blocks: impl IntoIterator<Item = u64>,
+    build_step: impl FnOnce(SourceRead) -> Step,
+) -> Step {
+    SourceRead::start(io, Vec::from_iter(blocks)).map_or_else(|| start_pause(io), build_step)
 }
 
 /// Returns whether no operator has requested the deletion of `snapshot`.
 pub fn is_kept(io: &SnapshotIo, snapshot: SnapshotId) -> bool {
-    !io.volume.record.get_stored().snapshots.requests.contains(&SnapshotRequest::Delete(snapshot))
+    !io.volume.get_record().snapshots.requests.contains(&SnapshotRequest::Delete(snapshot))
+}
+
+fn is_session_retained(io: &SnapshotIo, session: SessionId) -> bool {
+    io.volume.find_replica(session).is_some_and(|replica| replica.is_retained())
 }
 
 impl Restorer {
-    pub fn new(page_indexes: BlockSet) -> Self {
+    pub fn new(page_indexes: BlockSet, is_directory_changed: bool) -> Self {
         Self {
             page_indexes,
+            first_page_index: 0,
+            is_directory_changed,
             replica_directory: None,
+            is_source_directory_corrupt: false,
             skipped_blocks: BTreeMap::new(),
-            deferred_blocks: BTreeMap::new(),
-            is_second_pass: false,
-            wait_start_time: None,
+            other_holders: Vec::new(),
             last_attempt: None,
+            blocking_snapshot: None,
             step: RESUME,
         }
     }
 
-    pub fn needs_replica(&self) -> bool {
-        !self.is_second_pass
-    }
-
-    pub fn is_finished(&self) -> bool {
-        self.is_second_pass && self.page_indexes.is_empty()
-    }
-
-    pub fn has_deferred_blocks(&self) -> bool {
-        !self.deferred_blocks.is_empty()
-    }
-
-    pub fn is_waiting_to_write(&self) -> bool {
-        matches!(self.step, Step::Writing(..))
+    pub fn get_blocking_snapshot(&self) -> Option<SnapshotId> {
+        self.blocking_snapshot
     }
 
     pub fn handle_reply(&mut self, session: SessionId, id: u64, reply: &OwnerReply) {
-        if let Step::Reading(_, batch) = &mut self.step {
-            batch.handle_reply(session, id, reply);
+        match &mut self.step {
+            Step::Paused { .. } | Step::Writing(..) => {}
+            Step::ReadingReplicaDirectory(batch) => batch.handle_reply(session, id, reply),
+            Step::ReadingSourceDirectory(read)
+            | Step::ReadingSourcePages(_, read)
+            | Step::ReadingSourcePool(_, read) => read.handle_reply(session, id, reply),
+            Step::ReadingReplica(_, read) | Step::ReadingOtherReplica(_, read) => {
+                read.handle_reply(session, id, reply)
+            }
+            Step::RepairingSource(_, repair) => repair.handle_reply(session, id, reply),
         }
     }
 
-    /// `replica_index` is that of the replica's open session, if `needs_replica`.
-    pub fn advance_restoration(
+    /// Returns `Some` once the replica, whose open session is at `index`, may be overwritten.
+    pub fn poll_permission(
         &mut self,
         io: &mut SnapshotIo,
-        replica_index: Option<usize>,
+        index: usize,
         access: &mut Option<WriteAccess>,
-    ) {
-        while !self.is_finished() {
-            let Some(page_index) = self.page_indexes.iterate_from(0).next() else {
-                // A draining owner ends before the resync, so the replica must keep its copies.
-                if self.has_deferred_blocks() && io.volume.record.is_draining() {
-                    break;
-                }
-                self.is_second_pass = true;
-                for index in self.deferred_blocks.keys().map(|it| it.1 / MAP_PAGE_ENTRIES) {
-                    self.page_indexes.insert_range(index..index + 1);
-                }
-                continue;
+    ) -> Option<()> {
+        loop {
+            // Two replicas may each rely on the other. The one that finishes second starts again.
+            let is_still_retained = |&session: &SessionId| is_session_retained(io, session);
+            if !self.other_holders.iter().all(is_still_retained) {
+                *self =
+                    Self::new(std::mem::take(&mut self.page_indexes), self.is_directory_changed);
+            }
+            let Some(page_index) = self.page_indexes.iterate_from(self.first_page_index).next()
+            else {
+                return Some(());
             };
-            let Some(step) = self.poll_next_step(io, replica_index, page_index, access) else {
-                break;
-            };
-            self.step = step;
+            self.step = self.poll_next_step(io, index, page_index, access)?;
         }
     }
 
     fn poll_next_step(
         &mut self,
         io: &mut SnapshotIo,
-        replica_index: Option<usize>,
+        index: usize,
         page_index: u64,
         access: &mut Option<WriteAccess>,
     ) -> Option<Step> {
+        let (area, pause) = (io.area, start_pause(io));
         Some(match &mut self.step {
             Step::Paused { resume_time } => {
-                io.volume.context.poll_deadline(*resume_time).then_some(())?;
-                let (index, subject) = match self.replica_directory {
-                    None => (replica_index, Subject::ReplicaDirectory),
-                    Some(_) => (find_fastest_source(io.volume), Subject::SourceDirectory),
-                };
-                start_read(io, index, subject, &io.area.get_directory_blocks())
+                io.volume.get_context().poll_deadline(*resume_time).then_some(())?;
+                let blocks = area.get_directory_blocks();
+                if self.replica_directory.is_some() {
+                    start_source_read(io, blocks, Step::ReadingSourceDirectory)
+                } else {
+                    let batch = SessionBatch::start_read(io.volume, index, &blocks);
+                    Step::ReadingReplicaDirectory(batch)
+                }
             }
-            Step::Reading(subject, batch) => {
-                let Ok(contents) = batch.poll_contents(io.volume)? else {
-                    return Some(start_pause(io));
-                };
-                let subject = std::mem::replace(subject, Subject::SourceDirectory);
-                self.finish_read(io, replica_index, page_index, subject, contents)
-            }
-            Step::Writing(snapshot, restored) if restored.is_empty() || !is_kept(io, *snapshot) => {
+            Step::ReadingReplicaDirectory(batch) => {
+                let Ok(contents) = batch.poll_contents(io.volume)? else { return Some(pause) };
+                let directory = Directory::from_copies(&area, &contents);
+                self.replica_directory = Some(directory.unwrap_or_default());
                 RESUME
             }
-            Step::Writing(snapshot, restored) => {
-                let plan = Plan { snapshot: *snapshot, blocks: restored.keys().copied().collect() };
-                let previous = self.last_attempt.as_ref().filter(|it| it.plan == plan);
+            Step::ReadingSourceDirectory(read) => {
+                let Ok(contents) = read.poll_contents(io)? else { return Some(pause) };
+                let directory = Directory::from_copies(&area, &contents);
+                self.is_source_directory_corrupt =
+                    directory.is_none() && contents[0].is_none() && !self.is_directory_changed;
+                let fallback =
+                    self.replica_directory.clone().filter(|_| self.is_source_directory_corrupt);
+                let directory = directory.or(fallback).unwrap_or_default();
+                let blocks = Vec::from_iter(area.list_map_blocks(&directory.0, page_index));
+                start_source_read(io, blocks, |read| Step::ReadingSourcePages(directory, read))
+            }
+            Step::ReadingSourcePages(directory, read) => {
+                let Ok(contents) = read.poll_contents(io)? else { return Some(pause) };
+                let directory = std::mem::take(directory);
+                let Some(plan) = self.plan_restoration(io, &directory, page_index, &contents)
+                else {
+                    self.first_page_index = page_index + 1;
+                    self.skipped_blocks.clear();
+                    (self.last_attempt, self.blocking_snapshot) = (None, None);
+                    return Some(RESUME);
+                };
+                let addresses = Vec::from_iter(plan.blocks.values().flatten().copied());
+                start_source_read(io, addresses, |read| Step::ReadingSourcePool(plan, read))
+            }
+            Step::ReadingSourcePool(plan, read) => {
+                let Ok(contents) = read.poll_contents(io)? else { return Some(pause) };
+                let (plan, conflicts) = (plan.clone(), io.losses.get_conflicting_blocks());
+                let pooled = plan.blocks.iter().filter_map(|(&block, &it)| Some((block, it?)));
+                let readable = pooled.zip(contents).filter_map(|((block, address), content)| {
+                    (content.is_some() && !conflicts.contains(address)).then_some(block)
+                });
+                if self.skip_blocks(plan.snapshot, readable) {
+                    return Some(RESUME);
+                }
+                let read = ReplicaRead::start(io, index, plan.snapshot, plan.list_blocks());
+                Step::ReadingReplica(plan, read)
+            }
+            Step::ReadingReplica(plan, read) => {
+                let Ok(restored) = read.poll_blocks(io)? else { return Some(pause) };
+                let plan = plan.clone();
+                let unreadable = plan.blocks.keys().filter(|it| !restored.contains_key(it));
+                if self.skip_blocks(plan.snapshot, unreadable.copied()) {
+                    return Some(RESUME);
+                }
+                let previous = self.last_attempt.take().filter(|it| it.0 == plan);
+                self.last_attempt = Some((plan.clone(), previous.map_or(0, |it| it.1) + 1));
+                Step::Writing(plan, restored)
+            }
+            Step::Writing(plan, _) if !is_kept(io, plan.snapshot) => RESUME,
+            Step::Writing(plan, restored) => {
                 if let Some(WriteAccess { directory, copier, merged_page }) = access {
                     if copier.is_using_page(page_index) || *merged_page == Some(page_index) {
                         return None;
                     }
-                    // A skip in the second pass discards the only copy, so no resync or check may remain.
-                    let may_skip = !self.is_second_pass
-                        || (io.are_all_replicas_readable() && !io.losses.is_check_pending());
-                    let is_futile = previous.is_some_and(|it| it.may_skip)
-                        && match copier.get_restoration_failure() {
-                            Some(Exhaustion::Unreadable) => true,
-                            Some(Exhaustion::Full) => {
-                                !self.is_second_pass
-                                    && can_resync_provide_space(io.volume, replica_index?)
-                            }
-                            None => false,
-                        };
-                    let layers = directory.find_layers(*snapshot).filter(|_| !is_futile);
-                    if layers.is_some() || !may_skip {
-                        let pause =
-                            previous.map_or(STEP_PAUSE, |it| MAX_RETRY_PAUSE.min(it.pause * 2));
-                        self.last_attempt = Some(Attempt { plan, pause, may_skip });
-                        if let Some(layers) = layers {
-                            copier.start_restoration(
-                                io,
-                                layers,
-                                page_index,
-                                std::mem::take(restored),
-                            );
-                        }
-                        return Some(Step::Paused {
-                            resume_time: io.volume.context.get_time() + pause,
-                        });
+                    if let Some(layers) = directory.find_layers(plan.snapshot) {
+                        copier.start_restoration(io, layers, page_index, restored.clone());
                     }
-                } else if io.volume.count_writable_followers()
-                    >= io.volume.record.get_stored().min_write_replicas
-                    || poll_other_join(io.volume, replica_index?, &mut self.wait_start_time)
-                    || self.is_second_pass
-                {
+                    if self.last_attempt.as_ref().is_some_and(|it| it.1 <= MAX_WRITE_ATTEMPT_COUNT)
+                    {
+                        return Some(self.start_backoff(io));
+                    }
+                } else if io.volume.has_enough_followers() {
                     return None;
                 }
-                if !self.is_second_pass && self.deferred_blocks.len() >= MAX_DEFERRED_COUNT {
-                    return None;
+                let get_candidate = |(it, &address)| Some((address?, restored[it].clone()));
+                let candidates = plan.blocks.iter().filter_map(get_candidate).collect();
+                // Ordinary writes need the sources' directory.
+                let directory =
+                    self.is_source_directory_corrupt.then(|| area.get_directory_block());
+                let blocks = directory.into_iter().chain(plan.corrupt_pages.clone()).collect();
+                let repair = SourceRepair::start(io, index, blocks, candidates);
+                Step::RepairingSource(plan.clone(), repair)
+            }
+            Step::RepairingSource(plan, repair) => {
+                // A disk that keeps failing to read a rewritten block needs the last method too.
+                let is_repaired = repair.poll_result(io)?;
+                let plan = plan.clone();
+                match is_repaired && self.last_attempt.as_ref().is_some_and(|it| it.1 == 1) {
+                    true => RESUME,
+                    false => self.read_other_replica(io, index, 0, plan),
                 }
-                let skipped_blocks = self.skipped_blocks.entry(*snapshot).or_default();
-                for (block, data) in std::mem::take(restored) {
-                    skipped_blocks.insert_range(block..block + 1);
-                    self.deferred_blocks.insert((*snapshot, block), data);
+            }
+            Step::ReadingOtherReplica(plan, read) => {
+                // A replica whose resync has started answers no read.
+                let session = read.get_session();
+                let contents = match is_session_retained(io, session) {
+                    true => read.poll_blocks(io)?.unwrap_or_default(),
+                    false => BlockMap::new(),
+                };
+                let plan = plan.clone();
+                if self.skip_blocks(plan.snapshot, contents.into_keys()) {
+                    if !self.other_holders.contains(&session) {
+                        self.other_holders.push(session);
+                    }
+                    return Some(RESUME);
                 }
-                RESUME
+                let next_index =
+                    io.volume.find_replica(session).map_or(usize::MAX, |it| it.get_index() + 1);
+                self.read_other_replica(io, index, next_index, plan)
             }
         })
     }
 
-    fn finish_read(
-        &mut self,
-        io: &mut SnapshotIo,
-        replica_index: Option<usize>,
-        page_index: u64,
-        subject: Subject,
-        contents: Contents,
-    ) -> Step {
-        let area = io.area;
-        let decode_directory = || Directory::from_copies(&area, &contents);
-        match subject {
-            Subject::ReplicaDirectory => {
-                self.replica_directory = Some(decode_directory().unwrap_or_default());
-                RESUME
-            }
-            Subject::SourceDirectory => {
-                // The resync may keep the replica's directory, as the only valid copy.
-                let fallback = self.replica_directory.clone().filter(|_| contents[0].is_none());
-                let directory = decode_directory().or(fallback).unwrap_or_default();
-                let blocks = Vec::from_iter(area.list_map_blocks(&directory.0, page_index));
-                start_read(
-                    io,
-                    find_fastest_source(io.volume),
-                    Subject::SourcePages(directory),
-                    &blocks,
-                )
-            }
-            Subject::SourcePages(directory) => {
-                match self.plan_restoration(io, &directory, page_index, &contents) {
-                    None => {
-                        self.page_indexes.pop_first(1);
-                        self.skipped_blocks.clear();
-                        self.last_attempt = None;
-                        RESUME
-                    }
-                    Some((Plan { snapshot, blocks }, _)) if self.is_second_pass => {
-                        let get_entry =
-                            |block| (block, self.deferred_blocks[&(snapshot, block)].clone());
-                        Step::Writing(snapshot, blocks.into_iter().map(get_entry).collect())
-                    }
-                    Some((plan, map_blocks)) => {
-                        start_read(io, replica_index, Subject::ReplicaPages(plan), &map_blocks)
-                    }
-                }
-            }
-            Subject::ReplicaPages(Plan { snapshot, blocks }) => {
-                let (pages, skipped_blocks) = (
-                    LayerPages::from_blocks(&contents),
-                    self.skipped_blocks.entry(snapshot).or_default(),
-                );
-                let (mut zero_blocks, mut fetched) = (BTreeMap::new(), Vec::new());
-                for block in blocks {
-                    match pages.locate_block(&area, block) {
-                        Ok(Some(address)) => fetched.push((block, address)),
-                        Ok(None) => _ = zero_blocks.insert(block, Bytes::from_static(&ZERO_BLOCK)),
-                        Err(_) => skipped_blocks.insert_range(block..block + 1),
-                    }
-                }
-                let (blocks, addresses): (_, Vec<_>) = fetched.into_iter().unzip();
-                start_read(
-                    io,
-                    replica_index,
-                    Subject::ReplicaBlocks(Plan { snapshot, blocks }, zero_blocks),
-                    &addresses,
-                )
-            }
-            Subject::ReplicaBlocks(Plan { snapshot, blocks }, mut restored) => {
-                let skipped_blocks = self.skipped_blocks.entry(snapshot).or_default();
-                for (block, content) in blocks.into_iter().zip(contents) {
-                    match content {
-                        Some(data) => _ = restored.insert(block, data),
-                        None => skipped_blocks.insert_range(block..block + 1),
-                    }
-                }
-                Step::Writing(snapshot, restored)
-            }
-        }
+    /// Returns whether `blocks` has any item.
+    fn skip_blocks(&mut self, snapshot: SnapshotId, blocks: impl Iterator<Item = u64>) -> bool {
+        let skipped_blocks = self.skipped_blocks.entry(snapshot).or_default();
+        blocks.inspect(|&block| skipped_blocks.insert_range(block..block + 1)).count() > 0
     }
 
-    /// Returns lost blocks that the replica may supply, and its pages that locate them. `pages` has
-    /// a source's page for each entry of `directory`.
+    fn start_backoff(&self, io: &SnapshotIo) -> Step {
+        let attempt_count = self.last_attempt.as_ref().map_or(1, |it| it.1);
+        let pause = STEP_PAUSE.saturating_mul(2u32.saturating_pow(attempt_count - 1));
+        Step::Paused { resume_time: io.volume.get_time() + pause.min(MAX_RETRY_PAUSE) }
+    }
+
+    /// Reads `plan` from the first retained replica from `first_index` on, except that at `index`.
+    fn read_other_replica(
+        &mut self,
+        io: &mut SnapshotIo,
+        index: usize,
+        first_index: usize,
+        plan: Plan,
+    ) -> Step {
+        let is_other = |&it: &usize| it != index && io.volume.get_replica(it).is_retained();
+        let Some(other_index) = (first_index..io.volume.count_replicas()).find(is_other) else {
+            self.blocking_snapshot = Some(plan.snapshot);
+            return self.start_backoff(io);
+        };
+        let read = ReplicaRead::start(io, other_index, plan.snapshot, plan.list_blocks());
+        Step::ReadingOtherReplica(plan, read)
+    }
+
+    /// Returns lost blocks that the replica may supply. `contents` has the sources' page for each
+    /// entry of `directory`.
     fn plan_restoration(
         &self,
         io: &SnapshotIo,
         directory: &Directory,
         page_index: u64,
-        pages: &Contents,
-    ) -> Option<(Plan, Vec<u64>)> {
-        let (pages, mut lost_blocks) = (LayerPages::from_blocks(pages), BlockSet::default());
-        for (entry, page) in directory.0.iter().zip(&pages.0).rev() {
+        contents: &Contents,
+    ) -> Option<Plan> {
+        let (pages, mut lost_blocks) = (LayerPages::from_blocks(contents), BlockSet::default());
+        for (index, (entry, page)) in directory.0.iter().zip(&pages.0).enumerate().rev() {
             page.update_lost_blocks(page_index, &mut lost_blocks, |it| {
                 io.losses.has_suspect_block(it..it + 1)
             });
             let is_needed = directory.find_layers(entry.id).is_some() && is_kept(io, entry.id);
-            let Some(layers) =
-                self.replica_directory.as_ref()?.find_layers(entry.id).filter(|_| is_needed)
-            else {
+            if !is_needed || self.replica_directory.as_ref()?.find_layers(entry.id).is_none() {
                 continue;
-            };
+            }
             let is_available = |&block: &u64| {
                 self.skipped_blocks.get(&entry.id).is_none_or(|it| !it.contains(block))
-                    && (!self.is_second_pass
-                        || self.deferred_blocks.contains_key(&(entry.id, block)))
             };
+            let find_address =
+                |block| match pages.0[index..].iter().find_map(|it| it.get_entry(block)) {
+                    Some(SavedBlock::Pooled(address)) => (block, Some(address)),
+                    _ => (block, None),
+                };
             let blocks = lost_blocks.iterate_ranges(0..io.area.first_block).flatten();
-            let blocks = Vec::from_iter(blocks.filter(is_available).take(MAX_COPY_BLOCKS as usize));
+            let blocks = blocks.filter(is_available).take(MAX_COPY_BLOCKS as usize);
+            let blocks = BTreeMap::from_iter(blocks.map(find_address));
             if !blocks.is_empty() {
-                let map_blocks = io.area.list_map_blocks(layers, page_index).collect();
-                return Some((Plan { snapshot: entry.id, blocks }, map_blocks));
+                let layers = io.area.list_map_blocks(&directory.0, page_index).zip(contents);
+                let corrupt_pages = layers.skip(index).filter(|it| it.1.is_none()).map(|it| it.0);
+                let corrupt_pages = corrupt_pages.collect();
+                return Some(Plan { snapshot: entry.id, blocks, corrupt_pages });
             }
         }
         None

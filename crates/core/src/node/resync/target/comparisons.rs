@@ -17,7 +17,7 @@ use super::{
 use crate::{
     bitmap::REGION_BLOCKS,
     block::{BlockHasher, Checksums, Extent, MAX_CHECKSUM_BLOCKS},
-    digest::{DigestLevel, GROUP_REGIONS, MAX_DIGEST_COUNT},
+    digest::{DigestLevel, GROUP_REGIONS},
     id::Name,
     index_set::IndexSet,
     message::{NodeError, PeerReply, PeerRequest},
@@ -33,6 +33,8 @@ use crate::{
 };
 
 const MAX_COMPARISON_COUNT: usize = 8;
+/// A read collects the unapplied changes of all its groups in one step, which delays writes.
+const BATCH_GROUP_COUNT: u64 = 64;
 
 #[derive(Clone, Hash)]
 enum Subject {
@@ -124,8 +126,8 @@ impl Comparisons {
         let (level, start, count) = match self.differing_groups.pop_first(1)[..] {
             [group] => (DigestLevel::Region, group * GROUP_REGIONS, GROUP_REGIONS),
             _ => {
-                self.next_group += MAX_DIGEST_COUNT;
-                (DigestLevel::Group, self.next_group - MAX_DIGEST_COUNT, MAX_DIGEST_COUNT)
+                self.next_group += BATCH_GROUP_COUNT;
+                (DigestLevel::Group, self.next_group - BATCH_GROUP_COUNT, BATCH_GROUP_COUNT)
             }
         };
         Subject::Digests(level, start..self.count_digests(level).min(start + count))

@@ -12,7 +12,7 @@ use super::{
     sources::{SourceReply, Sources, report_malformed_reply},
 };
 use crate::{
-    bitmap::{BlockSet, REGION_BLOCKS, RegionSet},
+    bitmap::{BlockSet, REGION_BLOCKS},
     block::{
         BLOCK_BYTES, BlockHasher, Blocks, Checksum, Extent, MAX_MESSAGE_BLOCKS, iterate_blocks,
     },
@@ -30,6 +30,8 @@ use crate::{
 
 /// No pull starts while this many reports of corrupt blocks are unanswered.
 const MAX_REPORT_COUNT: usize = 16;
+/// A run that fills a message may lack a few blocks, which the stream has written.
+const MIN_RUN_BLOCKS: u64 = MAX_MESSAGE_BLOCKS * 7 / 8;
 const MIN_COMPARED_RUN_BLOCKS: u64 = 1024;
 /// About 16 million scattered writes. The attempt then ends, and the next one resumes its work.
 const MAX_STREAMED_SET_BYTES: usize = 32 << 20;
@@ -152,14 +154,8 @@ impl Pulls {
         }
     }
 
-    pub fn add_streamed_regions(&self, regions: &mut RegionSet) {
-        let mut next_region = 0;
-        while let Some(block) =
-            self.streamed_blocks.iterate_from(next_region * REGION_BLOCKS).next()
-        {
-            next_region = block / REGION_BLOCKS + 1;
-            regions.insert_range(next_region - 1..next_region);
-        }
+    pub fn into_streamed_blocks(self) -> BlockSet {
+        self.streamed_blocks
     }
 
     /// Returns whether `block` will be pulled, which it is unless the stream has written it.
@@ -197,7 +193,7 @@ impl Pulls {
             self.unrequested_blocks.iterate_from(0).next().expect("a block is queued");
         let is_run =
             self.unrequested_blocks.count_in_range(first_block..first_block + MAX_MESSAGE_BLOCKS)
-                == MAX_MESSAGE_BLOCKS;
+                >= MIN_RUN_BLOCKS;
         let block_count = if is_run { MAX_MESSAGE_BLOCKS } else { batch_blocks };
         let extents = Extent::merge_blocks(self.unrequested_blocks.pop_first(block_count));
         self.send_pull(context, sources, extents, Vec::new(), CorruptBlocks::new());
@@ -284,7 +280,12 @@ impl Pulls {
         corrupt_blocks.extend(blocks.find_mismatches(&self.hasher, iterate_blocks(&extents)));
         extents.iter().for_each(|extent| self.unproven_blocks.remove_range(extent.to_range()));
         let mut missing = self.install_valid_blocks(context, &extents, &blocks, &corrupt_blocks);
-        context.await_durability(DurableAction::ReturnPermit(permit));
+        // The commit of a record without data is deferred, and would limit the rate of a trim's copy.
+        if blocks.data.is_empty() {
+            context.scheduler.return_permit(permit);
+        } else {
+            context.await_durability(DurableAction::ReturnPermit(permit));
+        }
         if missing.is_empty() {
             return Ok(());
         }

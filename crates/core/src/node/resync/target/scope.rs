@@ -1,44 +1,62 @@
 //! What the bitmaps of the target and a source prove about the target's blocks.
 
 use crate::{
-    bitmap::{BlockSet, REGION_BLOCKS},
+    bitmap::{BitmapSummary, BlockSet, Changes, REGION_BLOCKS},
     block::Checksum,
-    message::{Changes, ResyncPlan},
+    counter::Sequence,
+    id::Name,
+    lineage::Lineage,
+    message::{PeerRequest, ResyncPlan},
     replica::Replica,
 };
 
 #[derive(Clone, Hash)]
 pub struct Scope {
+    node: Name,
     /// The last write that both replicas hold. `None` if the bitmaps prove nothing.
-    common_sequence: Option<u64>,
-    /// The target was intact and at the common position, so it has changed nothing since.
-    is_at_common_position: bool,
-    stream_start: u64,
+    common_sequence: Option<Sequence>,
+    stream_start: Sequence,
     /// As of the start of this attempt.
     target_changes: Changes,
     source_changes: Option<Changes>,
+    source_summary: Option<BitmapSummary>,
 }
 
 impl Scope {
-    /// `replica` has not been marked as resyncing for this attempt yet.
-    pub fn new(replica: &Replica, plan: &ResyncPlan) -> Self {
-        let summary = &replica.summary;
+    /// `replica` has just been marked as resyncing for this attempt.
+    pub fn new(node: Name, replica: &Replica, plan: &ResyncPlan) -> Self {
         Self {
+            node,
             common_sequence: plan.common_sequence,
-            is_at_common_position: summary.is_intact()
-                && plan.common_sequence == Some(summary.sequence),
             stream_start: plan.stream_start,
-            target_changes: Changes::from_bitmap(&replica.bitmap),
+            target_changes: replica
+                .bitmap
+                .list_changes_since(plan.common_sequence.unwrap_or_default()),
             source_changes: None,
+            source_summary: None,
         }
     }
 
-    pub fn set_source_changes(&mut self, changes: Changes) {
-        self.source_changes = Some(changes);
+    pub fn build_bitmap_request(&self) -> PeerRequest {
+        let common_sequence = self.common_sequence.unwrap_or_default();
+        PeerRequest::ReadBitmap { node: self.node.clone(), common_sequence }
     }
 
-    pub fn into_source_changes(self) -> Changes {
-        self.source_changes.expect("the copy starts after the source's bitmap has arrived")
+    pub fn set_source_bitmap(&mut self, changes: Changes, summary: BitmapSummary) {
+        (self.source_changes, self.source_summary) = (Some(changes), Some(summary));
+    }
+
+    /// Returns the target's bitmap for the end of the resync, when it has the history `lineage`.
+    pub fn into_summary(self, streamed_blocks: BlockSet, lineage: &Lineage) -> BitmapSummary {
+        let mut summary =
+            self.source_summary.expect("the copy starts after the source's bitmap has arrived");
+        let departed_nodes = (lineage.iter().zip(lineage.iter().skip(1)))
+            .filter(|(_, entry)| entry.start_sequence >= self.stream_start)
+            .flat_map(|(parent, entry)| entry.list_removed_nodes(parent))
+            .filter(|node| *node != self.node);
+        summary
+            .add_stream(&Changes::from_blocks(self.stream_start, streamed_blocks), departed_nodes);
+        summary
     }
 
     /// Returns both bitmaps if they cover every change since the common position.
@@ -48,7 +66,7 @@ impl Scope {
     }
 
     /// Returns the blocks that only the source has changed, if they are known. The target's own changes
-    /// include what an earlier attempt copied, and the last writes before it left.
+    /// include what an earlier attempt copied, and its writes past the common position.
     pub fn list_missed_blocks(&self) -> Option<BlockSet> {
         let [source, target] = self.get_valid_changes()?;
         let mut blocks = source.blocks.clone()?;
@@ -70,13 +88,14 @@ impl Scope {
         })
     }
 
-    fn may_source_have_changed(&self, block: u64) -> bool {
-        let (Some(common_sequence), Some(changes)) = (self.common_sequence, &self.source_changes)
-        else {
-            return true;
-        };
-        common_sequence != self.stream_start
-            && (changes.base > common_sequence || changes.may_contain(block))
+    /// Returns whether the target holds the current content of a `block` that the stream has not written.
+    fn is_current(&self, block: u64) -> bool {
+        let Some(common_sequence) = self.common_sequence else { return false };
+        let excludes_block =
+            |changes: &Changes| changes.base <= common_sequence && !changes.may_contain(block);
+        excludes_block(&self.target_changes)
+            && (common_sequence == self.stream_start
+                || self.source_changes.as_ref().is_some_and(excludes_block))
     }
 
     /// Returns the target's new checksum for a `block` that is corrupt on every source and that the
@@ -89,8 +108,7 @@ impl Scope {
         block: u64,
         source_checksum: Option<Checksum>,
     ) -> Option<Checksum> {
-        let is_current = self.is_unchanged(block)
-            || (self.is_at_common_position && !self.may_source_have_changed(block));
+        let is_current = self.is_current(block);
         source_checksum.or((!is_current).then_some(Checksum::LOST))
     }
 }

@@ -7,6 +7,7 @@ use std::{
 };
 
 use crate::{
+    counter::Sequence,
     id::{Name, VolumeId},
     message::{NodeError, PeerReply, PeerRequest, Priority, Request, ResyncPlan, ResyncSource},
     node::Context,
@@ -41,15 +42,17 @@ pub struct SourceReply {
     pub node: Name,
     pub id: u64,
     /// The source's position when it read `body`.
-    pub sequence: u64,
+    pub sequence: Sequence,
     pub body: PeerReply,
 }
 
 #[derive(Clone, Hash)]
 pub struct Sources {
     volume: VolumeId,
-    stream_start: u64,
+    stream_start: Sequence,
     priority: Priority,
+    /// When the stream last delivered a write.
+    last_write_time: Option<Duration>,
     /// The least recently used first.
     sources: Vec<Source>,
     replies: VecDeque<SourceReply>,
@@ -73,6 +76,7 @@ impl Sources {
             volume,
             stream_start: plan.stream_start,
             priority: plan.priority,
+            last_write_time: None,
             sources: sources.collect(),
             replies: VecDeque::new(),
             failure: None,
@@ -85,6 +89,10 @@ impl Sources {
 
     pub fn set_priority(&mut self, priority: Priority) {
         self.priority = priority;
+    }
+
+    pub fn note_write(&mut self, now: Duration) {
+        self.last_write_time = Some(now);
     }
 
     pub fn has_source_except(&self, nodes: &[Name]) -> bool {
@@ -123,7 +131,11 @@ impl Sources {
         source.requests.insert(id, request);
         // The source's answer must cover every write that the stream does not deliver.
         let (volume, min_sequence) = (self.volume, self.stream_start);
-        let priority = context.scheduler.choose_request_priority(self.priority);
+        let priority = context.scheduler.choose_request_priority(
+            self.priority,
+            self.last_write_time,
+            context.get_time(),
+        );
         let ResyncSource { node, session } = source.address.clone();
         context.send_request(
             node,
@@ -206,7 +218,7 @@ impl Sources {
     }
 
     /// Returns the oldest reply once the stream has delivered every write that it may contain.
-    pub fn peek_reply(&self, stream_sequence: u64) -> Option<&SourceReply> {
+    pub fn peek_reply(&self, stream_sequence: Sequence) -> Option<&SourceReply> {
         self.replies.front().filter(|reply| reply.sequence <= stream_sequence)
     }
 

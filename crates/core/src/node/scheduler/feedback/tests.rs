@@ -117,3 +117,34 @@ fn required_work_starts_whatever_latency_it_causes() {
     let (_, rate) = model.run_load(30, 5.0, Some(10.0 * MIB));
     assert!((32.0 * MIB..40.0 * MIB).contains(&rate), "rate {rate}");
 }
+
+#[test]
+fn surge_from_another_cause_stops_the_work_only_briefly() {
+    let mut model = Model::new(2.0);
+    model.run_load(10, 2.0, Some(1000.0 * MIB));
+    let (_, rate) = model.run_load(1, 40.0, Some(f64::INFINITY));
+    assert!(model.feedback.hold_end + PAUSE_PERIOD / 2 < model.now, "the work is still stopped");
+    assert!(rate > 100.0 * MIB, "rate {rate}");
+}
+
+#[test]
+fn stalls_that_recur_lower_the_rate() {
+    let mut model = Model::new(2.0);
+    model.run_load(10, 2.0, Some(1000.0 * MIB));
+    let initial_rate = model.feedback.get_rate();
+    for _ in 0..20 {
+        (0..30).for_each(|_| model.feedback.record_latency(Duration::from_millis(30)));
+        model.run_load(1, 2.0, Some(1000.0 * MIB));
+    }
+    let rate = model.feedback.get_rate();
+    assert!(rate < initial_rate / 10.0, "rate {rate} after initial_rate {initial_rate}");
+}
+
+#[test]
+fn work_does_not_pause_while_the_target_has_room() {
+    let mut model = Model::new(3.0);
+    model.run_load(2, 3.0, Some(400.0 * MIB));
+    let yield_end = model.feedback.yield_end;
+    model.run_load(30, 3.0, Some(400.0 * MIB));
+    assert_eq!(model.feedback.yield_end, yield_end);
+}

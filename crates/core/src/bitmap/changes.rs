@@ -1,0 +1,138 @@
+//! Sets of changes that begin at a given write.
+
+use serde::{Deserialize, Serialize};
+
+use super::{BlockSet, MAX_CHANGED_BLOCK_BYTES, REGION_BLOCKS, RegionSet, list_regions};
+use crate::{block::Extent, counter::Sequence, id::Name};
+
+/// The largest encoding of a `Changes` without blocks. The log has space for a record with that much.
+pub const MAX_ADOPTED_BYTES: usize = 1920 << 10;
+const MAX_EXTENT_BYTES: usize = 11;
+
+/// What a replica has changed after sequence `base`.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Changes {
+    pub base: Sequence,
+    pub regions: RegionSet,
+    /// `None` if only the regions are known.
+    pub blocks: Option<BlockSet>,
+}
+
+impl Changes {
+    pub fn new(base: Sequence) -> Self {
+        Self { base, regions: RegionSet::default(), blocks: Some(BlockSet::default()) }
+    }
+
+    pub fn from_blocks(base: Sequence, blocks: BlockSet) -> Self {
+        let (mut regions, mut next_region) = (RegionSet::default(), 0);
+        while let Some(block) = blocks.iterate_from(next_region * REGION_BLOCKS).next() {
+            next_region = block / REGION_BLOCKS + 1;
+            regions.insert_range(next_region - 1..next_region);
+        }
+        Self { base, regions, blocks: Some(blocks) }
+    }
+
+    pub fn may_contain(&self, block: u64) -> bool {
+        self.regions.contains(block / REGION_BLOCKS)
+            && self.blocks.as_ref().is_none_or(|blocks| blocks.contains(block))
+    }
+
+    pub fn get_encoded_bytes(&self) -> usize {
+        self.blocks.iter().chain([&self.regions]).map(BlockSet::get_encoded_bytes).sum()
+    }
+
+    /// Adds the changes of `other`, and keeps `base`.
+    pub fn insert_all(&mut self, other: &Self) {
+        self.regions.insert_all(&other.regions);
+        self.blocks = self.blocks.take().zip(other.blocks.as_ref()).and_then(|(mut all, added)| {
+            all.insert_all(added);
+            all.compress_to(MAX_CHANGED_BLOCK_BYTES).then_some(all)
+        });
+    }
+
+    fn insert_extent(&mut self, extent: Extent) {
+        self.regions.insert_range(list_regions(extent));
+        self.blocks.iter_mut().for_each(|blocks| blocks.insert_range(extent.to_range()));
+    }
+}
+
+/// The changes since a replica left the generation. Its position is not known: it may have stored
+/// any prefix of the writes that were unacknowledged then.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Departure {
+    /// `None` for the replica that holds the bitmap, from the start of its own resync.
+    pub node: Option<Name>,
+    /// The extents of those writes, in order. The last one has the sequence `changes.base`.
+    pub last_writes: Vec<Extent>,
+    pub changes: Changes,
+}
+
+impl Departure {
+    /// Returns whether this includes every write after `sequence`.
+    pub fn covers_sequence(&self, sequence: Sequence) -> bool {
+        self.changes.base.count_writes_since(sequence) <= self.last_writes.len() as u64
+    }
+
+    /// Requires `covers_sequence`.
+    pub fn list_changes_since(&self, sequence: Sequence) -> Changes {
+        let mut changes = Changes { base: self.changes.base.min(sequence), ..self.changes.clone() };
+        let missed_count = self.changes.base.count_writes_since(sequence) as usize;
+        self.last_writes.iter().rev().take(missed_count).for_each(|&it| changes.insert_extent(it));
+        changes
+    }
+
+    pub fn get_encoded_bytes(&self) -> usize {
+        self.changes.get_encoded_bytes() + self.last_writes.len() * MAX_EXTENT_BYTES
+    }
+}
+
+/// What a resync target adopts of its source's bitmap, so that it can be a source for any other replica.
+#[derive(Clone, Debug, PartialEq, Hash, Serialize, Deserialize)]
+pub struct BitmapSummary {
+    pub base: Sequence,
+    pub regions: RegionSet,
+    /// Oldest first.
+    pub departures: Vec<Departure>,
+}
+
+impl BitmapSummary {
+    /// Reduces the departures to regions, or removes them, until the summary fits `MAX_ADOPTED_BYTES`.
+    /// The newest has priority, because its replica has the most current blocks.
+    pub fn limit_size(&mut self) {
+        let mut free_bytes = MAX_ADOPTED_BYTES.saturating_sub(self.regions.get_encoded_bytes());
+        self.departures.reverse();
+        self.departures.retain_mut(|departure| {
+            departure.changes.blocks.iter_mut().for_each(|it| _ = it.compress_to(free_bytes / 2));
+            if departure.get_encoded_bytes() > free_bytes {
+                departure.changes.blocks = None;
+            }
+            let rest = free_bytes.checked_sub(departure.get_encoded_bytes());
+            rest.inspect(|&rest| free_bytes = rest).is_some()
+        });
+        self.departures.reverse();
+    }
+
+    pub fn get_encoded_bytes(&self) -> usize {
+        let departures = self.departures.iter().map(Departure::get_encoded_bytes);
+        self.regions.get_encoded_bytes() + departures.sum::<usize>()
+    }
+
+    /// Adds the writes that the target has received, which begin no later than the source's reply.
+    /// `departed_nodes` left during that stream, and so perhaps after the reply.
+    pub fn add_stream(&mut self, streamed: &Changes, departed_nodes: impl Iterator<Item = Name>) {
+        self.regions.insert_all(&streamed.regions);
+        self.departures.iter_mut().for_each(|departure| departure.changes.insert_all(streamed));
+        for node in departed_nodes.map(Some) {
+            let is_recorded = self
+                .departures
+                .iter()
+                .any(|departure| departure.node == node && departure.changes.base >= streamed.base);
+            if !is_recorded {
+                let departure =
+                    Departure { node, last_writes: Vec::new(), changes: streamed.clone() };
+                super::push_departure(&mut self.departures, departure);
+            }
+        }
+        self.limit_size();
+    }
+}

@@ -1,0 +1,58 @@
+//! Whether a resync may overwrite an outdated replica, which may hold snapshots whole.
+//!
+//! Invariant: it may only once another replica durably stores each block of a snapshot that this
+//! replica can read. No such block is ever only in the owner's memory.
+
+use crate::{id::SnapshotId, record::VolumeRecord, replica::ReplicaSummary};
+
+const ONLY_DIRECTORY_REASON: &str = "it has the only intact copy of damaged snapshots, because the \
+    other replicas have lost the snapshot directory; its resync waits until those snapshots are \
+    deleted, or writes need this replica";
+
+/// Whether other replicas can read what the snapshots of an outdated replica would need after a resync.
+#[derive(Clone, Copy, PartialEq, Hash)]
+pub enum Dependencies {
+    Unchecked,
+    Checking,
+    /// It has the only copy of blocks of this snapshot, and the sources cannot store them now.
+    OnlyCopy(SnapshotId),
+    /// It holds snapshots that the members' directory has lost.
+    OnlyDirectory,
+    Readable,
+}
+
+impl Dependencies {
+    /// Returns whether a resync may overwrite the replica that `summary` describes.
+    pub fn permits_overwrite(self, record: &VolumeRecord, summary: &ReplicaSummary) -> bool {
+        match self {
+            Self::Unchecked => !may_hold_snapshots(record, summary),
+            Self::Checking | Self::OnlyCopy(_) | Self::OnlyDirectory => false,
+            Self::Readable => true,
+        }
+    }
+
+    /// Returns the replica's reason in the volume's status, if its resync may need an operator.
+    pub fn explain_delay(self, record: &VolumeRecord) -> Option<String> {
+        match self {
+            Self::Unchecked | Self::Checking | Self::Readable => None,
+            Self::OnlyDirectory => Some(ONLY_DIRECTORY_REASON.into()),
+            Self::OnlyCopy(id) => {
+                let snapshot = record.snapshots.published.iter().find(|it| it.id == id);
+                let name = snapshot.map_or_else(|| id.to_string(), |it| it.name.to_string());
+                Some(format!(
+                    "it has the only copy of a snapshot's blocks ({}@{name}); its resync waits \
+                     until the other replicas can store them, which needs a writable volume and free \
+                     space, or until that snapshot is deleted",
+                    record.name
+                ))
+            }
+        }
+    }
+}
+
+fn may_hold_snapshots(record: &VolumeRecord, summary: &ReplicaSummary) -> bool {
+    summary.is_intact()
+        && summary.lineage.get_last().is_some()
+        && record.volume.snapshot_area.is_some()
+        && (!record.snapshots.published.is_empty() || record.snapshots.has_work())
+}

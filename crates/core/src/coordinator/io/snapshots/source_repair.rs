@@ -1,0 +1,115 @@
+//! Repairs corrupt blocks of the snapshot area in place on one source, from an outdated replica.
+//!
+//! Invariant: a block is rewritten only with content that matches the source's checksum for it. The
+//! source's content at its position stays the same, so this needs no sequence and no writable volume.
+
+use super::{operations::SnapshotIo, replica_read::BlockMap};
+use crate::{
+    block::{BlockHasher, Checksum, Extent},
+    coordinator::{io::session_batch::SessionBatch, volume_access::VolumeAccess},
+    counter::Sequence,
+    message::{OwnerReply, OwnerRequest, SessionId},
+};
+
+/// What the running batch does.
+#[derive(Clone, Hash)]
+enum Stage {
+    /// The replica's copies of these blocks are the source's, unless they have changed since.
+    ReadingReplica(Vec<u64>),
+    ReadingChecksums {
+        sent_sequence: Sequence,
+    },
+    Rewriting,
+}
+
+#[derive(Clone, Hash)]
+pub struct SourceRepair {
+    /// What the source's corrupt blocks may have contained.
+    candidates: BlockMap,
+    stage: Stage,
+    batch: SessionBatch,
+}
+
+fn get_sent_sequence(volume: &VolumeAccess, index: usize) -> Option<Sequence> {
+    let replica = volume.get_replica(index);
+    replica.get_progress().filter(|_| replica.is_follower()).map(|it| it.sent_sequence)
+}
+
+impl SourceRepair {
+    /// The session at `replica_index` supplies the candidates for `map_blocks`.
+    pub fn start(
+        io: &mut SnapshotIo,
+        replica_index: usize,
+        map_blocks: Vec<u64>,
+        candidates: BlockMap,
+    ) -> Self {
+        let batch = SessionBatch::start_read(io.volume, replica_index, &map_blocks);
+        Self { candidates, stage: Stage::ReadingReplica(map_blocks), batch }
+    }
+
+    pub fn handle_reply(&mut self, session: SessionId, id: u64, reply: &OwnerReply) {
+        self.batch.handle_reply(session, id, reply);
+    }
+
+    /// Returns whether the source has durably rewritten any block.
+    pub fn poll_result(&mut self, io: &mut SnapshotIo) -> Option<bool> {
+        let volume = &mut *io.volume;
+        loop {
+            (self.stage, self.batch) = match &self.stage {
+                Stage::ReadingReplica(blocks) => {
+                    let Ok(contents) = self.batch.poll_contents(volume)? else {
+                        return Some(false);
+                    };
+                    let pairs = blocks.iter().zip(contents);
+                    self.candidates.extend(pairs.filter_map(|(&block, data)| Some((block, data?))));
+                    let index = volume.find_fastest_source();
+                    let sequence = index.and_then(|it| get_sent_sequence(volume, it));
+                    let Some((index, sent_sequence)) = index.zip(sequence) else {
+                        return Some(false);
+                    };
+                    let extents = self.candidates.keys().copied().map(Extent::from_block);
+                    let build_request =
+                        |id, extent| OwnerRequest::Inspect { id, extent, verify: None };
+                    let batch = SessionBatch::start(volume, index, extents, build_request);
+                    (Stage::ReadingChecksums { sent_sequence }, batch)
+                }
+                &Stage::ReadingChecksums { sent_sequence } => {
+                    let find_match = |hasher: &BlockHasher, extent: Extent, reply| {
+                        let OwnerReply::Inspected { checksums, .. } = reply else { return None };
+                        let block = extent.first_block;
+                        let checksum = hasher.compute_checksum(block, &self.candidates[&block]);
+                        let stored_checksum = checksums.iter().next().unwrap_or(Checksum::ZERO);
+                        Some((stored_checksum == checksum).then_some(extent))
+                    };
+                    let Ok(matches) = self.batch.poll_replies(volume, find_match)? else {
+                        return Some(false);
+                    };
+                    // A write that followed the inspections may have changed the checksums.
+                    let index =
+                        volume.find_replica(self.batch.get_session()).map(|it| it.get_index());
+                    let Some(index) =
+                        index.filter(|&it| get_sent_sequence(volume, it) == Some(sent_sequence))
+                    else {
+                        return Some(false);
+                    };
+                    let build_request =
+                        |id, Extent { first_block: block, .. }| OwnerRequest::RewriteBlock {
+                            id,
+                            block,
+                            data: self.candidates[&block].clone(),
+                        };
+                    let extents = matches.into_iter().flatten();
+                    (Stage::Rewriting, SessionBatch::start(volume, index, extents, build_request))
+                }
+                Stage::Rewriting => {
+                    let parse_reply = |_: &_, _, reply| match reply {
+                        OwnerReply::BlockRewritten { has_space, .. } => Some(has_space),
+                        _ => None,
+                    };
+                    let results = self.batch.poll_replies(volume, parse_reply)?;
+                    return Some(results.is_ok_and(|it| it.contains(&true)));
+                }
+            };
+        }
+    }
+}

@@ -1,0 +1,250 @@
+//! The evidence against one node, and its verdicts.
+
+use std::time::Duration;
+
+use super::{
+    Assessment, HealthEvent, LatencySample, NodeReport, RequestKind,
+    evidence::{BlockedTime, LateShare, TailLag},
+    fleet::{FleetState, LOADED_MULTIPLE, REPORT_VALIDITY, TIMEOUT_MULTIPLE},
+};
+use crate::{id::Name, record::Slowness};
+
+/// Lags raise the configured timeout by at most this factor, which bounds the wait for a failed rack.
+const MAX_BASE_MULTIPLE: u32 = 2;
+/// A node is saturated once this much nominal service time is queued on it.
+const SATURATION_BACKLOG: Duration = Duration::from_millis(64);
+const SATURATION_TIME: Duration = Duration::from_millis(500);
+/// Covers the resyncs of other gateways' volumes, which end at about the same time.
+const RESYNC_GRACE_TIME: Duration = Duration::from_secs(3);
+/// A node that has lagged for longer belongs to an earlier failure.
+const MAX_GROUP_LAG: Duration = Duration::from_millis(150);
+/// No node becomes slow while a commit in etcd takes this long.
+const SLOW_METADATA_LATENCY: Duration = Duration::from_millis(200);
+/// A node stays slow for this long after its last evidence. Each flap doubles that.
+const MIN_HOLD_TIME: Duration = Duration::from_secs(1);
+const MAX_FLAP_COUNT: u32 = 6;
+/// A verdict within this time of the node's recovery is a flap.
+const FLAP_TIME: Duration = Duration::from_secs(10);
+/// This `LateShare` score, or one pause, suffices for a flap and extends the hold time.
+const SUSPECT_LATE_SCORE: f32 = 0.6;
+const PROBE_INTERVAL: Duration = Duration::from_millis(64);
+/// The reported latencies change this rarely, because each volume writes them to its record.
+const SLOWNESS_INTERVAL: Duration = Duration::from_secs(10);
+
+struct SlowPeriod {
+    slowness: Slowness,
+    slowness_time: Duration,
+    hold_end: Duration,
+}
+
+#[derive(Default)]
+pub struct NodeState {
+    stall_start: Option<Duration>,
+    slow_period: Option<SlowPeriod>,
+    flap_count: u32,
+    flap_end: Duration,
+    late_shares: [LateShare; RequestKind::COUNT],
+    blocked_time: BlockedTime,
+    tail_lag: TailLag,
+    mean_peer_latency: Duration,
+    /// When the nominal service time of the requests sent so far has passed.
+    busy_end: Duration,
+    saturation_end: Duration,
+    resync_end: Duration,
+    shared_wait_end: Duration,
+    last_timely_commit_time: Duration,
+    last_sample_time: Duration,
+    last_probe_time: Duration,
+}
+
+impl NodeState {
+    pub fn new(now: Duration) -> Self {
+        Self { last_sample_time: now, ..Self::default() }
+    }
+
+    pub fn is_slow(&self) -> bool {
+        self.slow_period.is_some()
+    }
+
+    pub fn get_last_sample_time(&self) -> Duration {
+        self.last_sample_time
+    }
+
+    /// The mean latency follows a change of load much sooner than a percentile does.
+    pub fn estimate_p99_lag(&self) -> Duration {
+        self.tail_lag.get_estimate().max(self.mean_peer_latency * 2)
+    }
+
+    pub fn get_blocked_score(&self, now: Duration) -> f32 {
+        self.blocked_time.get_score(now)
+    }
+
+    fn get_base_timeout(&self, fleet: &FleetState, now: Duration) -> Duration {
+        // A saturated node would fill its backlog at once if it were ejected, and then need a resync.
+        let lag_timeout = match now < self.saturation_end {
+            true => fleet.min_timeout * LOADED_MULTIPLE,
+            false => fleet.get_unusual_lag().min(fleet.min_timeout * MAX_BASE_MULTIPLE),
+        };
+        lag_timeout.max(self.mean_peer_latency * TIMEOUT_MULTIPLE)
+    }
+
+    pub fn record_report(
+        &mut self,
+        node: &Name,
+        report: &NodeReport,
+        fleet: &mut FleetState,
+        now: Duration,
+    ) {
+        self.busy_end = (self.busy_end.max(now) + report.load).min(now + SATURATION_BACKLOG);
+        if self.busy_end == now + SATURATION_BACKLOG {
+            self.saturation_end = now + SATURATION_TIME;
+        }
+        if report.is_resyncing {
+            self.resync_end = now + RESYNC_GRACE_TIME;
+        }
+        if report.is_wait_shared {
+            self.shared_wait_end = now + REPORT_VALIDITY;
+        }
+        if (self.get_base_timeout(fleet, now)..MAX_GROUP_LAG).contains(&report.lag) {
+            fleet.record_lagging_node(node, now);
+        }
+        for &sample in report.samples {
+            self.record_sample(node, sample, fleet, now);
+        }
+        if self.stall_start.take_if(|start| *start < self.last_timely_commit_time).is_some() {
+            fleet.events.push(HealthEvent::Resumed(node.clone()));
+        }
+        if let Some(start) = report.stall_start
+            && self.stall_start.is_none()
+            && self.slow_period.is_none()
+        {
+            fleet.charge_stall(now);
+            // A node that has served other volumes meanwhile has stalled only for this one.
+            if fleet.has_guests && start >= self.last_timely_commit_time {
+                self.stall_start = Some(start);
+                fleet.events.push(HealthEvent::Stalled(node.clone()));
+            }
+        }
+    }
+
+    pub fn build_assessment(
+        &mut self,
+        can_probe: bool,
+        fleet: &FleetState,
+        now: Duration,
+    ) -> Assessment {
+        let lacks_samples = self.stall_start.is_some()
+            || (self.slow_period.is_some() && now >= self.last_sample_time + PROBE_INTERVAL);
+        let needs_probe =
+            lacks_samples && can_probe && now >= self.last_probe_time + PROBE_INTERVAL;
+        if needs_probe {
+            self.last_probe_time = now;
+        }
+        let base_timeout = self.get_base_timeout(fleet, now);
+        let stall_timeout = match now < self.shared_wait_end {
+            true => Duration::MAX,
+            false => fleet.compute_stall_timeout(base_timeout, now),
+        };
+        let slowness = self.slow_period.as_ref().map(|period| period.slowness);
+        Assessment {
+            slowness,
+            stall_start: self.stall_start,
+            base_timeout,
+            stall_timeout,
+            needs_probe,
+        }
+    }
+
+    fn record_sample(
+        &mut self,
+        node: &Name,
+        sample: LatencySample,
+        fleet: &mut FleetState,
+        now: Duration,
+    ) {
+        self.last_sample_time = now;
+        if sample.kind != RequestKind::Confirmation {
+            self.mean_peer_latency = (self.mean_peer_latency * 7 + sample.peer_latency) / 8;
+        }
+        if sample.kind == RequestKind::Commit {
+            self.tail_lag.record_lag(sample.get_lag());
+            if sample.get_lag() < self.get_base_timeout(fleet, now) / 2 {
+                self.last_timely_commit_time = self.last_timely_commit_time.max(sample.start_time);
+            }
+        }
+        match self.weigh_sample(sample, fleet, now) {
+            Some(true) => self.mark_slow(node, sample, fleet, now),
+            Some(false) => {}
+            None if self.slow_period.take_if(|period| now >= period.hold_end).is_some() => {
+                (self.late_shares, self.blocked_time) = Default::default();
+                self.flap_count = MAX_FLAP_COUNT.min(self.flap_count + 1);
+                self.flap_end = now + FLAP_TIME;
+                fleet.events.push(HealthEvent::Recovered(node.clone()));
+            }
+            None => {}
+        }
+    }
+
+    /// Adds `sample` to the evidence. If it is late, returns whether that now suffices for a verdict.
+    fn weigh_sample(
+        &mut self,
+        sample: LatencySample,
+        fleet: &FleetState,
+        now: Duration,
+    ) -> Option<bool> {
+        let is_slow = self.slow_period.is_some();
+        // Under saturation the whole queue forms at whichever node is marginally the slowest.
+        let is_loaded = !is_slow && now < self.saturation_end.max(self.resync_end);
+        let lag = sample.get_lag() / if is_loaded { LOADED_MULTIPLE } else { 1 };
+        let max_score = fleet.slow_budget.get_multiple(now) as f32;
+        let (min_late_score, min_blocked_score) = match is_slow || now < self.flap_end {
+            true => (SUSPECT_LATE_SCORE, BlockedTime::MAX_INCREMENT),
+            false => (max_score, max_score),
+        };
+        // Queues make an overloaded fleet's lags persist, so those must be much longer.
+        let overload_lag = fleet.median_p99_lag.saturating_sub(fleet.min_timeout) / 2;
+        let min_lag = (fleet.min_timeout / 4).max(overload_lag);
+        let is_late = lag >= min_lag.max(sample.peer_latency / 2);
+        let late_score =
+            self.late_shares[sample.kind as usize].record_sample(is_late, max_score, now);
+        let is_pause = is_late && lag >= (fleet.min_timeout / 2).max(fleet.median_p99_lag * 2);
+        // Pauses that rotate among the nodes count against none.
+        let is_blocking = is_pause
+            && self.blocked_time.record_pause(sample, fleet.get_unusual_lag() * 4, max_score)
+                >= min_blocked_score + 2.0 * fleet.median_blocked_score;
+        is_late.then_some(late_score >= min_late_score || is_blocking)
+    }
+
+    fn mark_slow(
+        &mut self,
+        node: &Name,
+        sample: LatencySample,
+        fleet: &mut FleetState,
+        now: Duration,
+    ) {
+        let slowness = Slowness {
+            latency_micros: sample.latency.as_micros() as u64,
+            peer_latency_micros: sample.peer_latency.as_micros() as u64,
+        };
+        if self.slow_period.is_none()
+            && fleet.has_guests
+            && fleet.free_slow_count > 0
+            && fleet.get_metadata_latency(now) < SLOW_METADATA_LATENCY
+        {
+            if now >= self.flap_end {
+                self.flap_count = 0;
+            }
+            self.slow_period = Some(SlowPeriod { slowness, slowness_time: now, hold_end: now });
+            fleet.free_slow_count -= 1;
+            fleet.slow_budget.charge_verdict(now);
+            fleet.events.push(HealthEvent::BecameSlow(node.clone(), slowness));
+        }
+        let Some(period) = &mut self.slow_period else { return };
+        // The next request may take as long as this one, and only its end shows that it was late.
+        let hold_time = MIN_HOLD_TIME * (1 << self.flap_count) + sample.latency;
+        period.hold_end = period.hold_end.max(now + hold_time);
+        if now >= period.slowness_time + SLOWNESS_INTERVAL {
+            (period.slowness, period.slowness_time) = (slowness, now);
+        }
+    }
+}

@@ -1,0 +1,75 @@
+//! Rules that need a node's load or role. `tests/health` has the behaviour of whole fleets.
+
+use super::{budget::Budget, *};
+
+const MILLISECOND: Duration = Duration::from_millis(1);
+
+/// Reports back-to-back commits of nine nodes for 3 s, of which the first `late_count` lag by 30 ms.
+/// `template` applies to those. Returns the count of slow nodes, and the last assessment of node 0.
+fn run_commits(health: &mut Health, late_count: u32, template: &NodeReport) -> (usize, Assessment) {
+    let mut assessment = None;
+    for step in 1..=75 {
+        for index in (0..9).rev() {
+            let latency = if index < late_count { 31 * MILLISECOND } else { MILLISECOND };
+            let (kind, start_time) = (RequestKind::Commit, step * 40 * MILLISECOND);
+            let samples = &[LatencySample { kind, start_time, latency, peer_latency: MILLISECOND }];
+            let base = if index < late_count { template } else { &NodeReport::default() };
+            let (node, now) = (index.to_string().parse().unwrap(), start_time + 35 * MILLISECOND);
+            assessment = Some(health.assess_node(&node, &NodeReport { samples, ..*base }, now));
+        }
+    }
+    (health.list_slow_nodes().count(), assessment.unwrap())
+}
+
+fn create_health(kind: OwnerKind) -> Health {
+    Health::new(kind, 20 * MILLISECOND)
+}
+
+#[test]
+fn at_most_a_third_of_the_nodes_are_slow_and_their_lags_raise_no_timeout() {
+    for (late_count, expected_count) in [(1, 1), (2, 2), (4, 3)] {
+        let (slow_count, assessment) =
+            run_commits(&mut create_health(OwnerKind::Gateway), late_count, &NodeReport::default());
+        assert_eq!((slow_count, assessment.stall_timeout), (expected_count, 20 * MILLISECOND));
+    }
+}
+
+#[test]
+fn controller_marks_no_node_as_slow() {
+    let health = &mut create_health(OwnerKind::Controller);
+    assert_eq!(run_commits(health, 1, &NodeReport::default()).0, 0);
+}
+
+#[test]
+fn saturated_node_is_not_slow_and_has_a_longer_timeout() {
+    let report = NodeReport { load: 80 * MILLISECOND, ..NodeReport::default() };
+    let (slow_count, assessment) = run_commits(&mut create_health(OwnerKind::Gateway), 1, &report);
+    assert_eq!((slow_count, assessment.stall_timeout), (0, 160 * MILLISECOND));
+}
+
+#[test]
+fn resync_target_is_not_slow() {
+    let report = NodeReport { is_resyncing: true, ..NodeReport::default() };
+    assert_eq!(run_commits(&mut create_health(OwnerKind::Gateway), 1, &report).0, 0);
+}
+
+#[test]
+fn no_node_becomes_slow_while_the_metadata_store_is_slow() {
+    let health = &mut create_health(OwnerKind::Gateway);
+    (0..2).for_each(|_| health.record_metadata_latency(300 * MILLISECOND, 200 * MILLISECOND));
+    let (slow_count, assessment) = run_commits(health, 1, &NodeReport::default());
+    assert_eq!((slow_count, assessment.stall_timeout), (0, 300 * MILLISECOND));
+}
+
+#[test]
+fn budget_doubles_its_multiple_after_a_burst_and_refills() {
+    let (interval, mut now) = (Duration::from_secs(10), Duration::ZERO);
+    let mut budget = Budget::new(interval);
+    for expected_multiple in [1, 1, 1, 1, 2, 4, 8, 16, 32, 32] {
+        assert_eq!(budget.get_multiple(now), expected_multiple);
+        (0..3).for_each(|_| budget.charge_verdict(now));
+        assert_eq!(budget.get_multiple(now), expected_multiple, "one episode is one verdict");
+        now += 200 * MILLISECOND;
+    }
+    assert_eq!(budget.get_multiple(now + 6 * interval), 1);
+}

@@ -1,0 +1,79 @@
+//! The oracle credits an owner only with what its present sessions have told it.
+
+use mirrorvol_core::{
+    continuity::Term,
+    coordinator::{Event, IoError, RequestId},
+    message::{OwnerReply, OwnerRequest, SessionId},
+    record::VolumeRecord,
+    replica::VolumeLabel,
+};
+use mirrorvol_sim::{
+    naming::get_node_name,
+    oracle::{Operation, OperationKind, OwnerKnowledge},
+    simulation::Corruption,
+    violation::Check,
+};
+
+use crate::script::{A, B, C, Script};
+
+fn create_session(number: u64) -> SessionId {
+    SessionId { number, ..SessionId::default() }
+}
+
+/// Returns the knowledge of an owner that has sent `Open` to A, B and C in session 2.
+fn open_sessions(record: &VolumeRecord) -> OwnerKnowledge {
+    let label =
+        VolumeLabel { name: record.name.clone(), min_write_replicas: record.min_write_replicas };
+    let request = OwnerRequest::Open { volume: record.volume, label, epoch: record.epoch };
+    let mut knowledge = OwnerKnowledge::default();
+    for node in [A, B, C] {
+        knowledge.record_request(node, create_session(2), &request);
+    }
+    knowledge
+}
+
+#[test]
+fn answer_in_an_earlier_session_confirms_no_record() {
+    let script = Script::start(1);
+    let (oracle, previous) = (script.simulation.cluster.get_oracle(0), script.get_record());
+    let confirmed_term = Term { rebuilt_at_ms: u64::MAX, ..previous.confirmed_term };
+    let record = VolumeRecord { confirmed_term, ..previous.clone() };
+    for (number, expected) in [(1, Some(Check::StaleReplicaUsed)), (2, None)] {
+        let mut knowledge = open_sessions(previous);
+        for (node, number) in [(A, 2), (B, number)] {
+            let member = previous.head.as_ref().unwrap().find_member(&get_node_name(node));
+            let summary = Box::new(script.get_summary(node).clone());
+            let reply =
+                OwnerReply::Opened { member: member.unwrap().clone(), summary, is_full: false };
+            knowledge.record_reply(oracle, node, create_session(number), &reply);
+        }
+        let violation = knowledge.check_confirmation(previous, &record).err();
+        assert_eq!(violation.map(|it| it.check), expected, "number={number}");
+    }
+}
+
+/// No `Ejected` event follows if the session ends before the node is a member.
+#[test]
+fn member_whose_session_ended_during_the_commit_need_not_supply_a_block() {
+    let mut script = Script::start(1);
+    script.write_block(0);
+    script.corrupt_copies(&[(A, 0), (B, 0)], Corruption::DataBit);
+    let record = script.get_record();
+    let head = record.head.clone().unwrap();
+    for (is_closed, expected) in [(false, Some(Check::UnrecoveredBlock)), (true, None)] {
+        let mut oracle = script.simulation.cluster.get_oracle(0).clone();
+        let (mut knowledge, session) = (open_sessions(record), create_session(2));
+        for node in [A, B, C] {
+            knowledge.record_request(node, session, &OwnerRequest::Prepare(Box::new(head.clone())));
+        }
+        if is_closed {
+            knowledge.record_request(C, session, &OwnerRequest::Close);
+        }
+        oracle.record_event(&mut knowledge, &Event::GenerationCommitted(head.clone().into()));
+        let read = Operation::from_block(OperationKind::Read, 0);
+        let id = RequestId { client: 0, tag: oracle.start_request(read, record.epoch).0 };
+        let result = Err(IoError::Corrupt { block: 0 });
+        let violation = oracle.check_reply(&knowledge, id, &result, true).err();
+        assert_eq!(violation.map(|it| it.check), expected, "is_closed={is_closed}");
+    }
+}

@@ -1,0 +1,103 @@
+//! A member that answers nothing, while no write is sent that would show its lag.
+
+use mirrorvol_core::{
+    coordinator::RequestId, counter::Sequence, message::OwnerRequest, record::ReplicaState,
+};
+use mirrorvol_sim::{
+    cluster::Process,
+    content::Stamp,
+    oracle::{Operation, OperationKind},
+    simulation::{Corruption, Fault, switch_quorum},
+};
+
+use crate::script::{A, B, BLOCKS, C, SECOND, Script, get_owner_request};
+
+fn start_with_quorum(is_majority: bool) -> Script {
+    let mut script = Script::start(1);
+    if is_majority {
+        script.update_record(switch_quorum);
+        script.run_for(SECOND / 10);
+    }
+    assert_eq!(script.get_record().has_majority_head(), is_majority);
+    script
+}
+
+/// Pauses C, which has the only valid copy of block 0, and submits a write to the second sector of
+/// that block. Returns the block's stamp and the request.
+fn start_partial_write(is_majority: bool) -> (Script, Stamp, RequestId) {
+    let mut script = start_with_quorum(is_majority);
+    let stamp = script.write_block(0);
+    script.corrupt_copies(&[(A, 0), (B, 0)], Corruption::DataBit);
+    script.attach_writer();
+    script.wait_until_in_sync(&[A, B, C]);
+    script.run_for(SECOND / 10);
+    script.inject_fault(Fault::SetPaused(Process::Node(C), true));
+    let operation = Operation { kind: OperationKind::Write, sectors: 1..2 };
+    let id = script.submit_operation(script.host, operation);
+    (script, stamp, id)
+}
+
+#[test]
+fn partial_write_that_needs_a_paused_member_does_not_block_later_writes() {
+    for is_majority in [false, true] {
+        let (mut script, stamp, _) = start_partial_write(is_majority);
+        let later_stamp = script.write_block(BLOCKS[1]);
+        script.inject_fault(Fault::SetPaused(Process::Node(C), false));
+        script.wait_until("the loss", |script| script.get_record().lost_blocks.block_count == 1);
+        script.wait_until("the repair", |script| script.get_record().lost_blocks.block_count == 0);
+        script.assert_converged(&[(0, stamp), (BLOCKS[1], later_stamp)]);
+    }
+}
+
+#[test]
+fn partial_write_succeeds_after_a_short_pause_of_the_only_valid_copy() {
+    for is_majority in [false, true] {
+        let (mut script, stamp, id) = start_partial_write(is_majority);
+        script.run_for(2 * SECOND);
+        script.inject_fault(Fault::SetPaused(Process::Node(C), false));
+        assert!(script.wait_for_acknowledgement(id), "is_majority={is_majority}");
+        script.assert_converged(&[(0, stamp)]);
+    }
+}
+
+/// The owner releases without a drain, since C alone cannot confirm the record after the gap.
+#[test]
+fn member_that_lags_at_a_release_after_a_gap_is_not_reported_in_sync() {
+    let mut script = start_with_quorum(true);
+    script.hold_writes([(C, Sequence::ZERO)]);
+    script.write_block(BLOCKS[0]);
+    script.cut_power(&[A, B]);
+    script.simulation.cluster.restart_metadata();
+    script.wait_until("the release", |script| script.get_record().owner.is_none());
+    assert!(script.get_record().is_sealed());
+    assert_eq!(script.list_nodes(ReplicaState::Behind), [C]);
+}
+
+/// A third member that keeps returning would otherwise restart the hung one's timeout for ever.
+#[test]
+fn member_that_does_not_answer_an_abandoned_proposal_is_ejected() {
+    let mut script = Script::start(1);
+    script.run_for(5 * SECOND);
+    script.inject_fault(Fault::SetDiskHung(B, true));
+    script.break_connection(script.host, C);
+    script.run_for(2 * SECOND);
+    assert_eq!(script.list_nodes(ReplicaState::InSync), [A, C]);
+}
+
+/// A replica drops such an entry at the next write, and its owner never abandons it.
+#[test]
+fn no_write_follows_a_new_owners_entry_that_a_silent_member_delays() {
+    let mut script = Script::start(1);
+    script.write_block(BLOCKS[0]);
+    script.abandon_writer();
+    script.hold_messages(|channel, message| {
+        matches!(get_owner_request(channel, message, &[C]), Some(OwnerRequest::Prepare(_)))
+    });
+    script.attach_writer();
+    let id = script.submit_write(BLOCKS[1]);
+    script.run_for(SECOND / 100);
+    let summary = script.get_summary(A);
+    assert_eq!(summary.prepared.as_ref().map(|it| it.start_sequence), Some(summary.sequence));
+    script.release_messages();
+    assert!(script.wait_for_acknowledgement(id));
+}

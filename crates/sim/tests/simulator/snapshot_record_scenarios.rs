@@ -1,0 +1,132 @@
+//! Snapshots under a record that lacks the snapshot area, or the comparison of the members.
+
+use mirrorvol_core::{block::Extent, record::StoredRecord, snapshot::SnapshotReadError};
+use mirrorvol_policy::assessment::is_marked_outdated;
+use mirrorvol_sim::{cluster::Process, content::Stamp, naming::NodeIndex, simulation::Query};
+
+use crate::{
+    script::{A, B, C, SECOND, Script},
+    scrub_scenarios::{BLOCK, install_verified_block},
+};
+
+/// Returns a volume with a snapshot, the record from before that snapshot, and the stamp of block 0.
+fn start_with_backup_before_snapshot() -> (Script, StoredRecord, Stamp) {
+    let mut script = Script::start(1);
+    let stamp = script.write_block(0);
+    script.run_for(SECOND);
+    let backup = script.simulation.cluster.read_record(0);
+    script.request_snapshot("first");
+    script.wait_for_snapshot_count(1);
+    (script, backup, stamp)
+}
+
+fn count_saved_blocks(script: &Script) -> usize {
+    let pool = script.get_replica(A).volume.snapshot_area.unwrap().get_pool();
+    let written_blocks = script.simulation.cluster.get_oracle(0).list_snapshot_blocks();
+    written_blocks.filter(|block| pool.contains(block)).count()
+}
+
+#[test]
+fn nodes_refuse_a_new_owner_whose_record_lacks_the_snapshot_area() {
+    let (mut script, backup, stamp) = start_with_backup_before_snapshot();
+    script.crash_writer();
+    script.simulation.cluster.restore_record(0, backup);
+    script.attach_writer();
+    let id = script.submit_write(0);
+    assert!(!script.wait_for_acknowledgement(id));
+    assert!(is_marked_outdated(script.get_record()));
+    assert_eq!([A, B, C].map(|node| script.get_stored_stamp(node, 0)), [stamp; 3]);
+}
+
+/// The record regains the area before the new owner reaches a node, so no node refuses that owner.
+#[test]
+fn write_that_arrives_while_the_record_lacks_the_snapshot_area_saves_its_block() {
+    let (mut script, backup, _) = start_with_backup_before_snapshot();
+    let area = script.get_area();
+    script.crash_writer();
+    script.simulation.cluster.restore_record(0, backup);
+    script.cut_power(&[A, B, C]);
+    script.attach_writer();
+    script.run_for(SECOND / 10);
+    let id = script.submit_write(0);
+    script.run_for(SECOND / 10);
+    script.update_record(|record| record.volume.snapshot_area = Some(area));
+    script.run_for(SECOND / 10);
+    script.start_nodes(&[A, B, C]);
+    assert!(script.wait_for_acknowledgement(id));
+    assert_eq!(count_saved_blocks(&script), 1);
+    script.wait_for_snapshot_count(1);
+    assert_eq!(script.read_first_snapshot(None), Ok(()));
+}
+
+/// The restored record names the same owner and head, and other changes raise its version.
+#[test]
+fn running_owner_saves_blocks_although_a_later_record_lacks_the_snapshot_area() {
+    let (mut script, backup, _) = start_with_backup_before_snapshot();
+    let version = script.get_record().version;
+    script.cut_off_host(script.host, &[Process::Metadata]);
+    script.simulation.cluster.restore_record(0, backup);
+    while script.get_record().version <= version {
+        script.update_record(|_| {});
+    }
+    script.reconnect_host(script.host, &[Process::Metadata]);
+    script.run_for(SECOND);
+    script.write_block(0);
+    assert_eq!(count_saved_blocks(&script), 1);
+}
+
+/// Returns a detached volume of format 2 with a snapshot. Before that snapshot, `node` has lost the
+/// last of `write_count` writes to `BLOCK`, together with its checksum.
+fn start_with_migrated_snapshot(node: NodeIndex, write_count: usize) -> Script {
+    let mut script = Script::start(1);
+    let mut old = Stamp::ZERO;
+    (1..write_count).for_each(|_| old = script.write_block(BLOCK));
+    script.write_block(BLOCK);
+    script.request_snapshot("first");
+    script.wait_for_snapshot_count(1);
+    script.run_for(3 * SECOND);
+    script.release_writer();
+    install_verified_block(&mut script, node, old);
+    // No process can know which copy is current, so the oracle must accept a failed read.
+    for node in [A, B, C] {
+        script.simulation.cluster.get_oracle_mut(0).record_corruption(node, BLOCK);
+    }
+    script.update_record(|record| record.are_members_compared = false);
+    script
+}
+
+fn read_snapshot_block(script: &mut Script, block: u64) -> Result<(), SnapshotReadError> {
+    let extent = Extent::from_block(block);
+    script.run_query(Query::Read(script.get_snapshot(0), extent), None)
+}
+
+#[test]
+fn snapshot_read_fails_on_a_block_that_differs_between_uncompared_members() {
+    for (node, write_count) in [(A, 1), (A, 2), (B, 2), (C, 2)] {
+        let mut script = start_with_migrated_snapshot(node, write_count);
+        let expected = Err(SnapshotReadError::Corrupt { block: BLOCK });
+        assert_eq!(read_snapshot_block(&mut script, BLOCK), expected, "node={node}");
+        assert_eq!(read_snapshot_block(&mut script, BLOCK + 1), Ok(()));
+        assert!(script.get_record().scrub_request > script.get_record().last_scrub.request);
+
+        script.cut_power(&[(node + 1) % 3]);
+        assert_eq!(read_snapshot_block(&mut script, BLOCK), expected, "node={node}");
+        assert_eq!(read_snapshot_block(&mut script, BLOCK + 1), Ok(()));
+
+        script.start_nodes(&[A, B, C]);
+        script.attach_writer();
+        script.wait_until("the comparison", |script| script.get_record().are_members_compared);
+        assert_eq!(read_snapshot_block(&mut script, BLOCK), expected, "node={node}");
+    }
+}
+
+/// The oracle requires the result to include `BLOCK`. Each query begins with a random replica.
+#[test]
+fn search_for_data_reports_a_block_that_one_uncompared_member_holds_as_a_hole() {
+    for node in [A, B, C] {
+        let mut script = start_with_migrated_snapshot(node, 1);
+        for _ in 0..8 {
+            assert_eq!(script.run_query(Query::FindData(script.get_snapshot(0)), None), Ok(()));
+        }
+    }
+}
