@@ -134,8 +134,17 @@ fn build_content(writes: &[(u8, usize, usize)]) -> Vec<u8> {
 
 #[test]
 fn state_of_format_2_keeps_its_data_snapshots_and_attachments() {
+    check_data_snapshots_and_attachments("format-2.tar.gz");
+}
+
+#[test]
+fn state_of_format_3_keeps_its_data_snapshots_and_attachments() {
+    check_data_snapshots_and_attachments("format-3.tar.gz");
+}
+
+fn check_data_snapshots_and_attachments(fixture: &str) {
     let cluster = TestCluster::start(Topology::default());
-    replace_cluster_state(&cluster, "format-2.tar.gz");
+    replace_cluster_state(&cluster, fixture);
     cluster.start_processes(&["node"]);
     cluster.start_processes(&["gateway", "controller"]);
 

@@ -84,7 +84,7 @@ fn no_format_changes_while_an_older_daemon_is_registered() {
         (daemon_counts == [5]).then_some(status).ok_or(daemon_counts)
     });
     assert_eq!(status.versions[0].release, env!("CARGO_PKG_VERSION"));
-    let version = concat!(env!("CARGO_PKG_VERSION"), " (etcd format 3, wire version 3");
+    let version = concat!(env!("CARGO_PKG_VERSION"), " (etcd format 4, wire version 4");
     assert_contains(&cluster.run(&["cluster", "status"]), version);
     assert_contains(&run_program(BINARY, &["--version"]), version);
 
@@ -130,7 +130,7 @@ fn raise_alone_converts_the_values_that_older_daemons_read_first() {
     Disk::block_on(cluster.connect_etcd().confirm_format()).unwrap();
     for key in ["/mirrorvol/cluster", "/mirrorvol/revocations"] {
         let value = cluster.run_etcdctl("etcd-0", &["get", "--hex", "--print-value-only", key]);
-        assert!(value.starts_with(r"\x03"), "{key} is {value}");
+        assert!(value.starts_with(r"\x04"), "{key} is {value}");
     }
 }
 
@@ -182,9 +182,9 @@ fn older_controller_that_registers_after_the_raise_is_reported_and_not_elected()
 #[test]
 fn cluster_of_a_later_format_is_refused() {
     let cluster = TestCluster::start(Topology::default());
-    store_value(&cluster, FORMAT_KEY, b"4");
+    store_value(&cluster, FORMAT_KEY, b"5");
     let error = Disk::block_on(cluster.connect_etcd().get_revision()).unwrap_err();
-    assert_contains(&error.to_string(), "the cluster has format 4");
+    assert_contains(&error.to_string(), "the cluster has format 5");
 }
 
 #[test]
