@@ -1,29 +1,38 @@
-//! The holder of the API token on whose behalf the present task runs.
+//! The holder of the API token on whose behalf the present task runs, and what it has done.
 
-use std::cell::Cell;
+use std::cell::RefCell;
 
 use mirrorvol_core::id::Name;
+use mirrorvol_metadata::Event;
+
+#[derive(Default)]
+pub struct Effects {
+    /// The caller of `run_as_actor` stores them.
+    pub events: Vec<Event>,
+    /// A write of a volume's record was sent. Its outcome may be unknown.
+    pub has_record_write: bool,
+}
 
 struct Actor {
     name: Name,
-    has_event: Cell<bool>,
+    effects: RefCell<Effects>,
 }
 
 tokio::task_local! {
     static ACTOR: Actor;
 }
 
-/// Also returns whether `request` has published an event.
-pub async fn run_as_actor<T>(name: Name, request: impl Future<Output = T>) -> (T, bool) {
-    let actor = Actor { name, has_event: Cell::new(false) };
-    ACTOR.scope(actor, async { (request.await, ACTOR.with(|actor| actor.has_event.get())) }).await
+pub async fn run_as_actor<T>(name: Name, request: impl Future<Output = T>) -> (T, Effects) {
+    let actor = Actor { name, effects: RefCell::default() };
+    ACTOR.scope(actor, async { (request.await, ACTOR.with(|actor| actor.effects.take())) }).await
 }
 
-/// Returns the actor to name in an event. Background work has none.
-pub fn attribute_event() -> Option<Name> {
-    let note_event = |actor: &Actor| {
-        actor.has_event.set(true);
-        actor.name.clone()
-    };
-    ACTOR.try_with(note_event).ok()
+/// Background work has no actor.
+pub fn get_actor_name() -> Option<Name> {
+    ACTOR.try_with(|actor| actor.name.clone()).ok()
+}
+
+/// Does nothing in background work.
+pub fn edit_effects(edit: impl FnOnce(&mut Effects)) {
+    let _ = ACTOR.try_with(|actor| edit(&mut actor.effects.borrow_mut()));
 }

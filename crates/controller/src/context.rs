@@ -18,7 +18,11 @@ use parking_lot::Mutex;
 use tokio_util::task::TaskTracker;
 
 use crate::{
-    Policy, actor::attribute_event, failure::Failure, metrics::Counters, watcher::Watcher,
+    Policy,
+    actor::{edit_effects, get_actor_name},
+    failure::Failure,
+    metrics::Counters,
+    watcher::Watcher,
 };
 
 pub struct Context {
@@ -101,6 +105,7 @@ impl Context {
             if record.volume.get_image_bytes() > previous_bytes {
                 check_file_size_limits(&self.watcher.read_state().view, record)?;
             }
+            edit_effects(|effects| effects.has_record_write = true);
             Ok(())
         };
         let stored = self.metadata.update_record(name, apply_change).await?;
@@ -125,7 +130,7 @@ impl Context {
     }
 
     pub fn publish_event(&self, volume: Option<&Name>, node: Option<&Name>, message: String) {
-        let actor = attribute_event();
+        let actor = get_actor_name();
         tracing::info!(
             volume = volume.map(display),
             node = node.map(display),
@@ -133,12 +138,11 @@ impl Context {
             "{message}"
         );
         let event = Event::new(EventLevel::Info, self.name.clone(), message);
-        self.metadata.publish_event(Event {
-            volume: volume.cloned(),
-            node: node.cloned(),
-            actor,
-            ..event
-        });
+        let event = Event { volume: volume.cloned(), node: node.cloned(), actor, ..event };
+        match event.actor {
+            Some(_) => edit_effects(|effects| effects.events.push(event)),
+            None => self.metadata.publish_event(event),
+        }
     }
 
     fn explain_missing_volume(&self, name: &Name) -> Failure {

@@ -4,7 +4,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use mirrorvol_core::id::Name;
-use mirrorvol_wire::{Role, credentials::CertificateSummary};
+use mirrorvol_wire::{
+    Role,
+    credentials::{CertificateSummary, RevocationList},
+};
 use serde::Deserialize;
 use tokio::time::sleep;
 
@@ -52,34 +55,43 @@ impl Client {
         Ok(certificates)
     }
 
-    /// Writes this process's revocation list to etcd, unless etcd has all of it.
-    pub async fn store_revocations(&self) -> Result<(), Error> {
+    /// Writes `list` to etcd, and then enforces it. Returns false, and changes nothing, if `list` lacks
+    /// a revocation of etcd's list or of this process's.
+    pub async fn replace_revocations(&self, list: RevocationList) -> Result<bool, Error> {
+        let revocations = self.credentials.get_revocations();
+        let der = Bytes::copy_from_slice(list.get_der());
         for _ in 0..MAX_UPDATE_ATTEMPTS {
             let stored = self.read_value(REVOCATIONS_KEY).await?;
-            if self.adopt_revocations(stored.as_ref()) {
-                return Ok(());
+            self.adopt_revocations(stored.as_ref());
+            if !list.get_serials().is_superset(revocations.get_list().get_serials()) {
+                return Ok(false);
             }
-            let der =
-                Bytes::copy_from_slice(self.credentials.get_revocations().get_list().get_der());
+            if stored.as_ref().is_some_and(|stored| stored.value == der) {
+                return Ok(true);
+            }
             let revision = stored.map_or(0, |stored| stored.revision);
             if let WriteOutcome::Written { .. } =
                 self.swap_value(REVOCATIONS_KEY, revision, &der).await?
             {
-                return Ok(());
+                revocations.extend_list(list);
+                return Ok(true);
             }
         }
         Err(create_contention_error(REVOCATIONS_KEY))
     }
 
-    /// Returns false if `stored` lacks a revocation that this process knows.
+    /// Returns false if `stored` is a proper subset of this process's list.
     fn adopt_revocations(&self, stored: Option<&Stored<Bytes>>) -> bool {
-        let list = stored
-            .and_then(|stored| self.credentials.verify_revocation_list(stored.value.to_vec()).ok());
-        self.credentials.get_revocations().extend_list(list.unwrap_or_default())
+        let der = stored.map_or(&[][..], |stored| &stored.value);
+        let revocations = self.credentials.get_revocations();
+        revocations.is_current_list(der)
+            || revocations.extend_list(
+                self.credentials.verify_revocation_list(der.into()).unwrap_or_default(),
+            )
     }
 
-    /// Reads the list once, so that a daemon knows it by the time that it is registered.
-    pub(crate) async fn load_revocations(&self) -> Result<(), Error> {
+    /// Enforces every revocation that etcd held when this was called.
+    pub async fn load_revocations(&self) -> Result<(), Error> {
         self.adopt_revocations(self.read_value(REVOCATIONS_KEY).await?.as_ref());
         Ok(())
     }
@@ -89,7 +101,10 @@ impl Client {
         let mut lists = self.watch_value(REVOCATIONS_KEY.into());
         while let Some(stored) = lists.recv().await {
             while !self.adopt_revocations(stored.as_ref())
-                && self.store_revocations().await.is_err()
+                && self
+                    .replace_revocations(self.credentials.get_revocations().get_list())
+                    .await
+                    .is_err()
             {
                 self.wait_for_renewal().await;
             }

@@ -33,6 +33,7 @@ const MAX_QUEUED_EVENTS: usize = 2048;
 /// that writes wait for.
 const STORE_DELAY: Duration = Duration::from_millis(200);
 const MAX_STORE_DELAY_COUNT: usize = 8;
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -78,8 +79,11 @@ impl Event {
         }
     }
 
+    /// The hash of an operator's event includes its time, so it never counts as a repetition.
     fn compute_hash(&self) -> u32 {
-        BuildHasherDefault::<DefaultHasher>::new().hash_one((&self.source, &self.message)) as u32
+        let request = self.actor.as_ref().map(|actor| (actor, self.time_ms));
+        let fields = (&self.source, &self.message, request);
+        BuildHasherDefault::<DefaultHasher>::new().hash_one(fields) as u32
     }
 
     fn build_put(&self) -> RequestOp {
@@ -98,13 +102,21 @@ pub fn start_event_writer(writes: Batcher) -> mpsc::Sender<Event> {
             let rest = std::iter::from_fn(|| receiver.try_recv().ok()).take(MAX_QUEUED_EVENTS);
             // A client that is refused in a loop costs one write for each flush.
             let mut seen_events = HashSet::new();
-            let puts = std::iter::once(first)
+            let mut events: Vec<_> = std::iter::once(first)
                 .chain(rest)
                 .filter(|event| seen_events.insert((event.format_subject(), event.compute_hash())))
-                .map(|event| event.build_put());
-            let results = join_all(puts.map(|put| writes.execute_operation(put))).await;
-            if let Some(error) = results.into_iter().find_map(Result::err) {
-                tracing::debug!(%error, "cannot store an event");
+                .collect();
+            // A repeated put has the same key and value, so an unknown outcome needs no check.
+            let mut retry_delay = STORE_DELAY;
+            loop {
+                let puts = events.iter().map(|event| writes.execute_operation(event.build_put()));
+                let mut results = join_all(puts).await.into_iter();
+                events.retain(|_| results.next().is_some_and(|result| result.is_err()));
+                if events.is_empty() {
+                    break;
+                }
+                sleep(retry_delay).await;
+                retry_delay = MAX_RETRY_DELAY.min(retry_delay * 2);
             }
         }
     });
@@ -123,9 +135,19 @@ async fn wait_until_quiet(receiver: &mpsc::Receiver<Event>) {
 }
 
 impl Client {
-    /// Stores `event` in the background. It is lost if etcd is unavailable or the queue is full.
+    /// Stores `event` in the background. It is lost if the queue is full or the process ends first.
     pub fn publish_event(&self, event: Event) {
         let _ = self.events.try_send(event);
+    }
+
+    /// Returns once etcd has `events`. After a failed write, the rest is stored in the background.
+    pub async fn store_or_queue_events(&self, events: Vec<Event>) {
+        let writes =
+            stream::iter(events.iter().map(|event| Ok(event.build_put())).collect::<Vec<_>>());
+        let write = |put| self.write_unconditionally(put);
+        if writes.try_for_each_concurrent(MAX_CONCURRENT_OPERATIONS, write).await.is_err() {
+            events.into_iter().for_each(|event| self.publish_event(event));
+        }
     }
 
     pub async fn store_event(&self, event: &Event) -> Result<(), Error> {

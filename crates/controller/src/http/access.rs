@@ -4,6 +4,7 @@ use std::{sync::Arc, time::SystemTime};
 
 use axum::{
     Json,
+    body::{Body, HttpBody},
     extract::{
         MatchedPath, Query, RawPathParams, Request, State, rejection::RawPathParamsRejection,
     },
@@ -11,13 +12,17 @@ use axum::{
     middleware::Next,
     response::Response,
 };
+use futures_util::StreamExt;
 use mirrorvol_api::{
     ClusterEvent, Empty, ErrorCode, EventQuery, MAX_EVENT_LIMIT, Revocations, SetRevocations,
     routes::{EXPORT_REPLICA, GET_REVOCATIONS, LIST_CLUSTER_EVENTS, SET_REVOCATIONS},
 };
 use mirrorvol_core::id::Name;
 use mirrorvol_metadata::Event;
-use mirrorvol_wire::{Role, credentials::TokenVerifier};
+use mirrorvol_wire::{
+    Role,
+    credentials::{Serial, TokenVerifier},
+};
 use utoipa_axum::routes;
 
 use super::{ApiRouter, Reply};
@@ -37,13 +42,7 @@ pub async fn authorize_request(
     request: Request,
     next: Next,
 ) -> Result<Response, Failure> {
-    let header = request.headers().get(header::AUTHORIZATION).and_then(|value| value.to_str().ok());
-    let bearer = header
-        .and_then(|value| value.split_once(' '))
-        .filter(|(scheme, _)| scheme.eq_ignore_ascii_case("Bearer"));
-    let (role, actor) = verifier
-        .verify_token(bearer.map_or("", |(_, token)| token), SystemTime::now())
-        .map_err(|error| Failure::new(ErrorCode::Unauthorized, error.to_string()))?;
+    let (role, actor, _) = verify_bearer_token(&verifier, &request)?;
     let (is_query, description) =
         (request.method().is_safe(), format!("{} {}", request.method(), request.uri().path()));
     if is_query && route.as_str() != EXPORT_REPLICA.path {
@@ -55,14 +54,53 @@ pub async fn authorize_request(
         );
         return Err(Failure::new(ErrorCode::Forbidden, message));
     }
-    let (response, has_event) = run_as_actor(actor.clone(), next.run(request)).await;
-    if response.status().is_success() && !has_event {
-        let volume = parameters.iter().flatten().find(|(key, _)| *key == "volume");
-        let volume = volume.and_then(|(_, value)| value.parse::<Name>().ok());
-        run_as_actor(actor, async { context.publish_event(volume.as_ref(), None, description) })
-            .await;
+    let volume = parameters.iter().flatten().find(|(key, _)| *key == "volume");
+    let volume = volume.and_then(|(_, value)| value.parse::<Name>().ok());
+    // A closed connection cancels this future, but not the task.
+    let task = tokio::spawn(async move {
+        let (response, mut effects) = run_as_actor(actor.clone(), next.run(request)).await;
+        let is_success = response.status().is_success();
+        if effects.events.is_empty() && (is_success || effects.has_record_write) {
+            let suffix = if is_success { "" } else { " failed, but may have taken effect" };
+            let publish =
+                async { context.publish_event(volume.as_ref(), None, description + suffix) };
+            effects = run_as_actor(actor, publish).await.1;
+        }
+        context.metadata.store_or_queue_events(effects.events).await;
+        response
+    });
+    task.await.map_err(|error| Failure::new(ErrorCode::Unavailable, error.to_string()))
+}
+
+/// Checks the token again with etcd's present revocation list, which a controller lacks after its
+/// start and while its watch lags. A revocation also ends a streamed response.
+pub async fn enforce_revocations(
+    State((context, verifier)): State<(Arc<Context>, Arc<TokenVerifier>)>,
+    request: Request,
+    next: Next,
+) -> Result<Response, Failure> {
+    context.metadata.load_revocations().await?;
+    let (_, _, serial) = verify_bearer_token(&verifier, &request)?;
+    let response = next.run(request).await;
+    if response.body().size_hint().exact().is_some() {
+        return Ok(response);
     }
-    Ok(response)
+    let revocations = context.metadata.get_credentials().get_revocations().clone();
+    let revocation = async move { revocations.wait_for_revocation(serial).await };
+    Ok(response.map(|body| Body::from_stream(body.into_data_stream().take_until(revocation))))
+}
+
+fn verify_bearer_token(
+    verifier: &TokenVerifier,
+    request: &Request,
+) -> Result<(Role, Name, Serial), Failure> {
+    let header = request.headers().get(header::AUTHORIZATION).and_then(|value| value.to_str().ok());
+    let bearer = header
+        .and_then(|value| value.split_once(' '))
+        .filter(|(scheme, _)| scheme.eq_ignore_ascii_case("Bearer"));
+    verifier
+        .verify_token(bearer.map_or("", |(_, token)| token), SystemTime::now())
+        .map_err(|error| Failure::new(ErrorCode::Unauthorized, error.to_string()))
 }
 
 /// Returns the newest events of all volumes and nodes and of the cluster, oldest first.
@@ -114,11 +152,10 @@ async fn set_revocations(
         );
         return Err(Failure::new(ErrorCode::Conflict, message));
     }
-    if !credentials.get_revocations().extend_list(list) {
+    if !context.metadata.replace_revocations(list).await? {
         let message = "the list lacks an earlier revocation; repeat the command";
         return Err(Failure::new(ErrorCode::Conflict, message));
     }
-    context.metadata.store_revocations().await?;
     context.publish_event(
         None,
         None,

@@ -98,20 +98,22 @@ fn build_api() -> (Router<Arc<Context>>, openapi::OpenApi) {
 
 fn build_router(context: Arc<Context>, verifier: TokenVerifier) -> Router {
     let (api, description) = build_api();
+    let access_state = (context.clone(), Arc::new(verifier));
     // A request passes the last layer first.
-    api.route_layer(middleware::from_fn_with_state(context.clone(), refresh_view))
-        .route_layer(middleware::from_fn_with_state(Arc::default(), apply_limits))
-        .route_layer(middleware::from_fn_with_state(
-            (context.clone(), Arc::new(verifier)),
-            access::authorize_request,
-        ))
-        .route("/openapi.json", get(async move || Json(description)))
-        .route("/health", get(get_health))
-        .with_state(context)
-        .merge(web::build_router())
-        .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
-        .layer(middleware::map_response(convert_rejection))
-        .layer(middleware::map_response(add_version_header))
+    api.route_layer(middleware::from_fn_with_state(
+        access_state.clone(),
+        access::enforce_revocations,
+    ))
+    .route_layer(middleware::from_fn_with_state(context.clone(), refresh_view))
+    .route_layer(middleware::from_fn_with_state(Arc::default(), apply_limits))
+    .route_layer(middleware::from_fn_with_state(access_state, access::authorize_request))
+    .route("/openapi.json", get(async move || Json(description)))
+    .route("/health", get(get_health))
+    .with_state(context)
+    .merge(web::build_router())
+    .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
+    .layer(middleware::map_response(convert_rejection))
+    .layer(middleware::map_response(add_version_header))
 }
 
 async fn add_version_header(mut response: Response) -> Response {

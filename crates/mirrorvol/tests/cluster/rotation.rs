@@ -1,14 +1,22 @@
 //! Credentials are renewed without downtime, revoked on open connections, and named in events.
 
-use std::{fs, time::Duration};
+use std::{
+    fs,
+    io::{self, Read, Write},
+    net::TcpStream,
+    process::Command,
+    thread,
+    time::Duration,
+};
 
 use mirrorvol_api::ClusterEvent;
 use mirrorvol_bench::client::Client;
+use mirrorvol_wire::credentials::{CredentialsTree, Serial};
 
 use crate::{
     access::{exchange_bytes, load_tls_config},
     harness::{
-        Disk, ReplicaState, TestCluster, VolumeState,
+        BINARY, Disk, MIB, ReplicaState, TestCluster, VolumeState,
         scenario::{NODE_A, NODE_C, VOLUME, assert_contains, get_region},
         wait_until,
     },
@@ -170,12 +178,100 @@ fn each_change_leaves_one_event_that_names_its_actor() {
         "alice: deleted",
     ];
     wait_until("the events are stored", || {
-        let events: Vec<ClusterEvent> = cluster.query_json(&["cluster", "events"]).unwrap();
-        let actual: Vec<_> = events
-            .into_iter()
-            .filter_map(|it| Some(format!("{}: {}", it.actor?, it.message)))
-            .collect();
+        let actual = list_operator_events(&cluster);
         (actual == expected).then_some(()).ok_or(actual)
     });
     assert_contains(&cluster.run(&["volume", "events", VOLUME]), "alice");
+}
+
+#[test]
+fn starting_controller_never_accepts_a_revoked_token() {
+    let cluster = TestCluster::start_with_volume(&[]);
+    cluster.run_credentials_command(&["issue", "--operator", "alice"]).unwrap();
+    cluster.run_credentials_command(&["revoke", "operator/alice", "--yes"]).unwrap();
+    cluster.stop(&["controller"]);
+    // The request arrives before the controller can have read the revocation list.
+    cluster.pause(&["etcd"]);
+    let mut stream = thread::scope(|scope| {
+        scope.spawn(|| cluster.start_processes(&["controller"]));
+        let stream = send_request(&cluster, "operator/alice", "DELETE /v1/volumes/vm");
+        exchange_bytes(&cluster, "controller-0", None, b"GET /openapi.json HTTP/1.0\r\n\r\n");
+        cluster.resume(&["etcd"]);
+        stream
+    });
+    let mut response = String::new();
+    stream.read_to_string(&mut response).unwrap();
+    assert!(matches!(response.split(' ').nth(1), Some("401" | "503")), "{response}");
+    cluster.wait_for_state(VOLUME, VolumeState::Healthy);
+}
+
+fn send_request(cluster: &TestCluster, subject: &str, method_and_path: &str) -> TcpStream {
+    let address = cluster.read_manifest_field("controller-0", "address");
+    let mut stream = wait_until("the controller listens", || TcpStream::connect(&address));
+    let token = cluster.read_token(subject);
+    let token = token.trim();
+    write!(stream, "{method_and_path} HTTP/1.0\r\nAuthorization: Bearer {token}\r\n\r\n").unwrap();
+    stream
+}
+
+#[test]
+fn revocation_ends_a_running_export() {
+    const SIZE_BYTES: u64 = 64 * MIB;
+    let cluster = TestCluster::start_with_volume(&[]);
+    cluster.create_volume("large", SIZE_BYTES);
+    let disk = cluster.attach("large");
+    (0..SIZE_BYTES / MIB).for_each(|index| disk.fill_range(index * MIB..(index + 1) * MIB, 1));
+    cluster.detach("large", disk);
+    cluster.run_credentials_command(&["issue", "--operator", "alice"]).unwrap();
+    let route = format!("GET /v1/volumes/large/replicas/{NODE_A}/image");
+    let mut stream = send_request(&cluster, "operator/alice", &route);
+    stream.read_exact(&mut [0; 4096]).unwrap();
+    cluster.run_credentials_command(&["revoke", "operator/alice", "--yes"]).unwrap();
+    let received_bytes = io::copy(&mut stream, &mut io::sink()).unwrap();
+    assert!(received_bytes < SIZE_BYTES / 2, "received_bytes={received_bytes}");
+}
+
+#[test]
+fn revocation_list_cannot_replace_one_that_its_writer_has_not_seen() {
+    let cluster = TestCluster::start_with_volume(&[]);
+    let tree = CredentialsTree::open(&cluster.get_credentials_dir("")).unwrap();
+    let store_list = |digits: &[&str]| {
+        let serials = digits.iter().map(|it| Serial::from_hex(&it.repeat(16)).unwrap()).collect();
+        let list = tree.get_authority().sign_revocation_list(&serials).unwrap();
+        Disk::block_on(cluster.connect_etcd().replace_revocations(list)).unwrap()
+    };
+    assert_eq!([&["1"][..], &["2"], &["1", "2"]].map(store_list), [true, false, true]);
+}
+
+fn list_operator_events(cluster: &TestCluster) -> Vec<String> {
+    let events: Vec<ClusterEvent> = cluster.query_json(&["cluster", "events"]).unwrap();
+    events.into_iter().filter_map(|it| Some(format!("{}: {}", it.actor?, it.message))).collect()
+}
+
+#[test]
+fn event_of_each_repeated_change_is_stored_when_its_command_returns() {
+    let cluster = TestCluster::start_with_volume(&[]);
+    for change_count in 1..=6 {
+        cluster.run(&["volume", "limits", VOLUME, "--iops", ["100", "200"][change_count % 2]]);
+        let events = list_operator_events(&cluster);
+        assert_eq!(events.len(), 1 + change_count, "{events:?}");
+    }
+}
+
+#[test]
+fn change_leaves_an_event_although_its_client_disconnects() {
+    let cluster = TestCluster::start_with_volume(&[]);
+    let _disk = cluster.attach(VOLUME);
+    cluster.pause(&["gateway", "node"]);
+    let mut command = Command::new(BINARY);
+    command.arg("--cluster").arg(cluster.get_directory()).args(["volume", "detach", VOLUME]);
+    let mut process = command.spawn().unwrap();
+    cluster.wait_for_status(VOLUME, "has no attachment", |status| status.attachments.is_empty());
+    process.kill().unwrap();
+    process.wait().unwrap();
+    cluster.resume(&["gateway", "node"]);
+    wait_until("the event is stored", || {
+        let events = list_operator_events(&cluster);
+        (events.len() == 2).then_some(()).ok_or(events)
+    });
 }

@@ -38,7 +38,7 @@ impl RevocationList {
     }
 }
 
-/// The longest list that this process has seen. No revocation is ever withdrawn, so neither a
+/// The revocations that this process has seen. No revocation is ever withdrawn, so neither a
 /// restored etcd nor a writer of etcd can undo one.
 #[derive(Debug, Default)]
 pub struct Revocations(Mutex<State>);
@@ -46,6 +46,8 @@ pub struct Revocations(Mutex<State>);
 #[derive(Debug, Default)]
 struct State {
     list: RevocationList,
+    /// The union of all lists that this process has seen.
+    serials: BTreeSet<Serial>,
     /// One per open connection. Dropping the sender wakes that connection's task.
     waiters: HashMap<u64, (Serial, oneshot::Sender<()>)>,
     waiter_count: u64,
@@ -68,18 +70,25 @@ impl Revocations {
     }
 
     pub fn is_revoked(&self, serial: &Serial) -> bool {
-        self.0.lock().list.serials.contains(serial)
+        self.0.lock().serials.contains(serial)
     }
 
-    /// Returns false, and changes nothing, if `list` lacks a known revocation.
+    pub fn is_current_list(&self, der: &[u8]) -> bool {
+        self.0.lock().list.der == der
+    }
+
+    /// Enforces `list` in addition to all earlier ones. Returns false, and keeps the present list,
+    /// if `list` is a proper subset of it.
     pub fn extend_list(&self, list: RevocationList) -> bool {
         let mut state = self.0.lock();
-        let is_complete = list.serials.is_superset(&state.list.serials);
-        if is_complete {
+        let is_outdated = list.serials.len() < state.list.serials.len()
+            && list.serials.is_subset(&state.list.serials);
+        if !is_outdated {
             state.waiters.retain(|_, (serial, _)| !list.serials.contains(serial));
+            state.serials.extend(list.serials.iter().cloned());
             state.list = list;
         }
-        is_complete
+        !is_outdated
     }
 
     /// Returns `None` if `serial` is revoked first. It never polls `future` after that.
@@ -100,7 +109,7 @@ impl Revocations {
         let (sender, receiver) = oneshot::channel();
         let _waiter = {
             let mut state = self.0.lock();
-            if state.list.serials.contains(&serial) {
+            if state.serials.contains(&serial) {
                 return;
             }
             state.waiter_count += 1;

@@ -73,8 +73,12 @@ impl TokenVerifier {
         Ok(Self { credentials: credentials.clone(), shared_token: shared_token.transpose()? })
     }
 
-    /// Returns the role and the name of the token's holder.
-    pub fn verify_token(&self, token: &str, now: SystemTime) -> Result<(Role, Name), TokenError> {
+    /// Returns the role and the name of the token's holder, and the token's serial number.
+    pub fn verify_token(
+        &self,
+        token: &str,
+        now: SystemTime,
+    ) -> Result<(Role, Name, Serial), TokenError> {
         let (role, name, summary) = self.parse_token(token).ok_or(TokenError::Invalid)?;
         let now_seconds = now.duration_since(UNIX_EPOCH).map_or(0, |time| time.as_secs() as i64);
         if self.credentials.get_revocations().is_revoked(&summary.serial) {
@@ -82,7 +86,7 @@ impl TokenVerifier {
         } else if now_seconds > summary.expiry_seconds {
             Err(TokenError::Expired(name))
         } else {
-            Ok((role, name))
+            Ok((role, name, summary.serial))
         }
     }
 

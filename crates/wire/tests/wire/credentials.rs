@@ -44,7 +44,8 @@ fn token_is_valid_only_unchanged_in_its_cluster_and_until_it_expires() {
     let cluster = TestCluster::new();
     let verifier = TokenVerifier::new(&cluster.issue_credentials(Role::Controller, "c")).unwrap();
     let (token, name, now) = (load_token(&cluster), parse_name("a.b"), SystemTime::now());
-    assert_eq!(verifier.verify_token(&token, now), Ok((Role::Viewer, name.clone())));
+    let (role, holder, _) = verifier.verify_token(&token, now).unwrap();
+    assert_eq!((role, holder), (Role::Viewer, name.clone()));
     assert_eq!(
         verifier.verify_token(&token, now + 2 * DEFAULT_VALIDITY),
         Err(TokenError::Expired(name))
