@@ -126,7 +126,7 @@ impl Connection {
     /// A hangup is visible before the `NBD_CMD_DISC` that precedes it has been read. That command
     /// decides whether a TCP writer's attachment ends or is suspended.
     fn may_have_unread_disconnect(&self) -> bool {
-        !self.transport.can_multi_conn()
+        self.transport != Transport::Unix
             && !self.has_disconnect_command.initialized()
             && self.poll_hangup()
     }

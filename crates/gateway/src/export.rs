@@ -2,12 +2,13 @@
 
 use std::{
     os::fd::{AsFd, OwnedFd},
+    pin::pin,
     sync::{Arc, OnceLock},
     time::{Duration, Instant},
 };
 
 use mirrorvol_core::{
-    attachment::{Access, ClientConnection, ClientIdentity, CloseCause, WriterScope},
+    attachment::{Access, ClientConnection, ClientIdentity, WriterScope},
     id::Name,
     record::{IoLimits, VolumeRecord},
     snapshot::SnapshotName,
@@ -15,14 +16,17 @@ use mirrorvol_core::{
 use mirrorvol_nbd::{Export, ExportInfo, ExportProvider, Refusal, ReplyQueue, Submission};
 use mirrorvol_wire::{ConnectionSource, Identity, Role, credentials::Serial};
 use parking_lot::Mutex;
-use tokio::sync::{SetOnce, watch};
+use tokio::{
+    sync::{SetOnce, watch},
+    time::{sleep_until, timeout},
+};
 
 use crate::{
     attachment_socket::AttachedExport,
     connection::{Connection, Transport},
     daemon::Gateway,
     process::{identify_peer, identify_process},
-    quota::ConnectionQuota,
+    quota::{ConnectionQuota, VolumeCharge},
     refusal::{describe_missing_volume, describe_refusal},
     snapshot_clients::BoundConnection,
     snapshot_export::{FoundSnapshot, SnapshotExport},
@@ -133,6 +137,11 @@ impl VolumeProvider {
 
     async fn select_writer_scope(&self, name: &Name) -> Result<WriterScope, Refusal> {
         Ok(match (&self.scope, self.peer) {
+            (ExportScope::Attachment(export), _)
+                if export.attachment.access == Access::ReadOnly =>
+            {
+                WriterScope::Attachment
+            }
             (ExportScope::Attachment(_), ConnectionSource::Process(pid)) => {
                 let process = identify_peer(pid.unwrap_or(0)).await.map_err(|cause| {
                     describe_refusal(name, format!("cannot identify the client: {cause}"))
@@ -144,23 +153,36 @@ impl VolumeProvider {
         })
     }
 
-    /// An attachment's socket reaches only one snapshot, so it needs no binding.
-    async fn admit_snapshot_client(
+    async fn open_snapshot(
         &self,
         export_name: &str,
-        found: &FoundSnapshot,
-    ) -> Result<ClientIdentity, Refusal> {
-        if let ExportScope::Attachment(export) = &self.scope {
-            return Ok(export.attachment.client.clone());
-        }
-        let FoundSnapshot { record, snapshot } = found;
-        let (_, client_name) = self.split_export_name(export_name)?;
-        let client = self.identify_client(&record.name, client_name).await?;
+        found: FoundSnapshot,
+        bitmap_names: &[String],
+        replies: Arc<ReplyQueue>,
+    ) -> Result<GatewayExport, Refusal> {
+        let FoundSnapshot { record, snapshot } = &found;
         let name = SnapshotName { volume: record.name.clone(), snapshot: snapshot.name.clone() };
-        let bound =
-            BoundConnection::bind_client(&self.gateway, name, snapshot.id, client.clone()).await?;
-        self.bound_connections.lock().push(bound);
-        Ok(client)
+        let snapshot_id = snapshot.id;
+        let client = match &self.scope {
+            ExportScope::Attachment(attached) => attached.attachment.client.clone(),
+            ExportScope::AllVolumes(_) => {
+                self.identify_client(&name.volume, self.split_export_name(export_name)?.1).await?
+            }
+        };
+        let connection =
+            Connection::new(client.clone(), self.socket.clone(), self.transport, replies);
+        let mut export = SnapshotExport::new(&self.gateway, found, bitmap_names, connection)?;
+        let charge = self.quota.charge_volume(export.get_volume_name(), self.socket.as_fd())?;
+        match &self.scope {
+            // An attachment's socket reaches only one snapshot, so it needs no binding.
+            ExportScope::Attachment(attached) => export.close_on_removal(attached.removal.clone()),
+            ExportScope::AllVolumes(_) => {
+                let bound =
+                    BoundConnection::bind_client(&self.gateway, name, snapshot_id, client).await?;
+                self.bound_connections.lock().push(bound);
+            }
+        }
+        Ok(GatewayExport::Snapshot { export, _charge: charge })
     }
 
     fn build_info(&self, size_bytes: u64, is_read_only: bool) -> ExportInfo {
@@ -216,7 +238,9 @@ impl ExportProvider for VolumeProvider {
         let record = stored.ok_or_else(|| describe_missing_volume(&name))?.record;
         let writer = record.attachments.find_exclusive_writer(&self.gateway.name);
         let is_read_only = match &self.scope {
-            ExportScope::AllVolumes(_) => writer.is_some_and(|writer| writer.client != client),
+            ExportScope::AllVolumes(_) => {
+                writer.map_or(client.is_anonymous(), |writer| writer.client != client)
+            }
             ExportScope::Attachment(export) => export.attachment.access == Access::ReadOnly,
         };
         Ok(self.build_info(record.volume.size_bytes, is_read_only))
@@ -231,46 +255,46 @@ impl ExportProvider for VolumeProvider {
     async fn open_export(
         &self,
         export_name: &str,
+        bitmap_names: &[String],
         replies: Arc<ReplyQueue>,
     ) -> Result<(ExportInfo, GatewayExport), Refusal> {
         if let Some(found) = self.resolve_snapshot(export_name).await? {
-            let client = self.admit_snapshot_client(export_name, &found).await?;
             let info = self.build_info(found.snapshot.size_bytes, true);
-            let connection = Connection::new(client, self.socket.clone(), self.transport, replies);
-            let mut export = SnapshotExport::new(&self.gateway, found, connection);
-            if let ExportScope::Attachment(attached) = &self.scope {
-                export.close_on_removal(attached.removal.clone());
-            }
-            self.quota.charge_volume(export.get_volume_name(), self.socket.as_fd())?;
-            return Ok((info, GatewayExport::Snapshot(export)));
+            return Ok((
+                info,
+                self.open_snapshot(export_name, found, bitmap_names, replies).await?,
+            ));
         }
         let (name, client) = self.resolve_export(export_name).await?;
         let connection = Connection::new(client, self.socket.clone(), self.transport, replies);
         let scope = self.select_writer_scope(&name).await?;
+        // Every other refusal precedes the admission, which changes the volume's attachments.
+        let charge = self.quota.charge_volume(name.as_str(), self.socket.as_fd())?;
         let (opened, volume) =
             VolumeConnection::open_volume(&self.gateway, &name, connection.into(), scope).await?;
-        // A refused client may or may not try again, like one whose connection has timed out.
-        (self.quota.charge_volume(name.as_str(), self.socket.as_fd()))
-            .inspect_err(|_| opened.connection.note_close_cause(CloseCause::Timeout))?;
+        let client = &opened.connection.client;
+        if client.is_anonymous() && volume.access == Access::ReadOnly {
+            tracing::info!(volume = %name, %client, "the export is read-only; a TCP writer must open {name}/CLIENT");
+        }
         let record = opened.volume.record.subscribe();
         let info = self.build_info(volume.size_bytes, volume.access == Access::ReadOnly);
         let opened = self.opened.get_or_init(|| opened.into()).clone();
         let export = VolumeExport { name, opened, record, size_bytes: volume.size_bytes };
-        Ok((info, GatewayExport::Volume(export)))
+        Ok((info, GatewayExport::Volume { export, _charge: charge }))
     }
 }
 
 pub enum GatewayExport {
-    Volume(VolumeExport),
-    Snapshot(SnapshotExport),
+    Volume { export: VolumeExport, _charge: VolumeCharge },
+    Snapshot { export: SnapshotExport, _charge: VolumeCharge },
 }
 
 /// Calls a method that both variants of `GatewayExport` have.
 macro_rules! delegate_call {
     ($value:expr, $export:ident => $call:expr) => {
         match $value {
-            GatewayExport::Volume($export) => $call,
-            GatewayExport::Snapshot($export) => $call,
+            GatewayExport::Volume { $export, .. } => $call,
+            GatewayExport::Snapshot { $export, .. } => $call,
         }
     };
 }
@@ -278,10 +302,6 @@ macro_rules! delegate_call {
 impl Export for GatewayExport {
     fn get_volume_name(&self) -> &str {
         delegate_call!(self, export => export.get_volume_name())
-    }
-
-    fn select_dirty_bitmap(&mut self, name: &str) -> Result<(), Refusal> {
-        delegate_call!(self, export => export.select_dirty_bitmap(name))
     }
 
     async fn submit_batch(&mut self, batch: &mut Vec<Submission>) {
@@ -306,34 +326,52 @@ pub struct VolumeExport {
 }
 
 impl VolumeExport {
-    /// Submits a prefix of `batch`, or waits for what prevents that.
+    /// Returns the volume's `limits` and `min_connection_bytes`.
+    fn get_settings(&self) -> (IoLimits, u64) {
+        let select_settings = |record: &VolumeRecord| (record.limits, record.min_connection_bytes);
+        self.record.borrow().as_deref().map(select_settings).unwrap_or_default()
+    }
+
+    /// Submits the prefix of `batch` that the volume's limits permit next. It may be empty.
     async fn submit_prefix(&mut self, batch: &mut Vec<Submission>) {
         let VolumeConnection { connection, volume } = &*self.opened;
-        let select_settings = |record: &VolumeRecord| (record.limits, record.min_connection_bytes);
-        let (limits, min_connection_bytes) =
-            self.record.borrow().as_deref().map(select_settings).unwrap_or_default();
+        let (limits, min_connection_bytes) = self.get_settings();
         if self.size_bytes < min_connection_bytes {
             let reason = "`volume resize --reconnect` asked its client to reconnect";
             return connection.close_connection(reason);
         }
-        let admission = if limits == IoLimits::default() {
-            Ok(batch.len())
+        let count = if limits == IoLimits::default() {
+            batch.len()
         } else {
-            volume.limiter.lock().admit_prefix(limits, batch, Instant::now())
+            self.wait_for_admission(batch).await
         };
-        match admission {
-            Ok(count) => {
-                let requests = batch.drain(..count).map(|it| (it.tag, it.request));
-                if !volume.clients.submit_batch(connection.id, requests) {
-                    volume.waiting_requests.notify_one();
-                }
-            }
-            Err(ready_time) => {
-                let deadline = ready_time.min(Instant::now() + MAX_THROTTLE_SLEEP);
-                tokio::time::sleep_until(deadline.into()).await;
-                self.check_connection();
-            }
+        let requests = batch.drain(..count).map(|it| (it.tag, it.request));
+        if count > 0 && !volume.clients.submit_batch(connection.id, requests) {
+            volume.waiting_requests.notify_one();
         }
+    }
+
+    /// Charges the limiter once, after every connection that began to wait earlier. Returns the
+    /// number of requests of `batch` that are paid for.
+    async fn wait_for_admission(&self, batch: &[Submission]) -> usize {
+        let VolumeConnection { connection, volume } = &*self.opened;
+        let mut acquisition = pin!(volume.limiter.lock());
+        let mut limiter = loop {
+            match timeout(MAX_THROTTLE_SLEEP, &mut acquisition).await {
+                Ok(limiter) => break limiter,
+                Err(_) if connection.is_closed() => return 0,
+                Err(_) => self.check_connection(),
+            }
+        };
+        while !connection.is_closed() {
+            let ((limits, _), now) = (self.get_settings(), Instant::now());
+            let Some(ready_time) = limiter.find_ready_time(limits, &batch[0], now) else {
+                return limiter.admit_prefix(limits, batch, now).unwrap_or(0);
+            };
+            sleep_until(ready_time.min(now + MAX_THROTTLE_SLEEP).into()).await;
+            self.check_connection();
+        }
+        0
     }
 }
 

@@ -36,11 +36,8 @@ impl RateLimiter {
             *self = Self { limits, ..Self::default() };
         }
         for (index, submission) in batch.iter().enumerate() {
-            // The rest of a long command has been charged as a request already.
-            let skipped_count = usize::from(submission.is_continuation);
             loop {
-                let ready_time = self.ready_times[skipped_count..].iter().flatten().max();
-                if let Some(&ready_time) = ready_time.filter(|&&time| time > now) {
+                if let Some(ready_time) = self.find_ready_time(limits, submission, now) {
                     return if index > 0 { Ok(index) } else { Err(ready_time) };
                 }
                 if self.charge_request(submission, now) {
@@ -49,6 +46,19 @@ impl RateLimiter {
             }
         }
         Ok(batch.len())
+    }
+
+    /// Returns when `submission` can be charged, or `None` if it can be at `now`.
+    pub fn find_ready_time(
+        &self,
+        limits: IoLimits,
+        submission: &Submission,
+        now: Instant,
+    ) -> Option<Instant> {
+        // The rest of a long command has been charged as a request already.
+        let skipped_count = usize::from(submission.is_continuation);
+        let ready_time = self.ready_times[skipped_count..].iter().flatten().max().copied();
+        ready_time.filter(|&time| time > now && limits == self.limits)
     }
 
     /// Returns whether `submission` is paid for in full.

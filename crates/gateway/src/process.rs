@@ -41,8 +41,13 @@ pub async fn identify_process(pid: i32) -> Result<ProcessIdentity, String> {
 }
 
 /// Like `identify_process`, and also accepts a peer that `/proc` hides. Those outside the gateway's
-/// PID namespace all have the pid 0, and so one identity.
+/// PID namespace all have the pid 0, so they cannot be distinguished and are refused.
 pub async fn identify_peer(pid: i32) -> Result<ProcessIdentity, String> {
+    if pid == 0 {
+        return Err(
+            "it is outside the gateway's PID namespace; run the gateway in the host's".into()
+        );
+    }
     let identify = move || match read_identity(pid) {
         Ok(Some(identity)) => Ok(identity),
         Ok(None) | Err(ProcError::PermissionDenied(_)) => random::boot_id()
@@ -68,4 +73,12 @@ pub async fn list_exited(processes: Vec<ProcessIdentity>) -> Vec<ProcessIdentity
     }
     let select_exited = move || processes.into_iter().filter(has_exited).collect();
     spawn_blocking(select_exited).await.unwrap_or_default()
+}
+
+#[cfg(test)]
+mod tests {
+    #[tokio::test]
+    async fn peer_outside_the_pid_namespace_has_no_identity() {
+        assert!(super::identify_peer(0).await.unwrap_err().contains("PID namespace"));
+    }
 }

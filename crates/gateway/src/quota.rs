@@ -1,11 +1,6 @@
 //! The gateway's limits on connections and socket buffers, which no volume can use up.
 
-use std::{
-    collections::HashMap,
-    io,
-    os::fd::BorrowedFd,
-    sync::{Arc, OnceLock},
-};
+use std::{collections::HashMap, io, os::fd::BorrowedFd, sync::Arc};
 
 use mirrorvol_nbd::Refusal;
 use mirrorvol_wire::{ConnectionSlot, ConnectionSource, ConnectionTable, EvictionGuard};
@@ -32,7 +27,14 @@ pub struct ConnectionQuota {
     quotas: Arc<Quotas>,
     pub slot: Arc<ConnectionSlot>,
     source: ConnectionSource,
-    volume: OnceLock<(String, EvictionGuard, Option<OwnedSemaphorePermit>)>,
+}
+
+/// Counts one connection for the volume `name`, until it is dropped.
+pub struct VolumeCharge {
+    quotas: Arc<Quotas>,
+    name: String,
+    _eviction_guard: EvictionGuard,
+    _buffer_permit: Option<OwnedSemaphorePermit>,
 }
 
 impl Quotas {
@@ -50,7 +52,7 @@ impl Quotas {
         source: ConnectionSource,
     ) -> Option<ConnectionQuota> {
         let slot = self.table.admit_connection(source).await?;
-        Some(ConnectionQuota { quotas: self.clone(), slot, source, volume: OnceLock::new() })
+        Some(ConnectionQuota { quotas: self.clone(), slot, source })
     }
 }
 
@@ -58,7 +60,7 @@ impl ConnectionQuota {
     /// Counts the connection for the volume `name`, protects it from eviction, and sizes the buffers
     /// of its `socket`. A volume gets another connection only while it has fewer than remain
     /// available, so the last slots go to the first connections of other volumes.
-    pub fn charge_volume(&self, name: &str, socket: BorrowedFd) -> Result<(), Refusal> {
+    pub fn charge_volume(&self, name: &str, socket: BorrowedFd) -> Result<VolumeCharge, Refusal> {
         let mut counts = self.quotas.connection_counts.lock();
         let count = counts.get(name).copied().unwrap_or(0);
         if count >= MAX_CONNECTIONS_PER_VOLUME.min(self.quotas.table.count_available_slots()) {
@@ -70,10 +72,13 @@ impl ConnectionQuota {
         let buffer_permit = self.quotas.large_buffers.clone().try_acquire_owned().ok();
         self.set_buffer_sizes(socket, buffer_permit.is_some())
             .map_err(|error| Refusal::Denied(format!("cannot size the socket buffers: {error}")))?;
-        let charge = (name.to_owned(), self.slot.prevent_eviction(), buffer_permit);
-        assert!(self.volume.set(charge).is_ok(), "a connection opens one volume");
         counts.insert(name.to_owned(), count + 1);
-        Ok(())
+        Ok(VolumeCharge {
+            quotas: self.quotas.clone(),
+            name: name.to_owned(),
+            _eviction_guard: self.slot.prevent_eviction(),
+            _buffer_permit: buffer_permit,
+        })
     }
 
     fn set_buffer_sizes(&self, socket: BorrowedFd, is_large: bool) -> io::Result<()> {
@@ -87,9 +92,9 @@ impl ConnectionQuota {
     }
 }
 
-impl Drop for ConnectionQuota {
+impl Drop for VolumeCharge {
     fn drop(&mut self) {
-        let Some((name, ..)) = self.volume.take() else { return };
+        let name = std::mem::take(&mut self.name);
         let mut counts = self.quotas.connection_counts.lock();
         if let Some(count @ 2..) = counts.remove(&name) {
             counts.insert(name, count - 1);

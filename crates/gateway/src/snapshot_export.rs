@@ -73,21 +73,32 @@ pub struct SnapshotExport {
     /// All snapshots of a volume share one memory limit, apart from that of the volume's guest.
     group_name: String,
     source: Arc<Source>,
-    earlier_snapshots: Vec<Snapshot>,
     allocation: Arc<BlockStatus>,
     dirty_bitmaps: Vec<Arc<BlockStatus>>,
     requests: JoinSet<()>,
 }
 
 impl SnapshotExport {
-    pub fn new(gateway: &Gateway, found: FoundSnapshot, connection: Connection) -> Self {
+    pub fn new(
+        gateway: &Gateway,
+        found: FoundSnapshot,
+        bitmap_names: &[String],
+        connection: Connection,
+    ) -> Result<Self, Refusal> {
         let earlier_snapshots = found.list_earlier_snapshots();
+        let select_bitmap = |name: &String| {
+            let base = earlier_snapshots.iter().find(|base| base.name.as_str() == name);
+            let base =
+                base.ok_or_else(|| Refusal::NotFound(format!("snapshot {name} was deleted")))?;
+            Ok(BlockStatus { base: Some(base.clone()), ..Default::default() }.into())
+        };
+        let dirty_bitmaps = bitmap_names.iter().map(select_bitmap).collect::<Result<_, _>>()?;
         let FoundSnapshot { record, snapshot } = found;
         let group_name = format!("{}@", record.name);
         let reader = SnapshotReader::new(gateway.pool.clone(), record, RETRY_DURATION);
         let source = Arc::new(Source { snapshot, reader, connection });
-        let (allocation, dirty_bitmaps, requests) = Default::default();
-        Self { group_name, source, earlier_snapshots, allocation, dirty_bitmaps, requests }
+        let (allocation, requests) = Default::default();
+        Ok(Self { group_name, source, allocation, dirty_bitmaps, requests })
     }
 
     pub fn close_on_removal(&mut self, removal: CancellationToken) {
@@ -102,14 +113,6 @@ impl SnapshotExport {
 impl Export for SnapshotExport {
     fn get_volume_name(&self) -> &str {
         &self.group_name
-    }
-
-    fn select_dirty_bitmap(&mut self, name: &str) -> Result<(), Refusal> {
-        let base = self.earlier_snapshots.iter().find(|base| base.name.as_str() == name);
-        let base = base.ok_or_else(|| Refusal::NotFound(format!("snapshot {name} was deleted")))?;
-        self.dirty_bitmaps
-            .push(BlockStatus { base: Some(base.clone()), ..Default::default() }.into());
-        Ok(())
     }
 
     async fn submit_batch(&mut self, batch: &mut Vec<Submission>) {

@@ -57,10 +57,12 @@ pub trait ExportProvider: Send + Sync {
         async { Ok(Vec::new()) }
     }
 
-    /// The export reports each result to `replies`.
+    /// The export reports each result to `replies`. `Submission::bitmap_index` is an index into
+    /// `bitmap_names`. The negotiation continues after a refusal, and ends after a success.
     fn open_export(
         &self,
         name: &str,
+        bitmap_names: &[String],
         replies: Arc<ReplyQueue>,
     ) -> impl Future<Output = Result<(ExportInfo, Self::Export), Refusal>> + Send;
 }
@@ -72,11 +74,6 @@ pub trait ExportProvider: Send + Sync {
 pub trait Export: Send {
     /// The exports of one volume share a memory limit.
     fn get_volume_name(&self) -> &str;
-
-    /// Gives the bitmap `name` the next `Submission::bitmap_index`.
-    fn select_dirty_bitmap(&mut self, name: &str) -> Result<(), Refusal> {
-        Err(Refusal::NotFound(format!("the export has no dirty bitmap {name}")))
-    }
 
     /// Starts the requests in order and leaves `batch` empty. While it waits, the server reads no
     /// further commands. After `ReplyQueue::close` it may discard them.

@@ -11,7 +11,7 @@ use tokio_util::either::Either;
 use zerocopy::{FromZeros, IntoBytes};
 
 use crate::{
-    ConnectionError, Export, ExportInfo, ExportProvider, Refusal, ReplyQueue,
+    ConnectionError, ExportInfo, ExportProvider, Refusal, ReplyQueue,
     context::{ContextQueries, ContextSelection},
     option::{ClientOption, MAX_OPTION_BYTES, OptionError, decode_option},
     protocol::*,
@@ -282,10 +282,9 @@ impl<P: ExportProvider> Negotiation<'_, P> {
 
     async fn open_session(&self, name: &str) -> Result<(ExportInfo, Session<P::Export>), Refusal> {
         let replies = Arc::new(ReplyQueue::default());
-        let (info, mut export) = self.provider.open_export(name, replies.clone()).await?;
         let has_selection = self.contexts.export_name == name;
         let bitmap_names = if has_selection { &self.contexts.bitmap_names[..] } else { &[] };
-        bitmap_names.iter().try_for_each(|bitmap| export.select_dirty_bitmap(bitmap))?;
+        let (info, export) = self.provider.open_export(name, bitmap_names, replies.clone()).await?;
         let parameters = SessionParameters {
             size_bytes: info.size_bytes,
             is_read_only: info.is_read_only,

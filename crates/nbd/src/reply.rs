@@ -213,7 +213,9 @@ impl QueueState {
                 }
                 self.push_data(parts);
             }
-            (Ok(IoReply::Allocation(runs)), ReplyFormat::BlockStatus { max_extent_count }) => {
+            (Ok(IoReply::Allocation(runs)), ReplyFormat::BlockStatus { max_extent_count })
+                if error.is_none() =>
+            {
                 let runs = &runs[..runs.len().min(max_extent_count)];
                 self.push_extents(cookie, bitmap_index, runs, is_last);
             }

@@ -6,7 +6,10 @@
 use std::{io::IoSlice, ops::Range, pin::pin, time::Duration};
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
-use mirrorvol_core::coordinator::IoRequest;
+use mirrorvol_core::{
+    block::{BLOCK_BYTES, BLOCK_LENGTH},
+    coordinator::IoRequest,
+};
 use tokio::{
     io::{self, AsyncReadExt, AsyncWriteExt, ReadHalf, WriteHalf},
     time::timeout,
@@ -331,9 +334,16 @@ impl<E: Export> CommandReader<'_, E> {
 
 /// Returns the memory that a request for `range` occupies until its reply is written.
 fn compute_charge(command: Command, range: &Range<u64>) -> usize {
+    // The owner holds a whole block for each unaligned end of `range`.
+    let unaligned_ends = [range.start, range.end].into_iter().filter(|it| it % BLOCK_LENGTH != 0);
+    let partial_block_bytes = unaligned_ends.count() * BLOCK_BYTES;
     REQUEST_OVERHEAD_BYTES
         + match command {
-            Command::Read { .. } | Command::Write => (range.end - range.start) as usize,
+            // A sum could exceed the one segment that every window may hold.
+            Command::Read { .. } | Command::Write => {
+                partial_block_bytes.max((range.end - range.start) as usize)
+            }
+            Command::WriteZeros { .. } => partial_block_bytes,
             Command::BlockStatus { .. } => MAX_EXTENT_COUNT * size_of::<[u32; 2]>(),
             _ => 0,
         }

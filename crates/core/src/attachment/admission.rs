@@ -112,7 +112,10 @@ pub(super) fn admit_client(
             record.insert_attachment(attachment);
         }
     }
-    let is_writer = !is_explicit && record.attachments.find_exclusive_writer(gateway).is_none();
+    let can_become_writer =
+        !is_explicit && !client.is_anonymous() && !record.attachments.is_fenced(client, boot_id);
+    let is_writer =
+        can_become_writer && record.attachments.find_exclusive_writer(gateway).is_none();
     let entry = record.attachments.edit_entry(id).expect("the client is attached");
     if is_writer {
         entry.access = Access::ReadWrite;
@@ -120,6 +123,7 @@ pub(super) fn admit_client(
     if matches!(client, ClientIdentity::Network { address, .. } if address.is_loopback()) {
         entry.loopback_boot_id = Some(boot_id.to_owned());
     }
+    record.attachments.fence_displaced_entries();
     Ok(())
 }
 
@@ -145,10 +149,19 @@ fn check_displacement(
 }
 
 impl VolumeRecord {
+    /// Fences the clients that only the reservation kept from resuming.
+    pub(super) fn end_reservation(&mut self) {
+        if let Some(reserved) = self.reserved_gateway.take() {
+            self.attachments.fence_entries(|entry| !entry.is_active() && entry.gateway != reserved);
+        }
+    }
+
     /// Adds an active attachment, and fences the clients that cannot coexist with it.
     pub(super) fn insert_attachment(&mut self, attachment: Attachment) {
         let gateway = attachment.gateway.clone();
-        self.reserved_gateway.take_if(|reserved| *reserved != gateway);
+        if self.reserved_gateway.as_ref() != Some(&gateway) {
+            self.end_reservation();
+        }
         let permit = &self.migration_gateways.clone();
         self.revoke_attachments(|attachments| {
             attachments.insert_entry(attachment);

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use super::{
     admission::{can_coexist, get_owning_gateway},
-    table::{Access, Attachment, AttachmentState, MAX_ATTACHMENT_COUNT},
+    table::{Access, Attachment, MAX_ATTACHMENT_COUNT},
 };
 use crate::{
     id::{AttachmentId, Name, join_names},
@@ -68,13 +68,16 @@ impl VolumeRecord {
             detached_ids.insert(0, id);
             detached_ids.truncate(MAX_DETACHED_ID_COUNT);
         }
-        self.revoke_attachments(|it| it.fence_entries(|entry| id.is_none_or(|id| entry.id == id)));
+        self.revoke_attachments(|attachments| match id {
+            Some(id) => attachments.fence_entries(|entry| entry.id == id),
+            None => attachments.fence_all(),
+        });
         Ok(())
     }
 
     /// `volume unfence`.
     pub fn remove_client_fences(&mut self) {
-        self.attachments.remove_entries(|entry| entry.state == AttachmentState::Fenced);
+        self.attachments.remove_fences();
     }
 
     /// `volume share`. Revoking it fences all but the oldest writer of each gateway.
@@ -89,24 +92,33 @@ impl VolumeRecord {
 
     /// `volume takeover`. `is_owner` tells whether the running process of `gateway` is the owner.
     pub fn reserve_for_gateway(&mut self, gateway: &Name, is_owner: bool) {
-        self.reserved_gateway = (!is_owner).then(|| gateway.clone());
+        (self.reserved_gateway, self.attachments.rebuild_epoch) = (Some(gateway.clone()), None);
         (self.migration_gateways, self.handover_request) = (Vec::new(), None);
         self.attachments.resume_entries(gateway);
         self.revoke_attachments(|it| it.suspend_entries(|entry| entry.gateway != *gateway));
+        if is_owner {
+            self.end_reservation();
+        }
     }
 
     /// `volume migration`, with two `gateways` or none. If that ends a migration whose gateways
-    /// both have clients, the gateway that is not the owner loses the volume.
+    /// both have clients, the only one with a writer keeps the volume, or else the owner.
     pub fn set_migration_permit(&mut self, gateways: Vec<Name>) -> Result<(), CommandError> {
         if let Some(attached) = self.find_unpermitted_gateways(&gateways) {
-            let Some(owner) = get_owning_gateway(self).filter(|it| attached.contains(it)).cloned()
-            else {
+            let writers = self.attachments.iter_all().filter(|entry| entry.is_active_writer());
+            let writer_gateways: BTreeSet<_> = writers.map(|entry| &entry.gateway).collect();
+            let sole_writer_gateway =
+                writer_gateways.first().copied().filter(|_| writer_gateways.len() == 1);
+            let kept = sole_writer_gateway.or(get_owning_gateway(self));
+            let Some(kept) = kept.filter(|it| attached.contains(it)).cloned() else {
                 return Err(CommandError::AmbiguousMigration(attached));
             };
-            self.revoke_attachments(|it| it.fence_entries(|entry| entry.gateway != owner));
+            self.revoke_attachments(|it| it.fence_entries(|entry| entry.gateway != kept));
         }
         self.handover_request.take_if(|gateway| !gateways.contains(gateway));
-        self.reserved_gateway.take_if(|_| !gateways.is_empty());
+        if !gateways.is_empty() {
+            self.end_reservation();
+        }
         self.migration_gateways = gateways;
         Ok(())
     }

@@ -49,8 +49,17 @@ pub enum ClientIdentity {
 
 impl ClientIdentity {
     /// Returns whether every program with this TCP client's address and certificate has its identity.
+    /// No fence could select one of them, so such a client is not made a writer.
     pub fn is_anonymous(&self) -> bool {
         matches!(self, Self::Network { client_name: None, .. })
+    }
+
+    /// Returns whether both are TCP clients with one certificate and client name, on any addresses.
+    fn has_same_client_name(&self, other: &Self) -> bool {
+        matches!((self, other), (
+            Self::Network { certificate, client_name: Some(name), .. },
+            Self::Network { certificate: other_certificate, client_name: Some(other_name), .. },
+        ) if (certificate, name) == (other_certificate, other_name))
     }
 
     pub fn get_process(&self) -> Option<&ProcessIdentity> {
@@ -87,8 +96,8 @@ pub enum Access {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum AttachmentState {
     Active,
-    /// The client has lost the volume, by `volume takeover` or a TCP timeout, but no other client
-    /// has had it since. So its resent writes are still valid, and it may resume.
+    /// The client has lost the volume, by `volume takeover` or the loss of its TCP connection, but no
+    /// other client could write since. So its resent writes are still valid, and it may resume.
     Suspended,
     Fenced,
 }
@@ -169,7 +178,7 @@ pub struct Attachments {
     entries: Vec<Attachment>,
     /// `volume share` lets several clients of one gateway write.
     pub(super) is_shared: bool,
-    /// The epoch that `cluster rebuild` gave the record, until a client attaches. The gateway that
+    /// The epoch that `cluster rebuild` gave the record, until its clients change. The gateway that
     /// knew the preceding epoch restores the attachments that the metadata store lost.
     pub(super) rebuild_epoch: Option<Epoch>,
     /// The epoch of the last rebuild, or 0. Any entry of a lower epoch may have been lost.
@@ -193,6 +202,23 @@ impl Attachments {
         self.entries.iter().filter(|entry| entry.is_active())
     }
 
+    /// Returns the attachments whose clients are served, or may reconnect and resume.
+    pub fn iter_unfenced(&self) -> impl Iterator<Item = &Attachment> + Clone {
+        self.entries.iter().filter(|entry| entry.state != AttachmentState::Fenced)
+    }
+
+    /// Returns each fenced writer of a socket as an entry with the id of the socket's attachment.
+    pub fn iter_fenced_writers(&self) -> impl Iterator<Item = Attachment> {
+        self.entries.iter().flat_map(|entry| {
+            entry.writers.iter().filter(|writer| writer.is_fenced).map(|writer| {
+                let client = ClientIdentity::Process(writer.process.clone());
+                let attachment =
+                    Attachment::new(entry.id, entry.gateway.clone(), client, entry.access);
+                Attachment { state: AttachmentState::Fenced, ..attachment }
+            })
+        })
+    }
+
     pub fn iter_on_gateway<'a>(&'a self, name: &'a Name) -> impl Iterator<Item = &'a Attachment> {
         self.entries.iter().filter(move |entry| entry.gateway == *name)
     }
@@ -205,12 +231,13 @@ impl Attachments {
         self.entries.iter().find(|entry| entry.gateway == *gateway && entry.client == *client)
     }
 
-    /// A client that is fenced on one gateway may be able to reach any other. A loopback address
-    /// names a different client on each host, and `boot_id` identifies the caller's.
+    /// A client that is fenced on one gateway may be able to reach any other, and a named one may
+    /// return with another address. Without a name, a loopback address means a different client on
+    /// each host, and `boot_id` identifies the caller's.
     pub(super) fn is_fenced(&self, client: &ClientIdentity, boot_id: &str) -> bool {
-        self.entries.iter().any(|entry| {
-            (&entry.client, entry.state) == (client, AttachmentState::Fenced)
-                && entry.loopback_boot_id.as_ref().is_none_or(|other| other == boot_id)
+        self.entries.iter().filter(|entry| entry.state == AttachmentState::Fenced).any(|entry| {
+            let is_same_host = entry.loopback_boot_id.as_ref().is_none_or(|other| other == boot_id);
+            (entry.client == *client && is_same_host) || entry.client.has_same_client_name(client)
         })
     }
 
@@ -235,7 +262,9 @@ impl Attachments {
         fences
     }
 
+    /// Includes the clients that only a gateway's cache has after a rebuild.
     pub fn fence_all(&mut self) {
+        self.rebuild_epoch = None;
         self.fence_entries(|_| true);
     }
 
@@ -258,6 +287,13 @@ impl Attachments {
         self.entries.retain(|entry| !is_selected(entry));
     }
 
+    pub(super) fn remove_fences(&mut self) {
+        self.remove_entries(|entry| entry.state == AttachmentState::Fenced);
+        for entry in &mut self.entries {
+            entry.writers.retain(|writer| !writer.is_fenced);
+        }
+    }
+
     pub(super) fn edit_entry(&mut self, id: AttachmentId) -> Option<&mut Attachment> {
         self.entries.iter_mut().find(|entry| entry.id == id)
     }
@@ -266,12 +302,22 @@ impl Attachments {
         self.entries.len() >= MAX_ATTACHMENT_COUNT
     }
 
-    /// Fences the suspended clients, whose resent writes could replace those of the new client.
     pub(super) fn insert_entry(&mut self, attachment: Attachment) {
         assert!(self.find_by_client(&attachment.gateway, &attachment.client).is_none());
         self.entries.push(attachment);
-        self.fence_entries(|entry| entry.state == AttachmentState::Suspended);
+        self.fence_displaced_entries();
         self.rebuild_epoch = None;
+    }
+
+    /// Fences each suspended client unless all active ones are readers on its gateway. Its resent
+    /// writes could replace those of another writer.
+    pub(super) fn fence_displaced_entries(&mut self) {
+        let has_writer = self.entries.iter().any(Attachment::is_active_writer);
+        let gateways: BTreeSet<_> = self.iter_active().map(|entry| entry.gateway.clone()).collect();
+        self.fence_entries(|entry| {
+            entry.state == AttachmentState::Suspended
+                && (has_writer || gateways.iter().any(|gateway| *gateway != entry.gateway))
+        });
     }
 
     /// Two kinds of entries are removed instead. An explicit attachment needs no fence, because its
@@ -312,12 +358,10 @@ impl Attachments {
 
     /// Fences the selected attachments instead if another client can write meanwhile.
     pub(super) fn suspend_entries(&mut self, is_selected: impl Fn(&Attachment) -> bool) {
-        if self.entries.iter().any(|entry| entry.is_active() && !is_selected(entry)) {
-            return self.fence_entries(is_selected);
-        }
-        for entry in self.entries.iter_mut().filter(|entry| entry.is_active()) {
+        for entry in self.entries.iter_mut().filter(|it| it.is_active() && is_selected(it)) {
             entry.state = AttachmentState::Suspended;
         }
+        self.fence_displaced_entries();
     }
 
     /// Reactivates the suspended attachments of `gateway`, and fences those of other gateways.
@@ -327,8 +371,6 @@ impl Attachments {
         {
             entry.state = AttachmentState::Active;
         }
-        if self.iter_on_gateway(gateway).any(Attachment::is_active) {
-            self.fence_entries(is_suspended);
-        }
+        self.fence_displaced_entries();
     }
 }

@@ -200,3 +200,89 @@ fn attachments_of_format_2_are_read_and_written_unchanged() {
     );
     assert_eq!(serde_json::to_string(&attachments).unwrap(), text);
 }
+
+/// Returns the access that the TCP client `client_name` at 10.0.0.`host` gets through `local`.
+fn admit_tcp_client(
+    record: &mut VolumeRecord,
+    host: u8,
+    client_name: Option<&str>,
+) -> Result<Access, Refusal> {
+    let (address, client_name) = ([10, 0, 0, host].into(), client_name.map(parse_name));
+    let client = &ClientIdentity::Network { address, certificate: None, client_name };
+    record.version += 1;
+    let (gateway, new_id) = (&parse_name("local"), AttachmentId(record.version));
+    let applicant = Applicant { gateway, boot_id: "b", client, new_id, has_awaited_restart: false };
+    admit_client(record, &applicant, &[])?;
+    Ok(record.attachments.find_by_client(gateway, client).unwrap().access)
+}
+
+#[test]
+fn detached_tcp_writer_cannot_write_from_another_address() {
+    let mut record = build_record(None);
+    assert_eq!(admit_tcp_client(&mut record, 1, Some("guest")), Ok(Access::ReadWrite));
+    let id = AttachmentId(record.version);
+    assert_eq!(admit_tcp_client(&mut record, 2, Some("guest")), Ok(Access::ReadOnly));
+    record.detach_clients(Some(id)).unwrap();
+    assert_eq!(admit_tcp_client(&mut record, 2, Some("guest")), Ok(Access::ReadOnly));
+    assert_eq!(admit_tcp_client(&mut record, 3, Some("guest")), Err(Refusal::Fenced));
+    assert_eq!(admit_tcp_client(&mut record, 3, None), Ok(Access::ReadOnly));
+    assert_eq!(admit_tcp_client(&mut record, 1, Some("other")), Ok(Access::ReadWrite));
+}
+
+#[test]
+fn suspended_writer_is_fenced_only_once_a_reader_becomes_a_writer() {
+    let mut record = build_record(None);
+    admit_tcp_client(&mut record, 1, Some("guest")).unwrap();
+    assert_eq!(admit_process(&mut record, "local", 1), Ok(Access::ReadOnly));
+    record.attachments.suspend_entries(Attachment::is_active_writer);
+    assert_eq!(admit_tcp_client(&mut record, 1, Some("guest")), Ok(Access::ReadWrite));
+    record.attachments.suspend_entries(Attachment::is_active_writer);
+    assert_eq!(admit_process(&mut record, "local", 1), Ok(Access::ReadWrite));
+    assert_eq!(admit_tcp_client(&mut record, 1, Some("guest")), Err(Refusal::Fenced));
+}
+
+#[test]
+fn displaced_client_does_not_resume_without_a_reservation() {
+    for is_owner in [false, true] {
+        let mut record = build_record(None);
+        admit_process(&mut record, "local", 1).unwrap();
+        record.reserve_for_gateway(&parse_name("other"), is_owner);
+        if !is_owner {
+            record.set_migration_permit(["local", "other"].map(parse_name).into()).unwrap();
+        }
+        assert_eq!(
+            admit_process(&mut record, "local", 1),
+            Err(Refusal::Fenced),
+            "is_owner={is_owner}"
+        );
+    }
+}
+
+#[test]
+fn end_of_a_migration_keeps_the_only_writer() {
+    let mut record = build_record(Some((OwnerKind::Gateway, "local", 1)));
+    record.set_migration_permit(["local", "other"].map(parse_name).into()).unwrap();
+    let id = AttachmentId(100);
+    let client = ClientIdentity::Explicit { id, owner_uid: None };
+    record
+        .add_explicit_attachment(Attachment::new(id, parse_name("local"), client, Access::ReadOnly))
+        .unwrap();
+    admit_process(&mut record, "other", 1).unwrap();
+    record.set_migration_permit(Vec::new()).unwrap();
+    assert_eq!(admit_process(&mut record, "other", 1), Ok(Access::ReadWrite));
+    assert_eq!(record.attachments.find_by_id(id), None);
+}
+
+#[test]
+fn unfence_includes_the_writers_of_a_socket() {
+    let (mut record, id) = (build_record(None), AttachmentId(1));
+    let client = ClientIdentity::Explicit { id, owner_uid: None };
+    let mut attachment = Attachment::new(id, parse_name("local"), client, Access::ReadWrite);
+    attachment.writers.extend([1, 2].map(|pid| table::SocketWriter {
+        process: ProcessIdentity { boot_id: "b".into(), pid, start_ticks: 1 },
+        is_fenced: pid == 2,
+    }));
+    record.add_explicit_attachment(attachment.clone()).unwrap();
+    record.remove_client_fences();
+    assert_eq!(record.attachments.find_by_id(id).unwrap().writers, attachment.writers[..1]);
+}

@@ -19,7 +19,9 @@ use crate::{
     counter::Sequence,
     id::Name,
     lineage::{Generation, Position},
-    record::{Availability, Floor, OwnerReport, StoredRecord, SwapOutcome, VolumeRecord},
+    record::{
+        Availability, Floor, OwnerKind, OwnerReport, StoredRecord, SwapOutcome, VolumeRecord,
+    },
 };
 
 const RETRY_DELAY: Duration = Duration::from_millis(20);
@@ -559,7 +561,9 @@ impl RecordAccess {
                 record.owner = Some(context.owner.clone());
                 record.report = OwnerReport::default();
                 record.handover_request = None;
-                if record.reserved_gateway.as_ref() == Some(&context.owner.name) {
+                if context.owner.kind == OwnerKind::Gateway
+                    && record.reserved_gateway.as_ref() == Some(&context.owner.name)
+                {
                     record.reserved_gateway = None;
                 }
             }

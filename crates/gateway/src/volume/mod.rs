@@ -32,7 +32,8 @@ pub struct VolumeHandle {
     pub waiting_requests: Notify,
     /// The newest record that the task knows.
     pub record: watch::Sender<Option<Arc<VolumeRecord>>>,
-    pub limiter: Mutex<RateLimiter>,
+    /// A throttled connection holds the lock while it waits, so connections pass in FIFO order.
+    pub limiter: tokio::sync::Mutex<RateLimiter>,
 }
 
 type OpenReply = oneshot::Sender<Result<OpenedVolume, Refusal>>;

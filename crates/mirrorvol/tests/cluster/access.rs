@@ -190,8 +190,9 @@ fn every_api_route_requires_the_operator_token() {
 fn nbd_beyond_loopback_requires_starttls_with_a_client_certificate() {
     let cluster = start_cluster(&["--set=gateway.nbd_address=0.0.0.0:0"]);
     let address = cluster.get_tcp_address("gateway-0");
-    let build_uri =
-        |directory: &Path| format!("nbds://{address}/vm?tls-certificates={}", directory.display());
+    let build_uri = |directory: &Path| {
+        format!("nbds://{address}/vm/client?tls-certificates={}", directory.display())
+    };
     let cases = [
         (format!("nbd://{address}/vm"), "TLS"),
         (build_uri(&cluster.get_credentials_dir("node/node-0-0")), "nbd-client or operator"),

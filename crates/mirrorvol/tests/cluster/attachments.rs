@@ -329,14 +329,14 @@ fn tcp_client_that_dies_with_an_unacknowledged_reply_loses_its_volume() {
     let cluster = TestCluster::start_with_options(Topology::default(), &options);
     cluster.create_volume("vm", 16 * MIB);
     let address = cluster.get_tcp_address("gateway-0");
-    let mut stream = open_partitioned_connection(address, "vm");
-    assert_eq!(cluster.get_status("vm").attachments[0].client, "host 127.0.0.1");
+    let mut stream = open_partitioned_connection(address, "vm/guest");
+    assert_eq!(cluster.get_status("vm").attachments[0].client, "client guest of host 127.0.0.1");
 
     stream.write_all(RawClient::build_request(CMD_READ, 0, 0, 4096).as_bytes()).unwrap();
     cluster
         .wait_for_status("vm", "is released", |it| it.owner.is_none() && it.attachments.is_empty());
     cluster.start_guest("gateway-0").write_block(1);
-    let uri = format!("nbd://{address}/vm").parse().unwrap();
+    let uri = format!("nbd://{address}/vm/guest").parse().unwrap();
     let result = Disk::block_on(mirrorvol_bench::client::Client::connect(&uri, Default::default()));
     assert!(result.err().unwrap().to_string().contains("this client is fenced"));
 }

@@ -16,19 +16,19 @@ use crate::{
     raw_nbd::{LOOPBACK_TCP_OPTION, RawClient},
 };
 
-/// Returns a cluster with the volume `vm`, and its TCP URI on each of two gateways.
+/// Returns a cluster with the volume `vm`, and the URI of its client `guest` on each of two gateways.
 fn start_cluster(options: &[&str]) -> (TestCluster, [NbdUri; 2]) {
     let topology = Topology { gateways: 2, ..Topology::default() };
     let options = [&[LOOPBACK_TCP_OPTION], options].concat();
     let cluster = TestCluster::start_with_options(topology, &options);
     cluster.create_volume("vm", 16 * MIB);
-    let format_uri = |gateway| format!("nbd://{}/vm", cluster.get_tcp_address(gateway));
+    let format_uri = |gateway| format!("nbd://{}/vm/guest", cluster.get_tcp_address(gateway));
     let uris = ["gateway-0", "gateway-1"].map(|gateway| format_uri(gateway).parse().unwrap());
     (cluster, uris)
 }
 
-fn add_client_name(uri: &NbdUri, client_name: &str) -> NbdUri {
-    NbdUri { export: format!("{}/{client_name}", uri.export), ..uri.clone() }
+fn set_client_name(uri: &NbdUri, client_name: &str) -> NbdUri {
+    NbdUri { export: format!("vm/{client_name}"), ..uri.clone() }
 }
 
 /// Opens `export` on a connection whose client drops every later packet, as in a network partition.
@@ -101,39 +101,52 @@ fn tcp_client_that_lost_its_connection_gets_a_writable_one_after_that_has_ended(
 }
 
 #[test]
-fn anonymous_writer_resumes_after_a_restart_of_its_gateway() {
+fn anonymous_client_only_reads_and_does_not_displace_a_suspended_writer() {
     let (cluster, [uri, _]) = start_cluster(&[]);
-    let first = Guest::start(&uri);
-    first.write_block(1);
-    cluster.restart_tcp_gateway("gateway-0");
-    Guest::assert_read_only(&add_client_name(&uri, "second"));
-    first.write_block(2);
-    first.verify_block(2);
+    let anonymous_uri = NbdUri { export: "vm".into(), ..uri.clone() };
+    Guest::assert_read_only(&anonymous_uri);
+    Guest::start(&uri).write_block(1);
+    cluster.wait_for_status("vm", "is detached", |status| status.attachments.is_empty());
+    let reader = Guest::start_reader(&anonymous_uri);
+    Guest::start(&uri).write_block(2);
+    reader.verify_block(2);
+}
+
+#[test]
+fn writer_without_a_disconnect_command_counts_as_a_client_until_it_is_detached() {
+    for option in ["--set=gateway.tcp_multi_conn=false", "--set=gateway.tcp_multi_conn=true"] {
+        let (cluster, [uri, _]) = start_cluster(&[option]);
+        Guest::start(&uri).write_block(1);
+        cluster.wait_for_status("vm", "is released", |status| status.owner.is_none());
+        let error = cluster.run_failing(&["volume", "delete", "vm", "--yes"]);
+        assert!(error.contains("has a client on gateway-0"), "{option}: {error}");
+        cluster.run(&["volume", "detach", "vm"]);
+        Guest::assert_refused(&uri, "this client is fenced");
+    }
 }
 
 #[test]
 fn named_writer_keeps_its_volume_across_a_restart_of_its_gateway() {
     let (cluster, [uri, _]) = start_cluster(&[]);
-    let first = Guest::start(&add_client_name(&uri, "first"));
+    let first = Guest::start(&set_client_name(&uri, "first"));
     first.write_block(1);
     cluster.restart_tcp_gateway("gateway-0");
-    Guest::assert_read_only(&add_client_name(&uri, "second"));
-    Guest::assert_read_only(&uri);
+    Guest::assert_read_only(&set_client_name(&uri, "second"));
     first.write_block(2);
     first.verify_block(2);
     assert_eq!(cluster.get_status("vm").attachments[0].client, "client first of host 127.0.0.1");
-    Guest::assert_refused(&add_client_name(&uri, "a/b"), "correct the client name");
+    Guest::assert_refused(&set_client_name(&uri, "a/b"), "correct the client name");
 }
 
 #[test]
 fn named_writer_resumes_after_a_hangup_until_another_client_attaches() {
     let (cluster, [uri, _]) = start_cluster(&[]);
-    let first_uri = add_client_name(&uri, "first");
+    let first_uri = set_client_name(&uri, "first");
     for byte in [1, 2] {
         Guest::start(&first_uri).write_block(byte);
         cluster.wait_for_status("vm", "is detached", |status| status.attachments.is_empty());
     }
-    let second = Guest::start(&add_client_name(&uri, "second"));
+    let second = Guest::start(&set_client_name(&uri, "second"));
     second.write_block(3);
     second.disconnect();
     Guest::assert_refused(&first_uri, "this client is fenced");
@@ -142,13 +155,13 @@ fn named_writer_resumes_after_a_hangup_until_another_client_attaches() {
 #[test]
 fn named_client_does_not_reach_its_successor_on_another_gateway() {
     let (cluster, uris) = start_cluster(&[]);
-    let first = Guest::start(&add_client_name(&uris[0], "first"));
+    let first = Guest::start(&set_client_name(&uris[0], "first"));
     first.write_block(1);
     cluster.kill(&["gateway-0"]);
     cluster.run(&["volume", "takeover", "vm", "--gateway", "gateway-1"]);
-    let second = Guest::start(&add_client_name(&uris[1], "second"));
+    let second = Guest::start(&set_client_name(&uris[1], "second"));
     second.write_block(2);
-    let uri = add_client_name(&uris[1], "first");
+    let uri = set_client_name(&uris[1], "first");
     let output = Guest::try_start(&uri, |command| command.arg("--read-only")).err();
     assert!(output.expect("the reader started").contains("this client is fenced"));
     second.verify_block(2);

@@ -20,7 +20,7 @@ fn run_on_each_transport(test: impl Fn(&TestCluster, &str)) {
     let cluster = TestCluster::start_with_options(Topology::default(), &[LOOPBACK_TCP_OPTION]);
     cluster.create_volumes(&["unix", "tcp"], SIZE_BYTES).unwrap();
     test(&cluster, &cluster.get_uri("gateway-0", "unix").to_string());
-    test(&cluster, &format!("nbd://{}/tcp", cluster.get_tcp_address("gateway-0")));
+    test(&cluster, &format!("nbd://{}/tcp/client", cluster.get_tcp_address("gateway-0")));
     cluster.assert_images_converge(&["unix", "tcp"]);
 }
 
@@ -121,7 +121,7 @@ fn qemu_io_writes_trims_and_zeroes_parts_of_blocks() {
 fn fio_verifies_concurrent_small_writes_and_trims() {
     run_on_each_transport(|_, uri| {
         // fio closes each connection without `NBD_CMD_DISC`.
-        let uri = format!("--uri={uri}{}", if uri.starts_with("nbd:") { "/fio" } else { "" });
+        let uri = format!("--uri={uri}");
         let common =
             ["--name=job", "--ioengine=nbd", &uri, "--iodepth=32", "--verify_state_save=0"];
         let jobs: [&[&str]; 5] = [
@@ -222,7 +222,7 @@ fn waiting_requests_of_a_closed_connection_never_take_effect() {
 fn only_one_tcp_connection_of_a_client_writes_at_a_time() {
     let cluster = TestCluster::start_with_options(Topology::default(), &[LOOPBACK_TCP_OPTION]);
     cluster.create_volume("vm", SIZE_BYTES);
-    let uri = format!("nbd://{}/vm", cluster.get_tcp_address("gateway-0")).parse().unwrap();
+    let uri = format!("nbd://{}/vm/client", cluster.get_tcp_address("gateway-0")).parse().unwrap();
     Disk::block_on(async {
         let old_client = Client::connect(&uri, Duration::ZERO).await.unwrap();
         let new_client = Client::connect(&uri, Duration::ZERO).await.unwrap();
@@ -231,4 +231,43 @@ fn only_one_tcp_connection_of_a_client_writes_at_a_time() {
         new_client.write(0, vec![2; 512].into()).await.unwrap_err();
         assert_eq!(new_client.read(0, 512).await.unwrap(), vec![1; 512]);
     });
+}
+
+#[test]
+fn go_succeeds_after_one_that_was_refused_for_a_deleted_bitmap() {
+    let cluster = TestCluster::start_with_options(Topology::default(), &[]);
+    cluster.create_volume("vm", SIZE_BYTES);
+    cluster.run(&["snapshot", "create", "vm@old"]);
+    cluster.run(&["snapshot", "create", "vm@new"]);
+    let mut client = RawClient::start_negotiation(&cluster);
+    let select_context = |client: &mut RawClient, context: &str| {
+        let encode_string =
+            |text: &str| [&(text.len() as u32).to_be_bytes(), text.as_bytes()].concat();
+        let data = [encode_string("vm@new"), 1u32.to_be_bytes().into(), encode_string(context)];
+        assert_eq!(client.call_option(OPT_SET_META_CONTEXT, &data.concat()).0, REP_ACK);
+    };
+    assert_eq!(client.call_option(OPT_STRUCTURED_REPLY, &[]).0, REP_ACK);
+    select_context(&mut client, "qemu:dirty-bitmap:old");
+    cluster.run(&["snapshot", "delete", "vm@old", "--yes"]);
+    assert_eq!(client.call_go("vm@new").1, "snapshot old was deleted");
+    select_context(&mut client, "base:allocation");
+    assert_eq!(client.call_go("vm@new").0, REP_ACK);
+}
+
+#[test]
+fn throttled_reader_does_not_starve_another_connection() {
+    const READ_COUNT: u64 = 1000;
+    let cluster = TestCluster::start_with_options(Topology::default(), &[]);
+    cluster.create_volume("vm", SIZE_BYTES);
+    cluster.run(&["volume", "limits", "vm", "--iops=20"]);
+    let [mut reader, mut writer] = [(); 2].map(|()| RawClient::open_export(&cluster, "vm"));
+    let request = RawClient::build_request(CMD_READ, 0, 0, 1);
+    reader.send_bytes(&zerocopy::IntoBytes::as_bytes(&request).repeat(READ_COUNT as usize));
+    let reply_bytes = size_of::<SimpleReplyHeader>() as u64 + 1;
+    for _ in 0..20 {
+        let start_bytes = reader.count_unread_bytes();
+        assert_eq!(writer.call_command(CMD_WRITE, 0, 4096, 4096), 0);
+        let read_count = (reader.count_unread_bytes() - start_bytes) / reply_bytes;
+        assert!(read_count < READ_COUNT / 4, "{read_count} reads passed one waiting write");
+    }
 }

@@ -12,6 +12,8 @@ pub const SIZE_BYTES: u64 = 40 << 20;
 pub const DISK: &str = "disk";
 /// Its requests wait in `State::held`. Each name `stalled-SUFFIX` is another such volume.
 pub const STALLED: &str = "stalled";
+/// Has the dirty bitmap `old`.
+pub const WITH_BITMAP: &str = "stalled-bitmap";
 pub const BUSY: &str = "busy";
 
 #[derive(Default)]
@@ -100,9 +102,14 @@ impl ExportProvider for Fixture {
         }
     }
 
+    async fn list_dirty_bitmaps(&self, name: &str) -> Result<Vec<String>, Refusal> {
+        Ok(Vec::from_iter((name == WITH_BITMAP).then(|| "old".to_owned())))
+    }
+
     async fn open_export(
         &self,
         name: &str,
+        _: &[String],
         replies: Arc<ReplyQueue>,
     ) -> Result<(ExportInfo, MemoryExport), Refusal> {
         let info = self.describe_export(name).await?;

@@ -122,3 +122,19 @@ async fn streamed_read_reports_an_early_error_and_disconnects_after_a_late_one()
     assert_eq!(client.read_reply(1 << 20).await.error, 0);
     assert!(matches!(client.expect_end().await, Err(ConnectionError::ExportClosed(_))));
 }
+
+#[tokio::test(start_paused = true)]
+async fn unaligned_requests_are_charged_for_their_partial_blocks() {
+    for (command, length) in [(CMD_TRIM, 5000), (CMD_WRITE_ZEROES, 2), (CMD_READ, 2)] {
+        let fixture = Arc::<Fixture>::default();
+        let mut client = RawClient::open(&fixture, STALLED, true).await;
+        let requests = encode_request(command, 0, 1, 4095, length).repeat(5000);
+        timeout(Duration::from_secs(1), client.send_bytes(&requests)).await.ok();
+        wait_until_idle().await;
+        let block_bytes = fixture.state.lock().held.len() * 2 * 4096;
+        assert!(
+            (1..=16 << 20).contains(&block_bytes),
+            "command={command} block_bytes={block_bytes}"
+        );
+    }
+}

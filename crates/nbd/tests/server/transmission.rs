@@ -131,3 +131,28 @@ async fn invalid_request_magic_ends_the_connection() {
     client.send_bytes(&[0; 28]).await;
     assert!(matches!(client.expect_end().await, Err(ConnectionError::InvalidMagic { .. })));
 }
+
+#[tokio::test(start_paused = true)]
+async fn block_status_fails_if_any_context_fails() {
+    for failing_index in 0..2 {
+        let fixture = Arc::<Fixture>::default();
+        let mut client =
+            RawClient::connect(&fixture, (FLAG_FIXED_NEWSTYLE | FLAG_NO_ZEROES).into()).await;
+        client.expect_ack(OPT_STRUCTURED_REPLY, &[]).await;
+        let contexts =
+            encode_context_request(WITH_BITMAP, &["base:allocation", "qemu:dirty-bitmap:old"]);
+        client.expect_ack(OPT_SET_META_CONTEXT, &contexts).await;
+        client.expect_ack(OPT_GO, &encode_info_request(WITH_BITMAP)).await;
+        client.send_bytes(&encode_request(CMD_BLOCK_STATUS, 0, 1, 0, 4096)).await;
+        wait_until_idle().await;
+        let held = std::mem::take(&mut fixture.state.lock().held);
+        assert_eq!(held.len(), 2);
+        for (index, request) in held.into_iter().enumerate() {
+            let mut state = fixture.state.lock();
+            state.failing_offset = (index == failing_index).then_some(0);
+            state.held.push(request);
+            state.complete_held();
+        }
+        assert_eq!(client.read_reply(0).await.error, EIO, "failing_index={failing_index}");
+    }
+}

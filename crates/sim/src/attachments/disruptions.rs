@@ -266,7 +266,8 @@ impl Run {
             0 => ClientIdentity::Network {
                 address: pid.to_be_bytes().into(),
                 certificate: None,
-                client_name: (pid % 2 == 0).then(|| "guest".parse().expect("it is a valid name")),
+                client_name: (pid % 8 != 0)
+                    .then(|| format!("guest-{pid}").parse().expect("it is a valid name")),
             },
             _ => ClientIdentity::Process(build_process(pid)),
         });

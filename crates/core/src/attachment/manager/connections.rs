@@ -101,7 +101,7 @@ struct AcceptedConnection {
     attachment_id: AttachmentId,
     scope: WriterScope,
     access: Access,
-    is_anonymous: bool,
+    is_tcp: bool,
     /// The latest time at which the client's host is known to have held the connection.
     answer_time: Duration,
 }
@@ -207,9 +207,8 @@ impl Connections {
             }
         }
         let (attachment_id, answer_time) = (entry.id, Duration::ZERO);
-        let is_anonymous = entry.client.is_anonymous();
-        let accepted =
-            AcceptedConnection { attachment_id, scope, access, is_anonymous, answer_time };
+        let is_tcp = matches!(entry.client, ClientIdentity::Network { .. });
+        let accepted = AcceptedConnection { attachment_id, scope, access, is_tcp, answer_time };
         self.accepted.insert(connection, accepted);
         is_new_writer
     }
@@ -222,21 +221,19 @@ impl Connections {
             let cause = if opening.is_moving { CloseCause::Gateway } else { CloseCause::Client };
             return self.note_departure(opening.new_id, cause);
         }
-        let Some(AcceptedConnection { attachment_id: id, scope, access, is_anonymous, .. }) =
+        let Some(AcceptedConnection { attachment_id: id, scope, access, is_tcp, .. }) =
             self.accepted.remove(&connection)
         else {
             return false;
         };
-        let is_named_writer =
-            (&scope, access) == (&WriterScope::Connection, Access::ReadWrite) && !is_anonymous;
         let cause = match cause {
-            CloseCause::Hangup if is_named_writer => CloseCause::Timeout,
+            CloseCause::Hangup if is_tcp => CloseCause::Timeout,
             CloseCause::Hangup => CloseCause::Client,
             cause => cause,
         };
         match scope {
-            // The connections may be those of two clients, of which one will come back.
-            WriterScope::Connection => {
+            // One interrupted writable connection is enough for a resent write.
+            _ if is_tcp && access == Access::ReadWrite => {
                 let noted = self.departures.entry(id).or_insert(cause);
                 *noted = cause.max(*noted);
             }
@@ -247,7 +244,7 @@ impl Connections {
                 self.writer_changes.add_change(id, process, WriterEvent::Disconnected);
                 return true;
             }
-            WriterScope::Process(_) | WriterScope::Attachment => {}
+            _ => {}
         }
         self.note_departure(id, cause)
     }
@@ -324,8 +321,12 @@ impl Connections {
             entry.state != AttachmentState::Fenced && self.departures.get(&entry.id) == Some(&cause)
         };
         attachments.remove_entries(|entry| {
+            let is_lost_reader =
+                entry.access == Access::ReadOnly && has_left(entry, CloseCause::Timeout);
             is_idle(entry)
-                && (entry.has_exited(exited_processes) || has_left(entry, CloseCause::Client))
+                && (is_lost_reader
+                    || entry.has_exited(exited_processes)
+                    || has_left(entry, CloseCause::Client))
         });
         attachments.suspend_entries(|entry| is_idle(entry) && has_left(entry, CloseCause::Timeout));
     }

@@ -30,10 +30,9 @@ pub enum CloseCause {
     /// The client is finished with the volume, and its attachment ends.
     Client,
     /// The peer closed the socket without `NBD_CMD_DISC`. A proxy or a firewall may have done that,
-    /// so it counts as `Timeout` for a TCP writer with a client name, and otherwise as `Client`: the fence
-    /// of an anonymous one would apply to every later program on its host.
+    /// so it counts as `Timeout` for a TCP client. Only the client itself closes a Unix socket.
     Hangup,
-    /// The client's host is dead or cut off, and its attachment is suspended.
+    /// The client's host is dead or cut off. A writer's attachment is suspended, and a reader's ends.
     Timeout,
     /// The client will reconnect and resend, and its attachment stays.
     Gateway,
