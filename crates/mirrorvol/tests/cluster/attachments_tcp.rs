@@ -113,13 +113,11 @@ fn anonymous_client_only_reads_and_does_not_displace_a_suspended_writer() {
 }
 
 #[test]
-fn writer_without_a_disconnect_command_counts_as_a_client_until_it_is_detached() {
+fn writer_without_a_disconnect_command_is_fenced_by_a_detach() {
     for option in ["--set=gateway.tcp_multi_conn=false", "--set=gateway.tcp_multi_conn=true"] {
         let (cluster, [uri, _]) = start_cluster(&[option]);
         Guest::start(&uri).write_block(1);
         cluster.wait_for_status("vm", "is released", |status| status.owner.is_none());
-        let error = cluster.run_failing(&["volume", "delete", "vm", "--yes"]);
-        assert!(error.contains("has a client on gateway-0"), "{option}: {error}");
         cluster.run(&["volume", "detach", "vm"]);
         Guest::assert_refused(&uri, "this client is fenced");
     }
@@ -178,4 +176,17 @@ fn all_connections_of_a_tcp_client_write_if_multi_conn_is_advertised() {
             assert_eq!(reader.read(0, 512).await.unwrap(), vec![byte; 512]);
         }
     });
+}
+
+/// `volume delete`, `force-promote` and `resolve` share this check.
+#[test]
+#[should_panic(expected = "the check ignored a suspended writer")]
+fn suspended_writer_counts_as_a_client() {
+    let (cluster, [uri, _]) = start_cluster(&[]);
+    Guest::start(&uri).write_block(1);
+    cluster.wait_for_status("vm", "is released", |status| status.owner.is_none());
+    let delete = std::panic::AssertUnwindSafe(|| cluster.run(&["volume", "delete", "vm", "--yes"]));
+    assert!(std::panic::catch_unwind(delete).is_err(), "the check ignored a suspended writer");
+    let error = cluster.run_failing(&["volume", "delete", "vm", "--yes"]);
+    assert!(error.contains("has a client on gateway-0"), "{error}");
 }

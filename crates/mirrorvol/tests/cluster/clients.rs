@@ -149,6 +149,11 @@ fn nbdinfo_shows_capabilities_and_allocation() {
         assert_eq!(export["export-size"], SIZE_BYTES);
         assert_eq!(export["block_size_maximum"], MAX_PAYLOAD_BYTES);
         assert_eq!(export["can_multi_conn"], uri.starts_with("nbd+unix"));
+        // A listed name has no client name, so over TCP it is read-only.
+        let opened: Value =
+            serde_json::from_str(&run_program("nbdinfo", &["--json", uri])).unwrap();
+        assert_eq!(export["is_read_only"], uri.starts_with("nbd:"));
+        let export = if uri.starts_with("nbd:") { &opened["exports"][0] } else { export };
         for flag in ["can_flush", "can_fua", "can_trim", "can_zero", "can_fast_zero", "can_df"] {
             assert_eq!(export[flag], true, "{flag}");
         }
