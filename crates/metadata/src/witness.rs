@@ -7,7 +7,7 @@
 use std::{
     fs::{self, File},
     io::{self, ErrorKind, Write},
-    path::{Path, PathBuf},
+    path::Path,
     sync::Arc,
     time::Duration,
 };
@@ -70,7 +70,8 @@ pub struct Witness {
 struct SharedState {
     client: Client,
     node: Name,
-    path: PathBuf,
+    /// Each write holds a reference, since the path may be valid only while this value exists.
+    data_dir: Arc<dyn AsRef<Path> + Send + Sync>,
     state: Mutex<CounterState>,
     advance_request: Notify,
     replica_creation: Notify,
@@ -86,8 +87,12 @@ struct CounterState {
 
 impl Witness {
     /// `data_dir` must exist, and be locked by the caller.
-    pub fn start(client: &Client, node: Name, data_dir: &Path) -> Self {
-        let path = data_dir.join(FILE_NAME);
+    pub fn start(
+        client: &Client,
+        node: Name,
+        data_dir: impl AsRef<Path> + Send + Sync + 'static,
+    ) -> Self {
+        let path = data_dir.as_ref().join(FILE_NAME);
         let file = read_file(&path).unwrap_or_else(|error| {
             tracing::warn!(%error, "this node cannot detect an earlier rollback of etcd");
             WitnessFile::default()
@@ -97,7 +102,7 @@ impl Witness {
         let shared = Arc::new(SharedState {
             client,
             node,
-            path,
+            data_dir: Arc::new(data_dir),
             state,
             advance_request: Notify::new(),
             replica_creation: Notify::new(),
@@ -274,18 +279,20 @@ impl SharedState {
         };
         let file = WitnessFile { format_version: FORMAT_VERSION, rebuilt_at_ms, counter };
         *state = CounterState { file, last_advance: advanced };
-        let path = self.path.clone();
-        let result = tokio::task::spawn_blocking(move || write_file(&path, &file)).await;
+        let data_dir = self.data_dir.clone();
+        let store_file = move || write_file(&(*data_dir).as_ref().join(FILE_NAME), &file);
+        let result = tokio::task::spawn_blocking(store_file).await;
         let result = result.unwrap_or_else(|error| Err(error.into()));
-        result.map_err(|error| Error::from_witness_file(&self.path, error))
+        result.map_err(|error| Error::from_witness_file(Path::new(FILE_NAME), error))
     }
 }
 
 fn read_file(path: &Path) -> Result<WitnessFile, Error> {
     match fs::read(path) {
-        Ok(bytes) => serde_json::from_slice(&bytes).map_err(|e| Error::from_witness_file(path, e)),
+        Ok(bytes) => serde_json::from_slice(&bytes)
+            .map_err(|e| Error::from_witness_file(Path::new(FILE_NAME), e)),
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(WitnessFile::default()),
-        Err(error) => Err(Error::from_witness_file(path, error)),
+        Err(error) => Err(Error::from_witness_file(Path::new(FILE_NAME), error)),
     }
 }
 

@@ -29,11 +29,14 @@ pub(crate) async fn wait_for_cluster_format(
     data_dir: &Path,
     is_empty: bool,
 ) {
-    let text = fs::read_to_string(data_dir.join(MARKER_FILE_NAME)).unwrap_or_default();
-    if text.trim().parse().is_ok_and(|format: u8| format >= ETCD_FORMAT) {
+    if has_current_marker(data_dir) {
         return;
     }
-    while !is_empty && let Err(error) = client.confirm_format().await {
+    if is_empty {
+        // It belongs to no cluster yet, and a restart after an interrupted format needs no etcd.
+        return record_cluster_format(data_dir);
+    }
+    while let Err(error) = client.confirm_format().await {
         let reason = format!("data_dir is not opened until the cluster's format is known: {error}");
         if status.replace_startup_error(Some(reason.clone())).as_ref() != Some(&reason) {
             tracing::warn!("{reason}");
@@ -41,9 +44,21 @@ pub(crate) async fn wait_for_cluster_format(
         sleep(POLL_INTERVAL).await;
     }
     status.replace_startup_error(None);
-    if let Err(error) = write_marker(data_dir) {
+}
+
+/// `data_dir` must be empty, or recovery must have accepted its identity. The marker would otherwise
+/// end the wait of a node whose cluster still has an older format.
+pub(crate) fn record_cluster_format(data_dir: &Path) {
+    if !has_current_marker(data_dir)
+        && let Err(error) = write_marker(data_dir)
+    {
         tracing::warn!(%error, "cannot write {MARKER_FILE_NAME}, so the next start needs etcd");
     }
+}
+
+fn has_current_marker(data_dir: &Path) -> bool {
+    let text = fs::read_to_string(data_dir.join(MARKER_FILE_NAME)).unwrap_or_default();
+    text.trim().parse().is_ok_and(|format: u8| format >= ETCD_FORMAT)
 }
 
 /// A torn marker counts as none.

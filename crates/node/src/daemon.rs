@@ -33,7 +33,7 @@ use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
 
 use crate::{
     Config, ConfigError,
-    cluster_format::wait_for_cluster_format,
+    cluster_format::{record_cluster_format, wait_for_cluster_format},
     driver::{Driver, PeerLinks},
     file_size_limit::measure_max_file_bytes,
     metrics::build_registry,
@@ -79,7 +79,7 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
     // This locks the directory, so a second process fails here and not on a port that is in use.
     let mut disk = FileDisk::open(&config.data_dir, config.disk_backend)?;
     let wrap_error = |cause| Error::DataDirectory { path: config.data_dir.clone(), cause };
-    let data_dir = std::path::absolute(&config.data_dir).map_err(wrap_error)?;
+    let data_dir = disk.get_directory();
 
     let (status, resync_received_bytes) = (Arc::<Status>::default(), Counter::default());
     if let Some(address) = config.metrics_address {
@@ -90,12 +90,13 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
     }
 
     let is_empty = disk.list_files().is_ok_and(|files| files.is_empty());
-    let upgrade = wait_for_cluster_format(&client, &status, &data_dir, is_empty);
+    let upgrade = wait_for_cluster_format(&client, &status, data_dir.as_ref(), is_empty);
     if shutdown.run_until_cancelled(upgrade).await.is_none() {
         return Ok(());
     }
     let (engine, disk) = recover_engine(&config, &credentials, disk).await?;
-    let max_file_bytes = measure_max_file_bytes(&data_dir).map_err(wrap_error)?;
+    record_cluster_format(data_dir.as_ref());
+    let max_file_bytes = measure_max_file_bytes(data_dir.as_ref()).map_err(wrap_error)?;
     let listener = Listener::bind(config.listen_address, &credentials)?;
     let bound_address = listener.get_address().to_string();
     let incarnation = Incarnation(u64::from_le_bytes(generate_random_bytes()));
@@ -107,7 +108,7 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
         address: config.advertised_address.clone().unwrap_or(bound_address),
         disk_id: engine.get_disk_id(),
         capacity_bytes: config.capacity_bytes.unwrap_or(space.size_bytes),
-        data_dir: data_dir.clone(),
+        data_dir: data_dir.get_display_path().into(),
         disk_error: None,
         is_disk_full: false,
         space,
@@ -126,7 +127,7 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
         "node started"
     );
 
-    let witness = Arc::new(Witness::start(&client, config.name.clone(), &data_dir));
+    let witness = Arc::new(Witness::start(&client, config.name.clone(), data_dir.clone()));
     let mut node = Node::new(config.build_node_config()?, config.name.clone(), incarnation, engine);
     node.set_max_file_bytes(max_file_bytes);
     status.set_node(node);

@@ -3,7 +3,7 @@
 use std::{
     fs::{self, File},
     io::{self, Write as _},
-    path::{Path, PathBuf},
+    path::PathBuf,
 };
 
 use base64::{Engine as _, engine::general_purpose::STANDARD};
@@ -14,6 +14,7 @@ use mirrorvol_core::{
     node::DiscardedWrites,
     replica::{Content, Write},
 };
+use mirrorvol_storage::PinnedDirectory;
 use serde::Serialize;
 use tempfile::NamedTempFile;
 
@@ -43,7 +44,10 @@ impl From<&Write> for SavedWrite {
 }
 
 /// Stores one line of JSON for each write durably, and returns the file's path.
-pub(crate) fn save_writes(data_dir: &Path, discarded: &DiscardedWrites) -> io::Result<PathBuf> {
+pub(crate) fn save_writes(
+    data_dir: &PinnedDirectory,
+    discarded: &DiscardedWrites,
+) -> io::Result<PathBuf> {
     let DiscardedWrites { volume, position, resync_epoch, writes, .. } = discarded;
     // A resync target keeps one position through several streams, whose files must not share a name.
     let stream_suffix = resync_epoch
@@ -53,7 +57,7 @@ pub(crate) fn save_writes(data_dir: &Path, discarded: &DiscardedWrites) -> io::R
         "{NAME_PREFIX}{volume}-{:?}-{}{stream_suffix}.jsonl",
         position.generation, position.sequence
     );
-    let path = data_dir.join(name);
+    let path = data_dir.as_ref().join(&name);
     // An existing file is complete, because `persist` gives it its name atomically.
     if !path.try_exists()? {
         let mut file = NamedTempFile::new_in(data_dir)?;
@@ -64,16 +68,17 @@ pub(crate) fn save_writes(data_dir: &Path, discarded: &DiscardedWrites) -> io::R
         file.persist(&path)?;
     }
     File::open(data_dir)?.sync_all()?;
-    Ok(path)
+    Ok(data_dir.get_display_path().join(name))
 }
 
 /// Returns the volume and the path of each file that `save_writes` has created, oldest first.
-pub(crate) fn list_saved_files(data_dir: &Path) -> io::Result<Vec<(VolumeId, String)>> {
+pub(crate) fn list_saved_files(data_dir: &PinnedDirectory) -> io::Result<Vec<(VolumeId, String)>> {
     let mut files = Vec::new();
     for entry in fs::read_dir(data_dir)? {
         let entry = entry?;
         if let Some(volume) = entry.file_name().to_str().and_then(parse_volume_id) {
-            files.push((entry.metadata()?.modified()?, volume, entry.path()));
+            let path = data_dir.get_display_path().join(entry.file_name());
+            files.push((entry.metadata()?.modified()?, volume, path));
         }
     }
     files.sort();

@@ -10,7 +10,6 @@ use std::{
     future::poll_fn,
     io,
     os::fd::OwnedFd,
-    path::PathBuf,
     pin::{Pin, pin},
     sync::Arc,
     task::{Context, Poll},
@@ -24,7 +23,7 @@ use mirrorvol_core::{
     store::{Store, StoreHealth},
 };
 use mirrorvol_metadata::Witness;
-use mirrorvol_storage::{Disk, DiskBatch, Engine, FileDisk};
+use mirrorvol_storage::{Disk, DiskBatch, Engine, FileDisk, PinnedDirectory};
 use mirrorvol_wire::{LinkEvent, LinkPool, PollingPolicy, ReplySender};
 use tokio::{
     io::{Interest, unix::AsyncFd},
@@ -59,7 +58,7 @@ pub(crate) struct Driver {
     clients: BTreeMap<ConnectionId, Arc<ReplySender>>,
     status: Arc<Status>,
     witness: Arc<Witness>,
-    data_dir: PathBuf,
+    data_dir: PinnedDirectory,
     /// The store's state after the previous step.
     health: StoreHealth,
     replica_count: Option<usize>,
@@ -76,7 +75,7 @@ impl Driver {
         links: PeerLinks,
         status: Arc<Status>,
         witness: Arc<Witness>,
-        data_dir: PathBuf,
+        data_dir: PinnedDirectory,
     ) -> io::Result<Self> {
         Ok(Self {
             disk_notifier: register_notifier(&disk)?,

@@ -5,7 +5,6 @@
 
 use std::{
     collections::{BTreeSet, VecDeque},
-    path::PathBuf,
     sync::Arc,
     task::{Context, Poll},
 };
@@ -16,6 +15,7 @@ use mirrorvol_core::{
     node::ConnectionId,
 };
 use mirrorvol_metadata::Witness;
+use mirrorvol_storage::PinnedDirectory;
 use mirrorvol_wire::{ListenerEvent, ReplySender, Role};
 use prometheus_client::metrics::counter::Counter;
 use tokio::sync::mpsc;
@@ -44,7 +44,7 @@ pub(crate) struct RequestSource {
     step_input_count: usize,
     step_frame_bytes: u64,
     witness: Arc<Witness>,
-    data_dir: PathBuf,
+    data_dir: PinnedDirectory,
     /// The results of the requests that wait for etcd or for the file system.
     pending_inputs: FuturesOrdered<BoxFuture<'static, Input>>,
     resync_received_bytes: Counter,
@@ -54,7 +54,7 @@ impl RequestSource {
     pub fn new(
         events: mpsc::Receiver<ListenerEvent>,
         witness: Arc<Witness>,
-        data_dir: PathBuf,
+        data_dir: PinnedDirectory,
         resync_received_bytes: Counter,
     ) -> Self {
         Self {

@@ -24,7 +24,7 @@ pub mod simulated;
 mod space;
 mod table;
 
-pub use backend::{Backend, DirectoryError, FileDisk, get_image_path};
+pub use backend::{Backend, DirectoryError, FileDisk, PinnedDirectory, get_image_path};
 pub use config::{ConfigError, MIN_LOG_BYTES, MIN_OVERLAY_BYTES, StorageConfig};
 pub use disk::{Completion, Disk, DiskBatch, DiskError, FileId, Operation, OperationId, Segment};
 pub use engine::{Engine, ShutdownError, StorageStatistics};

@@ -127,7 +127,8 @@ fn witness_notices_a_changed_cluster_record_between_two_advances() {
     let data_dir = tempfile::tempdir().unwrap();
     let client = cluster.connect_etcd();
     Disk::block_on(async {
-        let witness = Witness::start(&client, "node-9-9".parse().unwrap(), data_dir.path());
+        let witness =
+            Witness::start(&client, "node-9-9".parse().unwrap(), data_dir.path().to_owned());
         witness.advance_counter().await.unwrap();
         witness.advance_counter().await.unwrap();
         client.mark_outdated("a test reported a restore".into()).await.unwrap();

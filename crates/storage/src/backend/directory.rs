@@ -21,6 +21,7 @@ use rustix::{
 
 use super::{
     open_files::{OpenFile, OpenFiles},
+    pinned_directory::PinnedDirectory,
     reserve::ReserveFile,
 };
 use crate::{
@@ -56,9 +57,9 @@ impl From<io::Error> for DiskError {
 }
 
 pub struct Directory {
-    path: PathBuf,
-    /// The lock is on the directory itself, so that a refused directory gains no file.
-    handle: File,
+    /// The lock is on the directory itself, so that a refused directory gains no file. `reserve` and
+    /// `files` resolve their names through it, so no operation reaches a directory that is not locked.
+    pub pinned: PinnedDirectory,
     is_in_memory: bool,
     reserve: ReserveFile,
     pub files: OpenFiles,
@@ -73,14 +74,15 @@ impl Directory {
             for parent in path.ancestors().skip(1).take(created_count) {
                 File::open(parent)?.sync_all()?;
             }
-            let handle = File::open(&path)?;
-            let is_in_memory = rustix::fs::fstatfs(&handle)?.f_type == libc::TMPFS_MAGIC;
-            let reserve = ReserveFile::new(&path)?;
-            Ok(Self { handle, is_in_memory, reserve, files: OpenFiles::new(path.clone()), path })
+            let pinned = PinnedDirectory::open(path)?;
+            let is_in_memory = rustix::fs::fstatfs(&pinned.handle)?.f_type == libc::TMPFS_MAGIC;
+            let reserve = ReserveFile::new(pinned.as_ref())?;
+            let files = OpenFiles::new(pinned.as_ref().into());
+            Ok(Self { pinned, is_in_memory, reserve, files })
         };
         let directory =
             open_directory().map_err(|error| DirectoryError::Open { path: path.into(), error })?;
-        let result = match directory.handle.try_lock() {
+        let result = match directory.pinned.handle.try_lock() {
             Ok(()) => directory.wait_for_earlier_writes(),
             Err(TryLockError::WouldBlock) => return Err(DirectoryError::Locked(path.into())),
             Err(TryLockError::Error(error)) => Err(error),
@@ -106,12 +108,12 @@ impl Directory {
     /// Releases all locks. Dropping the directory does too, but only after the last worker's exit.
     pub fn release_resources(&self) {
         self.files.close_files();
-        let _ = self.handle.unlock();
+        let _ = self.pinned.handle.unlock();
     }
 
     pub fn list_files(&self) -> io::Result<BTreeMap<FileId, u64>> {
         let mut lengths = BTreeMap::new();
-        for entry in fs::read_dir(&self.path)? {
+        for entry in fs::read_dir(&self.pinned)? {
             let entry = entry?;
             if let Some(file) = entry.file_name().to_str().and_then(FileId::parse_name) {
                 lengths.insert(file, fs::metadata(entry.path())?.len());
@@ -163,7 +165,7 @@ impl Directory {
             }
             Operation::Sync(file) => self.files.open_file(file, false)?.sync_data()?,
             Operation::Yield => {}
-            Operation::SyncDirectory => self.handle.sync_all()?,
+            Operation::SyncDirectory => self.pinned.handle.sync_all()?,
             Operation::Remove(file) => self.files.remove_file(file)?,
             Operation::ResizeReserve { length, ref volumes } => {
                 return Ok(self.reserve.resize_and_measure(length, volumes)?.to_bytes());
@@ -322,5 +324,28 @@ mod tests {
             );
             assert!(read_range(&handle, file, 0..LENGTH).unwrap().iter().all(|&byte| byte == 0));
         }
+    }
+
+    /// The rename has the effect of a mount: `path` then names another directory.
+    #[test]
+    fn operations_do_not_reach_a_directory_that_replaces_the_locked_one() {
+        let (parent, file) = (tempfile::tempdir().unwrap(), FileId::Image(VolumeId(1)));
+        let (path, locked_path) = (parent.path().join("data"), parent.path().join("locked"));
+        let directory = Directory::open(&path).unwrap();
+        fs::rename(&path, &locked_path).unwrap();
+        fs::create_dir(&path).unwrap();
+        fs::write(path.join(file.to_string()), "image").unwrap();
+        for operation in [
+            Operation::SetLength { file, length: 4096, discard: true },
+            Operation::Orphan(file),
+            Operation::Remove(file),
+            Operation::ResizeReserve { length: Some(4096), volumes: Vec::new() },
+        ] {
+            directory.run_operation(&operation).unwrap();
+            let content = fs::read(path.join(file.to_string())).unwrap();
+            assert!(content == b"image", "{operation} changed the other directory's image");
+            assert_eq!(fs::read_dir(&path).unwrap().count(), 1, "{operation}");
+        }
+        assert_eq!(directory.list_files().unwrap(), BTreeMap::new());
     }
 }

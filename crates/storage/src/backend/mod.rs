@@ -7,6 +7,7 @@
 mod allocation;
 mod directory;
 mod open_files;
+mod pinned_directory;
 mod read_ahead;
 mod reserve;
 mod ring;
@@ -26,11 +27,11 @@ use mirrorvol_core::id::VolumeId;
 use rustix::event::{EventfdFlags, PollFd, PollFlags, eventfd, poll};
 use serde::{Deserialize, Serialize};
 
-pub use self::directory::DirectoryError;
 use self::{
     allocation::Allocation, directory::Directory, read_ahead::LogReadAhead, ring::Ring,
     workers::WorkerPool,
 };
+pub use self::{directory::DirectoryError, pinned_directory::PinnedDirectory};
 use crate::buffer::PAGE_BYTES;
 use crate::disk::{
     Completion, DEVICE_SEEK_COST_BYTES, Disk, DiskError, FileId, Operation, OperationId, Segment,
@@ -108,6 +109,11 @@ impl FileDisk {
     /// Returns the backend in use, which is never `Backend::Auto`.
     pub fn get_backend(&self) -> Backend {
         if self.ring.is_some() { Backend::IoUring } else { Backend::ThreadPool }
+    }
+
+    /// Returns the locked directory, through which its other files must be accessed.
+    pub fn get_directory(&self) -> PinnedDirectory {
+        self.shared.directory.pinned.clone()
     }
 
     /// Returns an eventfd that signals new completions to an edge-triggered epoll set.
