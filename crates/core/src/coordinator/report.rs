@@ -4,7 +4,7 @@ use super::{
     io::Io,
     membership::Membership,
     replica::{Replica, Role},
-    session::{Session, SessionState},
+    session::{LatencyState, Session, SessionState},
     takeover::Takeover,
     volume::OwnedVolume,
 };
@@ -272,8 +272,14 @@ impl Reporter<'_> {
     /// Returns whether a majority has acknowledged writes that this member is not about to store.
     fn is_left_behind(&self, session: &Session) -> bool {
         let volume = self.volume;
+        let is_delayed =
+            session.get_latency_state() != LatencyState::Normal || !volume.can_acknowledge();
+        let lacks_acked_write = (session.get_open())
+            .is_some_and(|open| open.durable_sequence < volume.window.get_acked_sequence());
         volume.record.get_stored().has_majority_head()
-            && (!volume.is_awaited(session) || (self.is_final && session.has_unconfirmed_writes()))
+            && (!volume.is_awaited(session)
+                || (is_delayed && lacks_acked_write)
+                || (self.is_final && session.has_unconfirmed_writes()))
     }
 
     fn explain_missing_proof(&self, summary: &ReplicaSummary) -> String {

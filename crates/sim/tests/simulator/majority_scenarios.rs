@@ -148,3 +148,20 @@ fn owner_does_not_spin_if_a_member_stalls_during_the_release() {
     let elapsed = script.simulation.cluster.now - start_time;
     assert!(elapsed >= SECOND, "2000 steps took {elapsed:?}");
 }
+
+#[test]
+fn member_without_an_acknowledged_write_is_not_in_sync_after_the_others_fail() {
+    use mirrorvol_core::{counter::Sequence, lineage::WriteQuorum, record::ReplicaState};
+    let mut script = Script::start(1);
+    script.update_record(|record| record.write_quorum = WriteQuorum::Majority);
+    script.wait_until("the majority head", |script| script.get_record().has_majority_head());
+    script.wait_until_in_sync(&[A, B, C]);
+    script.hold_writes([(C, Sequence::ZERO)]);
+    script.write_block(BLOCKS[0]);
+    script.wait_until("the stall of C", |script| script.list_nodes(ReplicaState::Behind) == [C]);
+    script.cut_power(&[A, B]);
+    script.wait_until("the report", |script| script.list_nodes(ReplicaState::Offline) == [A, B]);
+    assert_eq!(script.list_nodes(ReplicaState::Behind), [C]);
+    script.release_messages();
+    script.wait_until("C to catch up", |script| script.list_nodes(ReplicaState::InSync) == [C]);
+}

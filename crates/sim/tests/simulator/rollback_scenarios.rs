@@ -328,3 +328,45 @@ fn rollback_of_unacknowledged_writes_grants_no_exemption() {
     assert_eq!(script.read_block(BLOCKS[0]), Some(Stamp::from_request(id)));
     assert!(!script.simulation.cluster.get_oracle(0).has_reached_limit());
 }
+
+#[test]
+#[should_panic(expected = "rolled-back members were served")]
+fn rolled_back_members_are_refused_while_the_intact_one_is_absent() {
+    let (mut script, _) = start_with_rollback(&[A, B], ANNOUNCEMENT_TIME);
+    script.attach_writer();
+    script.run_for(15 * SECOND);
+    assert_eq!(script.read_block(BLOCKS[0]), None, "rolled-back members were served");
+}
+
+#[test]
+#[should_panic(expected = "the block reverted between two reads")]
+fn write_that_a_read_only_owner_returned_is_never_dropped() {
+    let mut script = Script::start(1);
+    script.hold_writes([(A, Sequence::ZERO), (B, Sequence::ZERO)]);
+    let stamp = Stamp::from_request(script.submit_write(BLOCKS[0]));
+    script.run_for(Duration::from_millis(10));
+    script.abandon_writer();
+    script.cut_power(&[A, B]);
+    script.attach_writer();
+    let first_read = script.read_block(BLOCKS[0]);
+    script.crash_writer();
+    script.cut_power(&[C]);
+    script.start_nodes(&[A, B]);
+    script.attach_writer();
+    script.run_for(15 * SECOND);
+    let reads = [first_read, script.read_block(BLOCKS[0])];
+    assert_ne!(reads, [Some(stamp), Some(Stamp::ZERO)], "the block reverted between two reads");
+}
+
+#[test]
+#[should_panic(expected = "the intact replicas were not quarantined")]
+fn promotion_of_a_damaged_replica_quarantines_the_intact_ones() {
+    let (mut script, _) = start_with_rollback(&[], ANNOUNCEMENT_TIME);
+    script.inject_fault(Fault::RemoveFile(C, FileId::Watermark));
+    script.start_nodes(&[C]);
+    script.force_promote(C);
+    script.start_nodes(&[A, B]);
+    script.run_for(5 * SECOND);
+    let quarantined = script.list_nodes(ReplicaState::Quarantined);
+    assert_eq!(quarantined, [A, B], "the intact replicas were not quarantined");
+}
