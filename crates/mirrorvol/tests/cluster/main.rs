@@ -30,6 +30,7 @@ mod interface;
 mod isolation;
 mod local_ports;
 mod lost_blocks;
+mod metadata_known_issues;
 mod metadata_loss;
 mod metadata_restore;
 mod migration;

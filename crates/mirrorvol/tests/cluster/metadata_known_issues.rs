@@ -1,0 +1,250 @@
+//! Known bugs after a loss or a restore of etcd. Each test asserts the correct behavior, and is
+//! expected to fail with the message of that assertion.
+
+use mirrorvol_api::{NodeState, NodeStatus, SnapshotStatus};
+
+use crate::{
+    attachments_explicit::get_socket,
+    harness::{
+        Disk, Guest, TestCluster, Topology, VolumeState,
+        scenario::{NODE_A, NODE_B, NODE_C, VOLUME, VOLUME_BYTES, get_region},
+        wait_until,
+    },
+    metadata_loss::{REBUILD, replace_etcd},
+};
+
+const DAEMONS: [&str; 3] = ["gateway", "controller", "node"];
+const SNAPSHOT: &str = "vm@daily";
+const REBUILD_RESTORED: [&str; 4] = ["cluster", "rebuild", "--yes", "--restored"];
+
+/// Waits until exactly the nodes in `expected`, which is sorted, are up.
+fn wait_for_live_nodes(cluster: &TestCluster, expected: &[&str]) {
+    wait_until(&format!("exactly {expected:?} are up"), || {
+        let mut nodes: Vec<NodeStatus> = cluster.query_json(&["node", "list"]).unwrap_or_default();
+        nodes.retain(|node| node.state == NodeState::Up);
+        let is_expected = nodes.iter().map(|node| node.name.as_str()).eq(expected.iter().copied());
+        if is_expected { Ok(()) } else { Err(nodes) }
+    });
+}
+
+/// Replaces the data of etcd in the default topology, and rebuilds. `None` leaves etcd empty.
+fn rebuild_metadata(cluster: &TestCluster, backup: Option<&str>) {
+    replace_etcd(cluster, backup);
+    wait_for_live_nodes(cluster, &[NODE_A, NODE_B, NODE_C]);
+    let command = if backup.is_some() { &REBUILD_RESTORED[..] } else { &REBUILD };
+    wait_until("the rebuild succeeds", || cluster.run_command(command));
+}
+
+/// Returns `None` if the read fails.
+fn read_first_byte(disk: &Disk) -> Option<u8> {
+    Disk::block_on(disk.volume.client.read(0, 4096)).ok().map(|data| data[0])
+}
+
+/// Reads through a new connection to `gateway-0`. Returns `None` if it is refused.
+fn probe_first_byte(cluster: &TestCluster) -> Option<u8> {
+    wait_until("the volume is served, or refused because of its metadata", || {
+        match cluster.try_attach("gateway-0", VOLUME).map_err(|error| error.to_string()) {
+            Ok(disk) => Ok(read_first_byte(&disk)),
+            Err(error) if error.contains("cluster rebuild") => Ok(None),
+            Err(error) => Err(error),
+        }
+    })
+}
+
+#[test]
+#[should_panic(expected = "the rebuilt volume serves a stale replica")]
+fn rebuild_waits_for_members_that_rejoined_after_a_restored_removal() {
+    let cluster = TestCluster::start_with_volume(&[]);
+    cluster.fill_regions(&[(0, 1)]);
+    cluster.wait_for_state(VOLUME, VolumeState::Healthy);
+    cluster.stop(&[NODE_B, NODE_C]);
+    for node in [NODE_B, NODE_C] {
+        cluster.wipe_data_dir(node);
+        wait_until("the node is removed", || {
+            cluster.run_command(&["node", "remove", node, "--yes"])
+        });
+    }
+    let backup = cluster.snapshot_data_dir("etcd-0");
+    cluster.start_processes(&[NODE_B, NODE_C]);
+    cluster.wait_for_three_replicas(VOLUME, &[]);
+    cluster.stop(&[NODE_A]);
+    cluster.fill_regions(&[(0, 2)]);
+    cluster.kill(&DAEMONS);
+
+    replace_etcd(&cluster, Some(&backup));
+    cluster.start_processes(&["controller", NODE_A]);
+    wait_for_live_nodes(&cluster, &[NODE_A]);
+    if cluster.run_command(&REBUILD_RESTORED).is_ok() {
+        cluster.start_processes(&["gateway"]);
+        assert_ne!(
+            probe_first_byte(&cluster),
+            Some(1),
+            "the rebuilt volume serves a stale replica"
+        );
+    }
+}
+
+#[test]
+#[should_panic(expected = "the open connection read data that it had overwritten")]
+fn lost_node_option_does_not_revert_a_volume_under_an_open_connection() {
+    let cluster = TestCluster::start_with_volume(&[]);
+    let disk = cluster.attach(VOLUME);
+    disk.fill_range(get_region(0), 1);
+    cluster.wait_for_state(VOLUME, VolumeState::Healthy);
+    cluster.kill(&[NODE_A]);
+    disk.fill_range(get_region(0), 2);
+    cluster.kill(&[NODE_B, NODE_C]);
+    replace_etcd(&cluster, None);
+    cluster.start_processes(&[NODE_A]);
+    wait_for_live_nodes(&cluster, &[NODE_A]);
+    cluster.run(&[&REBUILD[..], &["--lost-node", NODE_B, "--lost-node", NODE_C]].concat());
+    let byte = read_first_byte(&disk);
+    assert_ne!(byte, Some(1), "the open connection read data that it had overwritten");
+}
+
+#[test]
+#[should_panic(expected = "the displaced guest is not fenced after the rebuild")]
+fn fence_survives_a_loss_of_etcd_while_the_former_gateway_is_down() {
+    let cluster = TestCluster::start_for_guests();
+    let former = Guest::start(&cluster.get_uri("gateway-0", VOLUME));
+    former.write_block(1);
+    cluster.kill(&["gateway-0"]);
+    former.start_write(2);
+    cluster.run(&["volume", "takeover", VOLUME, "--gateway", "gateway-1"]);
+    let successor =
+        wait_until("gateway-1 serves the volume", || cluster.try_attach("gateway-1", VOLUME));
+    successor.fill_range(get_region(0), 3);
+    cluster.detach(VOLUME, successor);
+    rebuild_metadata(&cluster, None);
+    cluster.start_processes(&["gateway-0"]);
+
+    let client = former.describe_client();
+    let status = cluster.wait_for_status(VOLUME, "lists the displaced guest", |status| {
+        status
+            .attachments
+            .iter()
+            .chain(&status.fenced_clients)
+            .any(|it| it.client.contains(&client))
+    });
+    let is_fenced = status.fenced_clients.iter().any(|it| it.client.contains(&client));
+    if !is_fenced {
+        former.finish_request();
+    }
+    assert!(is_fenced, "the displaced guest is not fenced after the rebuild: its write succeeded");
+}
+
+#[test]
+#[should_panic(expected = "two stale replicas are served after the restore")]
+fn stale_pair_is_not_served_after_a_restore() {
+    let cluster = TestCluster::start(Topology { racks: 4, ..Topology::default() });
+    cluster.create_volume(VOLUME, VOLUME_BYTES);
+    let disk = cluster.attach(VOLUME);
+    disk.fill_range(get_region(0), 1);
+    let replicas = cluster.wait_for_state(VOLUME, VolumeState::Healthy).replicas;
+    let stale_nodes = [0, 1].map(|index| replicas[index].node.as_str());
+    cluster.pause(&["gateway"]);
+    cluster.kill(&stale_nodes);
+    let backup = cluster.snapshot_data_dir("etcd-0");
+    cluster.resume(&["gateway"]);
+    disk.fill_range(get_region(0), 2);
+    cluster.kill(&DAEMONS);
+    replace_etcd(&cluster, Some(&backup));
+    cluster.start_processes(&[stale_nodes, ["controller", "gateway"]].concat());
+    assert_ne!(
+        probe_first_byte(&cluster),
+        Some(1),
+        "two stale replicas are served after the restore"
+    );
+}
+
+#[test]
+#[should_panic(expected = "the reader of the first snapshot read the second")]
+fn reader_does_not_reach_a_recreated_snapshot_after_a_loss_of_etcd() {
+    let cluster = TestCluster::start_with_volume(&[]);
+    cluster.fill_regions(&[(0, 1)]);
+    cluster.run(&["snapshot", "create", SNAPSHOT]);
+    let reader = Guest::start_reader(&cluster.get_uri("gateway-0", SNAPSHOT));
+    reader.verify_block(1);
+    rebuild_metadata(&cluster, None);
+    wait_until("the snapshot is deleted", || {
+        cluster.run_command(&["snapshot", "delete", SNAPSHOT, "--yes"])
+    });
+    cluster.fill_regions(&[(0, 2)]);
+    cluster.run(&["snapshot", "create", SNAPSHOT]);
+    cluster.restart_gateway("gateway-0");
+    let verification = std::thread::spawn(move || reader.verify_block(2)).join();
+    assert!(verification.is_err(), "the reader of the first snapshot read the second");
+}
+
+#[test]
+#[should_panic(expected = "the rebuild reverted write_quorum")]
+fn restore_does_not_revert_the_write_quorum() {
+    let cluster = TestCluster::start_with_volume(&[]);
+    cluster.run(&["volume", "quorum", VOLUME, "majority"]);
+    cluster.fill_regions(&[(0, 1)]);
+    let backup = cluster.snapshot_data_dir("etcd-0");
+    cluster.run(&["volume", "quorum", VOLUME, "all"]);
+    cluster.fill_regions(&[(0, 2)]);
+    let expected = cluster.get_status(VOLUME).write_quorum;
+    rebuild_metadata(&cluster, Some(&backup));
+    let (client, name) = (cluster.connect_etcd(), VOLUME.parse().unwrap());
+    let record = Disk::block_on(client.read_record(&name)).unwrap().unwrap().record;
+    assert_eq!(record.write_quorum, expected, "the rebuild reverted write_quorum");
+}
+
+#[test]
+#[should_panic(expected = "the detached socket serves the snapshot again")]
+fn restore_does_not_reopen_a_detached_snapshot_socket() {
+    let cluster = TestCluster::start_with_volume(&[]);
+    cluster.run(&["snapshot", "create", SNAPSHOT]);
+    let (_, uri) = cluster.create_attachment(SNAPSHOT, "gateway-0", &[]);
+    let backup = cluster.snapshot_data_dir("etcd-0");
+    cluster.run(&["volume", "detach", SNAPSHOT]);
+    wait_until("the socket is removed", || (!get_socket(&uri).exists()).then_some(()).ok_or(&uri));
+    rebuild_metadata(&cluster, Some(&backup));
+    synchronize_snapshot_sockets(&cluster);
+    let reader = Guest::try_start(&uri, |command| command.arg("--read-only"));
+    assert!(reader.is_err(), "the detached socket serves the snapshot again");
+}
+
+/// Attaches a new snapshot. The gateway applies all stored attachments before it binds that socket.
+fn synchronize_snapshot_sockets(cluster: &TestCluster) {
+    cluster.wait_for_state(VOLUME, VolumeState::Healthy);
+    wait_until("vm@barrier is created", || {
+        cluster.run_command(&["snapshot", "create", "vm@barrier"])
+    });
+    wait_until("vm@barrier is attached", || {
+        cluster.run_command(&["volume", "attach", "vm@barrier", "--gateway", "gateway-0"])
+    });
+}
+
+#[test]
+#[should_panic(expected = "the socket of the snapshot attachment was removed")]
+fn snapshot_attachment_survives_a_loss_of_etcd() {
+    let cluster = TestCluster::start_with_volume(&[]);
+    cluster.run(&["snapshot", "create", SNAPSHOT]);
+    let (_, uri) = cluster.create_attachment(SNAPSHOT, "gateway-0", &[]);
+    let reader = Guest::start_reader(&uri);
+    reader.verify_block(0);
+    rebuild_metadata(&cluster, None);
+    synchronize_snapshot_sockets(&cluster);
+    assert!(get_socket(&uri).exists(), "the socket of the snapshot attachment was removed");
+    reader.verify_block(0);
+}
+
+#[test]
+#[should_panic(expected = "`snapshot list` succeeded without the existing snapshot")]
+fn snapshot_list_is_not_empty_after_a_refused_rebuild() {
+    let cluster = TestCluster::start_with_volume(&[]);
+    cluster.fill_regions(&[(0, 1)]);
+    let backup = cluster.snapshot_data_dir("etcd-0");
+    cluster.run(&["snapshot", "create", SNAPSHOT]);
+    cluster.stop(&["controller", NODE_A]);
+    replace_etcd(&cluster, Some(&backup));
+    cluster.start_processes(&["controller"]);
+    wait_for_live_nodes(&cluster, &[NODE_B, NODE_C]);
+    cluster.assert_refused(&REBUILD_RESTORED, "refused 1 volume");
+    let result = cluster.query_json::<Vec<SnapshotStatus>>(&["snapshot", "list", VOLUME]);
+    let is_empty = result.is_ok_and(|snapshots| snapshots.is_empty());
+    assert!(!is_empty, "`snapshot list` succeeded without the existing snapshot");
+}
