@@ -8,8 +8,9 @@ use mirrorvol_core::{
     store::Store,
 };
 use mirrorvol_sim::{
-    content::{BLOCK_SECTORS, Stamp},
+    content::{BLOCK_SECTORS, Layout, Stamp},
     naming::{NodeIndex, get_node_name},
+    oracle::{Operation, OperationKind},
     simulation::{Corruption, Fault},
 };
 
@@ -284,4 +285,38 @@ fn comparison_keeps_its_progress_when_an_ejected_member_rejoins_by_replay() {
     });
     script.wait_until("the comparison", |script| script.get_record().are_members_compared);
     assert_eq!((script.count_members(), script.get_count("resync: started")), (3, 0));
+}
+
+#[test]
+fn scrub_repairs_its_blocks_while_client_reads_fill_the_repair_queue() {
+    const BLOCK_COUNT: u64 = 1216;
+    let mut script = Script::start_with_layout(1, 2, 3, Layout::new(0..BLOCK_COUNT));
+    script.update_record(|record| record.volume.size_bytes = BLOCK_COUNT * BLOCK_BYTES as u64);
+    script.attach_writer();
+    let submit_operations = |script: &mut Script, kind, first_block| {
+        for block in (first_block..BLOCK_COUNT).step_by(64) {
+            let sectors = block * BLOCK_SECTORS..(block + 64) * BLOCK_SECTORS;
+            script.submit_operation(script.host, Operation { kind, sectors });
+        }
+    };
+    script.wait_until_in_sync(&[A, B, C]);
+    submit_operations(&mut script, OperationKind::Write, 0);
+    script.run_for(15 * SECOND);
+    for (node, block) in (0..BLOCK_COUNT).flat_map(|block| [(A, block), (B, block)]) {
+        let corruption = Corruption::DataBit;
+        script.inject_fault(Fault::CorruptBlock { node, volume: 0, block, corruption });
+    }
+    // The reads precede the scrub's first inspections, and are answered after those have started.
+    script.hold_messages(|channel, message| {
+        matches!(get_owner_request(channel, message, &[A, B, C]), Some(OwnerRequest::Read { .. }))
+    });
+    (0..2).for_each(|_| submit_operations(&mut script, OperationKind::Read, 128));
+    script.update_record(|record| record.scrub_request = 1);
+    script.run_for(SECOND / 100);
+    script.release_messages();
+    script.wait_until("the scrub", |script| script.get_record().last_scrub.request == 1);
+
+    script.update_record(|record| record.scrub_request = 2);
+    script.wait_until("the second scrub", |script| script.get_record().last_scrub.request == 2);
+    assert_eq!(script.get_record().last_scrub.repaired_block_count, 0);
 }

@@ -241,7 +241,11 @@ impl Io {
         for block in findings.invalid_blocks {
             let node = volume.get_replica(index).get_node().clone();
             volume.get_context().report_event(Event::CorruptionFound { node, block });
-            self.writes.start_repair(volume, &mut self.reads, block, Vec::new());
+            if self.writes.get_repair_count() < writes::MAX_REPAIR_COUNT {
+                self.writes.start_repair(volume, &mut self.reads, block, Vec::new());
+            } else {
+                self.losses.mark_suspect(Extent::from_block(block));
+            }
         }
         Ok(())
     }

@@ -30,7 +30,8 @@ use crate::{
 
 /// Bounds the work of one log record.
 const MAX_ZERO_BLOCKS: u64 = MAX_RESERVED_BLOCKS;
-/// Further corrupt blocks are repaired when they are found again.
+/// Callers of `start_repair` defer their work at this count. Only the inspections that are already
+/// running can exceed it.
 pub const MAX_REPAIR_COUNT: usize = 1024;
 
 #[derive(Clone, Hash)]
@@ -290,10 +291,7 @@ impl Writes {
         excluded_nodes: Vec<Name>,
     ) {
         let extent = Extent::from_block(block);
-        if volume.get_record().volume.contains_extent(extent)
-            && self.repairs.len() < MAX_REPAIR_COUNT
-            && self.repairs.insert(block)
-        {
+        if volume.get_record().volume.contains_extent(extent) && self.repairs.insert(block) {
             let payload = Payload::Data { offset_bytes: 0, data: Bytes::new() };
             let write = WaitingWrite { origin: Origin::Repair, extent, payload, is_paced: false };
             self.push_waiting(volume, reads, write, &excluded_nodes);
