@@ -102,6 +102,9 @@ pub struct ChoicePreview {
     /// Replicas that hold writes which `node` lacks. A promotion quarantines them, and a
     /// resolution erases them.
     pub discarded: Vec<DiscardedHistory>,
+    /// The snapshots that the volume or a diverged replica has, and that `node` lacks or cannot serve.
+    #[serde(default)]
+    pub lost_snapshots: Vec<String>,
     /// Further risks, one sentence each, such as replicas that did not answer.
     pub warnings: Vec<String>,
     /// Identifies the positions above, for `ConfirmChoice`.

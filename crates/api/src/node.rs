@@ -57,7 +57,7 @@ pub struct RemovedNode {
     pub volume_count: usize,
 }
 
-/// Whether the nodes can be stopped now.
+/// Whether the nodes can be stopped now, and what their removal would risk.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct StopSafety {
     #[schema(value_type = Vec<String>)]
@@ -73,6 +73,17 @@ pub struct StopSafety {
     /// The nodes of those volumes that count as stopped, because their maintenance started earlier.
     #[schema(value_type = Vec<String>)]
     pub blocking_nodes: Vec<Name>,
+    /// Why etcd might not record the ejection of their replicas. Stopping them is then unsafe.
+    pub etcd_blocker: Option<String>,
+    /// The targets of other maintenance requests that cover one of `nodes`.
+    #[serde(default)]
+    #[schema(value_type = Vec<String>)]
+    pub other_requests: Vec<Name>,
+    /// The number of volumes of which `nodes` may hold the only copy of some data.
+    pub last_copy_volume_count: usize,
+    /// The first 100 of them.
+    #[schema(value_type = Vec<String>)]
+    pub last_copy_volumes: Vec<Name>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]

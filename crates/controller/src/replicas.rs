@@ -2,14 +2,20 @@
 
 use std::collections::BTreeMap;
 
-use futures_util::future::join_all;
+use bytes::Bytes;
+use futures_util::future::{join_all, try_join_all};
 use mirrorvol_api::ErrorCode;
 use mirrorvol_core::{
+    block::{BlockHasher, Extent},
     id::{Name, VolumeId},
-    message::{AdminReply, AdminRequest, NodeError},
+    message::{AdminReply, AdminRequest, NodeError, ReplicaDetails},
     record::StoredRecord,
+    snapshot::{decode_header, list_header_blocks},
 };
-use mirrorvol_policy::lineage::{Answer, is_survey_consistent};
+use mirrorvol_policy::{
+    choice::SnapshotNames,
+    lineage::{Answer, is_survey_consistent},
+};
 use mirrorvol_wire::AdminError;
 
 use crate::{context::Context, failure::Failure};
@@ -67,6 +73,43 @@ pub async fn query_replicas(
 ) -> BTreeMap<Name, Answer> {
     let answers = join_all(nodes.iter().map(|node| query_replica(context, node, volume))).await;
     nodes.into_iter().zip(answers).collect()
+}
+
+/// Returns `None` if the block is corrupt.
+async fn read_block(
+    context: &Context,
+    details: &ReplicaDetails,
+    block: u64,
+) -> Result<Option<Bytes>, Failure> {
+    let (node, extent) = (&details.member.node, Extent::from_block(block));
+    let request = AdminRequest::ReadBlocks { volume: details.volume.id, extent };
+    match call_node(context, node, request).await? {
+        AdminReply::Blocks { blocks, mut corrupt_blocks } if blocks.has_block_count(1) => {
+            let hasher = BlockHasher::new(details.volume.checksum_key);
+            corrupt_blocks.extend(blocks.find_mismatches(&hasher, extent.to_range()));
+            Ok(corrupt_blocks.is_empty().then(|| blocks.to_data()))
+        }
+        _ => Err(reject_reply(node)),
+    }
+}
+
+/// Returns the readable snapshots in the replica's own directory, or `None` if that is lost.
+pub async fn read_snapshot_names(
+    context: &Context,
+    details: &ReplicaDetails,
+) -> Result<Option<SnapshotNames>, Failure> {
+    let mut names = SnapshotNames::new();
+    let Some(area) = details.volume.snapshot_area else { return Ok(Some(names)) };
+    let reads = area.get_directory_blocks().map(|block| read_block(context, details, block));
+    let Some(entries) = list_header_blocks(&area, &try_join_all(reads).await?) else {
+        return Ok(None);
+    };
+    let reads = entries.iter().map(|&(_, block)| read_block(context, details, block));
+    for (&(id, _), header) in entries.iter().zip(try_join_all(reads).await?) {
+        let snapshot = header.as_deref().and_then(decode_header).filter(|it| it.id == id);
+        names.insert(id, snapshot.map_or_else(|| id.to_string(), |it| it.name.to_string()));
+    }
+    Ok(Some(names))
 }
 
 /// Queries the volume's assigned nodes, and returns their answers with a record that was read after

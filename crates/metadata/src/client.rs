@@ -232,7 +232,10 @@ impl Client {
             if value == stored.value {
                 return Ok(Some(stored));
             }
-            match self.replace_entry(stored.revision, &stored.value, &value, None).await? {
+            // An entry can return to an earlier value, so the hash alone would let a delayed
+            // duplicate of this write apply again.
+            let is_unchanged = Some(Compare::new(&format_entry_key::<T>(name), stored.revision));
+            match self.replace_entry(stored.revision, &stored.value, &value, is_unchanged).await? {
                 WriteOutcome::Written { revision } => return Ok(Some(Stored { revision, value })),
                 WriteOutcome::Conflict(latest) => current = latest,
             }

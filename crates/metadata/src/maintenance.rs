@@ -16,6 +16,8 @@ const SURVEY_GRACE_PERIOD: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct EtcdHealth {
+    /// The number of configured endpoints.
+    pub member_count: usize,
     /// The endpoints that do not answer, or have no leader.
     pub unreachable_members: Vec<String>,
     /// etcd takes no writes while it has an alarm.
@@ -23,6 +25,22 @@ pub struct EtcdHealth {
 }
 
 impl EtcdHealth {
+    /// Returns the fault for which etcd might take no writes after one more machine stops.
+    pub fn find_stop_blocker(&self) -> Option<String> {
+        if let Some(alarm) = self.alarms.first() {
+            return Some(format!(
+                "etcd has raised the alarm {alarm}, so no replica can be ejected"
+            ));
+        }
+        let absent_count = self.unreachable_members.len();
+        (absent_count > 0 && 2 * (absent_count + 1) >= self.member_count).then(|| {
+            format!(
+                "the etcd member at {} does not answer, so stopping another would end etcd's quorum",
+                self.unreachable_members.join(", ")
+            )
+        })
+    }
+
     /// Returns one sentence for each problem, with its remedy.
     pub fn list_warnings(&self) -> impl Iterator<Item = String> {
         let describe_alarm = |alarm: &String| {
@@ -53,6 +71,7 @@ impl Client {
         let silent_members = self.transport.iter_endpoints().enumerate().filter(is_silent);
         let errors = answers.iter().flat_map(|answer| &answer.status.errors);
         EtcdHealth {
+            member_count: self.transport.iter_endpoints().len(),
             unreachable_members: silent_members.map(|(_, endpoint)| endpoint.clone()).collect(),
             alarms: errors
                 .filter_map(|error| Some(error.split_once("alarm:")?.1.trim().into()))

@@ -1,7 +1,7 @@
 //! The order in which nodes entered maintenance. It is one entry, so that concurrent requests to
 //! any controllers are ordered by its compare-and-swap.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use mirrorvol_core::id::Name;
 use serde::{Deserialize, Serialize};
@@ -9,14 +9,38 @@ use serde::{Deserialize, Serialize};
 use crate::{Client, Entry, Error};
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
-struct MaintenanceQueue {
+pub struct MaintenanceQueue {
     name: Name,
-    nodes: Vec<Name>,
+    pub nodes: Vec<Name>,
+    /// The nodes of each open request, by its target. Formats before 4 stored only `nodes`.
+    #[serde(default)]
+    requests: BTreeMap<Name, BTreeSet<Name>>,
 }
 
 impl Default for MaintenanceQueue {
     fn default() -> Self {
-        Self { name: "queue".parse().expect("the name is valid"), nodes: Vec::new() }
+        let name = "queue".parse().expect("the name is valid");
+        Self { name, nodes: Vec::new(), requests: BTreeMap::new() }
+    }
+}
+
+impl MaintenanceQueue {
+    pub fn has_request(&self, target: &Name) -> bool {
+        self.requests.contains_key(target)
+    }
+
+    /// Returns the targets, other than `target`, whose requests cover one of `nodes`.
+    pub fn list_other_requests(&self, target: &Name, nodes: &BTreeSet<Name>) -> Vec<Name> {
+        let others = self.requests.iter().filter(|it| it.0 != target && !it.1.is_disjoint(nodes));
+        others.map(|(other, _)| other.clone()).collect()
+    }
+
+    /// Returns the nodes whose maintenance ends with the request for `target`, which has `nodes`.
+    pub fn list_released_nodes(&self, target: &Name, nodes: &BTreeSet<Name>) -> BTreeSet<Name> {
+        let is_released =
+            |node: &&Name| self.requests.iter().all(|it| it.0 == target || !it.1.contains(*node));
+        let requested = self.requests.get(target).into_iter().flatten();
+        requested.chain(nodes).filter(is_released).cloned().collect()
     }
 }
 
@@ -29,33 +53,65 @@ impl Entry for MaintenanceQueue {
 }
 
 impl Client {
-    pub async fn read_maintenance_queue(&self) -> Result<Vec<Name>, Error> {
+    pub async fn read_maintenance_queue(&self) -> Result<MaintenanceQueue, Error> {
         let stored = self.get_entry::<MaintenanceQueue>(&MaintenanceQueue::default().name).await?;
-        Ok(stored.map(|stored| stored.value.nodes).unwrap_or_default())
+        Ok(stored.map(|stored| stored.value).unwrap_or_default())
     }
 
-    /// A node that is in the queue keeps its index.
-    pub async fn join_maintenance_queue(&self, nodes: &BTreeSet<Name>) -> Result<(), Error> {
+    /// Opens the request for `target`. A node that is in the queue keeps its index.
+    pub async fn join_maintenance_queue(
+        &self,
+        target: &Name,
+        nodes: &BTreeSet<Name>,
+    ) -> Result<MaintenanceQueue, Error> {
         self.update_maintenance_queue(|queue| {
-            let new_nodes: Vec<_> = nodes.iter().filter(|node| !queue.contains(node)).collect();
-            queue.extend(new_nodes.into_iter().cloned());
+            let new_nodes: Vec<_> = nodes.iter().filter(|it| !queue.nodes.contains(it)).collect();
+            queue.nodes.extend(new_nodes.into_iter().cloned());
+            queue.requests.entry(target.clone()).or_default().extend(nodes.iter().cloned());
         })
         .await
     }
 
-    pub async fn leave_maintenance_queue(&self, nodes: &BTreeSet<Name>) -> Result<(), Error> {
-        self.update_maintenance_queue(|queue| queue.retain(|node| !nodes.contains(node))).await
+    /// Closes the request for `target`. A node stays in the queue while another request covers it.
+    pub async fn leave_maintenance_queue(
+        &self,
+        target: &Name,
+        nodes: &BTreeSet<Name>,
+    ) -> Result<MaintenanceQueue, Error> {
+        self.update_maintenance_queue(|queue| {
+            let released_nodes = queue.list_released_nodes(target, nodes);
+            queue.nodes.retain(|node| !released_nodes.contains(node));
+            queue.requests.remove(target);
+        })
+        .await
     }
 
-    async fn update_maintenance_queue(&self, change: impl Fn(&mut Vec<Name>)) -> Result<(), Error> {
+    /// Removes `node` from the queue and from every request.
+    pub async fn remove_from_maintenance(&self, node: &Name) -> Result<MaintenanceQueue, Error> {
+        self.update_maintenance_queue(|queue| {
+            queue.nodes.retain(|other| other != node);
+            queue.requests.retain(|_, nodes| {
+                nodes.remove(node);
+                !nodes.is_empty()
+            });
+        })
+        .await
+    }
+
+    async fn update_maintenance_queue(
+        &self,
+        change: impl Fn(&mut MaintenanceQueue),
+    ) -> Result<MaintenanceQueue, Error> {
         let empty_queue = MaintenanceQueue::default();
         let change = |queue: &mut MaintenanceQueue| {
-            change(&mut queue.nodes);
+            change(queue);
             Ok::<(), Error>(())
         };
-        while self.update_entry(&empty_queue.name, change).await?.is_none() {
+        loop {
+            if let Some(stored) = self.update_entry(&empty_queue.name, change).await? {
+                return Ok(stored.value);
+            }
             self.create_entry(&empty_queue).await?;
         }
-        Ok(())
     }
 }

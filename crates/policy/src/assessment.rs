@@ -55,6 +55,27 @@ impl<'a> Assessment<'a> {
         self.iter_replicas().find(|(entry, _)| entry.node == *node).map(|(_, state)| state)
     }
 
+    /// Yields the replicas that can substitute for another: registered, in sync and not retiring.
+    pub fn iter_substitutes(&self) -> impl Iterator<Item = &'a record::Assignment> {
+        let replicas = self.iter_replicas();
+        replicas.filter_map(|(entry, state)| {
+            (state == ReplicaState::InSync && !entry.is_retiring).then_some(entry)
+        })
+    }
+
+    /// Returns whether the volume may be using its replica on `node`. A node without a registration
+    /// may have lost only its connection to etcd, so only a live owner can show that it is offline.
+    pub fn is_replica_needed(&self, view: &View, node: &Name) -> bool {
+        let record = self.record;
+        let report = find_report(record, node).filter(|_| self.has_live_owner);
+        record.find_assignment(node).is_some()
+            && match (view.get_disk_state(node), report) {
+                (Some(state), _) => state != DiskState::Failed,
+                (None, Some(report)) => report.state != record::ReplicaState::Offline,
+                (None, None) => is_head_member(record, node),
+            }
+    }
+
     /// Returns the gateway to which a client is connected.
     pub fn get_attached_gateway(&self) -> Option<&'a Name> {
         let owner = self.record.owner.as_ref().filter(|_| self.has_live_owner)?;

@@ -3,10 +3,12 @@
 //! The other replicas are classified against the head that the choice would produce, by the same
 //! function that the owner uses afterwards.
 
+use std::collections::BTreeMap;
+
 use mirrorvol_api::{ChoicePreview, DiscardedHistory};
 use mirrorvol_core::{
     classification::{Verdict, classify_replica},
-    id::Name,
+    id::{Name, SnapshotId},
     lineage::{ChangeReason, Generation, Lineage, Position},
     message::ReplicaDetails,
     record::{Branch, ReplicaState, VolumeRecord},
@@ -27,6 +29,8 @@ pub enum ChoiceError {
     #[error("{0}; start the node and try again")]
     Unreachable(String),
 }
+
+pub type SnapshotNames = BTreeMap<SnapshotId, String>;
 
 pub struct Choice {
     pub preview: ChoicePreview,
@@ -56,9 +60,11 @@ pub fn is_finding_recorded(record: &VolumeRecord, branch: &Branch) -> bool {
         })
 }
 
+/// `directories` has the snapshots of each replica whose snapshot directory was read.
 pub fn evaluate_choice(
     survey: &Survey,
     assessment: &Assessment,
+    directories: &BTreeMap<Name, SnapshotNames>,
     node: &Name,
 ) -> Result<Choice, ChoiceError> {
     let record = survey.record;
@@ -122,6 +128,17 @@ pub fn evaluate_choice(
     if needs_promotion {
         warnings.extend(list_promotion_risks(record, kept));
     }
+    let lost_snapshots =
+        find_lost_snapshots(record, directories, kept, needs_promotion, &discarded);
+    if !lost_snapshots.is_empty() {
+        warnings.push(describe_snapshot_loss(record, kept, &lost_snapshots));
+    }
+    if record.volume.snapshot_area.is_some() {
+        let unread = discarded.iter().filter(|history| !directories.contains_key(&history.node));
+        warnings.extend(unread.map(|DiscardedHistory { node: other, .. }| {
+            format!("The snapshots on {other} are unknown. Those that {node} lacks are lost too.")
+        }));
+    }
 
     let mut hasher = blake3::Hasher::new_derive_key("mirrorvol choice token 1");
     let kept_branch = needs_promotion.then(|| Branch::from_summary(node.clone(), &kept.summary));
@@ -131,11 +148,23 @@ pub fn evaluate_choice(
             format!(" {node} {instance} {} {resync_epoch:?}", position.sequence).as_bytes(),
         );
     }
+    for id in lost_snapshots.keys() {
+        hasher.update(format!(" {id}").as_bytes());
+    }
+    let lost_snapshots = lost_snapshots.into_values().collect();
     let token = hasher.finalize().to_hex()[..32].to_owned();
     let is_current = survey.iter_current(assessment).any(|current| current.member.node == *node);
     let (volume, node) = (record.name.clone(), node.clone());
-    let preview =
-        ChoicePreview { volume, node, position, needs_promotion, discarded, warnings, token };
+    let preview = ChoicePreview {
+        volume,
+        node,
+        position,
+        needs_promotion,
+        discarded,
+        lost_snapshots,
+        warnings,
+        token,
+    };
     Ok(Choice { preview, discards, lossless_discards, is_current })
 }
 
@@ -173,31 +202,53 @@ fn list_promotion_risks(record: &VolumeRecord, kept: &ReplicaDetails) -> Vec<Str
             "{node} is partly resynced or damaged: its blocks are from different points in time."
         ));
     }
-    risks.extend(describe_snapshot_loss(record, kept));
     risks
 }
 
 /// The other replicas' snapshots are replaced by the kept one's, even where no write is discarded.
-fn describe_snapshot_loss(record: &VolumeRecord, kept: &ReplicaDetails) -> Option<String> {
-    let (volume, node, list) = (&record.name, &kept.member.node, &record.snapshots);
-    if list.published.is_empty() && !list.is_unconfirmed {
-        return None;
-    }
-    let loss = match kept.summary.resync_epoch {
-        Some(_) => "All snapshots become damaged and unreadable".to_owned(),
-        None => format!("Snapshots that {node} lacks are deleted"),
+fn find_lost_snapshots(
+    record: &VolumeRecord,
+    directories: &BTreeMap<Name, SnapshotNames>,
+    kept: &ReplicaDetails,
+    needs_promotion: bool,
+    discarded: &[DiscardedHistory],
+) -> SnapshotNames {
+    let list = &record.snapshots;
+    let readable = list.published.iter().filter(|snapshot| !list.is_damaged(snapshot));
+    let published: SnapshotNames = readable.map(|it| (it.id, it.name.to_string())).collect();
+    let diverged = discarded.iter().filter_map(|history| directories.get(&history.node));
+    let mut lost: SnapshotNames =
+        diverged.flat_map(Clone::clone).chain(published.clone()).collect();
+    let retained = match needs_promotion {
+        true => directories.get(&kept.member.node).filter(|_| kept.summary.resync_epoch.is_none()),
+        false => Some(&published),
     };
-    Some(format!(
-        "{loss}, also on each replica that is then resynced. Save those that are still readable \
-         first, with `mirrorvol volume export {volume}@SNAPSHOT --output FILE`."
-    ))
+    lost.retain(|id, _| retained.is_none_or(|retained| !retained.contains_key(id)));
+    lost
+}
+
+fn describe_snapshot_loss(
+    record: &VolumeRecord,
+    kept: &ReplicaDetails,
+    lost: &SnapshotNames,
+) -> String {
+    let (volume, node) = (&record.name, &kept.member.node);
+    let cause = match kept.summary.resync_epoch {
+        Some(_) => "has a mixed image, in which every snapshot is damaged",
+        None => "lacks them",
+    };
+    format!(
+        "These snapshots are lost, because {node} {cause}: {}. `replica export` saves no snapshot. \
+         Save those that are still readable first, with `mirrorvol volume export {volume}@SNAPSHOT \
+         --output FILE`.",
+        Vec::from_iter(lost.values().cloned()).join(", ")
+    )
 }
 
 #[cfg(test)]
 mod tests {
     use mirrorvol_core::{
         counter::{Epoch, Sequence},
-        id::SnapshotId,
         snapshot::Snapshot,
     };
 
@@ -205,10 +256,18 @@ mod tests {
     use crate::fixture::Divergence;
 
     fn evaluate_node(divergence: &Divergence, node: &str) -> Result<Choice, ChoiceError> {
+        evaluate_with_snapshots(divergence, &BTreeMap::new(), node)
+    }
+
+    fn evaluate_with_snapshots(
+        divergence: &Divergence,
+        directories: &BTreeMap<Name, SnapshotNames>,
+        node: &str,
+    ) -> Result<Choice, ChoiceError> {
         let record = divergence.fleet.get_record();
         let assessment = Assessment::new(&divergence.fleet.view, record);
         let survey = Survey::new(record, divergence.answers.clone());
-        evaluate_choice(&survey, &assessment, &node.parse().unwrap())
+        evaluate_choice(&survey, &assessment, directories, &node.parse().unwrap())
     }
 
     fn list_losses(choice: &Choice) -> Vec<(&str, Option<Sequence>, Option<u64>)> {
@@ -254,24 +313,32 @@ mod tests {
     }
 
     #[test]
-    fn promotion_warns_of_the_loss_of_snapshots() {
-        let find_warning = |divergence: &Divergence, node| {
-            let warnings = evaluate_node(divergence, node).unwrap().preview.warnings;
-            warnings.into_iter().find(|warning| warning.contains("@SNAPSHOT"))
+    fn choice_names_the_snapshots_that_it_loses() {
+        let build_names = |names: &[(u64, &str)]| {
+            names.iter().map(|&(id, name)| (SnapshotId(id), name.to_owned())).collect()
         };
+        let directories = BTreeMap::from([
+            ("node-0-0".parse().unwrap(), build_names(&[(1, "shared"), (2, "diverged")])),
+            ("node-2-0".parse().unwrap(), build_names(&[(1, "shared"), (3, "current")])),
+        ]);
         let mut divergence = Divergence::new();
-        assert_eq!(find_warning(&divergence, "node-0-0"), None);
-
-        let (id, name) = (SnapshotId(1), "monday".parse().unwrap());
-        let snapshot = Snapshot { id, name, size_bytes: 4096, created_millis: 0, epoch: Epoch(1) };
-        divergence.fleet.edit_record().snapshots.published.push(snapshot);
-        assert_eq!(find_warning(&divergence, "node-2-0"), None);
-        let warning = find_warning(&divergence, "node-0-0").unwrap();
-        assert!(warning.starts_with("Snapshots that node-0-0 lacks are deleted"), "{warning}");
-
+        for (id, name) in [(SnapshotId(1), "shared"), (SnapshotId(3), "current")] {
+            let (name, epoch) = (name.parse().unwrap(), Epoch(1));
+            let snapshot = Snapshot { id, name, size_bytes: 4096, created_millis: 0, epoch };
+            divergence.fleet.edit_record().snapshots.published.push(snapshot);
+        }
+        let assert_loss = |divergence: &Divergence, node, expected: &str| {
+            let preview = evaluate_with_snapshots(divergence, &directories, node).unwrap().preview;
+            assert_eq!(preview.lost_snapshots.join(", "), expected);
+            assert!(preview.warnings.iter().any(|it| it.contains(&format!(": {expected}. "))));
+        };
+        assert_loss(&divergence, "node-2-0", "diverged");
+        assert_loss(&divergence, "node-0-0", "current");
         divergence.edit_details("node-0-0").summary.resync_epoch = Some(Epoch(1));
-        let warning = find_warning(&divergence, "node-0-0").unwrap();
-        assert!(warning.starts_with("All snapshots become damaged"), "{warning}");
+        assert_loss(&divergence, "node-0-0", "shared, current");
+
+        let warnings = evaluate_node(&Divergence::new(), "node-0-0").unwrap().preview.warnings;
+        assert!(warnings.iter().all(|warning| !warning.contains("snapshot")), "{warnings:?}");
     }
 
     #[test]

@@ -7,13 +7,14 @@ use mirrorvol_core::{
     attachment::Attachment,
     counter::Sequence,
     id::{Name, join_names},
-    lineage::Generation,
-    record::{REPLICA_COUNT, VolumeRecord},
+    lineage::{Generation, GenerationId},
+    record::{Branch, REPLICA_COUNT, VolumeRecord},
     store::space::SpaceThreshold,
 };
 
 use super::assessment::{
-    Assessment, find_current_report, has_changed_disk, is_discarded, is_head_member, is_quarantined,
+    Assessment, find_current_report, find_report, has_changed_disk, is_discarded, is_head_member,
+    is_quarantined,
 };
 use crate::{
     space::{get_volume_bytes, is_node_full, lacks_space},
@@ -107,21 +108,7 @@ fn list_quarantine_options(assessment: &Assessment) -> Vec<String> {
             join_names(&undecided),
             describe_client_precondition(record)
         ));
-        let members = list_nodes(assessment, |node, _| is_head_member(record, node));
-        let [member, quarantined] = [members, undecided].map(|nodes| {
-            let is_offline =
-                |node: &_| assessment.get_replica_state(node) == Some(ReplicaState::Offline);
-            nodes.into_iter().min_by_key(is_offline)
-        });
-        let sides = [("volume's", &member, &quarantined), ("quarantined", &quarantined, &member)];
-        options.extend(sides.into_iter().filter_map(|(side, kept, erased)| {
-            let (kept, erased) = kept.as_ref().zip(erased.as_ref())?;
-            Some(format!(
-                "To keep the {side} history, save the other with `mirrorvol replica export \
-                 {volume} --node {erased} --output {volume}-{erased}.img`. Then `mirrorvol volume \
-                 resolve {volume} --keep {kept}` shows what is erased, and how to confirm it."
-            ))
-        }));
+        options.extend(list_resolution_steps(assessment, &undecided));
     }
     if !discarded.is_empty() {
         options.push(format!(
@@ -131,6 +118,85 @@ fn list_quarantine_options(assessment: &Assessment) -> Vec<String> {
         ));
     }
     options
+}
+
+/// Returns the quarantined replica with the latest position, or the nodes that must start before it
+/// can be determined and read. Sequences order only the replicas of one generation.
+fn select_quarantined_replica(assessment: &Assessment, nodes: &[Name]) -> Result<Name, Vec<Name>> {
+    let record = assessment.record;
+    let find_branch = |node: &Name| record.quarantined.iter().find(|it| it.node == *node);
+    let branches: Vec<_> = nodes.iter().filter_map(find_branch).collect();
+    let is_online = |node: &Name| assessment.get_replica_state(node) != Some(ReplicaState::Offline);
+    let find_generation_number = |branch: &Branch| {
+        let peers =
+            branches.iter().filter(|it| it.position.generation == branch.position.generation);
+        let number =
+            peers.clone().find_map(|it| find_report(record, &it.node)?.last_generation_number);
+        let needs_no_number =
+            peers.count() == branches.len() || branch.position.generation == GenerationId::NONE;
+        number.or(needs_no_number.then_some(0))
+    };
+    let unordered = branches.iter().filter(|branch| find_generation_number(branch).is_none());
+    let unordered: Vec<_> = unordered.map(|branch| branch.node.clone()).collect();
+    let latest = branches.iter().rev().max_by_key(|branch| {
+        let is_intact = branch.resync_epoch.is_none();
+        (
+            find_generation_number(branch),
+            is_intact,
+            branch.position.sequence,
+            is_online(&branch.node),
+        )
+    });
+    match latest.filter(|_| unordered.is_empty()) {
+        Some(branch) if is_online(&branch.node) => Ok(branch.node.clone()),
+        Some(branch) => Err(vec![branch.node.clone()]),
+        None => Err(unordered),
+    }
+}
+
+/// Returns a replica that has all of the volume's history, or the nodes that must start first.
+fn select_current_replica(assessment: &Assessment) -> Result<Name, Vec<Name>> {
+    let record = assessment.record;
+    let current = list_nodes(assessment, |_, state| state == ReplicaState::InSync);
+    current.into_iter().next().ok_or_else(|| {
+        list_nodes(assessment, |node, _| {
+            is_head_member(record, node) && !is_quarantined(record, node)
+        })
+    })
+}
+
+fn list_resolution_steps(assessment: &Assessment, quarantined_nodes: &[Name]) -> Vec<String> {
+    let volume = &assessment.record.name;
+    let member = select_current_replica(assessment);
+    let quarantined = select_quarantined_replica(assessment, quarantined_nodes);
+    let (mut preconditions, mut steps) = (Vec::new(), Vec::new());
+    for (side, kept, erased) in
+        [("volume's", &member, &quarantined), ("quarantined", &quarantined, &member)]
+    {
+        let describe_resolution = |kept: &Name| {
+            format!(
+                "`mirrorvol volume resolve {volume} --keep {kept}` shows which writes and snapshots \
+                 are erased, and how to confirm it."
+            )
+        };
+        match (kept, erased) {
+            (Err(nodes), _) if nodes.is_empty() => {}
+            (Err(nodes), _) => preconditions.push(format!(
+                "Start or reconnect {} first, to compare, save or keep the {side} history.",
+                join_names(nodes)
+            )),
+            (Ok(kept), Ok(erased)) => steps.push(format!(
+                "To keep the {side} history, save the other with `mirrorvol replica export \
+                 {volume} --node {erased} --output {volume}-{erased}.img`. Then {}",
+                describe_resolution(kept)
+            )),
+            (Ok(kept), Err(_)) => steps.push(format!(
+                "To keep the {side} history without a copy of the other: {}",
+                describe_resolution(kept)
+            )),
+        }
+    }
+    [preconditions, steps].concat()
 }
 
 fn needs_space(view: &View, assessment: &Assessment, node: &Name) -> bool {
@@ -260,7 +326,11 @@ fn list_unavailable_options(view: &View, assessment: &Assessment, awaited: &[Nam
             commands.join(" and ")
         ));
     }
-    let precondition = describe_client_precondition(record);
+    let snapshot_risk = match join_names(record.snapshots.published.iter().map(|it| &it.name)) {
+        names if names.is_empty() => names,
+        names => format!(" It also names which of these snapshots are lost: {names}."),
+    };
+    let precondition = snapshot_risk + describe_client_precondition(record);
     // A replica without a generation cannot be promoted. A later generation loses fewer writes.
     let live_nodes = list_nodes(assessment, |_, state| is_usable(state));
     let reports = live_nodes.iter().map(|node| find_current_report(view, record, node));
@@ -302,7 +372,10 @@ fn list_unavailable_options(view: &View, assessment: &Assessment, awaited: &[Nam
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{fixture::Fleet, status::describe_volume};
+    use crate::{
+        fixture::{Divergence, Fleet},
+        status::describe_volume,
+    };
 
     #[test]
     fn unavailable_volume_names_the_awaited_nodes_and_only_replicas_with_a_history() {
@@ -319,5 +392,47 @@ mod tests {
             assert!(status.options[0].starts_with("Start or reconnect node-1-0, node-2-0"));
             assert_eq!(status.options.len(), option_count, "{:?}", status.options);
         }
+    }
+
+    fn join_options(fleet: &Fleet) -> String {
+        let assessment = Assessment::new(&fleet.view, fleet.get_record());
+        describe_volume(&fleet.view, &assessment).options.join("\n")
+    }
+
+    #[test]
+    fn resolution_steps_name_the_latest_quarantined_replica() {
+        let mut fleet = Divergence::new().fleet;
+        fleet.edit_record().quarantined[0].position.sequence = Sequence(12);
+        let options = join_options(&fleet);
+        assert!(options.contains("--keep node-1-0") && options.contains("--node node-1-0"));
+
+        fleet.stop_node("node-1-0");
+        let options = join_options(&fleet);
+        assert!(options.contains("Start or reconnect node-1-0 first"), "{options}");
+        assert!(!options.contains("--node") && !options.contains("--keep node-0-0"), "{options}");
+    }
+
+    #[test]
+    fn later_quarantined_generation_outranks_a_higher_sequence() {
+        let mut fleet = Divergence::new().fleet;
+        let position = &mut fleet.edit_record().quarantined[1].position;
+        (position.generation, position.sequence) = (GenerationId(3), Sequence(25));
+        assert!(join_options(&fleet).contains("Start or reconnect node-0-0, node-1-0 first"));
+        for (node, number) in [("node-0-0", 2), ("node-1-0", 3)] {
+            let reports = &mut fleet.edit_record().report.replicas;
+            let mut report = reports[0].clone();
+            (report.node, report.last_generation_number) = (node.parse().unwrap(), Some(number));
+            reports.push(report);
+        }
+        assert!(join_options(&fleet).contains("--keep node-1-0"));
+    }
+
+    #[test]
+    fn resolution_steps_name_no_stopped_member() {
+        let mut fleet = Divergence::new().fleet;
+        fleet.stop_node("node-2-0");
+        let options = join_options(&fleet);
+        assert!(options.contains("Start or reconnect node-2-0 first"), "{options}");
+        assert!(!options.contains("--node node-2-0") && !options.contains("--keep node-2-0"));
     }
 }

@@ -1,48 +1,96 @@
-//! Whether nodes may be stopped.
+//! Whether nodes may be stopped or removed.
 //!
 //! Nodes enter maintenance through one queue. Each counts those before it as stopped, whether or
 //! not they still run. So concurrent requests are approved in order, and none waits for a later one.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use mirrorvol_api::{ReplicaState, StopSafety};
-use mirrorvol_core::id::Name;
+use mirrorvol_core::{
+    id::{Name, VolumeId},
+    record::{REPLICA_COUNT, VolumeRecord},
+};
 
-use crate::{assessment::Assessment, view::View};
+use crate::{
+    assessment::{Assessment, is_discarded, is_quarantined},
+    view::View,
+};
 
-const MAX_BLOCKING_VOLUMES: usize = 100;
+const MAX_LISTED_VOLUMES: usize = 100;
 
-/// Stopping `nodes` is safe if each volume on them stays writable and loses no resync source that
-/// it needs to become writable. `queue` lists the nodes in the order of their maintenance's start.
-pub fn check_stop_safety(view: &View, queue: &[Name], nodes: BTreeSet<Name>) -> StopSafety {
+fn assess_volumes<'a>(
+    view: &'a View,
+    nodes: &BTreeSet<Name>,
+) -> impl Iterator<Item = Assessment<'a>> {
+    let is_affected =
+        |record: &&VolumeRecord| record.assignments.iter().any(|it| nodes.contains(&it.node));
+    let records = view.volumes.values().map(|stored| &stored.record);
+    records.filter(is_affected).map(|record| Assessment::new(view, record))
+}
+
+/// Returns each node that `check_stop_safety` can count as a substitute for `nodes`, with one of
+/// its volumes. A registration outlasts its process, so the caller must query these nodes.
+pub fn list_substitute_nodes(view: &View, nodes: &BTreeSet<Name>) -> BTreeMap<Name, VolumeId> {
+    let mut substitutes = BTreeMap::new();
+    for assessment in assess_volumes(view, nodes) {
+        let others = assessment.iter_substitutes().filter(|it| !nodes.contains(&it.node));
+        substitutes.extend(others.map(|it| (it.node.clone(), assessment.record.volume.id)));
+    }
+    substitutes
+}
+
+/// Stopping `nodes` is safe if each volume that needs one of them has `min_write_replicas`
+/// substitutes. `queue` lists the nodes in the order of their maintenance's start. `silent_nodes`
+/// are registered, but did not answer a query.
+pub fn check_stop_safety(
+    view: &View,
+    queue: &[Name],
+    nodes: BTreeSet<Name>,
+    silent_nodes: &BTreeSet<Name>,
+) -> StopSafety {
     let earlier_nodes = find_earlier_nodes(view, queue, &nodes);
-    let is_stopped = |node: &Name| nodes.contains(node) && view.find_live_process(node).is_some();
     let (mut blocking_volumes, mut blocking_nodes) = (Vec::new(), BTreeSet::new());
-    for record in view.volumes.values().map(|stored| &stored.record) {
-        if !record.assignments.iter().any(|assignment| is_stopped(&assignment.node)) {
-            continue;
-        }
-        let (earlier, remaining): (Vec<_>, Vec<_>) = Assessment::new(view, record)
-            .iter_replicas()
-            .filter(|(entry, state)| *state == ReplicaState::InSync && !nodes.contains(&entry.node))
-            .map(|(assignment, _)| &assignment.node)
+    let mut last_copy_volumes = Vec::new();
+    for assessment in assess_volumes(view, &nodes) {
+        let record = assessment.record;
+        let (earlier, remaining): (Vec<_>, Vec<_>) = (assessment.iter_substitutes())
+            .map(|assignment| &assignment.node)
+            .filter(|node| !nodes.contains(node) && !silent_nodes.contains(node))
             .partition(|node| earlier_nodes.contains(node));
-        if remaining.len() < record.min_write_replicas {
+        if earlier.len() + remaining.len() < record.min_write_replicas
+            || record.requires_all_replicas()
+            || nodes.iter().any(|node| is_quarantined(record, node) && !is_discarded(record, node))
+        {
+            last_copy_volumes.push(&record.name);
+        }
+        // The planner keeps `REPLICA_COUNT` replicas, which may include all that are to be stopped.
+        let stopped = assessment.iter_replicas().filter(|(entry, state)| {
+            (nodes.contains(&entry.node) || earlier_nodes.contains(&entry.node))
+                && !entry.is_retiring
+                && !matches!(state, ReplicaState::Offline | ReplicaState::Quarantined)
+        });
+        let stopped_count = view.select_distinct_racks(stopped.map(|(entry, _)| entry)).len();
+        let remaining_count = remaining.len().min(REPLICA_COUNT.saturating_sub(stopped_count));
+        if remaining_count < record.min_write_replicas
+            && nodes.iter().any(|node| assessment.is_replica_needed(view, node))
+        {
             blocking_volumes.push(&record.name);
             blocking_nodes.extend(earlier);
         }
     }
+    let truncate_list =
+        |names: &[&Name]| names.iter().take(MAX_LISTED_VOLUMES).copied().cloned().collect();
     StopSafety {
         is_in_maintenance: nodes.iter().all(|node| view.nodes[node].is_in_maintenance),
         nodes: nodes.into_iter().collect(),
         is_safe_to_stop: blocking_volumes.is_empty(),
         blocking_volume_count: blocking_volumes.len(),
-        blocking_volumes: blocking_volumes
-            .into_iter()
-            .take(MAX_BLOCKING_VOLUMES)
-            .cloned()
-            .collect(),
+        blocking_volumes: truncate_list(&blocking_volumes),
         blocking_nodes: blocking_nodes.into_iter().cloned().collect(),
+        etcd_blocker: None,
+        other_requests: Vec::new(),
+        last_copy_volume_count: last_copy_volumes.len(),
+        last_copy_volumes: truncate_list(&last_copy_volumes),
     }
 }
 
@@ -60,10 +108,14 @@ fn find_earlier_nodes<'a>(
 
 #[cfg(test)]
 mod tests {
-    use mirrorvol_core::id::join_names;
+    use mirrorvol_core::{
+        block::Extent,
+        id::join_names,
+        record::{self, Assignment},
+    };
 
     use super::*;
-    use crate::fixture::Fleet;
+    use crate::fixture::{Divergence, Fleet};
 
     fn check_target(fleet: &Fleet, queue: &[&str], target: &str) -> StopSafety {
         let queue: Vec<_> = queue.iter().map(|node| node.parse().unwrap()).collect();
@@ -71,6 +123,7 @@ mod tests {
             &fleet.view,
             &queue,
             fleet.view.find_target_nodes(&target.parse().unwrap()),
+            &BTreeSet::new(),
         )
     }
 
@@ -97,5 +150,47 @@ mod tests {
             assert_eq!(join_names(&safety.blocking_nodes), expected, "{target}");
             assert_eq!(safety.is_safe_to_stop, expected.is_empty(), "{target}");
         }
+    }
+
+    #[test]
+    fn removal_of_a_stopped_node_names_the_volumes_of_which_it_may_hold_the_last_copy() {
+        let list_volumes =
+            |fleet: &Fleet, node| join_names(&check_target(fleet, &[], node).last_copy_volumes);
+        assert_eq!(list_volumes(&Fleet::with_only_ejected_replica(), "node-1-0"), "volume-0");
+
+        let mut fleet = Fleet::with_one_volume(3, 1);
+        fleet.stop_node("node-0-0");
+        assert_eq!(list_volumes(&fleet, "node-0-0"), "");
+        fleet.edit_record().lost_blocks.extents.push(Extent::from_block(1));
+        assert_eq!(list_volumes(&fleet, "node-0-0"), "volume-0");
+
+        let mut fleet = Divergence::new().fleet;
+        fleet.edit_record().min_write_replicas = 1;
+        assert_eq!(list_volumes(&fleet, "node-0-0"), "volume-0");
+    }
+
+    #[test]
+    fn replica_that_is_or_may_become_surplus_is_no_substitute() {
+        for is_retiring in [true, false] {
+            let mut fleet = Fleet::with_one_volume(3, 1);
+            fleet.add_node(3, 0);
+            fleet.edit_record().assignments.push(Assignment::new("node-3-0".parse().unwrap()));
+            fleet.settle_volumes();
+            fleet.edit_record().assignments[0].is_retiring = is_retiring;
+            let queue = ["node-3-0", "node-1-0"];
+            assert!(check_target(&fleet, &queue, "node-3-0").is_safe_to_stop);
+            assert!(!check_target(&fleet, &queue, "node-1-0").is_safe_to_stop);
+        }
+    }
+
+    #[test]
+    fn unregistered_member_is_needed_until_its_owner_reports_it_offline() {
+        let mut fleet = Fleet::with_one_volume(3, 1);
+        fleet.attach_gateway();
+        fleet.stop_node("node-0-0");
+        fleet.stop_node("node-1-0");
+        assert!(!check_target(&fleet, &[], "node-1-0").is_safe_to_stop);
+        fleet.edit_record().report.replicas[1].state = record::ReplicaState::Offline;
+        assert!(check_target(&fleet, &[], "node-1-0").is_safe_to_stop);
     }
 }

@@ -6,7 +6,7 @@
 //! A blank replica whose copy cannot finish for lack of space is unassigned too.
 //! Only an operator's removal applies to a record that is unconfirmed after a gap.
 
-use mirrorvol_api::{ReplicaState, VolumeState};
+use mirrorvol_api::VolumeState;
 use mirrorvol_core::{
     id::{Name, join_names},
     record::{Assignment, REPLICA_COUNT, VolumeRecord},
@@ -100,10 +100,8 @@ pub fn plan_repair(
     if plan.reasons.is_empty()
         && (assessment.state != VolumeState::Unavailable || lacks_first_members)
     {
-        let in_sync = assessment.iter_replicas().filter(|(assignment, state)| {
-            *state == ReplicaState::InSync && is_staying(view, assignment)
-        });
-        let retained = view.select_distinct_racks(in_sync.map(|(assignment, _)| assignment));
+        let substitutes = assessment.iter_substitutes().filter(|entry| is_staying(view, entry));
+        let retained = view.select_distinct_racks(substitutes);
         if retained.len() >= REPLICA_COUNT {
             // In a restored record, the surplus replica may be a member of the lost head.
             if view.continuity.covers_record(record) {

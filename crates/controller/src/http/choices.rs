@@ -3,7 +3,7 @@
 //! A choice applies only to the positions that its preview showed. It is checked against the
 //! replicas, and the takeover is conditional on the epoch at which they were queried.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use axum::{
     Json,
@@ -36,7 +36,7 @@ use crate::{
     context::Context,
     failure::Failure,
     ownership::{Ownership, STEP_TIMEOUT},
-    replicas::{query_replica, survey_volume},
+    replicas::{query_replica, read_snapshot_names, survey_volume},
 };
 
 const MAX_TAKEOVER_ATTEMPTS: usize = 5;
@@ -110,7 +110,10 @@ async fn resolve_volume(
     let nodes = join_names(discards.iter().map(|branch| &branch.node));
     context.publish_volume_event(
         &name,
-        format!("an operator kept the history of {node}, and discarded [{nodes}]"),
+        format!(
+            "an operator kept the history of {node}, and discarded [{nodes}]{}",
+            describe_lost_snapshots(&preview)
+        ),
     );
 
     // A replica that did not answer is erased when it returns.
@@ -127,6 +130,14 @@ async fn resolve_volume(
     read_status(&context, &name).await
 }
 
+/// Returns a clause to append to the event of a choice.
+fn describe_lost_snapshots(preview: &ChoicePreview) -> String {
+    match &preview.lost_snapshots[..] {
+        [] => String::new(),
+        names => format!("; snapshots given up: {}", names.join(", ")),
+    }
+}
+
 async fn read_choice(
     context: &Context,
     name: &Name,
@@ -136,19 +147,28 @@ async fn read_choice(
     read_detached_volume(context, name).await?;
     let (stored, answers) = survey_volume(context, name).await?;
     check_detached(context, &stored.record).await?;
+    let mut directories = BTreeMap::new();
+    for (node, answer) in &answers {
+        if let Some(details) = answer.get_details()
+            && let Some(names) = read_snapshot_names(context, details).await?
+        {
+            directories.insert(node.clone(), names);
+        }
+    }
     let assessment = Assessment::new(&context.watcher.read_state().view, &stored.record);
-    let choice = evaluate_choice(&Survey::new(&stored.record, answers), &assessment, node)
-        .map_err(|error| {
-            let code = if error == ChoiceError::NotAssigned {
-                ErrorCode::NotFound
-            } else {
-                ErrorCode::Conflict
-            };
-            Failure::new(
-                code,
-                format!("the replica of volume {name} on {node} cannot be kept: {error}"),
-            )
-        })?;
+    let choice =
+        evaluate_choice(&Survey::new(&stored.record, answers), &assessment, &directories, node)
+            .map_err(|error| {
+                let code = if error == ChoiceError::NotAssigned {
+                    ErrorCode::NotFound
+                } else {
+                    ErrorCode::Conflict
+                };
+                Failure::new(
+                    code,
+                    format!("the replica of volume {name} on {node} cannot be kept: {error}"),
+                )
+            })?;
     Ok((stored, choice))
 }
 
@@ -177,8 +197,9 @@ async fn apply_choice(
             Ok(status) => {
                 if choice.preview.needs_promotion {
                     wait_for_activation(context, &status.record, node).await?;
-                    context
-                        .publish_volume_event(name, format!("an operator force-promoted {node}"));
+                    let loss = describe_lost_snapshots(&choice.preview);
+                    let message = format!("an operator force-promoted {node}{loss}");
+                    context.publish_volume_event(name, message);
                 }
                 return Ok((ownership, choice));
             }

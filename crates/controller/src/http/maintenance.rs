@@ -1,26 +1,35 @@
 //! The maintenance of nodes and racks.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{
+    collections::{BTreeSet, HashMap},
+    future::ready,
+    sync::Arc,
+};
 
 use axum::{
     Json,
     extract::{Path, State},
 };
-use futures_util::future::try_join_all;
+use futures_util::{StreamExt, future::try_join_all, stream};
 use mirrorvol_api::{
-    SetEnabled, StopSafety,
+    ErrorCode, SetEnabled, StopSafety,
     routes::{CHECK_STOP_SAFETY, SET_MAINTENANCE},
 };
-use mirrorvol_core::id::Name;
+use mirrorvol_core::id::{Incarnation, Name, join_names};
 use mirrorvol_metadata::NodeRecord;
 use mirrorvol_policy::maintenance;
+use tokio::time::timeout;
 use utoipa_axum::routes;
 
 use super::{
     ApiRouter, Reply,
-    nodes::{find_nodes, update_node},
+    nodes::{PROBE_TIMEOUT, find_nodes, update_node},
 };
-use crate::{context::Context, failure::Failure};
+use crate::{
+    context::Context,
+    failure::Failure,
+    replicas::{MAX_CONCURRENT_NODES, query_replica},
+};
 
 pub fn build_routes() -> ApiRouter {
     ApiRouter::new().routes(routes!(check_stop_safety, set_maintenance))
@@ -33,11 +42,38 @@ async fn check_stop_safety(
     State(context): State<Arc<Context>>,
     Path(target): Path<Name>,
 ) -> Reply<StopSafety> {
+    let nodes = find_nodes(&context.watcher.read_state().view, &target)?;
     let queue = context.metadata.read_maintenance_queue().await?;
-    // A node that has left the queue may have restarted, which the view must show.
+    // A node that has left the queue may have stopped or restarted, so the queries follow that read.
     context.synchronize_view().await?;
+    let (incarnations, etcd_health) =
+        tokio::join!(query_substitutes(&context, &nodes), context.metadata.read_etcd_health());
+    context.refresh_view().await?;
     let view = &context.watcher.read_state().view;
-    Ok(Json(maintenance::check_stop_safety(view, &queue, find_nodes(view, &target)?)))
+    let nodes = find_nodes(view, &target)?;
+    let is_silent = |node: &Name| {
+        incarnations.get(node) != view.find_live_process(node).map(|process| &process.incarnation)
+    };
+    let substitutes = maintenance::list_substitute_nodes(view, &nodes);
+    let silent_nodes = substitutes.into_keys().filter(is_silent).collect();
+    let other_requests = queue.list_other_requests(&target, &nodes);
+    let safety = maintenance::check_stop_safety(view, &queue.nodes, nodes, &silent_nodes);
+    let etcd_blocker = etcd_health.find_stop_blocker();
+    let is_safe_to_stop = safety.is_safe_to_stop && etcd_blocker.is_none();
+    Ok(Json(StopSafety { is_safe_to_stop, etcd_blocker, other_requests, ..safety }))
+}
+
+/// Returns the incarnation of each substitute for `nodes` that answers within `PROBE_TIMEOUT`.
+async fn query_substitutes(
+    context: &Context,
+    nodes: &BTreeSet<Name>,
+) -> HashMap<Name, Incarnation> {
+    let substitutes = maintenance::list_substitute_nodes(&context.watcher.read_state().view, nodes);
+    let queries = substitutes.into_iter().map(|(node, volume)| async move {
+        let answer = timeout(PROBE_TIMEOUT, query_replica(context, &node, volume)).await.ok()?;
+        Some((node, answer.get_details()?.member.incarnation))
+    });
+    stream::iter(queries).buffer_unordered(MAX_CONCURRENT_NODES).filter_map(ready).collect().await
 }
 
 /// Holds off or resumes the replacement of the replicas of a node or a rack.
@@ -51,13 +87,37 @@ async fn set_maintenance(
     // A flagged node that is not in the queue blocks every request, so the queue is joined first
     // and left last.
     if is_enabled {
-        context.metadata.join_maintenance_queue(&nodes).await?;
+        context.metadata.join_maintenance_queue(&target, &nodes).await?;
         set_flags(&context, &nodes, true, "maintenance started").await?;
     } else {
-        set_flags(&context, &nodes, false, "maintenance ended").await?;
-        context.metadata.leave_maintenance_queue(&nodes).await?;
+        end_maintenance(&context, &target, &nodes).await?;
     }
     check_stop_safety(State(context), Path(target)).await
+}
+
+async fn end_maintenance(
+    context: &Context,
+    target: &Name,
+    nodes: &BTreeSet<Name>,
+) -> Result<(), Failure> {
+    let queue = context.metadata.read_maintenance_queue().await?;
+    let other_requests = queue.list_other_requests(target, nodes);
+    if !queue.has_request(target) && !other_requests.is_empty() {
+        let message = format!(
+            "the maintenance was started for {}, not for {target}; run `mirrorvol node maintenance \
+             end` with that target",
+            join_names(&other_requests)
+        );
+        return Err(Failure::new(ErrorCode::Conflict, message));
+    }
+    let mut released_nodes = queue.list_released_nodes(target, nodes);
+    set_flags(context, &released_nodes, false, "maintenance ended").await?;
+    let queue = context.metadata.leave_maintenance_queue(target, nodes).await?;
+    // A concurrent request may have been opened or closed since the queue was read.
+    let late_nodes = nodes.difference(&released_nodes).filter(|node| !queue.nodes.contains(node));
+    set_flags(context, &late_nodes.cloned().collect(), false, "maintenance ended").await?;
+    released_nodes.retain(|node| queue.nodes.contains(node));
+    set_flags(context, &released_nodes, true, "maintenance started").await
 }
 
 async fn set_flags(

@@ -20,8 +20,8 @@ use utoipa_axum::routes;
 use super::{ApiRouter, Reply};
 use crate::{context::Context, failure::Failure, ownership::STEP_TIMEOUT, replicas::list_replicas};
 
-/// A node that is registered, but silent for this long, may be removed.
-const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
+/// A node that is registered, but silent for this long, counts as stopped.
+pub const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub fn build_routes() -> ApiRouter {
     ApiRouter::new()
@@ -67,6 +67,7 @@ async fn set_drain(
     Path(name): Path<Name>,
     Json(request): Json<SetEnabled>,
 ) -> Reply<NodeStatus> {
+    context.metadata.check_cluster().await?;
     update_drain(&context, &name, request.is_enabled).await?;
     describe_node(&context, &name).map(Json)
 }
@@ -107,9 +108,9 @@ async fn remove_node(
 ) -> Reply<RemovedNode> {
     context.metadata.check_cluster().await?;
     let node = describe_node(&context, &name)?;
-    // A registration outlasts a killed process by some seconds.
+    // A registration outlasts a killed process by some seconds, and a running node can lack one.
     if node.replica_count > 0
-        && matches!(node.state, NodeState::Up | NodeState::Slow | NodeState::DiskFull)
+        && !matches!(node.state, NodeState::DiskFailed | NodeState::Removed)
         && let Ok(Ok(_)) = timeout(PROBE_TIMEOUT, list_replicas(&context, &name)).await
     {
         let message = format!(
@@ -124,21 +125,29 @@ async fn remove_node(
         (record.is_removed, record.is_draining, record.is_in_maintenance) = (true, false, false);
     };
     update_node(&context, &name, "removed", remove).await?;
-    context.metadata.leave_maintenance_queue(&[name.clone()].into()).await?;
+    context.metadata.remove_from_maintenance(&name).await?;
     // The elected controller unassigns it.
     let is_assigned = |record: &VolumeRecord| {
         record.find_assignment(&name).is_some() && !is_marked_outdated(record)
     };
-    context
-        .watcher
-        .wait_until(STEP_TIMEOUT, |state| {
-            !state.view.volumes.values().any(|stored| is_assigned(&stored.record))
-        })
-        .await;
+    let is_unassigned = context.watcher.wait_until(STEP_TIMEOUT, |state| {
+        !state.view.volumes.values().any(|stored| is_assigned(&stored.record))
+    });
+    if !is_unassigned.await {
+        let message = format!(
+            "node {name} is marked as removed, but still has replicas after {STEP_TIMEOUT:?}; check \
+             that `mirrorvol cluster status` shows an elected controller, and repeat the command"
+        );
+        return Err(Failure::new(ErrorCode::Unavailable, message));
+    }
     Ok(Json(RemovedNode { volume_count: node.replica_count }))
 }
 
+/// Fails while `view` may lack volumes, because their nodes would appear to hold no replica.
 pub fn find_nodes(view: &View, target: &Name) -> Result<BTreeSet<Name>, Failure> {
+    if let Some(reason) = &view.outdated_reason {
+        return Err(Failure::new(ErrorCode::Conflict, reason));
+    }
     let nodes = view.find_target_nodes(target);
     if nodes.is_empty() {
         let message = format!("there is no node or rack {target}; see `mirrorvol node list`");

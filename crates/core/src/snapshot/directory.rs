@@ -89,6 +89,17 @@ impl Directory {
     }
 }
 
+/// Returns the id and the header's block of each readable snapshot, from the contents of
+/// `SnapshotArea::get_directory_blocks`. Returns `None` if those hold no directory.
+pub fn list_header_blocks(
+    area: &SnapshotArea,
+    blocks: &[Option<Bytes>],
+) -> Option<Vec<(SnapshotId, u64)>> {
+    let entries = Directory::from_copies(area, blocks)?.0.into_iter();
+    let readable = entries.filter(|entry| !entry.is_deleted && !entry.is_damaged);
+    Some(readable.map(|entry| (entry.id, area.get_header_block(entry.slot))).collect())
+}
+
 /// Four integers, the name's length in one byte, and the name.
 pub fn encode_header(snapshot: &Snapshot) -> Bytes {
     let Snapshot { id, name, size_bytes, created_millis, epoch } = snapshot;

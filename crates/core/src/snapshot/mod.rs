@@ -23,7 +23,7 @@ pub use self::{
     area::SnapshotArea,
     binding::{NameReused, SnapshotBinding},
     creation::Creation,
-    directory::DAMAGE_MARKER,
+    directory::{DAMAGE_MARKER, decode_header, list_header_blocks},
     list::{
         Snapshot, SnapshotError, SnapshotList, SnapshotName, SnapshotRequest, request_creation,
         request_deletion,
@@ -34,6 +34,6 @@ pub use self::{
     scan::SnapshotScan,
 };
 pub(crate) use self::{
-    directory::{Directory, DirectoryEntry, decode_header, encode_header},
+    directory::{Directory, DirectoryEntry, encode_header},
     map::{LayerPages, MAP_PAGE_ENTRIES, MapPage, SavedBlock},
 };

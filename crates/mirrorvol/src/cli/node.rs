@@ -112,10 +112,14 @@ async fn remove_node(context: &Context, node: &Name, is_confirmed: bool) -> Resu
     if !is_confirmed {
         let status = context.api.fetch_value(routes::GET_NODE, &[node]).await?;
         let safety = context.api.fetch_value(routes::CHECK_STOP_SAFETY, &[node]).await?;
-        let risk = if safety.is_safe_to_stop {
+        let risk = if safety.last_copy_volume_count == 0 {
             "Each of its volumes has enough replicas in sync on other nodes.".into()
         } else {
-            format!("It may hold the only copy of some writes: {}.", describe_blockers(&safety))
+            format!(
+                "It may hold the only copy of some writes of {} ({}); see `mirrorvol volume status`.",
+                format_count(safety.last_copy_volume_count, "volume"),
+                format_volumes(&safety.last_copy_volumes, safety.last_copy_volume_count)
+            )
         };
         bail!(
             "this would declare {node} lost, with {}. {risk} Nothing was changed: add --yes to \
@@ -135,7 +139,13 @@ async fn run_maintenance_command(context: &Context, command: MaintenanceCommand)
         MaintenanceCommand::End { target } => {
             let request = SetEnabled { is_enabled: false };
             let safety = api.call_route(routes::SET_MAINTENANCE, &[&target], &request).await?;
-            return context.print_result(&safety, |_| format!("{target} is not in maintenance."));
+            return context.print_result(&safety, |safety| match &safety.other_requests[..] {
+                [] => format!("{target} is not in maintenance."),
+                others => format!(
+                    "Ended the request for {target}. The maintenance of {} continues.",
+                    format_list(others)
+                ),
+            });
         }
         MaintenanceCommand::Start { target, wait } => {
             let request = SetEnabled { is_enabled: true };
@@ -146,6 +156,10 @@ async fn run_maintenance_command(context: &Context, command: MaintenanceCommand)
             while wait && !safety.is_safe_to_stop {
                 tokio::time::sleep(POLL_INTERVAL).await;
                 safety = api.poll_value(routes::CHECK_STOP_SAFETY, &[&target]).await?;
+                ensure!(
+                    safety.is_in_maintenance,
+                    "the maintenance of {target} was ended during the wait; start it again"
+                );
             }
             (target, safety)
         }
@@ -164,23 +178,29 @@ async fn run_maintenance_command(context: &Context, command: MaintenanceCommand)
     })?;
     ensure!(
         safety.is_safe_to_stop,
-        "{}. Restore their other replicas first; `mirrorvol node maintenance start {target} \
-         --wait` returns when it is safe",
-        describe_blockers(&safety)
+        "{}. Restore {} first; `mirrorvol node maintenance start {target} --wait` returns when it \
+         is safe",
+        describe_blockers(&safety),
+        if safety.etcd_blocker.is_some() { "etcd" } else { "their other replicas" }
     );
     Ok(())
 }
 
+fn format_volumes(names: &[Name], total_count: usize) -> String {
+    format!("{}{}", format_list(names), if total_count > names.len() { ", ..." } else { "" })
+}
+
 fn describe_blockers(safety: &StopSafety) -> String {
-    let is_truncated = safety.blocking_volume_count > safety.blocking_volumes.len();
+    if let Some(blocker) = &safety.etcd_blocker {
+        return blocker.clone();
+    }
     let condition = match &safety.blocking_nodes[..] {
         [] => String::new(),
         nodes => format!(" until the maintenance of {} is ended", format_list(nodes)),
     };
     format!(
-        "{} would have too few replicas in sync ({}{}){condition}",
+        "{} would have too few replicas in sync ({}){condition}",
         format_count(safety.blocking_volume_count, "volume"),
-        format_list(&safety.blocking_volumes),
-        if is_truncated { ", ..." } else { "" }
+        format_volumes(&safety.blocking_volumes, safety.blocking_volume_count)
     )
 }

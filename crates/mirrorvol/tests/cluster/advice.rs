@@ -5,8 +5,10 @@ use std::{
     time::{Duration, Instant},
 };
 
+use mirrorvol_api::ClusterStatus;
+
 use crate::harness::{
-    MIB, NODES, ReplicaState, TestCluster, VolumeState, VolumeStatus,
+    MIB, NODES, ReplicaState, TestCluster, Topology, VolumeState, VolumeStatus,
     scenario::{NODE_A, NODE_B, NODE_C, VOLUME, assert_contains},
     wait_until,
 };
@@ -159,4 +161,82 @@ fn volume_with_two_unmounted_nodes_and_a_stopped_one_recovers() {
     [NODE_A, NODE_B].iter().for_each(|node| cluster.unmount_data_dir(node));
     cluster.start_processes(&[NODE_A, NODE_B]);
     cluster.assert_advice_recovers(VolumeState::Unavailable, "Mount");
+}
+
+#[test]
+fn previews_and_events_name_the_last_copy_and_the_lost_snapshots() {
+    let cluster = TestCluster::start_with_single_writer_volume();
+    cluster.run(&["snapshot", "create", "vm@shared"]);
+    cluster.stop(&[NODE_C]);
+    cluster.fill_regions(&[(0, 1)]);
+    cluster.run(&["snapshot", "create", "vm@missed"]);
+    cluster.stop(&[NODE_A, NODE_B]);
+    cluster.start_processes(&[NODE_C]);
+    assert_contains(&cluster.assert_unavailable().options.join("\n"), "missed");
+    cluster
+        .assert_refused(&["node", "remove", NODE_A], "only copy of some writes of 1 volume (vm)");
+
+    let expected = "because node-2-0 lacks them: missed. ";
+    let promotion = ["volume", "force-promote", VOLUME, "--node", NODE_C, "--accept-data-loss"];
+    assert_contains(&cluster.run(&promotion), expected);
+    cluster.start_processes(&[NODE_A, NODE_B]);
+    cluster.wait_for_quarantine(&[NODE_A, NODE_B]);
+    assert_contains(
+        &cluster.run(&["volume", "resolve", VOLUME, "--keep", NODE_C, "--yes"]),
+        expected,
+    );
+    wait_until("both events name the snapshot", || {
+        let events = cluster.run(&["volume", "events", VOLUME]);
+        if events.matches("snapshots given up: missed").count() == 2 { Ok(()) } else { Err(events) }
+    });
+}
+
+#[test]
+fn maintenance_does_not_count_a_silent_node_that_is_still_registered() {
+    let cluster = start_with_data();
+    cluster.run(&["node", "maintenance", "start", "rack-0", "--wait"]);
+    cluster.pause(&[NODE_A]);
+    cluster.run(&["node", "maintenance", "end", "rack-0"]);
+    cluster.assert_refused(&["node", "maintenance", "check", "rack-1"], "too few replicas");
+}
+
+#[test]
+fn node_stays_in_maintenance_while_any_request_covers_it() {
+    let cluster = start_with_data();
+    for [ended, open] in [[NODE_A, "rack-0"], ["rack-0", NODE_A]] {
+        cluster.run(&["node", "maintenance", "start", ended, "--wait"]);
+        cluster.run(&["node", "maintenance", "start", open, "--wait"]);
+        cluster.run(&["node", "maintenance", "end", ended]);
+        cluster.assert_refused(&["node", "maintenance", "check", "rack-1"], "too few replicas");
+        cluster.assert_refused(&["node", "maintenance", "end", ended], open);
+        cluster.run(&["node", "maintenance", "end", open]);
+        cluster.run(&["node", "maintenance", "check", "rack-1"]);
+    }
+}
+
+#[test]
+fn maintenance_is_refused_while_etcd_tolerates_no_further_failure() {
+    let cluster = TestCluster::start(Topology { etcd_members: 3, ..Topology::default() });
+    cluster.stop(&["etcd-0"]);
+    wait_until("the check names the etcd member", || {
+        let error = cluster.run_failing(&["node", "maintenance", "check", "rack-1"]);
+        if error.contains("would end etcd's quorum") { Ok(()) } else { Err(error) }
+    });
+    cluster.start_processes(&["etcd-0"]);
+    cluster.run(&["node", "maintenance", "start", "rack-1", "--wait"]);
+}
+
+#[test]
+fn empty_etcd_approves_no_stop_drain_or_removal() {
+    let cluster = start_with_data();
+    cluster.kill(&["etcd"]);
+    fs::remove_dir_all(cluster.get_process("etcd-0").get_data_dir()).unwrap();
+    cluster.start_processes(&["etcd"]);
+    wait_until("the controller lists the nodes, and no volume", || {
+        let status = cluster.query_json::<ClusterStatus>(&["cluster", "status"]).ok();
+        status.filter(|it| it.racks.len() == NODES.len() && it.volumes.total == 0).ok_or(())
+    });
+    cluster.assert_refused(&["node", "maintenance", "check", NODE_A], "cluster rebuild");
+    cluster.assert_refused(&["node", "drain", NODE_A, "--wait"], "cluster rebuild");
+    cluster.assert_refused(&["node", "remove", NODE_A], "cluster rebuild");
 }
