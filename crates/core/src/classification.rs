@@ -4,7 +4,7 @@ use std::fmt;
 
 use crate::{
     counter::Sequence,
-    lineage::{Generation, Lineage, Member},
+    lineage::{ChangeReason, Generation, Lineage, Member},
     record::VolumeRecord,
     replica::ReplicaSummary,
 };
@@ -30,6 +30,7 @@ pub enum Verdict {
 pub enum Divergence {
     AlreadyQuarantined,
     ForcedBeyondHistory,
+    IncompletePromotion,
     NotAnAncestor,
     WritesPastFork { fork_sequence: Sequence },
     ResyncBeforeForce,
@@ -64,6 +65,9 @@ impl fmt::Display for Divergence {
             }
             Self::ForcedBeyondHistory => {
                 write!(formatter, "it is older than the retained history and a forced promotion")
+            }
+            Self::IncompletePromotion => {
+                write!(formatter, "it may hold blocks that the incomplete promoted replica lacks")
             }
             Self::NotAnAncestor => {
                 write!(formatter, "its last generation is not in the head's ancestry")
@@ -157,6 +161,14 @@ fn find_stream_divergence(
         .then_some(Divergence::WritesPastFork { fork_sequence })
 }
 
+/// Returns the reason of the generation that promotes the replica with `summary`.
+pub fn select_promotion_reason(summary: &ReplicaSummary) -> ChangeReason {
+    match summary.resync_epoch {
+        Some(_) => ChangeReason::ForcedIncomplete,
+        None => ChangeReason::Forced,
+    }
+}
+
 /// Classifies the replica on `member`, after `settle_prepared`. The first matching rule applies.
 pub fn classify_replica(
     record: &VolumeRecord,
@@ -207,6 +219,12 @@ pub fn classify_replica(
     }
     if is_member_at_head(record, member, summary) && summary.resync_epoch.is_none() {
         return Verdict::HoldsHead;
+    }
+    let mut successors = last.into_iter().flat_map(|last| ancestry.iter_from(last.number + 1));
+    if successors.any(|entry| entry.reason == ChangeReason::ForcedIncomplete)
+        && summary.resync_epoch.is_none()
+    {
+        return Verdict::Diverged(Divergence::IncompletePromotion);
     }
     // A promoted replica may have been partly resynced, so its position does not give its content.
     let is_across_forced = last.is_some_and(|last| record.last_forced_epoch > last.epoch);

@@ -142,9 +142,9 @@ impl NodeHistory {
 pub enum Confirmation {
     /// Every assigned node has answered, and each member has its history.
     Complete,
-    /// The other nodes cannot have formed a writable generation by themselves, or an operator has
-    /// removed them. They could have with a node that was assigned after the backup, so the owner
-    /// first gives them, and the witness counters, time to show that.
+    /// Each node without its history has answered, and they cannot have formed a writable generation
+    /// by themselves, or an operator has removed them. They could have with a node that was assigned
+    /// after the backup, so the owner first gives the witness counters time to show that.
     Sufficient,
 }
 
@@ -241,6 +241,12 @@ impl<'a> NodeSurvey<'a> {
             }
         }
         let intact_count = self.histories.values().filter(|it| **it == NodeHistory::Intact).count();
+        // An absent node may have continued with a replacement that this record does not name.
+        if uncertain_nodes.iter().any(|node| {
+            record.find_assignment(node).is_some() && !self.histories.contains_key(node)
+        }) {
+            return None;
+        }
         let is_sufficient = has_all_members
             || (intact_count >= 2 && uncertain_nodes.len() < record.min_write_replicas.min(2))
             || uncertain_nodes.iter().all(|node| record.find_assignment(node).is_none());

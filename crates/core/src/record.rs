@@ -159,7 +159,7 @@ pub enum Availability {
     Writable,
     /// A replica is proven current, but fewer than `min_write_replicas` can take writes.
     ReadOnly,
-    /// No reachable replica is proven current. `waiting_for` are the head's absent members.
+    /// No reachable replica is proven current. `waiting_for` are the absent nodes that a proof needs.
     Unavailable {
         waiting_for: Vec<Name>,
     },
@@ -257,6 +257,10 @@ pub struct VolumeRecord {
     /// may have acknowledged writes up to here if a restore erased its commit. A commit clears it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub min_takeover_position: Option<Position>,
+    /// The head's members that an operator has given up. Their nodes may be assigned again, with
+    /// other disks. A commit clears it.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub removed_members: BTreeSet<Name>,
     pub quarantined: Vec<Branch>,
     pub report: OwnerReport,
     pub last_scrub: ScrubResult,
@@ -307,6 +311,7 @@ impl VolumeRecord {
             floor: Floor::default(),
             confirmed_term: Term::default(),
             min_takeover_position: None,
+            removed_members: BTreeSet::new(),
             quarantined: Vec::new(),
             report: OwnerReport::default(),
             last_scrub: ScrubResult::default(),
@@ -356,6 +361,11 @@ impl VolumeRecord {
 
     pub fn is_sealed(&self) -> bool {
         self.get_head_floor().is_some_and(|floor| floor.is_sealed)
+    }
+
+    /// Returns whether an operator has given up the head's member on `node`.
+    pub fn is_member_removed(&self, node: &Name) -> bool {
+        self.find_assignment(node).is_none() || self.removed_members.contains(node)
     }
 
     pub fn find_assignment(&self, node: &Name) -> Option<&Assignment> {

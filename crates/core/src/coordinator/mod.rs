@@ -309,8 +309,14 @@ impl Coordinator {
         match reply {
             OwnerReply::Durable { sequence } if sequence <= open.sent_sequence => {
                 let counted = self.membership.abandonments.limit_sequence(session_id, sequence);
+                let acked_sequence = self.volume.window.get_acked_sequence();
+                let has_caught_up = open.durable_sequence < acked_sequence && counted >= acked_sequence;
                 open.durable_sequence = open.durable_sequence.max(counted);
                 open.backlog.confirm_writes(sequence);
+                if has_caught_up && !self.volume.can_acknowledge() {
+                    // The report may name this member as behind.
+                    self.volume.context.request_control();
+                }
             }
             OwnerReply::Abandoned => {
                 open.durable_sequence = self.membership.abandonments.finish_request(session_id)?;

@@ -4,7 +4,7 @@ use super::{
     io::Io,
     membership::Membership,
     replica::{Replica, Role},
-    session::{Session, SessionState},
+    session::{LatencyState, Session, SessionState},
     takeover::Takeover,
     volume::OwnedVolume,
 };
@@ -52,9 +52,14 @@ impl Reporter<'_> {
                 record.lost_blocks.is_check_pending |= !record.lost_blocks.extents.is_empty();
                 record.head = Some(entry.clone());
                 record.min_takeover_position = None;
+                record.removed_members.clear();
             } else if self.membership.is_changing() {
                 // Keep the record free for the commit, which writes are waiting for.
                 return record;
+            } else if !self.volume.can_acknowledge() {
+                let stored = access.get_stored();
+                let nodes = stored.head.iter().flat_map(|head| &head.members).map(|it| &it.node);
+                record.removed_members.extend(nodes.filter(|it| stored.is_member_removed(it)).cloned());
             }
             if access.is_floor_due(context.get_time()) {
                 record.floor = self.compute_floor(false);
@@ -121,9 +126,12 @@ impl Reporter<'_> {
         } else if self.volume.sessions.iter().any(is_readable) {
             Availability::ReadOnly
         } else {
+            // A replica outside the head can only complete the proof of a member.
+            let has_candidate = (self.volume.sessions.iter().filter_map(Session::get_open))
+                .any(|open| open.verdict == Verdict::HoldsHead);
             let is_awaited = |session: &&Session| {
                 session.get_open().is_none()
-                    && (record.head.is_none() || self.volume.is_head_member(session))
+                    && (has_candidate || record.head.is_none() || self.volume.is_head_member(session))
             };
             let absent = self.volume.sessions.iter().filter(is_awaited);
             Availability::Unavailable {
@@ -272,8 +280,12 @@ impl Reporter<'_> {
     /// Returns whether a majority has acknowledged writes that this member is not about to store.
     fn is_left_behind(&self, session: &Session) -> bool {
         let volume = self.volume;
+        let is_delayed =
+            session.get_latency_state() != LatencyState::Normal || !volume.can_acknowledge();
+        let lacks_acked_write = (session.get_open())
+            .is_some_and(|open| open.durable_sequence < volume.window.get_acked_sequence());
         volume.record.get_stored().has_majority_head()
-            && (!volume.is_awaited(session) || (self.is_final && session.has_unconfirmed_writes()))
+            && (!volume.is_awaited(session) || (is_delayed && lacks_acked_write) || (self.is_final && session.has_unconfirmed_writes()))
     }
 
     fn explain_missing_proof(&self, summary: &ReplicaSummary) -> String {

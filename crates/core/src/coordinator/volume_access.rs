@@ -118,6 +118,14 @@ impl VolumeAccess<'_> {
         self.volume.count_writable_followers() >= self.get_record().min_write_replicas
     }
 
+    /// Returns the last write that is durable on every member that no operator has removed.
+    pub fn find_common_durable_sequence(&self) -> Option<Sequence> {
+        let members = self.volume.sessions.iter().filter(|session| {
+            self.volume.is_head_member(session) && !self.get_record().is_member_removed(&session.node)
+        });
+        members.map(|session| Some(session.get_follower()?.durable_sequence)).min().flatten()
+    }
+
     pub fn get_failure_timeout(&self) -> Duration {
         self.volume.get_failure_timeout()
     }

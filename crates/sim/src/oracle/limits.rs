@@ -246,13 +246,12 @@ impl Oracle {
     }
 
     /// The owner of `record` treats a position in its head as current. `stored_head` is the head in
-    /// the metadata store. `has_waited` is whether an absent member has had the time to start.
+    /// the metadata store.
     pub fn record_proof(
         &mut self,
         knowledge: &mut OwnerKnowledge,
         record: &VolumeRecord,
         stored_head: GenerationId,
-        has_waited: bool,
     ) {
         if knowledge.adoption.is_some() {
             return;
@@ -278,7 +277,7 @@ impl Oracle {
         knowledge.is_exempt = if head == self.record.get_head_id() {
             self.history.has_later_position(position)
                 && !self.excludes_later_acknowledgement(position)
-                && self.is_rollback_untraceable(knowledge, has_waited)
+                && self.is_rollback_untraceable(knowledge)
         } else {
             head == stored_head && self.may_revert_head(head, knowledge)
         };
@@ -351,10 +350,9 @@ impl Oracle {
 
     /// Returns whether the answers can lack a write that a quorum of the head has stored.
     ///
-    /// An intact member that has not answered must be consulted, with one exception: if every
-    /// member stores each write, two answers suffice once the owner has waited for the others.
+    /// An intact member that has not answered must be consulted.
     /// Under a majority, every assigned member must answer with the head.
-    fn is_rollback_untraceable(&self, knowledge: &OwnerKnowledge, has_waited: bool) -> bool {
+    fn is_rollback_untraceable(&self, knowledge: &OwnerKnowledge) -> bool {
         let is_majority = self.record.has_majority_head();
         let (answered, absent): (Vec<_>, Vec<_>) =
             self.iterate_intact_members().partition(|&node| knowledge.has_answer(node));
@@ -368,7 +366,7 @@ impl Oracle {
         rollback_count > 0
             && (!is_majority || self.iterate_members().all(holds_head))
             && answered.len() <= usize::from(is_majority)
-            && (absent.is_empty() || !is_majority && has_waited && rollback_count >= 2)
+            && absent.is_empty()
     }
 
     /// Without the metadata, only the head's members know of it. So it cannot be found if none of

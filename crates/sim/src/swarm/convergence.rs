@@ -434,6 +434,7 @@ impl Run {
             && (!oracle.has_provable_head()
                 || is_blocked_by_quarantine
                 || self.lacks_intact_histories(volume)
+                || self.lacks_rollback_evidence(volume)
                 || self.is_floor_from_lost_history(volume)
                 || is_restored_head_unprovable)
     }

@@ -161,7 +161,13 @@ impl Run {
         let has_proof = if record.has_majority_head() {
             running_count >= 2
         } else {
-            witnesses.len() >= 2 || running_count >= 1
+            let are_all_working =
+                record.assignments.iter().all(|it| is_working(&get_node_index(&it.node)));
+            let owner = cluster.find_owner(volume).filter(|&it| Some(it) == self.find_live_gateway(volume));
+            let has_exact_floor = record.is_sealed()
+                || (owner.is_some() && record.head.as_ref().is_some_and(|it| it.epoch == record.epoch));
+            let has_all_answers = are_all_working && !self.has_replaced_disk(volume);
+            running_count >= 1 || (witnesses.len() >= 2 && (has_exact_floor || has_all_answers))
         };
         let is_mark_explained =
             self.refused_volumes.contains(&volume) || oracle.has_lost_growth(record);

@@ -185,6 +185,33 @@ impl Run {
             || is_marked_outdated(self.simulation.cluster.get_record(volume))
     }
 
+    /// Returns whether a member that no operator has removed runs on another disk than in the head.
+    pub(super) fn has_replaced_disk(&self, volume: VolumeIndex) -> bool {
+        let cluster = &self.simulation.cluster;
+        let record = cluster.get_record(volume);
+        record.head.iter().flat_map(|head| &head.members).any(|member| {
+            let node = cluster.get_node(get_node_index(&member.node));
+            let details = node.and_then(|node| node.describe_replica(record.volume.id).ok());
+            !record.is_member_removed(&member.node)
+                && details.is_some_and(|details| details.member.disk_id != member.disk_id)
+        })
+    }
+
+    /// Returns whether every intact member of an unsealed head has restarted, and either there is
+    /// only one, or another member's disk cannot be consulted. Both need an operator.
+    pub(super) fn lacks_rollback_evidence(&self, volume: VolumeIndex) -> bool {
+        let cluster = &self.simulation.cluster;
+        let record = cluster.get_record(volume);
+        let intact_nodes = Vec::from_iter(cluster.get_oracle(volume).iterate_intact_members());
+        let members = record.head.iter().flat_map(|head| &head.members);
+        let (intact, lost): (Vec<&Member>, Vec<_>) = members
+            .filter(|member| !record.is_member_removed(&member.node))
+            .partition(|member| intact_nodes.contains(&get_node_index(&member.node)));
+        !record.is_sealed()
+            && !intact.iter().any(|member| cluster.is_member_running(member))
+            && ((intact.len() < 2 && !lost.is_empty()) || self.has_replaced_disk(volume))
+    }
+
     /// Returns whether only a promotion can end the wait for a proof: too many replicas have lost
     /// their history to confirm a record from before a gap, or a member of a majority has.
     pub(super) fn lacks_intact_histories(&self, volume: VolumeIndex) -> bool {
