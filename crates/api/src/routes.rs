@@ -10,6 +10,8 @@ use crate::*;
 
 /// Every response has this header, whose value is the controller's release.
 pub const VERSION_HEADER: &str = "mirrorvol-version";
+/// In a response about one volume, its id. A request that has it fails on any other volume.
+pub const VOLUME_ID_HEADER: &str = "mirrorvol-volume-id";
 /// The largest request body.
 pub const MAX_BODY_BYTES: usize = 2 << 20;
 /// The most names in one `CreateVolumes`.
@@ -31,6 +33,11 @@ pub struct Route<Request, Response> {
 }
 
 impl<Request, Response> Route<Request, Response> {
+    /// Returns the one of `names` that is the path's `{volume}`.
+    pub fn find_volume<'a>(&self, names: &[&'a Name]) -> Option<&'a Name> {
+        names.first().copied().filter(|_| self.path.starts_with(GET_VOLUME.path))
+    }
+
     /// Substitutes `names` for the path's parameters, in order.
     pub fn format_path(&self, names: &[&Name]) -> String {
         assert_eq!(self.path.matches('{').count(), names.len(), "parameters of {}", self.path);
@@ -56,6 +63,8 @@ define_routes! {
     LIST_VOLUMES = Get "/v1/volumes", VolumeQuery => Vec<VolumeStatus>;
     /// Returns when the volumes are usable. If any name is taken, it creates none.
     CREATE_VOLUMES = Post "/v1/volumes", CreateVolumes => CreatedVolumes;
+    /// Makes a volume that was created with `is_import` available to all clients.
+    CONFIRM_IMPORT = Post "/v1/volumes/{volume}/import-confirmation", Empty => VolumeStatus;
     GET_VOLUME = Get "/v1/volumes/{volume}", Empty => VolumeStatus;
     /// Refused while the volume is attached, unless it is forced.
     DELETE_VOLUME = Delete "/v1/volumes/{volume}", DeleteVolume => Empty;

@@ -79,6 +79,12 @@ pub struct VolumeStatus {
     pub fenced_clients: Vec<crate::AttachmentStatus>,
     /// Several clients of one gateway may write.
     pub is_shared: bool,
+    /// How often sharing or a migration has been permitted.
+    #[serde(default)]
+    pub writer_permit_count: u64,
+    /// Its import has not finished, so it is `unavailable`.
+    #[serde(default)]
+    pub is_importing: bool,
     pub is_scrub_pending: bool,
     pub last_scrub: Option<ScrubStatus>,
     /// The 4 KiB blocks that have no valid copy on a replica in sync. Reads of them fail.
@@ -192,11 +198,16 @@ pub struct CreateVolumes {
     pub min_write_replicas: Option<usize>,
     #[serde(default)]
     pub limits: VolumeLimits,
+    /// The volumes are `unavailable`, and open only by id, until their import is confirmed.
+    #[serde(default)]
+    pub is_import: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct CreatedVolumes {
     pub volume_count: usize,
+    /// In the order of the request's names.
+    pub ids: Vec<String>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]

@@ -21,6 +21,7 @@ use crate::{
     Policy,
     actor::{edit_effects, get_actor_name},
     failure::Failure,
+    http::volume_pin::check_pinned_id,
     metrics::Counters,
     watcher::Watcher,
 };
@@ -89,7 +90,9 @@ impl Context {
     /// Reads the record from etcd, not from the view.
     pub async fn read_volume(&self, name: &Name) -> Result<StoredRecord, Failure> {
         let stored = self.metadata.read_record(name).await?;
-        stored.ok_or_else(|| self.explain_missing_volume(name))
+        let stored = stored.ok_or_else(|| self.explain_missing_volume(name))?;
+        check_pinned_id(&stored.record)?;
+        Ok(stored)
     }
 
     /// Changes a record, and returns once the view shows it. Refuses a change that extends the
@@ -100,6 +103,7 @@ impl Context {
         mut change: impl FnMut(&mut VolumeRecord) -> Result<(), Failure>,
     ) -> Result<StoredRecord, Failure> {
         let apply_change = |record: &mut VolumeRecord| -> Result<(), Failure> {
+            check_pinned_id(record)?;
             let previous_bytes = record.volume.get_image_bytes();
             change(record)?;
             if record.volume.get_image_bytes() > previous_bytes {

@@ -230,6 +230,13 @@ pub struct VolumeRecord {
     /// The clients that may use the volume, and those that have lost it. Gateways change this too.
     #[serde(default)]
     pub attachments: Attachments,
+    /// How often sharing or a migration has been permitted. An export compares it to detect a
+    /// permit that was revoked again.
+    #[serde(default)]
+    pub writer_permit_count: u64,
+    /// `volume import` has not confirmed that the content is complete.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_importing: bool,
     /// Diverged histories that an operator chose to discard. The owner erases and removes them.
     pub discards: Vec<Branch>,
     /// A scrub is due while this exceeds `last_scrub.request`. It is a Unix time in milliseconds.
@@ -296,6 +303,8 @@ impl VolumeRecord {
             migration_gateways: Vec::new(),
             handover_request: None,
             attachments: Attachments::default(),
+            writer_permit_count: 0,
+            is_importing: false,
             discards: Vec::new(),
             scrub_request: 0,
             surplus_scrub: None,

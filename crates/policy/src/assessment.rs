@@ -95,6 +95,7 @@ impl<'a> Assessment<'a> {
 
     pub fn needs_attention(&self, view: &View) -> bool {
         self.state != VolumeState::Healthy
+            || self.record.is_importing
             || self.has_lost_blocks()
             || !self.record.discarded_writes.is_empty()
             || self.has_quarantined_replica()

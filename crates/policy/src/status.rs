@@ -86,6 +86,8 @@ pub fn describe_volume(view: &View, assessment: &Assessment) -> VolumeStatus {
         attachments: list_attachments(true),
         fenced_clients: list_attachments(false),
         is_shared: record.attachments.is_shared(),
+        writer_permit_count: record.writer_permit_count,
+        is_importing: record.is_importing,
         lost_block_count: record.lost_blocks.block_count,
         lost_ranges: list_lost_ranges(assessment),
         discarded_writes: (record.discarded_writes.get_files().iter())
@@ -106,7 +108,27 @@ pub fn describe_volume(view: &View, assessment: &Assessment) -> VolumeStatus {
     } else if assessment.needs_attention(view) {
         explain_state(view, assessment, &mut status);
     }
+    if record.is_importing {
+        explain_import(&mut status);
+    }
     status
+}
+
+fn explain_import(status: &mut VolumeStatus) {
+    let name = &status.name;
+    let other_reason = status.reason.take().map(|reason| format!("; {reason}")).unwrap_or_default();
+    status.state = VolumeState::Unavailable;
+    status.reason = Some(format!("its import has not finished{other_reason}"));
+    status.options.extend([
+        "Wait for `mirrorvol volume import`, if it is still running.".into(),
+        format!(
+            "If the import succeeded and etcd was restored since, run `mirrorvol volume \
+             confirm-import {name}`."
+        ),
+        format!(
+            "If it was interrupted, run `mirrorvol volume delete {name} --force`, and repeat it."
+        ),
+    ]);
 }
 
 pub fn describe_attachment(volume: &Name, attachment: &Attachment) -> AttachmentStatus {

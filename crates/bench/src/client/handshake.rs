@@ -24,6 +24,7 @@ pub struct Session {
     pub reader: Reader,
     pub writer: Writer,
     pub size_bytes: u64,
+    pub is_read_only: bool,
     pub has_allocation_context: bool,
 }
 
@@ -60,6 +61,7 @@ impl Session {
             reader: BufReader::with_capacity(SOCKET_BUFFER_BYTES, Box::new(reader)),
             writer: BufWriter::with_capacity(SOCKET_BUFFER_BYTES, Box::new(writer)),
             size_bytes: 0,
+            is_read_only: false,
             has_allocation_context: false,
         }
     }
@@ -100,13 +102,15 @@ impl Session {
         // The count of information requests follows the name.
         export_name.put_u16(0);
         let replies = self.exchange_option(nbd::OPT_GO, &export_name).await?;
-        self.size_bytes = replies
+        let (size_bytes, flags) = replies
             .map_err(ClientError::Refused)?
             .into_iter()
             .find_map(|mut info| {
-                (info.try_get_u16().ok()? == nbd::INFO_EXPORT).then(|| info.try_get_u64().ok())?
+                info.try_get_u16().ok().filter(|&kind| kind == nbd::INFO_EXPORT)?;
+                info.try_get_u64().ok().zip(info.try_get_u16().ok())
             })
             .ok_or(ClientError::Protocol("NBD_OPT_GO returned no export size"))?;
+        (self.size_bytes, self.is_read_only) = (size_bytes, flags & nbd::FLAG_READ_ONLY != 0);
         Ok(())
     }
 

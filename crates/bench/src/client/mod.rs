@@ -52,6 +52,7 @@ pub struct Extent {
 pub struct Client {
     requests: mpsc::Sender<Request>,
     size_bytes: u64,
+    is_read_only: bool,
     has_allocation_context: bool,
 }
 
@@ -64,6 +65,7 @@ impl Client {
         let client = Self {
             requests,
             size_bytes: session.size_bytes,
+            is_read_only: session.is_read_only,
             has_allocation_context: session.has_allocation_context,
         };
         tokio::spawn(connection::run_connection(session, uri.clone(), reconnect_timeout, receiver));
@@ -72,6 +74,11 @@ impl Client {
 
     pub fn get_size_bytes(&self) -> u64 {
         self.size_bytes
+    }
+
+    /// As of the first connection.
+    pub fn is_read_only(&self) -> bool {
+        self.is_read_only
     }
 
     pub async fn read(&self, offset_bytes: u64, length_bytes: u32) -> Result<Bytes, ClientError> {

@@ -28,7 +28,7 @@ use super::{
     ApiRouter, Reply, lifecycle::DETACH_TIMEOUT, revocations::enforce_revocations,
     volumes::read_status,
 };
-use crate::{context::Context, failure::Failure};
+use crate::{context::Context, failure::Failure, http::volume_pin::check_pinned_id};
 
 /// How long a gateway gets to listen on a new attachment's socket.
 pub const SOCKET_TIMEOUT: Duration = Duration::from_secs(10);
@@ -125,6 +125,7 @@ async fn set_sharing(
     Json(request): Json<SetEnabled>,
 ) -> Reply<VolumeStatus> {
     let share = |record: &mut VolumeRecord| {
+        record.writer_permit_count += u64::from(request.is_enabled);
         record.set_shared(request.is_enabled);
         Ok(())
     };
@@ -162,7 +163,11 @@ async fn set_migration(
     let is_permitted =
         |record: &VolumeRecord| record.find_unpermitted_gateways(&gateways).is_none().then_some(());
     wait_for_record(&context, &name, DETACH_TIMEOUT, is_permitted).await;
-    change_clients(&context, &name, |record| record.set_migration_permit(gateways.clone())).await?;
+    let set_permit = |record: &mut VolumeRecord| {
+        record.writer_permit_count += u64::from(!gateways.is_empty());
+        record.set_migration_permit(gateways.clone())
+    };
+    change_clients(&context, &name, set_permit).await?;
     enforce_revocations(&context, &name, None).await??;
     let message = match join_names(&gateways).as_str() {
         "" => "migration permit revoked".into(),
@@ -244,7 +249,11 @@ pub async fn wait_for_record<T>(
     find: impl Fn(&VolumeRecord) -> Option<T>,
 ) -> Option<T> {
     let mut changes = context.watcher.subscribe_to_changes();
-    let find_now = || find(&context.watcher.read_state().view.volumes.get(name)?.record);
+    let find_now = || {
+        let state = context.watcher.read_state();
+        let record = &state.view.volumes.get(name)?.record;
+        check_pinned_id(record).ok().and_then(|()| find(record))
+    };
     let wait = async { while find_now().is_none() && changes.changed().await.is_ok() {} };
     timeout(time_limit, wait).await.ok();
     find_now()

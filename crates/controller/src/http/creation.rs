@@ -4,11 +4,14 @@
 
 use std::{collections::HashSet, sync::Arc, time::Duration};
 
-use axum::{Json, extract::State};
+use axum::{
+    Json,
+    extract::{Path, State},
+};
 use futures_util::{StreamExt, stream};
 use mirrorvol_api::{
-    CreateVolumes, CreatedVolumes, DEFAULT_MIN_WRITE_REPLICAS, ErrorCode,
-    routes::{CREATE_VOLUMES, MAX_CREATE_COUNT},
+    CreateVolumes, CreatedVolumes, DEFAULT_MIN_WRITE_REPLICAS, ErrorCode, VolumeStatus,
+    routes::{CONFIRM_IMPORT, CREATE_VOLUMES, MAX_CREATE_COUNT},
 };
 use mirrorvol_core::{
     block::ChecksumKey,
@@ -39,7 +42,23 @@ const STALL_TIMEOUT: Duration = Duration::from_secs(60);
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 
 pub fn build_routes() -> ApiRouter {
-    ApiRouter::new().routes(routes!(create_volumes))
+    ApiRouter::new().routes(routes!(create_volumes)).routes(routes!(confirm_import))
+}
+
+/// Declares the content of an imported volume complete, so that clients can open it by name.
+#[utoipa::path(post, path = CONFIRM_IMPORT.path, params(("volume" = String, Path)), responses((status = OK, body = VolumeStatus)))]
+async fn confirm_import(
+    State(context): State<Arc<Context>>,
+    Path(name): Path<Name>,
+) -> Reply<VolumeStatus> {
+    context.metadata.check_cluster().await?;
+    let confirm = |record: &mut VolumeRecord| {
+        record.is_importing = false;
+        Ok(())
+    };
+    let stored = context.update_volume(&name, confirm).await?;
+    context.publish_volume_event(&name, "import confirmed".into());
+    Ok(Json(context.describe_volume(&stored.record)))
 }
 
 /// Creates volumes, and returns when they are usable.
@@ -48,7 +67,7 @@ async fn create_volumes(
     State(context): State<Arc<Context>>,
     Json(request): Json<CreateVolumes>,
 ) -> Reply<CreatedVolumes> {
-    let CreateVolumes { names, size_bytes, min_write_replicas, limits } = request;
+    let CreateVolumes { names, size_bytes, min_write_replicas, limits, is_import } = request;
     let limits = validate_limits(limits)?;
     let min_write_replicas = min_write_replicas.unwrap_or(DEFAULT_MIN_WRITE_REPLICAS);
     check_size(size_bytes)?;
@@ -66,9 +85,11 @@ async fn create_volumes(
 
     let allocation_guard = context.allocation_lock.lock().await;
     let records = place_volumes(&context, &names, size_bytes, min_write_replicas)?;
+    let ids = records.iter().map(|record| record.volume.id.to_string()).collect();
     let creation = Creation { context: &context, progress_time: Mutex::new(Instant::now()) };
-    let writes = stream::iter(records)
-        .map(|record| creation.write_record(VolumeRecord { limits, ..record }));
+    let writes = stream::iter(records).map(|record| {
+        creation.write_record(VolumeRecord { limits, is_importing: is_import, ..record })
+    });
     let written: Vec<_> = writes.buffer_unordered(MAX_CONCURRENT_WRITES).collect().await;
     while context.synchronize_view().await.is_err() && !creation.is_stalled() {
         sleep(RETRY_DELAY).await;
@@ -89,7 +110,7 @@ async fn create_volumes(
 
     let mut failures = results.into_iter().filter_map(Result::err);
     let Some(mut failure) = failures.next() else {
-        return Ok(Json(CreatedVolumes { volume_count: names.len() }));
+        return Ok(Json(CreatedVolumes { volume_count: names.len(), ids }));
     };
     if names.len() > 1 {
         let (failed_count, total_count) = (failures.count() + 1, names.len());
@@ -206,14 +227,22 @@ impl Creation<'_> {
         let name = &record.name;
         while !self.is_stalled() {
             let stored = self.context.watcher.read_state().view.volumes.get(name).cloned();
-            if stored.is_some_and(|stored| stored.record.head.is_some()) {
-                self.record_progress();
-                return Ok(());
+            match stored.as_ref().map(|stored| &stored.record) {
+                Some(other) if other.volume.id != record.volume.id => break,
+                Some(VolumeRecord { head: Some(_), .. }) => {
+                    self.record_progress();
+                    return Ok(());
+                }
+                _ => {}
             }
             sleep(RETRY_DELAY).await;
         }
         let stored = self.context.read_volume(name).await?;
-        if stored.record.volume.id != record.volume.id || stored.record.head.is_some() {
+        if stored.record.volume.id != record.volume.id {
+            let message = format!("volume {name} was deleted and replaced during its creation");
+            return Err(Failure::new(ErrorCode::Conflict, message));
+        }
+        if stored.record.head.is_some() {
             return Ok(());
         }
         // The deletion is conditional on a revision at which no write was possible yet.

@@ -17,7 +17,7 @@ use mirrorvol_core::{
     record::{Availability, OwnerKind, StoredRecord, VolumeRecord},
 };
 use mirrorvol_metadata::WriteOutcome;
-use mirrorvol_policy::placement::Placer;
+use mirrorvol_policy::{assessment::is_metadata_outdated, placement::Placer};
 use tokio::time::{Instant, sleep};
 use utoipa_axum::routes;
 
@@ -121,13 +121,9 @@ async fn delete_volume(
 ) -> Reply<Empty> {
     const MAX_ATTEMPTS: usize = 20;
     context.metadata.check_cluster().await?;
-    let id = context.read_volume(&name).await?.record.volume.id;
     for _ in 0..MAX_ATTEMPTS {
         let stored = if request.force {
-            let detach = |record: &mut VolumeRecord| {
-                if record.volume.id == id { record.detach_clients(None) } else { Ok(()) }
-            };
-            change_clients(&context, &name, detach).await?;
+            change_clients(&context, &name, |record| record.detach_clients(None)).await?;
             context.read_volume(&name).await?
         } else {
             read_detached_volume(&context, &name).await?
@@ -146,9 +142,6 @@ async fn delete_volume(
                 snapshot.name
             );
             return Err(Failure::new(ErrorCode::Conflict, message));
-        }
-        if stored.record.volume.id != id {
-            return Ok(Json(Empty {}));
         }
         if stored.record.is_deletion_awaiting_revocation() {
             enforce_revocations(&context, &name, None).await?.map_err(|mut failure| {
@@ -169,12 +162,20 @@ async fn delete_volume(
 pub async fn delete_record(context: &Context, stored: &StoredRecord) -> Result<bool, Failure> {
     let (name, tombstone) = (&stored.record.name, Tombstone::new(&stored.record));
     let outcome = context.metadata.delete_record(stored, &tombstone).await?;
-    if let WriteOutcome::Conflict(Some(_)) = outcome {
-        return Ok(false);
+    match outcome {
+        WriteOutcome::Written { .. } => {}
+        WriteOutcome::Conflict(Some(_)) => return Ok(false),
+        // A missing key shows a deletion only if etcd has not lost its data.
+        WriteOutcome::Conflict(None) => _ = context.metadata.check_cluster().await?,
     }
     context.publish_volume_event(name, "deleted".into());
     if stored.record.volume.snapshot_area.is_some() {
-        remove_attachments(context, |entry| entry.volume == *name).await?;
+        let is_own = |id| stored.record.snapshots.published.iter().any(|it| it.id == id);
+        let has_successor = context.metadata.read_record(name).await?.is_some();
+        remove_attachments(context, |entry| {
+            entry.volume == *name && (!has_successor || is_own(entry.snapshot_id))
+        })
+        .await?;
     }
     Ok(true)
 }
@@ -192,8 +193,22 @@ pub async fn read_detached_volume(context: &Context, name: &Name) -> Result<Stor
     }
 }
 
+/// Fails if the record may lack attachments or snapshots that the volume has.
+pub fn check_record_current(context: &Context, record: &VolumeRecord) -> Result<(), Failure> {
+    if !is_metadata_outdated(&context.watcher.read_state().view, record) {
+        return Ok(());
+    }
+    let message = format!(
+        "the clients and snapshots of volume {} are unknown, because its record in etcd may be \
+         outdated; start all nodes, then run `mirrorvol cluster rebuild`",
+        record.name
+    );
+    Err(Failure::new(ErrorCode::Conflict, message))
+}
+
 pub async fn check_detached(context: &Context, record: &VolumeRecord) -> Result<(), Failure> {
-    if let Some(attachment) = record.attachments.iter_active().next() {
+    check_record_current(context, record)?;
+    if let Some(attachment) = record.attachments.iter_unfenced().next() {
         let Attachment { id, gateway, client, .. } = attachment;
         let message = format!(
             "volume {name} has a client on {gateway} ({client}, attachment {id}); disconnect it \

@@ -16,6 +16,7 @@ mod revocations;
 mod snapshot_attachments;
 mod snapshot_requests;
 mod snapshots;
+pub mod volume_pin;
 mod volumes;
 
 use std::{io, net::SocketAddr, sync::Arc};
@@ -100,20 +101,21 @@ fn build_router(context: Arc<Context>, verifier: TokenVerifier) -> Router {
     let (api, description) = build_api();
     let access_state = (context.clone(), Arc::new(verifier));
     // A request passes the last layer first.
-    api.route_layer(middleware::from_fn_with_state(
-        access_state.clone(),
-        access::enforce_revocations,
-    ))
-    .route_layer(middleware::from_fn_with_state(context.clone(), refresh_view))
-    .route_layer(middleware::from_fn_with_state(Arc::default(), apply_limits))
-    .route_layer(middleware::from_fn_with_state(access_state, access::authorize_request))
-    .route("/openapi.json", get(async move || Json(description)))
-    .route("/health", get(get_health))
-    .with_state(context)
-    .merge(web::build_router())
-    .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
-    .layer(middleware::map_response(convert_rejection))
-    .layer(middleware::map_response(add_version_header))
+    api.route_layer(middleware::from_fn(volume_pin::pin_volume))
+        .route_layer(middleware::from_fn_with_state(
+            access_state.clone(),
+            access::enforce_revocations,
+        ))
+        .route_layer(middleware::from_fn_with_state(context.clone(), refresh_view))
+        .route_layer(middleware::from_fn_with_state(Arc::default(), apply_limits))
+        .route_layer(middleware::from_fn_with_state(access_state, access::authorize_request))
+        .route("/openapi.json", get(async move || Json(description)))
+        .route("/health", get(get_health))
+        .with_state(context)
+        .merge(web::build_router())
+        .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
+        .layer(middleware::map_response(convert_rejection))
+        .layer(middleware::map_response(add_version_header))
 }
 
 async fn add_version_header(mut response: Response) -> Response {

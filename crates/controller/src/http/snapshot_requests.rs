@@ -15,6 +15,7 @@ use super::{attachments::wait_for_record, volumes::check_available};
 use crate::{
     context::Context,
     failure::Failure,
+    http::volume_pin::inherit_pin,
     ownership::{Claim, Ownership},
 };
 
@@ -34,7 +35,7 @@ pub async fn execute_request(
 ) -> Result<SnapshotList, Failure> {
     let (context, volume) = (context.clone(), volume.clone());
     let (_client_guard, client_exit) = oneshot::channel::<()>();
-    let task = tokio::spawn(async move {
+    let task = tokio::spawn(inherit_pin(async move {
         context.metadata.check_cluster().await?;
         let mut added = None;
         let change = |record: &mut VolumeRecord| {
@@ -71,7 +72,7 @@ pub async fn execute_request(
         };
         context.update_volume(&volume, withdraw).await?;
         Err(describe_timeout(&volume))
-    });
+    }));
     task.await.map_err(|error| Failure::new(ErrorCode::Unavailable, error.to_string()))?
 }
 

@@ -29,12 +29,13 @@ use utoipa_axum::routes;
 use super::{
     ApiRouter, Reply,
     attachments::wait_for_record,
+    lifecycle::check_record_current,
     snapshot_attachments::{list_attachments, remove_attachments},
     snapshot_requests::{REQUEST_TIMEOUT, describe_timeout, execute_request},
 };
 use crate::{context::Context, failure::Failure};
 
-/// Follows an owner's refusal of a creation.
+/// Follows an owner's refusal of a request.
 const RETRY_DELAY: Duration = Duration::from_millis(500);
 
 pub fn build_routes() -> ApiRouter {
@@ -108,7 +109,9 @@ async fn list_snapshots(
     State(context): State<Arc<Context>>,
     Path(volume): Path<Name>,
 ) -> Reply<Vec<SnapshotStatus>> {
-    let list = context.read_volume(&volume).await?.record.snapshots;
+    let record = context.read_volume(&volume).await?.record;
+    check_record_current(&context, &record)?;
+    let list = record.snapshots;
     let attachments = list_attachments(&context).await?;
     let published = list.published.iter().map(|it| describe_snapshot(&list, it, &attachments));
     Ok(Json(published.chain(list.iterate_pending().map(describe_pending)).collect()))
@@ -163,7 +166,14 @@ async fn delete_snapshot(
         found if found == id => Ok(SnapshotRequest::Delete(id)),
         _ => Err(SnapshotError::NotFound(deleted_name.clone())),
     };
-    execute_request(&context, &volume, deadline, add_request).await?;
+    // Deletions of one snapshot share their request, so another one may have withdrawn it.
+    let is_listed = |list: SnapshotList| list.published.iter().any(|snapshot| snapshot.id == id);
+    while is_listed(execute_request(&context, &volume, deadline, add_request.clone()).await?) {
+        sleep(RETRY_DELAY).await;
+        if Instant::now() >= deadline {
+            return Err(describe_timeout(&volume));
+        }
+    }
     context.publish_volume_event(&volume, format!("snapshot {name} deleted"));
     remove_attachments(&context, |entry| entry.volume == volume && entry.snapshot_id == id).await?;
     Ok(Json(Empty {}))

@@ -2,14 +2,21 @@
 //!
 //! A query is repeated at further controllers until one answers. A change is sent once, to a
 //! controller that has just answered a query, because a change without a response may have applied.
+//!
+//! The first response about a volume pins its name to its id. All later requests carry that id, so
+//! no step of a command applies to a later volume of the same name.
 
-use std::time::{Duration, Instant};
+use std::{
+    collections::HashMap,
+    sync::Mutex,
+    time::{Duration, Instant},
+};
 
 use anyhow::{Context as _, Result, anyhow};
 use futures_util::{StreamExt, stream::FuturesUnordered};
 use mirrorvol_api::{
     ApiError, Empty, ErrorCode,
-    routes::{self, Method, Route, VERSION_HEADER},
+    routes::{self, Method, Route, VERSION_HEADER, VOLUME_ID_HEADER},
 };
 use mirrorvol_core::id::Name;
 use mirrorvol_wire::{Credentials, credentials::ApiToken};
@@ -43,6 +50,7 @@ pub struct ApiClient {
     http: reqwest::Client,
     controller_urls: Vec<Url>,
     token: ApiToken,
+    volume_ids: Mutex<HashMap<Name, String>>,
 }
 
 impl ApiClient {
@@ -60,7 +68,38 @@ impl ApiClient {
             url.with_context(|| format!("controller_urls has {text:?}; use https://HOST:PORT"))
         });
         let controller_urls = urls.collect::<Result<_>>()?;
-        Ok(Self { http, controller_urls, token: ApiToken::load(directory)? })
+        Ok(Self {
+            http,
+            controller_urls,
+            token: ApiToken::load(directory)?,
+            volume_ids: Mutex::default(),
+        })
+    }
+
+    /// Has no effect if `volume` is pinned already.
+    pub fn pin_volume(&self, volume: &Name, id: &str) {
+        self.lock_volume_ids().entry(volume.clone()).or_insert_with(|| id.into());
+    }
+
+    fn lock_volume_ids(&self) -> std::sync::MutexGuard<'_, HashMap<Name, String>> {
+        self.volume_ids.lock().expect("no holder of the lock panics")
+    }
+
+    /// `volume` is the volume in the request's path.
+    async fn send_request(
+        &self,
+        mut request: RequestBuilder,
+        volume: Option<&Name>,
+    ) -> reqwest::Result<Response> {
+        let Some(volume) = volume else { return request.send().await };
+        if let Some(id) = self.lock_volume_ids().get(volume) {
+            request = request.header(VOLUME_ID_HEADER, id);
+        }
+        let response = request.send().await?;
+        if let Some(Ok(id)) = response.headers().get(VOLUME_ID_HEADER).map(|id| id.to_str()) {
+            self.pin_volume(volume, id);
+        }
+        Ok(response)
     }
 
     pub async fn fetch_value<T: DeserializeOwned>(
@@ -98,7 +137,8 @@ impl ApiClient {
             return Ok(self.query_controllers(&route, names, request).await?.1);
         }
         let url = self.select_controller().await?;
-        let response = self.build_request(url, &route, names, request).send().await;
+        let request = self.build_request(url, &route, names, request);
+        let response = self.send_request(request, route.find_volume(names)).await;
         decode_response(response).await.map_err(|error| {
             let is_unsent = error.downcast_ref().is_some_and(reqwest::Error::is_connect);
             if error.is::<ApiError>() {
@@ -122,7 +162,8 @@ impl ApiClient {
         names: &[&Name],
     ) -> Result<Response> {
         let url = self.select_controller().await?;
-        let response = self.build_request(url, &route, names, &Empty {}).send().await;
+        let request = self.build_request(url, &route, names, &Empty {});
+        let response = self.send_request(request, route.find_volume(names)).await;
         check_status(response.map_err(|error| describe_outage(&[(url, error.into())]))?).await
     }
 
@@ -149,7 +190,7 @@ impl ApiClient {
         let attempts = self.controller_urls.iter().zip(0..).map(|(url, index)| async move {
             tokio::time::sleep(FAILOVER_DELAY * index).await;
             let request = self.build_request(url, route, names, request).timeout(QUERY_TIMEOUT);
-            (url, decode_response(request.send().await).await)
+            (url, decode_response(self.send_request(request, route.find_volume(names)).await).await)
         });
         let mut attempts: FuturesUnordered<_> = attempts.collect();
         let mut failures = Vec::new();

@@ -10,7 +10,7 @@ use super::{
     Context,
     format::{format_count, start_transfer_bar},
     image_file::{OutputImage, OutputOptions},
-    interruption::run_until_signal,
+    interruption::SignalHandlers,
 };
 
 #[derive(Subcommand)]
@@ -31,12 +31,14 @@ pub enum ReplicaCommand {
 
 pub async fn run_command(context: &Context, command: ReplicaCommand) -> Result<()> {
     let ReplicaCommand::Export { name, node, output, skip_corrupt_blocks } = command;
+    let signals = SignalHandlers::install_handlers()?;
     let mut image = OutputImage::create(output)?;
-    let corrupt_block_count = run_until_signal(async {
-        let response = context.api.open_stream(routes::EXPORT_REPLICA, &[&name, &node]).await?;
-        receive_image(response, &mut image, skip_corrupt_blocks).await
-    })
-    .await?;
+    let corrupt_block_count = signals
+        .run_until_signal(async {
+            let response = context.api.open_stream(routes::EXPORT_REPLICA, &[&name, &node]).await?;
+            receive_image(response, &mut image, skip_corrupt_blocks).await
+        })
+        .await?;
     if corrupt_block_count > 0 {
         let blocks = format_count(corrupt_block_count, "corrupt block");
         eprintln!("warning: the image has zeros in place of {blocks}");

@@ -2,6 +2,9 @@
 //!
 //! An import creates its volume, so it overwrites nothing and can skip zeros. It deletes that
 //! volume if it fails. Neither command reconnects: another client may have written in between.
+//!
+//! Both open the export `ID:NAME`, which no other volume or cluster has. An imported volume stays
+//! unavailable until the import confirms its end, so that a killed one leaves no usable volume.
 
 use std::{ops::Range, path::PathBuf, pin::pin, time::Duration};
 
@@ -9,7 +12,9 @@ use anyhow::{Context as _, Result, anyhow, bail, ensure};
 use bytes::Bytes;
 use clap::Args;
 use futures_util::{StreamExt, TryStreamExt, stream};
-use mirrorvol_api::{CreateVolumes, DeleteVolume, routes};
+use mirrorvol_api::{
+    ApiError, CreateVolumes, DeleteVolume, Empty, ErrorCode, VolumeStatus, routes,
+};
 use mirrorvol_bench::{
     client::{Address, Client, ClientError, NbdUri},
     sector::SECTOR_BYTES,
@@ -22,7 +27,7 @@ use super::{
     format::{format_bytes, start_transfer_bar},
     image_file::{InputImage, OutputImage, OutputOptions, TransferSummary, find_nonzero_ranges},
     image_format::ImageFormat,
-    interruption::run_until_signal,
+    interruption::SignalHandlers,
     parse_size,
     snapshot::VolumeOrSnapshot,
 };
@@ -96,9 +101,10 @@ impl GatewayOptions {
     }
 }
 
-async fn connect_gateway(uris: &[NbdUri]) -> Result<Client> {
+async fn connect_gateway(uris: Vec<NbdUri>, volume_id: &str) -> Result<Client> {
     let mut causes = String::new();
-    for uri in uris {
+    for NbdUri { address, export } in uris {
+        let uri = &NbdUri { address, export: format!("{volume_id}:{export}") };
         match tokio::time::timeout(CONNECT_TIMEOUT, Client::connect(uri, Duration::ZERO)).await {
             Ok(Ok(client)) => return Ok(client),
             Ok(Err(error)) => causes += &format!("\n  {uri}: {error}"),
@@ -134,38 +140,46 @@ pub async fn import_volume(context: &Context, options: ImportOptions) -> Result<
         size_bytes,
         min_write_replicas,
         limits: Default::default(),
+        is_import: true,
     };
-    context.api.call_route(routes::CREATE_VOLUMES, &[], &request).await?;
-    let result = run_until_signal(async {
-        let client = connect_gateway(&uris).await?;
-        // The volume is new, so it has an owner only if this connection reached this cluster.
-        let status = context.api.fetch_value(routes::GET_VOLUME, &[&name]).await?;
-        ensure!(
-            status.owner.is_some(),
-            "the NBD server is not a gateway of this cluster: correct --gateway-uri"
-        );
+    let signals = SignalHandlers::install_handlers()?;
+    let created = context.api.call_route(routes::CREATE_VOLUMES, &[], &request).await?;
+    let id = created.ids.first().context("the controller returned no id for the new volume")?;
+    context.api.pin_volume(&name, id);
+    let result = signals.run_until_signal(async {
+        let client = connect_gateway(uris, id).await?;
         let data_bytes = upload_image(&image, &client).await?;
         client.disconnect().await;
         Ok(data_bytes)
     });
     let data_bytes = match result.await {
         Ok(data_bytes) => data_bytes,
-        Err(error) => {
-            match context
-                .api
-                .call_route(routes::DELETE_VOLUME, &[&name], &DeleteVolume::default())
-                .await
-            {
-                Ok(_) => bail!("{error:#}\nThe incomplete volume {name} was deleted."),
-                Err(_) => bail!(
-                    "{error:#}\nThe volume is incomplete: run `mirrorvol volume delete {name} --yes`."
-                ),
-            }
-        }
+        Err(error) => bail!("{error:#}\n{}", delete_incomplete_volume(context, &name).await),
     };
+    context.api.call_route(routes::CONFIRM_IMPORT, &[&name], &Empty {}).await.with_context(|| {
+        format!(
+            "the image was written, but its confirmation failed. If {name} still has id {id}, run \
+             `mirrorvol volume confirm-import {name} --yes`"
+        )
+    })?;
     context.print_result(&TransferSummary { path, size_bytes, data_bytes }, |summary| {
         format!("Imported {:?} as {name}: {}.", summary.path, summary.format_sizes())
     })
+}
+
+/// Returns a description of the outcome.
+async fn delete_incomplete_volume(context: &Context, name: &Name) -> String {
+    match context.api.call_route(routes::DELETE_VOLUME, &[name], &DeleteVolume::default()).await {
+        Ok(_) => format!("The incomplete volume {name} was deleted."),
+        Err(error) => match error.downcast_ref() {
+            Some(ApiError { code: ErrorCode::NotFound, .. }) => {
+                "The volume that this import created no longer exists.".into()
+            }
+            _ => format!(
+                "The incomplete volume stays unavailable: see `mirrorvol volume status {name}`."
+            ),
+        },
+    }
 }
 
 /// Returns the number of bytes written.
@@ -200,27 +214,73 @@ async fn upload_image(image: &InputImage, client: &Client) -> Result<u64> {
 pub async fn export_volume(context: &Context, options: ExportOptions) -> Result<()> {
     let ExportOptions { name, output, gateway } = options;
     let uris = gateway.list_uris(context, &name.to_string())?;
+    let signals = SignalHandlers::install_handlers()?;
     let mut image = OutputImage::create(output)?;
-    run_until_signal(async {
-        if let VolumeOrSnapshot::Volume(name) = &name {
-            wait_until_detached(context, name).await?;
-        }
-        let client = connect_gateway(&uris).await?;
-        download_image(&client, &mut image).await?;
-        client.disconnect().await;
-        Ok(())
-    })
-    .await?;
+    signals
+        .run_until_signal(async {
+            match &name {
+                VolumeOrSnapshot::Volume(name) => {
+                    download_volume(context, name, uris, &mut image).await
+                }
+                VolumeOrSnapshot::Snapshot(name) => {
+                    let status =
+                        context.api.fetch_value(routes::GET_VOLUME, &[&name.volume]).await?;
+                    let client = connect_gateway(uris, &status.id).await?;
+                    download_image(&client, &mut image).await?;
+                    client.disconnect().await;
+                    Ok(())
+                }
+            }
+        })
+        .await?;
     context.print_result(&image.commit_image()?, |summary| {
         format!("Exported {name} to {:?}: {}.", summary.path, summary.format_sizes())
     })
 }
 
-async fn wait_until_detached(context: &Context, name: &Name) -> Result<()> {
+/// Excludes other writers by holding the only read-write attachment from the first read to the last.
+async fn download_volume(
+    context: &Context,
+    name: &Name,
+    uris: Vec<NbdUri>,
+    image: &mut OutputImage,
+) -> Result<()> {
+    let initial = wait_until_detached(context, name).await?;
+    ensure!(!initial.is_importing, "cannot export {name}: its import has not finished");
+    let permits =
+        [(initial.is_shared, "share"), (!initial.migration_gateways.is_empty(), "migration")];
+    for (is_permitted, command) in permits {
+        ensure!(
+            !is_permitted,
+            "{name} permits a second writer, so an image could mix old and new writes: export a \
+             snapshot, or run `mirrorvol volume {command} {name} --revoke`"
+        );
+    }
+    let client = connect_gateway(uris, &initial.id).await?;
+    if client.is_read_only() {
+        client.disconnect().await;
+        bail!(
+            "a writer has opened {name}, so an image could mix old and new writes: disconnect its \
+             clients first, or export a snapshot"
+        );
+    }
+    download_image(&client, image).await?;
+    client.disconnect().await;
+    let status = context.api.poll_value(routes::GET_VOLUME, &[name]).await?;
+    ensure!(
+        status.writer_permit_count == initial.writer_permit_count,
+        "a second writer of {name} was permitted during the export, so the image could mix old and \
+         new writes: export a snapshot"
+    );
+    Ok(())
+}
+
+async fn wait_until_detached(context: &Context, name: &Name) -> Result<VolumeStatus> {
     let deadline = tokio::time::Instant::now() + RELEASE_TIMEOUT;
-    while let mut status = context.api.fetch_value(routes::GET_VOLUME, &[name]).await?
-        && let Some(owner) = status.attachments.pop().map(|entry| entry.gateway).or(status.owner)
-    {
+    loop {
+        let status = context.api.fetch_value(routes::GET_VOLUME, &[name]).await?;
+        let gateway = status.attachments.last().map(|entry| &entry.gateway);
+        let Some(owner) = gateway.or(status.owner.as_ref()) else { return Ok(status) };
         ensure!(
             tokio::time::Instant::now() < deadline,
             "{name} is attached at {owner}, so an image could mix old and new writes: disconnect \
@@ -228,7 +288,6 @@ async fn wait_until_detached(context: &Context, name: &Name) -> Result<()> {
         );
         tokio::time::sleep(POLL_INTERVAL).await;
     }
-    Ok(())
 }
 
 async fn download_image(client: &Client, image: &mut OutputImage) -> Result<()> {

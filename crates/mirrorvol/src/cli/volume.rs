@@ -6,8 +6,8 @@ use anyhow::{Result, ensure};
 use clap::{ArgGroup, Args, Subcommand};
 use mirrorvol_api::{
     AcknowledgeWrites, CreateVolumes, CreatedVolumes, DEFAULT_MIN_WRITE_REPLICAS, DeleteVolume,
-    MigrationPermit, ResizeVolume, SetWriteQuorum, TakeOverVolume, VolumeLimits, VolumeQuery,
-    VolumeStatus, routes,
+    Empty, MigrationPermit, ResizeVolume, SetWriteQuorum, TakeOverVolume, VolumeLimits,
+    VolumeQuery, VolumeStatus, routes,
 };
 use mirrorvol_core::{id::Name, lineage::WriteQuorum};
 
@@ -135,6 +135,13 @@ pub enum VolumeCommand {
     Resolve(ResolveOptions),
     /// Create a volume from a raw image
     Import(ImportOptions),
+    /// Declare an import complete, if a restore of etcd has erased its confirmation
+    ConfirmImport {
+        name: Name,
+        /// Confirm that the whole image was written
+        #[arg(long)]
+        yes: bool,
+    },
     /// Write a detached volume or a snapshot to a sparse raw image
     Export(ExportOptions),
 }
@@ -176,7 +183,13 @@ pub async fn run_command(context: &Context, command: VolumeCommand) -> Result<()
     match command {
         VolumeCommand::Create { names, size, min_write_replicas, limits, skip_existing } => {
             let limits = limits.override_limits(VolumeLimits::default());
-            let request = CreateVolumes { names, size_bytes: size, min_write_replicas, limits };
+            let request = CreateVolumes {
+                names,
+                size_bytes: size,
+                min_write_replicas,
+                limits,
+                is_import: false,
+            };
             create_volumes(context, request, skip_existing).await
         }
         VolumeCommand::Delete { name, yes, force } => {
@@ -234,6 +247,15 @@ pub async fn run_command(context: &Context, command: VolumeCommand) -> Result<()
         VolumeCommand::ForcePromote(options) => choice::force_promote(context, options).await,
         VolumeCommand::Resolve(options) => choice::resolve_volume(context, options).await,
         VolumeCommand::Import(options) => transfer::import_volume(context, options).await,
+        VolumeCommand::ConfirmImport { name, yes } => {
+            ensure!(
+                yes,
+                "clients of {name} would read zeros wherever its import has not written. Nothing \
+                 was changed: add --yes if the import wrote the whole image"
+            );
+            let status = api.call_route(routes::CONFIRM_IMPORT, &[&name], &Empty {}).await?;
+            context.print_result(&status, |_| format!("Confirmed the import of {name}."))
+        }
         VolumeCommand::Export(options) => transfer::export_volume(context, options).await,
     }
 }
@@ -275,13 +297,13 @@ async fn create_volumes(
         let volumes = list_volumes(context, VolumeQuery::default()).await?;
         let existing_names: HashSet<_> = (volumes.into_iter())
             .filter(|it| (it.size_bytes, it.min_write_replicas) == (request.size_bytes, minimum))
-            .filter(|volume| volume.limits == request.limits)
+            .filter(|volume| volume.limits == request.limits && !volume.is_importing)
             .map(|volume| volume.name)
             .collect();
         request.names.retain(|name| !existing_names.contains(name));
     }
     let created = if request.names.is_empty() {
-        CreatedVolumes { volume_count: 0 }
+        CreatedVolumes { volume_count: 0, ids: Vec::new() }
     } else {
         context.api.call_route(routes::CREATE_VOLUMES, &[], &request).await?
     };

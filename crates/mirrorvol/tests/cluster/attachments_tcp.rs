@@ -180,7 +180,6 @@ fn all_connections_of_a_tcp_client_write_if_multi_conn_is_advertised() {
 
 /// `volume delete`, `force-promote` and `resolve` share this check.
 #[test]
-#[should_panic(expected = "the check ignored a suspended writer")]
 fn suspended_writer_counts_as_a_client() {
     let (cluster, [uri, _]) = start_cluster(&[]);
     Guest::start(&uri).write_block(1);

@@ -324,3 +324,15 @@ fn write_that_needs_an_ejection_waits_for_the_quorum() {
     cluster.detach(VOLUME, disk);
     cluster.assert_recovery();
 }
+
+#[test]
+fn volume_that_a_rebuild_refused_is_not_assumed_unused() {
+    let cluster = TestCluster::start_with_volume(&[]);
+    cluster.run(&["snapshot", "create", &format!("{VOLUME}@first")]);
+    cluster.stop(&[NODE_C]);
+    replace_etcd(&cluster, None);
+    wait_for_detection(&cluster, 2);
+    cluster.run_failing(&REBUILD);
+    cluster.assert_refused(&["volume", "delete", VOLUME, "--yes"], "are unknown");
+    cluster.assert_refused(&["snapshot", "list", VOLUME], "are unknown");
+}

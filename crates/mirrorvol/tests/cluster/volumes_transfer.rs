@@ -2,18 +2,24 @@
 
 use std::{
     fs::{self, File},
-    os::unix::fs::{FileExt, MetadataExt},
+    io,
+    net::Shutdown,
+    os::unix::{
+        fs::{FileExt, MetadataExt},
+        net::{UnixListener, UnixStream},
+    },
     path::Path,
-    process::Stdio,
+    process::{Child, Stdio},
+    thread,
 };
 
-use mirrorvol_bench::images::find_first_difference;
+use mirrorvol_bench::{client::Address, images::find_first_difference};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 
 use crate::{
     clients::write_random_image,
-    harness::{BINARY, MIB, NODES, TestCluster, Topology, run_program},
+    harness::{BINARY, MIB, NODES, TestCluster, Topology, VolumeState, run_program, wait_until},
 };
 
 #[test]
@@ -164,4 +170,121 @@ fn refused_and_interrupted_transfers_lose_nothing_and_leave_nothing() {
     cluster.assert_refused(&["volume", "status", "new"], "no volume new");
     assert!(fs::read(&input).unwrap() == content);
     assert_eq!(fs::read_dir(&directory).unwrap().count(), 2);
+}
+
+/// A transfer that has made its first API calls, and waits for the NBD greeting.
+struct DelayedTransfer {
+    process: Child,
+    connection: UnixStream,
+}
+
+impl DelayedTransfer {
+    fn start_transfer(cluster: &TestCluster, arguments: &[&str]) -> Self {
+        let path = cluster.get_scratch_path("proxy.sock");
+        let listener = UnixListener::bind(&path).unwrap();
+        listener.set_nonblocking(true).unwrap();
+        let option = format!("--gateway-uri=nbd+unix:///?socket={path}");
+        let mut command = cluster.build_command(&[&["volume"], arguments, &[&option]].concat());
+        let process = command.stderr(Stdio::piped()).spawn().unwrap();
+        let (connection, _) = wait_until("the transfer connects", || listener.accept());
+        fs::remove_file(path).unwrap();
+        Self { process, connection }
+    }
+
+    /// Forwards the connection to the gateway, and requires the transfer to fail with `expected`.
+    #[track_caller]
+    fn assert_failure(self, cluster: &TestCluster, expected: &str) {
+        let Address::Unix(path) = cluster.get_uri("gateway-0", "vm").address else {
+            unreachable!()
+        };
+        let gateway = UnixStream::connect(path).unwrap();
+        let output = thread::scope(|scope| {
+            for (mut source, mut target) in
+                [(&gateway, &self.connection), (&self.connection, &gateway)]
+            {
+                scope.spawn(move || {
+                    io::copy(&mut source, &mut target).ok();
+                    target.shutdown(Shutdown::Write).ok();
+                });
+            }
+            self.process.wait_with_output().unwrap()
+        });
+        let stderr = String::from_utf8_lossy(&output.stderr);
+        assert!(output.status.code() == Some(1) && stderr.contains(expected), "{output:?}");
+    }
+}
+
+#[test]
+fn delayed_transfers_do_not_reach_a_later_volume_of_their_name() {
+    let cluster = TestCluster::start(Topology::default());
+    let [input, output] = ["input.raw", "output.raw"].map(|name| cluster.get_scratch_path(name));
+    write_random_image(&input, MIB);
+    for arguments in [
+        ["import", "vm", "--input", &input],
+        ["export", "vm", "--output", &output],
+        ["export", "vm@first", "--output", &output],
+    ] {
+        let transfer = DelayedTransfer::start_transfer(&cluster, &arguments);
+        cluster.run(&["volume", "delete", "vm", "--yes", "--force"]);
+        cluster.create_volume("vm", MIB);
+        let has_snapshot = arguments[0] == "export";
+        if has_snapshot {
+            cluster.run(&["snapshot", "create", "vm@first"]);
+        }
+        transfer.assert_failure(&cluster, "has id");
+        let uri = cluster.get_uri("gateway-0", "vm").to_string();
+        run_program("qemu-io", &["-f", "raw", "-c", "read -P 0 0 1M", &uri]);
+        assert!(!Path::new(&output).exists());
+    }
+}
+
+#[test]
+fn export_fails_unless_it_excludes_all_writers() {
+    let cluster = TestCluster::start(Topology::default());
+    let output = cluster.get_scratch_path("output.raw");
+    let arguments = ["export", "vm", "--output", &output];
+    cluster.create_volume("vm", MIB);
+
+    let transfer = DelayedTransfer::start_transfer(&cluster, &arguments);
+    cluster.run(&["volume", "share", "vm"]);
+    cluster.assert_refused(&["volume", "export", "vm", "--output", &output], "second writer");
+    cluster.run(&["volume", "share", "vm", "--revoke"]);
+    transfer.assert_failure(&cluster, "was permitted during the export");
+
+    let transfer = DelayedTransfer::start_transfer(&cluster, &arguments);
+    cluster.run(&["volume", "attach", "vm", "--gateway", "gateway-0"]);
+    transfer.assert_failure(&cluster, "a writer has opened vm");
+    assert!(!Path::new(&output).exists());
+}
+
+#[test]
+fn interrupted_import_leaves_no_usable_volume() {
+    let cluster = TestCluster::start(Topology::default());
+    let [input, output] = ["input.raw", "output.raw"].map(|name| cluster.get_scratch_path(name));
+    write_random_image(&input, MIB);
+    let interrupt_import = |signal| {
+        let mut import =
+            DelayedTransfer::start_transfer(&cluster, &["import", "vm", "--input", &input]);
+        kill_process(Pid::from_child(&import.process), signal).unwrap();
+        // The import inherits an ignored SIGHUP if the tests run under `nohup`.
+        drop(import.connection);
+        import.process.wait().unwrap();
+    };
+    interrupt_import(Signal::HUP);
+    cluster.assert_refused(&["volume", "status", "vm"], "no volume vm");
+
+    interrupt_import(Signal::KILL);
+    assert_eq!(cluster.get_status("vm").state, VolumeState::Unavailable);
+    assert!(cluster.run(&["volume", "list", "--needs-attention"]).contains("vm"));
+    let uri = cluster.get_uri("gateway-0", "vm").to_string();
+    let arguments = ["-f", "raw", "-c", "read 0 1M", &uri];
+    let refusal = std::process::Command::new("qemu-io").args(arguments).output().unwrap();
+    let expected = "import has not finished";
+    assert!(String::from_utf8_lossy(&refusal.stderr).contains(expected), "{refusal:?}");
+    cluster.assert_refused(&["volume", "export", "vm", "--output", &output], expected);
+    cluster.assert_refused(&["snapshot", "create", "vm@first"], expected);
+    cluster.assert_refused(&["volume", "create", "vm", "--size=1MiB", "--skip-existing"], "exists");
+
+    cluster.run(&["volume", "confirm-import", "vm", "--yes"]);
+    run_program("qemu-io", &arguments);
 }
