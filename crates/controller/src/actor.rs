@@ -4,6 +4,7 @@ use std::cell::RefCell;
 
 use mirrorvol_core::id::Name;
 use mirrorvol_metadata::Event;
+use tokio_util::sync::CancellationToken;
 
 #[derive(Default)]
 pub struct Effects {
@@ -16,14 +17,20 @@ pub struct Effects {
 struct Actor {
     name: Name,
     effects: RefCell<Effects>,
+    /// Cancelled when the client closes its connection.
+    client_exit: CancellationToken,
 }
 
 tokio::task_local! {
     static ACTOR: Actor;
 }
 
-pub async fn run_as_actor<T>(name: Name, request: impl Future<Output = T>) -> (T, Effects) {
-    let actor = Actor { name, effects: RefCell::default() };
+pub async fn run_as_actor<T>(
+    name: Name,
+    client_exit: CancellationToken,
+    request: impl Future<Output = T>,
+) -> (T, Effects) {
+    let actor = Actor { name, effects: RefCell::default(), client_exit };
     ACTOR.scope(actor, async { (request.await, ACTOR.with(|actor| actor.effects.take())) }).await
 }
 
@@ -35,4 +42,10 @@ pub fn get_actor_name() -> Option<Name> {
 /// Does nothing in background work.
 pub fn edit_effects(edit: impl FnOnce(&mut Effects)) {
     let _ = ACTOR.try_with(|actor| edit(&mut actor.effects.borrow_mut()));
+}
+
+/// Cancels `step` and returns `None` if the client exits. The rest of a change continues without it.
+pub async fn run_until_client_exit<T>(step: impl Future<Output = T>) -> Option<T> {
+    let client_exit = ACTOR.try_with(|actor| actor.client_exit.clone()).unwrap_or_default();
+    client_exit.run_until_cancelled(step).await
 }

@@ -23,6 +23,7 @@ use mirrorvol_wire::{
     Role,
     credentials::{Serial, TokenVerifier},
 };
+use tokio_util::sync::CancellationToken;
 use utoipa_axum::routes;
 
 use super::{ApiRouter, Reply};
@@ -57,14 +58,17 @@ pub async fn authorize_request(
     let volume = parameters.iter().flatten().find(|(key, _)| *key == "volume");
     let volume = volume.and_then(|(_, value)| value.parse::<Name>().ok());
     // A closed connection cancels this future, but not the task.
+    let client_exit = CancellationToken::new();
+    let _client_guard = client_exit.clone().drop_guard();
     let task = tokio::spawn(async move {
-        let (response, mut effects) = run_as_actor(actor.clone(), next.run(request)).await;
+        let (response, mut effects) =
+            run_as_actor(actor.clone(), client_exit.clone(), next.run(request)).await;
         let is_success = response.status().is_success();
         if effects.events.is_empty() && (is_success || effects.has_record_write) {
             let suffix = if is_success { "" } else { " failed, but may have taken effect" };
             let publish =
                 async { context.publish_event(volume.as_ref(), None, description + suffix) };
-            effects = run_as_actor(actor, publish).await.1;
+            effects = run_as_actor(actor, client_exit, publish).await.1;
         }
         context.metadata.store_or_queue_events(effects.events).await;
         response

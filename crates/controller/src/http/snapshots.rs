@@ -33,7 +33,11 @@ use super::{
     snapshot_attachments::{list_attachments, remove_attachments},
     snapshot_requests::{REQUEST_TIMEOUT, describe_timeout, execute_request},
 };
-use crate::{context::Context, failure::Failure};
+use crate::{
+    actor::{edit_effects, run_until_client_exit},
+    context::Context,
+    failure::Failure,
+};
 
 /// Follows an owner's refusal of a request.
 const RETRY_DELAY: Duration = Duration::from_millis(500);
@@ -125,21 +129,12 @@ async fn create_snapshot(
     Json(CreateSnapshot { name }): Json<CreateSnapshot>,
 ) -> Reply<SnapshotStatus> {
     let creation = Arc::new(Creation { name, created_millis: get_unix_time_ms() });
-    let deadline = Instant::now() + REQUEST_TIMEOUT;
-    loop {
-        let submitted = creation.clone();
-        let add_request =
-            move |record: &mut _| submitted.submit_request(record, SnapshotArea::DEFAULT);
-        let list = execute_request(&context, &volume, deadline, add_request).await?;
-        if creation.find_snapshot(&list).is_some() {
-            break;
-        }
-        // The owner cannot write, or has found a conflict that the next attempt reports.
-        sleep(RETRY_DELAY).await;
-        if Instant::now() >= deadline {
-            return Err(describe_timeout(&volume));
-        }
-    }
+    // The client may thaw its file system when it exits, so a later snapshot must not count as its own.
+    let execution = run_until_client_exit(execute_creation(&context, &volume, &creation)).await;
+    execution.ok_or_else(|| {
+        edit_effects(|effects| effects.has_record_write = true);
+        Failure::new(ErrorCode::Unavailable, "the client has exited")
+    })??;
     let mut confirmed = None;
     let confirm = |record: &mut VolumeRecord| {
         confirmed = creation.confirm_snapshot(&mut record.snapshots);
@@ -149,6 +144,28 @@ async fn create_snapshot(
     let snapshot = confirmed.ok_or_else(|| SnapshotError::NotFound(creation.name.clone()))?;
     context.publish_volume_event(&volume, format!("snapshot {} created", snapshot.name));
     Ok(Json(describe_snapshot(&list, &snapshot, &[])))
+}
+
+async fn execute_creation(
+    context: &Arc<Context>,
+    volume: &Name,
+    creation: &Arc<Creation>,
+) -> Result<(), Failure> {
+    let deadline = Instant::now() + REQUEST_TIMEOUT;
+    loop {
+        let submitted = creation.clone();
+        let add_request =
+            move |record: &mut _| submitted.submit_request(record, SnapshotArea::DEFAULT);
+        let list = execute_request(context, volume, deadline, add_request).await?;
+        if creation.find_snapshot(&list).is_some() {
+            return Ok(());
+        }
+        // The owner cannot write, or has found a conflict that the next attempt reports.
+        sleep(RETRY_DELAY).await;
+        if Instant::now() >= deadline {
+            return Err(describe_timeout(volume));
+        }
+    }
 }
 
 /// Deletes a snapshot, which ends its exports. Its space is freed in the background.

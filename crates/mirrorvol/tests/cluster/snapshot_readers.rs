@@ -350,6 +350,31 @@ fn creation_whose_requester_died_is_listed_and_does_not_run() {
     assert_eq!(list_snapshots(&cluster)[0].creation, CreationState::Complete);
 }
 
+/// The running owner refuses each request, so only the controller's retries could take the snapshot.
+#[test]
+fn controller_stops_retrying_a_creation_whose_client_has_exited() {
+    let cluster = TestCluster::start_with_volume(&[]);
+    let disk = cluster.attach(VOLUME);
+    cluster.wait_for_state(VOLUME, VolumeState::Healthy);
+    cluster.kill(&[NODE_B, NODE_C]);
+    cluster.wait_for_state(VOLUME, VolumeState::ReadOnly);
+    drop(start_creation(&cluster));
+    cluster.resume(&["gateway-0"]);
+    wait_for_withdrawal(&cluster);
+    cluster.start_processes(&[NODE_B, NODE_C]);
+    disk.fill_range(get_region(0), 2);
+    let events = wait_until("the request has left its event", || {
+        let events = cluster.run(&["volume", "events", VOLUME]);
+        let has_ended = events.contains("/snapshots failed") || events.contains("nightly created");
+        if has_ended { Ok(events) } else { Err(events) }
+    });
+    assert!(!events.contains("nightly created"), "{events}");
+    wait_until("nothing is listed", || match list_snapshots(&cluster) {
+        snapshots if snapshots.is_empty() => Ok(()),
+        snapshots => Err(snapshots),
+    });
+}
+
 /// The paused owner cannot withdraw the request, and is writable when it learns of it.
 #[test]
 fn snapshot_that_is_taken_after_its_controller_died_is_unconfirmed() {
