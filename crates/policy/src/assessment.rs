@@ -1,7 +1,8 @@
 //! The state of a volume and its replicas, from its record and the live registrations.
 //!
 //! A replica is in sync only if it is a member of the head, its node is up with a working disk and
-//! has not restarted since, and a live owner reports it current or the record is sealed.
+//! has not restarted since, and a live owner reports it current or the record is sealed. A record from
+//! before a gap in etcd's history shows none of that until it is confirmed.
 
 use mirrorvol_api::{ReplicaState, VolumeState};
 use mirrorvol_core::{
@@ -28,9 +29,10 @@ impl<'a> Assessment<'a> {
     pub fn new(view: &View, record: &'a VolumeRecord) -> Self {
         let has_live_owner = record.owner.as_ref().is_some_and(|owner| view.is_owner_live(owner));
         let is_outdated = is_metadata_outdated(view, record);
+        let may_be_restored = is_outdated || !view.continuity.covers_record(record);
         let states = record.assignments.iter().map(|assignment| {
             match assess_replica(view, record, has_live_owner, &assignment.node) {
-                ReplicaState::InSync if is_outdated => ReplicaState::Unproven,
+                ReplicaState::InSync if may_be_restored => ReplicaState::Unproven,
                 state => state,
             }
         });
@@ -345,6 +347,17 @@ mod tests {
     fn ejected_replica_alone_is_unavailable() {
         let fleet = Fleet::with_only_ejected_replica();
         assert_eq!(assess_first(&fleet), (Unavailable, vec![Behind, Offline, Offline]));
+    }
+
+    #[test]
+    fn record_from_before_a_gap_shows_no_replica_in_sync() {
+        let mut fleet = Fleet::with_one_volume(3, 1);
+        fleet.view.continuity.terms.first.raft_term = 5;
+        assert_eq!(assess_first(&fleet), (Degraded, vec![Unproven; 3]));
+        fleet.attach_gateway();
+        assert_eq!(assess_first(&fleet), (Degraded, vec![Unproven; 3]));
+        fleet.edit_record().confirmed_term.raft_term = 5;
+        assert_eq!(assess_first(&fleet), (Healthy, vec![InSync; 3]));
     }
 
     #[test]

@@ -1,22 +1,8 @@
 //! Expected failures: each test shows one of the README's known issues.
 
-use std::time::Duration;
-
-use mirrorvol_core::{counter::Epoch, id::SnapshotId, lineage::WriteQuorum, snapshot::Snapshot};
+use mirrorvol_core::{counter::Epoch, id::SnapshotId, snapshot::Snapshot};
 
 use crate::{assessment::Assessment, fixture::Fleet, planner::Planner, settings::Policy};
-
-#[test]
-#[should_panic(expected = "majority is selected in two racks")]
-fn majority_ends_when_a_node_moves_into_the_rack_of_another_replica() {
-    let mut fleet = Fleet::with_one_volume(3, 1);
-    fleet.edit_record().write_quorum = WriteQuorum::Majority;
-    fleet.edit_node("node-1-0").rack = "rack-0".parse().unwrap();
-    let mut planner = Planner::new(Policy::default(), 0, fleet.now);
-    fleet.run_planner(&mut planner, Duration::ZERO);
-    let quorum = fleet.get_record().select_quorum(3);
-    assert_eq!(quorum, WriteQuorum::All, "majority is selected in two racks");
-}
 
 #[test]
 #[should_panic(expected = "a damaged snapshot needs no attention")]

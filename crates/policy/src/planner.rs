@@ -11,7 +11,7 @@ use std::{
 use mirrorvol_api::{ReplicaState, VolumeState};
 use mirrorvol_core::{
     id::{Name, VolumeId},
-    record::{REPLICA_COUNT, VolumeRecord},
+    record::{Assignment, REPLICA_COUNT, VolumeRecord},
 };
 
 use super::{
@@ -55,8 +55,7 @@ impl RecordUpdate {
                 assignments.iter_mut().filter(|it| record.find_assignment(&it.node).is_none());
             added.for_each(|assignment| assignment.gap_term = Some(view.continuity.terms.first));
         }
-        let has_shared_rack =
-            view.select_distinct_racks(assignments.iter()).len() < assignments.len();
+        let has_shared_rack = has_shared_rack(view, &assignments);
         let is_subset = assignments.iter().all(|entry| record.assignments.contains(entry));
         let mut record = VolumeRecord {
             version: record.version + 1,
@@ -72,6 +71,21 @@ impl RecordUpdate {
         }
         Self { expected_revision: view.volumes[&record.name].revision, record, reasons }
     }
+}
+
+fn has_shared_rack(view: &View, assignments: &[Assignment]) -> bool {
+    view.select_distinct_racks(assignments.iter()).len() < assignments.len()
+}
+
+/// A node's rack can change without any change of the assignments.
+fn plan_rack_update(view: &View, record: &VolumeRecord) -> Option<Reassignment> {
+    let is_shared = has_shared_rack(view, &record.assignments);
+    (is_shared != record.has_shared_rack).then(|| {
+        let mut plan = Reassignment::new(record);
+        let count = if is_shared { "two" } else { "no two" };
+        plan.reasons.push(format!("{count} of its nodes are in one rack"));
+        plan
+    })
 }
 
 pub struct Planner {
@@ -119,7 +133,8 @@ impl Planner {
         for assessment in &assessments {
             let record = assessment.record;
             let get_outage = |node: &Name| self.get_outage(view, assessment, node, now);
-            let plan = plan_repair(view, assessment, get_outage, &mut placer);
+            let plan = plan_repair(view, assessment, get_outage, &mut placer)
+                .or_else(|| plan_rack_update(view, record));
             let copying = assessment.iter_replicas().filter(|(assignment, state)| match state {
                 ReplicaState::Behind | ReplicaState::Resyncing => {
                     assessment.state != VolumeState::Unavailable

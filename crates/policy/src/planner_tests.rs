@@ -1,7 +1,10 @@
 use std::sync::Arc;
 
 use mirrorvol_api::VolumeQuery;
-use mirrorvol_core::record::{self, Branch, StoredRecord};
+use mirrorvol_core::{
+    lineage::WriteQuorum,
+    record::{self, Branch, StoredRecord},
+};
 
 use super::*;
 use crate::{
@@ -304,4 +307,15 @@ fn replica_that_stays_slow_is_replaced_unless_many_nodes_are_slow() {
         assert!((0..30).all(|_| scenario.advance_time(MINUTE) == 0));
         assert_eq!(scenario.advance_time(MINUTE), expected_change_count);
     }
+}
+
+#[test]
+fn majority_ends_when_a_node_moves_into_the_rack_of_another_replica() {
+    let mut fleet = Fleet::with_one_volume(3, 1);
+    fleet.edit_record().write_quorum = WriteQuorum::Majority;
+    fleet.edit_node("node-1-0").rack = "rack-0".parse().unwrap();
+    let mut planner = Planner::new(Policy::default(), 0, fleet.now);
+    fleet.run_planner(&mut planner, Duration::ZERO);
+    let quorum = fleet.get_record().select_quorum(3);
+    assert_eq!(quorum, WriteQuorum::All, "majority is selected in two racks");
 }

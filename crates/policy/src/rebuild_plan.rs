@@ -7,7 +7,8 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use mirrorvol_core::{
     continuity::Term,
-    id::{MAX_NAME_LENGTH, Name, VolumeId},
+    id::{DiskId, MAX_NAME_LENGTH, Name, VolumeId},
+    lineage::WriteQuorum,
     message::{AdminRequest, ReplicaDetails},
     rebuild::{RebuildInput, RebuildRefusal, rebuild_record},
     record::{Availability, OwnerReport, StoredRecord, VolumeRecord},
@@ -23,7 +24,10 @@ pub struct FleetSurvey {
     pub replicas: BTreeMap<VolumeId, Vec<ReplicaDetails>>,
     pub answered_nodes: BTreeSet<Name>,
     pub absent_nodes: BTreeSet<Name>,
+    /// The nodes that the operator has named for this rebuild.
     pub lost_nodes: BTreeSet<Name>,
+    /// The disk that `node remove` declared lost, for each node that etcd lists as removed.
+    pub removed_disks: BTreeMap<Name, DiskId>,
     /// etcd's term before the first node was asked.
     pub term: Term,
 }
@@ -90,10 +94,32 @@ fn derive_record(
     record: Option<&VolumeRecord>,
     replicas: &[ReplicaDetails],
 ) -> Result<VolumeRecord, RebuildRefusal> {
-    let FleetSurvey { answered_nodes, absent_nodes, lost_nodes, term, .. } = survey;
-    let input =
-        RebuildInput { record, replicas, answered_nodes, absent_nodes, lost_nodes, term: *term };
-    rebuild_record(&input)
+    let (mut absent_nodes, mut lost_nodes) =
+        (survey.absent_nodes.clone(), survey.lost_nodes.clone());
+    for (node, &disk_id) in &survey.removed_disks {
+        // A restored etcd may have missed the node's return with a new disk.
+        let has_rejoined = replicas
+            .iter()
+            .filter_map(|details| find_last_disk(details, node))
+            .any(|last_disk_id| last_disk_id != disk_id);
+        if has_rejoined { &mut absent_nodes } else { &mut lost_nodes }.insert(node.clone());
+    }
+    let rebuilt = rebuild_record(&RebuildInput {
+        record,
+        replicas,
+        answered_nodes: &survey.answered_nodes,
+        absent_nodes: &absent_nodes,
+        lost_nodes: &lost_nodes,
+        term: survey.term,
+    })?;
+    // No replica shows a change to `all` that no generation has followed.
+    Ok(VolumeRecord { write_quorum: WriteQuorum::All, ..rebuilt })
+}
+
+/// Returns the disk with which `node` was last a member, according to the replica.
+fn find_last_disk(details: &ReplicaDetails, node: &Name) -> Option<DiskId> {
+    let generations = details.summary.lineage.iter().chain(&details.summary.prepared);
+    generations.rev().find_map(|entry| Some(entry.find_member(node)?.disk_id))
 }
 
 fn plan_recorded(survey: &FleetSurvey, stored: &StoredRecord) -> Option<RebuildStep> {
@@ -110,6 +136,7 @@ fn plan_recorded(survey: &FleetSurvey, stored: &StoredRecord) -> Option<RebuildS
     // A running owner may know a later version of the record, and then cannot use this one.
     if !is_marked
         && record.owner.is_none()
+        && record.write_quorum == WriteQuorum::All
         && result.as_ref().is_ok_and(|rebuilt| rebuilt.head == record.head)
         && !replicas.iter().any(|details| is_newer_than_record(record, details))
     {
@@ -143,9 +170,8 @@ fn build_step(
     let volume = fallback.name.clone();
     let (record, result) = match result.map_err(|refusal| refusal.to_string()) {
         Ok(record) => {
-            let (number, epoch) =
-                (record.head.as_ref().map_or(0, |head| head.number), record.epoch);
-            (Some(record), Ok(format!("rebuilt at generation {number}, epoch {epoch}")))
+            let description = describe_rebuild(&fallback, &record);
+            (Some(record), Ok(description))
         }
         Err(cause) if is_marked_outdated(&fallback) => (None, Err(cause)),
         Err(cause) => {
@@ -157,6 +183,18 @@ fn build_step(
         }
     };
     RebuildStep { volume, write: record.map(|record| (expected_revision, record)), fences, result }
+}
+
+fn describe_rebuild(previous: &VolumeRecord, rebuilt: &VolumeRecord) -> String {
+    let number = rebuilt.head.as_ref().map_or(0, |head| head.number);
+    let mut description = format!("rebuilt at generation {number}, epoch {}", rebuilt.epoch);
+    if previous.write_quorum != rebuilt.write_quorum || rebuilt.has_majority_head() {
+        description += &format!(
+            "; its write quorum is `all` until `mirrorvol volume quorum {} majority`",
+            rebuilt.name
+        );
+    }
+    description
 }
 
 #[cfg(test)]
@@ -181,6 +219,7 @@ mod tests {
             answered_nodes: fleet.view.nodes.keys().cloned().collect(),
             absent_nodes: BTreeSet::new(),
             lost_nodes: BTreeSet::new(),
+            removed_disks: BTreeMap::new(),
             term: Term::default(),
         }
     }
@@ -221,6 +260,30 @@ mod tests {
         let step = plan_rebuild(&survey).0.remove(0);
         assert!(step.result.unwrap_err().starts_with(absent.as_str()));
         assert!(is_marked_outdated(&step.write.unwrap().1));
+    }
+
+    #[test]
+    fn removal_gives_up_only_the_removed_disk() {
+        let mut survey = build_survey();
+        let member = edit_replicas(&mut survey).remove(0).member;
+        edit_replicas(&mut survey)[0].fence.epoch = Epoch(7);
+        survey.answered_nodes.remove(&member.node);
+        survey.removed_disks.insert(member.node.clone(), member.disk_id);
+        assert!(plan_rebuild(&survey).0[0].result.is_ok());
+        survey.removed_disks.insert(member.node.clone(), DiskId(member.disk_id.0 + 1));
+        let refusal = plan_rebuild(&survey).0.remove(0).result.unwrap_err();
+        assert!(refusal.starts_with(member.node.as_str()), "{refusal}");
+        survey.lost_nodes.insert(member.node);
+        assert!(plan_rebuild(&survey).0[0].result.is_ok());
+    }
+
+    #[test]
+    fn restored_majority_is_reset_and_reported_although_no_replica_is_newer() {
+        let mut survey = build_survey();
+        survey.records[0].record.write_quorum = WriteQuorum::Majority;
+        let step = plan_rebuild(&survey).0.remove(0);
+        assert_eq!(step.write.unwrap().1.write_quorum, WriteQuorum::All);
+        assert!(step.result.unwrap().contains("volume quorum volume-0 majority"));
     }
 
     #[test]

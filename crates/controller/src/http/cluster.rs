@@ -146,14 +146,15 @@ async fn survey_fleet(context: &Context, lost_nodes: Vec<Name>) -> Result<FleetS
     let nodes = context.metadata.list_entries::<NodeRecord>().await?.into_iter();
     let (removed, nodes): (Vec<_>, Vec<_>) =
         nodes.map(|stored| stored.value).partition(|node| node.is_removed);
-    let removed = removed.into_iter().map(|node| node.last_registration.name);
+    let removed = removed.into_iter().map(|node| node.last_registration);
     let mut survey = FleetSurvey {
         is_outdated,
         records: records.into_iter().map(StoredRecord::from).collect(),
         replicas: BTreeMap::new(),
         answered_nodes: BTreeSet::new(),
         absent_nodes: BTreeSet::new(),
-        lost_nodes: removed.chain(lost_nodes).collect(),
+        lost_nodes: lost_nodes.into_iter().collect(),
+        removed_disks: removed.map(|node| (node.name, node.disk_id)).collect(),
         term,
     };
     let deleted_keys: BTreeSet<_> = tombstones.into_iter().map(|stored| stored.value.key).collect();

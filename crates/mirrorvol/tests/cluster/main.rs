@@ -39,6 +39,7 @@ mod moves;
 mod old_disks;
 mod raw_nbd;
 mod readiness;
+mod rebuild;
 mod rejoin;
 mod repair;
 mod replacement;

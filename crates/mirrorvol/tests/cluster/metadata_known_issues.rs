@@ -1,88 +1,22 @@
 //! Known bugs after a loss or a restore of etcd. Each test asserts the correct behavior, and is
 //! expected to fail with the message of that assertion.
 
-use mirrorvol_api::{NodeState, NodeStatus, SnapshotStatus};
+use mirrorvol_api::SnapshotStatus;
 
 use crate::{
     attachments_explicit::get_socket,
     harness::{
-        Disk, Guest, TestCluster, Topology, VolumeState,
+        Guest, TestCluster, Topology, VolumeState,
         scenario::{NODE_A, NODE_B, NODE_C, VOLUME, VOLUME_BYTES, get_region},
         wait_until,
     },
-    metadata_loss::{REBUILD, replace_etcd},
+    metadata_loss::{
+        DAEMONS, REBUILD, REBUILD_RESTORED, probe_first_byte, read_first_byte, rebuild_metadata,
+        replace_etcd, wait_for_live_nodes,
+    },
 };
 
-const DAEMONS: [&str; 3] = ["gateway", "controller", "node"];
 const SNAPSHOT: &str = "vm@daily";
-const REBUILD_RESTORED: [&str; 4] = ["cluster", "rebuild", "--yes", "--restored"];
-
-/// Waits until exactly the nodes in `expected`, which is sorted, are up.
-fn wait_for_live_nodes(cluster: &TestCluster, expected: &[&str]) {
-    wait_until(&format!("exactly {expected:?} are up"), || {
-        let mut nodes: Vec<NodeStatus> = cluster.query_json(&["node", "list"]).unwrap_or_default();
-        nodes.retain(|node| node.state == NodeState::Up);
-        let is_expected = nodes.iter().map(|node| node.name.as_str()).eq(expected.iter().copied());
-        if is_expected { Ok(()) } else { Err(nodes) }
-    });
-}
-
-/// Replaces the data of etcd in the default topology, and rebuilds. `None` leaves etcd empty.
-fn rebuild_metadata(cluster: &TestCluster, backup: Option<&str>) {
-    replace_etcd(cluster, backup);
-    wait_for_live_nodes(cluster, &[NODE_A, NODE_B, NODE_C]);
-    let command = if backup.is_some() { &REBUILD_RESTORED[..] } else { &REBUILD };
-    wait_until("the rebuild succeeds", || cluster.run_command(command));
-}
-
-/// Returns `None` if the read fails.
-fn read_first_byte(disk: &Disk) -> Option<u8> {
-    Disk::block_on(disk.volume.client.read(0, 4096)).ok().map(|data| data[0])
-}
-
-/// Reads through a new connection to `gateway-0`. Returns `None` if it is refused.
-fn probe_first_byte(cluster: &TestCluster) -> Option<u8> {
-    wait_until("the volume is served, or refused because of its metadata", || {
-        match cluster.try_attach("gateway-0", VOLUME).map_err(|error| error.to_string()) {
-            Ok(disk) => Ok(read_first_byte(&disk)),
-            Err(error) if error.contains("cluster rebuild") => Ok(None),
-            Err(error) => Err(error),
-        }
-    })
-}
-
-#[test]
-#[should_panic(expected = "the rebuilt volume serves a stale replica")]
-fn rebuild_waits_for_members_that_rejoined_after_a_restored_removal() {
-    let cluster = TestCluster::start_with_volume(&[]);
-    cluster.fill_regions(&[(0, 1)]);
-    cluster.wait_for_state(VOLUME, VolumeState::Healthy);
-    cluster.stop(&[NODE_B, NODE_C]);
-    for node in [NODE_B, NODE_C] {
-        cluster.wipe_data_dir(node);
-        wait_until("the node is removed", || {
-            cluster.run_command(&["node", "remove", node, "--yes"])
-        });
-    }
-    let backup = cluster.snapshot_data_dir("etcd-0");
-    cluster.start_processes(&[NODE_B, NODE_C]);
-    cluster.wait_for_three_replicas(VOLUME, &[]);
-    cluster.stop(&[NODE_A]);
-    cluster.fill_regions(&[(0, 2)]);
-    cluster.kill(&DAEMONS);
-
-    replace_etcd(&cluster, Some(&backup));
-    cluster.start_processes(&["controller", NODE_A]);
-    wait_for_live_nodes(&cluster, &[NODE_A]);
-    if cluster.run_command(&REBUILD_RESTORED).is_ok() {
-        cluster.start_processes(&["gateway"]);
-        assert_ne!(
-            probe_first_byte(&cluster),
-            Some(1),
-            "the rebuilt volume serves a stale replica"
-        );
-    }
-}
 
 #[test]
 #[should_panic(expected = "the open connection read data that it had overwritten")]
@@ -174,22 +108,6 @@ fn reader_does_not_reach_a_recreated_snapshot_after_a_loss_of_etcd() {
     cluster.restart_gateway("gateway-0");
     let verification = std::thread::spawn(move || reader.verify_block(2)).join();
     assert!(verification.is_err(), "the reader of the first snapshot read the second");
-}
-
-#[test]
-#[should_panic(expected = "the rebuild reverted write_quorum")]
-fn restore_does_not_revert_the_write_quorum() {
-    let cluster = TestCluster::start_with_volume(&[]);
-    cluster.run(&["volume", "quorum", VOLUME, "majority"]);
-    cluster.fill_regions(&[(0, 1)]);
-    let backup = cluster.snapshot_data_dir("etcd-0");
-    cluster.run(&["volume", "quorum", VOLUME, "all"]);
-    cluster.fill_regions(&[(0, 2)]);
-    let expected = cluster.get_status(VOLUME).write_quorum;
-    rebuild_metadata(&cluster, Some(&backup));
-    let (client, name) = (cluster.connect_etcd(), VOLUME.parse().unwrap());
-    let record = Disk::block_on(client.read_record(&name)).unwrap().unwrap().record;
-    assert_eq!(record.write_quorum, expected, "the rebuild reverted write_quorum");
 }
 
 #[test]

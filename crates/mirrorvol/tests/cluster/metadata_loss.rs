@@ -19,6 +19,8 @@ use crate::harness::{
 };
 
 pub const REBUILD: [&str; 3] = ["cluster", "rebuild", "--yes"];
+pub const REBUILD_RESTORED: [&str; 4] = ["cluster", "rebuild", "--yes", "--restored"];
+pub const DAEMONS: [&str; 3] = ["gateway", "controller", "node"];
 
 /// Kills `etcd-0` and replaces its data. `None` leaves it empty.
 fn replace_etcd_data(cluster: &TestCluster, backup: Option<&str>) {
@@ -41,6 +43,40 @@ pub fn wait_for_nodes(cluster: &TestCluster, expected_count: usize) {
         let up_count = nodes.iter().filter(|node| node.state == NodeState::Up).count();
         if up_count >= expected_count { Ok(()) } else { Err(nodes) }
     });
+}
+
+/// Waits until exactly the nodes in `expected`, which is sorted, are up.
+pub fn wait_for_live_nodes(cluster: &TestCluster, expected: &[&str]) {
+    wait_until(&format!("exactly {expected:?} are up"), || {
+        let mut nodes: Vec<NodeStatus> = cluster.query_json(&["node", "list"]).unwrap_or_default();
+        nodes.retain(|node| node.state == NodeState::Up);
+        let is_expected = nodes.iter().map(|node| node.name.as_str()).eq(expected.iter().copied());
+        if is_expected { Ok(()) } else { Err(nodes) }
+    });
+}
+
+/// Replaces the data of etcd in the default topology, and rebuilds. `None` leaves etcd empty.
+pub fn rebuild_metadata(cluster: &TestCluster, backup: Option<&str>) {
+    replace_etcd(cluster, backup);
+    wait_for_live_nodes(cluster, &[NODE_A, NODE_B, NODE_C]);
+    let command = if backup.is_some() { &REBUILD_RESTORED[..] } else { &REBUILD };
+    wait_until("the rebuild succeeds", || cluster.run_command(command));
+}
+
+/// Returns `None` if the read fails.
+pub fn read_first_byte(disk: &Disk) -> Option<u8> {
+    Disk::block_on(disk.volume.client.read(0, 4096)).ok().map(|data| data[0])
+}
+
+/// Reads through a new connection to `gateway-0`. Returns `None` if it is refused.
+pub fn probe_first_byte(cluster: &TestCluster) -> Option<u8> {
+    wait_until("the volume is served, or refused because of its metadata", || {
+        match cluster.try_attach("gateway-0", VOLUME).map_err(|error| error.to_string()) {
+            Ok(disk) => Ok(read_first_byte(&disk)),
+            Err(error) if error.contains("cluster rebuild") => Ok(None),
+            Err(error) => Err(error),
+        }
+    })
 }
 
 pub fn back_up_etcd(cluster: &TestCluster, member: &str) -> String {

@@ -304,7 +304,7 @@ impl Run {
 
     /// A node answers only with durable state, so one that is syncing counts as absent.
     fn survey_fleet(&mut self) -> FleetSurvey {
-        let mut lost_nodes = BTreeSet::new();
+        let mut removed_disks = BTreeMap::new();
         let view = self.registry.read_view(&self.simulation);
         let cluster = &self.simulation.cluster;
         let (mut answered_nodes, mut absent_nodes) = (BTreeSet::new(), BTreeSet::new());
@@ -321,11 +321,13 @@ impl Run {
                     replicas.entry(id).or_default().push(details);
                 }
             }
-            match node {
-                Some(_) => answered_nodes.insert(name),
-                None if view.nodes[&name].is_removed => lost_nodes.insert(name),
-                None => absent_nodes.insert(name),
-            };
+            if node.is_some() {
+                answered_nodes.insert(name);
+            } else if let Some(disk_id) = self.registry.find_removed_disk(index) {
+                removed_disks.insert(name, disk_id);
+            } else {
+                absent_nodes.insert(name);
+            }
         }
         FleetSurvey {
             is_outdated: self.simulation.cluster.is_marked_outdated,
@@ -333,7 +335,8 @@ impl Run {
             replicas,
             answered_nodes,
             absent_nodes,
-            lost_nodes,
+            lost_nodes: BTreeSet::new(),
+            removed_disks,
             term: cluster.continuity.terms.last,
         }
     }
