@@ -8,8 +8,9 @@ use std::time::Duration;
 
 use crate::message::{OwnerRequest, Request};
 
-/// Deadlines are multiples of this, so that all links of a process share one wake-up.
-pub const DEFERRAL_INTERVAL: Duration = Duration::from_millis(50);
+/// Deadlines are multiples of this, so that all links of a process share one wake-up. A crash
+/// during the deferral loses the evidence that a write was acknowledged.
+pub const DEFERRAL_INTERVAL: Duration = Duration::from_millis(4);
 
 #[derive(Clone, Default, Hash)]
 pub struct DeferredRequests {
@@ -109,10 +110,10 @@ mod tests {
             create_advance(1, 8, Some(8)),
             create_advance(1, 8, Some(8)),
         ];
-        submit_at(&mut deferred, 49, &create_advance(1, 7, None));
-        expected.iter().for_each(|request| assert_eq!(submit_at(&mut deferred, 99, request), []));
-        assert_eq!(deferred.take_expired(Duration::from_millis(99)), []);
-        assert_eq!(deferred.take_expired(Duration::from_millis(100)), expected);
+        submit_at(&mut deferred, 3, &create_advance(1, 7, None));
+        expected.iter().for_each(|request| assert_eq!(submit_at(&mut deferred, 7, request), []));
+        assert_eq!(deferred.take_expired(Duration::from_millis(7)), []);
+        assert_eq!(deferred.take_expired(Duration::from_millis(8)), expected);
         assert_eq!(deferred.get_deadline(), None);
     }
 }

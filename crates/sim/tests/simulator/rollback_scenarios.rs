@@ -18,7 +18,7 @@ use crate::{
 };
 
 /// Long enough for the replicas to store that the write was acknowledged.
-const ANNOUNCEMENT_TIME: Duration = Duration::from_millis(130);
+const ANNOUNCEMENT_TIME: Duration = Duration::from_millis(30);
 const SAVED_WRITES_STATE: &str = "resync: discarded writes saved";
 
 /// Stops everything `idle_time` after a write, which `nodes` then lose. Returns its stamp.
