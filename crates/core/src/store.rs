@@ -104,10 +104,6 @@ pub trait Store {
 
     fn get_durable_index(&self) -> LogIndex;
 
-    /// Tells the store that something waits for `get_appended_index` to become durable. Without
-    /// this call, a record that only discards state may wait a second for a later commit.
-    fn request_commit(&mut self) {}
-
     /// Reads and verifies the blocks of `extents`, which are ascending and disjoint.
     fn read_blocks(&mut self, token: ReadToken, volume: VolumeId, extents: &[Extent]);
 

@@ -125,10 +125,6 @@ impl<S: Store> Store for ObservedStore<S> {
         self.inner.get_appended_index()
     }
 
-    fn request_commit(&mut self) {
-        self.inner.request_commit();
-    }
-
     fn get_durable_index(&self) -> LogIndex {
         self.inner.get_durable_index()
     }

@@ -20,8 +20,6 @@ use crate::{
 /// Records that no request waits for share a later commit, for at most this long and this size.
 /// Each commit flushes the device, which delays the commits of foreground writes.
 const MAX_DEFERRAL: Duration = Duration::from_millis(10);
-/// Replaces `MAX_DEFERRAL` until `request_commit` covers one of the records.
-const MAX_UNREQUESTED_DEFERRAL: Duration = Duration::from_secs(1);
 const MAX_DEFERRED_BYTES: u64 = 128 << 10;
 const MAX_DEFERRED_DIRECT_BYTES: u64 = 4 << 20;
 
@@ -56,10 +54,6 @@ pub struct LogWriter {
     /// The position of the newest durable checkpoint.
     tail_position: u64,
     appended_index: LogIndex,
-    /// The last entry of the last closed batch.
-    closed_index: LogIndex,
-    /// The argument of the last `request_commit`.
-    requested_index: LogIndex,
     durable_index: LogIndex,
 }
 
@@ -84,8 +78,6 @@ impl LogWriter {
             durable_position: head.position,
             tail_position,
             appended_index: LogIndex(0),
-            closed_index: LogIndex(0),
-            requested_index: LogIndex(0),
             durable_index: LogIndex(0),
         }
     }
@@ -133,11 +125,6 @@ impl LogWriter {
         }
     }
 
-    /// Limits the deferral of the entries up to `index`, which may be appended later.
-    pub fn request_commit(&mut self, index: LogIndex) {
-        self.requested_index = index;
-    }
-
     /// Ends the current batch, and returns the cursor after all appended entries.
     pub fn close_entries(&mut self) -> LogCursor {
         if !self.open_batch.is_empty() {
@@ -170,14 +157,11 @@ impl LogWriter {
         {
             return None;
         }
-        if self.submitted_count == self.closed_batches.len() && !self.open_batch.is_empty() {
-            let is_requested = self.requested_index > self.closed_index;
-            let deadline = now + if is_requested { MAX_DEFERRAL } else { MAX_UNREQUESTED_DEFERRAL };
-            let deadline = self.commit_deadline.map_or(deadline, |old| old.min(deadline));
-            self.commit_deadline = Some(deadline);
-            if deadline <= now {
-                self.close_batch();
-            }
+        if self.submitted_count == self.closed_batches.len()
+            && !self.open_batch.is_empty()
+            && *self.commit_deadline.get_or_insert(now + MAX_DEFERRAL) <= now
+        {
+            self.close_batch();
         }
         let batch = self.closed_batches.get_mut(self.submitted_count)?;
         if batch.end_position - self.tail_position > self.config.log_bytes {
@@ -213,7 +197,6 @@ impl LogWriter {
             write: Some(Operation::Write { file: FileId::Log, segments, is_durable: true }),
             is_written: false,
         });
-        self.closed_index = self.appended_index;
         (self.head, self.commit_deadline, self.deferred_direct_bytes) = (end, None, 0);
     }
 }

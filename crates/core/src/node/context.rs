@@ -211,7 +211,6 @@ impl<S: Store> Context<S> {
     }
 
     pub fn await_durability(&mut self, action: DurableAction) {
-        self.store.request_commit();
         self.awaiting_durability.push_back((self.store.get_appended_index(), action));
     }
 

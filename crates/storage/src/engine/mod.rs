@@ -451,22 +451,12 @@ impl Store for Engine {
 
     fn append_record(&mut self, volume: VolumeId, record: ReplicaRecord) {
         let state = self.replicas.states.get_mut(&volume).expect("a record has a replica");
-        // A new `acked_sequence` is evidence of a rollback on other nodes, so it is committed soon.
-        let only_discards_state = matches!(record, ReplicaRecord::Advance { acked_sequence, .. }
-            if acked_sequence <= state.stored.replica.summary.acked_sequence);
         self.space.charge_record(state, &record);
         self.append_entry(LogEntry::Record(volume, record));
-        if !only_discards_state {
-            self.request_commit();
-        }
     }
 
     fn get_appended_index(&self) -> LogIndex {
         LogIndex(self.log.get_appended_index().0 + self.direct.get_waiting_count())
-    }
-
-    fn request_commit(&mut self) {
-        self.log.request_commit(self.get_appended_index());
     }
 
     fn get_durable_index(&self) -> LogIndex {

@@ -5,7 +5,6 @@ mod capacity;
 mod conformance;
 mod crashes;
 mod damage;
-mod deferral;
 mod direct;
 mod migration;
 mod model;
