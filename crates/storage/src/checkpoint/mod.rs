@@ -15,13 +15,10 @@ use std::{
 
 use mirrorvol_core::id::VolumeId;
 
+use self::step::{MIN_OPERATION_COST_BYTES, build_block_write, iterate_costs};
 pub use self::{
     frames::{FrameWriter, SlotLineages},
     step::{Step, Work},
-};
-use self::{
-    plan::UnplannedOverlay,
-    step::{MIN_OPERATION_COST_BYTES, build_block_write, iterate_costs},
 };
 use crate::{
     disk::{FileId, Operation},
@@ -70,7 +67,6 @@ enum Task {
 
 pub struct Checkpoint {
     pub frames: FrameWriter,
-    unplanned: VecDeque<UnplannedOverlay>,
     stages: BTreeMap<Stage, VecDeque<Task>>,
     seek_cost_bytes: u64,
     in_flight_bytes: u64,
@@ -84,7 +80,6 @@ impl Checkpoint {
         let file = FileId::Checkpoint(frames.slot);
         let mut checkpoint = Self {
             frames,
-            unplanned: VecDeque::new(),
             stages: BTreeMap::new(),
             seek_cost_bytes,
             in_flight_bytes: 0,
@@ -146,7 +141,6 @@ impl Checkpoint {
     /// Drops the remaining changes to the files of a deleted replica. The snapshot still names
     /// the new stamp, so the replica counts as damaged if the log ever loses the deletion.
     pub fn cancel_volume(&mut self, volume: VolumeId) {
-        self.unplanned.retain(|unplanned| unplanned.table.volume != volume);
         for tasks in self.stages.values_mut() {
             tasks.retain(|task| match task {
                 Task::Ready(step) => step.get_volume() != Some(volume),

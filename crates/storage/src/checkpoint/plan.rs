@@ -16,21 +16,14 @@ use crate::{
     },
     overlay::Overlay,
     replicas::{FrozenOverlay, ReplicaState, StampPolicy},
-    table::{MergeQuota, Table, TableWork},
+    table::{MergeQuota, TableWork},
 };
 
 /// Longer zero ranges are split, because punching a hole locks the file against reads.
 const MAX_ZERO_BLOCKS: u64 = 1 << 18;
 
-/// A frozen overlay whose blocks have no tasks yet.
-pub(super) struct UnplannedOverlay {
-    pub table: Arc<Table>,
-    block_count: u64,
-    overlay: Arc<Overlay>,
-}
-
 impl Checkpoint {
-    /// Freezes the overlay of `state`, and plans the changes to its files that need no pass over it.
+    /// Freezes the overlay of `state`, and plans the changes to its files.
     pub fn add_replica(
         &mut self,
         state: &mut ReplicaState,
@@ -41,8 +34,8 @@ impl Checkpoint {
         let (volume, block_count) = (table.volume, snapshot.replica.volume.get_block_count());
         let overlay = Arc::new(std::mem::take(&mut state.active));
         let merges = table.plan_merges(block_count, quota);
-        if !(overlay.is_empty() && merges.is_empty())
-            || table.has_suspect_pages()
+        let updates = table.plan_updates(block_count, &overlay);
+        if !(overlay.is_empty() && merges.is_empty() && updates.is_empty())
             || state.stamp_policy != StampPolicy::IfChanged
         {
             let get_merged_number = |old: FileState| {
@@ -72,11 +65,9 @@ impl Checkpoint {
                 self.plan_file(FileId::Table(volume), state, hasher, files);
             }
             merges.into_iter().for_each(|work| self.add_table_work(Stage::MergeTables, work));
-            self.unplanned.push_back(UnplannedOverlay {
-                table: table.clone(),
-                block_count,
-                overlay: overlay.clone(),
-            });
+            updates.into_iter().for_each(|work| self.add_table_work(Stage::UpdateTables, work));
+            self.add_table_work(Stage::WriteBlocks, table.plan_journal_write(block_count));
+            self.plan_overlay(FileId::Image(volume), &overlay);
             snapshot.files = Some(files);
             state.frozen = Some(FrozenOverlay { overlay, files });
             state.stamp_policy = match state.stamp_policy {
@@ -88,26 +79,6 @@ impl Checkpoint {
             self.add_task(Stage::WriteStamps, Task::WriteFrames);
         }
         self.frames.add_replica(snapshot, table);
-    }
-
-    /// No step may start before this is false.
-    pub fn has_unplanned_overlays(&self) -> bool {
-        !self.unplanned.is_empty()
-    }
-
-    /// Plans further overlays, until they have `max_block_count` blocks.
-    pub fn plan_overlays(&mut self, max_block_count: usize) {
-        let mut planned_count = 0;
-        while planned_count < max_block_count
-            && let Some(UnplannedOverlay { table, block_count, overlay }) =
-                self.unplanned.pop_front()
-        {
-            let updates = table.plan_updates(block_count, &overlay);
-            updates.into_iter().for_each(|work| self.add_table_work(Stage::UpdateTables, work));
-            self.add_table_work(Stage::WriteBlocks, table.plan_journal_write(block_count));
-            self.plan_overlay(FileId::Image(table.volume), &overlay);
-            planned_count += overlay.blocks.len();
-        }
     }
 
     /// Many table pages are cached, adjacent or blank, so each costs a fraction of a seek.

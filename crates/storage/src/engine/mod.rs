@@ -10,7 +10,7 @@ mod scheduling;
 mod space;
 
 use std::{
-    collections::{BTreeMap, VecDeque, btree_map},
+    collections::{BTreeMap, VecDeque},
     ops::Range,
     time::Duration,
 };
@@ -38,7 +38,6 @@ use crate::{
     format::{DiskLabel, batch::LogEntry},
     job::Job,
     log::LogWriter,
-    overlay::OverlayBlock,
     read::{start_block_read, start_checksum_read, start_digest_read, start_search},
     recovery::RecoveredState,
     replicas::{ReplicaMap, StampPolicy},
@@ -95,10 +94,6 @@ pub struct Engine {
     /// The log position at which the active overlays begin.
     active_position: u64,
     running: Option<RunningCheckpoint>,
-    /// The blocks of applied overlays that have not been dropped yet.
-    applied_blocks: Vec<btree_map::IntoIter<u64, OverlayBlock>>,
-    /// Set while an operation with `Purpose::Yield` runs.
-    is_yielding: bool,
     next_checkpoint_number: u64,
     next_checkpoint_slot: u8,
     slot_lineages: [SlotLineages; 2],
@@ -145,8 +140,6 @@ impl Engine {
             space,
             active_position: tail_position,
             running: None,
-            applied_blocks: Vec::new(),
-            is_yielding: false,
             next_checkpoint_number: state.next_checkpoint_number,
             next_checkpoint_slot: state.next_checkpoint_slot,
             slot_lineages: Default::default(),
@@ -215,7 +208,6 @@ impl Engine {
         }
         self.submit_direct_writes();
         self.remove_deleted_files();
-        self.continue_overlay_passes();
         self.continue_checkpoint(now);
         self.operations.flush_queue(batch, now);
         has_completions || self.has_capacity() != had_capacity
@@ -320,7 +312,6 @@ impl Engine {
                 self.health = StoreHealth::Failed(format!("write to {}: {error}", FileId::Log));
             }
             (Purpose::Checkpoint(step), result) => self.handle_step(step, result.err(), now),
-            (Purpose::Yield, _) => self.is_yielding = false,
             (Purpose::Reserve, result) => self.handle_measurement(result),
             (Purpose::Removal(file), Ok(_)) => {
                 let index = self.removed_files.iter().position(|&removed| removed == file);

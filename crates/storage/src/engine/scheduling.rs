@@ -6,7 +6,7 @@
 //!
 //! Invariant: whenever an append is refused for lack of progress, the checkpoint is behind schedule.
 
-use std::{sync::Arc, time::Duration};
+use std::time::Duration;
 
 use mirrorvol_core::store::{LogIndex, StoreHealth};
 
@@ -37,9 +37,6 @@ const DELETION_LOG_DIVISOR: u64 = 32;
 const MAX_SHUTDOWN_BACKLOG_BYTES: u64 = 512 << 10;
 /// Merges can be postponed until the backlog exceeds `table_backlog_bytes` by this much.
 const MAX_EXCESS_BACKLOG_BYTES: u64 = 32 << 20;
-
-/// One `drive` plans or drops about this many blocks of overlays. All of them would take 10 ms.
-const PASS_STEP_BLOCKS: usize = 1024;
 
 pub(super) struct RunningCheckpoint {
     pub checkpoint: Checkpoint,
@@ -219,28 +216,6 @@ impl Engine {
         (self.observed_active_bytes, self.idle_deadline) = (0, None);
     }
 
-    /// Drops a part of the applied overlays, and plans a part of the frozen ones.
-    pub(super) fn continue_overlay_passes(&mut self) {
-        if self.is_yielding {
-            return;
-        }
-        let mut remaining_count = PASS_STEP_BLOCKS;
-        while remaining_count > 0
-            && let Some(mut blocks) = self.applied_blocks.pop()
-        {
-            remaining_count -= blocks.by_ref().take(remaining_count).count();
-            self.applied_blocks.extend((blocks.len() > 0).then_some(blocks));
-        }
-        self.is_yielding = !self.applied_blocks.is_empty();
-        if let Some(running) = &mut self.running {
-            running.checkpoint.plan_overlays(PASS_STEP_BLOCKS);
-            self.is_yielding |= running.checkpoint.has_unplanned_overlays();
-        }
-        if self.is_yielding {
-            self.submit_operation(Operation::Yield, Purpose::Yield);
-        }
-    }
-
     pub(super) fn continue_checkpoint(&mut self, now: Duration) {
         self.retry_deadline.take_if(|deadline| *deadline <= now);
         let Some(mut running) = self.running.take() else { return };
@@ -319,7 +294,6 @@ impl Engine {
             })
         };
         self.retry_deadline.is_none()
-            && !running.checkpoint.has_unplanned_overlays()
             && !self.space.ledger.is_releasing()
             && self.log.get_durable_position() >= running.required_position
             && !self.has_reads_before(running.first_read_number)
@@ -354,8 +328,6 @@ impl Engine {
         for state in self.replicas.states.values_mut() {
             if let Some(frozen) = state.frozen.take() {
                 state.stored.files = Some(frozen.files);
-                let overlay = Arc::into_inner(frozen.overlay);
-                self.applied_blocks.extend(overlay.map(|overlay| overlay.blocks.into_iter()));
             }
         }
         self.log.trim_log(frames.header.stamp.cursor.position);

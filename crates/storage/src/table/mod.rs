@@ -111,10 +111,6 @@ impl Table {
         self.state.lock().journal.list_segments()
     }
 
-    pub fn has_suspect_pages(&self) -> bool {
-        !self.state.lock().suspect_pages.is_empty()
-    }
-
     fn request_repair(&self, group: u64, region: u8) {
         /// A replaced page takes 4.5 KiB of backlog.
         const MAX_SUSPECT_PAGES: usize = 1024;

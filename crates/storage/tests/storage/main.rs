@@ -8,7 +8,6 @@ mod damage;
 mod direct;
 mod migration;
 mod model;
-mod planning;
 mod released_direct;
 mod space;
 mod tables;
