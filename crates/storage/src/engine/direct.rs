@@ -5,13 +5,14 @@
 //! crash before that leaves data in a hole, which `recovery/direct.rs` removes. Whenever waiting is
 //! not possible, the waiting records are logged with their blocks instead.
 //!
-//! Invariant: a direct write changes only blocks that are zero in the last durable checkpoint and
+//! Invariant: a direct write changes only regions that are zero in the last durable checkpoint and
 //! in the running one, and only if both allow direct writes for that replica.
 
 use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
 use mirrorvol_core::{
+    bitmap::REGION_BLOCKS,
     block::{BLOCK_BYTES, Extent, iterate_blocks},
     id::VolumeId,
     replica::ReplicaRecord,
@@ -237,16 +238,14 @@ impl Engine {
         let &LogEntry::Record(volume, ReplicaRecord::Install { ref extents, .. }) = entry else {
             return false;
         };
-        // A gap of one block is usually a write that the stream has delivered.
-        let runs = extents.chunk_by(|left, right| right.first_block <= left.get_end() + 1);
-        if data_bytes / (runs.count().max(1) as u64) < self.config.min_direct_write_bytes
+        if data_bytes / (extents.len().max(1) as u64) < self.config.min_direct_write_bytes
             || iterate_blocks(extents).count() * BLOCK_BYTES != data_bytes as usize
         {
             return false;
         }
         let is_read = self.has_block_read(volume, extents);
         let state = self.replicas.states.get_mut(&volume).expect("a record has a replica");
-        if !extents.iter().all(|extent| state.table.are_blocks_zero(extent.to_range()))
+        if !extents.iter().all(|extent| state.table.are_regions_zero(extent.to_range()))
             || iterate_blocks(extents).any(|block| state.stored.preallocated.contains(block))
         {
             return false;
@@ -270,16 +269,15 @@ impl Engine {
     }
 }
 
-/// The table has shown that the blocks of `extent` are zero.
+/// The table has shown that the regions of `extent` are zero.
 fn can_write_directly(state: &ReplicaState, extent: Extent) -> bool {
+    let regions = extent.first_block / REGION_BLOCKS * REGION_BLOCKS
+        ..extent.get_end().next_multiple_of(REGION_BLOCKS);
     !state.stored.replica.summary.is_damaged
         && state.stored.files.is_some_and(|files| {
             files.allows_direct_writes && extent.get_end() <= files.block_count
         })
-        && !state
-            .frozen
-            .as_ref()
-            .is_some_and(|frozen| frozen.overlay.has_changes(extent.to_range()))
+        && !state.frozen.as_ref().is_some_and(|frozen| frozen.overlay.has_changes(regions))
         && !state.active.has_changes(extent.to_range())
 }
 

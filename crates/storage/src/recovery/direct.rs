@@ -40,7 +40,7 @@ impl<D: Disk> Recovery<'_, D> {
     }
 
     /// Zeroes the blocks of the direct writes that did not reach the log, and returns their count.
-    /// They can only be in blocks that are zero in the checkpoint. With `has_later_checkpoint`, a
+    /// They can only be in regions that are zero in the checkpoint. With `has_later_checkpoint`, a
     /// lost one may have allowed them.
     pub(super) fn undo_direct_writes(
         &mut self,
@@ -63,7 +63,7 @@ impl<D: Disk> Recovery<'_, D> {
             let (access, group) = (state.access_table(), data_block / GROUP_BLOCKS);
             first_block = (group + 1) * GROUP_BLOCKS;
             let job =
-                Job::new(access.disk.clone(), async move { access.list_zero_blocks(group).await });
+                Job::new(access.disk.clone(), async move { access.list_zero_regions(group).await });
             let mut holes: RangeSet<u64> = self.run_job(job)?.into_iter().collect();
             holes.remove(block_count..u64::MAX);
             state.active.visit_changes(data_block..first_block, |blocks, _| holes.remove(blocks));

@@ -122,14 +122,9 @@ impl Group {
     }
 
     /// Returns whether a merge is cheap: the backlog is dense, or it only punches a hole.
-    ///
-    /// A sparse last region may be ahead of a rebuild, whose direct writes need it in the backlog.
     pub fn should_merge(&self) -> bool {
-        let is_dense =
-            |it: &BacklogRegion| self.get_entries(it.region).len() >= DENSE_REGION_ENTRIES;
         self.digest == Checksum::ZERO
             || self.entries.len() >= DENSE_REGION_ENTRIES * self.regions.len().max(1)
-                && self.regions.last().is_some_and(is_dense)
     }
 }
 

@@ -71,8 +71,10 @@ impl TableView {
                     .extend(parts.iter().flat_map(|it| it.indexes.clone()).map(|_| Checksum::ZERO));
                 continue;
             };
-            if parts.iter().all(|part| find_in_backlog(group, part).is_some()) {
-                entries.extend(parts.iter().flat_map(|it| find_in_backlog(group, it)).flatten());
+            if let [part] = parts
+                && let Some(found) = find_in_backlog(group, part)
+            {
+                entries.extend(found);
                 continue;
             }
             let reader = self.access.build_reader(index, group);
@@ -148,16 +150,12 @@ impl TableView {
 }
 
 impl Table {
-    /// Returns true only if the checksums of all `blocks` are known to be zero without a read.
-    pub fn are_blocks_zero(&self, blocks: Range<u64>) -> bool {
+    /// Returns true only if every region that `blocks` touch is known to be zero without a read.
+    pub fn are_regions_zero(&self, blocks: Range<u64>) -> bool {
         let state = self.state.lock();
-        split_blocks(blocks).all(|PagePart { group, region, indexes }| {
+        split_blocks(blocks).all(|PagePart { group, region, .. }| {
             let Some(group) = state.groups.get(&group) else { return true };
             let digest = match (group.find_region(region), &group.digest_page) {
-                (Some(found), _) if found.is_blank() => {
-                    let mut entries = group.get_entries(region).iter();
-                    return !entries.any(|entry| indexes.contains(&entry.block.into()));
-                }
                 (Some(found), _) => Some(found.get_digest()),
                 (None, None) => Some(Checksum::ZERO),
                 (None, Some(blob)) => self
@@ -172,25 +170,13 @@ impl Table {
 }
 
 impl TableAccess {
-    /// Returns the runs of blocks in group `index` whose checksums are zero.
-    pub async fn list_zero_blocks(&self, index: u64) -> Vec<Range<u64>> {
+    /// Returns the blocks of each region of group `index` whose digest is zero.
+    pub async fn list_zero_regions(&self, index: u64) -> Vec<Range<u64>> {
         let group = self.table.get_group(index);
         let reader = self.build_reader(index, &group);
-        let (merged, mut runs) = (reader.load_merged_digests().await, Vec::<Range<u64>>::new());
-        for batch in reader.list_regions().chunks(MAX_BATCH_PAGES) {
-            let pages = reader.load_pages(&merged.page, batch, false).await;
-            for (&region, loaded) in batch.iter().zip(pages) {
-                let blocks = reader.get_blocks(&[region]).enumerate();
-                for (_, block) in blocks.filter(|it| loaded.page.get_entry(it.0) == Checksum::ZERO)
-                {
-                    match runs.last_mut() {
-                        Some(run) if run.end == block => run.end += 1,
-                        _ => runs.push(block..block + 1),
-                    }
-                }
-            }
-        }
-        runs
+        let digests = group.get_region_digests(&reader.load_merged_digests().await.page);
+        let regions = (0..=u8::MAX).filter(|&it| digests.get_entry(it.into()) == Checksum::ZERO);
+        regions.map(|region| reader.get_blocks(&[region])).collect()
     }
 
     /// Returns the first block from `first_block` on that may not be in a hole of `file`.

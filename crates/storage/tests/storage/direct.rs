@@ -18,15 +18,10 @@ const REGION_COUNT: u64 = 100;
 const USED_BLOCKS: u64 = 4;
 
 fn create_store(seed: u64) -> TestStore {
-    create_store_with_backlog(seed, build_small_config().table_backlog_bytes)
-}
-
-fn create_store_with_backlog(seed: u64, table_backlog_bytes: u64) -> TestStore {
     println!("seed {seed}");
     let config = StorageConfig {
         log_bytes: 512 << 10,
         min_direct_write_bytes: 8192,
-        table_backlog_bytes,
         ..build_small_config()
     };
     let mut store = TestStore::open(SimulatedDisk::new(seed), config, seed);
@@ -153,32 +148,6 @@ fn slow_direct_write_does_not_replace_a_later_write() {
     assert_eq!(store.engine.get_durable_index(), store.engine.get_appended_index());
     store.run_checkpoint();
     store.recover_copy();
-}
-
-/// The stream of new writes reaches a blank replica long before its copy does.
-#[test]
-fn rebuild_bypasses_the_log_beside_streamed_blocks() {
-    let mut store = create_store_with_backlog(1, 1 << 20);
-    for region in 0..REGION_COUNT {
-        store.run_until(Engine::has_capacity);
-        store.write_blocks(VOLUME, region * REGION_BLOCKS..region * REGION_BLOCKS + 1);
-    }
-    store.run_checkpoint();
-    for region in 0..REGION_COUNT {
-        store.run_until(Engine::has_background_capacity);
-        let first_block = region * REGION_BLOCKS + 1;
-        install_blocks(&mut store, Extent { first_block, block_count: USED_BLOCKS - 1 });
-        for _ in 0..region % 4 {
-            store.drive();
-            store.disk.complete_random_operation();
-        }
-        assert_holes_are_zero(&mut store.recover_copy());
-        store.complete_operations();
-    }
-    let installed_bytes = REGION_COUNT * (USED_BLOCKS - 1) * BLOCK_BYTES as u64;
-    let statistics = store.engine.get_statistics();
-    // The first installs precede the checkpoint that allows direct writes.
-    assert!(statistics.direct_bytes > installed_bytes * 3 / 4, "{statistics:?}");
 }
 
 #[test]
