@@ -1,7 +1,4 @@
-//! Writes the replicas' frames to a checkpoint slot, except the lineage segments that it already holds.
-//!
-//! A slot starts with its lineage frames, and later checkpoints only append to them. So a generation
-//! change writes at most two segments, however long the lineage is.
+//! Writes the replicas' frames to a checkpoint slot, except the long lineages that it already holds.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -9,97 +6,51 @@ use std::{
 };
 
 use bytes::Bytes;
-use mirrorvol_core::{
-    id::VolumeId,
-    lineage::{GenerationId, Lineage},
-};
+use mirrorvol_core::{id::VolumeId, lineage::Lineage};
 
 use crate::{
     disk::{FileId, Operation, Segment},
-    format::checkpoint::{CheckpointHeader, StoredReplica},
+    format::checkpoint::{CheckpointHeader, FrameAddress, StoredReplica},
     table::Table,
 };
 
-/// A lineage with more generations exceeds a page, and gets frames of its own.
+/// A lineage with more generations exceeds a page, and gets a frame of its own.
 const MAX_INLINE_GENERATIONS: usize = 8;
-/// The frames are rewritten after this many reuses, so that damage to both slots does not accumulate.
+/// A frame is rewritten after this many reuses, so that damage to both slots does not accumulate.
 const MAX_REUSE_COUNT: u8 = 32;
-/// They are also rewritten once more than one byte in this many belongs to no replica.
-const UNUSED_SHARE_DIVISOR: u64 = 4;
 /// A write takes no more frames once it has this size. A long lineage takes a millisecond to encode.
 const WRITE_BYTES: u64 = 128 << 10;
 
-/// The first and the last id of a chain. The last one authenticates every generation from the first on.
-type ChainIds = (Option<GenerationId>, GenerationId);
-
-fn get_ids(lineage: &Lineage) -> ChainIds {
-    (lineage.get_first().map(|first| first.id), lineage.get_last_id())
-}
-
-#[derive(Clone, Copy)]
 struct LineageFrame {
-    ids: ChainIds,
-    /// Among the slot's lineage frames.
-    index: usize,
-    length_bytes: u64,
-}
-
-/// The lineage frames that this process has written to one slot.
-#[derive(Default)]
-pub struct SlotLineages {
-    /// The frames that its last checkpoint uses, oldest generations first.
-    used_frames: BTreeMap<VolumeId, Vec<LineageFrame>>,
-    frame_count: usize,
-    total_bytes: u64,
-    /// The header's `replicas_digest` after the last frame.
-    digest: u128,
+    lineage: Lineage,
+    address: FrameAddress,
     reuse_count: u8,
 }
 
-impl SlotLineages {
-    fn is_reusable(&self) -> bool {
-        let used_bytes: u64 = self.used_frames.values().flatten().map(|it| it.length_bytes).sum();
-        self.reuse_count < MAX_REUSE_COUNT
-            && (self.total_bytes - used_bytes) * UNUSED_SHARE_DIVISOR <= self.total_bytes
-    }
-}
+/// The lineage frames that this process last wrote to one slot.
+#[derive(Default)]
+pub struct SlotLineages(BTreeMap<VolumeId, LineageFrame>);
 
 pub struct FrameWriter {
     pub header: CheckpointHeader,
     pub slot: u8,
     pub new_lineages: SlotLineages,
-    old_frames: BTreeMap<VolumeId, Vec<LineageFrame>>,
-    /// The segments of the lineages that have changed.
-    segments: VecDeque<(VolumeId, Lineage)>,
+    old_lineages: SlotLineages,
+    /// These come first in the file, so that their offsets rarely change.
+    lineages: VecDeque<(VolumeId, Lineage)>,
     replicas: VecDeque<(StoredReplica, Arc<Table>)>,
 }
 
 impl FrameWriter {
-    pub fn new(mut header: CheckpointHeader, slot: u8, old_lineages: SlotLineages) -> Self {
-        let mut new_lineages = SlotLineages::default();
-        if old_lineages.frame_count > 0 && old_lineages.is_reusable() {
-            header.length += old_lineages.total_bytes;
-            header.replicas_digest = old_lineages.digest;
-            new_lineages =
-                SlotLineages { reuse_count: old_lineages.reuse_count + 1, ..old_lineages };
-        }
-        let old_frames = std::mem::take(&mut new_lineages.used_frames);
-        let (segments, replicas) = Default::default();
-        Self { header, slot, new_lineages, old_frames, segments, replicas }
+    pub fn new(header: CheckpointHeader, slot: u8, old_lineages: SlotLineages) -> Self {
+        let (new_lineages, lineages, replicas) = Default::default();
+        Self { header, slot, new_lineages, old_lineages, lineages, replicas }
     }
 
     pub fn add_replica(&mut self, mut stored: StoredReplica, table: Arc<Table>) {
-        let (volume, lineage) = (table.volume, &mut stored.replica.summary.lineage);
+        let lineage = &mut stored.replica.summary.lineage;
         if lineage.iter().nth(MAX_INLINE_GENERATIONS).is_some() {
-            let lineage = std::mem::take(lineage);
-            let old_frames = self.old_frames.entry(volume).or_default();
-            let old_ids =
-                old_frames.first().zip(old_frames.last()).map(|it| (it.0.ids.0, it.1.ids.1));
-            if old_ids == Some(get_ids(&lineage)) {
-                self.new_lineages.used_frames.insert(volume, std::mem::take(old_frames));
-            } else {
-                self.segments.extend(lineage.iter_segments().map(|segment| (volume, segment)));
-            }
+            self.lineages.push_back((table.volume, std::mem::take(lineage)));
         }
         self.replicas.push_back((stored, table));
     }
@@ -124,26 +75,32 @@ impl FrameWriter {
         Operation::from_buffer(FileId::Checkpoint(self.slot), 0, self.header.encode_header(), false)
     }
 
-    /// Returns `None` if the slot already has the frame.
+    /// Returns `None` if the slot already has the frame at its offset.
     fn encode_next_frame(&mut self) -> Option<Bytes> {
-        let lineages = &mut self.new_lineages;
-        let Some((volume, segment)) = self.segments.pop_front() else {
+        let Some((volume, lineage)) = self.lineages.pop_front() else {
             let (mut stored, table) = self.replicas.pop_front()?;
             stored.journal = Some(table.list_segments());
-            let frames = lineages.used_frames.get(&table.volume).into_iter().flatten();
-            return Some(self.header.add_replica(&stored, frames.map(|it| it.index).collect()));
+            return Some(self.header.add_replica(&stored).1);
         };
-        let (ids, frames) = (get_ids(&segment), lineages.used_frames.entry(volume).or_default());
-        if let Some(&frame) = self.old_frames[&volume].iter().find(|frame| frame.ids == ids) {
-            frames.push(frame);
-            return None;
-        }
-        let pages = self.header.add_lineage(volume, &segment);
-        let length_bytes = pages.len() as u64;
-        frames.push(LineageFrame { ids, index: lineages.frame_count, length_bytes });
-        lineages.frame_count += 1;
-        lineages.total_bytes += length_bytes;
-        lineages.digest = self.header.replicas_digest;
-        Some(pages)
+        // The last id authenticates every generation from the first on.
+        let get_ids = |it: &Lineage| (it.get_first().map(|first| first.id), it.get_last_id());
+        let reusable = self.old_lineages.0.remove(&volume).filter(|old| {
+            old.address.offset == self.header.length
+                && old.reuse_count < MAX_REUSE_COUNT
+                && get_ids(&old.lineage) == get_ids(&lineage)
+        });
+        let (address, reuse_count, pages) = match reusable {
+            Some(old) => (
+                self.header.add_frame(old.address.length, old.address.digest),
+                old.reuse_count + 1,
+                None,
+            ),
+            None => {
+                let (address, pages) = self.header.add_lineage(volume, &lineage);
+                (address, 0, Some(pages))
+            }
+        };
+        self.new_lineages.0.insert(volume, LineageFrame { lineage, address, reuse_count });
+        pages
     }
 }

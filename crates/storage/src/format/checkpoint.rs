@@ -1,4 +1,6 @@
-//! Checkpoint files: a header page, frames for the segments of long lineages, and one for each replica.
+//! Checkpoint files: a header page, a frame for each long lineage, and one for each replica.
+
+use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use mirrorvol_core::{id::VolumeId, lineage::Lineage, replica::Replica};
@@ -40,6 +42,13 @@ impl FileState {
     }
 }
 
+#[derive(Clone, Copy)]
+pub struct FrameAddress {
+    pub offset: u64,
+    pub length: usize,
+    pub digest: u128,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct StoredReplica {
     pub replica: Replica,
@@ -69,10 +78,6 @@ struct ReplicaFrame {
     journal: Option<Vec<BlobAddress>>,
     #[serde(default)]
     preallocated: PreallocatedBlocks,
-    /// The indexes of the lineage frames whose generations precede those of `replica`. Format 2 has
-    /// none, and at most one lineage frame for each volume.
-    #[serde(default)]
-    lineage_frames: Option<Vec<usize>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -90,26 +95,23 @@ impl CheckpointHeader {
         Self { label, stamp, length: PAGE_BYTES as u64, replicas_digest: 0 }
     }
 
-    /// Returns the bytes of the next frame.
-    pub fn add_replica(&mut self, stored: &StoredReplica, lineage_frames: Vec<usize>) -> Bytes {
+    /// Returns the address and the bytes of the next frame.
+    pub fn add_replica(&mut self, stored: &StoredReplica) -> (FrameAddress, Bytes) {
         let value = ReplicaFrame {
             replica: StoredForm::from_domain(&stored.replica),
             files: stored.files,
             journal: stored.journal.clone(),
             preallocated: stored.preallocated.clone(),
-            lineage_frames: Some(lineage_frames),
         };
         let (pages, digest) = frame::encode_value(&UNKEYED_HASHER, REPLICA_MAGIC, &value);
-        self.add_frame(pages.len(), digest);
-        pages
+        (self.add_frame(pages.len(), digest), pages)
     }
 
-    /// Like `add_replica`, for a part of a lineage that the replica's later frame omits.
-    pub fn add_lineage(&mut self, volume: VolumeId, lineage: &Lineage) -> Bytes {
+    /// Like `add_replica`, for a lineage that the replica's later frame omits.
+    pub fn add_lineage(&mut self, volume: VolumeId, lineage: &Lineage) -> (FrameAddress, Bytes) {
         let value = (volume.0, StoredLineage::from_domain(lineage));
         let (pages, digest) = frame::encode_value(&UNKEYED_HASHER, LINEAGE_MAGIC, &value);
-        self.add_frame(pages.len(), digest);
-        pages
+        (self.add_frame(pages.len(), digest), pages)
     }
 
     pub fn encode_header(&self) -> Bytes {
@@ -140,28 +142,24 @@ impl CheckpointHeader {
             return Err(FrameError::Invalid);
         }
         let lineages = lineage_payloads.iter_mut().map(frame::take_value::<(u64, StoredLineage)>);
-        let lineages = lineages.map(|result| result.map(|(id, stored)| (id, stored.into_domain())));
-        let mut lineages: Vec<(u64, Lineage)> = lineages.collect::<Result<_, _>>()?;
+        let mut lineages = lineages.collect::<Result<BTreeMap<_, _>, _>>()?;
         let decode_replica = |payload| {
-            let ReplicaFrame { replica, files, journal, preallocated, lineage_frames } =
+            let ReplicaFrame { replica, files, journal, preallocated } =
                 frame::take_value(payload)?;
             let mut replica = replica.into_domain();
-            let indexes = lineage_frames.unwrap_or_else(|| {
-                Vec::from_iter(lineages.iter().position(|it| it.0 == replica.volume.id.0))
-            });
-            let parts =
-                indexes.iter().map(|&it| Some(std::mem::take(&mut lineages.get_mut(it)?.1)));
-            let parts: Vec<_> = parts.collect::<Option<_>>().ok_or(FrameError::Invalid)?;
-            let parts = parts.iter().chain([&replica.summary.lineage]);
-            replica.summary.lineage = parts.flat_map(|part| part.iter_from(0)).cloned().collect();
+            if let Some(lineage) = lineages.remove(&replica.volume.id.0) {
+                replica.summary.lineage = lineage.into_domain();
+            }
             Ok(StoredReplica { replica, files, journal, preallocated })
         };
         payloads.iter_mut().map(decode_replica).collect()
     }
 
-    fn add_frame(&mut self, length: usize, digest: u128) {
+    pub fn add_frame(&mut self, length: usize, digest: u128) -> FrameAddress {
         let digests = [self.replicas_digest, digest].map(u128::to_le_bytes);
         self.replicas_digest = UNKEYED_HASHER.compute_digest(digests.as_flattened());
+        let offset = self.length;
         self.length += length.next_multiple_of(PAGE_BYTES) as u64;
+        FrameAddress { offset, length, digest }
     }
 }

@@ -277,40 +277,6 @@ fn checkpoint_of_one_write_rewrites_no_lineage_bitmap_or_table() {
 }
 
 #[test]
-fn checkpoint_after_a_generation_change_writes_only_the_changed_segments_of_a_full_lineage() {
-    let mut store = TestStore::open(SimulatedDisk::new(1), build_default_config(8 << 20), 1);
-    store.create_replica(VOLUME, 16);
-    let mut lineage = Lineage::default();
-    let mut append_generations = |store: &mut TestStore, count: usize| {
-        for _ in 0..count {
-            let (parent, reason) = (lineage.get_last(), ChangeReason::OwnerChanged);
-            let entry = Generation::new(parent, Sequence::ZERO, Epoch::ZERO, Vec::new(), reason, 0);
-            lineage.append_generation(entry.clone());
-            store.append_record(VOLUME, ReplicaRecord::Prepare(entry));
-            store.append_record(VOLUME, ReplicaRecord::Activate);
-        }
-    };
-    append_generations(&mut store, RETAINED_GENERATION_COUNT + 60);
-    let mut page_counts = Vec::new();
-    for _ in 0..40 {
-        append_generations(&mut store, 1);
-        store.write_blocks(VOLUME, 0..1);
-        let mut slot_bytes = 0;
-        for operation in record_checkpoint(&mut store) {
-            if let Operation::Write { file: FileId::Checkpoint(_), segments, .. } = operation {
-                slot_bytes += segments.iter().map(|segment| segment.get_length()).sum::<u64>();
-            }
-        }
-        page_counts.push(slot_bytes / BLOCK_BYTES as u64);
-        store.recover_copy();
-    }
-    // Each slot needs the whole lineage once. It then misses two changes at a time, and takes a
-    // header, the replica, and up to three segments of three pages.
-    let full_count = page_counts.iter().filter(|&&count| count > 2 + 3 * 3).count();
-    assert_eq!(full_count, 2, "page_counts={page_counts:?}");
-}
-
-#[test]
 fn scattered_read_does_not_queue_ahead_of_a_guest_read() {
     let mut store = TestStore::format(1);
     store.create_replica(VOLUME, 1024);
