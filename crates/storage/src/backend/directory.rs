@@ -105,9 +105,8 @@ impl Directory {
         self.is_in_memory
     }
 
-    /// Releases all locks. Dropping the directory does too, but only after the last worker's exit.
-    pub fn release_resources(&self) {
-        self.files.close_files();
+    pub fn release_lock(&self) {
+        // Closing the handle releases it too, once the last worker has dropped its reference.
         let _ = self.pinned.handle.unlock();
     }
 

@@ -1,46 +1,51 @@
 //! A real data directory.
 //!
-//! Whatever may block runs on worker threads. With io_uring the submitting thread issues commits
-//! and reads itself, which saves two context switches, and each worker issues the segments of a
-//! write concurrently.
+//! Whatever may block runs on worker threads, which start on demand and exit when idle. With
+//! io_uring the submitting thread issues commits and reads itself, which saves two context
+//! switches, and each worker issues the segments of a write concurrently.
 
 mod allocation;
 mod directory;
 mod open_files;
 mod pinned_directory;
-mod read_ahead;
 mod reserve;
 mod ring;
-mod workers;
 
 use std::{
     cell::RefCell,
-    collections::BTreeMap,
+    collections::{BTreeMap, VecDeque},
+    io,
     os::fd::OwnedFd,
     path::{Path, PathBuf},
     str::FromStr,
     sync::Arc,
+    time::{Duration, Instant},
 };
 
 use bytes::Bytes;
 use mirrorvol_core::id::VolumeId;
+use parking_lot::Mutex;
 use rustix::event::{EventfdFlags, PollFd, PollFlags, eventfd, poll};
 use serde::{Deserialize, Serialize};
 
-use self::{
-    allocation::Allocation, directory::Directory, read_ahead::LogReadAhead, ring::Ring,
-    workers::WorkerPool,
-};
+use self::{allocation::Allocation, directory::Directory, ring::Ring};
 pub use self::{directory::DirectoryError, pinned_directory::PinnedDirectory};
 use crate::buffer::PAGE_BYTES;
 use crate::disk::{
-    Completion, DEVICE_SEEK_COST_BYTES, Disk, DiskError, FileId, Operation, OperationId, Segment,
+    Completion, DEVICE_SEEK_COST_BYTES, Disk, DiskError, FileId, Operation, OperationId,
 };
 
 /// Larger reads of a table go to a worker, since they copy and allocate in the calling thread.
 const MAX_INLINE_TABLE_READ_BYTES: u64 = 128 << 10;
-/// On tmpfs io_uring passes each transfer to a kernel thread. Copying this much costs less.
-const MAX_INLINE_COPY_BYTES: u64 = 64 << 10;
+/// Bounds the worker threads of one disk. Further operations wait in a queue.
+const MAX_WORKER_COUNT: usize = 64;
+
+/// A read of the log that takes longer shows a busy device. Recovery then pauses for a multiple of
+/// the excess, so that it does not delay the commits of other nodes on that device.
+const IDLE_DEVICE_READ_TIME: Duration = Duration::from_micros(500);
+const REPLAY_PAUSE_MULTIPLE: u32 = 7;
+/// Bounds what those pauses add to a restart.
+const MAX_TOTAL_PAUSE: Duration = Duration::from_secs(1);
 
 thread_local! {
     /// Rings count against the user's locked memory limit. Reaching it is no disk failure.
@@ -72,27 +77,39 @@ impl FromStr for Backend {
 
 /// What the worker threads share with the submitting thread.
 struct Shared {
-    directory: Directory,
+    directory: Arc<Directory>,
+    notifier: Arc<OwnedFd>,
+    completions: Mutex<Vec<Completion>>,
     /// False for the thread-pool backend, and on tmpfs, where io_uring would wake a kernel thread
     /// for each segment.
     has_worker_rings: bool,
 }
 
+/// Releases the directory's lock when the last handle has waited for its operations.
+struct DirectoryLock(Arc<Directory>);
+
+impl Drop for DirectoryLock {
+    fn drop(&mut self) {
+        self.0.release_lock();
+    }
+}
+
+/// One thread's handle of a data directory.
 pub struct FileDisk {
+    lock: Arc<DirectoryLock>,
     shared: Arc<Shared>,
-    notifier: Arc<OwnedFd>,
     ring: Option<Ring>,
-    workers: WorkerPool,
-    read_ahead: LogReadAhead,
+    worker_count: usize,
+    queued_operations: VecDeque<(OperationId, Operation)>,
+    remaining_pause: Duration,
 }
 
 impl FileDisk {
     /// Creates the directory if it is missing, and locks it until the disk is dropped.
     pub fn open(path: &Path, backend: Backend) -> Result<Self, DirectoryError> {
-        let directory = Directory::open(path)?;
-        let wrap_error = |error| DirectoryError::Open { path: path.into(), error };
-        let notifier = eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK);
-        let notifier = Arc::new(notifier.map_err(|error| wrap_error(error.into()))?);
+        let lock = Arc::new(DirectoryLock(Directory::open(path)?.into()));
+        let notifier =
+            create_notifier().map_err(|error| DirectoryError::Open { path: path.into(), error })?;
         let ring = match backend {
             Backend::Auto => Ring::with_notifier(&notifier).ok(),
             Backend::IoUring => {
@@ -100,10 +117,48 @@ impl FileDisk {
             }
             Backend::ThreadPool => None,
         };
+        Ok(Self::build_handle(lock, notifier, ring))
+    }
+
+    /// Returns a handle for another thread. Each handle has its own ring and notifier, and gets
+    /// the completions of its own operations.
+    pub fn create_handle(&self) -> io::Result<Self> {
+        let notifier = create_notifier()?;
+        // Past the user's locked memory limit, the handle uses the worker threads.
+        let ring = self.ring.as_ref().and_then(|_| Ring::with_notifier(&notifier).ok());
+        Ok(Self::build_handle(self.lock.clone(), notifier, ring))
+    }
+
+    fn build_handle(lock: Arc<DirectoryLock>, notifier: OwnedFd, ring: Option<Ring>) -> Self {
+        let directory = lock.0.clone();
         let has_worker_rings = ring.is_some() && !directory.is_in_memory();
-        let shared = Arc::new(Shared { directory, has_worker_rings });
-        let workers = WorkerPool::start(shared.clone(), notifier.clone()).map_err(wrap_error)?;
-        Ok(Self { shared, notifier, ring, workers, read_ahead: LogReadAhead::default() })
+        let shared = Shared {
+            directory,
+            notifier: Arc::new(notifier),
+            completions: Mutex::default(),
+            has_worker_rings,
+        };
+        let (worker_count, queued_operations) = Default::default();
+        Self {
+            lock,
+            shared: Arc::new(shared),
+            ring,
+            worker_count,
+            queued_operations,
+            remaining_pause: MAX_TOTAL_PAUSE,
+        }
+    }
+
+    /// Blocks until every submitted operation has its result in `completions`.
+    pub fn finish_operations(&mut self, completions: &mut Vec<Completion>) {
+        loop {
+            self.take_completions(completions);
+            self.submit_operations(std::iter::empty());
+            if self.worker_count == 0 && self.ring.as_ref().is_none_or(Ring::is_idle) {
+                return;
+            }
+            self.wait_for_completion();
+        }
     }
 
     /// Returns the backend in use, which is never `Backend::Auto`.
@@ -116,34 +171,30 @@ impl FileDisk {
         self.shared.directory.pinned.clone()
     }
 
-    /// Returns an eventfd that signals new completions to an edge-triggered epoll set.
+    /// Returns an eventfd that signals each completion to an edge-triggered epoll set.
     pub fn get_notifier(&self) -> Arc<OwnedFd> {
-        self.notifier.clone()
+        self.shared.notifier.clone()
     }
 
-    fn submit_operation(&mut self, id: OperationId, operation: Operation) {
-        let transfer = match &operation {
-            Operation::Yield => return self.workers.run_inline(id, operation),
-            Operation::Read { file, range } => Some((*file, range.end - range.start)),
-            Operation::Write { file: FileId::Log, segments, .. } => {
-                Some((FileId::Log, segments.iter().map(Segment::get_length).sum()))
-            }
-            _ => None,
-        };
-        let directory = &self.shared.directory;
-        if let Some((file, length_bytes)) = transfer
-            && (!file.is_buffered() || length_bytes <= MAX_INLINE_TABLE_READ_BYTES)
-            && let Some(handle) = directory.files.get_open_file(file)
+    fn start_workers(&mut self) {
+        while self.worker_count < MAX_WORKER_COUNT
+            && let Some((id, operation)) = self.queued_operations.pop_front()
         {
-            if directory.is_in_memory() && length_bytes <= MAX_INLINE_COPY_BYTES {
-                return self.workers.run_inline(id, operation);
-            }
-            if let Some(ring) = &mut self.ring {
-                return ring.push_operation(id, handle, operation);
-            }
+            self.worker_count += 1;
+            let shared = self.shared.clone();
+            blocking::unblock(move || {
+                let result = shared.run_operation(operation);
+                shared.completions.lock().push(Completion { id, result });
+                // This fails only if the counter overflows, and then the eventfd is readable.
+                let _ = rustix::io::write(&shared.notifier, &1u64.to_ne_bytes());
+            })
+            .detach();
         }
-        self.workers.push_operation(id, operation);
     }
+}
+
+fn create_notifier() -> io::Result<OwnedFd> {
+    Ok(eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?)
 }
 
 impl Shared {
@@ -187,25 +238,49 @@ impl Disk for FileDisk {
     }
 
     fn execute_operation(&mut self, operation: Operation) -> Result<Bytes, DiskError> {
-        if let Operation::Read { file: FileId::Log, range } = operation {
-            return self.read_ahead.read_range(&self.shared, range);
+        let is_replay = matches!(operation, Operation::Read { file: FileId::Log, .. });
+        let start_time = Instant::now();
+        let result = self.shared.run_operation(operation);
+        if is_replay && !self.shared.directory.is_in_memory() {
+            let pause = (start_time.elapsed().saturating_sub(IDLE_DEVICE_READ_TIME)
+                * REPLAY_PAUSE_MULTIPLE)
+                .min(self.remaining_pause);
+            self.remaining_pause -= pause;
+            std::thread::sleep(pause);
         }
-        self.read_ahead.cancel_reads();
-        self.shared.run_operation(operation)
+        result
     }
 
     fn submit_operations(&mut self, operations: impl Iterator<Item = (OperationId, Operation)>) {
-        self.read_ahead.cancel_reads();
-        operations.for_each(|(id, operation)| self.submit_operation(id, operation));
-        // The ring has the commits, so it comes first.
+        for (id, operation) in operations {
+            let inline_file = match &operation {
+                Operation::Read { file, range } => Some(*file).filter(|file| {
+                    !file.is_buffered() || range.end - range.start <= MAX_INLINE_TABLE_READ_BYTES
+                }),
+                Operation::Write { file: FileId::Log, .. } => Some(FileId::Log),
+                _ => None,
+            };
+            let handle =
+                inline_file.and_then(|file| self.shared.directory.files.get_open_file(file));
+            match (&mut self.ring, handle) {
+                (Some(ring), Some(handle)) => ring.push_operation(id, handle, operation),
+                // A commit must not wait behind reads or a checkpoint.
+                _ if inline_file == Some(FileId::Log) => {
+                    self.queued_operations.push_front((id, operation))
+                }
+                _ => self.queued_operations.push_back((id, operation)),
+            }
+        }
         if let Some(ring) = &mut self.ring {
             ring.submit_entries(0);
         }
-        self.workers.start_operations();
+        self.start_workers();
     }
 
     fn take_completions(&mut self, completions: &mut Vec<Completion>) {
-        self.workers.take_completions(completions);
+        let old_count = completions.len();
+        completions.append(&mut self.shared.completions.lock());
+        self.worker_count -= completions.len() - old_count;
         if let Some(ring) = &mut self.ring {
             ring.take_completions(completions);
         }
@@ -213,23 +288,15 @@ impl Disk for FileDisk {
 
     fn wait_for_completion(&mut self) {
         // An interrupted wait is a spurious wake-up, which the caller handles.
-        let _ = poll(&mut [PollFd::new(&self.notifier, PollFlags::IN)], None);
-        let _ = rustix::io::read(&self.notifier, &mut [0; 8]);
+        let _ = poll(&mut [PollFd::new(&self.shared.notifier, PollFlags::IN)], None);
+        let _ = rustix::io::read(&self.shared.notifier, &mut [0; 8]);
     }
 }
 
 impl Drop for FileDisk {
     /// Waits for running operations, so that none changes a file after the lock is released.
     fn drop(&mut self) {
-        self.workers.cancel_queued_operations();
-        loop {
-            self.take_completions(&mut Vec::new());
-            self.submit_operations(std::iter::empty());
-            if self.workers.is_idle() && self.ring.as_ref().is_none_or(Ring::is_idle) {
-                break;
-            }
-            self.wait_for_completion();
-        }
-        self.shared.directory.release_resources();
+        self.queued_operations.clear();
+        self.finish_operations(&mut Vec::new());
     }
 }

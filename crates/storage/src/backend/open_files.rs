@@ -77,10 +77,6 @@ impl OpenFiles {
         }
     }
 
-    pub fn close_files(&self) {
-        self.handles.write().clear();
-    }
-
     pub fn remove_file(&self, file: FileId) -> io::Result<()> {
         match self.remove_name(file, fs::remove_file) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),

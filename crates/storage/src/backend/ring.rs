@@ -139,26 +139,16 @@ impl Ring {
 
     /// Passes queued transfers to the kernel, and waits for `wait_count` completions.
     pub fn submit_entries(&mut self, wait_count: usize) {
-        let mut follows_write = false;
         while self.transfers.len() - self.queued_keys.len() < RING_ENTRIES as usize
             && let Some(key) = self.queued_keys.pop_front()
         {
-            // The kernel holds a call's requests back until it has prepared all of them. A commit
-            // must not wait for that.
-            let is_write = matches!(self.transfers[key].direction, Direction::Write { .. });
-            if std::mem::replace(&mut follows_write, is_write) && !is_write {
-                self.enter_ring(0);
-            }
             let entry = self.transfers[key].build_entry().user_data(key as u64);
             // SAFETY: the entry points into heap memory that the transfer owns, and the transfer
             // is neither changed nor dropped until its completion has been taken.
             unsafe { self.ring.submission().push(&entry) }
                 .expect("the queue has RING_ENTRIES slots");
         }
-        self.enter_ring(wait_count);
-    }
-
-    fn enter_ring(&mut self, mut wait_count: usize) {
+        let mut wait_count = wait_count;
         while wait_count > 0 || !self.ring.submission().is_empty() {
             match self.ring.submit_and_wait(std::mem::take(&mut wait_count)) {
                 Ok(_) => {}

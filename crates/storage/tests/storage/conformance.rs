@@ -1,12 +1,17 @@
 //! The simulated disk and each real backend give the same results for the same operations.
 
-use std::{collections::BTreeMap, ops::Range};
+use std::{
+    collections::BTreeMap,
+    ops::Range,
+    sync::atomic::{AtomicU64, Ordering},
+    thread,
+};
 
 use bytes::{Buf, Bytes, BytesMut};
 use fastrand::Rng;
 use mirrorvol_core::id::VolumeId;
 use mirrorvol_storage::{
-    Completion, Disk, DiskError, FileId, Operation, OperationId, Segment, SimulatedDisk,
+    Disk, DiskError, FileDisk, FileId, Operation, OperationId, Segment, SimulatedDisk,
 };
 
 use crate::backends::run_with_each_backend;
@@ -108,9 +113,7 @@ fn random_operations_give_the_same_results() {
 
 #[test]
 fn concurrent_writes_into_holes_do_not_undo_the_growth_of_a_file() {
-    const WRITE_ID: OperationId = OperationId(0);
-    const GROWTH_ID: OperationId = OperationId(1);
-    const WRITER_COUNT: usize = 8;
+    const WRITER_COUNT: u64 = 8;
     const WRITE_COUNT: u64 = 400;
     /// A shorter write is allocated by `fallocate`, which reserves nothing.
     const WRITE_PAGES: u64 = 33;
@@ -124,35 +127,31 @@ fn concurrent_writes_into_holes_do_not_undo_the_growth_of_a_file() {
         for (file, sets_length) in [(FILES[0], true), (FILES[1], true), (FILES[1], false)] {
             let length = INITIAL_PAGES * PAGE;
             disk.execute_operation(Operation::SetLength { file, length, discard: true }).unwrap();
-            let path = path.join(file.to_string());
-            let mut writes = (0..WRITE_COUNT).map(|index| {
-                let start = 2 * index * WRITE_PAGES;
-                (WRITE_ID, build_write(file, start..start + WRITE_PAGES))
-            });
-            let build_growth = |page_count: u64| match sets_length {
-                true => Operation::SetLength { file, length: page_count * PAGE, discard: false },
-                false => build_write(file, page_count - 1..page_count),
-            };
-            let (mut page_count, mut running_count) = (INITIAL_PAGES, WRITER_COUNT + 1);
-            let growth = (GROWTH_ID, build_growth(page_count + 1));
-            disk.submit_operations(writes.by_ref().take(WRITER_COUNT).chain([growth]));
-            while running_count > 0 {
-                let mut completions = Vec::new();
-                disk.wait_for_completion();
-                disk.take_completions(&mut completions);
-                for Completion { id, result } in completions {
-                    result.unwrap();
-                    page_count += u64::from(id == GROWTH_ID);
-                    let length = path.metadata().unwrap().len();
-                    assert!(length >= page_count * PAGE, "{file} was truncated");
-                    let next = match id {
-                        WRITE_ID => writes.next(),
-                        _ => (running_count > 1).then(|| (id, build_growth(page_count + 1))),
-                    };
-                    running_count -= usize::from(next.is_none());
-                    disk.submit_operations(next.into_iter());
+            let (page_count, path) = (AtomicU64::new(INITIAL_PAGES), path.join(file.to_string()));
+            let write_holes = |mut disk: FileDisk, first_index| {
+                for index in (first_index..WRITE_COUNT).step_by(WRITER_COUNT as usize) {
+                    let start = 2 * index * WRITE_PAGES;
+                    disk.execute_operation(build_write(file, start..start + WRITE_PAGES)).unwrap();
+                    let min_length = page_count.load(Ordering::SeqCst) * PAGE;
+                    assert!(path.metadata().unwrap().len() >= min_length, "{file} was truncated");
                 }
-            }
+            };
+            thread::scope(|scope| {
+                let start_writer = |first_index| {
+                    let handle = disk.create_handle().unwrap();
+                    scope.spawn(move || write_holes(handle, first_index))
+                };
+                let writers: Vec<_> = (0..WRITER_COUNT).map(start_writer).collect();
+                let is_writing = |_: &u64| !writers.iter().all(|writer| writer.is_finished());
+                for count in (INITIAL_PAGES + 1..2 * INITIAL_PAGES).take_while(is_writing) {
+                    let growth = match sets_length {
+                        true => Operation::SetLength { file, length: count * PAGE, discard: false },
+                        false => build_write(file, count - 1..count),
+                    };
+                    disk.execute_operation(growth).unwrap();
+                    page_count.store(count, Ordering::SeqCst);
+                }
+            });
         }
     });
 }
@@ -168,25 +167,6 @@ fn file_that_is_read_during_its_removal_can_be_created_again() {
             operations[2] = Operation::Remove(file);
             run_concurrently(&mut real, &operations);
             run_concurrently(&mut model, &operations);
-        }
-    });
-}
-
-#[test]
-fn sequential_read_of_the_log_returns_an_intervening_write() {
-    run_with_each_backend(|_, open_disk| {
-        let (mut disk, file) = (open_disk(), FileId::Log);
-        disk.execute_operation(Operation::SetLength { file, length: 0, discard: true }).unwrap();
-        for page in 0..64 {
-            let segment = build_segment(page..page + 1, 1);
-            let expected = segment.buffers[0].clone();
-            let write = Operation::Write { file, segments: vec![segment], is_durable: false };
-            match page % 2 {
-                0 => drop(disk.execute_operation(write).unwrap()),
-                _ => drop(run_concurrently(&mut disk, &[write])),
-            }
-            let read = Operation::Read { file, range: page * PAGE..(page + 1) * PAGE };
-            assert!(disk.execute_operation(read).unwrap() == expected, "page {page} is outdated");
         }
     });
 }
