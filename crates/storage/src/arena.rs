@@ -1,9 +1,6 @@
 //! The memory of unapplied blocks.
-//!
-//! Only a fast stream of writes gets huge pages, which make each commit a few segments for the
-//! device. In a virtual machine the first touch of one takes about 10 ms, without preemption.
 
-use std::{collections::VecDeque, sync::Arc, time::Duration};
+use std::{collections::VecDeque, ops::RangeInclusive, sync::Arc};
 
 use bytes::{Bytes, BytesMut};
 use parking_lot::Mutex;
@@ -11,29 +8,18 @@ use parking_lot::Mutex;
 use crate::buffer::{PAGE_BYTES, copy_to_pages};
 
 const HUGE_PAGE_BYTES: usize = 2 << 20;
-/// Only chunks of this size can consist of huge pages.
+/// Chunks of this size consist of huge pages, and are prefaulted.
 const MAX_CHUNK_BYTES: usize = 2 * HUGE_PAGE_BYTES;
-/// Writes that fill a chunk within this time, which is 100 MiB/s, get huge pages.
-const FAST_FILL_TIME: Duration = Duration::from_millis(40);
-/// This many chunks of huge pages are prefaulted ahead of their use.
+/// While the arena grows, this many chunks are prefaulted ahead of their use.
 const SPARE_CHUNK_COUNT: usize = 2;
-
-struct Chunk {
-    memory: BytesMut,
-    has_huge_pages: bool,
-}
 
 /// Holds the only copy of unapplied blocks: the log write, the overlay and the image write share
 /// it. Chunks are reused in order, which avoids a page fault for each block.
 pub struct BlockArena {
     chunk_bytes: usize,
-    /// `None` during recovery.
-    pub now: Option<Duration>,
-    /// When `current_chunk` was empty.
-    start_time: Option<Duration>,
-    current_chunk: Option<Chunk>,
-    used_chunks: VecDeque<Chunk>,
-    spare_chunks: Arc<Mutex<Vec<Chunk>>>,
+    current_chunk: Option<BytesMut>,
+    used_chunks: VecDeque<BytesMut>,
+    spare_chunks: Arc<Mutex<Vec<BytesMut>>>,
     /// Includes those that a worker is still prefaulting.
     spare_count: usize,
 }
@@ -45,9 +31,8 @@ impl BlockArena {
     }
 
     fn with_chunk_size(chunk_bytes: usize) -> Self {
-        let (now, start_time, current_chunk, used_chunks, spare_chunks, spare_count) =
-            Default::default();
-        Self { chunk_bytes, now, start_time, current_chunk, used_chunks, spare_chunks, spare_count }
+        let (current_chunk, used_chunks, spare_chunks, spare_count) = Default::default();
+        Self { chunk_bytes, current_chunk, used_chunks, spare_chunks, spare_count }
     }
 
     /// Copies `data`, which consists of whole pages, to aligned memory.
@@ -55,16 +40,25 @@ impl BlockArena {
         if data.is_empty() {
             return Bytes::new();
         }
-        if data.len() > self.chunk_bytes / 4 {
+        let Some(mut memory) = self.reserve_memory(data.len()..=data.len()) else {
             return copy_to_pages(&[data]);
+        };
+        memory.extend_from_slice(data);
+        memory.freeze()
+    }
+
+    /// Returns an empty buffer with a capacity in `lengths`, unless that is too much for a chunk.
+    fn reserve_memory(&mut self, lengths: RangeInclusive<usize>) -> Option<BytesMut> {
+        if *lengths.start() > self.chunk_bytes / 4 {
+            return None;
         }
-        if self.current_chunk.as_ref().is_none_or(|chunk| chunk.memory.capacity() < data.len()) {
-            let chunk = self.take_chunk();
+        if self.current_chunk.as_ref().is_none_or(|chunk| chunk.capacity() < *lengths.start()) {
+            let chunk = self.reclaim_chunk().unwrap_or_else(|| self.allocate_chunk());
             self.used_chunks.extend(self.current_chunk.replace(chunk));
         }
-        let memory = &mut self.current_chunk.as_mut().expect("current_chunk was just set").memory;
-        memory.extend_from_slice(data);
-        memory.split().freeze()
+        let chunk = self.current_chunk.as_mut().expect("current_chunk was just set");
+        let remainder = chunk.split_off(chunk.capacity().min(*lengths.end()));
+        Some(std::mem::replace(chunk, remainder))
     }
 
     /// Frees each chunk once its last block is dropped.
@@ -72,41 +66,47 @@ impl BlockArena {
         *self = Self::with_chunk_size(self.chunk_bytes);
     }
 
-    fn take_chunk(&mut self) -> Chunk {
-        let times = std::mem::replace(&mut self.start_time, self.now).zip(self.now);
-        let is_fast = times.is_some_and(|(start_time, now)| now < start_time + FAST_FILL_TIME);
-        if let Some(chunk) = self.reclaim_chunk(true) {
-            return chunk;
-        }
+    fn reclaim_chunk(&mut self) -> Option<BytesMut> {
+        let capacity_bytes = get_capacity(self.chunk_bytes);
+        let index = self.used_chunks.iter_mut().position(|it| it.try_reclaim(capacity_bytes))?;
+        Some(align_chunk(self.used_chunks.remove(index)?, self.chunk_bytes))
+    }
+
+    fn allocate_chunk(&mut self) -> BytesMut {
         let spare_chunk = self.spare_chunks.lock().pop();
         self.spare_count -= usize::from(spare_chunk.is_some());
-        while is_fast && self.chunk_bytes == MAX_CHUNK_BYTES && self.spare_count < SPARE_CHUNK_COUNT
-        {
+        while self.chunk_bytes == MAX_CHUNK_BYTES && self.spare_count < SPARE_CHUNK_COUNT {
             self.spare_count += 1;
-            let (spare_chunks, chunk) = (self.spare_chunks.clone(), self.take_small_pages());
+            let spare_chunks = self.spare_chunks.clone();
             blocking::unblock(move || {
-                let chunk = Chunk { memory: map_huge_pages(chunk.memory), has_huge_pages: true };
+                let chunk = prefault_chunk(create_chunk(MAX_CHUNK_BYTES));
                 spare_chunks.lock().push(chunk);
             })
             .detach();
         }
-        spare_chunk.unwrap_or_else(|| self.take_small_pages())
+        spare_chunk.unwrap_or_else(|| create_chunk(self.chunk_bytes))
+    }
+}
+
+/// An arena that the engine shares with each `BlockStager`.
+#[derive(Clone)]
+pub struct SharedArena(Arc<Mutex<BlockArena>>);
+
+impl SharedArena {
+    pub fn new(overlay_bytes: u64) -> Self {
+        Self(Arc::new(BlockArena::new(overlay_bytes).into()))
     }
 
-    fn take_small_pages(&mut self) -> Chunk {
-        self.reclaim_chunk(false).unwrap_or_else(|| {
-            let buffer = BytesMut::with_capacity(get_capacity(self.chunk_bytes));
-            Chunk { memory: align_chunk(buffer, self.chunk_bytes), has_huge_pages: false }
-        })
+    pub fn copy_blocks(&self, data: &[u8]) -> Bytes {
+        self.0.lock().copy_blocks(data)
     }
 
-    fn reclaim_chunk(&mut self, has_huge_pages: bool) -> Option<Chunk> {
-        let capacity_bytes = get_capacity(self.chunk_bytes);
-        let index = self.used_chunks.iter_mut().position(|chunk| {
-            chunk.has_huge_pages == has_huge_pages && chunk.memory.try_reclaim(capacity_bytes)
-        })?;
-        let memory = align_chunk(self.used_chunks.remove(index)?.memory, self.chunk_bytes);
-        Some(Chunk { memory, has_huge_pages })
+    pub fn reserve_memory(&self, lengths: RangeInclusive<usize>) -> Option<BytesMut> {
+        self.0.lock().reserve_memory(lengths)
+    }
+
+    pub fn release_chunks(&self) {
+        self.0.lock().release_chunks();
     }
 }
 
@@ -118,6 +118,10 @@ fn get_capacity(chunk_bytes: usize) -> usize {
     chunk_bytes + get_alignment(chunk_bytes)
 }
 
+fn create_chunk(chunk_bytes: usize) -> BytesMut {
+    align_chunk(BytesMut::with_capacity(get_capacity(chunk_bytes)), chunk_bytes)
+}
+
 /// Returns `chunk_bytes` of the empty `buffer`. The padding is never touched, so it is not resident.
 fn align_chunk(mut buffer: BytesMut, chunk_bytes: usize) -> BytesMut {
     let padding_bytes = buffer.as_ptr().addr().wrapping_neg() % get_alignment(chunk_bytes);
@@ -126,25 +130,17 @@ fn align_chunk(mut buffer: BytesMut, chunk_bytes: usize) -> BytesMut {
     chunk
 }
 
-/// Replaces the pages of the empty `chunk`, and touches the new ones.
-fn map_huge_pages(mut chunk: BytesMut) -> BytesMut {
-    /// `libc` defines it for glibc only.
-    const MADV_COLLAPSE: libc::c_int = 25;
-    advise_kernel(&mut chunk, libc::MADV_DONTNEED);
-    advise_kernel(&mut chunk, libc::MADV_HUGEPAGE);
+/// Takes the page faults, and any compaction for huge pages, off the path of writes. A write from
+/// a huge page is also one segment for the device, instead of one for each block.
+#[expect(unsafe_code)]
+fn prefault_chunk(mut chunk: BytesMut) -> BytesMut {
+    let memory = chunk.spare_capacity_mut();
+    // SAFETY: `chunk` owns the range, and this advice does not change its content. Without huge
+    // pages the call fails, and small ones are used.
+    unsafe { libc::madvise(memory.as_mut_ptr().cast(), memory.len(), libc::MADV_HUGEPAGE) };
     chunk.resize(chunk.capacity(), 0);
     chunk.clear();
-    // A kernel that keeps the page tables of discarded small pages has mapped small ones again.
-    advise_kernel(&mut chunk, MADV_COLLAPSE);
     chunk
-}
-
-/// Without huge pages the call fails, and small ones are used.
-#[expect(unsafe_code)]
-fn advise_kernel(chunk: &mut BytesMut, advice: libc::c_int) {
-    let memory = chunk.spare_capacity_mut();
-    // SAFETY: `chunk` owns the range, which consists of whole pages and has no initialized content.
-    unsafe { libc::madvise(memory.as_mut_ptr().cast(), memory.len(), advice) };
 }
 
 #[cfg(test)]
@@ -165,25 +161,5 @@ mod tests {
             }
         }
         assert!(arena.used_chunks.len() <= 4, "{} chunks", arena.used_chunks.len());
-    }
-
-    #[test]
-    fn only_fast_writes_get_huge_pages_and_those_replace_the_small_ones() {
-        let (mut arena, data) = (BlockArena::new(256 << 20), vec![1; MAX_CHUNK_BYTES / 4]);
-        let mut fill_chunks = |fill_time: Duration| {
-            let mut copies = Vec::new();
-            for _ in 0..4 * 8 {
-                arena.now = Some(arena.now.unwrap_or_default() + fill_time / 4);
-                copies.push(arena.copy_blocks(&data));
-                while arena.spare_chunks.lock().len() < arena.spare_count {
-                    std::thread::yield_now();
-                }
-            }
-            assert!(copies.iter().all(|copy| *copy == data));
-            let huge_count = arena.used_chunks.iter().filter(|it| it.has_huge_pages).count();
-            (huge_count, arena.used_chunks.len() - huge_count)
-        };
-        assert_eq!(fill_chunks(FAST_FILL_TIME), (0, 7));
-        assert_eq!(fill_chunks(FAST_FILL_TIME / 2), (6, 1));
     }
 }

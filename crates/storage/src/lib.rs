@@ -22,6 +22,7 @@ mod replicas;
 #[cfg(feature = "simulation")]
 pub mod simulated;
 mod space;
+mod staging;
 mod table;
 
 pub use backend::{Backend, DirectoryError, FileDisk, PinnedDirectory, get_image_path};
@@ -32,3 +33,4 @@ pub use format::{NodeIdentity, frame::FORMAT_VERSION as DISK_FORMAT};
 pub use recovery::{Fault, OpenError, RecoveryReport};
 #[cfg(feature = "simulation")]
 pub use simulated::SimulatedDisk;
+pub use staging::{BlockStager, StagedBlocks};

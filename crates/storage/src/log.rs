@@ -40,7 +40,7 @@ pub struct LogWriter {
     config: StorageConfig,
     hasher: BlockHasher,
     nonce: u64,
-    open_batch: BatchBuilder,
+    pub open_batch: BatchBuilder,
     /// When `open_batch` must be committed. `poll_commit` sets it if all entries are deferrable.
     commit_deadline: Option<Duration>,
     /// The data of the direct writes in `open_batch`.

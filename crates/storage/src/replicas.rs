@@ -13,7 +13,7 @@ use mirrorvol_core::{
 };
 
 use crate::{
-    arena::BlockArena,
+    arena::SharedArena,
     config::StorageConfig,
     format::{
         batch::{LogEntry, lacks_data},
@@ -85,7 +85,7 @@ impl ReplicaState {
 
 pub struct ReplicaMap {
     pub states: BTreeMap<VolumeId, ReplicaState>,
-    pub arena: BlockArena,
+    pub arena: SharedArena,
     pub tables: Arc<SharedTables>,
     /// The memory of all `active` overlays, overwritten blocks included. A zero range counts as
     /// one block, because it costs a checkpoint at least as much.
@@ -97,7 +97,7 @@ pub struct ReplicaMap {
 
 impl ReplicaMap {
     pub fn new(replicas: Vec<StoredReplica>, config: &StorageConfig) -> Self {
-        let arena = BlockArena::new(config.overlay_bytes);
+        let arena = SharedArena::new(config.overlay_bytes);
         let tables = Arc::new(SharedTables::new(config.table_cache_bytes));
         let mut map = Self {
             states: BTreeMap::new(),

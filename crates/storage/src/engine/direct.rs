@@ -21,6 +21,7 @@ use mirrorvol_core::{
 
 use super::{Engine, Purpose};
 use crate::{
+    BlockStager, StagedBlocks,
     arena::BlockArena,
     buffer::PAGE_BYTES,
     config::StorageConfig,
@@ -86,10 +87,21 @@ impl DirectWrites {
 }
 
 impl Engine {
+    pub fn create_stager(&self) -> BlockStager {
+        BlockStager::new(self.replicas.arena.clone(), self.hasher.clone())
+    }
+
+    /// A record with these blocks is then appended without a copy or a pass over its bytes.
+    pub fn set_staged_blocks(&mut self, staged: Option<StagedBlocks>) {
+        self.log.open_batch.staged = staged;
+    }
+
     pub(super) fn append_entry(&mut self, entry: LogEntry) {
         self.log_overwritten_writes(&entry);
         let (data, progress) = if self.choose_direct_write(&entry) {
             (self.direct.arena.copy_blocks(entry.get_data()), Progress::Unsubmitted)
+        } else if let Some(staged) = self.log.open_batch.find_staged(entry.get_data()) {
+            (staged.data.clone(), Progress::Logged)
         } else {
             (self.replicas.arena.copy_blocks(entry.get_data()), Progress::Logged)
         };

@@ -187,7 +187,6 @@ impl Engine {
     /// Like `drive`, without system calls: it takes the completions of `batch`, and adds the
     /// operations that the caller must submit.
     pub fn drive_batch(&mut self, batch: &mut DiskBatch, now: Duration) -> bool {
-        (self.replicas.arena.now, self.direct.arena.now) = (Some(now), Some(now));
         let had_capacity = self.has_capacity();
         let completions = &mut batch.completions;
         let has_completions = !completions.is_empty();

@@ -18,7 +18,10 @@ use super::{
     frame::{self, FrameError, Magic},
     stored::StoredEntry,
 };
-use crate::buffer::{PAGE_BYTES, copy_to_pages};
+use crate::{
+    StagedBlocks,
+    buffer::{PAGE_BYTES, copy_to_pages},
+};
 
 const BATCH_MAGIC: &Magic = b"MVOLBTCH";
 /// The header's frame is padded to this size, so that it can be verified without the entries.
@@ -125,14 +128,23 @@ pub struct BatchBuilder {
     entries: Vec<u8>,
     data: Vec<Bytes>,
     data_bytes: u64,
+    /// The blocks that the next entry is expected to have.
+    pub staged: Option<StagedBlocks>,
 }
 
 impl BatchBuilder {
+    /// `staged` keeps its memory allocated and unchanged, so an equal address means equal bytes.
+    pub fn find_staged(&self, data: &[u8]) -> Option<&StagedBlocks> {
+        self.staged.as_ref().filter(|staged| std::ptr::eq(&*staged.data, data))
+    }
+
     /// `data` is an aligned copy of the entry's data.
     pub fn add_entry(&mut self, hasher: &BlockHasher, entry: &LogEntry, data: Bytes) {
         let without_data = entry.replace_data(Bytes::new());
         let stored = StoredEntry::from_domain(without_data.as_ref().unwrap_or(entry));
-        let value = (stored, data.len(), hasher.compute_digest(&data));
+        let digest =
+            self.find_staged(&data).map_or_else(|| hasher.compute_digest(&data), |it| it.digest);
+        let value = (stored, data.len(), digest);
         rmp_serde::encode::write(&mut self.entries, &value).expect("log entries have an encoding");
         self.data_bytes += data.len() as u64;
         if !data.is_empty() {
