@@ -24,7 +24,7 @@ pub enum Refusal {
     GatewayRestarting(Name),
     #[error("it is reserved for gateway {0}")]
     Reserved(Name),
-    #[error("an earlier connection from this address neither answers nor has timed out")]
+    #[error("an earlier connection of this client neither answers nor has timed out")]
     EarlierConnection,
     #[error("it is being handed to another gateway")]
     HandoverPending,
@@ -82,6 +82,21 @@ pub(super) struct Applicant<'a> {
     pub new_id: AttachmentId,
     /// A gateway that stopped cleanly has had the time to start again.
     pub has_awaited_restart: bool,
+    /// A writable connection of this gateway has the applicant's TCP client name, and is alive.
+    pub has_connected_rival: bool,
+}
+
+/// Returns the entries from which a named TCP client moves to the applicant's gateway and address.
+fn list_former_entries(record: &VolumeRecord, applicant: &Applicant) -> Vec<AttachmentId> {
+    let is_vacated = |entry: &Attachment| match entry.gateway == *applicant.gateway {
+        _ if !entry.is_active() => true,
+        true => entry.access == Access::ReadWrite && !applicant.has_connected_rival,
+        false => !can_coexist(&record.migration_gateways, &entry.gateway, applicant.gateway),
+    };
+    (record.attachments.iter_unfenced())
+        .filter(|entry| entry.client.has_same_client_name(applicant.client) && is_vacated(entry))
+        .map(|entry| entry.id)
+        .collect()
 }
 
 /// Gives the applicant an active attachment in `record`. A refusal leaves `record` unchanged.
@@ -99,7 +114,9 @@ pub(super) fn admit_client(
         (Some(AttachmentState::Fenced), _) => return Err(Refusal::Fenced),
         (Some(AttachmentState::Active), _) => {}
         (Some(AttachmentState::Suspended), Some(other)) => return Err(Refusal::Reserved(other)),
-        (Some(AttachmentState::Suspended), None) => record.attachments.resume_entries(gateway),
+        (Some(AttachmentState::Suspended), None) => {
+            record.attachments.resume_entries(|entry| entry.id == id);
+        }
         (None, _) if record.attachments.is_fenced(client, boot_id) => return Err(Refusal::Fenced),
         (None, _) if is_explicit => return Err(Refusal::Detached),
         (None, Some(other)) if is_live(live_gateways, &other) => {
@@ -108,6 +125,8 @@ pub(super) fn admit_client(
         (None, _) if record.attachments.is_full() => return Err(Refusal::TooManyAttachments),
         (None, _) => {
             check_displacement(record, applicant, live_gateways)?;
+            let former_ids = list_former_entries(record, applicant);
+            record.revoke_attachments(|it| it.supersede_entries(&former_ids, client, boot_id));
             let attachment = Attachment::new(id, gateway.clone(), client.clone(), Access::ReadOnly);
             record.insert_attachment(attachment);
         }

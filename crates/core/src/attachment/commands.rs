@@ -69,7 +69,7 @@ impl VolumeRecord {
             detached_ids.truncate(MAX_DETACHED_ID_COUNT);
         }
         self.revoke_attachments(|attachments| match id {
-            Some(id) => attachments.fence_entries(|entry| entry.id == id),
+            Some(id) => attachments.fence_client(id),
             None => attachments.fence_all(),
         });
         Ok(())
@@ -94,7 +94,7 @@ impl VolumeRecord {
     pub fn reserve_for_gateway(&mut self, gateway: &Name, is_owner: bool) {
         (self.reserved_gateway, self.attachments.rebuild_epoch) = (Some(gateway.clone()), None);
         (self.migration_gateways, self.handover_request) = (Vec::new(), None);
-        self.attachments.resume_entries(gateway);
+        self.attachments.resume_entries(|entry| entry.gateway == *gateway);
         self.revoke_attachments(|it| it.suspend_entries(|entry| entry.gateway != *gateway));
         if is_owner {
             self.end_reservation();

@@ -54,8 +54,12 @@ impl ClientIdentity {
         matches!(self, Self::Network { client_name: None, .. })
     }
 
+    pub fn is_tcp(&self) -> bool {
+        matches!(self, Self::Network { .. })
+    }
+
     /// Returns whether both are TCP clients with one certificate and client name, on any addresses.
-    fn has_same_client_name(&self, other: &Self) -> bool {
+    pub(super) fn has_same_client_name(&self, other: &Self) -> bool {
         matches!((self, other), (
             Self::Network { certificate, client_name: Some(name), .. },
             Self::Network { certificate: other_certificate, client_name: Some(other_name), .. },
@@ -123,13 +127,31 @@ pub struct Attachment {
     /// For a client with a loopback address, the boot id of the gateway's host at its last admission.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub loopback_boot_id: Option<String>,
+    /// The client's name has moved to another address, so this fence covers only the entry's own.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_superseded: bool,
 }
 
 impl Attachment {
     pub fn new(id: AttachmentId, gateway: Name, client: ClientIdentity, access: Access) -> Self {
         let state = AttachmentState::Active;
-        let (socket, writers, loopback_boot_id) = Default::default();
-        Self { id, gateway, client, access, state, socket, writers, loopback_boot_id }
+        let (socket, writers, loopback_boot_id, is_superseded) = Default::default();
+        Self {
+            id,
+            gateway,
+            client,
+            access,
+            state,
+            socket,
+            writers,
+            loopback_boot_id,
+            is_superseded,
+        }
+    }
+
+    /// A loopback address means a different client on each host. `boot_id` identifies that of `client`.
+    fn has_identity(&self, client: &ClientIdentity, boot_id: &str) -> bool {
+        self.client == *client && self.loopback_boot_id.as_ref().is_none_or(|it| it == boot_id)
     }
 
     /// Describes the client, and the processes that write through its socket.
@@ -232,13 +254,18 @@ impl Attachments {
     }
 
     /// A client that is fenced on one gateway may be able to reach any other, and a named one may
-    /// return with another address. Without a name, a loopback address means a different client on
-    /// each host, and `boot_id` identifies the caller's.
+    /// return with another address. `boot_id` identifies the caller's host.
     pub(super) fn is_fenced(&self, client: &ClientIdentity, boot_id: &str) -> bool {
         self.entries.iter().filter(|entry| entry.state == AttachmentState::Fenced).any(|entry| {
-            let is_same_host = entry.loopback_boot_id.as_ref().is_none_or(|other| other == boot_id);
-            (entry.client == *client && is_same_host) || entry.client.has_same_client_name(client)
+            entry.has_identity(client, boot_id)
+                || (!entry.is_superseded && entry.client.has_same_client_name(client))
         })
+    }
+
+    /// Returns whether `client` has had the volume through any gateway or, by its name, any address.
+    pub(super) fn has_former_entry(&self, client: &ClientIdentity) -> bool {
+        self.iter_all().any(|entry| entry.client == *client)
+            || self.iter_unfenced().any(|entry| entry.client.has_same_client_name(client))
     }
 
     pub fn is_empty(&self) -> bool {
@@ -266,6 +293,15 @@ impl Attachments {
     pub fn fence_all(&mut self) {
         self.rebuild_epoch = None;
         self.fence_entries(|_| true);
+    }
+
+    /// Fences attachment `id`, and the readers that its TCP client has on other addresses.
+    pub(super) fn fence_client(&mut self, id: AttachmentId) {
+        let Some(Attachment { client, .. }) = self.find_by_id(id).cloned() else { return };
+        self.fence_entries(|entry| {
+            entry.id == id
+                || (entry.access == Access::ReadOnly && entry.client.has_same_client_name(&client))
+        });
     }
 
     pub fn note_rebuild(&mut self, epoch: Epoch) {
@@ -309,14 +345,29 @@ impl Attachments {
         self.rebuild_epoch = None;
     }
 
-    /// Fences each suspended client unless all active ones are readers on its gateway. Its resent
-    /// writes could replace those of another writer.
+    /// Ends the entries `ids`, whose named TCP client has returned as `client`. A former address
+    /// stays fenced, because a second program may have been given the name.
+    pub(super) fn supersede_entries(
+        &mut self,
+        ids: &[AttachmentId],
+        client: &ClientIdentity,
+        boot_id: &str,
+    ) {
+        self.remove_entries(|entry| ids.contains(&entry.id) && entry.has_identity(client, boot_id));
+        for entry in self.entries.iter_mut().filter(|entry| ids.contains(&entry.id)) {
+            (entry.state, entry.is_superseded) = (AttachmentState::Fenced, true);
+        }
+    }
+
+    /// Fences each suspended client once another gateway has an active one. A suspended writer is
+    /// also fenced by any active writer, whose data its resent writes could replace.
     pub(super) fn fence_displaced_entries(&mut self) {
         let has_writer = self.entries.iter().any(Attachment::is_active_writer);
         let gateways: BTreeSet<_> = self.iter_active().map(|entry| entry.gateway.clone()).collect();
         self.fence_entries(|entry| {
+            let has_rival_writer = has_writer && entry.access == Access::ReadWrite;
             entry.state == AttachmentState::Suspended
-                && (has_writer || gateways.iter().any(|gateway| *gateway != entry.gateway))
+                && (has_rival_writer || gateways.iter().any(|gateway| *gateway != entry.gateway))
         });
     }
 
@@ -364,11 +415,10 @@ impl Attachments {
         self.fence_displaced_entries();
     }
 
-    /// Reactivates the suspended attachments of `gateway`, and fences those of other gateways.
-    pub(super) fn resume_entries(&mut self, gateway: &Name) {
+    /// Reactivates the selected suspended attachments, and fences those that they displace.
+    pub(super) fn resume_entries(&mut self, is_selected: impl Fn(&Attachment) -> bool) {
         let is_suspended = |entry: &Attachment| entry.state == AttachmentState::Suspended;
-        for entry in self.entries.iter_mut().filter(|it| it.gateway == *gateway && is_suspended(it))
-        {
+        for entry in self.entries.iter_mut().filter(|it| is_suspended(it) && is_selected(it)) {
             entry.state = AttachmentState::Active;
         }
         self.fence_displaced_entries();

@@ -42,13 +42,22 @@ fn decide_for_local(record: &VolumeRecord) -> TakeoverDecision {
     decide_takeover(record, &name, &list_live_gateways(record, &name))
 }
 
+fn build_applicant<'a>(
+    gateway: &'a Name,
+    client: &'a ClientIdentity,
+    new_id: AttachmentId,
+) -> Applicant<'a> {
+    let (has_awaited_restart, has_connected_rival) = (false, false);
+    Applicant { gateway, boot_id: "b", client, new_id, has_awaited_restart, has_connected_rival }
+}
+
 /// Returns the access that process `pid` gets through `gateway`.
 fn admit_process(record: &mut VolumeRecord, gateway: &str, pid: i32) -> Result<Access, Refusal> {
     let client =
         &ClientIdentity::Process(ProcessIdentity { boot_id: "b".into(), pid, start_ticks: 1 });
     record.version += 1;
     let (gateway, new_id) = (&parse_name(gateway), AttachmentId(record.version));
-    let applicant = Applicant { gateway, boot_id: "b", client, new_id, has_awaited_restart: false };
+    let applicant = build_applicant(gateway, client, new_id);
     admit_client(record, &applicant, &list_live_gateways(record, gateway))?;
     Ok(record.attachments.find_by_client(gateway, client).unwrap().access)
 }
@@ -173,8 +182,7 @@ fn fence_of_a_tcp_client_holds_on_another_host_unless_its_address_is_a_loopback_
         };
         let admit = |record: &mut VolumeRecord, gateway, boot_id, id| {
             let (gateway, new_id) = (&parse_name(gateway), AttachmentId(id));
-            let has_awaited_restart = false;
-            let applicant = Applicant { gateway, boot_id, client, new_id, has_awaited_restart };
+            let applicant = Applicant { boot_id, ..build_applicant(gateway, client, new_id) };
             admit_client(record, &applicant, &[])
         };
         let mut record = build_record(None);
@@ -207,11 +215,23 @@ fn admit_tcp_client(
     host: u8,
     client_name: Option<&str>,
 ) -> Result<Access, Refusal> {
+    admit_through_gateway(record, "local", host, client_name, false)
+}
+
+/// No other gateway is running.
+fn admit_through_gateway(
+    record: &mut VolumeRecord,
+    gateway: &str,
+    host: u8,
+    client_name: Option<&str>,
+    has_connected_rival: bool,
+) -> Result<Access, Refusal> {
     let (address, client_name) = ([10, 0, 0, host].into(), client_name.map(parse_name));
     let client = &ClientIdentity::Network { address, certificate: None, client_name };
     record.version += 1;
-    let (gateway, new_id) = (&parse_name("local"), AttachmentId(record.version));
-    let applicant = Applicant { gateway, boot_id: "b", client, new_id, has_awaited_restart: false };
+    let (gateway, new_id) = (&parse_name(gateway), AttachmentId(record.version));
+    let applicant = build_applicant(gateway, client, new_id);
+    let applicant = Applicant { has_awaited_restart: true, has_connected_rival, ..applicant };
     admit_client(record, &applicant, &[])?;
     Ok(record.attachments.find_by_client(gateway, client).unwrap().access)
 }
@@ -221,9 +241,10 @@ fn detached_tcp_writer_cannot_write_from_another_address() {
     let mut record = build_record(None);
     assert_eq!(admit_tcp_client(&mut record, 1, Some("guest")), Ok(Access::ReadWrite));
     let id = AttachmentId(record.version);
-    assert_eq!(admit_tcp_client(&mut record, 2, Some("guest")), Ok(Access::ReadOnly));
+    let access = admit_through_gateway(&mut record, "local", 2, Some("guest"), true);
+    assert_eq!(access, Ok(Access::ReadOnly));
     record.detach_clients(Some(id)).unwrap();
-    assert_eq!(admit_tcp_client(&mut record, 2, Some("guest")), Ok(Access::ReadOnly));
+    assert_eq!(admit_tcp_client(&mut record, 2, Some("guest")), Err(Refusal::Fenced));
     assert_eq!(admit_tcp_client(&mut record, 3, Some("guest")), Err(Refusal::Fenced));
     assert_eq!(admit_tcp_client(&mut record, 3, None), Ok(Access::ReadOnly));
     assert_eq!(admit_tcp_client(&mut record, 1, Some("other")), Ok(Access::ReadWrite));
@@ -285,4 +306,62 @@ fn unfence_includes_the_writers_of_a_socket() {
     record.add_explicit_attachment(attachment.clone()).unwrap();
     record.remove_client_fences();
     assert_eq!(record.attachments.find_by_id(id).unwrap().writers, attachment.writers[..1]);
+}
+
+#[test]
+fn named_writer_moves_between_gateways_without_a_fence() {
+    for is_suspended in [false, true] {
+        let mut record = build_record(None);
+        for gateway in ["local", "other", "local"] {
+            let access = admit_through_gateway(&mut record, gateway, 1, Some("guest"), false);
+            assert_eq!(access, Ok(Access::ReadWrite), "{gateway} is_suspended={is_suspended}");
+            assert_eq!(record.attachments.iter_all().count(), 1);
+            record.attachments.suspend_entries(|_| is_suspended);
+        }
+    }
+}
+
+#[test]
+fn named_writer_that_changes_its_address_is_fenced_only_on_the_former_one() {
+    for (gateway, is_suspended) in [("local", false), ("local", true), ("other", false)] {
+        let mut record = build_record(None);
+        admit_tcp_client(&mut record, 1, Some("guest")).unwrap();
+        record.attachments.suspend_entries(|_| is_suspended);
+        let admit = |record: &mut _, host| {
+            admit_through_gateway(record, gateway, host, Some("guest"), false)
+        };
+        assert_eq!(admit(&mut record, 2), Ok(Access::ReadWrite));
+        assert_eq!(admit(&mut record, 1), Err(Refusal::Fenced));
+        assert_eq!(admit(&mut record, 3), Ok(Access::ReadWrite));
+        record.detach_clients(None).unwrap();
+        assert_eq!(admit(&mut record, 4), Err(Refusal::Fenced));
+    }
+}
+
+#[test]
+fn suspended_reader_outlasts_a_writer_and_is_fenced_by_a_deletion() {
+    let mut record = build_record(None);
+    admit_tcp_client(&mut record, 1, None).unwrap();
+    record.attachments.suspend_entries(|_| true);
+    assert_eq!(admit_process(&mut record, "local", 1), Ok(Access::ReadWrite));
+    assert_eq!(admit_tcp_client(&mut record.clone(), 1, None), Ok(Access::ReadOnly));
+    record.attachments = record.attachments.build_inherited_fences();
+    assert_eq!(admit_tcp_client(&mut record, 1, None), Err(Refusal::Fenced));
+}
+
+#[test]
+fn anonymous_writer_of_format_3_keeps_its_access() {
+    for state in ["Active", "Suspended"] {
+        let text = concat!(
+            r#"{"entries":[{"id":7,"gateway":"local","client":{"Network":{"address":"10.0.0.1","#,
+            r#""certificate":null}},"access":"ReadWrite","state":"STATE","socket":null}],"#,
+            r#""is_shared":false,"rebuild_epoch":null,"last_rebuild_epoch":0}"#
+        );
+        let attachments = serde_json::from_str(&text.replace("STATE", state)).unwrap();
+        let mut record = VolumeRecord { attachments, ..build_record(None) };
+        assert_eq!(admit_tcp_client(&mut record, 1, None), Ok(Access::ReadWrite), "{state}");
+        assert_eq!(admit_tcp_client(&mut record, 2, Some("guest")), Ok(Access::ReadOnly));
+        record.attachments.suspend_entries(Attachment::is_active_writer);
+        assert_eq!(admit_tcp_client(&mut record, 1, None), Ok(Access::ReadWrite), "{state}");
+    }
 }

@@ -82,7 +82,16 @@ fn second_tcp_client_of_one_address_reads_until_the_first_has_left() {
 
 #[test]
 fn tcp_client_that_lost_its_connection_gets_a_writable_one_after_that_has_ended() {
-    let (cluster, [uri, _]) = start_cluster(&["--set=gateway.tcp_timeout=3s"]);
+    check_lost_connection("--set=gateway.tcp_multi_conn=false");
+}
+
+#[test]
+fn lost_connection_delivers_no_old_write_if_multi_conn_is_advertised() {
+    check_lost_connection("--set=gateway.tcp_multi_conn=true");
+}
+
+fn check_lost_connection(option: &str) {
+    let (cluster, [uri, _]) = start_cluster(&["--set=gateway.tcp_timeout=3s", option]);
     let address = cluster.get_tcp_address("gateway-0");
     let mut lost_stream = open_partitioned_connection(address, &uri.export);
     let guest = wait_until("the client reconnects", || {
@@ -148,6 +157,32 @@ fn named_writer_resumes_after_a_hangup_until_another_client_attaches() {
     second.write_block(3);
     second.disconnect();
     Guest::assert_refused(&first_uri, "this client is fenced");
+}
+
+#[test]
+fn named_writer_resumes_through_another_gateway() {
+    let (cluster, uris) = start_cluster(&[]);
+    for (byte, uri) in [(1, &uris[0]), (2, &uris[1]), (3, &uris[0])] {
+        Guest::start(uri).write_block(byte);
+        cluster.wait_for_status("vm", "is released", |status| status.owner.is_none());
+    }
+    let guest = Guest::start(&uris[0]);
+    guest.verify_block(3);
+    cluster.kill(&["gateway-0"]);
+    let returned =
+        wait_until("gateway-1 admits the client", || Guest::try_start(&uris[1], |command| command));
+    returned.write_block(4);
+    assert_eq!(cluster.get_status("vm").fenced_clients, []);
+}
+
+#[test]
+fn reader_that_timed_out_does_not_reach_a_later_volume() {
+    let (cluster, [uri, _]) = start_cluster(&["--set=gateway.tcp_timeout=3s"]);
+    let _lost_stream = open_partitioned_connection(cluster.get_tcp_address("gateway-0"), "vm");
+    cluster.wait_for_status("vm", "is released", |status| status.owner.is_none());
+    cluster.run(&["volume", "delete", "vm", "--yes", "--force"]);
+    cluster.create_volume("vm", 16 * MIB);
+    Guest::assert_refused(&NbdUri { export: "vm".into(), ..uri }, "this client is fenced");
 }
 
 #[test]

@@ -11,8 +11,11 @@ use super::{
     controller::{Promise, permits_several_writers},
     guest::{Guest, Socket, build_process},
 };
+use crate::naming::create_name;
 
 const MAX_GUEST_COUNT: usize = 4;
+/// Guests on different addresses share this TCP client name.
+const REUSED_CLIENT_NAME: &str = "guest";
 
 #[derive(Clone, Copy, Debug)]
 enum Disruption {
@@ -21,6 +24,7 @@ enum Disruption {
     JoinSocket,
     DuplicateTcpClient,
     MoveGuest,
+    ChangeAddress,
     BlockNodes,
     RestartController,
     RepeatDetach,
@@ -45,9 +49,10 @@ enum Disruption {
     CreateVolume,
 }
 
-const WEIGHTS: [(Disruption, u32); 27] = [
+const WEIGHTS: [(Disruption, u32); 28] = [
+    (Disruption::ChangeAddress, 8),
     (Disruption::JoinSocket, 12),
-    (Disruption::DuplicateTcpClient, 8),
+    (Disruption::DuplicateTcpClient, 12),
     (Disruption::MoveGuest, 10),
     (Disruption::BlockNodes, 8),
     (Disruption::RestartController, 8),
@@ -159,6 +164,17 @@ impl Run {
                     }
                 }
             }
+            // With a reused name, a guest on a new address cannot be distinguished from a new guest.
+            Disruption::ChangeAddress => {
+                for guest in guests.iter_mut().filter(|guest| !guest.has_sockets()) {
+                    if let ClientIdentity::Network { address, client_name: Some(name), .. } =
+                        &mut guest.identity
+                        && name.as_str() != REUSED_CLIENT_NAME
+                    {
+                        *address = (world.generate_id() as u32).to_be_bytes().into();
+                    }
+                }
+            }
             Disruption::BlockNodes => controller.are_nodes_blocked = true,
             Disruption::RestartController => *controller = Default::default(),
             Disruption::RepeatDetach => {
@@ -266,8 +282,11 @@ impl Run {
             0 => ClientIdentity::Network {
                 address: pid.to_be_bytes().into(),
                 certificate: None,
-                client_name: (pid % 8 != 0)
-                    .then(|| format!("guest-{pid}").parse().expect("it is a valid name")),
+                client_name: match self.world.rng.u8(..8) {
+                    0 => None,
+                    1..4 => Some(create_name(REUSED_CLIENT_NAME.into())),
+                    _ => Some(create_name(format!("guest-{pid}"))),
+                },
             },
             _ => ClientIdentity::Process(build_process(pid)),
         });

@@ -94,7 +94,7 @@ fn tcp_writer_without_a_disconnect_command_is_suspended_if_it_has_a_name() {
     for (client_name, cause, expected) in [
         (None, CloseCause::Client, None),
         (None, CloseCause::Hangup, None),
-        (None, CloseCause::Timeout, None),
+        (None, CloseCause::Timeout, Some(AttachmentState::Suspended)),
         (Some("guest"), CloseCause::Timeout, Some(AttachmentState::Suspended)),
         (Some("guest"), CloseCause::Client, None),
         (Some("guest"), CloseCause::Hangup, Some(AttachmentState::Suspended)),

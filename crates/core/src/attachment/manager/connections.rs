@@ -40,7 +40,7 @@ pub struct Opening {
     pub client: ClientIdentity,
     pub scope: WriterScope,
     pub new_id: AttachmentId,
-    /// The client has had an entry on another gateway, which that of `new_id` may replace.
+    /// The client has had an entry on another gateway or address, which that of `new_id` may replace.
     pub is_moving: bool,
     pub stage: Stage,
     /// From this time on, the cached record may stand in for a read.
@@ -84,7 +84,10 @@ impl Opening {
                 self.restart_deadline.get_or_insert(now + RESTART_GRACE_PERIOD);
                 OPEN_TIMEOUT
             }
-            Ok(()) | Err(Refusal::NotRegistered | Refusal::HandoverPending) => OPEN_TIMEOUT,
+            Ok(())
+            | Err(Refusal::NotRegistered | Refusal::HandoverPending | Refusal::EarlierConnection) => {
+                OPEN_TIMEOUT
+            }
             Err(Refusal::InUse(_)) => RELEASE_GRACE_PERIOD,
             Err(_) => Duration::ZERO,
         };
@@ -101,7 +104,7 @@ struct AcceptedConnection {
     attachment_id: AttachmentId,
     scope: WriterScope,
     access: Access,
-    is_tcp: bool,
+    client: ClientIdentity,
     /// The latest time at which the client's host is known to have held the connection.
     answer_time: Duration,
 }
@@ -129,17 +132,9 @@ impl Connections {
             || self.openings.values().any(|opening| opening.client == attachment.client)
     }
 
-    fn has_writable_connection(&self, id: AttachmentId, process: &ProcessIdentity) -> bool {
-        self.find_writable(id, &WriterScope::Process(process.clone())).is_some()
-    }
-
-    fn find_writable(
-        &self,
-        id: AttachmentId,
-        scope: &WriterScope,
-    ) -> Option<(&ConnectionId, &AcceptedConnection)> {
+    fn has_writable_connection(&self, id: AttachmentId, scope: &WriterScope) -> bool {
         let expected = (id, scope, Access::ReadWrite);
-        self.accepted.iter().find(|(_, it)| (it.attachment_id, &it.scope, it.access) == expected)
+        self.accepted.values().any(|it| (it.attachment_id, &it.scope, it.access) == expected)
     }
 
     /// Returns the writers of the socket of `entry` that have no writable connection.
@@ -150,13 +145,28 @@ impl Connections {
     ) -> Vec<ProcessIdentity> {
         let writers = self.writer_changes.list_writers(entry, is_shared).into_iter();
         let processes = writers.map(|writer| writer.process);
-        processes.filter(|process| !self.has_writable_connection(entry.id, process)).collect()
+        let is_connected = |process: &ProcessIdentity| {
+            self.has_writable_connection(entry.id, &WriterScope::Process(process.clone()))
+        };
+        processes.filter(|process| !is_connected(process)).collect()
     }
 
-    /// Returns the writable connection whose end or answer decides the access of `opening`.
-    pub fn find_rival(&self, opening: &Opening, entry: &Attachment) -> Option<ConnectionId> {
-        let rival = self.find_writable(entry.id, &WriterScope::Connection);
-        rival.filter(|_| opening.scope == WriterScope::Connection).map(|(&id, _)| id)
+    /// Returns the writable TCP connections that the client of `opening` may have lost.
+    pub fn iter_rivals<'a>(&'a self, opening: &'a Opening) -> impl Iterator<Item = ConnectionId> {
+        let is_rival = |AcceptedConnection { client, access, .. }: &AcceptedConnection| {
+            (client.is_tcp() && *access == Access::ReadWrite)
+                && (*client == opening.client || client.has_same_client_name(&opening.client))
+        };
+        self.accepted.iter().filter(move |(_, accepted)| is_rival(accepted)).map(|(&id, _)| id)
+    }
+
+    /// Returns whether `opening` has rivals. Fails until each has answered or ended: a lost
+    /// connection could deliver an old write later, or leave its own client with a read-only export.
+    pub fn check_rivals(&self, opening: &Opening) -> Result<bool, Refusal> {
+        self.iter_rivals(opening).try_fold(false, |_, rival| {
+            let is_held = self.accepted[&rival].answer_time > opening.start_time;
+            is_held.then_some(true).ok_or(Refusal::EarlierConnection)
+        })
     }
 
     pub fn note_answer(&mut self, connection: ConnectionId, time: Duration) {
@@ -172,10 +182,9 @@ impl Connections {
         entry: &Attachment,
         is_shared: bool,
     ) -> Result<Access, Refusal> {
-        if let Some(rival) = self.find_rival(opening, entry) {
-            // QEMU would stay read-only if the rival were its own lost connection.
-            let is_held = self.accepted[&rival].answer_time > opening.start_time;
-            return is_held.then_some(Access::ReadOnly).ok_or(Refusal::EarlierConnection);
+        self.check_rivals(opening)?;
+        if self.has_writable_connection(entry.id, &WriterScope::Connection) {
+            return Ok(Access::ReadOnly);
         }
         let WriterScope::Process(process) = &opening.scope else { return Ok(entry.access) };
         let writers = self.writer_changes.list_writers(entry, is_shared);
@@ -194,7 +203,8 @@ impl Connections {
         entry: &Attachment,
         access: Access,
     ) -> bool {
-        let Opening { scope, .. } = self.openings.remove(&connection).expect("it is opening");
+        let Opening { client, scope, .. } =
+            self.openings.remove(&connection).expect("it is opening");
         if access == entry.access {
             self.departures.remove(&entry.id);
         }
@@ -207,8 +217,7 @@ impl Connections {
             }
         }
         let (attachment_id, answer_time) = (entry.id, Duration::ZERO);
-        let is_tcp = matches!(entry.client, ClientIdentity::Network { .. });
-        let accepted = AcceptedConnection { attachment_id, scope, access, is_tcp, answer_time };
+        let accepted = AcceptedConnection { attachment_id, scope, access, client, answer_time };
         self.accepted.insert(connection, accepted);
         is_new_writer
     }
@@ -218,30 +227,35 @@ impl Connections {
         if let Some(opening) = self.openings.remove(&connection) {
             // An attachment that was created for this connection ends, unless it is all that would
             // fence a client that has used the volume through another gateway.
-            let cause = if opening.is_moving { CloseCause::Gateway } else { CloseCause::Client };
+            let cause = match (opening.is_moving, opening.client.is_tcp()) {
+                (true, true) => CloseCause::Timeout,
+                (true, false) => CloseCause::Gateway,
+                (false, _) => CloseCause::Client,
+            };
             return self.note_departure(opening.new_id, cause);
         }
-        let Some(AcceptedConnection { attachment_id: id, scope, access, is_tcp, .. }) =
+        let Some(AcceptedConnection { attachment_id: id, scope, access, client, .. }) =
             self.accepted.remove(&connection)
         else {
             return false;
         };
+        let is_anonymous_reader = client.is_anonymous() && access == Access::ReadOnly;
         let cause = match cause {
-            CloseCause::Hangup if is_tcp => CloseCause::Timeout,
+            CloseCause::Hangup if client.is_tcp() && !is_anonymous_reader => CloseCause::Timeout,
             CloseCause::Hangup => CloseCause::Client,
             cause => cause,
         };
-        match scope {
+        match &scope {
             // One interrupted writable connection is enough for a resent write.
-            _ if is_tcp && access == Access::ReadWrite => {
+            _ if client.is_tcp() && access == Access::ReadWrite => {
                 let noted = self.departures.entry(id).or_insert(cause);
                 *noted = cause.max(*noted);
             }
             WriterScope::Process(process)
                 if (access, cause) == (Access::ReadWrite, CloseCause::Client)
-                    && !self.has_writable_connection(id, &process) =>
+                    && !self.has_writable_connection(id, &scope) =>
             {
-                self.writer_changes.add_change(id, process, WriterEvent::Disconnected);
+                self.writer_changes.add_change(id, process.clone(), WriterEvent::Disconnected);
                 return true;
             }
             _ => {}
@@ -321,12 +335,8 @@ impl Connections {
             entry.state != AttachmentState::Fenced && self.departures.get(&entry.id) == Some(&cause)
         };
         attachments.remove_entries(|entry| {
-            let is_lost_reader =
-                entry.access == Access::ReadOnly && has_left(entry, CloseCause::Timeout);
             is_idle(entry)
-                && (is_lost_reader
-                    || entry.has_exited(exited_processes)
-                    || has_left(entry, CloseCause::Client))
+                && (entry.has_exited(exited_processes) || has_left(entry, CloseCause::Client))
         });
         attachments.suspend_entries(|entry| is_idle(entry) && has_left(entry, CloseCause::Timeout));
     }

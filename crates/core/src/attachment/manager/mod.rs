@@ -114,9 +114,7 @@ impl AttachmentManager {
     /// Returns the connections that a new one waits for. The caller probes their clients' hosts.
     pub fn list_rivals(&self) -> Vec<ConnectionId> {
         let openings = self.connections.openings.values();
-        openings
-            .filter_map(|it| self.connections.find_rival(it, self.find_attachment(it)?))
-            .collect()
+        openings.flat_map(|opening| self.connections.iter_rivals(opening)).collect()
     }
 
     /// The client's host has acknowledged a packet of `connection` at `time` or later.

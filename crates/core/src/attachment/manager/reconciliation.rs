@@ -265,16 +265,25 @@ impl AttachmentManager {
         observation: &Observation,
         now: Duration,
     ) {
-        let openings = self.connections.openings.values_mut();
-        for opening in openings.filter(|opening| opening.stage != Stage::Arrived) {
-            opening.is_moving |= (record.attachments.iter_all())
-                .any(|entry| entry.client == opening.client && entry.gateway != self.gateway);
+        let rival_checks: Vec<_> = (self.connections.openings.values())
+            .map(|opening| self.connections.check_rivals(opening))
+            .collect();
+        let openings = self.connections.openings.values_mut().zip(rival_checks);
+        for (opening, rival_check) in openings.filter(|(it, _)| it.stage != Stage::Arrived) {
+            let is_new =
+                record.attachments.find_by_client(&self.gateway, &opening.client).is_none();
+            if is_new && let Err(refusal) = rival_check {
+                opening.note_decision(Err(refusal), now);
+                continue;
+            }
+            opening.is_moving |= is_new && record.attachments.has_former_entry(&opening.client);
             let applicant = Applicant {
                 gateway: &self.gateway,
                 boot_id: &observation.boot_id,
                 client: &opening.client,
                 new_id: opening.new_id,
                 has_awaited_restart: opening.has_awaited_restart(now),
+                has_connected_rival: rival_check != Ok(false),
             };
             let admit = |record| admit_client(record, &applicant, &observation.live_gateways);
             let mut discarded_record;
