@@ -96,15 +96,20 @@ impl Client {
         Ok(())
     }
 
-    /// Never returns. It also writes the list back to an etcd that has lost it.
+    /// Like `load_revocations`. It also writes this process's list to an etcd that has lost it.
+    pub(crate) async fn synchronize_revocations(&self) -> Result<(), Error> {
+        while !self.adopt_revocations(self.read_value(REVOCATIONS_KEY).await?.as_ref()) {
+            self.replace_revocations(self.credentials.get_revocations().get_list()).await?;
+        }
+        Ok(())
+    }
+
+    /// Never returns.
     pub(crate) async fn follow_revocations(&self) {
         let mut lists = self.watch_value(REVOCATIONS_KEY.into());
         while let Some(stored) = lists.recv().await {
             while !self.adopt_revocations(stored.as_ref())
-                && self
-                    .replace_revocations(self.credentials.get_revocations().get_list())
-                    .await
-                    .is_err()
+                && self.synchronize_revocations().await.is_err()
             {
                 self.wait_for_renewal().await;
             }

@@ -4,17 +4,11 @@
 //! etcd is never lower than the value in the file, unless etcd was rolled back. No other process
 //! writes the counter, so later activity cannot hide a rollback.
 
-use std::{
-    fs::{self, File},
-    io::{self, ErrorKind, Write},
-    path::Path,
-    sync::Arc,
-    time::Duration,
-};
+use std::{fs, io::ErrorKind, path::Path, sync::Arc, time::Duration};
 
 use mirrorvol_core::id::Name;
+use mirrorvol_wire::durable_file::replace_file;
 use serde::{Deserialize, Serialize};
-use tempfile::NamedTempFile;
 use tokio::{
     sync::{Mutex, Notify, SetOnce},
     time::{Instant, sleep, timeout},
@@ -280,7 +274,9 @@ impl SharedState {
         let file = WitnessFile { format_version: FORMAT_VERSION, rebuilt_at_ms, counter };
         *state = CounterState { file, last_advance: advanced };
         let data_dir = self.data_dir.clone();
-        let store_file = move || write_file(&(*data_dir).as_ref().join(FILE_NAME), &file);
+        let store_file = move || {
+            replace_file(&(*data_dir).as_ref().join(FILE_NAME), &serde_json::to_vec(&file)?)
+        };
         let result = tokio::task::spawn_blocking(store_file).await;
         let result = result.unwrap_or_else(|error| Err(error.into()));
         result.map_err(|error| Error::from_witness_file(Path::new(FILE_NAME), error))
@@ -294,13 +290,4 @@ fn read_file(path: &Path) -> Result<WitnessFile, Error> {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(WitnessFile::default()),
         Err(error) => Err(Error::from_witness_file(Path::new(FILE_NAME), error)),
     }
-}
-
-fn write_file(path: &Path, contents: &WitnessFile) -> io::Result<()> {
-    let directory = path.parent().ok_or(ErrorKind::InvalidInput)?;
-    let mut temporary = NamedTempFile::new_in(directory)?;
-    temporary.write_all(&serde_json::to_vec(contents)?)?;
-    temporary.as_file().sync_all()?;
-    temporary.persist(path)?;
-    File::open(directory)?.sync_all()
 }

@@ -38,6 +38,7 @@ use crate::{
     file_size_limit::measure_max_file_bytes,
     metrics::build_registry,
     requests::RequestSource,
+    revocation_file::start_revocation_file,
     status::Status,
 };
 
@@ -96,6 +97,7 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
     }
     let (engine, disk) = recover_engine(&config, &credentials, disk).await?;
     record_cluster_format(data_dir.as_ref());
+    let _revocation_file = start_revocation_file(&credentials, data_dir.clone());
     let max_file_bytes = measure_max_file_bytes(data_dir.as_ref()).map_err(wrap_error)?;
     let listener = Listener::bind(config.listen_address, &credentials)?;
     let bound_address = listener.get_address().to_string();

@@ -8,6 +8,7 @@ mod driver;
 mod file_size_limit;
 mod metrics;
 mod requests;
+mod revocation_file;
 mod space_reports;
 mod status;
 

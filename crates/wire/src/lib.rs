@@ -4,6 +4,7 @@ mod balancer;
 mod connection;
 mod connection_table;
 pub mod credentials;
+pub mod durable_file;
 pub mod frame;
 mod link;
 mod listener;

@@ -4,12 +4,12 @@ use std::{sync::Arc, time::Duration};
 
 use axum::{
     body::{Body, Bytes, HttpBody, to_bytes},
-    extract::{FromRequest, Request, State},
+    extract::{DefaultBodyLimit, FromRequest, Request, State},
     middleware::Next,
     response::{IntoResponse, Response},
 };
 use http_body_util::BodyExt;
-use mirrorvol_api::ErrorCode;
+use mirrorvol_api::{ErrorCode, routes::SET_REVOCATIONS};
 use mirrorvol_wire::ConnectionSlot;
 use tokio::{
     sync::{OwnedSemaphorePermit, Semaphore},
@@ -20,6 +20,8 @@ use crate::failure::Failure;
 
 pub const MAX_CONNECTIONS: usize = 512;
 const MAX_CONCURRENT_REQUESTS: usize = 256;
+/// Holds the longest revocation list that etcd accepts, as an array of JSON numbers.
+const MAX_REVOCATION_BODY_BYTES: usize = 8 << 20;
 const BODY_TIMEOUT: Duration = Duration::from_secs(10);
 /// A longer response counts against `MAX_UNSENT_BYTES` until its client has read it.
 const MAX_SMALL_RESPONSE_BYTES: u64 = 1 << 20;
@@ -52,9 +54,12 @@ impl AsRef<[u8]> for ChargedBytes {
 /// A request counts as running from the end of its body to the end of its response's production.
 pub async fn apply_limits(
     State(limits): State<Arc<Limits>>,
-    request: Request,
+    mut request: Request,
     next: Next,
 ) -> Result<Response, Failure> {
+    if request.uri().path() == SET_REVOCATIONS.path {
+        DefaultBodyLimit::max(MAX_REVOCATION_BODY_BYTES).apply(&mut request);
+    }
     let (parts, body) = request.into_parts();
     let body = Bytes::from_request(Request::from_parts(parts.clone(), body), &());
     let body = match timeout(BODY_TIMEOUT, body).await {

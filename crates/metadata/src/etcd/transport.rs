@@ -252,7 +252,10 @@ impl Transport {
             match result {
                 Ok(response) => {
                     self.record_latency(attempt_start.elapsed());
-                    self.preferred_index.store(index, Relaxed);
+                    // An answer of `first_index` must not undo a concurrent call's failover.
+                    if index != first_index {
+                        self.preferred_index.store(index, Relaxed);
+                    }
                     let header = C::get_header(&response);
                     self.terms.record_term(index, header.raft_term);
                     self.regressions.record_revision(baseline, header.revision, is_linearizable);

@@ -3,11 +3,11 @@
 //! Nothing is resumed here. When the stream fails or stays silent, its start revision is compacted,
 //! or its consumer lags, a subscription simply ends; its consumer reads again and resubscribes.
 
-use std::{collections::HashMap, sync::Arc, time::Duration};
+use std::{collections::HashMap, pin::pin, sync::Arc, time::Duration};
 
 use tokio::{
     sync::mpsc,
-    time::{Instant, sleep_until, timeout},
+    time::{Instant, sleep, sleep_until, timeout},
 };
 use tokio_stream::wrappers::UnboundedReceiverStream;
 use tonic::{Status, codegen::http::uri::PathAndQuery};
@@ -15,7 +15,8 @@ use tonic_prost::ProstCodec;
 
 use super::{
     messages::{
-        WATCH_PATH, WatchCancelRequest, WatchCreateRequest, WatchEvent, WatchRequest, WatchResponse,
+        RangeRequest, WATCH_PATH, WatchCancelRequest, WatchCreateRequest, WatchEvent, WatchRequest,
+        WatchResponse,
     },
     transport::{Priority, Transport, require_leader},
 };
@@ -123,6 +124,24 @@ impl Subscribers {
     }
 }
 
+/// A member whose disk hangs applies no write, but still confirms probes and keep-alives. Only a
+/// linearizable read shows that. The lease's renewal sends those to the preferred member.
+async fn wait_for_stall(transport: &Transport, member_index: usize) {
+    loop {
+        sleep(PROBE_INTERVAL).await;
+        if transport.get_preferred_index() != member_index {
+            let read = transport.call_member(member_index, build_probe_read());
+            if !matches!(timeout(PROBE_INTERVAL, read).await, Ok(Some(_))) {
+                return;
+            }
+        }
+    }
+}
+
+pub fn build_probe_read() -> RangeRequest {
+    RangeRequest { key: PROBE_KEY.into(), ..RangeRequest::default() }
+}
+
 async fn run_stream(
     transport: &Transport,
     first: Subscription,
@@ -133,9 +152,11 @@ async fn run_stream(
         Subscribers { requests, senders: HashMap::new(), last_watch_id: 0, is_probed: false };
     subscribers.add_subscription(first);
     let mut regressions = transport.regressions.subscribe_to_regressions();
+    // The subscriber has just read from the preferred member.
+    let member_index = transport.get_preferred_index();
+    let mut member_stall = pin!(wait_for_stall(transport, member_index));
     let open = async {
-        // The subscriber has just read from the preferred member.
-        let mut grpc = transport.prepare_call(transport.get_preferred_index(), WATCH_PATH).await?;
+        let mut grpc = transport.prepare_call(member_index, WATCH_PATH).await?;
         let request = require_leader(UnboundedReceiverStream::new(request_receiver));
         grpc.streaming(request, PathAndQuery::from_static(WATCH_PATH), ProstCodec::default()).await
     };
@@ -147,6 +168,7 @@ async fn run_stream(
         tokio::select! {
             biased;
             _ = regressions.changed() => return Err(Status::aborted("etcd was rolled back")),
+            () = &mut member_stall => return Err(Status::unavailable("the member serves no read")),
             subscription = subscriptions.recv() => match subscription {
                 Some(subscription) => subscribers.add_subscription(subscription),
                 None => return Ok(()),

@@ -3,8 +3,9 @@
 //! An unanswered keep-alive never ends a lease here: a new etcd leader extends all leases, so they
 //! outlast a loss of quorum.
 
-use std::time::Duration;
+use std::{future::pending, time::Duration};
 
+use futures_util::FutureExt;
 use tokio::{
     sync::watch,
     time::{Instant, sleep, timeout_at},
@@ -17,6 +18,7 @@ use crate::{
         add_jitter,
         messages::{LeaseGrantRequest, LeaseKeepAliveRequest},
         transport::{Priority, Transport},
+        watch_stream::build_probe_read,
     },
 };
 
@@ -75,7 +77,13 @@ pub async fn keep_lease_alive(transport: &Transport, state: &watch::Sender<Lease
                 let interval =
                     known_id.map_or(add_jitter(KEEP_ALIVE_INTERVAL / 2), |_| KEEP_ALIVE_INTERVAL);
                 let expiry = changes.wait_for(|state| state.id.is_none());
-                let _ = timeout_at(start_time + interval, expiry).await;
+                // A deposed leader whose disk hangs confirms keep-alives that its successor never
+                // sees. It answers no read, which makes the next keep-alive go to another member.
+                let read = transport.call_linearizable(build_probe_read(), Priority::Background);
+                tokio::select! {
+                    _ = timeout_at(start_time + interval, expiry) => {}
+                    () = read.then(|_| pending()) => {}
+                }
             }
             Err(Error::LeaseExpired) => report_expiry(transport, state, known_id),
             Err(error) => {

@@ -89,7 +89,7 @@ where
         }
         let lock_id = self.name_lock.as_ref().map(|lock| lock.id.clone());
         if !self.has_registered {
-            self.client.load_revocations().await?;
+            self.client.synchronize_revocations().await?;
         }
         let certificate = self.client.credentials.get_certificate();
         let mut entry = ProcessEntry {

@@ -12,6 +12,7 @@ use clap::value_parser;
 use mirrorvol_wire::{
     Role,
     credentials::{CredentialsTree, DEFAULT_VALIDITY},
+    durable_file::replace_file,
 };
 use toml::{Table, Value, toml};
 
@@ -143,7 +144,7 @@ fn create_cluster(directory: &Path, options: &Options) -> Result<Manifest> {
             &mut config,
             overrides.map(|it| (&*it.key, &*it.value)),
         )?;
-        fs::write(config_file, config.to_string())?;
+        replace_file(config_file, config.to_string().as_bytes())?;
     }
     let subjects = manifest.processes.iter().map(|process| {
         let hosts = vec!["127.0.0.1".into(), "localhost".into()];

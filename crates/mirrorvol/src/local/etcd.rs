@@ -23,6 +23,7 @@ const EXECUTABLE_VARIABLE: &str = "MIRRORVOL_ETCD";
 /// Exists from a cluster's creation to its initialization. An etcd that is empty at any later time
 /// has lost its data, and must not be initialized.
 const INITIALIZATION_REQUEST_FILE: &str = "run/needs-initialization";
+const POLL_INTERVAL: Duration = Duration::from_millis(200);
 const QUORUM_TIMEOUT: Duration = Duration::from_secs(60);
 
 pub fn find_executable() -> Result<PathBuf> {
@@ -118,10 +119,13 @@ pub async fn wait_for_quorum(manifest: &Manifest) -> Result<()> {
         } else {
             client.get_revision().await.map(drop)
         };
-        if !matches!(result, Err(Error::Unavailable(_))) || Instant::now() >= deadline {
+        // The registrations of an earlier release that crashed remain until their leases expire.
+        let is_transient = matches!(result, Err(Error::Unavailable(_) | Error::OlderDaemons(_)));
+        if !is_transient || Instant::now() >= deadline {
             let logs = manifest.directory.join("logs");
             return result
                 .with_context(|| format!("etcd did not start (its logs are in {logs:?})"));
         }
+        tokio::time::sleep(POLL_INTERVAL).await;
     }
 }

@@ -9,6 +9,7 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use mirrorvol_core::id::Name;
 use mirrorvol_wire::Role;
+use mirrorvol_wire::durable_file::replace_file;
 use serde::{Deserialize, Serialize};
 
 use crate::text_file::{read_text_file, truncate_error};
@@ -96,10 +97,7 @@ impl Manifest {
     }
 
     pub fn save(&self) -> Result<()> {
-        let mut file = tempfile::NamedTempFile::new_in(&self.directory)?;
-        std::io::Write::write_all(&mut file, &serde_json::to_vec_pretty(self)?)?;
-        file.persist(self.directory.join(FILE_NAME))?;
-        Ok(())
+        Ok(replace_file(&self.directory.join(FILE_NAME), &serde_json::to_vec_pretty(self)?)?)
     }
 
     pub fn select_by_roles(&self, roles: &[Role]) -> Vec<&Process> {

@@ -11,9 +11,10 @@ use std::{
 
 use mirrorvol_core::counter::Epoch;
 use mirrorvol_metadata::{Error, Event, EventLevel};
+use rustix::process::Signal;
 
 use crate::harness::{
-    BINARY, Disk, TestCluster, VolumeState,
+    BINARY, Disk, MIB, NODES, TestCluster, Topology, VolumeState,
     etcd::RequestCapture,
     run_program,
     scenario::{NODE_A, NODE_C, VOLUME, assert_contains, get_region},
@@ -81,6 +82,52 @@ fn revoked_leases_disturb_no_volume() {
         status.state == VolumeState::Healthy && status.owner.is_some()
     });
     assert_undisturbed(&cluster, &disk, epoch);
+}
+
+/// Hangs each member in turn, since every daemon selects its own.
+fn hang_each_etcd_leader(check: impl Fn(&TestCluster, &str)) {
+    let cluster = TestCluster::start(Topology { etcd_members: 3, ..Topology::default() });
+    for (member, other) in [("etcd-0", "etcd-1"), ("etcd-1", "etcd-2"), ("etcd-2", "etcd-0")] {
+        cluster.move_etcd_leader(member);
+        let tracer = cluster.block_syncs(member);
+        // The first write makes the member hang. A later attempt succeeds under the next leader.
+        cluster.run_etcdctl(other, &["put", "trigger", "1", "--command-timeout=1s"]);
+        check(&cluster, other);
+        // A deposed leader that resumes revokes every lease (etcd issue 15247), which
+        // `revoked_leases_disturb_no_volume` covers.
+        cluster.get_process(member).send_signal(Signal::KILL).unwrap();
+        drop(tracer);
+        cluster.kill(&[member]);
+        cluster.start_processes(&[member]);
+    }
+}
+
+#[test]
+fn hung_etcd_disk_expires_no_lease() {
+    hang_each_etcd_leader(|cluster, member| {
+        // This lease is never renewed, and outlasts every other one that is not.
+        let grant = cluster.run_etcdctl(member, &["lease", "grant", "9"]);
+        let sentinel = grant.split(' ').nth(1).unwrap();
+        wait_until("the sentinel lease has expired", || {
+            let leases = cluster.run_etcdctl(member, &["lease", "list"]);
+            if leases.contains(sentinel) { Err(leases) } else { Ok(()) }
+        });
+        assert_contains(&cluster.run_etcdctl(member, &["lease", "list"]), "found 5 leases");
+        for process in NODES.into_iter().chain(["gateway-0", "controller-0"]) {
+            assert_eq!(cluster.read_metric(process, EXPIRY_METRIC), 0, "{process}");
+        }
+    });
+}
+
+#[test]
+fn hung_etcd_disk_stops_no_command() {
+    hang_each_etcd_leader(|cluster, volume| {
+        wait_until("the volume exists", || {
+            cluster.create_volumes(&[volume], MIB).ok();
+            cluster.run_command(&["volume", "status", volume])
+        });
+        cluster.wait_for_state(volume, VolumeState::Healthy);
+    });
 }
 
 /// Does what an etcd leader does after a long stall of its disk.

@@ -16,11 +16,11 @@ use mirrorvol_wire::credentials::{CredentialsTree, Serial};
 use crate::{
     access::{exchange_bytes, load_tls_config},
     harness::{
-        BINARY, Disk, MIB, ReplicaState, TestCluster, VolumeState,
+        BINARY, Disk, MIB, ReplicaState, TestCluster, Topology, VolumeState,
         scenario::{NODE_A, NODE_C, VOLUME, assert_contains, get_region},
         wait_until,
     },
-    metadata_loss::{REBUILD, replace_etcd, wait_for_detection},
+    metadata_loss::{REBUILD, replace_etcd, wait_for_detection, wait_for_nodes},
 };
 
 impl TestCluster {
@@ -130,6 +130,46 @@ fn revocation_survives_a_loss_of_etcd_and_of_the_controller() {
             cluster.call_with_token(&cluster.read_token("operator/alice"), "GET /v1/nodes");
         (status == 401).then_some(()).ok_or(status)
     });
+}
+
+#[test]
+fn revocation_survives_a_loss_of_etcd_and_of_every_process() {
+    let cluster = TestCluster::start_with_volume(&[]);
+    cluster.run_credentials_command(&["issue", "--operator", "alice"]).unwrap();
+    cluster.run_credentials_command(&["revoke", "operator/alice", "--yes"]).unwrap();
+    let saved_list = cluster.get_process(NODE_A).get_data_dir().join("revoked.crl");
+    wait_until("a node has saved the list", || fs::metadata(&saved_list));
+    cluster.kill(&["gateway", "controller", "node"]);
+    replace_etcd(&cluster, None);
+    cluster.start_processes(&["controller", "node"]);
+    wait_for_nodes(&cluster, 3);
+    let token = cluster.read_token("operator/alice");
+    assert_eq!(cluster.call_with_token(&token, "GET /v1/nodes"), 401);
+}
+
+/// Revokes `serial_count` generated serial numbers, and then an operator.
+fn revoke_with_long_list(serial_count: u128) {
+    let cluster = TestCluster::start(Topology::default());
+    let tree = CredentialsTree::open(&cluster.get_credentials_dir("")).unwrap();
+    let serials = (0..serial_count).map(|index| format!("7{index:031x}"));
+    let serials = serials.map(|text| Serial::from_hex(&text).unwrap()).collect();
+    let list = tree.get_authority().sign_revocation_list(&serials).unwrap();
+    tree.save_revocation_list(&list).unwrap();
+    cluster.run_credentials_command(&["issue", "--operator", "alice"]).unwrap();
+    let result = cluster.run_credentials_command(&["revoke", "operator/alice", "--yes"]);
+    let status = cluster.call_with_token(&cluster.read_token("operator/alice"), "GET /v1/nodes");
+    assert_eq!(status, 401, "the operator is not revoked: {result:?}");
+}
+
+#[test]
+fn revocation_succeeds_after_40_000_others() {
+    revoke_with_long_list(40_000);
+}
+
+#[test]
+#[should_panic(expected = "the operator is not revoked")]
+fn revocation_succeeds_after_50_000_others() {
+    revoke_with_long_list(50_000);
 }
 
 #[test]

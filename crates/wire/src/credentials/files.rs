@@ -1,15 +1,9 @@
 //! The files of a credentials directory. Only their owner can read them.
 
-use std::{
-    fs::DirBuilder,
-    io::{self, Write},
-    os::unix::fs::DirBuilderExt,
-    path::Path,
-};
-
-use tempfile::NamedTempFile;
+use std::{fs::DirBuilder, io, os::unix::fs::DirBuilderExt, path::Path};
 
 use super::CredentialsError;
+use crate::durable_file::replace_file;
 
 pub const CA_CERTIFICATE_FILE: &str = "ca-cert.pem";
 pub const CERTIFICATE_FILE: &str = "cert.pem";
@@ -58,11 +52,9 @@ pub(super) fn replace_files(
 ) -> Result<(), CredentialsError> {
     let write_all = || -> io::Result<()> {
         DirBuilder::new().recursive(true).mode(0o700).create(directory)?;
-        files.iter().try_for_each(|(name, content)| {
-            let mut file = NamedTempFile::new_in(directory)?;
-            file.write_all(content.as_ref())?;
-            Ok(file.persist(directory.join(name)).map(drop)?)
-        })
+        files
+            .iter()
+            .try_for_each(|(name, content)| replace_file(&directory.join(name), content.as_ref()))
     };
     write_all().map_err(|cause| CredentialsError::Write { path: directory.into(), cause })
 }

@@ -4,7 +4,7 @@ use std::collections::{BTreeSet, HashMap};
 
 use futures_util::FutureExt;
 use parking_lot::Mutex;
-use tokio::sync::oneshot;
+use tokio::sync::{oneshot, watch};
 use x509_parser::parse_x509_crl;
 
 use super::{CredentialsError, Serial, certificate::AuthorityKey};
@@ -51,6 +51,7 @@ struct State {
     /// One per open connection. Dropping the sender wakes that connection's task.
     waiters: HashMap<u64, (Serial, oneshot::Sender<()>)>,
     waiter_count: u64,
+    list_changes: watch::Sender<()>,
 }
 
 struct Waiter<'a> {
@@ -67,6 +68,11 @@ impl Drop for Waiter<'_> {
 impl Revocations {
     pub fn get_list(&self) -> RevocationList {
         self.0.lock().list.clone()
+    }
+
+    /// The receiver is notified whenever the result of `get_list` may have changed.
+    pub fn subscribe_to_list(&self) -> watch::Receiver<()> {
+        self.0.lock().list_changes.subscribe()
     }
 
     pub fn is_revoked(&self, serial: &Serial) -> bool {
@@ -87,6 +93,7 @@ impl Revocations {
             state.waiters.retain(|_, (serial, _)| !list.serials.contains(serial));
             state.serials.extend(list.serials.iter().cloned());
             state.list = list;
+            state.list_changes.send_replace(());
         }
         !is_outdated
     }

@@ -219,3 +219,16 @@ fn command_sends_no_change_to_a_controller_of_another_version() {
         assert!(lines.len() >= 2 && lines.iter().all(|it| !it.starts_with('P')), "{lines:?}");
     }
 }
+
+#[test]
+fn local_up_waits_until_the_registration_of_a_crashed_older_daemon_expires() {
+    let cluster = TestCluster::start(Topology::default());
+    replace_cluster_state(&cluster, "format-2.tar.gz");
+    register_old_controller(&cluster, 2);
+    let grant = cluster.run_etcdctl("etcd-0", &["lease", "grant", "7"]);
+    let lease = format!("--lease={}", grant.split(' ').nth(1).unwrap());
+    cluster.run_etcdctl("etcd-0", &["put", OLD_KEY, "--ignore-value", &lease]);
+    cluster.kill(&["etcd"]);
+    run_program(BINARY, &["local", "up", "--dir", cluster.get_directory().to_str().unwrap()]);
+    assert_contains(&cluster.run(&["volume", "list"]), "vm");
+}

@@ -3,7 +3,7 @@
 use std::{
     io::{self, Read, Write},
     net::{Shutdown, TcpListener, TcpStream},
-    process::{Child, Command, Stdio},
+    process::{Child, Command, Output, Stdio},
     sync::{Arc, Mutex},
     thread,
 };
@@ -13,7 +13,7 @@ use mirrorvol_wire::Credentials;
 
 use super::{Disk, TestCluster, wait_until};
 
-/// An etcd member that the test started itself. Dropping it kills the process.
+/// An etcd member, or its tracer, that the test started itself. Dropping it kills the process.
 pub struct EtcdProcess(Child);
 
 impl EtcdProcess {
@@ -33,6 +33,42 @@ impl Drop for EtcdProcess {
 }
 
 impl TestCluster {
+    /// Blocks each sync of `member`, as a hung disk does, until the returned tracer is dropped.
+    pub fn block_syncs(&self, member: &str) -> EtcdProcess {
+        let pid = self.get_process(member).read_pid().unwrap().as_raw_nonzero().to_string();
+        let mut command = Command::new("strace");
+        command.args(["-f", "-qq", "-o", "/dev/null", "-e", "trace=fdatasync,fsync", "-p", &pid]);
+        command.args(["-e", "inject=fdatasync,fsync:delay_enter=600s"]);
+        let tracer = EtcdProcess(command.spawn().expect("strace is on PATH"));
+        wait_until("strace has attached to every thread", || {
+            let tasks = std::fs::read_dir(format!("/proc/{pid}/task")).unwrap().flatten();
+            let mut statuses =
+                tasks.flat_map(|it| std::fs::read_to_string(it.path().join("status")));
+            statuses.find(|status| status.contains("TracerPid:\t0\n")).map_or(Ok(()), Err)
+        });
+        tracer
+    }
+
+    pub fn move_etcd_leader(&self, target: &str) {
+        let read_status = |member: &str| {
+            let text = self.run_etcdctl(member, &["endpoint", "status", "--write-out=json"]);
+            let status = &serde_json::from_str::<serde_json::Value>(&text).unwrap()[0]["Status"];
+            (status["header"]["member_id"].as_u64().unwrap(), status["leader"].as_u64())
+        };
+        let target_id = read_status(target).0;
+        wait_until(&format!("{target} is the leader"), || {
+            let mut members = self.select_processes("etcd").into_iter().map(|it| &it.name);
+            let is_leader = |(id, leader)| leader == Some(id);
+            match members.find(|member| is_leader(read_status(member))) {
+                Some(leader) if leader == target => Ok(()),
+                Some(leader) => {
+                    Err(self.try_etcdctl(leader, &["move-leader", &format!("{target_id:x}")]).err())
+                }
+                None => Err(None),
+            }
+        });
+    }
+
     pub fn read_command_line(&self, process: &str) -> String {
         let pid = self.get_process(process).read_pid().unwrap().as_raw_nonzero();
         std::fs::read_to_string(format!("/proc/{pid}/cmdline")).unwrap()
@@ -58,18 +94,23 @@ impl TestCluster {
 
     /// Repeats `etcdctl` against `member` until it succeeds, and returns its standard output.
     pub fn run_etcdctl(&self, member: &str, command: &[&str]) -> String {
+        wait_until(&format!("etcdctl {command:?} succeeds"), || self.try_etcdctl(member, command))
+    }
+
+    fn try_etcdctl(&self, member: &str, command: &[&str]) -> Result<String, Output> {
         let endpoint = format!("https://{}", self.read_manifest_field(member, "address"));
-        let output = wait_until(&format!("etcdctl {command:?} succeeds"), || {
-            let output = Command::new("etcdctl")
-                .current_dir(self.get_credentials_dir("operator/admin"))
-                .args(["--cacert=ca-cert.pem", "--cert=cert.pem", "--key=key.pem"])
-                .args(["--endpoints", &endpoint])
-                .args(command)
-                .output()
-                .expect("etcdctl is on PATH");
-            if output.status.success() { Ok(output.stdout) } else { Err(output) }
-        });
-        String::from_utf8(output).unwrap()
+        let output = Command::new("etcdctl")
+            .current_dir(self.get_credentials_dir("operator/admin"))
+            .args(["--cacert=ca-cert.pem", "--cert=cert.pem", "--key=key.pem"])
+            .args(["--endpoints", &endpoint])
+            .args(command)
+            .output()
+            .expect("etcdctl is on PATH");
+        if output.status.success() {
+            Ok(String::from_utf8(output.stdout).unwrap())
+        } else {
+            Err(output)
+        }
     }
 
     /// Returns the endpoint of a proxy for `etcd-0`. It calls `should_forward` before it passes on
