@@ -57,13 +57,16 @@ pub struct DivergentBranch {
     pub generation_number: u64,
     pub acked_sequence: Sequence,
     pub nodes: BTreeSet<Name>,
+    /// Otherwise only the stored record names the generation, and `nodes` are its former members.
+    pub has_replica: bool,
 }
 
 fn describe_branches(branches: &[DivergentBranch]) -> String {
     let descriptions = branches.iter().map(|branch| {
-        let DivergentBranch { generation_number, acked_sequence, nodes } = branch;
+        let DivergentBranch { generation_number, acked_sequence, nodes, has_replica } = branch;
+        let location = if *has_replica { "on" } else { "that no replica holds, formerly on" };
         format!(
-            "generation {generation_number} with write {acked_sequence} on {}",
+            "generation {generation_number} with write {acked_sequence} {location} {}",
             join_names(nodes)
         )
     });
@@ -87,12 +90,11 @@ pub struct RebuildInput<'a> {
 
 pub fn rebuild_record(input: &RebuildInput) -> Result<VolumeRecord, RebuildRefusal> {
     let head = select_head(input)?;
-    let mut rebuilt = build_record(input, head);
-    check_members(input, &rebuilt)?;
+    check_members(input, head)?;
     // If `head` was never committed, any member of its parent may have continued with a replacement.
     if let Some(parent) = head.find_unreplaced_parent() {
         check_absent_nodes(input, parent)?;
-        check_members(input, &build_record(input, parent))?;
+        check_members(input, parent)?;
     }
     // An owner that still runs could abandon or replace an entry that it has only prepared.
     if !head.is_committed && input.replicas.iter().any(|it| it.fence.owner_id != OwnerId::NONE) {
@@ -103,6 +105,7 @@ pub fn rebuild_record(input: &RebuildInput) -> Result<VolumeRecord, RebuildRefus
         let epoch = epochs.fold(Epoch::ZERO, Epoch::max);
         return Err(RebuildRefusal::UnfencedOwner { epoch });
     }
+    let mut rebuilt = build_record(input, head);
     let sequence = find_acked_sequence(input, head);
     rebuilt.floor =
         Floor { position: Position { generation: head.entry.id, sequence }, is_sealed: false };
@@ -116,6 +119,7 @@ fn select_head<'a>(input: &RebuildInput<'a>) -> Result<Candidate<'a>, RebuildRef
         generation_number: head.entry.number,
         acked_sequence: find_acked_sequence(input, head).max(head.entry.start_sequence),
         nodes: head.list_nodes(input),
+        has_replica: head.iterate_holders(input).next().is_some(),
     };
     match heads[..] {
         [] => Err(RebuildRefusal::NoHistory),
@@ -130,12 +134,11 @@ fn find_acked_sequence<'a>(input: &RebuildInput<'a>, head: Candidate<'a>) -> Seq
 }
 
 /// One member and a replacement on any other node suffice for a later generation. So unlike an
-/// owner, whose record names the replacements, a rebuild needs every member.
-fn check_members(input: &RebuildInput, rebuilt: &VolumeRecord) -> Result<(), RebuildRefusal> {
-    let RebuildInput { replicas, absent_nodes, lost_nodes, .. } = *input;
-    let mut survey = NodeSurvey::new(rebuilt);
-    replicas.iter().for_each(|details| survey.add_answer(&details.member.node, &details.summary));
-    let uncertain_members = survey.list_uncertain_members();
+/// owner, whose record names the replacements, a rebuild needs every member. It also needs the history
+/// of a recent member that answered, which may have been promoted.
+fn check_members(input: &RebuildInput, head: Candidate) -> Result<(), RebuildRefusal> {
+    let RebuildInput { absent_nodes, lost_nodes, .. } = *input;
+    let uncertain_members = list_uncertain_members(input, head);
     if !uncertain_members.is_subset(lost_nodes) {
         return Err(RebuildRefusal::BlankMembers(&uncertain_members - lost_nodes));
     }
@@ -143,6 +146,27 @@ fn check_members(input: &RebuildInput, rebuilt: &VolumeRecord) -> Result<(), Reb
         return Err(RebuildRefusal::AbsentNodes(absent_nodes - lost_nodes));
     }
     Ok(())
+}
+
+/// Returns the members of `head` that have no intact copy of it, and the blank recent members.
+fn list_uncertain_members(input: &RebuildInput, head: Candidate) -> BTreeSet<Name> {
+    let record = build_record(input, head);
+    let mut survey = NodeSurvey::new(&record);
+    input.replicas.iter().for_each(|it| survey.add_answer(&it.member.node, &it.summary));
+    let uncertain_members = survey.list_uncertain_members();
+    &uncertain_members | &select_blank_nodes(input, &head.list_recent_members())
+}
+
+/// Returns those of `nodes` that answered without any trace of a generation.
+fn select_blank_nodes(input: &RebuildInput, nodes: &BTreeSet<Name>) -> BTreeSet<Name> {
+    let mut blank_nodes = nodes & input.answered_nodes;
+    for ReplicaDetails { member, summary, .. } in input.replicas {
+        let has_entry = summary.lineage.get_last().is_some() || summary.prepared.is_some();
+        if has_entry || (summary.resync_epoch.is_some() && !summary.is_damaged) {
+            blank_nodes.remove(&member.node);
+        }
+    }
+    blank_nodes
 }
 
 /// Keeps the stored floor. The replicas of a running owner answered at different times, so one may
@@ -213,16 +237,9 @@ fn build_record(input: &RebuildInput, head: Candidate) -> VolumeRecord {
 /// Fails if a node that did not answer may hold a generation after `head`.
 fn check_absent_nodes(input: &RebuildInput, head: Candidate) -> Result<(), RebuildRefusal> {
     let RebuildInput { record, replicas, answered_nodes, absent_nodes, lost_nodes, .. } = *input;
-    let Candidate { entry: head, history, .. } = head;
     // A replica that was ejected recently may have been promoted since, so it counts too.
-    let mut involved = BTreeSet::new();
-    for entry in
-        [head].into_iter().chain(history.into_iter().flat_map(|lineage| lineage.iter().rev()))
-    {
-        if involved.len() < REPLICA_COUNT {
-            involved.extend(entry.members.iter().map(|member| member.node.clone()));
-        }
-    }
+    let (recent_members, head) = (head.list_recent_members(), head.entry);
+    let mut involved = recent_members.clone();
     involved.extend(
         record.iter().flat_map(|record| &record.assignments).map(|entry| entry.node.clone()),
     );
@@ -236,9 +253,11 @@ fn check_absent_nodes(input: &RebuildInput, head: Candidate) -> Result<(), Rebui
     // A generation that shares no node with its parent is only in its own members' lineages. It
     // needs `min_write_replicas` members to acknowledge a write. `lost_nodes` count as possible
     // members, because the operator has not given up the writes that they share with an absent node.
+    // So does a wiped node that `check_members` does not cover.
     let min_write_replicas =
         record.map_or(replicas[0].label.min_write_replicas, |record| record.min_write_replicas);
-    let possible_member_count = absent_nodes.union(lost_nodes).count();
+    let blank_nodes = select_blank_nodes(input, &(&involved - &recent_members));
+    let possible_member_count = (absent_nodes | lost_nodes).union(&blank_nodes).count();
     // A promotion needs only one. It leaves a fence or a quarantine on the replicas that it reaches.
     let known_epoch = record.map_or(Epoch::ZERO, |record| record.epoch).max(head.epoch);
     let may_be_promoted = replicas.iter().any(|ReplicaDetails { fence, summary, .. }| {

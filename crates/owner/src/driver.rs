@@ -16,7 +16,7 @@ use mirrorvol_core::{
     continuity::{is_record_rolled_back, needs_continuity},
     coordinator::{Action, CloseReason, Coordinator},
     id::{Name, OwnerId},
-    record::{OwnerKind, StoredRecord, SwapOutcome, VolumeRecord},
+    record::{Availability, OwnerKind, StoredRecord, SwapOutcome, VolumeRecord},
 };
 use mirrorvol_metadata::Error as MetadataError;
 use mirrorvol_wire::PollingPolicy;
@@ -115,7 +115,10 @@ impl Driver {
         let supply_changes = async {
             let mut watch = self.pool.process.metadata.watch_entry::<VolumeRecord>(&self.name);
             while let Some(entry) = watch.recv().await {
-                let stored = entry.map(StoredRecord::from);
+                // Without a record the coordinator reads it, and `is_record_lost` checks the answer.
+                let known = self.status.borrow().record.clone();
+                let stored =
+                    entry.map(StoredRecord::from).filter(|it| !may_be_rebuilt(&known, &it.record));
                 self.apply_answer(|coordinator, now| coordinator.handle_record_change(stored, now));
             }
             std::future::pending().await
@@ -281,21 +284,32 @@ impl Driver {
         });
     }
 
-    /// A missing record means a deletion only if etcd has lost no data. Otherwise the volume keeps
-    /// serving as during an outage of etcd, and this delays the coordinator's next attempt.
+    /// A missing or rebuilt record ends the ownership only if etcd is trusted, since no successor can
+    /// start before that. Otherwise the volume keeps serving as during an outage of etcd, and this
+    /// delays the coordinator's next attempt.
     async fn is_record_lost(&self, known: &VolumeRecord, stored: Option<&StoredRecord>) -> bool {
-        if stored.is_some_and(|stored| is_record_rolled_back(known, &stored.record)) {
+        let stored = stored.map(|stored| &stored.record);
+        // A marked record blocks its own volume, and may be the placeholder of a finished rebuild.
+        if stored.is_some_and(|record| {
+            is_record_rolled_back(known, record)
+                && !matches!(record.report.availability, Availability::MetadataOutdated { .. })
+        }) {
             self.rollback_report
                 .call_once(|| self.pool.process.metadata.report_rolled_back_record(known));
         }
         let id = known.volume.id;
-        let is_lost = stored.is_none_or(|stored| stored.record.volume.id != id)
+        let is_lost = stored.is_none_or(|it| it.volume.id != id || may_be_rebuilt(known, it))
             && self.pool.process.metadata.check_cluster().await.is_err();
         if is_lost {
             sleep(LOST_RECORD_RETRY_DELAY).await;
         }
         is_lost
     }
+}
+
+/// A rebuild raises the epoch and names no owner, and so does a successor that has ended.
+fn may_be_rebuilt(known: &VolumeRecord, stored: &VolumeRecord) -> bool {
+    stored.epoch > known.epoch && stored.owner.is_none()
 }
 
 /// The coordinator repeats its call until the cluster is rebuilt, which takes an operator.

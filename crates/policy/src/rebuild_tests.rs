@@ -342,3 +342,42 @@ fn restored_head_that_no_replica_holds_is_kept_only_if_it_has_a_known_write() {
         assert_eq!(rebuild_record(&input).unwrap().head.as_ref(), Some(expected));
     }
 }
+
+/// node-2-0 may have been promoted and have shared later writes with a replacement, known or not.
+#[test]
+fn wiped_former_member_blocks_the_rebuild_until_it_is_declared_lost() {
+    let (first, mut replicas) = build_replicas();
+    let child = build_child(&first, Sequence(7), 0..2).unwrap();
+    replicas[..2].iter_mut().for_each(|it| it.summary.lineage.append_generation(child.clone()));
+    assert!(rebuild_with_absent_nodes(&replicas, &["node-3-0"], &[]).is_ok());
+    replicas[2].summary = ReplicaSummary::default();
+    let expected = Err(RebuildRefusal::BlankMembers(parse_names(&["node-2-0"])));
+    assert_eq!(rebuild_from_replicas(&replicas, &[]), expected);
+    let rebuild = |lost_nodes| rebuild_with_absent_nodes(&replicas, &["node-3-0"], lost_nodes);
+    assert_eq!(
+        rebuild(&["node-2-0"]),
+        Err(RebuildRefusal::AbsentNodes(parse_names(&["node-3-0"])))
+    );
+    assert_eq!(rebuild(&["node-2-0", "node-3-0"]).unwrap().head, Some(child));
+}
+
+#[test]
+fn refusal_does_not_locate_a_history_on_nodes_that_lack_it() {
+    let (first, mut replicas) = build_replicas();
+    let mut record = Fleet::with_one_volume(3, 1).get_record().clone();
+    let discarded = build_child(&first, Sequence(7), 0..2).unwrap();
+    record.floor.position = Position { generation: discarded.id, sequence: Sequence(8) };
+    record.head = Some(discarded);
+    let forced = append_generation(&mut replicas[2], Epoch(5), ChangeReason::Forced);
+    replicas[..2].iter_mut().for_each(|it| it.summary.lineage.append_generation(forced.clone()));
+    let input = RebuildInput {
+        record: Some(&record),
+        replicas: &replicas,
+        answered_nodes: &replicas.iter().map(|details| details.member.node.clone()).collect(),
+        absent_nodes: &BTreeSet::new(),
+        lost_nodes: &BTreeSet::new(),
+        term: Term::default(),
+    };
+    let refusal = rebuild_record(&input).unwrap_err().to_string();
+    assert!(refusal.contains("that no replica holds, formerly on node-0-0"), "{refusal}");
+}

@@ -11,6 +11,7 @@ use crate::{
     id::Name,
     lineage::{Generation, GenerationId, Lineage},
     message::ReplicaDetails,
+    record::REPLICA_COUNT,
 };
 
 #[derive(Clone, Copy)]
@@ -80,11 +81,28 @@ impl<'a> Candidate<'a> {
         }
     }
 
+    pub fn list_recent_members(&self) -> BTreeSet<Name> {
+        list_recent_members(self.entry, self.history)
+    }
+
     /// Returns whether only the record names the entry, and the operator has given up its members.
     fn is_erased(&self, input: &RebuildInput<'a>) -> bool {
         self.iterate_holders(input).next().is_none()
             && self.list_nodes(input).is_subset(input.lost_nodes)
     }
+}
+
+/// Returns the nodes of `head`'s members, and of earlier generations until there are `REPLICA_COUNT`.
+/// A rebuild waits for them before it accepts `head`.
+pub fn list_recent_members(head: &Generation, history: Option<&Lineage>) -> BTreeSet<Name> {
+    let mut nodes = BTreeSet::new();
+    for entry in [head].into_iter().chain(history.into_iter().flat_map(|it| it.iter().rev())) {
+        nodes.extend(entry.members.iter().map(|member| member.node.clone()));
+        if nodes.len() >= REPLICA_COUNT {
+            break;
+        }
+    }
+    nodes
 }
 
 /// Returns the newest generation of each branch that neither an owner nor the operator has rejected.

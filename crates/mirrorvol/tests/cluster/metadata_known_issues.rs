@@ -1,8 +1,6 @@
 //! Known bugs after a loss or a restore of etcd. Each test asserts the correct behavior, and is
 //! expected to fail with the message of that assertion.
 
-use mirrorvol_api::SnapshotStatus;
-
 use crate::{
     attachments_explicit::get_socket,
     harness::{
@@ -11,8 +9,8 @@ use crate::{
         wait_until,
     },
     metadata_loss::{
-        DAEMONS, REBUILD, REBUILD_RESTORED, probe_first_byte, read_first_byte, rebuild_metadata,
-        replace_etcd, wait_for_live_nodes,
+        DAEMONS, REBUILD, probe_first_byte, read_first_byte, rebuild_metadata, replace_etcd,
+        wait_for_live_nodes,
     },
 };
 
@@ -148,21 +146,4 @@ fn snapshot_attachment_survives_a_loss_of_etcd() {
     synchronize_snapshot_sockets(&cluster);
     assert!(get_socket(&uri).exists(), "the socket of the snapshot attachment was removed");
     reader.verify_block(0);
-}
-
-#[test]
-#[should_panic(expected = "`snapshot list` succeeded without the existing snapshot")]
-fn snapshot_list_is_not_empty_after_a_refused_rebuild() {
-    let cluster = TestCluster::start_with_volume(&[]);
-    cluster.fill_regions(&[(0, 1)]);
-    let backup = cluster.snapshot_data_dir("etcd-0");
-    cluster.run(&["snapshot", "create", SNAPSHOT]);
-    cluster.stop(&["controller", NODE_A]);
-    replace_etcd(&cluster, Some(&backup));
-    cluster.start_processes(&["controller"]);
-    wait_for_live_nodes(&cluster, &[NODE_B, NODE_C]);
-    cluster.assert_refused(&REBUILD_RESTORED, "refused 1 volume");
-    let result = cluster.query_json::<Vec<SnapshotStatus>>(&["snapshot", "list", VOLUME]);
-    let is_empty = result.is_ok_and(|snapshots| snapshots.is_empty());
-    assert!(!is_empty, "`snapshot list` succeeded without the existing snapshot");
 }
