@@ -5,10 +5,6 @@
 
 use crate::{id::SnapshotId, record::VolumeRecord, replica::ReplicaSummary};
 
-const ONLY_DIRECTORY_REASON: &str = "it has the only intact copy of damaged snapshots, because the \
-    other replicas have lost the snapshot directory; its resync waits until those snapshots are \
-    deleted, or writes need this replica";
-
 /// Whether other replicas can read what the snapshots of an outdated replica would need after a resync.
 #[derive(Clone, Copy, PartialEq, Hash)]
 pub enum Dependencies {
@@ -16,8 +12,8 @@ pub enum Dependencies {
     Checking,
     /// It has the only copy of blocks of this snapshot, and the sources cannot store them now.
     OnlyCopy(SnapshotId),
-    /// It holds snapshots that the members' directory has lost.
-    OnlyDirectory,
+    /// It holds this snapshot, which the members' directory has lost.
+    OnlyDirectory(SnapshotId),
     Readable,
 }
 
@@ -26,26 +22,32 @@ impl Dependencies {
     pub fn permits_overwrite(self, record: &VolumeRecord, summary: &ReplicaSummary) -> bool {
         match self {
             Self::Unchecked => !may_hold_snapshots(record, summary),
-            Self::Checking | Self::OnlyCopy(_) | Self::OnlyDirectory => false,
+            Self::Checking | Self::OnlyCopy(_) | Self::OnlyDirectory(_) => false,
             Self::Readable => true,
         }
     }
 
     /// Returns the replica's reason in the volume's status, if its resync may need an operator.
     pub fn explain_delay(self, record: &VolumeRecord) -> Option<String> {
+        let format_name = |id: SnapshotId| {
+            let snapshot = record.snapshots.published.iter().find(|it| it.id == id);
+            let name = snapshot.map_or_else(|| id.to_string(), |it| it.name.to_string());
+            format!("{}@{name}", record.name)
+        };
         match self {
             Self::Unchecked | Self::Checking | Self::Readable => None,
-            Self::OnlyDirectory => Some(ONLY_DIRECTORY_REASON.into()),
-            Self::OnlyCopy(id) => {
-                let snapshot = record.snapshots.published.iter().find(|it| it.id == id);
-                let name = snapshot.map_or_else(|| id.to_string(), |it| it.name.to_string());
-                Some(format!(
-                    "it has the only copy of a snapshot's blocks ({}@{name}); its resync waits \
-                     until the other replicas can store them, which needs a writable volume and free \
-                     space, or until that snapshot is deleted",
-                    record.name
-                ))
-            }
+            Self::OnlyDirectory(id) => Some(format!(
+                "it has the only intact copy of a snapshot ({}), because the other replicas have \
+                 lost the snapshot directory; its resync waits for `mirrorvol snapshot delete`, \
+                 or for a promotion of this replica",
+                format_name(id)
+            )),
+            Self::OnlyCopy(id) => Some(format!(
+                "it has the only copy of a snapshot's blocks ({}); its resync waits until the \
+                 other replicas can store them, which needs a writable volume and free space, or \
+                 until that snapshot is deleted",
+                format_name(id)
+            )),
         }
     }
 }

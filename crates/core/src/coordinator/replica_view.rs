@@ -183,18 +183,6 @@ impl ReplicaView<'_> {
         resync::get_common_sequence(self.volume, self.session.get_open()?)
     }
 
-    /// Returns the `Stream::last_advance` of its resync, zero if that resync needs no check and has
-    /// not started, and otherwise `None`.
-    pub fn find_resync_advance(&self) -> Option<Duration> {
-        if !resync::is_resync_possible(self.volume, self.session) {
-            return None;
-        }
-        match self.session.get_role()? {
-            Role::Resyncing(stream) => Some(stream.last_advance),
-            _ => self.may_be_overwritten().then_some(Duration::ZERO),
-        }
-    }
-
     fn get_idle_dependencies(&self) -> Option<Dependencies> {
         let open = self.session.get_open()?;
         open.is_idle().then_some(open.dependencies)

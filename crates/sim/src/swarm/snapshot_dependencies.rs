@@ -103,6 +103,9 @@ impl Run {
     /// Returns whether it requested a deletion.
     pub(super) fn delete_named_snapshots(&mut self, volume: VolumeIndex) -> CheckResult<bool> {
         self.delete_snapshots_if(volume, |run, it| {
+            if run.has_replica_reason(volume, &format!("@{}), because", it.name)) {
+                return run.may_have_lost_directory(volume);
+            }
             !run.simulation.cluster.get_record(volume).snapshots.is_damaged(it)
                 && run.has_replica_reason(volume, &format!("@{})", it.name))
                 && run.may_have_lost_entry(volume)
@@ -143,6 +146,17 @@ impl Run {
             |block| (0..cluster.get_node_count()).any(|node| oracle.may_be_corrupt(node, block));
         (area.get_map(0).start..area.get_pool().start).any(is_corrupt)
             || (0..area.get_pool().start).any(|block| oracle.may_be_lost(block))
+    }
+
+    /// Returns whether faults explain that a source can read neither the directory nor its copy.
+    fn may_have_lost_directory(&self, volume: VolumeIndex) -> bool {
+        let (cluster, oracle) =
+            (&self.simulation.cluster, self.simulation.cluster.get_oracle(volume));
+        let Some(area) = cluster.get_record(volume).volume.snapshot_area else { return false };
+        area.get_directory_blocks().into_iter().all(|block| {
+            oracle.may_be_lost(block)
+                || (0..cluster.get_node_count()).any(|node| oracle.may_be_corrupt(node, block))
+        })
     }
 
     fn change_snapshots(&mut self, volume: VolumeIndex) -> CheckResult {

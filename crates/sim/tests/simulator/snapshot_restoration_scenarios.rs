@@ -492,7 +492,7 @@ fn replica_with_the_only_directory_is_resynced_after_the_deletion_of_its_snapsho
 }
 
 #[test]
-fn writes_do_not_wait_for_the_deletion_of_snapshots_without_a_directory() {
+fn resync_that_writes_need_waits_for_the_deletion_of_snapshots_without_a_directory() {
     for is_full in [false, true] {
         let mut script = Script::start_with_lost_directory();
         script.start_nodes(&[A, B, C]);
@@ -503,9 +503,29 @@ fn writes_do_not_wait_for_the_deletion_of_snapshots_without_a_directory() {
         } else {
             script.inject_fault(Fault::KillNode(B));
         }
+        script.submit_write(crate::script::BLOCKS[1]);
+        script.run_for(40 * SECOND);
+        assert_eq!(script.read_first_snapshot(Some(C)), Ok(()));
+        script.request_snapshot_deletion("first");
         script.run_for(5 * SECOND);
         script.write_block(crate::script::BLOCKS[1]);
     }
+}
+
+#[test]
+fn write_during_the_resync_does_not_replace_a_directory_that_the_target_had() {
+    let mut script = Script::start_with_outdated_replica();
+    script.lose_blocks_without_c(&script.get_area().get_directory_blocks());
+    script.start_nodes(&[A, B]);
+    script.attach_writer();
+    script.wait_until("the damage", |it| !it.get_record().snapshots.damaged.is_empty());
+    script.run_for(60 * SECOND);
+    script.hold_peer_requests();
+    script.start_nodes(&[C]);
+    script.wait_until("the resync", |script| !script.get_summary(C).is_intact());
+    script.write_block(2);
+    script.release_messages();
+    script.assert_snapshots_are_whole();
 }
 
 #[test]
@@ -631,7 +651,7 @@ fn read_of_an_outdated_replica_is_canceled_by_its_resync() {
 
 /// Without a directory the sources can store no restored block.
 #[test]
-fn lost_page_beside_a_lost_directory_delays_no_write_and_no_promotion() {
+fn lost_page_beside_a_lost_directory_delays_no_resync_after_a_deletion_or_a_promotion() {
     for is_promoted in [false, true] {
         let mut script = Script::start_with_outdated_replica();
         script.request_snapshot("second");
@@ -646,6 +666,7 @@ fn lost_page_beside_a_lost_directory_delays_no_write_and_no_promotion() {
         } else {
             script.start_nodes(&[C]);
             script.attach_writer();
+            script.request_snapshot_deletion("first");
         }
         script.write_block(2);
     }

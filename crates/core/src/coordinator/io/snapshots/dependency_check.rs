@@ -104,7 +104,10 @@ impl DependencyCheck {
             self.stage = stage;
         }
         let state = match &mut self.stage {
-            Stage::CheckingDirectory(check) if check.has_only_copy() => Dependencies::OnlyDirectory,
+            Stage::CheckingDirectory(check) => {
+                let snapshot = check.get_blocking_snapshot();
+                snapshot.map_or(Dependencies::Checking, Dependencies::OnlyDirectory)
+            }
             Stage::Restoring(restorer) => match restorer.poll_permission(io, index, access) {
                 Some(()) => Dependencies::Readable,
                 None => {
@@ -136,9 +139,7 @@ impl DependencyCheck {
             Stage::Paused { .. }
                 if self.unverified_blocks.as_ref().is_some_and(BlockSet::is_empty) =>
             {
-                return Some(Stage::CheckingDirectory(DirectoryCheck::new(
-                    self.is_directory_changed,
-                )));
+                return Some(Stage::CheckingDirectory(DirectoryCheck::new()));
             }
             Stage::CheckingDirectory(check) => {
                 check.poll_permission(io, target_index)?;

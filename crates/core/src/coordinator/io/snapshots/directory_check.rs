@@ -1,16 +1,16 @@
 //! Delays the resync of a replica that holds snapshots which the sources' directory has lost.
 //!
-//! The sources' maps miss the writes since that loss, so no restoration is possible. The delay ends
-//! when those snapshots are deleted, or when the guest's writes need this replica.
+//! A directory that has not changed is repaired in place. Otherwise the sources' maps may miss writes,
+//! so no restoration is possible, and the delay ends only when those snapshots are deleted.
 
 use std::time::Duration;
 
-use super::{operations::SnapshotIo, restorer::is_kept, source_read::SourceRead};
+use super::{
+    operations::SnapshotIo, replica_read::BlockMap, restorer::is_kept, source_read::SourceRead,
+    source_repair::SourceRepair,
+};
 use crate::{
-    coordinator::{
-        io::session_batch::SessionBatch, replica_view::ReplicaView, resync::STALL_TIMEOUT,
-        volume_access::VolumeAccess,
-    },
+    coordinator::{io::session_batch::SessionBatch, volume_access::VolumeAccess},
     id::SnapshotId,
     message::{OwnerReply, SessionId},
     snapshot::Directory,
@@ -27,16 +27,13 @@ enum Step {
     ReadingSource(SourceRead),
     /// The source's directory is `None` if it is lost.
     ReadingReplica(Option<Directory>, SessionBatch),
+    RepairingSource(SourceRepair),
 }
 
 #[derive(Clone, Hash)]
 pub struct DirectoryCheck {
-    /// Otherwise the resync keeps the replica's directory, which then repairs that of the sources.
-    is_directory_changed: bool,
-    /// The last result found a snapshot that only the replica holds.
-    has_only_copy: bool,
-    /// When it first waited for the resync of another replica.
-    wait_start_time: Option<Duration>,
+    /// A snapshot that only the replica holds, according to the last result.
+    blocking_snapshot: Option<SnapshotId>,
     step: Step,
 }
 
@@ -49,20 +46,38 @@ fn precedes_promotion(volume: &VolumeAccess, index: usize) -> bool {
         .is_none_or(|epoch| epoch < volume.get_record().last_forced_epoch)
 }
 
-/// Returns when the resync of a replica other than that at `index` last advanced, if one is joining.
-fn find_last_join_advance(volume: &VolumeAccess, index: usize) -> Option<Duration> {
-    let others = volume.list_replicas().filter(|it| it.get_index() != index);
-    others.filter_map(|it| it.find_resync_advance()).max()
+/// Returns whether a copy of `source_directory` may damage a snapshot that `is_selected` selects.
+fn may_lose_snapshot(
+    source_directory: Option<&Directory>,
+    is_selected: impl Fn(SnapshotId) -> bool,
+) -> bool {
+    source_directory.is_none_or(|directory| {
+        directory.0.iter().any(|it| it.is_damaged && !it.is_deleted && is_selected(it.id))
+    })
+}
+
+/// Returns a snapshot that is intact in the replica's `directory`, and that its resync would damage.
+fn find_blocking_snapshot(
+    io: &SnapshotIo,
+    directory: &Directory,
+    source_directory: Option<&Directory>,
+) -> Option<SnapshotId> {
+    let list = &io.volume.get_record().snapshots;
+    directory.0.iter().map(|entry| entry.id).find(|&id| {
+        directory.find_layers(id).is_some()
+            && (list.is_unconfirmed || list.published.iter().any(|it| it.id == id))
+            && is_kept(io, id)
+            && may_lose_snapshot(source_directory, |it| it == id)
+    })
 }
 
 impl DirectoryCheck {
-    pub fn new(is_directory_changed: bool) -> Self {
-        let step = Step::Paused { resume_time: Duration::ZERO };
-        Self { is_directory_changed, has_only_copy: false, wait_start_time: None, step }
+    pub fn new() -> Self {
+        Self { blocking_snapshot: None, step: Step::Paused { resume_time: Duration::ZERO } }
     }
 
-    pub fn has_only_copy(&self) -> bool {
-        self.has_only_copy
+    pub fn get_blocking_snapshot(&self) -> Option<SnapshotId> {
+        self.blocking_snapshot
     }
 
     pub fn handle_reply(&mut self, session: SessionId, id: u64, reply: &OwnerReply) {
@@ -70,6 +85,7 @@ impl DirectoryCheck {
             Step::Paused { .. } => {}
             Step::ReadingSource(read) => read.handle_reply(session, id, reply),
             Step::ReadingReplica(_, batch) => batch.handle_reply(session, id, reply),
+            Step::RepairingSource(repair) => repair.handle_reply(session, id, reply),
         }
     }
 
@@ -79,7 +95,7 @@ impl DirectoryCheck {
         if precedes_promotion(io.volume, index) {
             return Some(());
         }
-        while !(self.has_only_copy && self.is_replica_required(io.volume, index)) {
+        loop {
             let pause = Step::Paused { resume_time: io.volume.get_time() + RETRY_DELAY };
             self.step = match &mut self.step {
                 Step::Paused { resume_time } => {
@@ -89,8 +105,8 @@ impl DirectoryCheck {
                 Step::ReadingSource(read) => match read.poll_contents(io)? {
                     Ok(contents) => {
                         let directory = Directory::from_copies(&area, &contents);
-                        if !self.may_lose_snapshot(directory.as_ref(), |_| true) {
-                            break;
+                        if !may_lose_snapshot(directory.as_ref(), |_| true) {
+                            return Some(());
                         }
                         let batch = SessionBatch::start_read(io.volume, index, &blocks);
                         Step::ReadingReplica(directory, batch)
@@ -98,54 +114,25 @@ impl DirectoryCheck {
                     Err(_) => pause,
                 },
                 Step::ReadingReplica(source_directory, batch) => {
-                    if let Ok(contents) = batch.poll_contents(io.volume)? {
-                        let source_directory = source_directory.take();
-                        let directory = Directory::from_copies(&area, &contents);
-                        let list = &io.volume.get_record().snapshots;
-                        self.has_only_copy = directory.iter().any(|directory| {
-                            let ids = directory.0.iter().map(|entry| entry.id);
-                            ids.filter(|&id| directory.find_layers(id).is_some()).any(|id| {
-                                (list.is_unconfirmed || list.published.iter().any(|it| it.id == id))
-                                    && is_kept(io, id)
-                                    && self
-                                        .may_lose_snapshot(source_directory.as_ref(), |it| it == id)
-                            })
-                        });
-                        if !self.has_only_copy {
-                            break;
+                    let Ok(contents) = batch.poll_contents(io.volume)? else {
+                        self.step = pause;
+                        continue;
+                    };
+                    let directory = Directory::from_copies(&area, &contents).unwrap_or_default();
+                    self.blocking_snapshot =
+                        find_blocking_snapshot(io, &directory, source_directory.as_ref());
+                    match (self.blocking_snapshot, source_directory) {
+                        (None, _) => return Some(()),
+                        (Some(_), Some(_)) => pause,
+                        (Some(_), None) => {
+                            let candidates = blocks.map(|block| (block, directory.to_block()));
+                            let candidates = BlockMap::from(candidates);
+                            Step::RepairingSource(SourceRepair::start(io, index, vec![], candidates))
                         }
                     }
-                    pause
                 }
+                Step::RepairingSource(repair) => repair.poll_result(io).map(|_| pause)?,
             };
         }
-        Some(())
-    }
-
-    /// Returns whether a copy of `source_directory` may damage a snapshot that `is_selected` selects.
-    fn may_lose_snapshot(
-        &self,
-        source_directory: Option<&Directory>,
-        is_selected: impl Fn(SnapshotId) -> bool,
-    ) -> bool {
-        source_directory.map_or(self.is_directory_changed, |directory| {
-            directory.0.iter().any(|it| it.is_damaged && !it.is_deleted && is_selected(it.id))
-        })
-    }
-
-    /// Returns whether the guest's writes wait for the resync of the replica at `index`.
-    fn is_replica_required(&mut self, volume: &mut VolumeAccess, index: usize) -> bool {
-        let min_count = volume.get_record().min_write_replicas;
-        let is_usable = |it: &ReplicaView| it.is_writable_follower() && !it.is_space_low();
-        let provides_space = !volume.get_replica(index).is_space_low()
-            && volume.list_replicas().filter(is_usable).count() + 1 == min_count;
-        if volume.has_enough_followers() && !provides_space {
-            return false;
-        }
-        // Another replica that is joining makes this one unnecessary, unless it has stalled.
-        find_last_join_advance(volume, index).is_none_or(|last_advance| {
-            let start_time = *self.wait_start_time.get_or_insert(volume.get_time());
-            volume.get_context().poll_deadline(last_advance.max(start_time) + STALL_TIMEOUT)
-        })
     }
 }

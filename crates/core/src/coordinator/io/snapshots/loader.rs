@@ -24,6 +24,8 @@ pub struct Loader {
     read: BlockRead,
     /// `Window::get_inherited_sequence` at the start of the first read.
     inherited_sequence: Sequence,
+    /// The directory may have been repaired since the start of the first read.
+    is_outdated: bool,
 }
 
 /// Returns the slots whose headers are needed.
@@ -42,7 +44,12 @@ impl Loader {
             directory_blocks: None,
             read: BlockRead::start(io, io.area.get_directory_blocks()),
             inherited_sequence: io.volume.get_window().get_inherited_sequence(),
+            is_outdated: false,
         }
+    }
+
+    pub fn mark_outdated(&mut self) {
+        self.is_outdated = true;
     }
 
     pub fn poll_catalog(&mut self, io: &mut SnapshotIo) -> Option<Result<Catalog, IoError>> {
@@ -53,7 +60,7 @@ impl Loader {
         };
         // A late member has added writes of the previous owner, so the blocks that were read may
         // belong to different positions.
-        if self.inherited_sequence != io.volume.get_window().get_inherited_sequence() {
+        if self.is_outdated || self.inherited_sequence != io.volume.get_window().get_inherited_sequence() {
             *self = Self::start(io);
             return None;
         }

@@ -92,6 +92,8 @@ pub struct Snapshots {
     next_change_time: Duration,
     /// The last read or write of the directory failed.
     has_failed: bool,
+    /// `State::Writing` replaces a lost directory, which damages every snapshot.
+    is_replacing_directory: bool,
 }
 
 impl Snapshots {
@@ -175,6 +177,10 @@ impl Snapshots {
     }
 
     fn check_dependencies(&mut self, io: &mut SnapshotIo, may_start: bool) {
+        // A check could pass on a directory that this write is about to replace.
+        if self.is_replacing_directory {
+            return;
+        }
         for index in io.volume.list_indexes(|replica| replica.needs_dependency_check()) {
             io.volume.set_dependencies(index, Dependencies::Checking);
             self.dependency_checks
@@ -205,6 +211,16 @@ impl Snapshots {
         self.dependency_checks.retain_mut(|it| it.advance_check(io, may_have_lost_entries, access));
         if self.dependency_checks.len() < check_count {
             io.volume.get_context().request_control();
+            // The check may have relied on a directory that is readable again, so no client write
+            // may replace it on account of an earlier read.
+            match &mut self.state {
+                State::Loading { loader, .. } => loader.mark_outdated(),
+                State::Known(catalog) if catalog.source == Source::Lost => {
+                    self.state = State::default();
+                    io.volume.get_context().request_io();
+                }
+                _ => {}
+            }
         }
     }
 
@@ -212,7 +228,7 @@ impl Snapshots {
         let is_writable = can_change_area(io, io_state);
         let may_start = is_writable && !io.volume.is_draining();
         while let Some(state) = self.poll_next_state(io, io_state) {
-            self.state = state;
+            (self.state, self.is_replacing_directory) = (state, false);
         }
         self.check_dependencies(io, may_start);
         self.follow_losses(io);
@@ -247,6 +263,10 @@ impl Snapshots {
         {
             if copier.is_idle() && reclaimer.as_ref().is_none_or(Reclaimer::is_idle) {
                 let (mut catalog, new_id) = (catalog.clone(), SnapshotId(io.generate_number()));
+                if catalog.source == Source::Lost {
+                    self.is_replacing_directory = true;
+                    self.restart_dependency_checks(io.volume);
+                }
                 let writes = catalog.apply_change(change, io.volume.get_record(), new_id);
                 self.state = State::Writing(io.start_writes(writes), catalog);
             }
