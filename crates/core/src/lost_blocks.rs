@@ -7,10 +7,14 @@ use std::{cmp::Reverse, ops::Range};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{block::Extent, lineage::Member, record::VolumeRecord, replica::ReplicaSummary};
+use crate::{
+    bitmap::BlockSet, block::Extent, lineage::Member, record::VolumeRecord, replica::ReplicaSummary,
+};
 
 /// Bounds the size of the volume record.
 pub const MAX_LOST_EXTENT_COUNT: usize = 32;
+/// Bounds `LostBlocks::exact_conflicts` to about 100 kB.
+pub const MAX_EXACT_CONFLICT_COUNT: usize = 2048;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct LostBlocks {
@@ -19,8 +23,11 @@ pub struct LostBlocks {
     /// Ascending and disjoint. They cover those blocks, and the blocks that a resync found corrupt
     /// until those are verified or rewritten. They may cover intact blocks too.
     pub extents: Vec<Extent>,
-    /// They cover the blocks with different valid copies. A new owner must know those before its
-    /// first read, because each copy passes its checksum and one of them is old.
+    /// Runs of blocks with different valid copies. A new owner must know those before its first
+    /// read, because each copy passes its checksum and one of them is old.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub exact_conflicts: Vec<Extent>,
+    /// They cover the other such blocks, and maybe intact ones. Format 3 had only these.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub conflicting_extents: Vec<Extent>,
     /// An owner has yet to verify `extents` on the present members.
@@ -31,6 +38,22 @@ impl LostBlocks {
     pub fn contains_block(&self, block: u64) -> bool {
         self.extents.iter().any(|extent| extent.to_range().contains(&block))
     }
+
+    pub fn collect_conflicts(&self) -> Conflicts {
+        let mut conflicts = Conflicts::default();
+        self.exact_conflicts.iter().for_each(|it| conflicts.exact.insert_range(it.to_range()));
+        let extents = self.exact_conflicts.iter().chain(&self.conflicting_extents);
+        extents.for_each(|it| conflicts.possible.insert_range(it.to_range()));
+        conflicts
+    }
+}
+
+/// The blocks whose valid copies disagree. No read returns them, and no resync chooses a copy.
+#[derive(Clone, Debug, Default, PartialEq, Hash, Serialize, Deserialize)]
+pub struct Conflicts {
+    pub exact: BlockSet,
+    /// A superset of `exact`, which may include intact blocks.
+    pub possible: BlockSet,
 }
 
 /// Returns whether an earlier owner began a resync of the replica, and did not make it a member. That

@@ -14,6 +14,7 @@ use crate::{
     digest::DigestLevel,
     id::{InstanceId, Name, OwnerId, VolumeId},
     lineage::{Generation, GenerationId, Lineage, Member, Position},
+    lost_blocks::Conflicts,
     record::ResyncProgress,
     replica::{Fence, ReplicaSummary, VolumeDescriptor, VolumeLabel, Write},
     snapshot::SnapshotArea,
@@ -204,6 +205,7 @@ pub struct ResyncPlan {
     pub common_sequence: Option<Sequence>,
     /// A source's node is low on space, so the volume is about to stop growing.
     pub is_source_space_low: bool,
+    pub conflicts: Conflicts,
 }
 
 #[derive(Clone, Debug, PartialEq, Hash, Serialize, Deserialize)]

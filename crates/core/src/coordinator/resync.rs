@@ -193,6 +193,7 @@ fn begin_resync(volume: &mut OwnedVolume, index: usize) {
         common_sequence: get_common_sequence(volume, open)
             .map(|sequence| sequence.min(volume.window.get_acked_sequence())),
         is_source_space_low: list_sources(volume).any(|source| source.is_space_low),
+        conflicts: volume.record.get_stored().lost_blocks.collect_conflicts(),
     };
     let stream = Stream::new(plan.sources.clone(), plan.priority, volume.context.get_time());
     let session = &mut volume.sessions[index];

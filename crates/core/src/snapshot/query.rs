@@ -90,9 +90,8 @@ impl Sample {
             return Err(QueryError::InvalidReply);
         }
         let hasher = BlockHasher::new(record.volume.checksum_key);
-        for extent in &record.lost_blocks.conflicting_extents {
-            invalid_blocks.extend(indexes.iter().filter(|block| extent.to_range().contains(block)));
-        }
+        let conflicts = record.lost_blocks.collect_conflicts().possible;
+        invalid_blocks.extend(indexes.iter().filter(|&&block| conflicts.contains(block)));
         invalid_blocks.extend(blocks.find_mismatches(&hasher, indexes.iter().copied()));
         let (mut data, mut valid_blocks, mut corrupt_blocks) =
             (blocks.to_data(), BTreeMap::new(), BTreeMap::new());

@@ -177,6 +177,13 @@ fn scrub_repairs_a_table_page_that_is_cached() {
     assert_eq!(count_invalid_pages(&script), 0);
 }
 
+/// No process can know which copy is current, so the oracle must accept a failed read.
+fn record_conflict(script: &mut Script) {
+    for node in [A, B, C] {
+        script.simulation.cluster.get_oracle_mut(0).record_corruption(node, BLOCK);
+    }
+}
+
 /// Returns a large, detached volume of an earlier format, whose `node` has lost a write to `BLOCK`.
 /// Also returns the stamp of `FAR_BLOCKS[1]`.
 fn start_with_migrated_volume(node: NodeIndex) -> (Script, Stamp) {
@@ -190,12 +197,58 @@ fn start_with_migrated_volume(node: NodeIndex) -> (Script, Stamp) {
     script.run_for(3 * SECOND);
     script.release_writer();
     install_verified_block(&mut script, node, old);
-    // No process can know which copy is current, so the oracle must accept a failed read.
-    for node in [A, B, C] {
-        script.simulation.cluster.get_oracle_mut(0).record_corruption(node, BLOCK);
-    }
+    record_conflict(&mut script);
     script.update_record(|record| record.are_members_compared = false);
     (script, far)
+}
+
+/// Returns a volume on which A has an old `BLOCK`, and the stamp of the copies on B and C.
+fn start_with_reported_conflict(is_old_block_zero: bool) -> (Script, Stamp) {
+    let mut script = Script::start(1);
+    let old = if is_old_block_zero { Stamp::ZERO } else { script.write_block(BLOCK) };
+    let current = script.write_block(BLOCK);
+    script.run_for(30 * SECOND);
+    install_verified_block(&mut script, A, old);
+    record_conflict(&mut script);
+    script.update_record(|record| record.scrub_request = 1);
+    script.wait_until("the scrub", |script| script.get_record().last_scrub.request == 1);
+    script.run_for(30 * SECOND);
+    (script, current)
+}
+
+fn assert_conflict_remains(script: &mut Script) {
+    script.wait_until_in_sync(&[A, B, C]);
+    script.run_for(5 * SECOND);
+    record_conflict(script);
+    assert_eq!((script.read_block(BLOCK), script.get_record().lost_blocks.block_count), (None, 1));
+}
+
+#[test]
+fn resync_keeps_the_copy_of_a_conflicting_block() {
+    let (mut script, current) = start_with_reported_conflict(false);
+    script.inject_fault(Fault::ShutDownNode(B));
+    script.write_block(BLOCKS[1]);
+    script.inject_fault(Fault::ShutDownNode(C));
+    script.start_nodes(&[B]);
+    script.write_block(BLOCKS[1]);
+    script.start_nodes(&[C]);
+    assert_conflict_remains(&mut script);
+    assert_eq!([B, C].map(|node| script.get_stored_stamp(node, BLOCK)), [current; 2]);
+}
+
+#[test]
+fn replacement_of_disks_does_not_end_a_conflict() {
+    for is_old_block_zero in [false, true] {
+        let (mut script, _) = start_with_reported_conflict(is_old_block_zero);
+        for node in [B, C] {
+            script.inject_fault(Fault::WipeDisk(node));
+        }
+        script.start_nodes(&[B, C]);
+        assert_conflict_remains(&mut script);
+        let rewritten = script.write_block(BLOCK);
+        script.wait_until("the recovery", |it| it.get_record().lost_blocks.extents.is_empty());
+        script.assert_converged(&[(BLOCK, rewritten)]);
+    }
 }
 
 fn hold_comparisons(script: &mut Script, node: NodeIndex) {

@@ -9,7 +9,7 @@ use crate::{
     bitmap::BlockSet,
     block::{Extent, MAX_MESSAGE_BLOCKS},
     lineage::GenerationId,
-    lost_blocks::{LostBlocks, cover_runs},
+    lost_blocks::{Conflicts, LostBlocks, MAX_EXACT_CONFLICT_COUNT, cover_runs},
     record::{REPLICA_COUNT, VolumeRecord},
 };
 
@@ -22,8 +22,8 @@ pub struct LossTracker {
     suspect_blocks: BlockSet,
     /// A subset of `suspect_blocks`.
     lost_blocks: BlockSet,
-    /// The suspect blocks that may have different valid copies. No read returns any of them.
-    conflicting_blocks: BlockSet,
+    /// A subset of `suspect_blocks`.
+    conflicts: Conflicts,
     /// The suspect blocks that the present check has yet to read.
     unchecked_blocks: BlockSet,
     /// The head of the present or last check. `None` until the record's extents are loaded.
@@ -40,10 +40,8 @@ impl LossTracker {
     pub fn follow_record(&mut self, record: &VolumeRecord) {
         if self.checked_head.is_none() {
             record.lost_blocks.extents.iter().for_each(|&extent| self.mark_suspect(extent));
-            for &extent in &record.lost_blocks.conflicting_extents {
-                self.mark_suspect(extent);
-                self.conflicting_blocks.insert_range(extent.to_range());
-            }
+            self.conflicts = record.lost_blocks.collect_conflicts();
+            self.suspect_blocks.insert_all(&self.conflicts.possible);
             self.inherited_count = record.lost_blocks.block_count;
         }
         if self.checked_head.replace(record.get_head_id()) != self.checked_head {
@@ -59,10 +57,16 @@ impl LossTracker {
         let cover_blocks =
             |blocks: &BlockSet| cover_runs(&blocks.iterate_ranges(0..u64::MAX).collect::<Vec<_>>());
         let inherited_count = self.inherited_count.min(self.suspect_blocks.get_count());
+        let exact_runs = self.conflicts.exact.iterate_ranges(0..u64::MAX);
+        let exact_conflicts =
+            Vec::from_iter(exact_runs.take(MAX_EXACT_CONFLICT_COUNT).map(Extent::from_range));
+        let mut other_conflicts = self.conflicts.possible.clone();
+        exact_conflicts.iter().for_each(|extent| other_conflicts.remove_range(extent.to_range()));
         Some(LostBlocks {
             block_count: self.count_lost_blocks().max(inherited_count),
             extents: cover_blocks(&self.suspect_blocks),
-            conflicting_extents: cover_blocks(&self.conflicting_blocks),
+            exact_conflicts,
+            conflicting_extents: cover_blocks(&other_conflicts),
             is_check_pending: self.is_check_pending || is_check_due,
         })
     }
@@ -84,7 +88,7 @@ impl LossTracker {
     }
 
     pub fn get_conflicting_blocks(&self) -> &BlockSet {
-        &self.conflicting_blocks
+        &self.conflicts.possible
     }
 
     pub fn is_check_pending(&self) -> bool {
@@ -107,14 +111,17 @@ impl LossTracker {
 
     pub fn mark_conflicting(&mut self, block: u64) {
         self.mark_lost(Extent::from_block(block));
-        self.conflicting_blocks.insert_range(block..block + 1);
+        self.conflicts.exact.insert_range(block..block + 1);
+        self.conflicts.possible.insert_range(block..block + 1);
     }
 
     /// Notes that all of `member_count` members have the same valid copy of `block`.
     pub fn note_verified(&mut self, block: u64, member_count: usize) {
         if member_count >= REPLICA_COUNT {
             self.clear_extent(Extent::from_block(block));
-        } else if !self.conflicting_blocks.contains(block) {
+        } else if self.conflicts.exact.contains(block) {
+            self.mark_lost(Extent::from_block(block));
+        } else if !self.conflicts.possible.contains(block) {
             self.lost_blocks.remove_range(block..block + 1);
         }
     }
@@ -123,9 +130,9 @@ impl LossTracker {
     pub fn clear_extent(&mut self, extent: Extent) -> bool {
         let is_suspect = self.has_suspect_block(extent.to_range());
         if is_suspect {
-            let Self { suspect_blocks, lost_blocks, conflicting_blocks, unchecked_blocks, .. } =
-                self;
-            for blocks in [suspect_blocks, lost_blocks, conflicting_blocks, unchecked_blocks] {
+            let Self { suspect_blocks, lost_blocks, conflicts, unchecked_blocks, .. } = self;
+            let Conflicts { exact, possible } = conflicts;
+            for blocks in [suspect_blocks, lost_blocks, exact, possible, unchecked_blocks] {
                 blocks.remove_range(extent.to_range());
             }
         }
@@ -167,5 +174,31 @@ impl LossTracker {
             (self.is_check_pending, self.inherited_count) = (false, 0);
         }
         is_finished
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn summarize_conflicts(blocks: impl Iterator<Item = u64>) -> Conflicts {
+        let mut tracker =
+            LossTracker { checked_head: Some(GenerationId::NONE), ..LossTracker::default() };
+        blocks.for_each(|block| tracker.mark_conflicting(block));
+        tracker.build_summary(GenerationId::NONE).unwrap().collect_conflicts()
+    }
+
+    #[test]
+    fn conflicts_in_the_record_include_no_intact_block() {
+        let conflicts = summarize_conflicts((0..48).map(|index| index * 64));
+        assert_eq!((conflicts.exact.get_count(), conflicts.possible.get_count()), (48, 48));
+    }
+
+    #[test]
+    fn conflicts_beyond_the_limit_stay_covered() {
+        let mut blocks = (0..2 * MAX_EXACT_CONFLICT_COUNT as u64).map(|index| index * 2);
+        let conflicts = summarize_conflicts(blocks.clone());
+        assert_eq!(conflicts.exact.get_count(), MAX_EXACT_CONFLICT_COUNT as u64);
+        assert!(blocks.all(|block| conflicts.possible.contains(block)));
     }
 }

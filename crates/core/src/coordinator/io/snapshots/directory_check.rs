@@ -127,7 +127,12 @@ impl DirectoryCheck {
                         (Some(_), None) => {
                             let candidates = blocks.map(|block| (block, directory.to_block()));
                             let candidates = BlockMap::from(candidates);
-                            Step::RepairingSource(SourceRepair::start(io, index, vec![], candidates))
+                            Step::RepairingSource(SourceRepair::start(
+                                io,
+                                index,
+                                vec![],
+                                candidates,
+                            ))
                         }
                     }
                 }

@@ -60,7 +60,9 @@ impl Loader {
         };
         // A late member has added writes of the previous owner, so the blocks that were read may
         // belong to different positions.
-        if self.is_outdated || self.inherited_sequence != io.volume.get_window().get_inherited_sequence() {
+        if self.is_outdated
+            || self.inherited_sequence != io.volume.get_window().get_inherited_sequence()
+        {
             *self = Self::start(io);
             return None;
         }

@@ -264,7 +264,8 @@ impl Comparisons {
                     Subject::Checksums(_) => {
                         let is_mismatch = pulls.queue_block(index)
                             && difference == Difference::Content
-                            && scope.is_unchanged(index);
+                            && scope.is_unchanged(index)
+                            && !scope.is_conflicting(index);
                         context.statistics.bitmap_audit_mismatch_count += u64::from(is_mismatch);
                     }
                 }

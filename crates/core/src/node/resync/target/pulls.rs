@@ -2,6 +2,7 @@
 //!
 //! Invariant: the target's data is replaced only by a block that matches its checksum. For a block
 //! that no source can read, only the target's checksum changes, and the owner is told.
+//! A block whose valid copies disagree is never installed.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -167,10 +168,15 @@ impl Pulls {
         is_needed
     }
 
+    pub fn queue_blocks(&mut self, blocks: &BlockSet) {
+        self.unrequested_blocks.insert_all(blocks);
+        self.unrequested_blocks.remove_all(&self.streamed_blocks);
+    }
+
     /// Queues `blocks`, except long runs. Those may be trims, which a comparison finds at less cost.
     /// Returns the cost of copying all of `blocks`.
     pub fn queue_missed_blocks(&mut self, blocks: &BlockSet) -> u64 {
-        self.unrequested_blocks.insert_all(blocks);
+        self.queue_blocks(blocks);
         let mut cost = 0;
         for run in blocks.iterate_ranges(0..u64::MAX).map(Extent::from_range) {
             cost += compute_cost(&[run], false);
@@ -178,7 +184,6 @@ impl Pulls {
                 self.unrequested_blocks.remove_range(run.to_range());
             }
         }
-        self.unrequested_blocks.remove_all(&self.streamed_blocks);
         cost
     }
 
@@ -279,7 +284,8 @@ impl Pulls {
         context.scheduler.refund_zero_blocks(&blocks);
         corrupt_blocks.extend(blocks.find_mismatches(&self.hasher, iterate_blocks(&extents)));
         extents.iter().for_each(|extent| self.unproven_blocks.remove_range(extent.to_range()));
-        let mut missing = self.install_valid_blocks(context, &extents, &blocks, &corrupt_blocks);
+        let mut missing =
+            self.install_valid_blocks(context, scope, &extents, &blocks, &corrupt_blocks);
         // The commit of a record without data is deferred, and would limit the rate of a trim's copy.
         if blocks.data.is_empty() {
             context.scheduler.return_permit(permit);
@@ -309,16 +315,20 @@ impl Pulls {
     fn install_valid_blocks(
         &mut self,
         context: &mut Context<impl Store>,
+        scope: &Scope,
         extents: &[Extent],
         pulled: &Blocks,
         corrupt_blocks: &[u64],
     ) -> CorruptBlocks {
         let (mut valid, mut missing) = (Vec::new(), CorruptBlocks::new());
+        let mut invalidated = Vec::new();
         for (block, (checksum, data)) in iterate_blocks(extents).zip(pulled.iter()) {
             if self.streamed_blocks.contains(block) || !self.can_install(checksum) {
                 continue;
             }
-            if corrupt_blocks.contains(&block) {
+            if scope.is_conflicting(block) {
+                invalidated.extend(scope.get_invalidated_blocks().map(|_| (block, Checksum::LOST)));
+            } else if corrupt_blocks.contains(&block) {
                 // A zero entry beside data is contradictory, and would make the block valid zeros.
                 let is_known = ![Checksum::ZERO, Checksum::LOST].contains(&checksum);
                 missing.insert(block, is_known.then_some(checksum));
@@ -326,6 +336,7 @@ impl Pulls {
                 valid.push((block, (checksum, data)));
             }
         }
+        self.set_checksums(context, invalidated);
         self.finished_block_count += (pulled.checksums.get_count() - missing.len()) as u64;
         if valid.len() == pulled.checksums.get_count() {
             self.install_blocks(context, extents.to_vec(), pulled.clone());

@@ -6,6 +6,7 @@ use crate::{
     counter::Sequence,
     id::Name,
     lineage::Lineage,
+    lost_blocks::Conflicts,
     message::{PeerRequest, ResyncPlan},
     replica::Replica,
 };
@@ -20,12 +21,20 @@ pub struct Scope {
     target_changes: Changes,
     source_changes: Option<Changes>,
     source_summary: Option<BitmapSummary>,
+    conflicts: Conflicts,
+    /// The target is blank or damaged, so its copy of a conflicting block is not an independent one.
+    lacks_own_copies: bool,
 }
 
 impl Scope {
     /// `replica` has just been marked as resyncing for this attempt.
     pub fn new(node: Name, replica: &Replica, plan: &ResyncPlan) -> Self {
+        let mut conflicts = plan.conflicts.clone();
+        conflicts.exact.remove_range(replica.volume.get_block_count()..u64::MAX);
         Self {
+            conflicts,
+            lacks_own_copies: replica.summary.is_damaged
+                || replica.summary.lineage.get_last().is_none(),
             node,
             common_sequence: plan.common_sequence,
             stream_start: plan.stream_start,
@@ -96,6 +105,29 @@ impl Scope {
         excludes_block(&self.target_changes)
             && (common_sequence == self.stream_start
                 || self.source_changes.as_ref().is_some_and(excludes_block))
+    }
+
+    /// Returns whether no source's copy of `block` may replace the target's. The conflict would
+    /// otherwise end once every member had the same, possibly old, copy.
+    pub fn is_conflicting(&self, block: u64) -> bool {
+        let is_missed = |[source, target]: [&Changes; 2]| {
+            source.blocks.as_ref().is_some_and(|it| it.contains(block))
+                && !target.may_contain(block)
+        };
+        match self.conflicts.exact.contains(block) {
+            true => self.lacks_own_copies || !self.get_valid_changes().is_some_and(is_missed),
+            false => {
+                self.conflicts.possible.contains(block)
+                    && !self.lacks_own_copies
+                    && self.is_current(block)
+            }
+        }
+    }
+
+    /// Returns the conflicting blocks that must become unreadable on the target, even if they equal
+    /// a source's copy.
+    pub fn get_invalidated_blocks(&self) -> Option<&BlockSet> {
+        self.lacks_own_copies.then_some(&self.conflicts.exact)
     }
 
     /// Returns the target's new checksum for a `block` that is corrupt on every source and that the
