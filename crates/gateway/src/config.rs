@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum TlsMode {
-    /// Unless the address is a loopback address.
+    /// Unless the address is a loopback address, and the client runs as root or the gateway's user.
     #[default]
     Auto,
     Required,
@@ -19,9 +19,13 @@ pub enum TlsMode {
 }
 
 impl TlsMode {
-    pub fn is_required(self, address: SocketAddr) -> bool {
+    pub fn is_required(
+        self,
+        address: SocketAddr,
+        is_peer_privileged: impl FnOnce() -> bool,
+    ) -> bool {
         match self {
-            Self::Auto => !address.ip().is_loopback(),
+            Self::Auto => !(address.ip().is_loopback() && is_peer_privileged()),
             Self::Required => true,
             Self::Disabled => false,
         }
@@ -53,8 +57,8 @@ pub struct Config {
     pub nbd_socket: Option<PathBuf>,
     /// A TCP address for NBD clients.
     pub nbd_address: Option<SocketAddr>,
-    /// Whether clients of nbd_address need STARTTLS and a certificate: auto (unless it is a
-    /// loopback address), required or disabled.
+    /// Whether clients of nbd_address need STARTTLS and a certificate: auto (except root and the
+    /// gateway's user on a loopback address), required or disabled.
     #[serde(default)]
     pub nbd_tls: TlsMode,
     /// Let several TCP connections write to one volume, if no TCP client reconnects and resends.
@@ -128,7 +132,8 @@ mod tests {
         let cases =
             [("127.0.0.1:1", false), ("[::1]:1", false), ("0.0.0.0:1", true), ("[::]:1", true)];
         for (address, expected) in cases {
-            assert_eq!(TlsMode::default().is_required(address.parse().unwrap()), expected);
+            assert_eq!(TlsMode::default().is_required(address.parse().unwrap(), || true), expected);
+            assert!(TlsMode::default().is_required(address.parse().unwrap(), || false));
         }
     }
 }

@@ -23,7 +23,7 @@ use crate::{
     attachment_socket::SocketDirectory,
     connection::Transport,
     export::ExportScope,
-    listener::Acceptor,
+    listener::{Acceptor, TlsPolicy},
     snapshot_clients::collect_exited_clients,
     snapshot_sockets::follow_snapshot_attachments,
     socket::{GROUP_SOCKET_MODE, SocketError, SocketFile},
@@ -118,8 +118,7 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
         services.spawn(acceptor.clone().accept_unix(socket, scope.clone()));
     }
     if let Some((listener, address)) = tcp_listener {
-        let build_acceptor = || Arc::new(credentials.build_server_config()).into();
-        let tls = config.nbd_tls.is_required(address).then(build_acceptor);
+        let tls = TlsPolicy::new(config.nbd_tls, address, &credentials);
         let transport = Transport::Tcp { can_multi_conn: config.tcp_multi_conn };
         let service = acceptor.accept_tcp(listener, transport, tls, scope, config.tcp_timeout);
         services.spawn(service);

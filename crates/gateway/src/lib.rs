@@ -7,6 +7,7 @@ mod daemon;
 mod export;
 mod limiter;
 mod listener;
+mod loopback_peer;
 mod process;
 mod quota;
 mod refusal;

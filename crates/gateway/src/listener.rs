@@ -2,6 +2,7 @@
 
 use std::{
     io,
+    net::SocketAddr,
     sync::{
         Arc,
         atomic::{AtomicUsize, Ordering},
@@ -10,7 +11,7 @@ use std::{
 };
 
 use mirrorvol_nbd::{ConnectionError, Server, TlsAcceptor};
-use mirrorvol_wire::{ConnectionSource, MovableSocket, RegisteredSocket};
+use mirrorvol_wire::{ConnectionSource, Credentials, MovableSocket, RegisteredSocket};
 use prometheus_client::{
     metrics::{counter::Counter, gauge::Gauge},
     registry::Registry,
@@ -23,15 +24,37 @@ use tokio::{
 
 use crate::{
     attachment_socket::AttachmentListener,
+    config::TlsMode,
     connection::Transport,
     daemon::Gateway,
     export::{ExportScope, VolumeProvider},
+    loopback_peer::is_peer_privileged,
     quota::Quotas,
     socket::SocketFile,
 };
 
 /// An accept fails for as long as the process has no free file descriptor.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+
+/// Decides which TCP clients must use STARTTLS.
+pub struct TlsPolicy {
+    mode: TlsMode,
+    address: SocketAddr,
+    acceptor: TlsAcceptor,
+}
+
+impl TlsPolicy {
+    pub fn new(mode: TlsMode, address: SocketAddr, credentials: &Credentials) -> Self {
+        let acceptor = Arc::new(credentials.build_server_config()).into();
+        Self { mode, address, acceptor }
+    }
+
+    fn select_acceptor(&self, stream: &TcpStream) -> Option<TlsAcceptor> {
+        let report_error = |error: &_| tracing::warn!(%error, "cannot identify a local client");
+        let check_peer = || is_peer_privileged(stream).inspect_err(report_error).unwrap_or(false);
+        self.mode.is_required(self.address, check_peer).then(|| self.acceptor.clone())
+    }
+}
 
 pub struct Acceptor {
     gateway: Arc<Gateway>,
@@ -96,7 +119,7 @@ impl Acceptor {
         self: Arc<Self>,
         listener: TcpListener,
         transport: Transport,
-        tls: Option<TlsAcceptor>,
+        tls: TlsPolicy,
         scope: ExportScope,
         tcp_timeout: Duration,
     ) {
@@ -105,7 +128,8 @@ impl Acceptor {
                 let (stream, address) = listener.accept().await?;
                 configure_tcp_stream(&stream, tcp_timeout)?;
                 let peer = ConnectionSource::Address(address.ip());
-                self.start_connection(stream, peer, transport, tls.clone(), scope.clone()).await
+                let tls = tls.select_acceptor(&stream);
+                self.start_connection(stream, peer, transport, tls, scope.clone()).await
             };
             handle_accept_result(result.await).await;
         }

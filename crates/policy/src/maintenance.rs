@@ -13,6 +13,7 @@ use mirrorvol_core::{
 
 use crate::{
     assessment::{Assessment, is_discarded, is_quarantined},
+    space::is_node_full,
     view::View,
 };
 
@@ -40,7 +41,7 @@ pub fn list_substitute_nodes(view: &View, nodes: &BTreeSet<Name>) -> BTreeMap<Na
 }
 
 /// Stopping `nodes` is safe if each volume that needs one of them has `min_write_replicas`
-/// substitutes. `queue` lists the nodes in the order of their maintenance's start. `silent_nodes`
+/// substitutes with free space. `queue` lists the nodes in the order of their maintenance's start. `silent_nodes`
 /// are registered, but did not answer a query.
 pub fn check_stop_safety(
     view: &View,
@@ -70,7 +71,8 @@ pub fn check_stop_safety(
                 && !matches!(state, ReplicaState::Offline | ReplicaState::Quarantined)
         });
         let stopped_count = view.select_distinct_racks(stopped.map(|(entry, _)| entry)).len();
-        let remaining_count = remaining.len().min(REPLICA_COUNT.saturating_sub(stopped_count));
+        let writable_count = remaining.iter().filter(|node| !is_node_full(view, node)).count();
+        let remaining_count = writable_count.min(REPLICA_COUNT.saturating_sub(stopped_count));
         if remaining_count < record.min_write_replicas
             && nodes.iter().any(|node| assessment.is_replica_needed(view, node))
         {
@@ -133,6 +135,15 @@ mod tests {
         assert!(check_target(&fleet, &[], "rack-1").is_safe_to_stop);
         fleet.stop_node("node-0-0");
         assert_eq!(join_names(&check_target(&fleet, &[], "rack-1").blocking_volumes), "volume-0");
+    }
+
+    #[test]
+    fn replica_on_a_full_node_cannot_take_the_writes_of_a_stopped_one() {
+        let mut fleet = Fleet::with_one_volume(3, 1);
+        fleet.edit_node("node-2-0").space.free_bytes = 0;
+        let safety = check_target(&fleet, &[], "rack-0");
+        assert_eq!((safety.is_safe_to_stop, safety.last_copy_volume_count), (false, 0));
+        assert!(check_target(&fleet, &[], "rack-2").is_safe_to_stop);
     }
 
     #[test]

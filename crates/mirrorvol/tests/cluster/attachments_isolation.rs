@@ -2,13 +2,35 @@
 
 use std::{
     fs::{self, Permissions},
+    net::TcpListener,
     os::unix::{fs::PermissionsExt, process::CommandExt},
+    process::Command,
 };
 
 use crate::{
     attachments_explicit::get_socket,
     harness::{Guest, TestCluster},
 };
+
+#[test]
+fn loopback_listener_requires_tls_from_other_users() {
+    for host in ["127.0.0.1", "[::1]"] {
+        // A machine may lack IPv6.
+        if TcpListener::bind(format!("{host}:0")).is_err() {
+            continue;
+        }
+        let cluster =
+            TestCluster::start_with_volume(&[&format!("--set=gateway.nbd_address={host}:0")]);
+        let uri = format!("nbd://{host}:{}/vm/reader", cluster.get_tcp_address("gateway-0").port());
+        for (uid, is_served) in [(60_000, false), (0, true)] {
+            let mut command = Command::new("qemu-io");
+            command.uid(uid).args(["-r", "-f", "raw", "-c", "read 0 4k", &uri]);
+            let output = command.output().unwrap();
+            assert_eq!(output.status.success(), is_served, "uid={uid}: {output:?}");
+            assert_eq!(String::from_utf8_lossy(&output.stderr).contains("TLS"), !is_served);
+        }
+    }
+}
 
 #[test]
 fn only_its_owner_can_use_an_attachment() {

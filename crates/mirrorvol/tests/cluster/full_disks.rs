@@ -234,7 +234,19 @@ fn volume_moves_off_its_nodes_when_all_are_full_and_new_volumes_avoid_them() {
     nodes.iter().for_each(|node| cluster.set_available_bytes(node, 0));
     let spare_nodes = list_nodes(&cluster.wait_for_three_replicas(VOLUME, &nodes));
     nodes.iter().for_each(|node| cluster.wait_until_images_are_deleted(node));
-    nodes.iter().for_each(|node| cluster.set_available_bytes(node, 0));
+    // Placement uses the nodes' reports, which follow each change of the free space after a delay.
+    let wait_for_report = |node: &str, is_full: bool| {
+        wait_until(&format!("{node} reports is_full={is_full}"), || {
+            let mut statuses = cluster.list_node_statuses().into_iter();
+            let status = statuses.find(|it| it.name.as_str() == node).unwrap();
+            if (status.free_bytes < MIB) == is_full { Ok(()) } else { Err(Box::new(status)) }
+        })
+    };
+    for node in &nodes {
+        wait_for_report(node, false);
+        cluster.set_available_bytes(node, 0);
+        wait_for_report(node, true);
+    }
     cluster.create_volume("other", MIB);
     assert!(list_nodes(&cluster.get_status("other")).iter().all(|it| spare_nodes.contains(it)));
     cluster.verify_volume();
