@@ -100,6 +100,11 @@ pub enum Operation {
         file: FileId,
         range: Range<u64>,
     },
+    /// Like `Read`, but from the device, whatever the page cache holds. `range` starts at a page.
+    ReadUncached {
+        file: FileId,
+        range: Range<u64>,
+    },
     /// Returns, as 8 little-endian bytes, the first offset from `offset` on that may not be in a
     /// hole, or `u64::MAX`.
     FindData {
@@ -156,6 +161,7 @@ impl Operation {
     pub fn get_file(&self) -> Option<FileId> {
         match *self {
             Self::Read { file, .. }
+            | Self::ReadUncached { file, .. }
             | Self::FindData { file, .. }
             | Self::FindNonZeroPages { file, .. }
             | Self::Write { file, .. }
@@ -177,7 +183,9 @@ impl Operation {
 impl fmt::Display for Operation {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
         match self {
-            Self::Read { file, range } => write!(formatter, "read of bytes {range:?} of {file}"),
+            Self::Read { file, range } | Self::ReadUncached { file, range } => {
+                write!(formatter, "read of bytes {range:?} of {file}")
+            }
             Self::FindData { file, .. } | Self::FindNonZeroPages { file, .. } => {
                 write!(formatter, "search for data in {file}")
             }

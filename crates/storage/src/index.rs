@@ -14,6 +14,7 @@ use crate::{
     buffer::PAGE_BYTES,
     disk::{DiskError, FileId, Operation},
     job::JobDisk,
+    table::TableAccess,
 };
 
 /// A longer blob is written in parts, one at a time, so that it does not delay commits.
@@ -33,10 +34,10 @@ impl BlobAddress {
     }
 
     /// Returns `None` if the blob is unreadable or does not have its digest.
-    pub async fn read_blob(&self, disk: &JobDisk, hasher: &BlockHasher) -> Option<Bytes> {
-        let range = self.offset..self.offset + self.length;
-        let result = disk.submit_operation(Operation::Read { file: FileId::Index, range }).await;
-        result.ok().filter(|data| hasher.compute_digest(data) == self.digest)
+    pub async fn read_blob(&self, access: &TableAccess) -> Option<Bytes> {
+        let result =
+            access.submit_read(FileId::Index, self.offset..self.offset + self.length).await;
+        result.ok().filter(|data| access.table.hasher.compute_digest(data) == self.digest)
     }
 }
 

@@ -124,8 +124,15 @@ impl Directory {
     pub fn run_operation(&self, operation: &Operation) -> io::Result<Bytes> {
         match *operation {
             Operation::Read { file, ref range } => {
-                return read_range(&*self.files.open_file(file, false)?, file, range.clone())
+                let handle = self.files.open_file(file, false)?;
+                return read_range(&handle, file.is_buffered(), range.clone())
                     .map(BytesMut::freeze);
+            }
+            Operation::ReadUncached { file, ref range } => {
+                let length = range.end - range.start;
+                let pages = range.start..range.start + length.next_multiple_of(PAGE_BYTES as u64);
+                let data = read_range(&self.files.open_uncached(file)?, false, pages)?;
+                return Ok(data.freeze().slice(..length as usize));
             }
             Operation::FindData { file, offset } => {
                 let data_offset = find_data(&*self.files.open_file(file, false)?, offset);
@@ -175,7 +182,7 @@ impl Directory {
     }
 }
 
-fn read_range(handle: &File, file: FileId, range: Range<u64>) -> io::Result<BytesMut> {
+fn read_range(handle: &File, is_buffered: bool, range: Range<u64>) -> io::Result<BytesMut> {
     let length = (range.end - range.start) as usize;
     let mut buffer = allocate_aligned(length);
     buffer.resize(length, 0);
@@ -186,7 +193,7 @@ fn read_range(handle: &File, file: FileId, range: Range<u64>) -> io::Result<Byte
             rustix::io::retry_on_intr(|| rustix::io::pread(handle, &mut *remainder, offset))?;
         filled_bytes += count;
         // A direct read that ends within a page has reached the end of the file.
-        if count == 0 || !file.is_buffered() && count % PAGE_BYTES != 0 {
+        if count == 0 || !is_buffered && count % PAGE_BYTES != 0 {
             break;
         }
     }
@@ -215,7 +222,7 @@ fn find_non_zero_pages(handle: &File, file: FileId, ranges: &[Range<u64>]) -> By
         let (mut start, mut step_bytes) = (find_data_page(range.start), PAGE_BYTES as u64);
         while start < range.end {
             let end = range.end.min(start + step_bytes);
-            let data = read_range(handle, file, start..end);
+            let data = read_range(handle, file.is_buffered(), start..end);
             for (index, offset) in (start..end).step_by(PAGE_BYTES).enumerate() {
                 let page = data.as_ref().map(|data| &data[index * PAGE_BYTES..][..PAGE_BYTES]);
                 if !page.is_ok_and(|page| page == ZERO_BLOCK) {
@@ -293,7 +300,9 @@ fn write_zeros(
     for offset in (range.start..end).step_by(zeros.len()) {
         let chunk = offset..end.min(offset + ZERO_CHUNK_BYTES);
         let zeros = &zeros[..(chunk.end - offset) as usize];
-        if keep_allocated || !read_range(handle, file, chunk).is_ok_and(|data| data == zeros) {
+        if keep_allocated
+            || !read_range(handle, file.is_buffered(), chunk).is_ok_and(|data| data == zeros)
+        {
             handle.write_all_at(zeros, offset)?;
         }
     }
@@ -321,7 +330,7 @@ mod tests {
                 (metadata.len(), metadata.blocks() * 512 >= LENGTH),
                 (LENGTH, keep_allocated)
             );
-            assert!(read_range(&handle, file, 0..LENGTH).unwrap().iter().all(|&byte| byte == 0));
+            assert!(read_range(&handle, true, 0..LENGTH).unwrap().iter().all(|&byte| byte == 0));
         }
     }
 

@@ -60,17 +60,28 @@ impl OpenFiles {
     }
 
     pub fn open_file(&self, file: FileId, create: bool) -> io::Result<Arc<OpenFile>> {
+        self.retry_open(|| {
+            self.get_open_file(file).map_or_else(|| self.cache_handle(file, create), Ok)
+        })
+    }
+
+    /// Returns a handle of its own, whose reads of whole pages bypass the page cache.
+    pub fn open_uncached(&self, file: FileId) -> io::Result<File> {
+        let handle = self.retry_open(|| File::open(self.get_path(file)))?;
+        bypass_page_cache(&handle)?;
+        Ok(handle)
+    }
+
+    /// A lack of file descriptors says nothing about the disk. While it lasts, the operation looks
+    /// like one on a hung disk, from which the node recovers by itself.
+    fn retry_open<T>(&self, open: impl Fn() -> io::Result<T>) -> io::Result<T> {
+        let lacks_descriptor = |error: &io::Error| {
+            matches!(Errno::from_io_error(error), Some(Errno::MFILE | Errno::NFILE))
+        };
         loop {
-            match self.get_open_file(file).map_or_else(|| self.cache_handle(file, create), Ok) {
-                // A lack of file descriptors says nothing about the disk. While it lasts, the
-                // operation looks like one on a hung disk, from which the node recovers by itself.
-                Err(error)
-                    if matches!(
-                        Errno::from_io_error(&error),
-                        Some(Errno::MFILE | Errno::NFILE)
-                    ) =>
-                {
-                    std::thread::sleep(DESCRIPTOR_RETRY_DELAY);
+            match open() {
+                Err(error) if lacks_descriptor(&error) => {
+                    std::thread::sleep(DESCRIPTOR_RETRY_DELAY)
                 }
                 result => return result,
             }
@@ -118,15 +129,19 @@ impl OpenFiles {
         if file.is_buffered() {
             rustix::fs::fadvise(&handle, 0, None, Advice::Random)?;
         } else {
-            // A file system without direct I/O gives the same guarantees through its cache, once
-            // that has dropped the pages whose write-back failed in an earlier process.
-            match rustix::fs::fcntl_setfl(&handle, OFlags::DIRECT) {
-                Err(Errno::INVAL) => rustix::fs::fadvise(&handle, 0, None, Advice::DontNeed)?,
-                result => result?,
-            }
+            bypass_page_cache(&handle)?;
         }
         let opened = Arc::new(OpenFile { handle, length_lock: Mutex::default() });
         self.handles.write().insert(file, opened.clone());
         Ok(opened)
+    }
+}
+
+/// A file system without direct I/O gives the same guarantees through its cache, once that has
+/// dropped its pages, such as those whose write-back failed in an earlier process.
+fn bypass_page_cache(handle: &File) -> rustix::io::Result<()> {
+    match rustix::fs::fcntl_setfl(handle, OFlags::DIRECT) {
+        Err(Errno::INVAL) => rustix::fs::fadvise(handle, 0, None, Advice::DontNeed),
+        result => result,
     }
 }

@@ -15,7 +15,7 @@ use fastrand::Rng;
 pub use self::silent_faults::{SilentFaultKind, SilentFaults};
 use self::{
     capacity::Capacity,
-    file::{Change, SimulatedFile},
+    file::{Change, FileContent, SimulatedFile},
     silent_faults::SilentDamage,
 };
 use crate::{
@@ -53,6 +53,7 @@ pub struct SimulatedDisk {
     pending: Vec<(OperationId, Operation)>,
     completions: Vec<Completion>,
     silent_damage: SilentDamage,
+    cached_files: BTreeMap<FileId, FileContent>,
 }
 
 impl SimulatedDisk {
@@ -70,6 +71,7 @@ impl SimulatedDisk {
             pending: Vec::new(),
             completions: Vec::new(),
             silent_damage: SilentDamage::default(),
+            cached_files: BTreeMap::new(),
         }
     }
 
@@ -187,6 +189,14 @@ impl SimulatedDisk {
         let bit = self.random.u8(0..8);
         if let Ok(file) = self.get_file_mut(file) {
             file.flip_bit(offset, bit);
+        }
+    }
+
+    /// Until the next write to `file`, `Operation::Read` returns its present content, also after
+    /// `flip_bit` or `overwrite_bytes`.
+    pub fn fill_page_cache(&mut self, file: FileId) {
+        if let Ok(content) = self.get_file(file).map(|file| file.visible.clone()) {
+            self.cached_files.insert(file, content);
         }
     }
 
@@ -337,10 +347,15 @@ impl Disk for SimulatedDisk {
             *count = count.checked_sub(1).ok_or_else(|| DiskError::Other("interrupted".into()))?;
         }
         match operation {
-            Operation::Read { .. } if self.random.u8(0..100) < self.faults.read_error_percent => {
+            Operation::Read { .. } | Operation::ReadUncached { .. }
+                if self.random.u8(0..100) < self.faults.read_error_percent =>
+            {
                 return Err(DiskError::Device);
             }
-            Operation::Read { file, range } => {
+            Operation::Read { file, range } if self.cached_files.contains_key(&file) => {
+                return Ok(self.cached_files[&file].read_range(range));
+            }
+            Operation::Read { file, range } | Operation::ReadUncached { file, range } => {
                 return Ok(self.get_file(file)?.visible.read_range(range));
             }
             Operation::FindData { file, offset } => {
@@ -356,6 +371,7 @@ impl Disk for SimulatedDisk {
                 return Ok(offsets.flat_map(u64::to_le_bytes).collect());
             }
             Operation::Write { file, segments, is_durable } => {
+                self.cached_files.remove(&file);
                 self.write_segments(file, segments, is_durable)?;
             }
             Operation::Zero { file, range, keep_allocated } => {

@@ -46,8 +46,9 @@ pub use self::{
     work::{MergeQuota, TableWork},
 };
 use crate::{
+    disk::{FileId, Operation},
     index::{BlobAddress, IndexFile},
-    job::JobDisk,
+    job::{JobDisk, OperationResult},
 };
 
 /// What all tables of a node share.
@@ -171,6 +172,18 @@ pub struct TableAccess {
 impl TableAccess {
     pub fn new(table: Arc<Table>, block_count: u64) -> Self {
         Self { table, disk: JobDisk::default(), block_count, uses_cache: true }
+    }
+
+    /// Reads from a file that uses the page cache, unless `uses_cache` is false.
+    pub fn submit_read(
+        &self,
+        file: FileId,
+        range: Range<u64>,
+    ) -> impl Future<Output = OperationResult> + '_ {
+        self.disk.submit_operation(match self.uses_cache {
+            true => Operation::Read { file, range },
+            false => Operation::ReadUncached { file, range },
+        })
     }
 
     fn find_cached_page(&self, digest: u128) -> Option<Arc<Page>> {

@@ -31,7 +31,7 @@ impl TableAccess {
         for address in segments {
             // An invalid segment is evidence, which an equal blob in its space would erase.
             let segment = index_file.reserve_blob(*address);
-            match address.read_blob(&self.disk, &self.table.hasher).await {
+            match address.read_blob(self).await {
                 Some(records) => replay.apply_segment(segment, &records)?,
                 None => is_trusted = false,
             }

@@ -65,7 +65,7 @@ impl GroupReader<'_> {
         if let Some(page) = self.access.find_cached_page(blob.address.digest) {
             return LoadedPage { page, source: PageSource::Stored, replacement: None };
         }
-        match blob.address.read_blob(&self.access.disk, &table.hasher).await {
+        match blob.address.read_blob(self.access).await {
             Some(bytes) => {
                 let loaded = LoadedPage::new(Page::from_bytes(&bytes), PageSource::Stored);
                 if self.access.uses_cache {
@@ -116,7 +116,7 @@ impl GroupReader<'_> {
         let mut reads = Vec::new();
         for run in split_runs(regions) {
             let range = locate_blocks(file, self.get_blocks(run));
-            reads.push((run, self.access.disk.submit_operation(Operation::Read { file, range })));
+            reads.push((run, self.access.submit_read(file, range)));
         }
         let mut pages = Vec::with_capacity(regions.len());
         for (run, read) in reads {

@@ -54,7 +54,8 @@ fn generate_operation(random: &mut Rng) -> Operation {
             let (length, discard) = (range.end + tail_bytes, random.u8(0..4) == 0);
             Operation::SetLength { file, length, discard }
         }
-        16..22 => Operation::Read { file, range },
+        16..20 => Operation::Read { file, range },
+        20..22 => Operation::ReadUncached { file, range },
         22..25 => Operation::FindData { file, offset: range.start },
         25..28 => Operation::FindNonZeroPages { file, ranges: vec![range] },
         28 => Operation::Sync(file),

@@ -8,6 +8,7 @@ mod damage;
 mod direct;
 mod migration;
 mod model;
+mod page_cache;
 mod released_direct;
 mod space;
 mod tables;

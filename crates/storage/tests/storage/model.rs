@@ -362,7 +362,7 @@ impl<D: Disk> TestStore<D> {
             .collect()
     }
 
-    fn wait_for_read(&mut self) -> ReadResult {
+    pub fn wait_for_read(&mut self) -> ReadResult {
         loop {
             self.engine.drive(&mut self.disk, self.now);
             match self.engine.poll_read() {
