@@ -169,7 +169,7 @@ impl Directory {
                 }
                 handle.set_len(length)?;
             }
-            Operation::Sync(file) => self.files.open_file(file, false)?.sync_data()?,
+            Operation::Sync(file) => self.files.sync_file(file)?,
             Operation::Yield => {}
             Operation::SyncDirectory => self.pinned.handle.sync_all()?,
             Operation::Remove(file) => self.files.remove_file(file)?,

@@ -1,6 +1,8 @@
 //! The open files of a data directory.
 //!
 //! Invariant: a cached handle refers to the file that has its name now, never to a removed one.
+//!
+//! At most a quarter of `RLIMIT_NOFILE` stays open, however many replicas the node has.
 
 use std::{
     collections::BTreeMap,
@@ -9,7 +11,10 @@ use std::{
     ops::Deref,
     os::unix::fs::OpenOptionsExt,
     path::PathBuf,
-    sync::Arc,
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicU64, Ordering},
+    },
     time::Duration,
 };
 
@@ -17,17 +22,22 @@ use parking_lot::{Mutex, RwLock};
 use rustix::{
     fs::{Advice, OFlags},
     io::Errno,
+    process::{Resource, getrlimit},
 };
 
 use crate::disk::FileId;
 
 const DESCRIPTOR_RETRY_DELAY: Duration = Duration::from_millis(50);
+/// Connections take another quarter, and each worker thread has a ring.
+const DESCRIPTOR_LIMIT_DIVISOR: u64 = 4;
 
 pub struct OpenFile {
     handle: File,
     /// Held by every system call that may change the length, and from a query of the length until
     /// the call that relies on its result.
     pub length_lock: Mutex<()>,
+    /// The value of `OpenFiles::use_count` at the last use.
+    last_use: AtomicU64,
 }
 
 impl Deref for OpenFile {
@@ -41,13 +51,17 @@ impl Deref for OpenFile {
 pub struct OpenFiles {
     directory: PathBuf,
     handles: RwLock<BTreeMap<FileId, Arc<OpenFile>>>,
-    /// Held from an `open` until its handle is cached, and while a name is removed.
+    /// Held from an `open` until its handle is cached, while a name is removed, and during an eviction.
     name_lock: Mutex<()>,
+    use_count: AtomicU64,
+    /// The failed sync of an evicted file. It consumed the error that a later sync would report.
+    eviction_error: OnceLock<String>,
 }
 
 impl OpenFiles {
     pub fn new(directory: PathBuf) -> Self {
-        Self { directory, handles: RwLock::default(), name_lock: Mutex::default() }
+        let (handles, name_lock, use_count, eviction_error) = Default::default();
+        Self { directory, handles, name_lock, use_count, eviction_error }
     }
 
     pub fn get_path(&self, file: FileId) -> PathBuf {
@@ -56,7 +70,36 @@ impl OpenFiles {
 
     /// Does not block.
     pub fn get_open_file(&self, file: FileId) -> Option<Arc<OpenFile>> {
-        self.handles.read().get(&file).cloned()
+        let handle = self.handles.read().get(&file).cloned()?;
+        handle.last_use.store(self.use_count.fetch_add(1, Ordering::Relaxed), Ordering::Relaxed);
+        Some(handle)
+    }
+
+    pub fn sync_file(&self, file: FileId) -> io::Result<()> {
+        self.open_file(file, false)?.sync_data()?;
+        self.eviction_error.get().map_or(Ok(()), |error| Err(io::Error::other(error.clone())))
+    }
+
+    /// Closes the least recently used files of replicas, until at most `max_count` files are open
+    /// or all others are in use. The caller holds `name_lock`.
+    fn evict_handles(&self, max_count: u64) {
+        loop {
+            let mut handles = self.handles.write();
+            if handles.len() as u64 <= max_count {
+                return;
+            }
+            let unused = handles.iter().filter(|(file, handle)| {
+                file.get_volume().is_some() && Arc::strong_count(handle) == 1
+            });
+            let oldest = unused.min_by_key(|(_, handle)| handle.last_use.load(Ordering::Relaxed));
+            let Some((&file, _)) = oldest else { return };
+            let handle = handles.remove(&file).expect("the handle was just found");
+            drop(handles);
+            // The kernel may forget the write-back error of a file that nobody has open.
+            if let Err(error) = handle.sync_data() {
+                self.eviction_error.get_or_init(|| format!("sync of {file} failed: {error}"));
+            }
+        }
     }
 
     pub fn open_file(&self, file: FileId, create: bool) -> io::Result<Arc<OpenFile>> {
@@ -122,6 +165,8 @@ impl OpenFiles {
         if let Some(cached) = self.get_open_file(file) {
             return Ok(cached);
         }
+        let descriptor_limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+        self.evict_handles(descriptor_limit / DESCRIPTOR_LIMIT_DIVISOR);
         let mut options = File::options();
         let handle =
             options.read(true).write(true).create(create).mode(0o600).open(self.get_path(file))?;
@@ -131,7 +176,8 @@ impl OpenFiles {
         } else {
             bypass_page_cache(&handle)?;
         }
-        let opened = Arc::new(OpenFile { handle, length_lock: Mutex::default() });
+        let last_use = self.use_count.fetch_add(1, Ordering::Relaxed).into();
+        let opened = Arc::new(OpenFile { handle, length_lock: Mutex::default(), last_use });
         self.handles.write().insert(file, opened.clone());
         Ok(opened)
     }
