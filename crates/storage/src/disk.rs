@@ -130,6 +130,8 @@ pub enum Operation {
         range: Range<u64>,
         keep_allocated: bool,
     },
+    /// Writes zeros to the holes of a file whose length is a multiple of a page, and syncs them.
+    FillHoles(FileId),
     /// Creates the file if it is missing. `discard` first drops all of its content.
     SetLength {
         file: FileId,
@@ -167,6 +169,7 @@ impl Operation {
             | Self::Write { file, .. }
             | Self::Zero { file, .. }
             | Self::SetLength { file, .. }
+            | Self::FillHoles(file)
             | Self::Sync(file)
             | Self::Remove(file)
             | Self::Orphan(file) => Some(file),
@@ -194,6 +197,7 @@ impl fmt::Display for Operation {
             Self::SetLength { file, length, .. } => {
                 write!(formatter, "resize of {file} to {length} bytes")
             }
+            Self::FillHoles(file) => write!(formatter, "allocation of the holes in {file}"),
             Self::Sync(file) => write!(formatter, "sync of {file}"),
             Self::SyncDirectory => write!(formatter, "sync of the data directory"),
             Self::Yield => write!(formatter, "empty operation"),

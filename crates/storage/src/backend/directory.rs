@@ -161,6 +161,7 @@ impl Directory {
                     keep_allocated,
                 )?;
             }
+            Operation::FillHoles(file) => fill_holes(&*self.files.open_file(file, false)?)?,
             Operation::SetLength { file, length, discard } => {
                 let handle = self.files.open_file(file, true)?;
                 let _guard = handle.length_lock.lock();
@@ -211,6 +212,28 @@ fn find_data(handle: &File, offset: u64) -> u64 {
         Err(Errno::NXIO) => u64::MAX,
         Err(_) => offset,
     }
+}
+
+fn fill_holes(handle: &File) -> io::Result<()> {
+    let (length, page_bytes) = (handle.metadata()?.len(), PAGE_BYTES as u64);
+    let zeros = copy_to_pages(&[&vec![0; ZERO_CHUNK_BYTES as usize]]);
+    let mut offset = 0;
+    // The search fails at the end of the file, and on a file system that does not support it.
+    while let Ok(hole_offset) = rustix::fs::seek(handle, SeekFrom::Hole(offset)) {
+        // The blocks of a file system can be smaller than a page, so a hole's pages may hold data.
+        let start = hole_offset / page_bytes * page_bytes;
+        let hole_end = find_data(handle, hole_offset).min(length).min(start + ZERO_CHUNK_BYTES);
+        if hole_offset >= hole_end {
+            break;
+        }
+        offset = (hole_end / page_bytes * page_bytes).max(start + page_bytes);
+        let content = match start == hole_offset && offset <= hole_end {
+            true => zeros.slice(..(offset - start) as usize),
+            false => read_range(handle, false, start..offset)?.freeze(),
+        };
+        handle.write_all_at(&content, start)?;
+    }
+    if offset > 0 { handle.sync_data() } else { Ok(()) }
 }
 
 /// Reads only allocated pages. The reads double while the pages are allocated, since some file

@@ -387,6 +387,8 @@ impl<D: Disk> Recovery<'_, D> {
             self.report.damaged_volumes.clone_from(&state.damaged_volumes);
         }
         self.remove_unknown_files(&state.replicas, node_fault.is_some())?;
+        // In a sparse copy of the log, a commit would allocate, and fail on a full file system.
+        self.run_operation(Operation::FillHoles(FileId::Log))?;
         Ok(state)
     }
 

@@ -389,7 +389,8 @@ impl Disk for SimulatedDisk {
                 return Ok(self.resize_reserve(length, &volumes).to_bytes());
             }
             Operation::Sync(file) => self.sync_file(file)?,
-            Operation::Yield => {}
+            // Only a sparse copy has holes, and `restore_file` keeps the allocation.
+            Operation::FillHoles(_) | Operation::Yield => {}
             Operation::SyncDirectory => self.sync_directory(),
             Operation::Remove(file) => self.unlink_file(file),
             Operation::Orphan(file) => {

@@ -170,3 +170,31 @@ fn opening_waits_until_no_earlier_write_references_a_file() {
         });
     });
 }
+
+#[test]
+fn recovery_allocates_the_holes_of_a_sparsely_copied_log() {
+    run_with_each_backend(|path, open_disk| {
+        let mut store = TestStore::open(open_disk(), build_default_config(8 << 20), 1);
+        store.create_replica(VOLUME, 64);
+        store.write_blocks(VOLUME, 0..8);
+        store.complete_operations();
+        let (candidates, config) = (store.get_candidates().to_vec(), store.config.clone());
+        drop(store);
+
+        let log_path = path.join(FileId::Log.to_string());
+        let content = fs::read(&log_path).unwrap();
+        fs::remove_file(&log_path).unwrap();
+        let copy = fs::File::create(&log_path).unwrap();
+        copy.set_len(content.len() as u64).unwrap();
+        for (index, page) in content.chunks(4096).enumerate() {
+            if page.iter().any(|&byte| byte != 0) {
+                copy.write_all_at(page, index as u64 * 4096).unwrap();
+            }
+        }
+        let store = TestStore::recover(open_disk(), config, 2, &candidates);
+        let allocated_bytes = copy.metadata().unwrap().blocks() * 512;
+        assert!(allocated_bytes >= content.len() as u64, "allocated_bytes={allocated_bytes}");
+        assert!(fs::read(&log_path).unwrap() == content);
+        drop(store);
+    });
+}
