@@ -32,16 +32,17 @@ impl Overlay {
     }
 
     /// `data` has one block for each checksum other than `Checksum::ZERO`, or is empty if the image
-    /// already has the blocks.
+    /// already has the blocks. A block of zeros becomes a hole unless `keep_allocated` selects it.
     pub fn insert_blocks(
         &mut self,
         blocks: impl Iterator<Item = u64>,
         checksums: &Checksums,
         mut data: Bytes,
+        keep_allocated: impl Fn(u64) -> bool,
     ) {
         for (block, checksum) in blocks.zip(checksums.iter()) {
             if checksum == Checksum::ZERO {
-                self.insert_zeros(block..block + 1, false);
+                self.insert_zeros(block..block + 1, keep_allocated(block));
             } else if data.is_empty() {
                 // Recovery may replay a trim that an earlier checkpoint has applied.
                 self.zero_ranges.remove(block..block + 1);

@@ -192,7 +192,8 @@ impl ReplicaMap {
 
         let (old_zero_count, data_bytes) = (overlay.zero_ranges.len(), data.len());
         let mut insert_blocks = |extents, checksums: &Checksums| {
-            overlay.insert_blocks(iterate_blocks(extents), checksums, data.clone());
+            let keep_allocated = |block| state.stored.preallocated.contains(block);
+            overlay.insert_blocks(iterate_blocks(extents), checksums, data.clone(), keep_allocated);
         };
         match record {
             ReplicaRecord::Write { write, .. } => match &write.content {

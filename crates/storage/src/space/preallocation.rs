@@ -24,19 +24,19 @@ impl PreallocatedBlocks {
 
     pub fn apply_record(&mut self, record: &ReplicaRecord) {
         let (extents, blocks) = match record {
-            ReplicaRecord::Write { write, .. } => match &write.content {
-                Content::Data(blocks) => (std::slice::from_ref(&write.extent), blocks),
-                &Content::Zeros { keep_allocated } => {
-                    return self.set_range(write.extent.to_range(), keep_allocated);
+            ReplicaRecord::Write { write, .. } => {
+                if let Content::Zeros { keep_allocated } = write.content {
+                    self.set_range(write.extent.to_range(), keep_allocated);
                 }
-            },
-            ReplicaRecord::Install { extents, blocks } => (&extents[..], blocks),
+                return;
+            }
+            ReplicaRecord::Install { extents, blocks } => (extents, blocks),
             _ => return,
         };
         if self.0.is_empty() {
             return;
         }
-        // A checkpoint punches a hole for each block of zeros.
+        // The source may have trimmed a block of zeros, so a checkpoint punches a hole for it.
         for (block, checksum) in iterate_blocks(extents).zip(blocks.checksums.iter()) {
             if checksum == Checksum::ZERO {
                 self.set_range(block..block + 1, false);

@@ -329,3 +329,24 @@ fn restart_with_free_space_replaces_a_lost_reserve() {
     store.disk.set_available_bytes(0);
     store.assert_log_is_applied();
 }
+
+fn apply_log_and_restart(mut store: TestStore) -> TestStore {
+    store.assert_log_is_applied();
+    let state = store.get_state().clone();
+    TestStore::recover(store.disk, store.config, 2, &[state])
+}
+
+#[test]
+fn data_write_of_zeros_keeps_a_preallocation() {
+    let (mut store, extent) = (build_store(1), Extent::from_range(BLOCK_COUNT - 8..BLOCK_COUNT));
+    store.write_zeros(extent.to_range(), true);
+    let mut store = apply_log_and_restart(store);
+    let allocated_bytes = store.disk.get_allocated_bytes(FileId::Image(VOLUME));
+    let zeros = store.generate_blocks(VOLUME, &[extent], 100);
+    store.append_write(VOLUME, extent, Content::Data(zeros));
+    let mut store = apply_log_and_restart(store);
+    assert_eq!(store.disk.get_allocated_bytes(FileId::Image(VOLUME)), allocated_bytes);
+    store.fill_disk(8, 8);
+    assert!(store.try_write(extent.to_range()), "the write to preallocated blocks was refused");
+    store.assert_log_is_applied();
+}
