@@ -3,9 +3,9 @@
 //! Both are stable under a read. The running checkpoint changes only blocks that the read took from
 //! its overlay, and the next checkpoint waits for the read.
 
-use std::ops::Range;
+use std::{collections::BTreeSet, ops::Range};
 
-use bytes::Bytes;
+use bytes::{Buf, Bytes};
 use mirrorvol_core::{
     block::{BLOCK_BYTES, Blocks, Checksum, Checksums, Extent, ZERO_BLOCK, iterate_blocks},
     digest::DigestLevel,
@@ -75,6 +75,32 @@ pub fn start_checksum_read(state: &ReplicaState, extents: &[Extent]) -> ReadJob 
     let view = TableView::for_extents(state.access_table(), extents);
     Job::new(view.access.disk.clone(), async move {
         ReadResult::Checksums(read_missing_checksums(&view, &slots, false).await)
+    })
+}
+
+/// Like `start_checksum_read`, but gives `Checksum::ZERO` for each block that may be a hole. The
+/// checksums of a damaged replica can outlast its image's blocks, so its image is searched too.
+pub fn start_allocation_read(state: &ReplicaState, extents: &[Extent]) -> ReadJob {
+    if !state.stored.replica.summary.is_damaged {
+        return start_checksum_read(state, extents);
+    }
+    let slots = copy_overlays(state, extents);
+    let view = TableView::for_extents(state.access_table(), extents);
+    Job::new(view.access.disk.clone(), async move {
+        let file = FileId::Image(view.access.table.volume);
+        let runs = list_runs(&slots, |slot| slot.data.is_none());
+        let ranges = runs.iter().map(|run| locate_blocks(file, run.to_range())).collect();
+        let search =
+            view.access.disk.submit_operation(Operation::FindNonZeroPages { file, ranges });
+        // The search fails only for a missing image.
+        let mut offsets = search.await.unwrap_or_default();
+        let offsets = BTreeSet::from_iter(std::iter::from_fn(|| offsets.try_get_u64_le().ok()));
+        let checksums = read_missing_checksums(&view, &slots, false).await;
+        let checksums = slots.iter().zip(checksums.iter()).map(|(slot, checksum)| {
+            let offset = locate_blocks(file, slot.block..slot.block + 1).start;
+            if slot.data.is_some() || offsets.contains(&offset) { checksum } else { Checksum::ZERO }
+        });
+        ReadResult::Checksums(checksums.collect())
     })
 }
 

@@ -21,7 +21,7 @@ use crate::{
     checkpoint::Work,
     config::StorageConfig,
     disk::{DiskError, Operation},
-    read::start_checksum_read,
+    read::start_allocation_read,
     replicas::{ReplicaMap, ReplicaState},
     space::{
         SpaceMeasurement,
@@ -204,7 +204,7 @@ impl Engine {
                 self.begin_read(
                     None,
                     None,
-                    start_checksum_read(&self.replicas.states[&volume], extents),
+                    start_allocation_read(&self.replicas.states[&volume], extents),
                 );
             }
         }

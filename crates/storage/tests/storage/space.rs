@@ -350,3 +350,23 @@ fn data_write_of_zeros_keeps_a_preallocation() {
     assert!(store.try_write(extent.to_range()), "the write to preallocated blocks was refused");
     store.assert_log_is_applied();
 }
+
+#[test]
+fn blocks_of_a_missing_image_need_space_although_their_checksums_remain() {
+    for is_image_removed in [false, true] {
+        let mut store = build_store(1);
+        store.write_zeros(BLOCK_COUNT - 8..BLOCK_COUNT, true);
+        store.fill_disk(8, 8);
+        store.assert_log_is_applied();
+        let TestStore { mut disk, config, .. } = store;
+        disk.remove_file(if is_image_removed { FileId::Image(VOLUME) } else { FileId::Watermark });
+        let mut store = TestStore::open(disk, config, 2);
+        assert!(store.engine.get_replica(VOLUME).unwrap().summary.is_damaged);
+        store.run_checkpoint();
+        store.disk.set_available_bytes(0);
+        store.engine.request_space_measurement();
+        store.complete_operations();
+        assert_eq!(store.reserve_blocks(0..8), !is_image_removed, "{is_image_removed}");
+        assert!(!store.reserve_blocks(BLOCK_COUNT - 8..BLOCK_COUNT));
+    }
+}
