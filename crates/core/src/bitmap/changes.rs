@@ -25,9 +25,10 @@ impl Changes {
 
     pub fn from_blocks(base: Sequence, blocks: BlockSet) -> Self {
         let (mut regions, mut next_region) = (RegionSet::default(), 0);
-        while let Some(block) = blocks.iterate_from(next_region * REGION_BLOCKS).next() {
-            next_region = block / REGION_BLOCKS + 1;
-            regions.insert_range(next_region - 1..next_region);
+        while let Some(run) = blocks.iterate_ranges(next_region * REGION_BLOCKS..u64::MAX).next() {
+            let run_regions = list_regions(Extent::from_range(run));
+            next_region = run_regions.end;
+            regions.insert_range(run_regions);
         }
         Self { base, regions, blocks: Some(blocks) }
     }

@@ -1,4 +1,9 @@
+use std::time::{Duration, Instant};
+
 use super::*;
+use crate::block::{BLOCK_BYTES, MAX_VOLUME_BYTES};
+
+const MAX_BLOCK_COUNT: u64 = MAX_VOLUME_BYTES / BLOCK_BYTES as u64;
 
 fn parse_node(index: usize) -> Name {
     format!("node-{index}").parse().unwrap()
@@ -46,4 +51,45 @@ fn summary_omits_the_target_and_the_blocks_that_exceed_its_size() {
     assert_eq!(actual, [(Some(parse_node(1)), false), (Some(parse_node(3)), true)]);
     assert!(summary.departures[0].changes.may_contain(599_999 * 32));
     assert!(summary.get_encoded_bytes() <= MAX_ADOPTED_BYTES);
+}
+
+/// A node's thread runs this at the end of a resync. One step for each region took seconds.
+#[test]
+fn regions_of_a_trim_of_the_largest_volume_are_found_in_one_step() {
+    const MAX_DURATION: Duration = Duration::from_millis(500);
+    let trim = Extent::from_range(5 * REGION_BLOCKS + 1..MAX_BLOCK_COUNT);
+    let (mut blocks, mut expected) = (BlockSet::default(), RegionSet::default());
+    for extent in [Extent::from_block(1), Extent::from_block(3), trim] {
+        blocks.insert_range(extent.to_range());
+        expected.insert_range(list_regions(extent));
+    }
+    // The shortest run excludes the delays of a busy machine.
+    let is_fast = (0..10).any(|_| {
+        let start_time = Instant::now();
+        assert!(Changes::from_blocks(Sequence::ZERO, blocks.clone()).regions == expected);
+        start_time.elapsed() < MAX_DURATION
+    });
+    assert!(is_fast, "every run exceeded {MAX_DURATION:?}");
+}
+
+#[test]
+fn largest_bitmap_reply_fits_a_frame() {
+    const MAX_FRAME_BYTES: usize = 16 << 20;
+    let mut bitmap = IntentBitmap::default();
+    let mut regions = (0..MAX_BLOCK_COUNT / REGION_BLOCKS).step_by(2);
+    let mut reply_bytes = Vec::new();
+    for index in 0..=MAX_DEPARTURE_COUNT as u64 {
+        // Each set stays below `MAX_CHANGED_BLOCK_BYTES`, and their union exceeds it.
+        for region in regions.by_ref().take(1 << 21) {
+            bitmap.mark_extent(Extent::from_block(region * REGION_BLOCKS));
+        }
+        bitmap.limit_changed_blocks();
+        let summary_bytes = bitmap.build_summary(&parse_node(9)).get_encoded_bytes();
+        reply_bytes.extend((0..=index).map(|sequence| {
+            bitmap.list_changes_since(Sequence(sequence)).get_encoded_bytes() + summary_bytes
+        }));
+        bitmap.add_departure(Some(parse_node(index as usize)), Vec::new(), Sequence(index + 1));
+    }
+    let max_bytes = reply_bytes.into_iter().max().unwrap();
+    assert!((MAX_CHANGED_BLOCK_BYTES..MAX_FRAME_BYTES).contains(&max_bytes), "{max_bytes} bytes");
 }
