@@ -26,7 +26,7 @@ fn start_script(start_operation: fn(&mut Script)) -> (Script, Stamp) {
 fn crash_at_every_step(start_operation: fn(&mut Script), is_finished: fn(&Script) -> bool) {
     let (mut script, _) = start_script(start_operation);
     assert!(!is_finished(&script));
-    let is_busy = |engine: &Engine| engine.get_oldest_operation_time().is_some();
+    let is_busy = |engine: &Engine| engine.has_running_operations();
     let last_step = (1..MAX_STEP_COUNT).find(|_| {
         script.run_steps(1);
         is_finished(&script) && !iterate_engines(&script).any(is_busy)

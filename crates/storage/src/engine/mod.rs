@@ -219,9 +219,15 @@ impl Engine {
         deadlines.into_iter().flatten().min().filter(|_| !self.is_failed())
     }
 
+    pub fn has_running_operations(&self) -> bool {
+        self.operations.iterate_running().next().is_some()
+    }
+
     /// Returns when the oldest unfinished disk operation was submitted, which exposes a hung disk.
+    /// Removals do not count: they free extents one by one, for minutes, while other I/O continues.
     pub fn get_oldest_operation_time(&self) -> Option<Duration> {
-        self.operations.get_oldest_time()
+        let running = self.operations.iterate_running();
+        running.filter(|it| !matches!(it.0, Purpose::Removal(_))).map(|(_, time)| time).min()
     }
 
     pub fn get_statistics(&self) -> StorageStatistics {

@@ -77,7 +77,8 @@ impl Operations {
         })
     }
 
-    pub fn get_oldest_time(&self) -> Option<Duration> {
-        self.unfinished.iter().filter_map(|(_, &(_, time))| time).min()
+    /// Yields the operations that the disk has received, each with the time of that.
+    pub fn iterate_running(&self) -> impl Iterator<Item = (&Purpose, Duration)> {
+        self.unfinished.iter().filter_map(|(_, (purpose, time))| Some((purpose, (*time)?)))
     }
 }

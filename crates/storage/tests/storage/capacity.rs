@@ -277,6 +277,25 @@ fn checkpoint_of_one_write_rewrites_no_lineage_bitmap_or_table() {
 }
 
 #[test]
+fn slow_removal_is_no_sign_of_a_hung_disk() {
+    let mut store = TestStore::format(1);
+    store.create_replica(VOLUME, 16);
+    store.write_blocks(VOLUME, 0..1);
+    store.run_checkpoint();
+    store.delete_replica(VOLUME);
+    store.drive();
+    assert!(store.engine.get_oldest_operation_time().is_some(), "the commit must count");
+    let is_removal = |operation: &Operation| matches!(operation, Operation::Remove(_));
+    while let Some(index) = { store.disk.list_pending_operations().position(|it| !is_removal(it)) }
+    {
+        store.disk.complete_operation(index);
+        store.drive();
+    }
+    assert_eq!(store.disk.get_pending_count(), 2);
+    assert_eq!(store.engine.get_oldest_operation_time(), None);
+}
+
+#[test]
 fn scattered_read_does_not_queue_ahead_of_a_guest_read() {
     let mut store = TestStore::format(1);
     store.create_replica(VOLUME, 1024);

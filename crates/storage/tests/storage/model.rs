@@ -307,18 +307,14 @@ impl<D: Disk> TestStore<D> {
     pub fn run_until(&mut self, condition: impl Fn(&Engine) -> bool) {
         self.drive();
         while !condition(&self.engine) {
-            assert!(
-                self.engine.get_oldest_operation_time().is_some(),
-                "{:?}",
-                self.engine.get_health()
-            );
+            assert!(self.engine.has_running_operations(), "{:?}", self.engine.get_health());
             self.disk.wait_for_completion();
             self.drive();
         }
     }
 
     pub fn complete_operations(&mut self) {
-        self.run_until(|engine| engine.get_oldest_operation_time().is_none());
+        self.run_until(|engine| !engine.has_running_operations());
         assert!(
             self.reads.is_empty() || matches!(self.engine.get_health(), StoreHealth::Failed(_))
         );
