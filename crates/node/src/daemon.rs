@@ -4,25 +4,22 @@
 //! Nothing here waits for etcd, except at the first start after an upgrade, and for a bounded time
 //! at shutdown.
 
-use std::{
-    io,
-    path::PathBuf,
-    sync::Arc,
-    time::{Duration, Instant},
-};
+use std::{io, path::PathBuf, sync::Arc, time::Duration};
 
-use futures_util::future::try_join;
+use futures_util::future::{try_join, try_join_all};
 use mirrorvol_core::{
     id::{Incarnation, Name},
     node::{Node, Pacing},
     store::Store,
 };
 use mirrorvol_metadata::{AddressResolver, Client, NodeRegistration, Version, Witness};
-use mirrorvol_storage::{DirectoryError, Disk, Engine, Fault, FileDisk, NodeIdentity, OpenError};
+use mirrorvol_storage::{
+    DirectoryError, Disk, DiskBatch, Engine, Fault, FileDisk, NodeIdentity, OpenError,
+};
 use mirrorvol_telemetry::{Endpoint, EndpointError, notify_ready};
 use mirrorvol_wire::{
     Credentials, CredentialsError, LinkConfig, LinkEvent, LinkPool, Listener, ListenerError, Role,
-    Shard, credentials::generate_random_bytes,
+    ShardError, ShardSet, credentials::generate_random_bytes,
 };
 use prometheus_client::metrics::counter::Counter;
 use tokio::{
@@ -34,16 +31,19 @@ use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
 use crate::{
     Config, ConfigError,
     cluster_format::{record_cluster_format, wait_for_cluster_format},
-    driver::{Driver, PeerLinks},
+    driver::Driver,
     file_size_limit::measure_max_file_bytes,
+    handover::NodeCell,
     metrics::build_registry,
     requests::RequestSource,
     revocation_file::start_revocation_file,
+    shared_node::SharedNode,
     status::Status,
 };
 
 /// In batches, each from one socket read of at most 256 KiB.
-const EVENT_CHANNEL_CAPACITY: usize = 32;
+const EVENT_CHANNEL_CAPACITY: usize = 8;
+const BATCH_CHANNEL_CAPACITY: usize = 32;
 const WITNESS_SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Debug, thiserror::Error)]
@@ -66,8 +66,8 @@ pub enum Error {
     DataDirectory { path: PathBuf, cause: io::Error },
     #[error("the final checkpoint failed ({0}): the next start recovers from the log")]
     Checkpoint(String),
-    #[error("cannot start the thread that serves requests: {0}")]
-    Shard(io::Error),
+    #[error(transparent)]
+    Shard(#[from] ShardError),
     #[error("a task failed: {0}")]
     Task(#[from] JoinError),
 }
@@ -130,39 +130,55 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
     );
 
     let witness = Arc::new(Witness::start(&client, config.name.clone(), data_dir.clone()));
+    let (mut drivers, (batch_sender, batches)) =
+        (Vec::new(), mpsc::channel(BATCH_CHANNEL_CAPACITY));
+    let mut first_disk = Some(disk);
+    let mut add_driver = |drivers: &mut Vec<Driver>, requests| {
+        let disk = first_disk.take().map_or_else(|| drivers[0].disk.create_handle(), Ok)?;
+        Driver::new(disk, requests).map(|driver| drivers.push(driver))
+    };
+    let shard_count = config.shard_count.unwrap_or(1);
+    let shards = Arc::new(ShardSet::start("shard", shard_count, config.busy_polling, || {
+        let (event_sender, events) = mpsc::channel(EVENT_CHANNEL_CAPACITY);
+        let requests = RequestSource::new(
+            events,
+            batch_sender.clone(),
+            engine.create_stager(),
+            witness.clone(),
+            data_dir.clone(),
+            resync_received_bytes.clone(),
+        );
+        add_driver(&mut drivers, Some(requests))?;
+        Ok(event_sender)
+    })?);
+    // Connections go to the first of several equally used shards, so the last has the fewest.
+    let link_driver = drivers.last_mut().expect("there is a shard");
+    let links = create_links(link_driver, &credentials, &client, resync_received_bytes);
+    let create_driver = || add_driver(&mut drivers, None);
+    let start_thread = || ShardSet::start("engine", 1, config.busy_polling, create_driver);
+    // A single shard never finds the node locked.
+    let _engine_thread = (shard_count > 1).then(start_thread).transpose()?;
     let mut node = Node::new(config.build_node_config()?, config.name.clone(), incarnation, engine);
     node.set_max_file_bytes(max_file_bytes);
-    status.set_node(node);
-    let (event_sender, events) = mpsc::channel(EVENT_CHANNEL_CAPACITY);
-    let shard = Shard::start("shard-0".into(), config.busy_polling).map_err(Error::Shard)?;
-    let driver = {
-        let _guard = shard.runtime.enter();
-        let links = create_links(&credentials, &client, resync_received_bytes.clone());
-        let requests =
-            RequestSource::new(events, witness.clone(), data_dir.clone(), resync_received_bytes);
-        Driver::new(disk, requests, links, status.clone(), witness.clone(), data_dir)
-            .map_err(Error::Shard)?
-    };
-    let driver = shard.runtime.spawn(driver.run_steps(shutdown.clone()));
+    let node = SharedNode::new(node, batches, links, witness.clone(), status.clone(), data_dir);
     let registration = client.register_node(value, witness.clone());
     // Ending the listener closes all connections, so owners do not wait for the final checkpoint.
-    let service = listener.serve(shard.runtime.clone(), event_sender);
-    let service = shutdown.clone().run_until_cancelled_owned(service);
+    let service = shutdown.clone().run_until_cancelled_owned(listener.serve(shards.clone()));
     let _listener_task = AbortOnDropHandle::new(tokio::spawn(service));
     notify_ready();
 
     let wait_for_shutdown = async { Ok(registration.wait_for_shutdown(&shutdown).await) };
-    let (mut disk, outcome) = tokio::select! {
-        result = try_join(driver, wait_for_shutdown) => result?,
+    let ((engine, batch, mut disks), outcome) = tokio::select! {
+        result = try_join(run_drivers(node, drivers, &shutdown), wait_for_shutdown) => result?,
         () = status.maintain_registration(&registration) => unreachable!("it never returns"),
     };
-    let mut engine = status.take_node().into_store();
-    let checkpoint = spawn_blocking(move || (engine.shut_down(&mut disk), disk));
+    status.begin_shutdown();
+    let checkpoint = spawn_blocking(move || (complete_images(engine, batch, &mut disks), disks));
     let witness_update = tokio::time::timeout(WITNESS_SHUTDOWN_TIMEOUT, witness.advance_counter());
     let (checkpoint, _, ()) = tokio::join!(checkpoint, witness_update, registration.deregister());
-    // The disk holds the directory's lock until the witness has written its file.
-    let (result, _disk) = checkpoint?;
-    result.map_err(|error| Error::Checkpoint(error.to_string()))?;
+    // The disks hold the directory's lock until the witness has written its file.
+    let (result, _disks) = checkpoint?;
+    result?;
     tracing::info!("node stopped");
     Ok(outcome?)
 }
@@ -177,10 +193,7 @@ async fn recover_engine(
     let storage_config = config.build_storage_config();
     let seed = u128::from_le_bytes(generate_random_bytes());
     let recovery = spawn_blocking(move || {
-        let start_time = Instant::now();
         let (engine, report) = Engine::open(&mut disk, storage_config, &identity, seed)?;
-        let duration = start_time.elapsed();
-        tracing::info!(report.replayed_bytes, ?duration, "recovery finished");
         log_faults(&report.faults);
         Ok((engine, disk))
     });
@@ -201,13 +214,15 @@ fn log_faults(faults: &[Fault]) {
     }
 }
 
-/// The links run in the caller's runtime.
+/// The links run on the shard of `driver`, which receives their events.
 fn create_links(
+    driver: &mut Driver,
     credentials: &Credentials,
     client: &Client,
     resync_received_bytes: Counter,
-) -> PeerLinks {
-    let (sender, events) = mpsc::unbounded_channel();
+) -> LinkPool {
+    let (sender, receiver) = mpsc::unbounded_channel();
+    driver.link_events = Some(receiver);
     let resolver = AddressResolver::new(client);
     let resolve_address = move |node| resolver.clone().resolve_address(node);
     let handle_event = move |node: &Name, event| {
@@ -216,8 +231,34 @@ fn create_links(
         }
         let _ = sender.send((node.clone(), event));
     };
-    let pool = LinkPool::new(credentials, LinkConfig::default(), resolve_address, handle_event);
-    PeerLinks { pool, events }
+    let _guard = driver.runtime.enter();
+    LinkPool::new(credentials, LinkConfig::default(), resolve_address, handle_event)
+}
+
+/// Returns after `shutdown`, with the unhandled completions and each shard's handle of the disk.
+async fn run_drivers(
+    node: SharedNode,
+    drivers: Vec<Driver>,
+    shutdown: &CancellationToken,
+) -> Result<(Engine, DiskBatch, Vec<FileDisk>), JoinError> {
+    let node = Arc::new(NodeCell::new(node));
+    let spawn_task = |driver: Driver| driver.spawn_task(node.clone(), shutdown.clone());
+    let disks = try_join_all(drivers.into_iter().map(spawn_task)).await?;
+    let node = Arc::into_inner(node).expect("all drivers have ended");
+    let (engine, batch) = node.into_engine();
+    Ok((engine, batch, disks))
+}
+
+fn complete_images(
+    mut engine: Engine,
+    mut batch: DiskBatch,
+    disks: &mut [FileDisk],
+) -> Result<(), Error> {
+    disks.iter_mut().for_each(|disk| disk.finish_operations(&mut batch.completions));
+    engine.drive_batch(&mut batch, Duration::ZERO);
+    let disk = &mut disks[0];
+    disk.submit_operations(batch.operations.into_iter());
+    engine.shut_down(disk).map_err(|error| Error::Checkpoint(error.to_string()))
 }
 
 #[cfg(test)]

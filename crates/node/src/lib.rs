@@ -6,9 +6,11 @@ mod daemon;
 mod discarded_writes;
 mod driver;
 mod file_size_limit;
+mod handover;
 mod metrics;
 mod requests;
 mod revocation_file;
+mod shared_node;
 mod space_reports;
 mod status;
 

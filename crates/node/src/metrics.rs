@@ -1,4 +1,4 @@
-//! The node's metrics. They are read from a snapshot at each scrape.
+//! The node's metrics. They are read from the driver's snapshot at each scrape.
 
 use std::{fmt, sync::Arc};
 
@@ -29,14 +29,9 @@ pub(crate) fn build_registry(
     registry
 }
 
+#[derive(Debug)]
 struct StatusCollector {
     status: Arc<Status>,
-}
-
-impl fmt::Debug for StatusCollector {
-    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
-        formatter.write_str("StatusCollector")
-    }
 }
 
 /// A metric's name, help text and value.
@@ -64,12 +59,12 @@ fn list_counters(Snapshot { node, engine, .. }: &Snapshot) -> Vec<Sample> {
 }
 
 #[rustfmt::skip]
-fn list_gauges(snapshot: &Snapshot) -> Vec<Sample> {
+fn list_gauges(snapshot: &Snapshot, is_disk_healthy: bool) -> Vec<Sample> {
     let Snapshot { node, engine, space, replica_count, connection_count, .. } = snapshot;
     vec![
         ("node_replicas", "Replicas on this node", *replica_count as u64),
         ("node_connections", "Accepted connections", *connection_count as u64),
-        ("node_disk_healthy", "1 unless the disk is in recovery, failed or hung", snapshot.find_disk_error().is_none().into()),
+        ("node_disk_healthy", "1 unless the disk is in recovery, failed or hung", is_disk_healthy.into()),
         ("node_disk_full", "1 if the node refuses writes that allocate blocks", snapshot.is_full().into()),
         ("node_disk_size_bytes", "The size of the file system", space.size_bytes),
         ("node_disk_available_bytes", "Its free space", space.free_bytes),
@@ -95,7 +90,8 @@ impl Collector for StatusCollector {
         for (name, help, value) in list_counters(&snapshot) {
             encode_metric(name, help, &ConstCounter::new(value))?;
         }
-        let mut gauges = list_gauges(&snapshot).into_iter();
+        let gauges = list_gauges(&snapshot, self.status.find_disk_error().is_none());
+        let mut gauges = gauges.into_iter();
         gauges
             .try_for_each(|(name, help, value)| encode_metric(name, help, &ConstGauge::new(value)))
     }

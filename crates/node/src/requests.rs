@@ -1,35 +1,37 @@
-//! The connections' requests on the way to the node.
+//! One shard's connections, and their requests on the way to the node.
 //!
-//! Events are taken from the listener only while the node accepts requests. Otherwise the channel
-//! fills, and the connections stop reading their sockets.
+//! Events are taken from the listener only while the node's channel has room. So a node that cannot
+//! accept requests fills both channels, and the connections stop reading their sockets.
 
 use std::{
-    collections::{BTreeSet, VecDeque},
+    collections::BTreeSet,
     sync::Arc,
-    task::{Context, Poll},
+    task::{Context, Poll, ready},
 };
 
 use futures_util::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesOrdered};
 use mirrorvol_core::{
-    message::{AdminReply, AdminRequest, NodeError, Reply, Request},
-    node::ConnectionId,
+    message::{AdminReply, AdminRequest, NodeError, OwnerRequest, Reply, Request},
+    node::{CheckedRequest, ConnectionId, WriteVerifier},
+    replica::{Content, Write},
 };
 use mirrorvol_metadata::Witness;
-use mirrorvol_storage::PinnedDirectory;
+use mirrorvol_storage::{BlockStager, PinnedDirectory, StagedBlocks};
 use mirrorvol_wire::{ListenerEvent, ReplySender, Role};
 use prometheus_client::metrics::counter::Counter;
 use tokio::sync::mpsc;
+use tokio_util::sync::PollSender;
 
 use crate::discarded_writes::list_saved_files;
 
-/// These bound how long a stream of requests delays the next commit, and the replies to earlier ones.
-const MAX_INPUTS_PER_STEP: usize = 64;
-const MAX_FRAME_BYTES_PER_STEP: u64 = 256 << 10;
+/// A batch ends with the event that reaches either limit.
+const MAX_BATCH_INPUT_COUNT: usize = 64;
+const MAX_BATCH_BYTES: u64 = 128 << 10;
 const MAX_PENDING_DELETION_COUNT: usize = 1024;
 
 pub(crate) enum Input {
     Opened(ConnectionId, ReplySender),
-    Request(ConnectionId, Request),
+    Request(ConnectionId, CheckedRequest, Option<StagedBlocks>),
     /// The reply to a request that must not reach the node.
     Reply(ConnectionId, Box<Reply>),
     Closed(ConnectionId),
@@ -39,10 +41,9 @@ pub(crate) struct RequestSource {
     events: mpsc::Receiver<ListenerEvent>,
     /// The connections of other nodes.
     peers: BTreeSet<ConnectionId>,
-    inputs: VecDeque<Input>,
-    /// What the present step has taken.
-    step_input_count: usize,
-    step_frame_bytes: u64,
+    batches: PollSender<Vec<Input>>,
+    stager: BlockStager,
+    verifier: WriteVerifier,
     witness: Arc<Witness>,
     data_dir: PinnedDirectory,
     /// The results of the requests that wait for etcd or for the file system.
@@ -53,84 +54,89 @@ pub(crate) struct RequestSource {
 impl RequestSource {
     pub fn new(
         events: mpsc::Receiver<ListenerEvent>,
+        batches: mpsc::Sender<Vec<Input>>,
+        stager: BlockStager,
         witness: Arc<Witness>,
         data_dir: PinnedDirectory,
         resync_received_bytes: Counter,
     ) -> Self {
+        let (batches, (peers, verifier, pending_inputs)) =
+            (PollSender::new(batches), Default::default());
         Self {
             events,
-            peers: BTreeSet::new(),
-            inputs: VecDeque::new(),
-            step_input_count: 0,
-            step_frame_bytes: 0,
+            peers,
+            batches,
+            stager,
+            verifier,
             witness,
             data_dir,
-            pending_inputs: FuturesOrdered::new(),
+            pending_inputs,
             resync_received_bytes,
         }
     }
 
-    /// Returns `None` if the step has used its quota, or if the task will be woken for the next input.
-    pub fn poll_input(&mut self, context: &mut Context) -> Option<Input> {
-        while !self.is_quota_used() {
-            if let Some(input) = self.inputs.pop_front() {
-                self.step_input_count += 1;
-                return Some(input);
-            }
-            if let Poll::Ready(Some(input)) = self.pending_inputs.poll_next_unpin(context) {
-                self.inputs.push_back(input);
-            } else if let Poll::Ready(Some(event)) = self.events.poll_recv(context) {
-                self.handle_event(event);
-            } else {
-                break;
-            }
+    /// Moves at most one batch to the node's channel. The task is woken when it can move more.
+    pub fn forward_batch(&mut self, context: &mut Context) {
+        let Poll::Ready(Ok(())) = self.batches.poll_reserve(context) else { return };
+        let mut inputs = Vec::new();
+        if self.poll_inputs(context, &mut inputs).is_ready() {
+            context.waker().wake_by_ref();
         }
-        None
+        if inputs.is_empty() {
+            self.batches.abort_send();
+        } else {
+            self.batches.send_item(inputs).ok();
+        }
     }
 
-    /// Ends a step. Returns whether it used its quota, so that another step must follow.
-    pub fn reset_quota(&mut self) -> bool {
-        let was_used = self.is_quota_used();
-        (self.step_input_count, self.step_frame_bytes) = (0, 0);
-        was_used
+    /// Does all work on a small write's bytes, so that the thread which runs the node reads none.
+    fn prepare_request(&mut self, connection: ConnectionId, mut request: Request) -> Input {
+        let mut staged = None;
+        if let Request::Owner { body: OwnerRequest::Write { write, .. }, .. } = &mut request
+            && let Some(Write { content: Content::Data(blocks), .. }) = Arc::get_mut(write)
+        {
+            staged = self.stager.stage_blocks(&mut blocks.data);
+        }
+        Input::Request(connection, self.verifier.check_request(request), staged)
     }
 
-    fn is_quota_used(&self) -> bool {
-        self.step_input_count >= MAX_INPUTS_PER_STEP
-            || self.inputs.is_empty() && self.step_frame_bytes >= MAX_FRAME_BYTES_PER_STEP
-    }
-
-    fn handle_event(&mut self, event: ListenerEvent) {
-        match event {
-            ListenerEvent::Opened { connection, peer, replies } => {
-                self.peers.extend((peer.role == Role::Node).then_some(connection));
-                self.inputs.push_back(Input::Opened(connection, replies));
+    /// Is ready once `inputs` is a full batch.
+    fn poll_inputs(&mut self, context: &mut Context, inputs: &mut Vec<Input>) -> Poll<()> {
+        let mut batch_bytes = 0;
+        while inputs.len() < MAX_BATCH_INPUT_COUNT && batch_bytes < MAX_BATCH_BYTES {
+            while let Poll::Ready(Some(input)) = self.pending_inputs.poll_next_unpin(context) {
+                inputs.push(input);
             }
-            ListenerEvent::Requests { connection, requests, frame_bytes } => {
-                if self.peers.contains(&connection) {
-                    self.resync_received_bytes.inc_by(frame_bytes);
+            match ready!(self.events.poll_recv(context)) {
+                Some(ListenerEvent::Opened { connection, peer, replies }) => {
+                    self.peers.extend((peer.role == Role::Node).then_some(connection));
+                    inputs.push(Input::Opened(connection, replies));
                 }
-                self.step_frame_bytes += frame_bytes;
-                requests.into_iter().for_each(|request| self.queue_request(connection, request));
-            }
-            ListenerEvent::Closed { connection } => {
-                self.peers.remove(&connection);
-                self.inputs.push_back(Input::Closed(connection));
+                Some(ListenerEvent::Requests { connection, requests, frame_bytes }) => {
+                    if self.peers.contains(&connection) {
+                        self.resync_received_bytes.inc_by(frame_bytes);
+                    }
+                    batch_bytes += frame_bytes;
+                    inputs.reserve(requests.len());
+                    inputs.extend(requests.into_iter().filter_map(|request| match request {
+                        Request::Admin { id, body: body @ AdminRequest::DeleteReplica { .. } } => {
+                            self.start_deletion_check(connection, id, body)
+                        }
+                        Request::Admin { id, body: AdminRequest::ListSavedFiles } => {
+                            self.start_file_listing(connection, id);
+                            None
+                        }
+                        request => Some(self.prepare_request(connection, request)),
+                    }));
+                }
+                Some(ListenerEvent::Closed { connection }) => {
+                    self.peers.remove(&connection);
+                    inputs.push(Input::Closed(connection));
+                }
+                None => return Poll::Pending,
             }
         }
-    }
-
-    fn queue_request(&mut self, connection: ConnectionId, request: Request) {
-        match request {
-            Request::Admin { id, body: body @ AdminRequest::DeleteReplica { .. } } => {
-                let refusal = self.start_deletion_check(connection, id, body);
-                self.inputs.extend(refusal);
-            }
-            Request::Admin { id, body: AdminRequest::ListSavedFiles } => {
-                self.start_file_listing(connection, id);
-            }
-            request => self.inputs.push_back(Input::Request(connection, request)),
-        }
+        Poll::Ready(())
     }
 
     fn start_file_listing(&mut self, connection: ConnectionId, id: u64) {
@@ -159,10 +165,10 @@ impl RequestSource {
             return Some(refuse_deletion(connection, id, "too many deletions are pending"));
         }
         let witness = self.witness.clone();
-        // A task, because the check holds the witness's lock and backpressure stops `poll_input`.
+        // A task, because the check holds the witness's lock and backpressure stops `poll_inputs`.
         let check = tokio::spawn(async move { witness.confirm_metadata().await });
         let deletion = check.map(move |outcome| match outcome {
-            Ok(Ok(())) => Input::Request(connection, Request::Admin { id, body }),
+            Ok(Ok(())) => Input::Request(connection, Request::Admin { id, body }.into(), None),
             Ok(Err(error)) => refuse_deletion(connection, id, &error.to_string()),
             Err(error) => refuse_deletion(connection, id, &error.to_string()),
         });

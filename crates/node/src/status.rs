@@ -1,21 +1,18 @@
-//! The node's state for metrics, `/health` and the registration in etcd.
+//! The state that the driver publishes for metrics, `/health` and the registration in etcd.
 //!
-//! Readers take a snapshot on demand, so the driver needs no timer to publish one.
+//! Readers never wait for the driver, so they can report a driver that is blocked on the disk.
 
 use std::{
-    sync::{
-        OnceLock,
-        atomic::{AtomicBool, AtomicUsize, Ordering},
-    },
+    sync::atomic::{AtomicBool, Ordering},
     time::{Duration, Instant},
 };
 
 use mirrorvol_core::{
-    node::{Node, NodeStatistics},
-    store::{Store, StoreHealth, space::SpaceReport},
+    node::NodeStatistics,
+    store::{StoreHealth, space::SpaceReport},
 };
 use mirrorvol_metadata::{NodeRegistration, Registration};
-use mirrorvol_storage::{Engine, StorageStatistics};
+use mirrorvol_storage::StorageStatistics;
 use mirrorvol_telemetry::Health;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -27,7 +24,8 @@ const HUNG_DISK_TIMEOUT: Duration = Duration::from_secs(5);
 /// What `/health` answers until the node listens.
 pub const RECOVERY_REASON: &str = "recovery is running";
 const SHUTDOWN_REASON: &str = "the node is shutting down";
-const CHECK_INTERVAL: Duration = Duration::from_secs(1);
+const HUNG_DISK_CHECK_INTERVAL: Duration = Duration::from_secs(2);
+const SPACE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Snapshot {
@@ -35,7 +33,6 @@ pub(crate) struct Snapshot {
     pub engine: StorageStatistics,
     /// `None` until recovery has finished.
     pub health: Option<StoreHealth>,
-    pub oldest_operation_age: Duration,
     pub space: SpaceReport,
     pub replica_count: usize,
     pub connection_count: usize,
@@ -43,78 +40,33 @@ pub(crate) struct Snapshot {
 
 impl Snapshot {
     pub fn is_full(&self) -> bool {
-        self.is_disk_full() || self.space.is_full()
-    }
-
-    fn is_disk_full(&self) -> bool {
-        self.health == Some(StoreHealth::Full)
-    }
-
-    /// Returns why the disk serves neither reads nor writes, if that is so.
-    pub fn find_disk_error(&self) -> Option<String> {
-        match &self.health {
-            None => Some(RECOVERY_REASON.into()),
-            Some(StoreHealth::Failed(cause)) => Some(format!("the disk has failed: {cause}")),
-            _ if self.oldest_operation_age >= HUNG_DISK_TIMEOUT => {
-                Some(format!("a disk operation has exceeded {HUNG_DISK_TIMEOUT:?}"))
-            }
-            Some(StoreHealth::Full | StoreHealth::Ready) => None,
-        }
+        self.health == Some(StoreHealth::Full) || self.space.is_full()
     }
 }
 
-#[derive(Default)]
+#[derive(Debug, Default)]
 pub(crate) struct Status {
-    /// With the origin of the times that it sees. `None` during recovery and the final checkpoint.
-    node: Mutex<Option<(Node<Engine>, Instant)>>,
-    /// Set before `node` is taken for the final checkpoint.
-    final_snapshot: OnceLock<Snapshot>,
-    connection_count: AtomicUsize,
+    snapshot: Mutex<Snapshot>,
+    oldest_operation_time: Mutex<Option<Instant>>,
     health_change: Notify,
     has_registered: AtomicBool,
+    is_shutting_down: AtomicBool,
     /// Why recovery has not started.
     startup_error: Mutex<Option<String>>,
 }
 
 impl Status {
-    pub fn set_node(&self, node: Node<Engine>) {
-        *self.node.lock() = Some((node, Instant::now()));
-    }
-
-    pub fn take_node(&self) -> Node<Engine> {
-        self.final_snapshot.get_or_init(|| self.get_snapshot());
-        self.node.lock().take().expect("set_node was called").0
-    }
-
-    /// `update` must not block, because readers wait for it.
-    pub fn update_node<T>(&self, update: impl FnOnce(&mut Node<Engine>, Instant) -> T) -> T {
-        let mut guard = self.node.lock();
-        let (node, origin) = guard.as_mut().expect("set_node was called");
-        update(node, *origin)
-    }
-
     pub fn get_snapshot(&self) -> Snapshot {
-        let Some((node, origin)) = &*self.node.lock() else {
-            return self.final_snapshot.get().cloned().unwrap_or_default();
-        };
-        let (engine, now) = (node.get_store(), origin.elapsed());
-        Snapshot {
-            node: node.get_statistics(),
-            engine: engine.get_statistics(),
-            health: Some(engine.get_health().clone()),
-            oldest_operation_age: now - engine.get_oldest_operation_time().unwrap_or(now),
-            space: engine.build_space_report(),
-            replica_count: engine.list_replicas().count(),
-            connection_count: self.connection_count.load(Ordering::Relaxed),
+        self.snapshot.lock().clone()
+    }
+
+    /// Returns the previous snapshot.
+    pub fn replace_snapshot(&self, snapshot: Snapshot) -> Snapshot {
+        let mut current = self.snapshot.lock();
+        if current.health != snapshot.health {
+            self.health_change.notify_one();
         }
-    }
-
-    pub fn set_connection_count(&self, connection_count: usize) {
-        self.connection_count.store(connection_count, Ordering::Relaxed);
-    }
-
-    pub fn notify_health_change(&self) {
-        self.health_change.notify_one();
+        std::mem::replace(&mut current, snapshot)
     }
 
     /// Returns the previous error.
@@ -122,13 +74,39 @@ impl Status {
         std::mem::replace(&mut self.startup_error.lock(), error)
     }
 
+    pub fn set_oldest_operation_time(&self, time: Option<Instant>) {
+        *self.oldest_operation_time.lock() = time;
+    }
+
+    /// The drivers have ended, so the operation that they last reported is no sign of a hung disk.
+    pub fn begin_shutdown(&self) {
+        self.is_shutting_down.store(true, Ordering::Relaxed);
+        self.set_oldest_operation_time(None);
+    }
+
+    fn is_disk_full(&self) -> bool {
+        self.snapshot.lock().health == Some(StoreHealth::Full)
+    }
+
+    /// Returns why the disk serves neither reads nor writes, if that is so.
+    pub fn find_disk_error(&self) -> Option<String> {
+        let oldest_operation_time = *self.oldest_operation_time.lock();
+        let is_hung = oldest_operation_time.is_some_and(|time| time.elapsed() >= HUNG_DISK_TIMEOUT);
+        match &self.snapshot.lock().health {
+            None => Some(RECOVERY_REASON.into()),
+            Some(StoreHealth::Failed(cause)) => Some(format!("the disk has failed: {cause}")),
+            _ if is_hung => Some(format!("a disk operation has exceeded {HUNG_DISK_TIMEOUT:?}")),
+            Some(StoreHealth::Full | StoreHealth::Ready) => None,
+        }
+    }
+
     /// Only the first registration counts, because a node keeps serving while etcd is down.
     pub fn get_health(&self) -> Health {
-        let (startup_error, snapshot) = (self.startup_error.lock().clone(), self.get_snapshot());
-        match startup_error.or_else(|| snapshot.find_disk_error()) {
+        let startup_error = self.startup_error.lock().clone();
+        match startup_error.or_else(|| self.find_disk_error()) {
             Some(error) => Err(error),
-            None if self.final_snapshot.get().is_some() => Err(SHUTDOWN_REASON.into()),
-            None if snapshot.is_disk_full() => Err("the file system is full".into()),
+            None if self.is_shutting_down.load(Ordering::Relaxed) => Err(SHUTDOWN_REASON.into()),
+            None if self.is_disk_full() => Err("the file system is full".into()),
             None if self.has_registered.load(Ordering::Relaxed) => Ok(()),
             None => Err("the node is serving, but has not registered in etcd yet".into()),
         }
@@ -140,21 +118,23 @@ impl Status {
             registration.wait_until_registered().await;
             self.has_registered.store(true, Ordering::Relaxed);
         };
-        tokio::join!(record_registration, self.report_changes(registration));
+        tokio::join!(
+            record_registration,
+            self.report_disk_errors(registration),
+            self.report_space(registration)
+        );
     }
 
-    async fn report_changes(&self, registration: &Registration<NodeRegistration>) {
+    async fn report_space(&self, registration: &Registration<NodeRegistration>) {
         let (mut report_time, mut change_time) = (Instant::now(), Instant::now());
         let mut previous = SpaceReport::default();
         loop {
-            let _ = tokio::time::timeout(CHECK_INTERVAL, self.health_change.notified()).await;
-            let snapshot = self.get_snapshot();
-            if !have_same_replicas(&previous, &snapshot.space) {
-                (previous, change_time) = (snapshot.space.clone(), Instant::now());
+            tokio::time::sleep(SPACE_CHECK_INTERVAL).await;
+            let space = self.snapshot.lock().space.clone();
+            if !have_same_replicas(&previous, &space) {
+                (previous, change_time) = (space.clone(), Instant::now());
             }
             registration.update_value(|value| {
-                report_disk_state(value, &snapshot);
-                let space = snapshot.space;
                 if is_report_due(&value.space, &space, report_time.elapsed(), change_time.elapsed())
                 {
                     if space.is_full() && !value.space.is_full() {
@@ -168,54 +148,51 @@ impl Status {
             });
         }
     }
-}
 
-/// Logs a change of the disk's state and copies it to `value`.
-fn report_disk_state(value: &mut NodeRegistration, snapshot: &Snapshot) {
-    let (disk_error, is_disk_full) = (snapshot.find_disk_error(), snapshot.is_disk_full());
-    if (&disk_error, is_disk_full) == (&value.disk_error, value.is_disk_full) {
-        return;
+    /// Logs each change of the disk's state and copies it to `registration`.
+    async fn report_disk_errors(&self, registration: &Registration<NodeRegistration>) {
+        let mut reported_state = (None, false);
+        loop {
+            let change = self.health_change.notified();
+            let _ = tokio::time::timeout(HUNG_DISK_CHECK_INTERVAL, change).await;
+            let state = (self.find_disk_error(), self.is_disk_full());
+            if state != reported_state {
+                match &state {
+                    (Some(error), _) => tracing::error!(error, "the disk is unusable"),
+                    (None, true) => tracing::error!("the file system is full: free some space"),
+                    (None, false) => tracing::info!("the disk takes writes again"),
+                }
+                reported_state = state.clone();
+                registration.update_value(|value| (value.disk_error, value.is_disk_full) = state);
+            }
+        }
     }
-    match (&disk_error, is_disk_full) {
-        (Some(error), _) => tracing::error!(error, "the disk is unusable"),
-        (None, true) => tracing::error!("the file system is full: free some space"),
-        (None, false) => tracing::info!("the disk takes writes again"),
-    }
-    (value.disk_error, value.is_disk_full) = (disk_error, is_disk_full);
 }
 
 #[cfg(test)]
 mod tests {
-    use mirrorvol_core::{
-        id::{ClusterId, Incarnation},
-        node::NodeConfig,
-    };
-    use mirrorvol_storage::{Backend, FileDisk, NodeIdentity, StorageConfig};
-
     use super::*;
 
     #[test]
     fn final_checkpoint_is_reported_as_a_shutdown() {
-        let directory = tempfile::tempdir().unwrap();
-        let mut disk = FileDisk::open(directory.path(), Backend::default()).unwrap();
-        let identity = NodeIdentity { cluster: ClusterId(1), node: "a".parse().unwrap() };
-        let (engine, _) =
-            Engine::open(&mut disk, StorageConfig::for_simulation(), &identity, 1).unwrap();
         let status = Status::default();
-        status.set_node(Node::new(NodeConfig::default(), identity.node, Incarnation(1), engine));
-        status.take_node();
+        status
+            .replace_snapshot(Snapshot { health: Some(StoreHealth::Ready), ..Default::default() });
+        status.set_oldest_operation_time(Some(Instant::now() - HUNG_DISK_TIMEOUT));
+        status.begin_shutdown();
         assert_eq!(status.get_health(), Err(SHUTDOWN_REASON.into()));
-        assert_eq!(status.get_snapshot().find_disk_error(), None);
+        assert_eq!(status.find_disk_error(), None);
     }
 
     #[test]
     fn old_operation_reports_hung_disk_until_it_completes() {
-        let mut snapshot = Status::default().get_snapshot();
-        assert_eq!(snapshot.find_disk_error().unwrap(), RECOVERY_REASON);
-        snapshot.health = Some(StoreHealth::Ready);
-        snapshot.oldest_operation_age = HUNG_DISK_TIMEOUT;
-        assert_eq!(snapshot.find_disk_error().unwrap(), "a disk operation has exceeded 5s");
-        snapshot.oldest_operation_age = Duration::ZERO;
-        assert_eq!(snapshot.find_disk_error(), None);
+        let status = Status::default();
+        assert_eq!(status.find_disk_error().unwrap(), RECOVERY_REASON);
+        status
+            .replace_snapshot(Snapshot { health: Some(StoreHealth::Ready), ..Default::default() });
+        status.set_oldest_operation_time(Some(Instant::now() - HUNG_DISK_TIMEOUT));
+        assert_eq!(status.find_disk_error().unwrap(), "a disk operation has exceeded 5s");
+        status.set_oldest_operation_time(None);
+        assert_eq!(status.find_disk_error(), None);
     }
 }

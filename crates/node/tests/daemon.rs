@@ -68,6 +68,7 @@ impl TestNode {
             advertised_address: None,
             metrics_address: Some(metrics_address),
             worker_threads: None,
+            shard_count: Some(3),
             busy_polling: true,
             log_bytes: Some(MIN_LOG_BYTES),
             memory_bytes: Some(MIN_OVERLAY_BYTES),

@@ -14,7 +14,9 @@ use mirrorvol_core::{
     id::{Name, VolumeId},
     message::{PeerRequest, Priority, Request, SessionId},
 };
-use mirrorvol_wire::{Authority, Credentials, LinkConfig, LinkPool, Listener, ListenerEvent, Role};
+use mirrorvol_wire::{
+    Authority, Credentials, LinkConfig, LinkPool, Listener, ListenerEvent, Role, ShardSet,
+};
 use rustix::time::{ClockId, clock_gettime};
 use tokio::sync::mpsc;
 
@@ -35,7 +37,8 @@ async fn main() -> Result<(), Box<dyn Error>> {
     let credentials = Credentials::load(&directory.path().join("0"))?;
     let listener = Listener::bind("127.0.0.1:0".parse()?, &credentials)?;
     let (address, (sender, mut events)) = (listener.get_address(), mpsc::channel(8));
-    tokio::spawn(listener.serve(tokio::runtime::Handle::current(), sender));
+    let shards = ShardSet::start("shard", 2, false, || Ok(sender.clone())).unwrap();
+    tokio::spawn(listener.serve(shards.into()));
     let (start_memory, start_time, mut pools) = (read_resident_kib()?, Instant::now(), Vec::new());
     for _ in 0..LINK_COUNT {
         let resolve_address = move |_| std::future::ready(Some(address.to_string()));

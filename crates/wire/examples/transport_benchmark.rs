@@ -20,7 +20,8 @@ use mirrorvol_core::{
     replica::{Content, Write},
 };
 use mirrorvol_wire::{
-    Authority, Credentials, LinkConfig, LinkEvent, LinkPool, Listener, ListenerEvent, Role, Shard,
+    Authority, Credentials, LinkConfig, LinkEvent, LinkPool, Listener, ListenerEvent, Role,
+    ShardSet,
 };
 use rustix::time::{ClockId, clock_gettime};
 use tokio::{runtime::Runtime, sync::mpsc};
@@ -77,8 +78,8 @@ fn build_runtime(worker_count: usize) -> std::io::Result<Runtime> {
 
 async fn acknowledge_writes(listener: Listener) {
     let (sender, mut events) = mpsc::channel(8);
-    let shard = Shard::start("shard".into(), false).unwrap();
-    tokio::spawn(listener.serve(shard.runtime.clone(), sender));
+    let shards = ShardSet::start("shard", 1, false, || Ok(sender.clone())).unwrap();
+    tokio::spawn(listener.serve(shards.into()));
     let mut reply_senders = HashMap::new();
     while let Some(event) = events.recv().await {
         match event {

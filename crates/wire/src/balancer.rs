@@ -24,7 +24,7 @@ use rustix::time::{ClockId, clock_gettime};
 use tokio::runtime::Handle;
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::shard::{Shard, ShardError, check_shard_count};
+use crate::shard::{ShardError, ShardSet};
 
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
 /// A shard whose tasks run for a larger fraction of two consecutive samples doubles the number of
@@ -172,7 +172,7 @@ pub struct Balancer(Arc<BalancerState>);
 
 /// Dropping it ends a `Balancer`'s threads and their tasks.
 pub struct ShardThreads {
-    _shards: Vec<Shard>,
+    _shards: ShardSet<()>,
 }
 
 impl Balancer {
@@ -181,10 +181,11 @@ impl Balancer {
         shard_count: usize,
         has_busy_polling: bool,
     ) -> Result<(Self, ShardThreads), ShardError> {
-        check_shard_count(shard_count)?;
-        let start_shard = |index| Shard::start(format!("shard-{index}"), has_busy_polling);
-        let shards = (0..shard_count).map(start_shard).collect::<Result<Vec<_>, _>>()?;
-        let runtimes = shards.iter().map(|shard| shard.runtime.clone()).collect();
+        let mut runtimes = Vec::new();
+        let shards = ShardSet::start("shard", shard_count, has_busy_polling, || {
+            runtimes.push(Handle::current());
+            Ok(())
+        })?;
         let policy = ScalingPolicy::new(shard_count, Instant::now()).into();
         let balancer = Self(Arc::new(BalancerState { runtimes, active_count: 1.into(), policy }));
         for (index, runtime) in balancer.0.runtimes.iter().enumerate() {

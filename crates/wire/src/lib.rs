@@ -22,4 +22,4 @@ pub use listener::{Listener, ListenerError, ListenerEvent, ReplySender};
 pub use movable_socket::{MovableSocket, RegisteredSocket};
 pub use polling::PollingPolicy;
 pub use pool::{AdminError, LinkConfig, LinkEvent, LinkPool};
-pub use shard::{Shard, ShardError, count_cores};
+pub use shard::{Shard, ShardError, ShardSet, count_cores};

@@ -1,4 +1,4 @@
-//! A node's listener, with one task per accepted connection.
+//! A node's listener, with one task per accepted connection, on the shard that has the fewest.
 //!
 //! A connection stops reading while the event channel is full or many of its replies are unsent,
 //! and keeps sending meanwhile. An error closes only the connection that it occurred on.
@@ -8,7 +8,7 @@ use std::{
     io,
     net::SocketAddr,
     sync::Arc,
-    task::{Context, Poll},
+    task::{Context, Poll, Waker},
     time::Duration,
 };
 
@@ -18,7 +18,6 @@ use mirrorvol_core::{
 };
 use tokio::{
     net::{TcpListener, TcpSocket, TcpStream},
-    runtime::Handle,
     sync::mpsc,
     task::JoinSet,
 };
@@ -27,7 +26,7 @@ use tokio_util::sync::PollSender;
 
 use crate::{
     ConnectionSlot, ConnectionSource, ConnectionTable, Credentials, Identity, LinkError,
-    PROTOCOL_NAME, Role,
+    PROTOCOL_NAME, Role, Shard, ShardSet,
     connection::{Connection, configure_socket},
     credentials::Revocations,
     frame::Batch,
@@ -79,6 +78,13 @@ impl ReplySender {
     pub fn send(&self, reply: Reply) {
         self.0.push_message(reply);
     }
+
+    /// Like `send`, for a caller that holds a lock: it wakes the result after unlocking, because
+    /// waking another shard is a system call.
+    #[must_use]
+    pub fn send_without_waking(&self, reply: Reply) -> Option<Waker> {
+        self.0.push_without_waking(reply)
+    }
 }
 
 pub struct Listener {
@@ -108,16 +114,16 @@ impl Listener {
         self.address
     }
 
-    /// Serves until the receiver of `events` or this future is dropped, which closes all
-    /// connections. They run on `runtime`.
-    pub async fn serve(self, runtime: Handle, events: EventSender) {
+    /// Serves until the receivers of the events or this future are dropped, which closes all
+    /// connections. Each connection sends its events to the channel of its shard.
+    pub async fn serve(self, shards: Arc<ShardSet<EventSender>>) {
         let mut tasks = JoinSet::new();
         let table = ConnectionTable::new(MAX_CONNECTION_COUNT);
         for id in (0..).map(ConnectionId) {
             let accepted = tokio::select! {
                 accepted = self.socket.accept() => accepted,
                 Some(_) = tasks.join_next() => continue,
-                () = events.closed() => return,
+                () = shards.get_first_state().closed() => return,
             };
             match accepted {
                 Ok((socket, address)) => {
@@ -126,16 +132,17 @@ impl Listener {
                         tracing::warn!(%address, MAX_CONNECTION_COUNT, "too many connections");
                         continue;
                     };
+                    let (acceptor, shard) = (self.acceptor.clone(), shards.assign_shard());
                     let service = serve_connection(
                         id,
                         slot,
                         socket,
                         address,
-                        self.acceptor.clone(),
+                        acceptor,
                         self.revocations.clone(),
-                        events.clone(),
+                        shard.clone(),
                     );
-                    tasks.spawn_on(service, &runtime);
+                    tasks.spawn_on(service, &shard.runtime);
                 }
                 Err(error) => {
                     tracing::warn!(%error, "accept failed");
@@ -171,8 +178,9 @@ async fn serve_connection(
     address: SocketAddr,
     acceptor: TlsAcceptor,
     revocations: Arc<Revocations>,
-    events: EventSender,
+    shard: Arc<Shard<EventSender>>,
 ) {
+    let events = &shard.state;
     // Boxed, so that the handshake's state is not a permanent part of this task.
     let handshake = Box::pin(accept_connection(socket, acceptor));
     let (connection, peer) = match slot.run_until_evicted(handshake).await {

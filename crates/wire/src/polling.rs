@@ -82,10 +82,9 @@ impl BusyPoller {
             self.extended.notified().await;
             while Instant::now() < *self.deadline.lock() {
                 if Instant::now() >= next_check_time {
-                    let is_polling = may_poll && next_check_time.elapsed() < LOAD_CHECK_INTERVAL;
                     next_check_time = Instant::now() + LOAD_CHECK_INTERVAL;
                     let load = fs::read_to_string("/proc/loadavg");
-                    may_poll = load.is_ok_and(|load| has_idle_cores(&load, core_count, is_polling));
+                    may_poll = load.is_ok_and(|load| has_idle_cores(&load, core_count));
                 }
                 if !may_poll {
                     break;
@@ -99,13 +98,11 @@ impl BusyPoller {
     }
 }
 
-/// Returns whether half of the cores are idle, given the content of `/proc/loadavg`. A quarter suffices
-/// to continue, because the polling threads of this and other daemons count as runnable.
-fn has_idle_cores(load: &str, core_count: usize, is_polling: bool) -> bool {
-    let max_runnable_count = if is_polling { core_count * 3 / 4 } else { core_count / 2 };
+/// Returns whether at least half of the cores are idle, given the content of `/proc/loadavg`.
+fn has_idle_cores(load: &str, core_count: usize) -> bool {
     let runnable_count =
         load.split([' ', '/']).nth(3).and_then(|field| field.parse::<usize>().ok());
-    runnable_count.is_some_and(|count| count <= max_runnable_count)
+    runnable_count.is_some_and(|count| count <= core_count / 2)
 }
 
 #[cfg(test)]
@@ -127,11 +124,9 @@ mod tests {
 
     #[test]
     fn busy_machine_has_no_cores_for_polling() {
-        assert!(has_idle_cores("20.10 9.00 3.00 4/911 5120\n", 8, false));
-        assert!(!has_idle_cores("0.10 0.20 0.30 5/911 5120\n", 8, false));
-        assert!(!has_idle_cores("", 8, false));
-        assert!(has_idle_cores("0.10 0.20 0.30 6/911 5120\n", 8, true));
-        assert!(!has_idle_cores("0.10 0.20 0.30 7/911 5120\n", 8, true));
+        assert!(has_idle_cores("20.10 9.00 3.00 4/911 5120\n", 8));
+        assert!(!has_idle_cores("0.10 0.20 0.30 5/911 5120\n", 8));
+        assert!(!has_idle_cores("", 8));
     }
 
     #[test]

@@ -158,6 +158,13 @@ pub(crate) fn create_queue<T>(limit_bytes: usize) -> (QueueSender<T>, QueueRecei
 
 impl<T: QueuedMessage> QueueSender<T> {
     pub fn push_message(&self, message: T) {
+        if let Some(waker) = self.push_without_waking(message) {
+            waker.wake();
+        }
+    }
+
+    /// The caller must wake the result.
+    pub fn push_without_waking(&self, message: T) -> Option<Waker> {
         let cost_bytes = message.get_cost_bytes();
         let mut shared = self.0.lock();
         shared.has_overflowed |= shared.queued_bytes + cost_bytes > shared.limit_bytes;
@@ -165,11 +172,7 @@ impl<T: QueuedMessage> QueueSender<T> {
             shared.queued_bytes += cost_bytes;
             shared.arrivals.push((message, cost_bytes));
         }
-        let waker = shared.waker.take();
-        drop(shared);
-        if let Some(waker) = waker {
-            waker.wake();
-        }
+        shared.waker.take()
     }
 }
 

@@ -1,8 +1,8 @@
 //! The threads of a daemon's data path.
 //!
 //! A hand-over between threads costs a wake-up and cold caches, which is more than a small request
-//! itself. So each shard is a single-threaded runtime, which steals no tasks.
-//! The daemon's worker threads run only handshakes and the control plane.
+//! itself. So each shard is a single-threaded runtime, and a volume or connection stays on the shard
+//! that it was assigned to. The daemon's worker threads run only handshakes and the control plane.
 //! See `journal/shards.md`.
 
 use std::{cell::RefCell, io, num::NonZeroUsize, sync::Arc};
@@ -46,35 +46,64 @@ pub fn count_cores() -> usize {
     std::thread::available_parallelism().map_or(1, NonZeroUsize::get)
 }
 
-pub(crate) fn check_shard_count(shard_count: usize) -> Result<(), ShardError> {
-    let is_valid = (1..=MAX_SHARD_COUNT).contains(&shard_count);
-    if is_valid { Ok(()) } else { Err(ShardError::InvalidCount(shard_count)) }
-}
-
-/// Dropping it ends the thread and its tasks.
-pub struct Shard {
+pub struct Shard<T> {
     pub runtime: Handle,
-    _stop_sender: oneshot::Sender<()>,
+    pub state: T,
 }
 
-impl Shard {
-    /// Must be called within the tokio runtime of the worker threads.
-    pub fn start(thread_name: String, has_busy_polling: bool) -> io::Result<Self> {
-        let runtime =
-            Builder::new_current_thread().enable_all().event_interval(EVENT_INTERVAL).build()?;
-        let state = Arc::new(ThreadState { poller: BusyPoller::new(), workers: Handle::current() });
-        if has_busy_polling {
-            let state = state.clone();
-            runtime.spawn(async move { state.poller.run_polls().await });
+/// Dropping it ends the threads and their tasks.
+pub struct ShardSet<T> {
+    shards: Vec<(Arc<Shard<T>>, oneshot::Sender<()>)>,
+}
+
+impl<T> ShardSet<T> {
+    /// Must be called within the tokio runtime of the worker threads. The sockets, timers and tasks
+    /// that `create_state` creates belong to the new shard.
+    pub fn start(
+        thread_name: &str,
+        shard_count: usize,
+        has_busy_polling: bool,
+        mut create_state: impl FnMut() -> io::Result<T>,
+    ) -> Result<Self, ShardError> {
+        if !(1..=MAX_SHARD_COUNT).contains(&shard_count) {
+            return Err(ShardError::InvalidCount(shard_count));
         }
-        let (handle, (_stop_sender, stopped)) = (runtime.handle().clone(), oneshot::channel());
-        std::thread::Builder::new().name(thread_name).spawn(move || {
-            CURRENT.set(Some(state));
-            let _ = runtime.block_on(stopped);
-            runtime.shutdown_background();
-        })?;
-        Ok(Self { runtime: handle, _stop_sender })
+        let mut shards = Vec::new();
+        for index in 0..shard_count {
+            let (runtime, stop) = start_thread(format!("{thread_name}-{index}"), has_busy_polling)?;
+            let _guard = runtime.enter();
+            shards.push((Shard { runtime: runtime.clone(), state: create_state()? }.into(), stop));
+        }
+        Ok(Self { shards })
     }
+
+    pub(crate) fn get_first_state(&self) -> &T {
+        &self.shards[0].0.state
+    }
+
+    /// Returns the shard with the fewest users. The caller is one until it drops the result.
+    pub fn assign_shard(&self) -> Arc<Shard<T>> {
+        let shards = self.shards.iter().map(|(shard, _)| shard);
+        shards.min_by_key(|shard| Arc::strong_count(shard)).expect("there is a shard").clone()
+    }
+}
+
+/// The thread ends when the sender is dropped.
+fn start_thread(name: String, has_busy_polling: bool) -> io::Result<(Handle, oneshot::Sender<()>)> {
+    let runtime =
+        Builder::new_current_thread().enable_all().event_interval(EVENT_INTERVAL).build()?;
+    let state = Arc::new(ThreadState { poller: BusyPoller::new(), workers: Handle::current() });
+    if has_busy_polling {
+        let state = state.clone();
+        runtime.spawn(async move { state.poller.run_polls().await });
+    }
+    let (handle, (stop, stopped)) = (runtime.handle().clone(), oneshot::channel());
+    std::thread::Builder::new().name(name).spawn(move || {
+        CURRENT.set(Some(state));
+        let _ = runtime.block_on(stopped);
+        runtime.shutdown_background();
+    })?;
+    Ok((handle, stop))
 }
 
 /// Runs `future` on a worker, so that its computation does not delay the calling shard.
@@ -94,10 +123,25 @@ where
 mod tests {
     use super::*;
 
-    #[test]
-    fn shard_count_out_of_range_is_refused() {
+    async fn get_thread_name(shard: &Shard<()>) -> String {
+        shard.runtime.spawn(async { std::thread::current().name().unwrap().into() }).await.unwrap()
+    }
+
+    #[tokio::test]
+    async fn new_user_gets_the_shard_with_the_fewest_users() {
+        let shards = ShardSet::start("shard", 3, false, || Ok(())).unwrap();
+        let mut users: Vec<_> = (0..6).map(|_| shards.assign_shard()).collect();
+        for (index, user) in users.iter().enumerate() {
+            assert_eq!(get_thread_name(user).await, format!("shard-{}", index % 3));
+        }
+        users.remove(4);
+        assert_eq!(get_thread_name(&shards.assign_shard()).await, "shard-1");
+    }
+
+    #[tokio::test]
+    async fn shard_count_out_of_range_is_refused() {
         for count in [0, MAX_SHARD_COUNT + 1] {
-            let error = check_shard_count(count).unwrap_err();
+            let error = ShardSet::start("shard", count, false, || Ok(())).err().unwrap();
             assert_eq!(error.to_string(), format!("shard_count is {count}: use 1 to 64"));
         }
     }

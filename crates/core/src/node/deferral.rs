@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use super::{Context, OwnerAddress};
 use crate::{
-    block::Extent,
+    block::{ChecksumKey, Extent},
     id::VolumeId,
     message::{NodeError, OwnerRequest},
     replica::{Content, MAX_WINDOW_WRITES},
@@ -22,6 +22,7 @@ const MAX_REQUEST_COUNT: usize = 4 * MAX_WINDOW_WRITES;
 pub struct SessionRequest {
     pub owner: OwnerAddress,
     pub request: OwnerRequest,
+    pub verified_key: Option<ChecksumKey>,
 }
 
 impl SessionRequest {

@@ -17,10 +17,12 @@ mod resync;
 mod scheduler;
 mod sessions;
 mod space;
+mod verifier;
 
 use std::{collections::BTreeMap, time::Duration};
 
 pub use interface::*;
+pub use verifier::{CheckedRequest, WriteVerifier};
 
 use self::{
     contention::ContentionDetector,
@@ -107,12 +109,18 @@ impl<S: Store> Node<S> {
         self.context.has_unconfirmed_write() || self.reads.is_running()
     }
 
-    pub fn handle_request(&mut self, connection: ConnectionId, request: Request, now: Duration) {
+    pub fn handle_request(
+        &mut self,
+        connection: ConnectionId,
+        request: impl Into<CheckedRequest>,
+        now: Duration,
+    ) {
+        let CheckedRequest { request, verified_key } = request.into();
         self.context.advance_time(now);
         match request {
             Request::Owner { volume, session, body } => {
                 let owner = OwnerAddress { volume, session, connection };
-                self.handle_owner_request(owner, body);
+                self.handle_owner_request(owner, body, verified_key);
             }
             Request::Peer { volume, session, id, min_sequence, priority, body } => {
                 self.space.note_peer_request(volume, self.context.get_time());

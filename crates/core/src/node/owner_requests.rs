@@ -10,9 +10,10 @@ use super::{
     interface::SaveRequester,
     read_job::{ReadJob, Requester},
     require,
+    verifier::has_valid_blocks,
 };
 use crate::{
-    block::{BLOCK_BYTES, BlockHasher, Blocks, Extent},
+    block::{BLOCK_BYTES, Blocks, ChecksumKey, Extent},
     counter::Sequence,
     id::VolumeId,
     lineage::Generation,
@@ -51,14 +52,13 @@ fn check_descriptor(descriptor: VolumeDescriptor, max_file_bytes: u64) -> Result
     Ok(())
 }
 
-fn has_valid_blocks(write: &Write, hasher: &BlockHasher) -> bool {
-    let Content::Data(blocks) = &write.content else { return true };
-    blocks.has_block_count(write.extent.block_count)
-        && blocks.find_mismatches(hasher, write.extent.to_range()).is_empty()
-}
-
 impl<S: Store> Node<S> {
-    pub(super) fn handle_owner_request(&mut self, owner: OwnerAddress, request: OwnerRequest) {
+    pub(super) fn handle_owner_request(
+        &mut self,
+        owner: OwnerAddress,
+        request: OwnerRequest,
+        verified_key: Option<ChecksumKey>,
+    ) {
         let (context, is_open) = (&mut self.context, self.sessions.is_open(owner));
         let refusal = match request {
             OwnerRequest::Open { volume, label, epoch } => {
@@ -72,7 +72,7 @@ impl<S: Store> Node<S> {
             OwnerRequest::Close if !is_open => Ok(()),
             _ if !is_open => Err(self.sessions.explain_closed_session(context, owner)),
             request => {
-                let request = SessionRequest { owner, request };
+                let request = SessionRequest { owner, request, verified_key };
                 match self.deferred.admit_request(context, request) {
                     Ok(Some(request)) => self.run_session_request(request),
                     Ok(None) => {}
@@ -96,15 +96,23 @@ impl<S: Store> Node<S> {
         }
     }
 
-    fn run_session_request(&mut self, SessionRequest { owner, request }: SessionRequest) {
+    fn run_session_request(
+        &mut self,
+        SessionRequest { owner, request, verified_key }: SessionRequest,
+    ) {
         let result = self.context.check_disk();
-        if let Err(error) = result.and_then(|()| self.run_request(owner, request)) {
+        if let Err(error) = result.and_then(|()| self.run_request(owner, request, verified_key)) {
             self.close_session(owner.volume, Some(error));
         }
     }
 
     /// Runs a request of the open session. An error ends the session.
-    fn run_request(&mut self, owner: OwnerAddress, request: OwnerRequest) -> Result<(), NodeError> {
+    fn run_request(
+        &mut self,
+        owner: OwnerAddress,
+        request: OwnerRequest,
+        verified_key: Option<ChecksumKey>,
+    ) -> Result<(), NodeError> {
         let volume = owner.volume;
         let replica = self.context.get_replica(volume)?;
         match request {
@@ -132,7 +140,7 @@ impl<S: Store> Node<S> {
                 let start_time = (latency_micros == 0).then(|| self.context.get_time());
                 let known_sequence =
                     replica.summary.acked_sequence.max(replica.summary.stream_acked_sequence);
-                self.store_write(owner, write, acked_sequence, start_time)?;
+                self.store_write(owner, write, acked_sequence, start_time, verified_key)?;
                 if latency_micros > 0 {
                     self.context.scheduler.record_write_latencies(
                         Duration::from_micros(latency_micros.into()),
@@ -266,6 +274,7 @@ impl<S: Store> Node<S> {
         write: Arc<Write>,
         acked_sequence: Sequence,
         start_time: Option<Duration>,
+        verified_key: Option<ChecksumKey>,
     ) -> Result<(), NodeError> {
         let (volume, sequence) = (owner.volume, write.sequence);
         let replica = self.context.get_replica(volume)?;
@@ -283,7 +292,8 @@ impl<S: Store> Node<S> {
             "the replica must be intact or in a resync",
         )?;
         require(
-            has_valid_blocks(&write, self.sessions.get_hasher(volume)),
+            verified_key == Some(replica.volume.checksum_key)
+                || has_valid_blocks(&write, self.sessions.get_hasher(volume)),
             "the blocks must match their checksums",
         )?;
         self.space.admit_write(&mut self.context, volume, &write)?;

@@ -6,9 +6,9 @@ use crate::harness::{MIB, TestCluster, Topology};
 
 /// A stop must not lose the disk completions that are in transit between a node's threads.
 #[test]
-fn node_stops_cleanly_while_several_gateways_write() {
+fn node_stops_cleanly_while_several_shards_are_busy() {
     let topology = Topology { gateways: 3, ..Topology::default() };
-    let cluster = TestCluster::start_with_settings(topology, &[]);
+    let cluster = TestCluster::start_with_settings(topology, &["node.shard_count=3"]);
     cluster.create_volumes(&["vm-0", "vm-1", "vm-2"], 4 * MIB).unwrap();
     thread::scope(|scope| {
         let restarts = Arc::new(scope.spawn(|| {

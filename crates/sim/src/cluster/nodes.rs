@@ -9,7 +9,7 @@ use mirrorvol_core::{
         AdminReply, AdminRequest, MIN_BATCH_REQUEST_ID, NodeError, OwnerReply, PeerReply, Reply,
         Request,
     },
-    node::{ConnectionId, Node, NodeAction},
+    node::{ConnectionId, Node, NodeAction, WriteVerifier},
     replica::Replica,
     store::Store,
 };
@@ -26,6 +26,7 @@ use crate::{
 pub(super) struct NodeProcess<S: Store> {
     start_count: u64,
     node: Option<Node<ObservedStore<S>>>,
+    verifier: WriteVerifier,
     audit_mismatch_count: u64,
     admin_request_count: u64,
     /// The replies that no controller has taken yet, by request id.
@@ -37,6 +38,7 @@ impl<S: Store> Default for NodeProcess<S> {
         Self {
             start_count: 0,
             node: None,
+            verifier: WriteVerifier::default(),
             audit_mismatch_count: 0,
             admin_request_count: 0,
             admin_replies: BTreeMap::new(),
@@ -134,11 +136,12 @@ impl<S: Store> Cluster<S> {
     }
 
     pub(super) fn deliver_to_node(&mut self, index: NodeIndex, channel: Channel, message: Message) {
-        let node = self.nodes[index].node.as_mut().expect("a stopped node has no messages");
+        let NodeProcess { node, verifier, .. } = &mut self.nodes[index];
+        let node = node.as_mut().expect("a stopped node has no messages");
         let now = self.now;
         match (channel, message) {
             (Channel::Requests(connection), Message::Request(request)) => {
-                node.handle_request(connection.to_id(), request, now);
+                node.handle_request(connection.to_id(), verifier.check_request(request), now);
             }
             (Channel::Requests(connection), Message::Closed) => {
                 node.handle_connection_closed(connection.to_id());

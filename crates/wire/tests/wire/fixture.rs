@@ -12,7 +12,7 @@ use mirrorvol_core::{
 };
 use mirrorvol_wire::{
     Authority, Credentials, LinkConfig, LinkError, LinkEvent, LinkPool, Listener, ListenerEvent,
-    ReplySender, Role,
+    ReplySender, Role, ShardSet,
 };
 use parking_lot::Mutex;
 use tempfile::TempDir;
@@ -69,7 +69,8 @@ impl TestCluster {
         let credentials = self.issue_credentials(role, name);
         let listener = Listener::bind("127.0.0.1:0".parse().unwrap(), &credentials).unwrap();
         let (address, (sender, events)) = (listener.get_address(), mpsc::channel(1));
-        tokio::spawn(listener.serve(tokio::runtime::Handle::current(), sender));
+        let shards = ShardSet::start("shard", 2, false, || Ok(sender.clone())).unwrap();
+        tokio::spawn(listener.serve(shards.into()));
         TestServer { address, events }
     }
 

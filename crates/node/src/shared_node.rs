@@ -1,0 +1,240 @@
+//! The node and its storage engine, which all shards share.
+//!
+//! There is one log, so that a device has one group commit, and one set of replicas, so that a
+//! request finds its replica through any shard. A thread locks them once for a batch of inputs. No
+//! system call happens under that lock: a step returns its disk operations and wake-ups instead.
+
+use std::{
+    collections::BTreeMap,
+    sync::Arc,
+    task::Waker,
+    time::{Duration, Instant},
+};
+
+use mirrorvol_core::{
+    id::Name,
+    message::Reply,
+    node::{ConnectionId, DiscardedWrites, Node, NodeAction},
+    store::Store,
+};
+use mirrorvol_metadata::Witness;
+use mirrorvol_storage::{DiskBatch, Engine, PinnedDirectory};
+use mirrorvol_wire::{LinkEvent, LinkPool, PollingPolicy, ReplySender};
+use tokio::sync::mpsc;
+
+use crate::{
+    discarded_writes::save_writes,
+    requests::Input,
+    status::{Snapshot, Status},
+};
+
+/// Bounds how long a stream of requests can delay the next commit, and the replies to earlier ones.
+const MAX_INPUTS_PER_STEP: usize = 64;
+/// The published statistics lag by at most this long.
+const PUBLISH_INTERVAL: Duration = Duration::from_millis(20);
+/// How soon an idle node notices that another program has taken or freed space.
+const MEASUREMENT_INTERVAL: Duration = Duration::from_secs(2);
+
+/// What a thread brings to a step, and what it must do afterwards.
+#[derive(Default)]
+pub(crate) struct Step {
+    pub link_events: Vec<(Name, LinkEvent)>,
+    pub disk: DiskBatch,
+    pub wakers: Vec<Waker>,
+    /// The thread must run a step at this time. Only one thread gets each deadline.
+    pub deadline: Option<Instant>,
+    /// The thread must run another step at once.
+    pub has_more_inputs: bool,
+}
+
+impl Step {
+    pub fn take_events(&mut self, other: &mut Self) {
+        self.link_events.append(&mut other.link_events);
+        self.disk.completions.append(&mut other.disk.completions);
+    }
+}
+
+pub(crate) struct SharedNode {
+    node: Node<Engine>,
+    links: LinkPool,
+    witness: Arc<Witness>,
+    status: Arc<Status>,
+    data_dir: PinnedDirectory,
+    clients: BTreeMap<ConnectionId, Arc<ReplySender>>,
+    /// In order of arrival, so that no shard starves while the disk is the bottleneck.
+    batches: mpsc::Receiver<Vec<Input>>,
+    current_batch: std::vec::IntoIter<Input>,
+    polling_policy: PollingPolicy,
+    /// The origin of the times that the node and the engine see.
+    origin: Instant,
+    /// When some shard's timer fires.
+    timer_deadline: Duration,
+    next_publish_time: Duration,
+    next_measurement_time: Duration,
+}
+
+impl SharedNode {
+    pub fn new(
+        node: Node<Engine>,
+        batches: mpsc::Receiver<Vec<Input>>,
+        links: LinkPool,
+        witness: Arc<Witness>,
+        status: Arc<Status>,
+        data_dir: PinnedDirectory,
+    ) -> Self {
+        let shared = Self {
+            node,
+            links,
+            witness,
+            status,
+            data_dir,
+            clients: BTreeMap::new(),
+            batches,
+            current_batch: Default::default(),
+            polling_policy: PollingPolicy::default(),
+            origin: Instant::now(),
+            timer_deadline: Duration::ZERO,
+            next_publish_time: Duration::ZERO,
+            next_measurement_time: MEASUREMENT_INTERVAL,
+        };
+        shared.publish_status();
+        shared
+    }
+
+    pub fn into_engine(self) -> Engine {
+        self.node.into_store()
+    }
+
+    pub fn run_step(&mut self, step: &mut Step) {
+        let now = self.origin.elapsed();
+        for (peer, event) in step.link_events.drain(..) {
+            match event {
+                LinkEvent::Replies { replies, .. } => replies
+                    .into_iter()
+                    .for_each(|reply| self.node.handle_peer_reply(&peer, reply, now)),
+                LinkEvent::Failed(_) => self.node.handle_link_failure(&peer, now),
+            }
+        }
+        if now >= self.next_measurement_time {
+            self.next_measurement_time = now + MEASUREMENT_INTERVAL;
+            self.node.get_store_mut().request_space_measurement();
+        }
+        let mut remaining_input_count = MAX_INPUTS_PER_STEP;
+        loop {
+            while remaining_input_count > 0
+                && self.node.can_accept()
+                && let Some(input) = self.take_input()
+            {
+                remaining_input_count -= 1;
+                self.accept_input(input, &mut step.wakers, now);
+            }
+            let was_backpressured = !self.node.can_accept();
+            self.node.advance(now);
+            self.dispatch_actions(&mut step.wakers);
+            let has_progressed = self.node.get_store_mut().drive_batch(&mut step.disk, now);
+            if !(has_progressed || was_backpressured && self.node.can_accept()) {
+                break;
+            }
+        }
+        step.has_more_inputs = remaining_input_count == 0;
+        // This includes the operations of `step`, since a hung file system can block their submission.
+        let start_time = self.node.get_store().get_oldest_operation_time();
+        self.status.set_oldest_operation_time(start_time.map(|time| self.origin + time));
+        self.polling_policy.record_state(self.node.is_busy(), now);
+        step.deadline = self.assign_deadline(now);
+    }
+
+    fn take_input(&mut self) -> Option<Input> {
+        self.current_batch.next().or_else(|| {
+            self.current_batch = self.batches.try_recv().ok()?.into_iter();
+            self.current_batch.next()
+        })
+    }
+
+    fn accept_input(&mut self, input: Input, wakers: &mut Vec<Waker>, now: Duration) {
+        match input {
+            Input::Opened(connection, replies) => {
+                self.clients.insert(connection, replies.into());
+            }
+            Input::Request(connection, request, staged) => {
+                self.node.get_store_mut().set_staged_blocks(staged);
+                self.node.handle_request(connection, request, now);
+            }
+            Input::Reply(connection, reply) => wakers.extend(self.send_reply(connection, *reply)),
+            Input::Closed(connection) => {
+                self.clients.remove(&connection);
+                self.node.handle_connection_closed(connection);
+            }
+        }
+    }
+
+    fn send_reply(&self, connection: ConnectionId, reply: Reply) -> Option<Waker> {
+        self.clients.get(&connection)?.send_without_waking(reply)
+    }
+
+    fn dispatch_actions(&mut self, wakers: &mut Vec<Waker>) {
+        while let Some(writes) = self.node.poll_discarded_writes() {
+            self.save_writes(writes);
+        }
+        while let Some(action) = self.node.poll_action() {
+            match action {
+                NodeAction::Reply { connection, reply } => {
+                    wakers.extend(self.send_reply(connection, reply));
+                }
+                NodeAction::Send { node, request } => self.links.send(&node, request),
+            }
+        }
+    }
+
+    /// Saves `writes` on a blocking thread, which then replies.
+    fn save_writes(&self, writes: DiscardedWrites) {
+        let Some(replies) = self.clients.get(&writes.connection).cloned() else { return };
+        let data_dir = self.data_dir.clone();
+        tokio::task::spawn_blocking(move || {
+            let result = save_writes(&data_dir, &writes).map(|path| path.display().to_string());
+            replies.send(writes.build_reply(result.map_err(|error| error.to_string())));
+        });
+    }
+
+    /// Returns `None` if a running timer fires early enough. It is never postponed, because that
+    /// would cost a timer update in every step.
+    fn assign_deadline(&mut self, now: Duration) -> Option<Instant> {
+        let publish_deadline = self.publish_status_if_due(now);
+        let deadline =
+            [self.node.get_deadline(), self.node.get_store().get_deadline(), publish_deadline]
+                .into_iter()
+                .flatten()
+                .fold(self.next_measurement_time, Duration::min);
+        if now < self.timer_deadline && self.timer_deadline <= deadline {
+            return None;
+        }
+        self.timer_deadline = deadline;
+        Some(self.origin + deadline)
+    }
+
+    /// Returns when it is due, if not now.
+    fn publish_status_if_due(&mut self, now: Duration) -> Option<Duration> {
+        if now < self.next_publish_time {
+            return Some(self.next_publish_time);
+        }
+        self.next_publish_time = now + PUBLISH_INTERVAL;
+        self.publish_status();
+        None
+    }
+
+    fn publish_status(&self) {
+        let engine = self.node.get_store();
+        let replica_count = engine.list_replicas().count();
+        let previous = self.status.replace_snapshot(Snapshot {
+            node: self.node.get_statistics(),
+            engine: engine.get_statistics(),
+            health: Some(engine.get_health().clone()),
+            space: engine.build_space_report(),
+            replica_count,
+            connection_count: self.clients.len(),
+        });
+        if previous.health.is_some() && replica_count > previous.replica_count {
+            self.witness.request_advance();
+        }
+    }
+}
