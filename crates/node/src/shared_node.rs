@@ -34,6 +34,8 @@ const MAX_INPUTS_PER_STEP: usize = 64;
 const PUBLISH_INTERVAL: Duration = Duration::from_millis(20);
 /// How soon an idle node notices that another program has taken or freed space.
 const MEASUREMENT_INTERVAL: Duration = Duration::from_secs(2);
+/// How soon an idle node notices that its disk has failed. It is a multiple of the above.
+const PROBE_INTERVAL: Duration = Duration::from_secs(10);
 
 /// What a thread brings to a step, and what it must do afterwards.
 #[derive(Default)]
@@ -71,6 +73,7 @@ pub(crate) struct SharedNode {
     timer_deadline: Duration,
     next_publish_time: Duration,
     next_measurement_time: Duration,
+    next_probe_time: Duration,
 }
 
 impl SharedNode {
@@ -96,6 +99,7 @@ impl SharedNode {
             timer_deadline: Duration::ZERO,
             next_publish_time: Duration::ZERO,
             next_measurement_time: MEASUREMENT_INTERVAL,
+            next_probe_time: PROBE_INTERVAL,
         };
         shared.publish_status();
         shared
@@ -118,6 +122,10 @@ impl SharedNode {
         if now >= self.next_measurement_time {
             self.next_measurement_time = now + MEASUREMENT_INTERVAL;
             self.node.get_store_mut().request_space_measurement();
+        }
+        if now >= self.next_probe_time {
+            self.next_probe_time = now + PROBE_INTERVAL;
+            self.node.get_store_mut().request_probe();
         }
         let mut remaining_input_count = MAX_INPUTS_PER_STEP;
         loop {

@@ -141,6 +141,9 @@ pub enum Operation {
     /// Makes the content and the length durable, but not the directory entry.
     Sync(FileId),
     SyncDirectory,
+    /// Fails if the file system takes no durable write, or an open file has been deleted. A full
+    /// file system is no failure.
+    Probe,
     /// Has no effect. It ends one part of a long computation.
     Yield,
     /// Succeeds if the file is missing.
@@ -173,7 +176,7 @@ impl Operation {
             | Self::Sync(file)
             | Self::Remove(file)
             | Self::Orphan(file) => Some(file),
-            Self::SyncDirectory | Self::Yield | Self::ResizeReserve { .. } => None,
+            Self::SyncDirectory | Self::Probe | Self::Yield | Self::ResizeReserve { .. } => None,
         }
     }
 
@@ -200,6 +203,7 @@ impl fmt::Display for Operation {
             Self::FillHoles(file) => write!(formatter, "allocation of the holes in {file}"),
             Self::Sync(file) => write!(formatter, "sync of {file}"),
             Self::SyncDirectory => write!(formatter, "sync of the data directory"),
+            Self::Probe => write!(formatter, "probe of the data directory"),
             Self::Yield => write!(formatter, "empty operation"),
             Self::Remove(file) => write!(formatter, "removal of {file}"),
             Self::ResizeReserve { .. } => write!(formatter, "resize of the reserve file"),

@@ -1,7 +1,8 @@
 //! A full, failing or hung disk ejects its replica, and never causes a lost or wrong write.
 
-use std::{thread, time::Duration};
+use std::{fs, thread, time::Duration};
 
+use mirrorvol_api::NodeState;
 use mirrorvol_faults::disk::{DiskFault, FaultyDisk, PowerCut};
 use rustix::process::Signal;
 
@@ -101,6 +102,49 @@ fn f12_nodes_restart_on_full_disks_and_keep_their_data() {
     disk.write(MIB..VOLUME_BYTES);
     cluster.detach(VOLUME, disk);
     cluster.assert_recovery();
+}
+
+fn wait_until_disk_is_failed(cluster: &TestCluster, node: &str) {
+    wait_until("the node reports its failed disk", || {
+        let nodes = cluster.list_node_statuses();
+        let state = nodes.iter().find(|it| it.name.as_str() == node).map(|it| it.state);
+        if state == Some(NodeState::DiskFailed) { Ok(()) } else { Err(state) }
+    });
+    cluster.wait_for_status(VOLUME, "has lost the replica", |status| {
+        get_replica(status, node).state != ReplicaState::InSync
+    });
+}
+
+#[test]
+fn idle_node_reports_its_failed_disk() {
+    let faulty = FaultyCluster::start(&[]);
+    let FaultyCluster { cluster, disks } = &faulty;
+    // A clean stop applies the log, so no checkpoint follows the fault.
+    cluster.stop(&["controller"]);
+    cluster.stop(&["node"]);
+    cluster.start_processes(&["node"]);
+    disks[2].set_fault(Some(DiskFault::WriteErrors));
+    cluster.wait_for_metric(NODE_C, "mirrorvol_node_disk_size_bytes", 1);
+    wait_until("the probe has failed", || {
+        let is_healthy = cluster.read_metric(NODE_C, "mirrorvol_node_disk_healthy");
+        if is_healthy == 0 { Ok(()) } else { Err(is_healthy) }
+    });
+    cluster.start_processes(&["controller"]);
+    wait_until_disk_is_failed(cluster, NODE_C);
+}
+
+#[test]
+fn node_reports_its_deleted_data_directory() {
+    let cluster = TestCluster::start(Topology::default());
+    cluster.create_volume(VOLUME, VOLUME_BYTES);
+    cluster.stop(&[NODE_C]);
+    cluster.start_processes(&[NODE_C]);
+    cluster.wait_for_state(VOLUME, VolumeState::Healthy);
+    wait_until("the directory is deleted", || {
+        fs::remove_dir_all(cluster.get_process(NODE_C).get_data_dir())
+    });
+    wait_until_disk_is_failed(&cluster, NODE_C);
+    assert_contains(&cluster.read_logs(), "was deleted or replaced");
 }
 
 #[test]

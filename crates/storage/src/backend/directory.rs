@@ -172,6 +172,10 @@ impl Directory {
             }
             Operation::Sync(file) => self.files.sync_file(file)?,
             Operation::Yield => {}
+            Operation::Probe => {
+                self.files.check_links()?;
+                self.reserve.write_probe()?;
+            }
             Operation::SyncDirectory => self.pinned.handle.sync_all()?,
             Operation::Remove(file) => self.files.remove_file(file)?,
             Operation::ResizeReserve { length, ref volumes } => {

@@ -9,7 +9,7 @@ use std::{
     fs::{self, File},
     io,
     ops::Deref,
-    os::unix::fs::OpenOptionsExt,
+    os::unix::fs::{MetadataExt, OpenOptionsExt},
     path::PathBuf,
     sync::{
         Arc, OnceLock,
@@ -129,6 +129,22 @@ impl OpenFiles {
                 result => return result,
             }
         }
+    }
+
+    /// Fails if another program has deleted or replaced an open file. Operations on its handle would
+    /// succeed, and the next start would not find their result.
+    pub fn check_links(&self) -> io::Result<()> {
+        let files = Vec::from_iter(self.handles.read().keys().copied());
+        for file in files {
+            let Some(handle) = self.handles.read().get(&file).cloned() else { continue };
+            // `remove_name` drops the cached handle before it removes the name.
+            if handle.metadata()?.nlink() == 0
+                && self.handles.read().get(&file).is_some_and(|it| Arc::ptr_eq(it, &handle))
+            {
+                return Err(io::Error::other(format!("{file} was deleted or replaced")));
+            }
+        }
+        Ok(())
     }
 
     pub fn remove_file(&self, file: FileId) -> io::Result<()> {

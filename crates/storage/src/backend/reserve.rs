@@ -7,7 +7,7 @@ use std::{
     ops::Range,
     os::{
         fd::AsRawFd,
-        unix::fs::{MetadataExt, OpenOptionsExt},
+        unix::fs::{FileExt, MetadataExt, OpenOptionsExt},
     },
     path::{Path, PathBuf},
 };
@@ -16,7 +16,7 @@ use mirrorvol_core::id::VolumeId;
 use parking_lot::Mutex;
 
 use super::allocation::SECTOR_BYTES;
-use crate::{disk::FileId, space::SpaceMeasurement};
+use crate::{buffer::PAGE_BYTES, disk::FileId, space::SpaceMeasurement};
 
 const FILE_NAME: &str = "mirrorvol.reserve";
 
@@ -58,6 +58,14 @@ impl ReserveFile {
             ],
             used_bytes,
         })
+    }
+
+    /// Overwrites the first page durably, if the file has one. The system calls of a measurement
+    /// succeed from memory even after the file system has shut down.
+    pub fn write_probe(&self) -> io::Result<()> {
+        let Some(handle) = &*self.handle.lock() else { return Ok(()) };
+        let page = &[0; PAGE_BYTES][..handle.metadata()?.len().min(PAGE_BYTES as u64) as usize];
+        ignore_full_disk(handle.write_all_at(page, 0).and_then(|()| handle.sync_data())).map(drop)
     }
 
     /// Returns the allocated length, which is less than `length` if the file system is full.

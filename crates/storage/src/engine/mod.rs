@@ -230,6 +230,14 @@ impl Engine {
         running.filter(|it| !matches!(it.0, Purpose::Removal(_))).map(|(_, time)| time).min()
     }
 
+    /// Makes `drive` test the data directory. Without this call an idle engine does not notice that
+    /// its disk has failed or hangs, and no engine notices that its files were deleted.
+    pub fn request_probe(&mut self) {
+        if !self.is_failed() && !self.operations.has_probe() {
+            self.submit_operation(Operation::Probe, Purpose::Probe);
+        }
+    }
+
     pub fn get_statistics(&self) -> StorageStatistics {
         let frozen_bytes = self.running.as_ref().map_or(0, |running| running.overlay_bytes);
         StorageStatistics {
@@ -318,6 +326,10 @@ impl Engine {
             }
             (Purpose::Checkpoint(step), result) => self.handle_step(step, result.err(), now),
             (Purpose::Reserve, result) => self.handle_measurement(result),
+            (Purpose::Probe, Ok(_)) => {}
+            (Purpose::Probe, Err(error)) => {
+                self.health = StoreHealth::Failed(format!("{}: {error}", Operation::Probe));
+            }
             (Purpose::Removal(file), Ok(_)) => {
                 let index = self.removed_files.iter().position(|&removed| removed == file);
                 self.removed_files.swap_remove(index.expect("the removal was running"));

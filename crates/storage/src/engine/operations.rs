@@ -21,6 +21,7 @@ pub enum Purpose {
     TableJob { job_key: usize, key: usize },
     Removal(FileId),
     Reserve,
+    Probe,
 }
 
 impl Purpose {
@@ -68,6 +69,10 @@ impl Operations {
 
     pub fn is_empty(&self) -> bool {
         self.unfinished.is_empty()
+    }
+
+    pub fn has_probe(&self) -> bool {
+        self.unfinished.iter().any(|(_, (purpose, _))| matches!(purpose, Purpose::Probe))
     }
 
     pub fn iterate_steps(&self) -> impl Iterator<Item = &Step> {

@@ -389,6 +389,8 @@ impl Disk for SimulatedDisk {
                 return Ok(self.resize_reserve(length, &volumes).to_bytes());
             }
             Operation::Sync(file) => self.sync_file(file)?,
+            Operation::Probe if self.faults.fail_next_write => return Err(DiskError::Device),
+            Operation::Probe => _ = self.get_file(FileId::Log)?,
             // Only a sparse copy has holes, and `restore_file` keeps the allocation.
             Operation::FillHoles(_) | Operation::Yield => {}
             Operation::SyncDirectory => self.sync_directory(),
