@@ -15,10 +15,14 @@ use crate::{
     continuity::{NodeSurvey, Term},
     counter::{Epoch, Sequence},
     id::{Name, OwnerId, join_names},
-    lineage::Position,
+    lineage::{GenerationId, Position},
     message::ReplicaDetails,
     record::{Assignment, Branch, Floor, OwnerReport, REPLICA_COUNT, VolumeRecord},
 };
+
+/// A rebuilt epoch is the next multiple of this. So it also exceeds the epochs that the lost metadata
+/// gave to owners that only absent nodes have seen.
+const REBUILD_EPOCH_STEP: u64 = 1_000_000_000;
 
 #[derive(Debug, PartialEq, thiserror::Error)]
 pub enum RebuildRefusal {
@@ -109,7 +113,25 @@ pub fn rebuild_record(input: &RebuildInput) -> Result<VolumeRecord, RebuildRefus
     let sequence = find_acked_sequence(input, head);
     rebuilt.floor =
         Floor { position: Position { generation: head.entry.id, sequence }, is_sealed: false };
+    if let Some(complete_heads) = find_complete_heads(input, head) {
+        rebuilt.attachments.note_given_up_writes(complete_heads);
+    }
     Ok(rebuilt)
+}
+
+/// Returns `None` unless a lost node may have writes that `head` lacks. Otherwise returns the generations
+/// whose acknowledged writes all remain. An owner that was committing `head` knows only its parent.
+fn find_complete_heads(input: &RebuildInput, head: Candidate) -> Option<Vec<GenerationId>> {
+    let members: BTreeSet<_> = head.entry.members.iter().map(|it| it.node.clone()).collect();
+    let intact_members = &members - &list_uncertain_members(input, head);
+    let mut nodes = list_involved_nodes(input, head);
+    nodes.extend(input.replicas.iter().map(|details| details.member.node.clone()));
+    if (&nodes - &intact_members).is_disjoint(input.lost_nodes) {
+        return None;
+    }
+    let parent_id = head.find_unreplaced_parent().map(|parent| parent.entry.id);
+    let is_complete = intact_members.len() >= head.entry.count_takeover_quorum();
+    Some([head.entry.id].into_iter().chain(parent_id).filter(|_| is_complete).collect())
 }
 
 fn select_head<'a>(input: &RebuildInput<'a>) -> Result<Candidate<'a>, RebuildRefusal> {
@@ -183,6 +205,7 @@ fn build_record(input: &RebuildInput, head: Candidate) -> VolumeRecord {
             VolumeRecord::new(label.name.clone(), newest.volume, label.min_write_replicas, []);
         VolumeRecord { write_quorum: head.quorum, ..record }
     });
+    let found_epoch = base.epoch.max(newest.fence.epoch);
     // Members go first, because the earliest assignments are kept when there is a surplus.
     let others =
         replicas.iter().map(|details| &details.member.node).filter(|node| !members.contains(node));
@@ -203,7 +226,7 @@ fn build_record(input: &RebuildInput, head: Candidate) -> VolumeRecord {
         discards: Vec::new(),
         are_members_compared: record.is_some_and(|record| record.are_members_compared),
         required_scrub_request: base.last_scrub.request + 1,
-        epoch: base.epoch.max(newest.fence.epoch).get_next(),
+        epoch: Epoch(found_epoch.get_next().0.next_multiple_of(REBUILD_EPOCH_STEP)),
         owner: None,
         head: Some(head.clone()),
         last_forced_epoch: forced_epochs.fold(base.last_forced_epoch, Epoch::max),
@@ -225,7 +248,7 @@ fn build_record(input: &RebuildInput, head: Candidate) -> VolumeRecord {
     if record.is_some_and(|record| record.epoch < newest.fence.epoch) {
         rebuilt.attachments.fence_all();
     }
-    rebuilt.attachments.note_rebuild(rebuilt.epoch);
+    rebuilt.attachments.note_rebuild(found_epoch, rebuilt.epoch);
     // The lost record may have been keeping a surplus replica for the last valid copy of a block.
     if rebuilt.assignments.len() > REPLICA_COUNT {
         rebuilt.lost_blocks.extents = vec![Extent::from_range(0..rebuilt.volume.get_block_count())];
@@ -234,23 +257,28 @@ fn build_record(input: &RebuildInput, head: Candidate) -> VolumeRecord {
     rebuilt
 }
 
+/// Returns the nodes that are known to be possible members of a generation after `head`.
+fn list_involved_nodes(input: &RebuildInput, head: Candidate) -> BTreeSet<Name> {
+    // A replica that was ejected recently may have been promoted since, so it counts too.
+    let mut involved = head.list_recent_members();
+    let assignments = input.record.iter().flat_map(|record| &record.assignments);
+    involved.extend(assignments.map(|entry| entry.node.clone()));
+    let prepared = input.replicas.iter().filter_map(|details| details.summary.prepared.as_ref());
+    let attempts = prepared.filter(|entry| entry.number >= head.entry.number);
+    involved.extend(attempts.flat_map(|entry| &entry.members).map(|member| member.node.clone()));
+    involved
+}
+
 /// Fails if a node that did not answer may hold a generation after `head`.
 fn check_absent_nodes(input: &RebuildInput, head: Candidate) -> Result<(), RebuildRefusal> {
     let RebuildInput { record, replicas, answered_nodes, absent_nodes, lost_nodes, .. } = *input;
-    // A replica that was ejected recently may have been promoted since, so it counts too.
-    let (recent_members, head) = (head.list_recent_members(), head.entry);
-    let mut involved = recent_members.clone();
-    involved.extend(
-        record.iter().flat_map(|record| &record.assignments).map(|entry| entry.node.clone()),
-    );
-    let prepared = replicas.iter().filter_map(|details| details.summary.prepared.as_ref());
-    let attempts = prepared.filter(|entry| entry.number >= head.number);
-    involved.extend(attempts.flat_map(|entry| &entry.members).map(|member| member.node.clone()));
+    let (involved, recent_members) = (list_involved_nodes(input, head), head.list_recent_members());
+    let head = head.entry;
     let absent = &(&involved - answered_nodes) - lost_nodes;
     if !absent.is_empty() {
         return Err(RebuildRefusal::AbsentNodes(absent));
     }
-    // A generation that shares no node with its parent is only in its own members' lineages. It
+    // After a removal or a promotion, a generation may be only in its own members' lineages. It
     // needs `min_write_replicas` members to acknowledge a write. `lost_nodes` count as possible
     // members, because the operator has not given up the writes that they share with an absent node.
     // So does a wiped node that `check_members` does not cover.

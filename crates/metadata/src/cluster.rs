@@ -23,6 +23,8 @@ use crate::{
 };
 
 pub(crate) const CLUSTER_KEY: &str = "/mirrorvol/cluster";
+/// The highest `rebuilt_at_ms` that a process has seen and that the cluster record has lost.
+const LOST_REBUILD_KEY: &str = "/mirrorvol/lost-rebuild";
 
 pub(crate) fn require_trusted(
     record: Option<Stored<ClusterRecord>>,
@@ -81,17 +83,35 @@ impl Client {
     }
 
     /// Declares the metadata trustworthy, once the records have been rebuilt from the replicas.
+    /// The new `rebuilt_at_ms` exceeds every known one, even if a clock was or is wrong.
     pub async fn finish_rebuild(&self) -> Result<(), Error> {
         let mut current = self.read_value::<ClusterRecord>(CLUSTER_KEY).await?;
         loop {
             let (revision, previous_ms) =
                 current.map_or((0, 0), |stored| (stored.revision, stored.value.rebuilt_at_ms));
-            let record = self.build_trusted_record(get_unix_time_ms().max(previous_ms + 1)).await?;
+            let lost_ms = self.read_value::<u64>(LOST_REBUILD_KEY).await?.map_or(0, |it| it.value);
+            let rebuilt_at_ms = get_unix_time_ms().max(previous_ms.max(lost_ms) + 1);
+            let record = self.build_trusted_record(rebuilt_at_ms).await?;
             match self.swap_value(CLUSTER_KEY, revision, &record).await? {
                 WriteOutcome::Written { .. } => return Ok(()),
                 WriteOutcome::Conflict(latest) => current = latest,
             }
         }
+    }
+
+    /// Raises the value of `LOST_REBUILD_KEY` to `rebuilt_at_ms`.
+    async fn report_lost_rebuild(&self, rebuilt_at_ms: u64) -> Result<(), Error> {
+        let mut current = self.read_value::<u64>(LOST_REBUILD_KEY).await?;
+        while current.as_ref().is_none_or(|stored| stored.value < rebuilt_at_ms) {
+            let revision = current.map_or(0, |stored| stored.revision);
+            match self.swap_value(LOST_REBUILD_KEY, revision, &rebuilt_at_ms).await {
+                // Queries must keep working on a full etcd. Every later check repeats the report.
+                Ok(WriteOutcome::Written { .. }) | Err(Error::NoSpace) => break,
+                Ok(WriteOutcome::Conflict(latest)) => current = latest,
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(())
     }
 
     /// Returns a record whose history has no gap, and so covers every volume record.
@@ -131,7 +151,11 @@ impl Client {
         let monitor = &self.cluster_monitor;
         for _ in 0..MAX_UPDATE_ATTEMPTS {
             let change_count = self.transport.terms.get_change_count();
+            let known_rebuild_ms = monitor.get_known_rebuild_ms();
             let current = self.read_value::<ClusterRecord>(CLUSTER_KEY).await?;
+            if current.as_ref().map_or(0, |stored| stored.value.rebuilt_at_ms) < known_rebuild_ms {
+                self.report_lost_rebuild(known_rebuild_ms).await?;
+            }
             // Otherwise the record and the survey may come from different sides of a restore.
             if monitor.update_survey().await? != change_count {
                 continue;

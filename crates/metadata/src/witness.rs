@@ -91,6 +91,7 @@ impl Witness {
             tracing::warn!(%error, "this node cannot detect an earlier rollback of etcd");
             WitnessFile::default()
         });
+        client.cluster_monitor.record_rebuild(file.rebuilt_at_ms);
         let client = client.create_background_client();
         let state = Mutex::new(CounterState { file, last_advance: None });
         let shared = Arc::new(SharedState {

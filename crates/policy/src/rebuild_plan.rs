@@ -137,7 +137,9 @@ fn plan_recorded(survey: &FleetSurvey, stored: &StoredRecord) -> Option<RebuildS
     if !is_marked
         && record.owner.is_none()
         && record.write_quorum == WriteQuorum::All
-        && result.as_ref().is_ok_and(|rebuilt| rebuilt.head == record.head)
+        && result.as_ref().is_ok_and(|rebuilt| {
+            rebuilt.head == record.head && !rebuilt.attachments.has_given_up_writes()
+        })
         && !replicas.iter().any(|details| is_newer_than_record(record, details))
     {
         return None;
@@ -188,6 +190,10 @@ fn build_step(
 fn describe_rebuild(previous: &VolumeRecord, rebuilt: &VolumeRecord) -> String {
     let number = rebuilt.head.as_ref().map_or(0, |head| head.number);
     let mut description = format!("rebuilt at generation {number}, epoch {}", rebuilt.epoch);
+    if rebuilt.attachments.has_given_up_writes() {
+        description += "; writes that only its lost nodes hold are given up, and clients that may \
+                        have seen them are fenced";
+    }
     if previous.write_quorum != rebuilt.write_quorum || rebuilt.has_majority_head() {
         description += &format!(
             "; its write quorum is `all` until `mirrorvol volume quorum {} majority`",
@@ -234,7 +240,10 @@ mod tests {
         assert_eq!(plan_rebuild(&survey).1, 1);
         edit_replicas(&mut survey)[0].fence.epoch = Epoch(7);
         let (revision, record) = plan_rebuild(&survey).0.remove(0).write.unwrap();
-        assert_eq!((revision, record.epoch, record.is_sealed()), (Some(1), Epoch(8), false));
+        assert_eq!(
+            (revision, record.epoch, record.is_sealed()),
+            (Some(1), Epoch(1_000_000_000), false)
+        );
     }
 
     #[test]
@@ -275,6 +284,17 @@ mod tests {
         assert!(refusal.starts_with(member.node.as_str()), "{refusal}");
         survey.lost_nodes.insert(member.node);
         assert!(plan_rebuild(&survey).0[0].result.is_ok());
+    }
+
+    #[test]
+    fn record_that_agrees_with_the_remaining_replica_is_rewritten_if_nodes_are_lost() {
+        let mut survey = build_survey();
+        for details in edit_replicas(&mut survey).split_off(1) {
+            survey.answered_nodes.remove(&details.member.node);
+            survey.lost_nodes.insert(details.member.node);
+        }
+        let step = plan_rebuild(&survey).0.remove(0);
+        assert!(step.write.is_some() && step.result.unwrap().contains("are given up"));
     }
 
     #[test]

@@ -64,7 +64,7 @@ fn forced_branch_becomes_the_unsealed_head_above_every_fence() {
         (&rebuilt.head, rebuilt.last_forced_epoch),
         (&original.head, original.last_forced_epoch)
     );
-    assert_eq!((rebuilt.epoch, rebuilt.is_sealed()), (Epoch(41), false));
+    assert_eq!((rebuilt.epoch, rebuilt.is_sealed()), (Epoch(1_000_000_000), false));
     assert_eq!((rebuilt.assignments.len(), rebuilt.quarantined.len()), (3, 2));
 }
 

@@ -8,6 +8,7 @@ use super::revocation::Revocation;
 use crate::{
     counter::Epoch,
     id::{AttachmentId, Name},
+    lineage::GenerationId,
 };
 
 /// Bounds the size of a volume's record. Fences count too.
@@ -200,12 +201,15 @@ pub struct Attachments {
     entries: Vec<Attachment>,
     /// `volume share` lets several clients of one gateway write.
     pub(super) is_shared: bool,
-    /// The epoch that `cluster rebuild` gave the record, until its clients change. The gateway that
-    /// knew the preceding epoch restores the attachments that the metadata store lost.
+    /// One more than the highest epoch that `cluster rebuild` found, until the clients change. The
+    /// gateway that knew that epoch restores the attachments that the metadata store lost.
     pub(super) rebuild_epoch: Option<Epoch>,
     /// The epoch of the last rebuild, or 0. Any entry of a lower epoch may have been lost.
     #[serde(default)]
     pub(super) last_rebuild_epoch: Epoch,
+    /// Set if the last rebuild gave up nodes: the generations of which it kept every acknowledged write.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    complete_heads: Option<Box<[GenerationId]>>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub(super) revocations: Vec<Revocation>,
     /// The ids that `volume detach` was last given, newest first. A command that failed before its
@@ -304,8 +308,29 @@ impl Attachments {
         });
     }
 
-    pub fn note_rebuild(&mut self, epoch: Epoch) {
-        (self.rebuild_epoch, self.last_rebuild_epoch) = (Some(epoch), epoch);
+    /// `found_epoch` is the highest one of the record and the replicas, and `epoch` is the new one.
+    pub fn note_rebuild(&mut self, found_epoch: Epoch, epoch: Epoch) {
+        (self.rebuild_epoch, self.last_rebuild_epoch) = (Some(found_epoch.get_next()), epoch);
+        self.complete_heads = None;
+    }
+
+    /// Follows `note_rebuild`. Fences the clients, which may have seen writes that are given up. Only a
+    /// gateway whose last head is in `complete_heads` may restore them.
+    pub fn note_given_up_writes(&mut self, complete_heads: Vec<GenerationId>) {
+        self.fence_entries(|_| true);
+        self.complete_heads = Some(complete_heads.into());
+    }
+
+    pub fn has_given_up_writes(&self) -> bool {
+        self.complete_heads.is_some()
+    }
+
+    /// Returns whether a rebuild has directly followed `known_epoch`, and kept every write that was
+    /// acknowledged in `known_head`.
+    pub(super) fn is_rebuilt_from(&self, known_epoch: Epoch, known_head: GenerationId) -> bool {
+        self.rebuild_epoch.is_some_and(|epoch| epoch <= known_epoch.get_next())
+            && known_epoch < self.last_rebuild_epoch
+            && self.complete_heads.as_ref().is_none_or(|heads| heads.contains(&known_head))
     }
 
     /// Adds a fence for each client of `gateway` that only `known` has. Returns whether any exists.

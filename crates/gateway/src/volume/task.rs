@@ -10,7 +10,8 @@ use std::{
 
 use mirrorvol_core::{
     attachment::{
-        Action, AttachmentManager, ClientConnection, ConnectionId, StoredVolume, WriterScope,
+        Action, AttachmentManager, ClientConnection, ConnectionId, MetadataFailure, Observation,
+        StoredVolume, WriterScope,
     },
     id::{AttachmentId, Name},
     record::{StoredRecord, SwapOutcome, VolumeRecord},
@@ -24,10 +25,7 @@ use tokio::{
 };
 use tokio_util::task::task_tracker::TaskTrackerToken;
 
-use super::{
-    Message, OpenReply, OpenedVolume, VolumeHandle,
-    observation::{ReadResult, observe_volume},
-};
+use super::{Message, OpenReply, OpenedVolume, VolumeHandle, observation::observe_volume};
 use crate::{
     attachment_socket::{AttachedExport, VolumeSockets},
     connection::Connection,
@@ -44,7 +42,7 @@ const PROBE_POLL_INTERVAL: Duration = Duration::from_millis(50);
 const LAST_COMMAND_TIMEOUT: Duration = Duration::from_secs(1);
 
 enum CallResult {
-    Read(ReadResult),
+    Read(Result<Box<(StoredVolume, Observation)>, MetadataFailure>),
     Swap(Box<VolumeRecord>, SwapOutcome),
 }
 
@@ -272,7 +270,8 @@ impl VolumeTask {
                 }
                 self.manager.handle_read(Err(failure), self.get_time());
             }
-            CallResult::Read(Ok((volume, mut observation))) => {
+            CallResult::Read(Ok(answer)) => {
+                let (volume, mut observation) = *answer;
                 if let StoredVolume::Present(stored) = &volume {
                     self.update_owner(StoredRecord::clone(stored));
                 }
@@ -341,7 +340,7 @@ impl VolumeTask {
                 let owner = volume.and_then(|volume| volume.get_status().record.owner.clone());
                 let known = self.manager.list_known_processes();
                 let read = observe_volume(gateway.clone(), name.clone(), owner, known);
-                self.call = Some(Box::pin(async { CallResult::Read(read.await) }));
+                self.call = Some(Box::pin(async { CallResult::Read(read.await.map(Box::new)) }));
             }
             Action::SwapRecord { stored, record } => {
                 let metadata = gateway.metadata.clone();

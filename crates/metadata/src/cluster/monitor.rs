@@ -29,7 +29,7 @@ pub struct ClusterMonitor {
 
 struct MonitorState {
     regressions: watch::Receiver<Option<String>>,
-    /// `rebuilt_at_ms` as this process last read it.
+    /// The highest `rebuilt_at_ms` that this process has read, in etcd or in its witness file.
     known_rebuild_ms: u64,
     unreported_evidence: Option<String>,
     answers: Vec<MemberAnswer>,
@@ -61,6 +61,15 @@ impl ClusterMonitor {
             (state.answers, state.surveyed_count) = (answers, Some(change_count));
         }
         Ok(change_count)
+    }
+
+    pub fn get_known_rebuild_ms(&self) -> u64 {
+        self.state.lock().known_rebuild_ms
+    }
+
+    pub fn record_rebuild(&self, rebuilt_at_ms: u64) {
+        let mut state = self.state.lock();
+        state.known_rebuild_ms = state.known_rebuild_ms.max(rebuilt_at_ms);
     }
 
     /// Adds the last survey and any unreported evidence of lost writes to `record`.

@@ -5,34 +5,13 @@ use crate::{
     attachments_explicit::get_socket,
     harness::{
         Guest, TestCluster, Topology, VolumeState,
-        scenario::{NODE_A, NODE_B, NODE_C, VOLUME, VOLUME_BYTES, get_region},
+        scenario::{VOLUME, VOLUME_BYTES, get_region},
         wait_until,
     },
-    metadata_loss::{
-        DAEMONS, REBUILD, probe_first_byte, read_first_byte, rebuild_metadata, replace_etcd,
-        wait_for_live_nodes,
-    },
+    metadata_loss::{DAEMONS, probe_first_byte, rebuild_metadata, replace_etcd},
 };
 
 const SNAPSHOT: &str = "vm@daily";
-
-#[test]
-#[should_panic(expected = "the open connection read data that it had overwritten")]
-fn lost_node_option_does_not_revert_a_volume_under_an_open_connection() {
-    let cluster = TestCluster::start_with_volume(&[]);
-    let disk = cluster.attach(VOLUME);
-    disk.fill_range(get_region(0), 1);
-    cluster.wait_for_state(VOLUME, VolumeState::Healthy);
-    cluster.kill(&[NODE_A]);
-    disk.fill_range(get_region(0), 2);
-    cluster.kill(&[NODE_B, NODE_C]);
-    replace_etcd(&cluster, None);
-    cluster.start_processes(&[NODE_A]);
-    wait_for_live_nodes(&cluster, &[NODE_A]);
-    cluster.run(&[&REBUILD[..], &["--lost-node", NODE_B, "--lost-node", NODE_C]].concat());
-    let byte = read_first_byte(&disk);
-    assert_ne!(byte, Some(1), "the open connection read data that it had overwritten");
-}
 
 #[test]
 #[should_panic(expected = "the displaced guest is not fenced after the rebuild")]

@@ -1,19 +1,23 @@
 //! What `cluster rebuild` takes from outdated metadata, and what it waits for.
 
-use std::time::{Duration, Instant};
+use std::{
+    fs,
+    time::{Duration, Instant},
+};
 
 use mirrorvol_api::SnapshotStatus;
 use mirrorvol_core::record::{OwnerReport, VolumeRecord};
+use mirrorvol_metadata::get_unix_time_ms;
 
 use crate::{
     harness::{
-        Disk, TestCluster, VolumeState,
-        scenario::{NODE_A, NODE_B, NODE_C, VOLUME, get_region},
+        Disk, ReplicaState, TestCluster, VolumeState,
+        scenario::{NODE_A, NODE_B, NODE_C, VOLUME, assert_contains, get_region},
         wait_until,
     },
     metadata_loss::{
-        DAEMONS, REBUILD, REBUILD_RESTORED, probe_first_byte, rebuild_metadata, replace_etcd,
-        wait_for_live_nodes, wait_for_nodes,
+        DAEMONS, REBUILD, REBUILD_RESTORED, probe_first_byte, read_first_byte, rebuild_metadata,
+        replace_etcd, wait_for_detection, wait_for_live_nodes, wait_for_nodes,
     },
 };
 
@@ -106,7 +110,7 @@ fn record_of_an_unfinished_rebuild_does_not_stop_a_running_guest() {
     let lost = lose_metadata(&cluster);
     let (epoch, report) = (lost.epoch.get_next(), OwnerReport::default());
     let mut rebuilt = VolumeRecord { epoch, owner: None, report, ..lost };
-    rebuilt.attachments.note_rebuild(epoch);
+    rebuilt.attachments.note_rebuild(lost.epoch, epoch);
     Disk::block_on(cluster.connect_etcd().create_entry(&rebuilt)).unwrap();
     write_across_floor_update(&disk);
     cluster.run(&REBUILD);
@@ -128,4 +132,84 @@ fn owner_of_a_refused_volume_does_not_mark_the_cluster_again() {
     cluster.resume(&["gateway"]);
     write_across_floor_update(&disk);
     Disk::block_on(cluster.connect_etcd().check_cluster()).unwrap();
+}
+
+#[test]
+fn rebuild_supersedes_one_whose_clock_was_ahead() {
+    let cluster = TestCluster::start_with_volume(&[]);
+    cluster.write_detached(get_region(0));
+    cluster.stop(&DAEMONS);
+    let future_ms = get_unix_time_ms() + 86_400_000;
+    let path = cluster.get_process(NODE_A).get_data_dir().join("etcd-witness.json");
+    let witness = format!(r#"{{"format_version":1,"rebuilt_at_ms":{future_ms},"counter":9}}"#);
+    fs::write(path, witness).unwrap();
+    replace_etcd(&cluster, None);
+    cluster.start_processes(&DAEMONS);
+    wait_for_detection(&cluster, 3);
+    cluster.run(&REBUILD);
+
+    // A node checks its witness file before it registers.
+    cluster.stop(&[NODE_A]);
+    wait_for_live_nodes(&cluster, &[NODE_B, NODE_C]);
+    cluster.start_processes(&[NODE_A]);
+    wait_for_live_nodes(&cluster, &[NODE_A, NODE_B, NODE_C]);
+    let continuity = Disk::block_on(cluster.connect_etcd().check_cluster()).unwrap();
+    assert!(continuity.terms.last.rebuilt_at_ms > future_ms, "{continuity:?}");
+    cluster.assert_recovery();
+}
+
+#[test]
+fn lost_node_option_keeps_the_connection_to_a_current_replica() {
+    let cluster = TestCluster::start_with_volume(&[]);
+    let disk = cluster.attach(VOLUME);
+    disk.fill_range(get_region(0), 2);
+    cluster.wait_for_state(VOLUME, VolumeState::Healthy);
+    cluster.kill(&["etcd-0"]);
+    cluster.kill(&[NODE_B, NODE_C]);
+    replace_etcd(&cluster, None);
+    wait_for_live_nodes(&cluster, &[NODE_A]);
+    let report =
+        cluster.run(&[&REBUILD[..], &["--lost-node", NODE_B, "--lost-node", NODE_C]].concat());
+    assert_contains(&report, "writes that only its lost nodes hold are given up");
+    assert_eq!(read_first_byte(&disk), Some(2));
+}
+
+#[test]
+fn history_that_was_given_up_is_quarantined_when_it_returns() {
+    let cluster = TestCluster::start_with_single_writer_volume();
+    cluster.fill_regions(&[(0, 1)]);
+    cluster.wait_for_state(VOLUME, VolumeState::Healthy);
+    cluster.stop(&[NODE_A]);
+    (0..12).for_each(|_| cluster.fill_regions(&[(0, 2)]));
+    cluster.stop(&DAEMONS);
+    replace_etcd(&cluster, None);
+    cluster.start_processes(&["controller", NODE_A]);
+    wait_for_live_nodes(&cluster, &[NODE_A]);
+    cluster.run(&[&REBUILD[..], &["--lost-node", NODE_B, "--lost-node", NODE_C]].concat());
+    cluster.start_processes(&["gateway"]);
+    let disk = cluster.attach(VOLUME);
+    disk.fill_range(get_region(0), 3);
+    cluster.start_processes(&[NODE_B, NODE_C]);
+    cluster.wait_for_status(VOLUME, "has two quarantined replicas", |status| {
+        status.replicas.iter().filter(|it| it.state == ReplicaState::Quarantined).count() == 2
+    });
+    disk.fill_range(get_region(1), 3);
+    assert_eq!((read_first_byte(&disk), cluster.export_replica(NODE_B)[0]), (Some(3), 2));
+}
+
+#[test]
+fn lost_node_option_does_not_revert_a_volume_under_an_open_connection() {
+    let cluster = TestCluster::start_with_volume(&[]);
+    let disk = cluster.attach(VOLUME);
+    disk.fill_range(get_region(0), 1);
+    cluster.wait_for_state(VOLUME, VolumeState::Healthy);
+    cluster.kill(&[NODE_A]);
+    disk.fill_range(get_region(0), 2);
+    cluster.kill(&[NODE_B, NODE_C]);
+    replace_etcd(&cluster, None);
+    cluster.start_processes(&[NODE_A]);
+    wait_for_live_nodes(&cluster, &[NODE_A]);
+    cluster.run(&[&REBUILD[..], &["--lost-node", NODE_B, "--lost-node", NODE_C]].concat());
+    let byte = read_first_byte(&disk);
+    assert_ne!(byte, Some(1), "the open connection read data that it had overwritten");
 }

@@ -42,7 +42,7 @@ fn recover_attachments(
 ) -> Option<VolumeRecord> {
     let is_same_volume = record.volume.id == known.volume.id;
     let is_rebuilt_successor =
-        is_same_volume && record.attachments.rebuild_epoch == Some(known.epoch.get_next());
+        is_same_volume && record.attachments.is_rebuilt_from(known.epoch, known.get_head_id());
     if is_rebuilt_successor || is_older(record, known) {
         Some(VolumeRecord {
             attachments: known.attachments.clone(),
