@@ -11,8 +11,8 @@ use mirrorvol_metadata::get_unix_time_ms;
 
 use crate::{
     harness::{
-        Disk, ReplicaState, TestCluster, VolumeState,
-        scenario::{NODE_A, NODE_B, NODE_C, VOLUME, assert_contains, get_region},
+        Disk, ReplicaState, TestCluster, Topology, VolumeState,
+        scenario::{NODE_A, NODE_B, NODE_C, VOLUME, VOLUME_BYTES, assert_contains, get_region},
         wait_until,
     },
     metadata_loss::{
@@ -212,4 +212,30 @@ fn lost_node_option_does_not_revert_a_volume_under_an_open_connection() {
     cluster.run(&[&REBUILD[..], &["--lost-node", NODE_B, "--lost-node", NODE_C]].concat());
     let byte = read_first_byte(&disk);
     assert_ne!(byte, Some(1), "the open connection read data that it had overwritten");
+}
+
+/// The rebuild makes the whole replica suspect, and its snapshot area ends at 15 TiB.
+#[test]
+fn check_of_a_surplus_replica_skips_the_holes_of_a_snapshot_area() {
+    let cluster = TestCluster::start_with_options(
+        Topology { racks: 4, ..Topology::default() },
+        &[
+            "--set",
+            "controller.policy.node_replacement_delay=1s",
+            "--set",
+            "controller.policy.rack_replacement_delay=1s",
+        ],
+    );
+    cluster.create_volume(VOLUME, VOLUME_BYTES);
+    cluster.write_detached(get_region(0));
+    cluster.run(&["snapshot", "create", "vm@daily"]);
+    let replaced_node = cluster.get_status(VOLUME).replicas[0].node.to_string();
+    cluster.stop(&[&replaced_node]);
+    cluster.wait_for_three_replicas(VOLUME, &[&replaced_node]);
+    cluster.stop(&DAEMONS);
+    replace_etcd(&cluster, None);
+    cluster.start_processes(&DAEMONS);
+    wait_for_nodes(&cluster, 4);
+    cluster.run(&REBUILD);
+    cluster.wait_for_three_replicas(VOLUME, &[]);
 }

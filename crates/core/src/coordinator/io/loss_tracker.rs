@@ -126,6 +126,19 @@ impl LossTracker {
         }
     }
 
+    /// Notes that `blocks` are a hole on all of `member_count` members. Lost and conflicting blocks
+    /// are left to `note_verified`.
+    pub fn note_hole(&mut self, blocks: Range<u64>, member_count: usize) {
+        let find_first = |set: &BlockSet| set.iterate_from(blocks.start).next();
+        let limits = [&self.lost_blocks, &self.conflicts.exact].into_iter().filter_map(find_first);
+        let verified = blocks.start..limits.fold(blocks.end, u64::min);
+        if member_count >= REPLICA_COUNT {
+            self.clear_extent(Extent::from_range(verified));
+        } else {
+            self.unchecked_blocks.remove_range(verified);
+        }
+    }
+
     /// Notes that `extent` is valid on every member. Returns whether any of it was suspect.
     pub fn clear_extent(&mut self, extent: Extent) -> bool {
         let is_suspect = self.has_suspect_block(extent.to_range());

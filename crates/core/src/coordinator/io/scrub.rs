@@ -98,6 +98,8 @@ impl Scrubber {
         for block in extent.to_range().filter(|&block| !inspection.is_written(block)) {
             compare_copies(io, inspection, block);
         }
+        io.losses
+            .note_hole(extent.get_end()..inspection.get_hole_end(), inspection.count_answers());
         if !inspection.is_complete() {
             io.losses.repeat_extent(extent);
         }

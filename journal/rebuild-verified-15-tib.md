@@ -1,0 +1,8 @@
+# A rebuild verified 15 TiB of holes
+
+- **Found by:** A model that ran recorded faults.
+- **Symptom:** After a rebuild, a small volume with a snapshot and a surplus replica finished no scrub and no drain.
+- **Cause:** The rebuild makes such a volume's whole address range suspect, and the check read the holes of its snapshot area.
+- **Fix:** The check skips a hole that all members report, as a scrub does.
+- **Test:** `check_of_a_surplus_replica_skips_the_holes_of_a_snapshot_area`.
+- **Cost:** None.
