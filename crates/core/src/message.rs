@@ -414,6 +414,8 @@ pub enum AdminReply {
         position: Position,
         content: Box<AdminReply>,
     },
+    /// The read waits for the node's scheduler, and another reply follows.
+    Deferred,
 }
 
 #[derive(Clone, Debug, PartialEq, Hash, Serialize, Deserialize)]

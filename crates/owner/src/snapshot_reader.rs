@@ -24,7 +24,7 @@ use mirrorvol_wire::credentials::generate_random_bytes;
 use parking_lot::Mutex;
 use tokio::{
     sync::Semaphore,
-    time::{Instant, sleep, timeout_at},
+    time::{Instant, sleep},
 };
 
 use crate::OwnerPool;
@@ -41,7 +41,7 @@ pub struct SnapshotReader {
     pool: OwnerPool,
     record: Arc<Mutex<Arc<VolumeRecord>>>,
     next_refresh_time: Mutex<Instant>,
-    /// For how long a query is repeated.
+    /// For how long a query is repeated after its first failed round.
     retry_duration: Duration,
     /// Selects the assignment that is tried first. It starts at random, to spread the readers.
     preferred_index: AtomicUsize,
@@ -69,7 +69,7 @@ impl SnapshotReader {
         snapshots: &[&Snapshot],
         create_query: impl FnOnce(&VolumeRecord) -> Q,
     ) -> Result<Q::Output, SnapshotReadError> {
-        let deadline = Instant::now() + self.retry_duration;
+        let mut retry_deadline = None;
         let _permit = self.permits.acquire().await;
         let record = self.record.lock().clone();
         if !record.are_members_compared {
@@ -82,13 +82,13 @@ impl SnapshotReader {
         loop {
             step = match step {
                 RunnerStep::CallNode { node, request, timeout } => {
-                    let call = self.pool.get_links().call_admin(&node, request);
-                    runner.handle_reply(match timeout_at(Instant::now() + timeout, call).await {
-                        Ok(reply) => reply.map_err(|error| error.to_string()),
-                        Err(_) => Err(format!("no answer within {timeout:?}")),
-                    })
+                    let call =
+                        self.pool.get_links().call_admin_with_timeout(&node, request, timeout);
+                    runner.handle_reply(call.await.map_err(|error| error.to_string()))
                 }
                 RunnerStep::ReadRecord => {
+                    let deadline =
+                        *retry_deadline.get_or_insert(Instant::now() + self.retry_duration);
                     sleep(RETRY_DELAY).await;
                     let metadata = &self.pool.get_process().metadata;
                     let read = match metadata.read_record(&runner.get_record().name).await {

@@ -13,7 +13,7 @@ use std::{
 use futures_util::FutureExt;
 use mirrorvol_core::{
     id::{Name, VolumeId},
-    message::{OwnerReply, OwnerRequest, PeerReply, Reply, Request, SessionId},
+    message::{AdminReply, OwnerReply, OwnerRequest, PeerReply, Reply, Request, SessionId},
 };
 use tokio::{
     net::TcpStream,
@@ -188,7 +188,7 @@ impl Link {
     fn deliver_replies(&self, Batch { messages: mut replies, frame_bytes }: Batch<Reply>) {
         for reply in replies.extract_if(.., |reply| matches!(reply, Reply::Admin { .. })) {
             if let Reply::Admin { id, result } = reply
-                && let Some(sender) = self.admin_calls.lock().remove(&id)
+                && let Some(sender) = self.admin_calls.lock().get(&id)
             {
                 let wrap_error = |cause| AdminError::Refused { node: self.node.clone(), cause };
                 let _ = sender.send(result.map_err(wrap_error));
@@ -233,7 +233,9 @@ impl LinkUsage {
             Reply::Owner { volume, session, body: OwnerReply::Closed(_) } => {
                 self.open_sessions.remove(&(volume, session));
             }
-            Reply::Owner { .. } | Reply::Peer { body: PeerReply::Deferred, .. } => {}
+            Reply::Owner { .. }
+            | Reply::Peer { body: PeerReply::Deferred, .. }
+            | Reply::Admin { result: Ok(AdminReply::Deferred), .. } => {}
             Reply::Peer { .. } | Reply::Admin { .. } => {
                 self.unanswered_request_count = self.unanswered_request_count.saturating_sub(1);
             }

@@ -22,7 +22,7 @@ use mirrorvol_core::{
 use parking_lot::{Mutex, RwLock};
 use tokio::{
     runtime::Handle,
-    sync::oneshot,
+    sync::mpsc,
     time::{Instant, sleep_until},
 };
 use tokio_rustls::TlsConnector;
@@ -77,7 +77,8 @@ pub enum AdminError {
 
 type EventHandler = dyn Fn(&Name, LinkEvent) + Send + Sync;
 type AddressResolver = dyn Fn(Name) -> BoxFuture<'static, Option<String>> + Send + Sync;
-pub(crate) type AdminCalls = Mutex<HashMap<u64, oneshot::Sender<Result<AdminReply, AdminError>>>>;
+pub(crate) type AdminCalls =
+    Mutex<HashMap<u64, mpsc::UnboundedSender<Result<AdminReply, AdminError>>>>;
 
 /// What all link tasks of one pool share.
 pub(crate) struct LinkContext {
@@ -186,18 +187,30 @@ impl LinkPool {
         node: &Name,
         body: AdminRequest,
     ) -> Result<AdminReply, AdminError> {
+        self.call_admin_with_timeout(node, body, self.0.context.config.admin_timeout).await
+    }
+
+    /// Each `AdminReply::Deferred` restarts the `timeout`.
+    pub async fn call_admin_with_timeout(
+        &self,
+        node: &Name,
+        body: AdminRequest,
+        timeout: Duration,
+    ) -> Result<AdminReply, AdminError> {
         let id = self.0.next_admin_id.fetch_add(1, Ordering::Relaxed);
-        let (sender, receiver) = oneshot::channel();
+        let (sender, mut receiver) = mpsc::unbounded_channel();
         self.access_link(node, |link| {
             let mut calls = link.admin_calls.lock();
             calls.retain(|_, sender| !sender.is_closed());
             calls.insert(id, sender);
             link.queue.push_message(Request::Admin { id, body });
         });
-        let timeout = self.0.context.config.admin_timeout;
-        match tokio::time::timeout(timeout, receiver).await {
-            Ok(Ok(result)) => result,
-            _ => Err(AdminError::Timeout { node: node.clone(), timeout }),
+        loop {
+            match tokio::time::timeout(timeout, receiver.recv()).await {
+                Ok(Some(Ok(AdminReply::Deferred))) => {}
+                Ok(Some(result)) => return result,
+                _ => return Err(AdminError::Timeout { node: node.clone(), timeout }),
+            }
         }
     }
 

@@ -7,7 +7,7 @@ use mirrorvol_api::ErrorCode;
 use mirrorvol_core::{
     id::Name,
     record::VolumeRecord,
-    snapshot::{SnapshotError, SnapshotList, SnapshotRequest},
+    snapshot::{SnapshotList, SnapshotRequest},
 };
 use tokio::{sync::oneshot, time::Instant};
 
@@ -24,14 +24,12 @@ pub const REQUEST_TIMEOUT: Duration = Duration::from_secs(15);
 
 /// Returns the list once the request that `add_request` adds and returns has left the record. The
 /// request is withdrawn at `deadline`, and also if this future is dropped because its client is gone.
+/// The deadline moves while the owner frees the slot or the blocks that a creation needs.
 pub async fn execute_request(
     context: &Arc<Context>,
     volume: &Name,
     deadline: Instant,
-    add_request: impl Fn(&mut VolumeRecord) -> Result<SnapshotRequest, SnapshotError>
-    + Send
-    + Sync
-    + 'static,
+    add_request: impl Fn(&mut VolumeRecord) -> Result<SnapshotRequest, Failure> + Send + Sync + 'static,
 ) -> Result<SnapshotList, Failure> {
     let (context, volume) = (context.clone(), volume.clone());
     let (_client_guard, client_exit) = oneshot::channel::<()>();
@@ -80,12 +78,30 @@ async fn wait_for_answer(
     context: &Context,
     volume: &Name,
     request: &SnapshotRequest,
-    deadline: Instant,
+    mut deadline: Instant,
 ) -> Option<SnapshotList> {
-    let find_answer = |record: &VolumeRecord| {
-        (!record.snapshots.requests.contains(request)).then(|| record.snapshots.clone())
+    let mut progress = None;
+    loop {
+        let find_change = |VolumeRecord { snapshots, .. }: &VolumeRecord| {
+            let has_changed = snapshots.reclaim_progress != progress;
+            (has_changed || is_answered(snapshots, request)).then(|| snapshots.clone())
+        };
+        let time_limit = deadline - Instant::now();
+        let list = wait_for_record(context, volume, time_limit, find_change).await?;
+        if is_answered(&list, request) {
+            return Some(list);
+        }
+        (progress, deadline) = (list.reclaim_progress, Instant::now() + REQUEST_TIMEOUT);
+    }
+}
+
+/// A rebuild removes the requests, and only a writable owner's list shows that a snapshot is gone.
+fn is_answered(list: &SnapshotList, request: &SnapshotRequest) -> bool {
+    let is_unproven = |id| {
+        (list.is_unconfirmed || list.is_provisional) && list.published.iter().all(|it| it.id != id)
     };
-    wait_for_record(context, volume, deadline - Instant::now(), find_answer).await
+    !list.requests.contains(request)
+        && !matches!(*request, SnapshotRequest::Delete(id) if is_unproven(id))
 }
 
 pub fn describe_timeout(volume: &Name) -> Failure {
@@ -95,4 +111,21 @@ pub fn describe_timeout(volume: &Name) -> Failure {
          snapshot list {volume}` before you try again"
     );
     Failure::new(ErrorCode::Unavailable, message)
+}
+
+#[cfg(test)]
+mod tests {
+    use mirrorvol_core::id::SnapshotId;
+
+    use super::*;
+
+    #[test]
+    fn deletion_is_answered_only_by_the_list_of_a_writable_owner() {
+        let request = SnapshotRequest::Delete(SnapshotId(1));
+        let mut rebuilt = SnapshotList::default();
+        rebuilt.note_rebuild();
+        let provisional = SnapshotList { is_provisional: true, ..SnapshotList::default() };
+        let lists = [rebuilt, provisional, SnapshotList::default()];
+        assert_eq!(lists.map(|list| is_answered(&list, &request)), [false, false, true]);
+    }
 }

@@ -22,7 +22,7 @@ use mirrorvol_core::{
 };
 use mirrorvol_metadata::{SnapshotAttachment, get_unix_time_ms};
 use mirrorvol_owner::SnapshotReader;
-use mirrorvol_policy::status::describe_attachment;
+use mirrorvol_policy::{space::is_node_full, status::describe_attachment};
 use tokio::time::{Instant, sleep};
 use utoipa_axum::routes;
 
@@ -146,6 +146,25 @@ async fn create_snapshot(
     Ok(Json(describe_snapshot(&list, &snapshot, &[])))
 }
 
+/// With a snapshot, the first overwrite or trim of each block needs space. A first creation that
+/// fails would also leave the volume with a snapshot area, and so with its size limit.
+fn check_space(context: &Context, record: &VolumeRecord) -> Result<(), Failure> {
+    let state = context.watcher.read_state();
+    let nodes = record.assignments.iter().map(|assignment| &assignment.node);
+    let full_nodes = Vec::from_iter(nodes.filter(|node| is_node_full(&state.view, node)));
+    let other_count = record.assignments.len() - full_nodes.len();
+    if full_nodes.is_empty() || other_count >= record.min_write_replicas {
+        return Ok(());
+    }
+    let nodes = Vec::from_iter(full_nodes.into_iter().map(Name::as_str)).join(", ");
+    let message = format!(
+        "volume {} has replicas on full nodes ({nodes}), where a snapshot would make its overwrites \
+         and trims fail; free space first, see `mirrorvol node list`",
+        record.name
+    );
+    Err(Failure::new(ErrorCode::Conflict, message))
+}
+
 async fn execute_creation(
     context: &Arc<Context>,
     volume: &Name,
@@ -153,9 +172,11 @@ async fn execute_creation(
 ) -> Result<(), Failure> {
     let deadline = Instant::now() + REQUEST_TIMEOUT;
     loop {
-        let submitted = creation.clone();
-        let add_request =
-            move |record: &mut _| submitted.submit_request(record, SnapshotArea::DEFAULT);
+        let (submitted, shared_context) = (creation.clone(), context.clone());
+        let add_request = move |record: &mut VolumeRecord| {
+            check_space(&shared_context, record)?;
+            Ok(submitted.submit_request(record, SnapshotArea::DEFAULT)?)
+        };
         let list = execute_request(context, volume, deadline, add_request).await?;
         if creation.find_snapshot(&list).is_some() {
             return Ok(());
@@ -181,7 +202,7 @@ async fn delete_snapshot(
     let deleted_name = name.clone();
     let add_request = move |record: &mut _| match request_deletion(record, &deleted_name)? {
         found if found == id => Ok(SnapshotRequest::Delete(id)),
-        _ => Err(SnapshotError::NotFound(deleted_name.clone())),
+        _ => Err(SnapshotError::NotFound(deleted_name.clone()).into()),
     };
     // Deletions of one snapshot share their request, so another one may have withdrawn it.
     let is_listed = |list: SnapshotList| list.published.iter().any(|snapshot| snapshot.id == id);

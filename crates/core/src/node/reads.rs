@@ -12,7 +12,7 @@ use crate::{
     counter::Sequence,
     id::VolumeId,
     lineage::Position,
-    message::{NodeError, OwnerReply, PeerReply, Priority, Reply},
+    message::{AdminReply, NodeError, OwnerReply, PeerReply, Priority, Reply},
     store::{ReadResult, ReadToken, Store},
 };
 
@@ -24,6 +24,8 @@ const MAX_QUEUED_COUNT: usize = 4096;
 const MAX_QUEUED_SCRUB_COUNT: usize = 16;
 /// How often a requester learns that its reads are queued, so that its timeout does not expire.
 const DEFERRAL_INTERVAL: Duration = Duration::from_secs(2);
+/// Applies to the reads of snapshots and exports, whose shortest timeout is 1 s.
+const ADMIN_DEFERRAL_INTERVAL: Duration = Duration::from_millis(250);
 
 #[derive(Clone, Hash)]
 struct BackgroundRead {
@@ -55,6 +57,8 @@ struct RunningRead {
 pub struct Reads {
     queued: PriorityQueue<BackgroundRead>,
     next_deferral_time: Option<Duration>,
+    /// `None` implies that no `Requester::Admin` is queued.
+    next_admin_deferral_time: Option<Duration>,
     running: BTreeMap<ReadToken, RunningRead>,
     running_bytes: u64,
 }
@@ -91,6 +95,10 @@ impl Reads {
         priority: Priority,
         min_sequence: Sequence,
     ) {
+        if let Requester::Admin { .. } = job.requester {
+            let due_time = context.get_time() + ADMIN_DEFERRAL_INTERVAL;
+            self.next_admin_deferral_time.get_or_insert(due_time);
+        }
         match self.check_queue(job.volume, priority) {
             Ok(()) => self.queued.push_entry(priority, BackgroundRead { job, min_sequence }),
             Err(error) => refuse_job(context, job, error),
@@ -169,9 +177,10 @@ impl Reads {
     /// so that their timeouts detect that. A read that can no longer start is refused instead.
     pub fn report_deferred(&mut self, context: &mut Context<impl Store>, sessions: &Sessions) {
         if self.queued.iter().next().is_none() {
-            self.next_deferral_time = None;
+            (self.next_deferral_time, self.next_admin_deferral_time) = (None, None);
             return;
         }
+        self.report_deferred_admin_reads(context);
         let now = context.get_time();
         let due_time = self.next_deferral_time.get_or_insert(now + DEFERRAL_INTERVAL);
         let is_due = *due_time <= now;
@@ -179,7 +188,7 @@ impl Reads {
             *due_time = now + DEFERRAL_INTERVAL;
         }
         context.schedule_advance(*due_time);
-        if !is_due || self.running.values().any(|read| read.start_time + DEFERRAL_INTERVAL <= now) {
+        if !is_due || self.is_disk_hung(now) {
             return;
         }
         self.refuse_invalid_reads(context, sessions);
@@ -196,6 +205,26 @@ impl Reads {
             };
             context.send_reply(connection, reply);
         }
+    }
+
+    fn is_disk_hung(&self, now: Duration) -> bool {
+        self.running.values().any(|read| read.start_time + DEFERRAL_INTERVAL <= now)
+    }
+
+    fn report_deferred_admin_reads(&mut self, context: &mut Context<impl Store>) {
+        let now = context.get_time();
+        if self.next_admin_deferral_time.take_if(|due_time| *due_time <= now).is_some() {
+            let is_disk_hung = self.is_disk_hung(now);
+            for (_, BackgroundRead { job, .. }) in self.queued.iter() {
+                let Requester::Admin { id, .. } = job.requester else { continue };
+                self.next_admin_deferral_time = Some(now + ADMIN_DEFERRAL_INTERVAL);
+                if !is_disk_hung {
+                    let result = Ok(AdminReply::Deferred);
+                    context.send_reply(job.connection, Reply::Admin { id, result });
+                }
+            }
+        }
+        self.next_admin_deferral_time.inspect(|&due_time| context.schedule_advance(due_time));
     }
 
     /// `start_background` does not reach the reads behind one that waits for the scheduler.

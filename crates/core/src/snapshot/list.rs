@@ -43,6 +43,9 @@ pub struct SnapshotList {
     pub published: Vec<Snapshot>,
     /// Deleted snapshots may still occupy blocks.
     pub is_reclaiming: bool,
+    /// While a creation waits for those blocks, it changes as long as the owner frees some.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub reclaim_progress: Option<u64>,
     /// Those of `published` of which nothing is readable.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub damaged: Vec<SnapshotId>,
@@ -171,7 +174,7 @@ impl SnapshotList {
         self.is_loss_scan_pending |= !self.published.is_empty() || self.has_work();
     }
 
-    pub(super) fn list_requested_names(&self) -> impl Iterator<Item = &Name> {
+    pub fn list_requested_names(&self) -> impl Iterator<Item = &Name> {
         self.requests.iter().filter_map(|request| match request {
             SnapshotRequest::Create { name, .. } => Some(name),
             SnapshotRequest::Delete(_) => None,

@@ -170,3 +170,29 @@ fn scattered_lost_blocks_are_counted_exactly_in_bounded_ranges_and_block_a_drain
     cluster.detach(VOLUME, disk);
     cluster.verify_volume();
 }
+
+#[test]
+fn lost_last_block_of_an_unaligned_volume_can_be_overwritten() {
+    let size_bytes = BLOCK * BLOCK_BYTES + 2560;
+    let tail = BLOCK * BLOCK_BYTES..size_bytes;
+    let cluster = TestCluster::start(Topology::default());
+    for (volume, has_snapshot) in [("plain", false), ("snapshotted", true)] {
+        cluster.create_volume(volume, size_bytes);
+        let disk = cluster.attach(volume);
+        disk.fill_range(0..size_bytes, 1);
+        if has_snapshot {
+            cluster.run(&["snapshot", "create", &format!("{volume}@first")]);
+        }
+        cluster.detach(volume, disk);
+        let image_paths = [NODE_A, NODE_B, NODE_C].map(|it| cluster.get_image_path(volume, it));
+        cluster.stop(&["node"]);
+        image_paths.iter().for_each(|path| corrupt_block(path, BLOCK));
+        cluster.start_processes(&["node"]);
+        let disk = cluster.attach(volume);
+        let read = Disk::block_on(disk.volume.client.read(tail.start, 512));
+        assert!(matches!(read, Err(ClientError::Request { errno: 5 })), "{read:?}");
+        disk.fill_range(tail.clone(), 2);
+        assert_eq!(disk.read_range(tail.clone()), vec![2; 2560]);
+        cluster.detach(volume, disk);
+    }
+}

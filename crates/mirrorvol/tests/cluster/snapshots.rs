@@ -245,3 +245,43 @@ fn invalid_snapshot_commands_change_nothing() {
     assert_eq!(list_changes(&cluster, "vm@old", "vm@new"), []);
     cluster.run(&["volume", "scrub", "vm", "--wait"]);
 }
+
+/// The nodes need 32 s for the reads that these copies queue, which exceeds every timeout.
+#[test]
+fn paced_backup_is_slow_and_complete() {
+    let settings = ["node.resync_bytes_per_second=1MiB"];
+    let cluster = TestCluster::start_with_settings(Topology::default(), &settings);
+    cluster.create_volume("vm", 8 * MIB);
+    cluster.attach("vm").fill_range(0..8 * MIB, 1);
+    cluster.run(&["snapshot", "create", "vm@first"]);
+    let uri = &get_uri(&cluster, "vm@first");
+    std::thread::scope(|scope| {
+        for index in 0..12 {
+            let path = cluster.get_scratch_path(&format!("backup-{index}.raw"));
+            scope.spawn(move || {
+                run_program("nbdcopy", &[uri, &path]);
+                assert_same_content(&fs::read(&path).unwrap(), &vec![1; 8 * MIB as usize]);
+            });
+        }
+    });
+}
+
+/// The owner pauses for 2 ms after each map page, so the merge outlasts the request's timeout of 15 s.
+#[test]
+fn creation_waits_for_the_slot_of_a_deleted_snapshot() {
+    const PAGE_COUNT: u64 = 8192;
+    let settings = ["controller.policy.overcommit_ratio=1000000"];
+    let cluster = TestCluster::start_with_settings(Topology::default(), &settings);
+    cluster.create_volume("vm", PAGE_COUNT * 4 * MIB);
+    let disk = cluster.attach("vm");
+    cluster.run(&["snapshot", "create", "vm@s0"]);
+    for first_page in (0..PAGE_COUNT).step_by(64) {
+        let write_page = |page| disk.volume.client.write(page * 4 * MIB, vec![1; 512].into());
+        let writes = (first_page..first_page + 64).map(write_page);
+        Disk::block_on(futures_util::future::try_join_all(writes)).unwrap();
+    }
+    (1..256).for_each(|index| _ = cluster.run(&["snapshot", "create", &format!("vm@s{index}")]));
+    cluster.run(&["snapshot", "delete", "vm@s0", "--yes"]);
+    cluster.run(&["snapshot", "create", "vm@s256"]);
+    assert_eq!(list_names(&cluster).len(), 256);
+}

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use mirrorvol_core::{
     block::Extent,
+    message::AdminReply,
     record::{Assignment, VolumeRecord},
     snapshot::{
         QueryError, QueryRunner, RecordRead, RunnerStep, Snapshot, SnapshotQuery, SnapshotRead,
@@ -141,8 +142,16 @@ struct Driver<Q: SnapshotQuery, F> {
     check_output: F,
     success_state: &'static str,
     is_last_round: bool,
-    /// The node, the id and the deadline of the outstanding request.
-    call: Option<(NodeIndex, u64, Duration)>,
+    call: Option<Call>,
+}
+
+/// An outstanding request. A deferral restarts its timeout.
+#[derive(Clone, Copy)]
+struct Call {
+    node: NodeIndex,
+    id: u64,
+    start_time: Duration,
+    timeout: Duration,
 }
 
 impl<Q: SnapshotQuery, F: Fn(&mut Oracle, Q::Output) -> CheckResult> RunningQuery for Driver<Q, F> {
@@ -151,18 +160,27 @@ impl<Q: SnapshotQuery, F: Fn(&mut Oracle, Q::Output) -> CheckResult> RunningQuer
         let (now, cluster) = (simulation.get_time(), &mut simulation.cluster);
         let mut step = match self.call {
             None => self.runner.start_round(),
-            Some((node, id, deadline)) => match cluster.take_admin_reply(node, id) {
-                None if now < deadline => return Ok(None),
-                None => self.runner.handle_reply(Err("timeout".into())),
-                Some(reply) => self.runner.handle_reply(reply.map_err(|error| error.to_string())),
-            },
+            Some(Call { node, id, start_time, timeout }) => {
+                match cluster.take_admin_reply(node, id) {
+                    Some(Ok(AdminReply::Deferred)) => {
+                        self.call = Some(Call { node, id, start_time: now, timeout });
+                        return Ok(None);
+                    }
+                    None if now < start_time + timeout => return Ok(None),
+                    None => self.runner.handle_reply(Err("timeout".into())),
+                    Some(reply) => {
+                        self.runner.handle_reply(reply.map_err(|error| error.to_string()))
+                    }
+                }
+            }
         };
         loop {
             match step {
                 RunnerStep::CallNode { node, request, timeout } => {
                     let node = get_node_index(&node);
                     let id = cluster.send_admin_request(host, node, request);
-                    self.call = Some((node, id, now + timeout * TIMEOUT_FACTOR));
+                    let timeout = timeout * TIMEOUT_FACTOR;
+                    self.call = Some(Call { node, id, start_time: now, timeout });
                     return Ok(None);
                 }
                 RunnerStep::ReadRecord => {

@@ -1,21 +1,28 @@
 //! Snapshots under random faults and operator commands.
 
-use std::{cell::RefCell, collections::BTreeSet, rc::Rc};
+use std::{
+    cell::{Cell, RefCell},
+    collections::BTreeSet,
+    ops::Range,
+    rc::Rc,
+};
 
 use mirrorvol_core::{
-    coordinator::IoError,
+    block::{BLOCK_LENGTH, Extent},
+    coordinator::{IoError, RequestId},
     message::{OwnerReply, OwnerRequest, Reply, Request},
     replica::Write,
     snapshot::{SnapshotArea, request_creation, request_deletion},
 };
 use mirrorvol_sim::{
     cluster::{Channel, Message},
+    content::{BLOCK_SECTORS, Layout},
     oracle::{Operation, OperationKind},
-    simulation::{DISK_BYTES, Fault},
+    simulation::{DISK_BYTES, Fault, NodeDelay, Query},
     swarm::{run_seeds, run_snapshot_seed},
 };
 
-use crate::script::{A, B, C, SECOND, Script};
+use crate::script::{A, B, C, SECOND, Script, get_owner_request};
 
 const SEED_COUNT: u64 = 1500;
 
@@ -174,4 +181,85 @@ fn snapshots_keep_their_content_under_random_faults() {
     for state in EXPECTED_STATES {
         assert!(coverage.get_count(state) > 0, "no seed reached {state:?}");
     }
+}
+
+/// Returns a volume of `block_count` blocks with a snapshot, in which `runs` have data.
+fn start_with_data(block_count: u64, runs: &[Range<u64>]) -> Script {
+    let mut script =
+        Script::start_with_layout(1, 2, 3, Layout::new(runs.iter().cloned().flatten()));
+    script.update_record(|record| record.volume.size_bytes = block_count * BLOCK_LENGTH);
+    script.attach_writer();
+    script.wait_until_in_sync(&[A, B, C]);
+    for run in runs {
+        let id = submit_blocks(&mut script, OperationKind::Write, run.clone());
+        assert!(script.wait_for_acknowledgement(id));
+    }
+    script.request_snapshot("first");
+    script.wait_for_snapshot_count(1);
+    script.run_for(30 * SECOND);
+    script
+}
+
+fn submit_blocks(script: &mut Script, kind: OperationKind, blocks: Range<u64>) -> RequestId {
+    let sectors = blocks.start * BLOCK_SECTORS..blocks.end * BLOCK_SECTORS;
+    script.submit_operation(script.host, Operation { kind, sectors })
+}
+
+const TRIM: OperationKind = OperationKind::WriteZeros { keep_allocated: false };
+
+/// Counts the blocks before `end_block` that owners read from now on.
+fn count_read_blocks(script: &mut Script, end_block: u64) -> Rc<Cell<u64>> {
+    let count = Rc::new(Cell::new(0));
+    let (filter_count, ids) = (count.clone(), RefCell::new(BTreeSet::new()));
+    script.hold_messages(move |channel, message| {
+        if let Some(&OwnerRequest::Read { id, extent }) =
+            get_owner_request(channel, message, &[A, B, C])
+            && extent.first_block < end_block
+            && ids.borrow_mut().insert(id)
+        {
+            filter_count.set(filter_count.get() + extent.block_count);
+        }
+        false
+    });
+    count
+}
+
+#[test]
+fn trim_reads_no_long_holes() {
+    let runs = Vec::from_iter((0..8).map(|index| index * 2048..index * 2048 + 1));
+    let mut script = start_with_data(8 * 2048, &runs);
+    let read_count = count_read_blocks(&mut script, 8 * 2048);
+    let id = submit_blocks(&mut script, TRIM, 0..8 * 2048);
+    assert!(script.wait_for_acknowledgement(id));
+    assert_eq!(read_count.get(), 8);
+    for run in runs {
+        let query = Query::Read(script.get_snapshot(0), Extent::from_range(run));
+        assert_eq!(script.run_query(query, None), Ok(()));
+    }
+}
+
+#[test]
+fn write_does_not_wait_for_the_copies_of_long_trims() {
+    let blocks = (0..=16).flat_map(|index| [index * 256, index * 256 + 255]);
+    let mut script = start_with_data(5 * 1024, &Vec::from_iter(blocks.map(|it| it..it + 1)));
+    let read_count = count_read_blocks(&mut script, 4096);
+    for first_block in (0..4096).step_by(1024) {
+        submit_blocks(&mut script, TRIM, first_block..first_block + 1024);
+    }
+    script.wait_until("the first copies", |_| read_count.get() >= 1024);
+    script.write_block(4096);
+    assert!(read_count.get() < 4096, "the write has waited for all copies of the trims");
+}
+
+#[test]
+fn trim_does_not_time_out_while_its_copies_advance() {
+    let runs = Vec::from_iter((0..160).map(|index| index * 256..index * 256 + 1));
+    let mut script = start_with_data(160 * 256, &runs);
+    for node in [A, B, C] {
+        script.inject_fault(Fault::SetNodeDelay(node, NodeDelay::from_disk(SECOND / 4)));
+    }
+    let id = submit_blocks(&mut script, TRIM, 0..160 * 256);
+    let start_time = script.simulation.get_time();
+    assert!((0..60).any(|_| script.wait_for_acknowledgement(id)));
+    assert!(script.simulation.get_time() > start_time + 30 * SECOND, "no timeout was exceeded");
 }

@@ -14,6 +14,8 @@ struct PendingRequest {
     /// `None` for a request of the owner itself.
     id: Option<RequestId>,
     start_time: Duration,
+    /// The start of its timeout.
+    progress_time: Duration,
     remaining_part_count: usize,
     reply: IoReply,
 }
@@ -30,8 +32,20 @@ impl Requests {
         self.pending.is_empty()
     }
 
+    /// Returns the earliest start of a request's timeout.
     pub fn get_oldest_time(&self) -> Option<Duration> {
-        self.pending.first_key_value().map(|(_, request)| request.start_time)
+        let mut oldest_time = self.pending.first_key_value()?.1.progress_time;
+        for request in self.pending.values() {
+            if request.start_time >= oldest_time {
+                break;
+            }
+            oldest_time = oldest_time.min(request.progress_time);
+        }
+        Some(oldest_time)
+    }
+
+    pub fn note_progress(&mut self, serial: Serial, now: Duration) {
+        self.pending.entry(serial).and_modify(|request| request.progress_time = now);
     }
 
     pub fn contains(&self, serial: Serial) -> bool {
@@ -67,7 +81,13 @@ impl Requests {
             return self.deliver_result(serial, id, Ok(reply), context);
         }
         let start_time = context.get_time();
-        let request = PendingRequest { id, start_time, remaining_part_count: part_count, reply };
+        let request = PendingRequest {
+            id,
+            start_time,
+            progress_time: start_time,
+            remaining_part_count: part_count,
+            reply,
+        };
         self.pending.insert(serial, request);
     }
 
@@ -103,13 +123,14 @@ impl Requests {
 
     /// Fails the requests whose deadline has passed, and returns whether there were any.
     pub fn expire_requests(&mut self, context: &mut Context) -> bool {
-        let count_before = self.pending.len();
-        while let Some((&serial, request)) = self.pending.first_key_value()
-            && request.start_time + context.config.io_timeout <= context.get_time()
-        {
+        let (now, timeout) = (context.get_time(), context.config.io_timeout);
+        let started = self.pending.iter().take_while(|(_, it)| it.start_time + timeout <= now);
+        let expired = started.filter(|(_, request)| request.progress_time + timeout <= now);
+        let serials = Vec::from_iter(expired.map(|(&serial, _)| serial));
+        for &serial in &serials {
             self.fail_request(serial, IoError::Timeout, context);
         }
-        self.pending.len() < count_before
+        !serials.is_empty()
     }
 
     /// Completes one part of a request, after `update_reply` has added its result.

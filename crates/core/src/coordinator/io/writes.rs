@@ -249,7 +249,13 @@ impl Writes {
                 let indexes =
                     (part.start - offset_bytes) as usize..(part.end - offset_bytes) as usize;
                 let offset_bytes = (part.start % BLOCK_LENGTH) as usize;
-                let payload = Payload::Data { offset_bytes, data: data.slice(indexes) };
+                let mut data = data.slice(indexes);
+                // The last block is zero past the volume's end, so the write needs no fetch for that.
+                let padding_bytes = part.end.next_multiple_of(BLOCK_LENGTH) - part.end;
+                if part.end == volume.get_record().volume.size_bytes && padding_bytes > 0 {
+                    data = [&data[..], &ZERO_BLOCK[..padding_bytes as usize]].concat().into();
+                }
+                let payload = Payload::Data { offset_bytes, data };
                 let (origin, extent) = (Origin::Client(serial), cover_bytes(&part));
                 let write = WaitingWrite { origin, extent, payload, is_paced };
                 self.push_waiting(volume, reads, write, &[]);

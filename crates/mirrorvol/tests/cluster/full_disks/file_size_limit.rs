@@ -1,12 +1,15 @@
 //! An image above a file system's maximum file size is refused, and the node's disk keeps working.
 
+use mirrorvol_api::NodeState;
+
 use super::{
     DISK_BYTES,
     small_cluster::{FileSystem, SmallCluster},
 };
 use crate::harness::{
-    BLOCK_BYTES, MIB, Topology, VolumeState, get_replica,
+    BLOCK_BYTES, MIB, NODES, Topology, VolumeState, get_replica,
     scenario::{NODE_C, VOLUME, assert_contains},
+    wait_until,
 };
 
 /// The limit of ext4 with 1 KiB blocks.
@@ -64,4 +67,22 @@ fn node_refuses_only_the_replica_above_the_maximum_file_size() {
     // The write exceeds `log_bytes`, so it forces a checkpoint, which extends the images.
     cluster.write_detached(0..8 * MIB);
     cluster.assert_recovery();
+}
+
+#[test]
+fn first_snapshot_on_full_nodes_is_refused_and_limits_no_size() {
+    let cluster = start_cluster();
+    cluster.create_volume(VOLUME, 16 * MIB);
+    let disk = cluster.attach(VOLUME);
+    disk.write(0..MIB);
+    NODES.into_iter().for_each(|node| cluster.set_available_bytes(node, 0));
+    wait_until("the nodes are full", || {
+        let nodes = cluster.list_node_statuses();
+        let states = Vec::from_iter(nodes.into_iter().map(|node| node.state));
+        if states == [NodeState::DiskFull; 3] { Ok(()) } else { Err(states) }
+    });
+    let message = cluster.run_failing(&["snapshot", "create", &format!("{VOLUME}@first")]);
+    assert_contains(&message, "has replicas on full nodes");
+    disk.write(0..MIB);
+    cluster.run(&["volume", "resize", VOLUME, "--size", "5TiB"]);
 }

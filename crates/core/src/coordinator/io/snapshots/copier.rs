@@ -24,7 +24,11 @@ use crate::{
 pub const MAX_COPY_BLOCKS: u64 = 256;
 const _: () = assert!(MAX_COPY_BLOCKS <= MIN_FREE_BLOCKS);
 /// No copy starts while the running ones have this many blocks.
-const MAX_RUNNING_BLOCKS: u64 = 1024;
+const MAX_RUNNING_BLOCKS: u64 = 2048;
+/// The limit for a long write, which leaves the rest to short ones.
+const MAX_LONG_WRITE_BLOCKS: u64 = 1024;
+/// Bounds the searches for holes that precede a short write's requests on a node.
+const MAX_QUERY_COUNT: usize = 8;
 /// Bounds `saved_blocks` to 8 MiB of memory.
 const MAX_CACHED_COUNT: u64 = 4 << 20;
 
@@ -193,7 +197,7 @@ impl Copier {
         held: &mut HeldWrites,
     ) {
         self.pool.finish_query(io);
-        self.finish_queries(io, held);
+        let mut has_long_write_advanced = self.finish_queries(io, held);
         for (page_index, mut copy) in std::mem::take(&mut self.copies) {
             let Some(result) = self.poll_copy(io, layers, held, page_index, &mut copy) else {
                 self.copies.insert(page_index, copy);
@@ -203,34 +207,39 @@ impl Copier {
                 match (&result, held.find_write(serial)) {
                     (Err(error), _) => held.fail_write(io, serial, error),
                     (_, Some(write)) => {
-                        (write.unsaved.start, write.is_claimed) = (blocks.end, false)
+                        write.finish_claim(blocks.end);
+                        has_long_write_advanced |= write.is_long();
                     }
                     (_, None) => {}
                 }
             }
+        }
+        if has_long_write_advanced {
+            held.extend_deadlines(io);
         }
         if !self.copies.is_empty() && io.volume.can_acknowledge() {
             self.pool.refill_blocks(io);
         }
         for (_, write) in held.iterate_unclaimed() {
             let first_unsaved = write.unsaved.clone().find(|&it| !self.saved_blocks.contains(it));
-            write.unsaved.start = first_unsaved.unwrap_or(write.unsaved.end);
+            write.finish_claim(first_unsaved.unwrap_or(write.unsaved.end));
         }
     }
 
-    /// Zeros do not change a hole. If another write fills it first, that write saves the block.
-    fn finish_queries(&mut self, io: &mut SnapshotIo, held: &mut HeldWrites) {
+    /// Returns whether a search for holes has advanced.
+    fn finish_queries(&mut self, io: &mut SnapshotIo, held: &mut HeldWrites) -> bool {
+        let mut has_advanced = false;
         self.queries.retain(|&serial, &mut query| {
             let write = held.find_write(serial);
             let first_block = write.as_ref().map_or(0, |write| write.unsaved.start);
             let Some(answer) = io.poll_query(query, first_block) else { return true };
             if let Some(write) = write {
-                write.unsaved.start = answer.data.first().map_or(answer.end_block, |run| run.start);
-                write.data_end_block = answer.data.last().map_or(0, |run| run.end);
-                write.is_claimed = false;
+                has_advanced |= answer.end_block > first_block;
+                write.finish_search(answer);
             }
             false
         });
+        has_advanced
     }
 
     /// Returns the result once the copy has ended.
@@ -324,7 +333,7 @@ impl Copier {
             match content {
                 Some(data) if !write.changes_block(block, &data) => {}
                 // The write cannot succeed, so the block remains recoverable for the snapshots.
-                None if !write.covers_block(block) => {
+                None if !write.covers_block(block, io.volume.get_record().volume.size_bytes) => {
                     held.fail_write(io, serial, &IoError::Corrupt { block })
                 }
                 content => _ = old_blocks.insert(block, content),
@@ -372,18 +381,22 @@ impl Copier {
         let mut running_count: u64 = self.copies.values().map(|it| count_blocks(&it.claims)).sum();
         let mut new_claims: BTreeMap<u64, Claims> = BTreeMap::new();
         for (serial, write) in held.iterate_unclaimed() {
-            let Range { start, end } = write.unsaved;
+            let start = write.unsaved.start;
             let page_index = start / MAP_PAGE_ENTRIES;
             let room = MAX_COPY_BLOCKS - new_claims.get(&page_index).map_or(0, count_blocks);
             let is_page_free = !self.is_using_page(page_index) && merged_page != Some(page_index);
-            if start >= write.data_end_block && end - start > MAX_COPY_BLOCKS {
-                self.queries.insert(serial, io.start_query(start..end));
-                write.is_claimed = true;
-            } else if is_page_free && room > 0 && running_count < MAX_RUNNING_BLOCKS {
-                let end = end.min((page_index + 1) * MAP_PAGE_ENTRIES).min(start + room);
-                new_claims.entry(page_index).or_default().push((serial, start..end));
-                running_count += end - start;
-                write.is_claimed = true;
+            let max_count =
+                if write.is_long() { MAX_LONG_WRITE_BLOCKS } else { MAX_RUNNING_BLOCKS };
+            if write.needs_search() {
+                if self.queries.len() < MAX_QUERY_COUNT {
+                    self.queries.insert(serial, io.start_query(write.unsaved.clone()));
+                    write.is_claimed = true;
+                }
+            } else if is_page_free && room > 0 && running_count < max_count {
+                let blocks =
+                    write.claim_blocks(((page_index + 1) * MAP_PAGE_ENTRIES).min(start + room));
+                running_count += blocks.end - blocks.start;
+                new_claims.entry(page_index).or_default().push((serial, blocks));
             }
         }
         for (page_index, claims) in new_claims {

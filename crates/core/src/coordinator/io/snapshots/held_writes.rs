@@ -2,8 +2,12 @@
 
 use std::{collections::BTreeMap, ops::Range};
 
-use super::operations::SnapshotIo;
+use super::{
+    copier::MAX_COPY_BLOCKS,
+    operations::{Allocation, SnapshotIo},
+};
 use crate::{
+    bitmap::BlockSet,
     block::{Extent, ZERO_BLOCK},
     coordinator::{
         interface::{IoError, IoRequest},
@@ -12,7 +16,8 @@ use crate::{
     },
 };
 
-/// Only the oldest writes are examined, which bounds the work of one pass.
+/// Only the oldest short writes are examined, which bounds the work of one pass. Long writes do not
+/// count, so that no short one waits for them.
 const MAX_EXAMINED_COUNT: usize = 128;
 
 #[derive(Clone, Hash)]
@@ -23,20 +28,62 @@ pub struct HeldWrite {
     /// A copy or a query is working on the start of `unsaved`.
     pub is_claimed: bool,
     /// The blocks before this one need no search for holes.
-    pub data_end_block: u64,
+    searched_end_block: u64,
+    /// The blocks that the last search found to be no holes. `None` before the first search.
+    data_blocks: Option<BlockSet>,
 }
 
 impl HeldWrite {
     fn new(request: IoRequest) -> Self {
         let unsaved = cover_bytes(&request.get_bytes()).to_range();
         let is_data = matches!(request, IoRequest::Write { .. });
-        let data_end_block = if is_data { unsaved.end } else { unsaved.start };
-        Self { request, unsaved, is_claimed: false, data_end_block }
+        let searched_end_block = if is_data { unsaved.end } else { unsaved.start };
+        Self { request, unsaved, is_claimed: false, searched_end_block, data_blocks: None }
     }
 
-    pub fn covers_block(&self, block: u64) -> bool {
+    /// Returns whether the write may need several copies.
+    pub fn is_long(&self) -> bool {
+        cover_bytes(&self.request.get_bytes()).block_count > MAX_COPY_BLOCKS
+    }
+
+    pub fn needs_search(&self) -> bool {
+        self.unsaved.start >= self.searched_end_block
+            && self.unsaved.end - self.unsaved.start > MAX_COPY_BLOCKS
+    }
+
+    /// Zeros do not change a hole. If another write fills it first, that write saves the block.
+    pub fn finish_search(&mut self, answer: Allocation) {
+        let mut data_blocks = BlockSet::default();
+        answer.data.into_iter().for_each(|run| data_blocks.insert_range(run));
+        (self.searched_end_block, self.data_blocks) = (answer.end_block, Some(data_blocks));
+        self.finish_claim(self.unsaved.start);
+    }
+
+    /// Notes that the blocks before `end_block` are saved, and skips the holes that follow them.
+    pub fn finish_claim(&mut self, end_block: u64) {
+        let next_block = match &self.data_blocks {
+            Some(blocks) if end_block < self.searched_end_block => {
+                blocks.iterate_from(end_block).next().unwrap_or(self.searched_end_block)
+            }
+            _ => end_block,
+        };
+        (self.unsaved.start, self.is_claimed) = (next_block.min(self.unsaved.end), false);
+    }
+
+    /// Returns the first unsaved blocks before `end_block`, without the holes at their end.
+    pub fn claim_blocks(&mut self, end_block: u64) -> Range<u64> {
+        let Range { start, end } = self.unsaved.start..end_block.min(self.unsaved.end);
+        let last_run =
+            self.data_blocks.as_ref().and_then(|it| it.iterate_ranges(start..end).last());
+        self.is_claimed = true;
+        start..last_run.map_or(end, |run| run.end)
+    }
+
+    /// The last block of a volume of `size_bytes` may be partial.
+    pub fn covers_block(&self, block: u64, size_bytes: u64) -> bool {
         let bytes = self.request.get_bytes();
-        bytes.start <= block * BLOCK_LENGTH && (block + 1) * BLOCK_LENGTH <= bytes.end
+        bytes.start <= block * BLOCK_LENGTH
+            && ((block + 1) * BLOCK_LENGTH).min(size_bytes) <= bytes.end
     }
 
     /// Returns whether the write changes `block`, if that has `content`.
@@ -73,10 +120,20 @@ impl HeldWrites {
     }
 
     pub fn iterate_unclaimed(&mut self) -> impl Iterator<Item = (Serial, &mut HeldWrite)> {
-        let oldest = self.0.iter_mut().take(MAX_EXAMINED_COUNT);
+        let mut short_count = 0;
+        let oldest = self.0.iter_mut().take_while(move |(_, write)| {
+            short_count += usize::from(!write.is_long());
+            short_count <= MAX_EXAMINED_COUNT
+        });
         oldest
             .filter(|(_, it)| !it.is_claimed && !it.unsaved.is_empty())
             .map(|(&key, it)| (key, it))
+    }
+
+    /// Restarts the timeout of each write, which may be waiting for a long one that has advanced.
+    pub fn extend_deadlines(&self, io: &mut SnapshotIo) {
+        let now = io.volume.get_time();
+        self.0.keys().for_each(|&serial| io.requests.note_progress(serial, now));
     }
 
     pub fn discard_orphans(&mut self, requests: &Requests) {
@@ -99,12 +156,13 @@ impl HeldWrites {
     /// Queues the writes that `is_ready` selects. Overlapping writes keep their order of arrival.
     pub fn release_writes(&mut self, io: &mut SnapshotIo, is_ready: impl Fn(&HeldWrite) -> bool) {
         let mut waiting_extents: Vec<Extent> = Vec::new();
-        let mut ready_serials = Vec::new();
+        let (mut ready_serials, mut short_count) = (Vec::new(), 0);
         for (&serial, write) in &self.0 {
             let extent = cover_bytes(&write.request.get_bytes());
             if is_ready(write) && !waiting_extents.iter().any(|it| it.overlaps(extent)) {
                 ready_serials.push(serial);
-            } else if waiting_extents.len() < MAX_EXAMINED_COUNT {
+            } else if short_count < MAX_EXAMINED_COUNT {
+                short_count += usize::from(!write.is_long());
                 waiting_extents.push(extent);
             } else {
                 break;

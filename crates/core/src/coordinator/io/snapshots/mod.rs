@@ -154,6 +154,9 @@ impl Snapshots {
                 catalog.remove_answered_requests(list);
                 list.is_reclaiming = catalog.directory.0.iter().any(|entry| entry.is_deleted)
                     || self.reclaimer.as_ref().is_some_and(|it| !it.is_finished());
+                let has_creation = list.list_requested_names().next().is_some();
+                list.reclaim_progress = (self.reclaimer.as_ref().map(Reclaimer::get_progress))
+                    .filter(|_| has_creation && list.is_reclaiming);
                 if catalog.source == Source::Stored {
                     list.format_2_damage_epoch = Epoch::ZERO;
                 }

@@ -20,6 +20,8 @@ use crate::{
 /// The most trims in one step. Client writes queue behind them.
 const MAX_TRIM_COUNT: usize = 32;
 const STEP_PAUSE: Duration = Duration::from_millis(2);
+/// The steps for each change of `SnapshotList::reclaim_progress`, which writes to etcd.
+const PROGRESS_STEP_COUNT: u64 = 32;
 /// Precedes another pass over the pages that could not be merged.
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 
@@ -71,6 +73,8 @@ pub struct Reclaimer {
     /// A step of this pass failed. The pass continues, since later steps may free the space for it.
     has_failed: bool,
     is_retrying: bool,
+    /// The operations that have ended before the first failure.
+    step_count: u64,
 }
 
 impl Reclaimer {
@@ -86,6 +90,7 @@ impl Reclaimer {
             unmerged_pages: BlockSet::default(),
             has_failed: false,
             is_retrying: false,
+            step_count: 0,
         })
     }
 
@@ -99,6 +104,10 @@ impl Reclaimer {
 
     pub fn is_retrying(&self) -> bool {
         self.is_retrying
+    }
+
+    pub fn get_progress(&self) -> u64 {
+        self.step_count / PROGRESS_STEP_COUNT
     }
 
     pub fn is_idle(&self) -> bool {
@@ -129,6 +138,11 @@ impl Reclaimer {
     pub fn advance_step(&mut self, io: &mut SnapshotIo) {
         if let Some(stage) = self.poll_next_stage(io) {
             self.stage = stage;
+            let progress = self.get_progress();
+            self.step_count += u64::from(!self.has_failed && !self.is_retrying);
+            if self.get_progress() > progress {
+                io.volume.get_context().request_control();
+            }
         }
     }
 
