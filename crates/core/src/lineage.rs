@@ -6,7 +6,7 @@ use std::{
     sync::{Arc, LazyLock},
 };
 
-use serde::{Deserialize, Deserializer, Serialize, Serializer, ser::SerializeSeq};
+use serde::{Deserialize, Serialize};
 
 use crate::{
     counter::{Epoch, Sequence},
@@ -15,8 +15,6 @@ use crate::{
 
 /// A lineage keeps this many of its newest generations.
 pub const RETAINED_GENERATION_COUNT: usize = 4096;
-/// A lineage's segments start at the generations whose number is a multiple of this.
-const SEGMENT_LENGTH: u64 = 64;
 
 /// A hash of a generation's other fields, and so of its whole ancestry.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -210,75 +208,25 @@ impl Generation {
     }
 }
 
-type Segment = Arc<Vec<Arc<Generation>>>;
-
-/// A chain of generations, oldest first. Clones share its segments, none of which is empty, so an
-/// append copies only the first and the last.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
-pub struct Lineage(Arc<VecDeque<Segment>>);
+/// A chain of generations, oldest first. Clones share their entries.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Lineage(Arc<VecDeque<Arc<Generation>>>);
 
 /// Does not verify the hash chain. `Lineage::is_authentic` does.
-impl<T: Into<Arc<Generation>>> FromIterator<T> for Lineage {
-    fn from_iter<I: IntoIterator<Item = T>>(entries: I) -> Self {
-        let mut lineage = Self::default();
-        entries.into_iter().for_each(|entry| lineage.push_entry(entry.into()));
-        lineage
-    }
-}
-
-/// The encoding is the sequence of generations.
-impl Serialize for Lineage {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let mut sequence = serializer.serialize_seq(Some(self.count_generations()))?;
-        self.iter().try_for_each(|entry| sequence.serialize_element(entry))?;
-        sequence.end()
-    }
-}
-
-impl<'de> Deserialize<'de> for Lineage {
-    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        Vec::<Generation>::deserialize(deserializer).map(Self::from_iter)
+impl FromIterator<Generation> for Lineage {
+    fn from_iter<I: IntoIterator<Item = Generation>>(entries: I) -> Self {
+        Self(Arc::new(entries.into_iter().map(Arc::new).collect()))
     }
 }
 
 impl Lineage {
     pub fn iter(&self) -> impl DoubleEndedIterator<Item = &Generation> {
-        self.0.iter().flat_map(|segment| segment.iter()).map(Arc::as_ref)
+        self.0.iter().map(Arc::as_ref)
     }
 
     /// Yields the generations whose number is at least `number`.
     pub fn iter_from(&self, number: u64) -> impl Iterator<Item = &Arc<Generation>> {
-        let segments = self.0.range(self.find_segment_index(number).min(self.0.len())..);
-        segments.flat_map(|segment| segment.iter()).skip_while(move |entry| entry.number < number)
-    }
-
-    /// Yields consecutive parts. An append changes only the last, and the first of a full lineage.
-    pub fn iter_segments(&self) -> impl Iterator<Item = Self> {
-        self.0.iter().map(|segment| Self(Arc::new([segment.clone()].into())))
-    }
-
-    pub fn count_generations(&self) -> usize {
-        self.0.iter().map(|segment| segment.len()).sum()
-    }
-
-    fn find_segment_index(&self, number: u64) -> usize {
-        let first_number = self.get_first().map_or(0, |first| first.number);
-        (number / SEGMENT_LENGTH).saturating_sub(first_number / SEGMENT_LENGTH) as usize
-    }
-
-    fn push_entry(&mut self, entry: Arc<Generation>) {
-        let segments = Arc::make_mut(&mut self.0);
-        match segments.back_mut().filter(|_| !entry.number.is_multiple_of(SEGMENT_LENGTH)) {
-            Some(last) => Arc::make_mut(last).push(entry),
-            None => segments.push_back(Arc::new(vec![entry])),
-        }
-    }
-
-    fn remove_first_entry(&mut self) {
-        let segments = Arc::make_mut(&mut self.0);
-        if segments.pop_front_if(|first| first.len() == 1).is_none() {
-            Arc::make_mut(&mut segments[0]).remove(0);
-        }
+        self.0.iter().skip_while(move |entry| entry.number < number)
     }
 
     pub fn get_first(&self) -> Option<&Generation> {
@@ -294,9 +242,8 @@ impl Lineage {
     }
 
     fn get_by_number(&self, number: u64) -> Option<&Generation> {
-        let segment = self.0.get(self.find_segment_index(number))?;
-        let index = usize::try_from(number.checked_sub(segment[0].number)?).ok()?;
-        segment.get(index).map(Arc::as_ref)
+        let index = usize::try_from(number.checked_sub(self.get_first()?.number)?).ok()?;
+        self.0.get(index).map(Arc::as_ref)
     }
 
     pub fn contains(&self, entry: &Generation) -> bool {
@@ -317,17 +264,20 @@ impl Lineage {
 
     pub fn append_generation(&mut self, entry: Generation) {
         assert!(self.can_append(&entry), "{entry:?} does not follow {:?}", self.get_last());
-        if self.count_generations() >= RETAINED_GENERATION_COUNT {
-            self.remove_first_entry();
+        let entries = Arc::make_mut(&mut self.0);
+        if entries.len() >= RETAINED_GENERATION_COUNT {
+            entries.pop_front();
         }
-        self.push_entry(Arc::new(entry));
+        entries.push_back(Arc::new(entry));
     }
 
     /// Returns `first` and its descendants, or the whole lineage if that does not contain `first`.
     pub fn copy_suffix(&self, first: Option<&Generation>) -> Self {
-        match first.filter(|first| self.contains(first)) {
-            Some(first) => self.iter_from(first.number).cloned().collect(),
-            None => self.clone(),
+        match (first.filter(|first| self.contains(first)), self.get_first()) {
+            (Some(first), Some(oldest)) => Self(Arc::new(
+                self.0.range((first.number - oldest.number) as usize..).cloned().collect(),
+            )),
+            _ => self.clone(),
         }
     }
 
@@ -347,32 +297,5 @@ impl Lineage {
             && self.iter().zip(self.iter().skip(1)).all(|(parent, child)| {
                 child.parent_id == parent.id && child.number == parent.number + 1
             })
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    fn append_child(lineage: &mut Lineage) {
-        let (parent, reason) = (lineage.get_last(), ChangeReason::OwnerChanged);
-        let entry = Generation::new(parent, Sequence::ZERO, Epoch::ZERO, Vec::new(), reason, 0);
-        lineage.append_generation(entry);
-    }
-
-    #[test]
-    fn append_to_a_full_lineage_copies_at_most_two_segments() {
-        let mut lineage = Lineage::default();
-        (0..RETAINED_GENERATION_COUNT).for_each(|_| append_child(&mut lineage));
-        for _ in 0..=SEGMENT_LENGTH {
-            let earlier = lineage.clone();
-            append_child(&mut lineage);
-            assert!(lineage.0.iter().filter(|it| Arc::strong_count(it) == 1).count() <= 2);
-            assert_eq!(lineage.count_generations(), RETAINED_GENERATION_COUNT);
-            assert_eq!(lineage, Lineage::from_iter(lineage.iter().cloned()));
-            assert!(lineage.is_authentic() && !lineage.contains(earlier.get_first().unwrap()));
-            assert!(earlier.iter().skip(1).all(|entry| lineage.contains(entry)));
-            assert_eq!(lineage.copy_suffix(earlier.get_last()).count_generations(), 2);
-        }
     }
 }
