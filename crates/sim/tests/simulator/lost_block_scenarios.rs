@@ -1,8 +1,11 @@
 //! Blocks without a valid copy on the members: their record, and their recovery.
 
+use std::{cell::Cell, rc::Rc};
+
 use mirrorvol_core::{
     block::Extent,
-    message::{OwnerReply, PeerReply, Reply},
+    digest::DigestLevel,
+    message::{OwnerReply, PeerReply, PeerRequest, Reply, Request},
     record::ReplicaState,
     store::Store,
 };
@@ -164,6 +167,38 @@ fn target_of_an_unreadable_source_serves_only_the_blocks_that_the_bitmaps_prove_
     script.start_nodes(&[B, C]);
     wait_for_recovery(&mut script);
     script.assert_converged(&[(BLOCK, unchanged), (BLOCK + 1, missed)]);
+}
+
+/// The node asserts that a finished resync holds no permit of the scheduler.
+#[test]
+fn resync_waits_for_the_proof_of_a_region_that_the_stream_has_overwritten() {
+    let mut script = Script::start_with(1, 1, 3);
+    script.write_block(BLOCK);
+    script.cut_power(&[A]);
+    script.run_for(SECOND / 100);
+    script.write_block(BLOCK);
+    script.run_for(SECOND);
+    script.inject_fault(Fault::WipeDisk(B));
+    restart_with_read_errors(&mut script);
+    let is_proof_held = Rc::new(Cell::new(false));
+    let is_held = is_proof_held.clone();
+    script.hold_messages(move |_, message| {
+        let Message::Request(Request::Peer { body, .. }) = message else { return false };
+        let is_proof = matches!(
+            body,
+            PeerRequest::CompareDigests { level: DigestLevel::Region, indexes, .. }
+                if *indexes == (0..1)
+        );
+        is_held.set(is_held.get() || is_proof);
+        is_proof
+    });
+    script.start_nodes(&[A]);
+    script.wait_until("the proof", |_| is_proof_held.get());
+    let stamp = script.write_block(BLOCK);
+    script.run_for(SECOND);
+    script.release_messages();
+    script.wait_until("A is in sync", |script| script.list_nodes(ReplicaState::InSync) == [A, C]);
+    assert_eq!(script.get_stored_stamp(A, BLOCK), stamp);
 }
 
 /// B is rebuilt from C, which can read nothing. So B has no digest that could prove the copy on A.

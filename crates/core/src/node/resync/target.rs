@@ -207,6 +207,7 @@ impl Resync {
         acked_sequence: Sequence,
     ) {
         assert!(self.is_copied(), "the copy of volume={:?} is incomplete", self.owner.volume);
+        assert!(self.comparisons.is_finished(), "a running comparison would leak its permit");
         let summary = self.scope.into_summary(self.pulls.into_streamed_blocks(), &lineage);
         let record = ReplicaRecord::FinishResync {
             lineage,
@@ -300,7 +301,13 @@ impl Resync {
         let next_phase = match self.phase {
             Phase::Copying if self.scan.is_finished() => Phase::Comparing,
             Phase::Comparing if self.comparisons.is_finished() => Phase::Proving,
-            Phase::Proving if self.pulls.find_unproven_region(0).is_none() => Phase::Copied,
+            // The stream can overwrite the unproven blocks of a running comparison.
+            Phase::Proving
+                if self.pulls.find_unproven_region(0).is_none()
+                    && self.comparisons.is_finished() =>
+            {
+                Phase::Copied
+            }
             _ => return Ok(()),
         };
         if self.pulls.is_finished() {
