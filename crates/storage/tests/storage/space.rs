@@ -11,7 +11,7 @@ use mirrorvol_core::{
 };
 use mirrorvol_storage::{Engine, FileId, SimulatedDisk, StorageConfig};
 
-use crate::model::{TestStore, build_default_config};
+use crate::model::{TestStore, build_default_config, build_identity};
 
 const VOLUME: VolumeId = VolumeId(0);
 const DISK_BYTES: u64 = 6 << 20;
@@ -369,4 +369,15 @@ fn blocks_of_a_missing_image_need_space_although_their_checksums_remain() {
         assert_eq!(store.reserve_blocks(0..8), !is_image_removed, "{is_image_removed}");
         assert!(!store.reserve_blocks(BLOCK_COUNT - 8..BLOCK_COUNT));
     }
+}
+
+#[test]
+#[should_panic(expected = "the node must start")]
+fn node_without_its_log_starts_on_a_full_file_system() {
+    let mut store = TestStore::open(SimulatedDisk::new(1), build_default_config(64 << 20), 1);
+    store.create_replica(VOLUME, 8);
+    store.assert_log_is_applied();
+    store.disk.remove_file(FileId::Log);
+    store.disk.set_available_bytes(0);
+    Engine::open(&mut store.disk, store.config, &build_identity(), 2).expect("the node must start");
 }
