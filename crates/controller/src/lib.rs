@@ -110,13 +110,15 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
     tasks.spawn(reconciler::reconcile_volumes(context.clone()));
     tasks.spawn(inventory::collect_garbage(context.clone()));
     tasks.spawn(context.metadata.clone().maintain_etcd(context.leadership.clone()));
-    tasks.spawn(server.serve(context.clone(), verifier));
+    let changes = http::RunningChanges::default();
+    tasks.spawn(server.serve(context.clone(), verifier, changes.clone()));
     notify_ready();
     let result = tokio::select! {
         () = serve_metrics => Ok(()),
         result = registration.wait_for_shutdown(&shutdown) => result,
         result = tasks.join_next() => panic!("a background task ended: {result:?}"),
     };
+    let _ = tokio::time::timeout(RELEASE_TIMEOUT, changes.interrupt_changes()).await;
     tasks.shutdown().await;
     context.releases.close();
     let _ = tokio::time::timeout(RELEASE_TIMEOUT, context.releases.wait()).await;

@@ -16,7 +16,7 @@ use crate::{
     lineage::{Generation, GenerationId, Position, WriteQuorum},
     lost_blocks::LostBlocks,
     replica::{ReplicaSummary, VolumeDescriptor},
-    snapshot::SnapshotList,
+    snapshot::{Snapshot, SnapshotList},
 };
 
 /// The number of replicas that a healthy volume has.
@@ -239,8 +239,12 @@ pub struct VolumeRecord {
     pub is_importing: bool,
     /// Diverged histories that an operator chose to discard. The owner erases and removes them.
     pub discards: Vec<Branch>,
-    /// A scrub is due while this exceeds `last_scrub.request`. It is a Unix time in milliseconds.
+    /// A scrub is due while this exceeds `last_scrub.request`. It is a Unix time in milliseconds,
+    /// but never decreases, so it stays in the future after a request from a wrong clock.
     pub scrub_request: u64,
+    /// The Unix time of the last periodic request.
+    #[serde(default)]
+    pub periodic_scrub_millis: u64,
     /// It loses its assigned nodes when an assignment is added or changed, since others may then be surplus.
     /// The owner removes a node that becomes a member again.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -307,6 +311,7 @@ impl VolumeRecord {
             is_importing: false,
             discards: Vec::new(),
             scrub_request: 0,
+            periodic_scrub_millis: 0,
             surplus_scrub: None,
             required_scrub_request: 0,
             epoch: Epoch::ZERO,
@@ -360,7 +365,17 @@ impl VolumeRecord {
 
     /// Returns whether any replica may hold the last copy of a block of the volume or of a snapshot.
     pub fn requires_all_replicas(&self) -> bool {
-        !self.lost_blocks.extents.is_empty() || !self.snapshots.lost_ranges.is_empty()
+        !self.lost_blocks.extents.is_empty()
+            || !self.snapshots.lost_ranges.is_empty()
+            || self.iter_unreadable_snapshots().next().is_some()
+    }
+
+    /// Yields the snapshots that are damaged or incomplete on the members.
+    pub fn iter_unreadable_snapshots(&self) -> impl Iterator<Item = &Snapshot> {
+        let list = &self.snapshots;
+        list.published
+            .iter()
+            .filter(|it| list.is_damaged(it) || list.lost_ranges.contains_key(&it.id))
     }
 
     pub fn is_sealed(&self) -> bool {

@@ -5,6 +5,7 @@ use std::{
     time::Duration,
 };
 
+use mirrorvol_core::id::{Name, join_names};
 use tokio::time::sleep;
 
 use crate::{Client, Error, Leadership, etcd::survey::survey_members};
@@ -25,18 +26,30 @@ pub struct EtcdHealth {
 }
 
 impl EtcdHealth {
-    /// Returns the fault for which etcd might take no writes after one more machine stops.
-    pub fn find_stop_blocker(&self) -> Option<String> {
+    /// Returns the fault for which etcd might take no writes after one more machine stops. Each of
+    /// `earlier_requests` is a maintenance that has yet to stop its machines, and so one member.
+    pub fn find_stop_blocker(&self, earlier_requests: &[Name]) -> Option<String> {
         if let Some(alarm) = self.alarms.first() {
             return Some(format!(
                 "etcd has raised the alarm {alarm}, so no replica can be ejected"
             ));
         }
         let absent_count = self.unreachable_members.len();
-        (absent_count > 0 && 2 * (absent_count + 1) >= self.member_count).then(|| {
-            format!(
+        let is_quorum_at_risk = |lost_count| 2 * (lost_count + 1) >= self.member_count;
+        if absent_count > 0 && is_quorum_at_risk(absent_count) {
+            return Some(format!(
                 "the etcd member at {} does not answer, so stopping another would end etcd's quorum",
                 self.unreachable_members.join(", ")
+            ));
+        }
+        // With fewer than three members, no order of stops preserves the quorum.
+        let is_blocked =
+            self.member_count >= 3 && is_quorum_at_risk(absent_count + earlier_requests.len());
+        is_blocked.then(|| {
+            format!(
+                "the earlier maintenance of {} may stop an etcd member too, which would end etcd's \
+                 quorum; stop those machines first, or run `mirrorvol node maintenance end` for them",
+                join_names(earlier_requests)
             )
         })
     }

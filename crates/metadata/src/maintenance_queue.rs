@@ -35,6 +35,21 @@ impl MaintenanceQueue {
         others.map(|(other, _)| other.clone()).collect()
     }
 
+    /// Returns the targets of the requests that include a running node which precedes `nodes` in the queue.
+    pub fn list_earlier_requests(
+        &self,
+        nodes: &BTreeSet<Name>,
+        is_running: impl Fn(&Name) -> bool,
+    ) -> Vec<Name> {
+        let find_index =
+            |node| self.nodes.iter().position(|it| it == node).unwrap_or(self.nodes.len());
+        let earlier = &self.nodes[..nodes.iter().map(find_index).max().unwrap_or(0)];
+        let is_pending =
+            |node: &Name| earlier.contains(node) && !nodes.contains(node) && is_running(node);
+        let requests = self.requests.iter().filter(|(_, nodes)| nodes.iter().any(is_pending));
+        requests.map(|(target, _)| target.clone()).collect()
+    }
+
     /// Returns the nodes whose maintenance ends with the request for `target`, which has `nodes`.
     pub fn list_released_nodes(&self, target: &Name, nodes: &BTreeSet<Name>) -> BTreeSet<Name> {
         let is_released =

@@ -99,6 +99,7 @@ impl<'a> Assessment<'a> {
         self.state != VolumeState::Healthy
             || self.record.is_importing
             || self.has_lost_blocks()
+            || self.record.requires_all_replicas()
             || !self.record.discarded_writes.is_empty()
             || self.has_quarantined_replica()
             || self.lacks_rack_diversity(view)

@@ -205,6 +205,13 @@ fn list_promotion_risks(record: &VolumeRecord, kept: &ReplicaDetails) -> Vec<Str
     risks
 }
 
+/// Returns the snapshots that `volume export` can save whole.
+fn list_readable_snapshots(record: &VolumeRecord) -> SnapshotNames {
+    let list = &record.snapshots;
+    let readable = list.published.iter().filter(|it| list.list_lost_extents(it).is_empty());
+    readable.map(|it| (it.id, it.name.to_string())).collect()
+}
+
 /// The other replicas' snapshots are replaced by the kept one's, even where no write is discarded.
 fn find_lost_snapshots(
     record: &VolumeRecord,
@@ -213,12 +220,11 @@ fn find_lost_snapshots(
     needs_promotion: bool,
     discarded: &[DiscardedHistory],
 ) -> SnapshotNames {
-    let list = &record.snapshots;
-    let readable = list.published.iter().filter(|snapshot| !list.is_damaged(snapshot));
-    let published: SnapshotNames = readable.map(|it| (it.id, it.name.to_string())).collect();
+    let published = list_readable_snapshots(record);
     let diverged = discarded.iter().filter_map(|history| directories.get(&history.node));
-    let mut lost: SnapshotNames =
-        diverged.flat_map(Clone::clone).chain(published.clone()).collect();
+    let undamaged = record.snapshots.published.iter().filter(|it| !record.snapshots.is_damaged(it));
+    let replaced = undamaged.filter(|_| needs_promotion).map(|it| (it.id, it.name.to_string()));
+    let mut lost: SnapshotNames = diverged.flat_map(Clone::clone).chain(replaced).collect();
     let retained = match needs_promotion {
         true => directories.get(&kept.member.node).filter(|_| kept.summary.resync_epoch.is_none()),
         false => Some(&published),
@@ -235,19 +241,38 @@ fn describe_snapshot_loss(
     let (volume, node) = (&record.name, &kept.member.node);
     let cause = match kept.summary.resync_epoch {
         Some(_) => "has a mixed image, in which every snapshot is damaged",
-        None => "lacks them",
+        None => "lacks them or some of their blocks",
     };
-    format!(
-        "These snapshots are lost, because {node} {cause}: {}. `replica export` saves no snapshot. \
-         Save those that are still readable first, with `mirrorvol volume export {volume}@SNAPSHOT \
-         --output FILE`.",
-        Vec::from_iter(lost.values().cloned()).join(", ")
-    )
+    let join = |names: Vec<(_, &String)>| {
+        Vec::from_iter(names.into_iter().map(|it| it.1.as_str())).join(", ")
+    };
+    let mut text = format!(
+        "These snapshots are lost, because {node} {cause}: {}. `replica export` saves no snapshot.",
+        join(lost.iter().collect())
+    );
+    let readable = list_readable_snapshots(record);
+    let (savable, others): (Vec<_>, Vec<_>) =
+        lost.iter().partition(|it| readable.contains_key(it.0));
+    if !savable.is_empty() {
+        text += &format!(
+            " Save {} first, with `mirrorvol volume export {volume}@SNAPSHOT --output FILE`.",
+            join(savable)
+        );
+    }
+    if !others.is_empty() {
+        text += &format!(
+            " No command can save {}: the volume lacks that data, and a listed snapshot of the same \
+             name may be another one. Copy the data_dir of a discarded node to keep it.",
+            join(others)
+        );
+    }
+    text
 }
 
 #[cfg(test)]
 mod tests {
     use mirrorvol_core::{
+        block::Extent,
         counter::{Epoch, Sequence},
         snapshot::Snapshot,
     };
@@ -331,14 +356,46 @@ mod tests {
             let preview = evaluate_with_snapshots(divergence, &directories, node).unwrap().preview;
             assert_eq!(preview.lost_snapshots.join(", "), expected);
             assert!(preview.warnings.iter().any(|it| it.contains(&format!(": {expected}. "))));
+            preview.warnings.join(" ")
         };
         assert_loss(&divergence, "node-2-0", "diverged");
-        assert_loss(&divergence, "node-0-0", "current");
+        let warnings = assert_loss(&divergence, "node-0-0", "current");
+        assert!(warnings.contains("Save current first, with `mirrorvol volume export volume-0@"));
+        let kept_directory = directories[&"node-2-0".parse().unwrap()].clone();
+        let equal_directories =
+            divergence.answers.keys().map(|it| (it.clone(), kept_directory.clone())).collect();
+        for node in ["node-0-0", "node-2-0"] {
+            let warnings = evaluate_with_snapshots(&divergence, &equal_directories, node)
+                .unwrap()
+                .preview
+                .warnings;
+            assert!(warnings.iter().all(|warning| !warning.contains("snapshot")), "{warnings:?}");
+        }
         divergence.edit_details("node-0-0").summary.resync_epoch = Some(Epoch(1));
-        assert_loss(&divergence, "node-0-0", "shared, current");
+        let warnings = assert_loss(&divergence, "node-0-0", "shared, current");
+        assert!(warnings.contains("every snapshot is damaged"), "{warnings}");
 
         let warnings = evaluate_node(&Divergence::new(), "node-0-0").unwrap().preview.warnings;
         assert!(warnings.iter().all(|warning| !warning.contains("snapshot")), "{warnings:?}");
+    }
+
+    #[test]
+    fn choice_names_unreadable_snapshots_that_it_erases_and_those_that_cannot_be_saved() {
+        let names = [(SnapshotId(1), "weekly".to_owned()), (SnapshotId(2), "daily".to_owned())];
+        let directories = BTreeMap::from([("node-0-0".parse().unwrap(), names.into())]);
+        let mut divergence = Divergence::new();
+        let list = &mut divergence.fleet.edit_record().snapshots;
+        for (id, name) in [(SnapshotId(1), "weekly"), (SnapshotId(3), "daily")] {
+            let (name, epoch) = (name.parse().unwrap(), Epoch(1));
+            list.published.push(Snapshot { id, name, size_bytes: 8192, created_millis: 0, epoch });
+        }
+        list.lost_ranges.insert(SnapshotId(1), vec![Extent::from_block(1)]);
+        let preview =
+            evaluate_with_snapshots(&divergence, &directories, "node-2-0").unwrap().preview;
+        assert_eq!(preview.lost_snapshots, ["weekly", "daily"]);
+        let warnings = preview.warnings.join(" ");
+        assert!(warnings.contains("No command can save weekly, daily"), "{warnings}");
+        assert!(!warnings.contains("volume export"), "{warnings}");
     }
 
     #[test]

@@ -207,7 +207,9 @@ fn settle_record(view: &View, record: &mut VolumeRecord) {
     let mut usable: Vec<_> = usable
         .filter_map(|entry| Some((find_member(view, &entry.node)?, entry.is_retiring)))
         .collect();
-    if usable.iter().filter(|(_, is_retiring)| !is_retiring).count() >= REPLICA_COUNT {
+    if usable.iter().filter(|(_, is_retiring)| !is_retiring).count() >= REPLICA_COUNT
+        && !record.requires_all_replicas()
+    {
         usable.retain(|(_, is_retiring)| !is_retiring);
     }
     let mut members: Vec<_> = usable.into_iter().map(|(member, _)| member).collect();

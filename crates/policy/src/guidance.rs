@@ -73,6 +73,7 @@ pub fn explain_state(view: &View, assessment: &Assessment, status: &mut VolumeSt
     if assessment.has_lost_blocks() {
         explain_lost_blocks(assessment, status);
     }
+    explain_unreadable_snapshots(assessment, status);
     status.options.extend(list_quarantine_options(assessment));
     let needs_node = record.assignments.len() < REPLICA_COUNT
         || record.assignments.iter().any(|entry| needs_space(view, assessment, &entry.node));
@@ -170,6 +171,9 @@ fn list_resolution_steps(assessment: &Assessment, quarantined_nodes: &[Name]) ->
     let member = select_current_replica(assessment);
     let quarantined = select_quarantined_replica(assessment, quarantined_nodes);
     let (mut preconditions, mut steps) = (Vec::new(), Vec::new());
+    if let Ok(latest) = &quarantined {
+        preconditions.extend(list_other_branch_steps(assessment, quarantined_nodes, latest));
+    }
     for (side, kept, erased) in
         [("volume's", &member, &quarantined), ("quarantined", &quarantined, &member)]
     {
@@ -197,6 +201,41 @@ fn list_resolution_steps(assessment: &Assessment, quarantined_nodes: &[Name]) ->
         }
     }
     [preconditions, steps].concat()
+}
+
+/// Replicas whose last generations differ may be on different branches, which the record does not show.
+fn list_other_branch_steps(assessment: &Assessment, nodes: &[Name], latest: &Name) -> Vec<String> {
+    let (record, volume) = (assessment.record, &assessment.record.name);
+    let mut groups: BTreeMap<_, Vec<_>> = BTreeMap::new();
+    for branch in record.quarantined.iter().filter(|branch| nodes.contains(&branch.node)) {
+        groups.entry(branch.position.generation).or_default().push(branch.node.clone());
+    }
+    let describe_group = |group: Vec<Name>| {
+        let (precondition, node) = match select_quarantined_replica(assessment, &group) {
+            Ok(node) => ("", node),
+            Err(mut nodes) => ("start its node, and ", nodes.swap_remove(0)),
+        };
+        format!(
+            "{node} ended in another generation than {latest}, and may hold writes that all others \
+             lack. Unless you keep it, {precondition}save it first with `mirrorvol replica export \
+             {volume} --node {node} --output {volume}-{node}.img`."
+        )
+    };
+    groups.into_values().filter(|group| !group.contains(latest)).map(describe_group).collect()
+}
+
+fn explain_unreadable_snapshots(assessment: &Assessment, status: &mut VolumeStatus) {
+    let names = join_names(assessment.record.iter_unreadable_snapshots().map(|it| &it.name));
+    if names.is_empty() {
+        return;
+    }
+    let (volume, reason) = (&status.name, status.reason.take().unwrap_or_default());
+    status.reason = Some(format!("{reason}; these snapshots are damaged or incomplete: {names}"));
+    status.options.push(format!(
+        "`mirrorvol snapshot list {volume}` shows the unreadable ranges of {names}. A replica that is \
+         not in sync may hold them, so none is deleted until they are recovered, or you run \
+         `mirrorvol snapshot delete {volume}@SNAPSHOT`."
+    ));
 }
 
 fn needs_space(view: &View, assessment: &Assessment, node: &Name) -> bool {
@@ -376,6 +415,7 @@ mod tests {
         fixture::{Divergence, Fleet},
         status::describe_volume,
     };
+    use mirrorvol_core::{block::Extent, counter::Epoch, id::SnapshotId, snapshot::Snapshot};
 
     #[test]
     fn unavailable_volume_names_the_awaited_nodes_and_only_replicas_with_a_history() {
@@ -424,7 +464,22 @@ mod tests {
             (report.node, report.last_generation_number) = (node.parse().unwrap(), Some(number));
             reports.push(report);
         }
-        assert!(join_options(&fleet).contains("--keep node-1-0"));
+        let options = join_options(&fleet);
+        assert!(options.contains("--keep node-1-0"), "{options}");
+        for node in ["node-0-0", "node-1-0"] {
+            assert!(options.contains(&format!("export volume-0 --node {node}")), "{options}");
+        }
+    }
+
+    #[test]
+    fn incomplete_snapshot_is_named_with_its_remedy() {
+        let mut fleet = Fleet::with_one_volume(3, 1);
+        let (id, name, epoch) = (SnapshotId(1), "monday".parse().unwrap(), Epoch(1));
+        let list = &mut fleet.edit_record().snapshots;
+        list.published.push(Snapshot { id, name, size_bytes: 8192, created_millis: 0, epoch });
+        list.lost_ranges.insert(id, vec![Extent::from_block(1)]);
+        let options = join_options(&fleet);
+        assert!(options.contains("of monday") && options.contains("snapshot delete"), "{options}");
     }
 
     #[test]

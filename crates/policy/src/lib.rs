@@ -10,8 +10,6 @@ mod evacuation;
 mod fixture;
 pub mod garbage;
 mod guidance;
-#[cfg(test)]
-mod known_issue_tests;
 pub mod lineage;
 pub mod maintenance;
 pub mod ownership;

@@ -4,6 +4,7 @@
 //! elected, which can delay a replacement but never causes one.
 
 use std::{
+    cmp::Reverse,
     collections::{BTreeSet, HashMap, HashSet},
     time::Duration,
 };
@@ -129,6 +130,7 @@ impl Planner {
 
         let mut updates = Vec::new();
         let (mut idle_volumes, mut busy_nodes) = (Vec::new(), HashSet::new());
+        let mut immovable_volumes = Vec::new();
         let (mut busy_count, mut scrub_count) = (0, 0);
         for assessment in &assessments {
             let record = assessment.record;
@@ -141,7 +143,7 @@ impl Planner {
                         && view.nodes[&assignment.node].is_writable()
                         && !lacks_space(view, record, &assignment.node)
                 }
-                ReplicaState::InSync => assignment.is_retiring,
+                ReplicaState::InSync => assignment.is_retiring && !record.requires_all_replicas(),
                 _ => false,
             });
             let copying: Vec<_> = copying.map(|(assignment, _)| assignment.node.clone()).collect();
@@ -154,6 +156,8 @@ impl Planner {
                     scrub_count += 1;
                 } else if record.assignments.len() == REPLICA_COUNT {
                     idle_volumes.push(record);
+                } else {
+                    immovable_volumes.push(record);
                 }
             }
         }
@@ -173,27 +177,42 @@ impl Planner {
         }
         updates
             .extend(moves.into_iter().map(|(record, plan)| RecordUpdate::new(view, record, plan)));
-        let scrub_count =
-            node_count.div_ceil(NODES_PER_SCRUB).saturating_sub(scrub_count + busy_count);
-        updates.extend(self.plan_scrubs(view, idle_volumes, scrub_count, unix_millis));
+        let scrub_count = node_count.div_ceil(NODES_PER_SCRUB).saturating_sub(scrub_count);
+        idle_volumes.extend(immovable_volumes);
+        updates.extend(self.plan_scrubs(view, idle_volumes, scrub_count, busy_count, unix_millis));
         updates
     }
 
+    /// Each busy volume replaces one scrub, except those that are a whole interval late.
     fn plan_scrubs(
         &self,
         view: &View,
         mut volumes: Vec<&VolumeRecord>,
         scrub_count: usize,
+        busy_count: usize,
         unix_millis: u64,
     ) -> Vec<RecordUpdate> {
-        volumes.retain(|record| {
-            let age = Duration::from_millis(unix_millis.saturating_sub(record.scrub_request));
-            age > self.policy.scrub_interval
-        });
-        volumes.sort_by_key(|record| record.scrub_request);
+        let interval = self.policy.scrub_interval;
+        let get_age = |record: &VolumeRecord| {
+            let (now, times) = (
+                Duration::from_millis(unix_millis),
+                [record.scrub_request, record.periodic_scrub_millis],
+            );
+            // A time far in the future is from a wrong clock.
+            let times = times
+                .map(Duration::from_millis)
+                .into_iter()
+                .filter(|time| time.saturating_sub(now) < interval);
+            now.saturating_sub(times.max().unwrap_or_default())
+        };
+        volumes.retain(|record| get_age(record) > interval);
+        volumes.sort_by_key(|record| Reverse(get_age(record)));
+        let overdue_count = volumes.partition_point(|record| get_age(record) / 2 > interval);
+        let scrub_count = overdue_count.clamp(scrub_count.saturating_sub(busy_count), scrub_count);
         let updates = volumes.into_iter().take(scrub_count).map(|record| {
             let mut update = RecordUpdate::new(view, record, Reassignment::new(record));
-            update.record.scrub_request = unix_millis;
+            update.record.scrub_request = unix_millis.max(record.scrub_request + 1);
+            update.record.periodic_scrub_millis = unix_millis;
             update.reasons.push("periodic scrub requested".into());
             update
         });

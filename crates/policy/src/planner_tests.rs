@@ -2,8 +2,11 @@ use std::sync::Arc;
 
 use mirrorvol_api::VolumeQuery;
 use mirrorvol_core::{
+    counter::Epoch,
+    id::SnapshotId,
     lineage::WriteQuorum,
     record::{self, Branch, StoredRecord},
+    snapshot::Snapshot,
 };
 
 use super::*;
@@ -318,4 +321,92 @@ fn majority_ends_when_a_node_moves_into_the_rack_of_another_replica() {
     fleet.run_planner(&mut planner, Duration::ZERO);
     let quorum = fleet.get_record().select_quorum(3);
     assert_eq!(quorum, WriteQuorum::All, "majority is selected in two racks");
+}
+
+fn add_damaged_snapshot(record: &mut VolumeRecord) {
+    let (id, name, epoch) = (SnapshotId(1), "monday".parse().unwrap(), Epoch(1));
+    record.snapshots.published.push(Snapshot {
+        id,
+        name,
+        size_bytes: 4096,
+        created_millis: 0,
+        epoch,
+    });
+    record.snapshots.damaged.push(id);
+}
+
+fn find_drain_reason(scenario: &Scenario) -> String {
+    let nodes = list_nodes(&scenario.fleet.view, 1.0, Duration::ZERO).into_iter();
+    nodes.filter_map(|node| node.drain_blocked_reason).collect()
+}
+
+#[test]
+fn replica_that_may_hold_a_damaged_snapshot_is_kept_until_the_snapshot_is_deleted() {
+    let mut scenario = Scenario::new(3, 2, 1);
+    let holder = scenario.nodes[0].clone();
+    add_damaged_snapshot(scenario.fleet.edit_record());
+    scenario.stop_first_node();
+    scenario.advance_time(HOUR);
+    scenario.converge_fleet();
+    let assigned = scenario.list_assigned();
+    assert!(assigned.len() == 4 && assigned.contains(&holder), "{assigned:?}");
+    let view = &scenario.fleet.view;
+    assert!(Assessment::new(view, scenario.fleet.get_record()).needs_attention(view));
+
+    scenario.fleet.edit_node(&holder).is_draining = true;
+    assert!(find_drain_reason(&scenario).contains("damaged or incomplete snapshot"));
+    scenario.fleet.edit_record().snapshots = Default::default();
+    scenario.converge_fleet();
+    assert!(!scenario.list_assigned().contains(&holder));
+}
+
+#[test]
+fn drain_names_the_stopped_node_that_it_waits_for() {
+    let mut scenario = Scenario::new(3, 2, 1);
+    let drained = scenario.nodes.iter().find(|node| node.starts_with("node-0")).unwrap().clone();
+    scenario.stop_nodes(&["node-1-0", "node-1-1"]);
+    scenario.fleet.edit_node(&drained).is_draining = true;
+    scenario.converge_fleet();
+    let reason = find_drain_reason(&scenario);
+    assert!(reason.contains("waits for node-1-"), "{reason}");
+}
+
+#[track_caller]
+fn assert_periodic_scrub(scenario: &mut Scenario) {
+    let previous_request = scenario.fleet.get_record().scrub_request;
+    scenario.advance_time(Policy::default().scrub_interval + HOUR);
+    assert!(scenario.fleet.get_record().scrub_request > previous_request, "no scrub was requested");
+    scenario.fleet.finish_scrubs();
+    assert_eq!(scenario.advance_time(HOUR), 0);
+}
+
+#[test]
+fn periodic_scrub_follows_one_with_a_future_time() {
+    let mut scenario = Scenario::new(3, 1, 1);
+    let interval_millis = Policy::default().scrub_interval.as_millis() as u64;
+    scenario.fleet.edit_record().scrub_request = 100 * interval_millis;
+    scenario.fleet.finish_scrubs();
+    assert_periodic_scrub(&mut scenario);
+    assert_periodic_scrub(&mut scenario);
+}
+
+#[test]
+fn periodic_scrubs_continue_beside_a_quarantined_replica() {
+    let mut scenario = Scenario::new(3, 1, 1);
+    scenario.fleet.add_node(3, 0);
+    let (record, node) = (scenario.fleet.edit_record(), "node-3-0".parse::<Name>().unwrap());
+    record.assignments.push(record::Assignment::new(node.clone()));
+    record.quarantined.push(Branch::from_summary(node, &Default::default()));
+    scenario.converge_fleet();
+    assert_periodic_scrub(&mut scenario);
+}
+
+#[test]
+fn periodic_scrubs_continue_beside_a_move_that_cannot_finish() {
+    let mut scenario = Scenario::new(4, 1, 1);
+    add_damaged_snapshot(scenario.fleet.edit_record());
+    scenario.fleet.edit_node(&scenario.nodes[0]).is_draining = true;
+    scenario.converge_fleet();
+    assert!(scenario.fleet.get_record().assignments.iter().any(|entry| entry.is_retiring));
+    assert_periodic_scrub(&mut scenario);
 }

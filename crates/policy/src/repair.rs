@@ -6,7 +6,7 @@
 //! A blank replica whose copy cannot finish for lack of space is unassigned too.
 //! Only an operator's removal applies to a record that is unconfirmed after a gap.
 
-use mirrorvol_api::VolumeState;
+use mirrorvol_api::{ReplicaState, VolumeState};
 use mirrorvol_core::{
     id::{Name, join_names},
     record::{Assignment, REPLICA_COUNT, VolumeRecord},
@@ -122,23 +122,34 @@ pub fn find_drain_blocker(
     placer: &Placer,
 ) -> Option<String> {
     let record = assessment.record;
-    let staying = record.assignments.iter();
-    let staying =
-        staying.filter(|entry| is_staying(view, entry) && !is_quarantined(record, &entry.node));
-    let staying = view.select_distinct_racks(staying);
+    let staying = assessment.iter_replicas();
+    let staying = staying
+        .filter(|(entry, _)| is_staying(view, entry) && !is_quarantined(record, &entry.node));
+    let (offline, staying): (Vec<_>, Vec<_>) =
+        staying.partition(|(_, state)| *state == ReplicaState::Offline);
+    let staying = view.select_distinct_racks(staying.into_iter().map(|(entry, _)| entry));
     let reason = if is_quarantined(record, node) {
         "is quarantined on this node; choose a history with `mirrorvol volume resolve`"
     } else if assessment.state == VolumeState::Unavailable {
         "is unavailable; see `mirrorvol volume status`"
     } else if record.lost_blocks.block_count > 0 {
         "has lost blocks, so all its replicas are kept; see `mirrorvol volume status`"
-    } else if staying.len() < REPLICA_COUNT
-        && find_target(view, record, &staying, &record.assignments, placer).is_none()
+    } else if record.requires_all_replicas() {
+        "has a damaged or incomplete snapshot, so all its replicas are kept; see `mirrorvol volume \
+         status`"
+    } else if staying.len() >= REPLICA_COUNT
+        || find_target(view, record, &staying, &record.assignments, placer).is_some()
     {
+        return None;
+    } else if !offline.is_empty() {
+        &format!(
+            "waits for {}, whose replica is offline and has no replacement; start that node, or add \
+             one",
+            join_names(offline.iter().map(|(entry, _)| &entry.node))
+        )
+    } else {
         "has no other node to move to, in a rack without one of its replicas and with enough free \
          space; add a node"
-    } else {
-        return None;
     };
     Some(format!("volume {} {reason}", record.name))
 }

@@ -3,14 +3,14 @@
 use std::{sync::Arc, time::SystemTime};
 
 use axum::{
-    Json,
+    Extension, Json,
     body::{Body, HttpBody},
     extract::{
         MatchedPath, Query, RawPathParams, Request, State, rejection::RawPathParamsRejection,
     },
     http::header,
     middleware::Next,
-    response::Response,
+    response::{IntoResponse, Response},
 };
 use futures_util::StreamExt;
 use mirrorvol_api::{
@@ -23,11 +23,15 @@ use mirrorvol_wire::{
     Role,
     credentials::{Serial, TokenVerifier},
 };
-use tokio_util::sync::CancellationToken;
+use tokio_util::{sync::CancellationToken, task::TaskTracker};
 use utoipa_axum::routes;
 
 use super::{ApiRouter, Reply};
-use crate::{actor::run_as_actor, context::Context, failure::Failure};
+use crate::{
+    actor::{edit_effects, run_as_actor},
+    context::Context,
+    failure::Failure,
+};
 
 pub fn build_routes() -> ApiRouter {
     ApiRouter::new()
@@ -35,9 +39,33 @@ pub fn build_routes() -> ApiRouter {
         .routes(routes!(list_cluster_events))
 }
 
+/// The tasks that execute changes. A stopping controller interrupts them, and waits for their events.
+#[derive(Clone, Default)]
+pub struct RunningChanges {
+    tasks: TaskTracker,
+    interruption: CancellationToken,
+}
+
+impl RunningChanges {
+    pub async fn interrupt_changes(&self) {
+        self.interruption.cancel();
+        self.tasks.close();
+        self.tasks.wait().await;
+    }
+
+    async fn run_handler(&self, next: Next, request: Request) -> Response {
+        self.interruption.run_until_cancelled(next.run(request)).await.unwrap_or_else(|| {
+            edit_effects(|effects| effects.has_record_write = true);
+            let message = "the controller is stopping, and the change may have been applied";
+            Failure::new(ErrorCode::Unavailable, message).into_response()
+        })
+    }
+}
+
 /// Checks the token and its role, and makes sure that each change leaves an event with its actor.
 pub async fn authorize_request(
     State((context, verifier)): State<(Arc<Context>, Arc<TokenVerifier>)>,
+    Extension(changes): Extension<RunningChanges>,
     route: MatchedPath,
     parameters: Result<RawPathParams, RawPathParamsRejection>,
     request: Request,
@@ -60,9 +88,10 @@ pub async fn authorize_request(
     // A closed connection cancels this future, but not the task.
     let client_exit = CancellationToken::new();
     let _client_guard = client_exit.clone().drop_guard();
-    let task = tokio::spawn(async move {
+    let task = changes.tasks.clone().spawn(async move {
         let (response, mut effects) =
-            run_as_actor(actor.clone(), client_exit.clone(), next.run(request)).await;
+            run_as_actor(actor.clone(), client_exit.clone(), changes.run_handler(next, request))
+                .await;
         let is_success = response.status().is_success();
         if effects.events.is_empty() && (is_success || effects.has_record_write) {
             let suffix = if is_success { "" } else { " failed, but may have taken effect" };

@@ -57,8 +57,10 @@ async fn check_stop_safety(
     let substitutes = maintenance::list_substitute_nodes(view, &nodes);
     let silent_nodes = substitutes.into_keys().filter(is_silent).collect();
     let other_requests = queue.list_other_requests(&target, &nodes);
+    let earlier_requests =
+        queue.list_earlier_requests(&nodes, |node| view.find_live_process(node).is_some());
     let safety = maintenance::check_stop_safety(view, &queue.nodes, nodes, &silent_nodes);
-    let etcd_blocker = etcd_health.find_stop_blocker();
+    let etcd_blocker = etcd_health.find_stop_blocker(&earlier_requests);
     let is_safe_to_stop = safety.is_safe_to_stop && etcd_blocker.is_none();
     Ok(Json(StopSafety { is_safe_to_stop, etcd_blocker, other_requests, ..safety }))
 }

@@ -22,7 +22,7 @@ mod volumes;
 use std::{io, net::SocketAddr, sync::Arc};
 
 use axum::{
-    Json, Router,
+    Extension, Json, Router,
     body::to_bytes,
     extract::{DefaultBodyLimit, Request, State},
     http::{HeaderValue, StatusCode, header},
@@ -41,6 +41,7 @@ use tokio_rustls::TlsAcceptor;
 use utoipa::{OpenApi, openapi};
 use utoipa_axum::router::OpenApiRouter;
 
+pub use self::access::RunningChanges;
 use self::{
     description::{ApiDescription, complete_description},
     limits::{MAX_CONNECTIONS, apply_limits},
@@ -72,8 +73,14 @@ impl Server {
         format!("{}://{}", if self.tls.is_some() { "https" } else { "http" }, self.address)
     }
 
-    pub async fn serve(self, context: Arc<Context>, verifier: TokenVerifier) {
-        serve_http(self.listener, self.tls, build_router(context, verifier), MAX_CONNECTIONS).await
+    pub async fn serve(
+        self,
+        context: Arc<Context>,
+        verifier: TokenVerifier,
+        changes: RunningChanges,
+    ) {
+        let router = build_router(context, verifier).layer(Extension(changes));
+        serve_http(self.listener, self.tls, router, MAX_CONNECTIONS).await
     }
 }
 

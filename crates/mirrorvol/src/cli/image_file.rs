@@ -10,6 +10,7 @@ use std::{
     ops::Range,
     os::unix::fs::{FileExt, FileTypeExt},
     path::{Path, PathBuf},
+    time::SystemTime,
 };
 
 use anyhow::{Context as _, Result, ensure};
@@ -126,6 +127,7 @@ pub struct InputImage {
     is_block_device: bool,
     /// The start of the hole that follows the last read. Reads never go back past a hole.
     data_end_bytes: Cell<u64>,
+    modification_time: SystemTime,
 }
 
 impl InputImage {
@@ -137,12 +139,39 @@ impl InputImage {
         }
         let mut file = File::open(path)?;
         let size_bytes = file.seek(SeekFrom::End(0))?;
-        Ok(Self { size_bytes, file, is_block_device, data_end_bytes: Cell::new(0) })
+        let modification_time = file.metadata()?.modified()?;
+        Ok(Self {
+            size_bytes,
+            file,
+            is_block_device,
+            data_end_bytes: Cell::new(0),
+            modification_time,
+        })
+    }
+
+    fn check_unchanged(&self) -> io::Result<()> {
+        let metadata = self.file.metadata()?;
+        if self.is_block_device
+            || (metadata.len(), metadata.modified()?) == (self.size_bytes, self.modification_time)
+        {
+            return Ok(());
+        }
+        Err(io::Error::other("it changed during the import; stop its writer, and import it again"))
     }
 
     /// Skips the hole at `offset_bytes`, if any, and returns the next offset and up to
     /// `max_bytes` from there, as far as the next hole. Returns `None` if no data follows.
+    /// Fails if the file has changed since `open`.
     pub fn read_data(
+        &self,
+        offset_bytes: u64,
+        max_bytes: u32,
+    ) -> io::Result<Option<(u64, Vec<u8>)>> {
+        let result = self.read_next_extent(offset_bytes, max_bytes);
+        self.check_unchanged().and(result)
+    }
+
+    fn read_next_extent(
         &self,
         mut offset_bytes: u64,
         max_bytes: u32,
@@ -200,6 +229,17 @@ mod tests {
         }
         let expected = [BLOCK_BYTES..3 * BLOCK_BYTES, 4 * BLOCK_BYTES..data.len()];
         assert_eq!(find_nonzero_ranges(&data), expected);
+    }
+
+    #[test]
+    fn input_that_is_truncated_while_it_is_read_is_an_error() {
+        let file = NamedTempFile::new().unwrap();
+        std::fs::write(&file, [7; 2 * BLOCK_BYTES]).unwrap();
+        let image = InputImage::open(file.path()).unwrap();
+        assert_eq!(image.read_data(2 * BLOCK_BYTES as u64, 1).unwrap(), None);
+        file.as_file().set_len(BLOCK_BYTES as u64).unwrap();
+        let error = image.read_data(BLOCK_BYTES as u64, 1).unwrap_err();
+        assert!(error.to_string().contains("changed during the import"), "{error}");
     }
 
     #[test]

@@ -176,7 +176,7 @@ fn previews_and_events_name_the_last_copy_and_the_lost_snapshots() {
     cluster
         .assert_refused(&["node", "remove", NODE_A], "only copy of some writes of 1 volume (vm)");
 
-    let expected = "because node-2-0 lacks them: missed. ";
+    let expected = "because node-2-0 lacks them or some of their blocks: missed. ";
     let promotion = ["volume", "force-promote", VOLUME, "--node", NODE_C, "--accept-data-loss"];
     assert_contains(&cluster.run(&promotion), expected);
     cluster.start_processes(&[NODE_A, NODE_B]);
@@ -223,6 +223,17 @@ fn maintenance_is_refused_while_etcd_tolerates_no_further_failure() {
         if error.contains("would end etcd's quorum") { Ok(()) } else { Err(error) }
     });
     cluster.start_processes(&["etcd-0"]);
+    cluster.run(&["node", "maintenance", "start", "rack-1", "--wait"]);
+}
+
+#[test]
+fn overlapping_maintenance_is_refused_while_both_could_stop_an_etcd_member() {
+    let cluster = TestCluster::start(Topology { etcd_members: 3, ..Topology::default() });
+    cluster.run(&["node", "maintenance", "start", "rack-0"]);
+    let error = cluster.run_failing(&["node", "maintenance", "start", "rack-1"]);
+    assert_contains(&error, "the earlier maintenance of rack-0 may stop an etcd member");
+    cluster.run(&["node", "maintenance", "check", "rack-0"]);
+    cluster.stop(&["rack-0"]);
     cluster.run(&["node", "maintenance", "start", "rack-1", "--wait"]);
 }
 

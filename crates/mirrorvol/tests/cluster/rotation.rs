@@ -300,6 +300,18 @@ fn event_of_each_repeated_change_is_stored_when_its_command_returns() {
 
 #[test]
 fn change_leaves_an_event_although_its_client_disconnects() {
+    check_event_of_interrupted_change(|_, process| process.kill().unwrap());
+}
+
+#[test]
+fn change_leaves_an_event_although_its_controller_stops() {
+    check_event_of_interrupted_change(|cluster, _| {
+        cluster.stop(&["controller"]);
+        cluster.start_processes(&["controller"]);
+    });
+}
+
+fn check_event_of_interrupted_change(interrupt: impl Fn(&TestCluster, &mut std::process::Child)) {
     let cluster = TestCluster::start_with_volume(&[]);
     let _disk = cluster.attach(VOLUME);
     cluster.pause(&["gateway", "node"]);
@@ -307,7 +319,7 @@ fn change_leaves_an_event_although_its_client_disconnects() {
     command.arg("--cluster").arg(cluster.get_directory()).args(["volume", "detach", VOLUME]);
     let mut process = command.spawn().unwrap();
     cluster.wait_for_status(VOLUME, "has no attachment", |status| status.attachments.is_empty());
-    process.kill().unwrap();
+    interrupt(&cluster, &mut process);
     process.wait().unwrap();
     cluster.resume(&["gateway", "node"]);
     wait_until("the event is stored", || {

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use mirrorvol_core::{
     block::{BLOCK_LENGTH, iterate_blocks},
+    record::{REPLICA_COUNT, ReplicaState},
     snapshot::{Snapshot, SnapshotRequest, request_deletion},
 };
 
@@ -89,9 +90,14 @@ impl Run {
         Ok(())
     }
 
-    /// Deletes the snapshots for which a replica's resync waits, according to its status.
+    /// Deletes the snapshots for which a replica's resync or removal waits, according to the status.
     pub(super) fn delete_blocking_snapshots(&mut self, volume: VolumeIndex) -> CheckResult {
-        if self.has_replica_reason(volume, "lost the snapshot directory") {
+        let record = self.simulation.cluster.get_record(volume);
+        let in_sync = record.report.replicas.iter().filter(|it| it.state == ReplicaState::InSync);
+        // No replica is left whose return could restore a damaged snapshot.
+        let has_surplus_in_sync =
+            record.assignments.len() > REPLICA_COUNT && in_sync.count() == record.assignments.len();
+        if has_surplus_in_sync || self.has_replica_reason(volume, "lost the snapshot directory") {
             self.delete_snapshots_if(volume, |run, it| {
                 run.simulation.cluster.get_record(volume).snapshots.is_damaged(it)
             })?;
