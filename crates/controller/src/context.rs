@@ -100,6 +100,16 @@ impl Context {
     pub async fn update_volume(
         &self,
         name: &Name,
+        change: impl FnMut(&mut VolumeRecord) -> Result<(), Failure>,
+    ) -> Result<StoredRecord, Failure> {
+        self.update_volume_with(&self.metadata, name, change).await
+    }
+
+    /// Like `update_volume`, and writes through `metadata`.
+    pub async fn update_volume_with(
+        &self,
+        metadata: &Client,
+        name: &Name,
         mut change: impl FnMut(&mut VolumeRecord) -> Result<(), Failure>,
     ) -> Result<StoredRecord, Failure> {
         let apply_change = |record: &mut VolumeRecord| -> Result<(), Failure> {
@@ -112,7 +122,7 @@ impl Context {
             edit_effects(|effects| effects.has_record_write = true);
             Ok(())
         };
-        let stored = self.metadata.update_record(name, apply_change).await?;
+        let stored = metadata.update_record(name, apply_change).await?;
         let stored = stored.ok_or_else(|| self.explain_missing_volume(name))?;
         self.watcher.wait_for_revision(stored.revision).await?;
         Ok(stored)

@@ -1,7 +1,7 @@
 //! The sockets of explicit attachments, in a directory beside the shared socket.
 
 use std::{
-    collections::{BTreeMap, btree_map::Entry},
+    collections::BTreeMap,
     fs::{self, Permissions},
     io,
     os::unix::fs::{FileTypeExt, PermissionsExt},
@@ -14,11 +14,11 @@ use mirrorvol_core::{
     id::{AttachmentId, Name, SnapshotId},
 };
 use tokio::sync::mpsc;
-use tokio_util::sync::{CancellationToken, DropGuard};
+use tokio_util::sync::CancellationToken;
 
 use crate::{
-    socket::{GROUP_SOCKET_MODE, SocketError, SocketFile},
-    writer_file::WriterFile,
+    host_file::HostFile,
+    socket::{GROUP_SOCKET_MODE, SocketError, SocketFile, SocketPath},
 };
 
 /// Any user can reach a socket whose name it knows, but cannot list the others.
@@ -44,6 +44,13 @@ impl AttachedExport {
 
     pub fn format_name(&self) -> String {
         self.attachment.format_export_name(&self.volume)
+    }
+
+    /// `volume attach --id` can give an id other options.
+    fn has_same_options(&self, other: &Self) -> bool {
+        let (own, theirs) = (&self.attachment, &other.attachment);
+        (&self.volume, &self.snapshot, &own.client, own.access)
+            == (&other.volume, &other.snapshot, &theirs.client, theirs.access)
     }
 
     fn get_owner_uid(&self) -> Option<u32> {
@@ -83,20 +90,23 @@ impl SocketDirectory {
         Ok((Self { path: path.transpose()?, listeners }, receiver))
     }
 
-    pub fn get_writer_file(&self, volume: &Name) -> Option<WriterFile> {
-        self.path.as_deref().map(|directory| WriterFile::new(directory, volume))
+    pub fn get_host_file(&self, file_name: &str) -> HostFile {
+        HostFile::new(self.path.as_deref(), file_name)
     }
 
-    async fn start_listener(&self, export: AttachedExport) -> Result<(String, DropGuard), String> {
+    pub fn get_writer_file(&self, volume: &Name) -> HostFile {
+        self.get_host_file(&format!("{volume}.writers"))
+    }
+
+    async fn start_listener(&self, export: AttachedExport) -> Result<BoundSocket, String> {
         let directory = self.path.as_ref().ok_or("the gateway has no nbd_socket")?;
         let path = directory.join(format!("{}.sock", export.attachment.id));
         let mode = export.get_owner_uid().map_or(GROUP_SOCKET_MODE, |_| OWNED_SOCKET_MODE);
-        let socket =
+        let mut socket =
             SocketFile::bind_unlisted(&path, mode).await.map_err(|error| error.to_string())?;
-        let removal = export.removal.clone();
-        let listener = AttachmentListener { socket, export: export.into() };
-        self.listeners.send(listener).ok();
-        Ok((path.to_string_lossy().into_owned(), removal.drop_guard()))
+        let (export, _file) = (Arc::new(export), socket.path.take());
+        self.listeners.send(AttachmentListener { socket, export: export.clone() }).ok();
+        Ok(BoundSocket { path: path.to_string_lossy().into_owned(), export, _file })
     }
 }
 
@@ -114,9 +124,22 @@ fn prepare_directory(nbd_socket: &Path) -> io::Result<PathBuf> {
     Ok(directory)
 }
 
-/// The listening sockets of one volume, with their paths. Dropping one removes its file.
+/// Dropping it removes the file at once, so that the path can be bound again.
+struct BoundSocket {
+    path: String,
+    export: Arc<AttachedExport>,
+    _file: Option<SocketPath>,
+}
+
+impl Drop for BoundSocket {
+    fn drop(&mut self) {
+        self.export.removal.cancel();
+    }
+}
+
+/// The listening sockets of one volume.
 #[derive(Default)]
-pub struct VolumeSockets(BTreeMap<AttachmentId, (String, DropGuard)>);
+pub struct VolumeSockets(BTreeMap<AttachmentId, BoundSocket>);
 
 impl VolumeSockets {
     /// Listens for `export`, unless that has happened already.
@@ -126,16 +149,17 @@ impl VolumeSockets {
         export: AttachedExport,
     ) -> SocketState {
         let (volume, attachment) = (export.volume.clone(), export.attachment.clone());
-        if let Entry::Vacant(entry) = self.0.entry(attachment.id) {
+        if !self.0.get(&attachment.id).is_some_and(|it| it.export.has_same_options(&export)) {
+            self.0.remove(&attachment.id);
             match directory.start_listener(export).await {
-                Ok(socket) => entry.insert(socket),
+                Ok(socket) => self.0.insert(attachment.id, socket),
                 Err(reason) => {
                     tracing::error!(%volume, "cannot listen for {attachment}: {reason}");
                     return SocketState::Failed { reason };
                 }
             };
         }
-        SocketState::Listening { path: self.0[&attachment.id].0.clone() }
+        SocketState::Listening { path: self.0[&attachment.id].path.clone() }
     }
 
     pub fn retain_sockets(&mut self, is_kept: impl Fn(AttachmentId) -> bool) {

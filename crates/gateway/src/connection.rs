@@ -124,11 +124,9 @@ impl Connection {
     }
 
     /// A hangup is visible before the `NBD_CMD_DISC` that precedes it has been read. That command
-    /// decides whether a TCP writer's attachment ends or is suspended.
+    /// decides whether the client's attachment ends or is suspended.
     fn may_have_unread_disconnect(&self) -> bool {
-        self.transport != Transport::Unix
-            && !self.has_disconnect_command.initialized()
-            && self.poll_hangup()
+        !self.has_disconnect_command.initialized() && self.poll_hangup()
     }
 
     /// Returns once `get_close_cause` is final for a connection that its peer has closed.

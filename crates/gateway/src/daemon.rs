@@ -15,7 +15,7 @@ use mirrorvol_wire::{
     credentials::generate_random_bytes,
 };
 use prometheus_client::registry::Registry;
-use tokio::{net::TcpListener, sync::Notify, task::JoinSet, time::timeout};
+use tokio::{net::TcpListener, task::JoinSet, time::timeout};
 use tokio_util::{sync::CancellationToken, task::TaskTracker};
 
 use crate::{
@@ -24,7 +24,7 @@ use crate::{
     connection::Transport,
     export::ExportScope,
     listener::{Acceptor, TlsPolicy},
-    snapshot_clients::collect_exited_clients,
+    snapshot_clients::{SnapshotBindings, maintain_bindings},
     snapshot_sockets::follow_snapshot_attachments,
     socket::{GROUP_SOCKET_MODE, SocketError, SocketFile},
     volume::{Volumes, follow_index},
@@ -70,8 +70,7 @@ pub struct Gateway {
     _shard_threads: ShardThreads,
     pub volumes: Volumes,
     pub socket_directory: SocketDirectory,
-    /// Notified when a connection to a snapshot ends without `NBD_CMD_DISC`.
-    pub interrupted_snapshot_clients: Notify,
+    pub snapshot_bindings: SnapshotBindings,
     /// Closed and empty once the sockets of the attachments that existed at the start are listening.
     pub initial_reads: TaskTracker,
     /// The connections and volumes. They end after `shutdown` is cancelled.
@@ -111,7 +110,7 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
     services.spawn(gateway.owners.report_volume_loads(&mut registry));
     services.spawn(gateway.owners.clone().release_ended_owners());
     services.spawn(follow_snapshot_attachments(gateway.clone(), gateway.initial_reads.token()));
-    services.spawn(collect_exited_clients(gateway.clone()));
+    services.spawn(maintain_bindings(gateway.clone()));
     services.spawn(follow_index(gateway.clone()));
     services.spawn(acceptor.clone().accept_attached(listeners));
     if let Some(socket) = socket {
@@ -194,8 +193,8 @@ impl Gateway {
             balancer,
             _shard_threads,
             volumes,
+            snapshot_bindings: SnapshotBindings::load_bindings(&socket_directory),
             socket_directory,
-            interrupted_snapshot_clients: Notify::new(),
             initial_reads,
             tasks,
             shutdown,

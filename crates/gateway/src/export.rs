@@ -171,16 +171,17 @@ impl VolumeProvider {
         };
         let connection =
             Connection::new(client.clone(), self.socket.clone(), self.transport, replies);
-        let mut export = SnapshotExport::new(&self.gateway, found, bitmap_names, connection)?;
+        let removal = match &self.scope {
+            ExportScope::Attachment(attached) => attached.removal.clone(),
+            ExportScope::AllVolumes(_) => Default::default(),
+        };
+        let export = SnapshotExport::new(&self.gateway, found, bitmap_names, connection, removal)?;
         let charge = self.quota.charge_volume(export.get_volume_name(), self.socket.as_fd())?;
-        match &self.scope {
-            // An attachment's socket reaches only one snapshot, so it needs no binding.
-            ExportScope::Attachment(attached) => export.close_on_removal(attached.removal.clone()),
-            ExportScope::AllVolumes(_) => {
-                let bound =
-                    BoundConnection::bind_client(&self.gateway, name, snapshot_id, client).await?;
-                self.bound_connections.lock().push(bound);
-            }
+        // An attachment's socket reaches only one snapshot, so it needs no binding.
+        if let ExportScope::AllVolumes(_) = self.scope {
+            let bound =
+                BoundConnection::bind_client(&self.gateway, name, snapshot_id, client).await?;
+            self.bound_connections.lock().push(bound);
         }
         Ok(GatewayExport::Snapshot { export, _charge: charge })
     }

@@ -5,6 +5,7 @@ mod config;
 mod connection;
 mod daemon;
 mod export;
+mod host_file;
 mod limiter;
 mod listener;
 mod loopback_peer;
@@ -17,7 +18,6 @@ mod snapshot_sockets;
 mod socket;
 mod volume;
 mod volume_list;
-mod writer_file;
 
 pub use config::{Config, TlsMode};
 pub use daemon::{Error, run};

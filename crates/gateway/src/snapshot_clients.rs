@@ -1,7 +1,7 @@
 //! Stores the `SnapshotBinding` of each client that opens a snapshot by name, and deletes it once
-//! that client has disconnected or exited.
+//! that client has disconnected or exited. After a rebuild it stores the bindings again.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use mirrorvol_core::{
     attachment::ClientIdentity,
@@ -11,12 +11,77 @@ use mirrorvol_core::{
 use mirrorvol_metadata::{Client, Entry, Error, SnapshotClient, Stored, WriteOutcome};
 use mirrorvol_nbd::Refusal;
 use mirrorvol_wire::credentials::generate_random_bytes;
-use tokio::time::sleep;
+use parking_lot::Mutex;
+use tokio::{sync::Notify, time::sleep};
 
-use crate::{daemon::Gateway, process::list_exited};
+use crate::{
+    attachment_socket::SocketDirectory, daemon::Gateway, host_file::HostFile, process::list_exited,
+};
 
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 const EXIT_POLL_INTERVAL: Duration = Duration::from_secs(2);
+
+/// By connection id: its entry without connections, and the last rebuild before etcd stored it.
+type KnownConnections = BTreeMap<u64, (SnapshotClient, u64)>;
+
+/// The open and the interrupted connections of this gateway.
+pub struct SnapshotBindings {
+    connections: Mutex<KnownConnections>,
+    file: HostFile,
+    /// Notified when a connection ends without `NBD_CMD_DISC`, and after a possible rebuild.
+    changes: Notify,
+}
+
+impl SnapshotBindings {
+    pub fn load_bindings(directory: &SocketDirectory) -> Self {
+        let file = directory.get_host_file("snapshots.bindings");
+        Self { connections: Mutex::new(file.load_value()), file, changes: Notify::new() }
+    }
+
+    pub fn request_restoration(&self) {
+        if !self.connections.lock().is_empty() {
+            self.changes.notify_one();
+        }
+    }
+
+    fn edit_connections(&self, edit: impl FnOnce(&mut KnownConnections)) {
+        let mut connections = self.connections.lock();
+        edit(&mut connections);
+        self.file.save_value(&*connections);
+    }
+
+    /// Stores the connections that preceded the last rebuild, and returns that rebuild.
+    async fn restore_connections(&self, metadata: &Client) -> Result<u64, Error> {
+        let rebuilt_at_ms = metadata.read_last_rebuild().await?;
+        let mut lost = self.connections.lock().clone();
+        lost.retain(|_, (_, stored_rebuild)| *stored_rebuild != rebuilt_at_ms);
+        for (id, (entry, _)) in lost {
+            // A binding to another snapshot refuses the client too, since a name never returns to one.
+            add_connection(metadata, &entry, id).await?.ok();
+            self.edit_connections(|all| _ = all.entry(id).and_modify(|it| it.1 = rebuilt_at_ms));
+        }
+        Ok(rebuilt_at_ms)
+    }
+
+    async fn store_connection(
+        &self,
+        metadata: &Client,
+        entry: &SnapshotClient,
+        id: u64,
+    ) -> Result<Result<(), NameReused>, Error> {
+        let rebuilt_at_ms = self.restore_connections(metadata).await?;
+        if let Some(key) = entry.find_former_key()
+            && let Some(mut former) = metadata.get_entry::<SnapshotClient>(&key).await?
+            && let Err(cause) =
+                former.value.binding.admit_connection(entry.binding.get_snapshot(), id)
+        {
+            return Ok(Err(cause));
+        }
+        Ok(add_connection(metadata, entry, id).await?.map(|()| {
+            self.edit_connections(|all| _ = all.insert(id, (entry.clone(), rebuilt_at_ms)));
+        }))
+    }
+}
 
 /// One connection in a stored binding.
 pub struct BoundConnection {
@@ -42,21 +107,24 @@ impl BoundConnection {
         let id = u64::from_le_bytes(generate_random_bytes());
         let binding = SnapshotBinding::new(snapshot);
         let entry = SnapshotClient::new(name.clone(), client, gateway.name.clone(), binding);
-        let reason = match add_connection(&gateway.metadata, &entry, id).await {
-            Ok(Ok(())) => return Ok(Self { key: entry.get_name().clone(), id }),
-            Ok(Err(cause)) => format!("{cause}; {next_step}"),
-            Err(cause) => cause.to_string(),
-        };
+        let reason =
+            match gateway.snapshot_bindings.store_connection(&gateway.metadata, &entry, id).await {
+                Ok(Ok(())) => return Ok(Self { key: entry.get_name().clone(), id }),
+                Ok(Err(cause)) => format!("{cause}; {next_step}"),
+                Err(cause) => cause.to_string(),
+            };
+        tracing::warn!(snapshot = %name, client = %entry.client, "refused a client: {reason}");
         Err(Refusal::Denied(format!("cannot open snapshot {name}: {reason}")))
     }
 
     /// `is_finished` means that the client sent `NBD_CMD_DISC`.
     pub fn release_connection(self, gateway: &Arc<Gateway>, is_finished: bool) {
         if !is_finished {
-            return gateway.interrupted_snapshot_clients.notify_one();
+            return gateway.snapshot_bindings.changes.notify_one();
         }
+        gateway.snapshot_bindings.edit_connections(|all| _ = all.remove(&self.id));
         let Gateway { metadata, shutdown, tasks, .. } = &**gateway;
-        let (metadata, shutdown) = (metadata.clone(), shutdown.clone());
+        let (metadata, shutdown) = (metadata.create_idempotent_client(), shutdown.clone());
         tasks.spawn(async move {
             while self.remove_connection(&metadata).await.is_err() && !shutdown.is_cancelled() {
                 sleep(RETRY_DELAY).await;
@@ -84,6 +152,7 @@ async fn add_connection(
     initial: &SnapshotClient,
     id: u64,
 ) -> Result<Result<(), NameReused>, Error> {
+    let metadata = metadata.create_idempotent_client();
     let mut current: Option<Stored<SnapshotClient>> = None;
     loop {
         let mut entry = current.as_ref().map_or(initial, |stored| &stored.value).clone();
@@ -100,10 +169,10 @@ async fn add_connection(
 }
 
 /// Polls only while this gateway has entries of running processes.
-pub async fn collect_exited_clients(gateway: Arc<Gateway>) {
+pub async fn maintain_bindings(gateway: Arc<Gateway>) {
     loop {
         if let Ok(0) = delete_exited_clients(&gateway).await {
-            gateway.interrupted_snapshot_clients.notified().await;
+            gateway.snapshot_bindings.changes.notified().await;
         }
         sleep(EXIT_POLL_INTERVAL).await;
     }
@@ -111,13 +180,26 @@ pub async fn collect_exited_clients(gateway: Arc<Gateway>) {
 
 /// Returns the number of client processes that it examined.
 async fn delete_exited_clients(gateway: &Gateway) -> Result<usize, Error> {
-    let mut entries = gateway.metadata.list_entries::<SnapshotClient>().await?;
+    let Gateway { metadata, snapshot_bindings: bindings, .. } = gateway;
+    let rebuilt_at_ms = bindings.restore_connections(metadata).await?;
+    let mut ended = bindings.connections.lock().clone();
+    let mut entries = metadata.list_entries::<SnapshotClient>().await?;
+    let stored: BTreeMap<_, _> =
+        entries.iter().map(|it| (it.value.get_name(), &it.value)).collect();
+    ended.retain(|&id, (entry, stored_rebuild)| {
+        *stored_rebuild == rebuilt_at_ms
+            && !stored.get(entry.get_name()).is_some_and(|it| it.binding.has_connection(id))
+    });
+    // A missing entry shows an exit or an unfence only if etcd has lost nothing.
+    if !ended.is_empty() && metadata.read_last_rebuild().await? == rebuilt_at_ms {
+        bindings.edit_connections(|all| all.retain(|id, _| !ended.contains_key(id)));
+    }
     entries.retain(|stored| stored.value.gateway == gateway.name);
     let processes = entries.iter().filter_map(|stored| stored.value.client.get_process());
     let exited = list_exited(processes.clone().cloned().collect()).await;
     for Stored { revision, value } in &entries {
         if value.client.get_process().is_some_and(|process| exited.contains(process)) {
-            gateway.metadata.delete_entry::<SnapshotClient>(value.get_name(), *revision).await?;
+            metadata.delete_entry::<SnapshotClient>(value.get_name(), *revision).await?;
         }
     }
     Ok(processes.count())

@@ -1,6 +1,13 @@
 //! A snapshot as a read-only NBD export. It neither owns nor attaches the volume.
 
-use std::{ops::Range, sync::Arc, time::Duration};
+use std::{
+    ops::Range,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+    time::Duration,
+};
 
 use futures_util::future::try_join_all;
 use mirrorvol_core::{
@@ -8,13 +15,17 @@ use mirrorvol_core::{
     bitmap::BlockSet,
     block::{BLOCK_LENGTH, MAX_MESSAGE_BLOCKS, cover_bytes},
     coordinator::{AllocationRun, IoError, IoReply, IoRequest},
-    record::VolumeRecord,
-    snapshot::{Snapshot, SnapshotName, SnapshotRead, SnapshotReadError, SnapshotScan},
+    id::{Name, VolumeId},
+    record::{Availability, VolumeRecord},
+    snapshot::{
+        Snapshot, SnapshotError, SnapshotName, SnapshotRead, SnapshotReadError, SnapshotScan,
+    },
 };
+use mirrorvol_metadata::{Client, Error};
 use mirrorvol_nbd::{Export, MAX_EXTENT_COUNT, Refusal, Submission};
 use mirrorvol_owner::SnapshotReader;
 use mirrorvol_wire::measure_load;
-use tokio::{sync::Mutex, task::JoinSet};
+use tokio::{sync::Mutex, task::JoinSet, time::sleep};
 use tokio_util::sync::CancellationToken;
 
 use crate::{
@@ -28,6 +39,8 @@ const PART_BYTES: u64 = MAX_MESSAGE_BLOCKS * BLOCK_LENGTH;
 /// One scan covers 1 GiB. QEMU uses one run of each reply, so its next requests reuse the scan.
 const SCAN_BLOCKS: u64 = 1 << 18;
 const RETRY_DURATION: Duration = Duration::from_secs(30);
+const DELETION_CHECK_RETRY_DELAY: Duration = Duration::from_secs(1);
+const DETACHED: &str = "the client's attachment has ended";
 
 /// A snapshot, as of one read of its volume's record.
 pub struct FoundSnapshot {
@@ -67,6 +80,10 @@ struct Source {
     snapshot: Snapshot,
     reader: SnapshotReader,
     connection: Connection,
+    /// A replica that has missed the deletion would still answer.
+    is_deleted: AtomicBool,
+    /// Cancelled when the attachment of the client's socket ends.
+    removal: CancellationToken,
 }
 
 pub struct SnapshotExport {
@@ -84,6 +101,7 @@ impl SnapshotExport {
         found: FoundSnapshot,
         bitmap_names: &[String],
         connection: Connection,
+        removal: CancellationToken,
     ) -> Result<Self, Refusal> {
         let earlier_snapshots = found.list_earlier_snapshots();
         let select_bitmap = |name: &String| {
@@ -95,18 +113,17 @@ impl SnapshotExport {
         let dirty_bitmaps = bitmap_names.iter().map(select_bitmap).collect::<Result<_, _>>()?;
         let FoundSnapshot { record, snapshot } = found;
         let group_name = format!("{}@", record.name);
+        let (name, id) = (record.name.clone(), record.volume.id);
         let reader = SnapshotReader::new(gateway.pool.clone(), record, RETRY_DURATION);
-        let source = Arc::new(Source { snapshot, reader, connection });
-        let (allocation, requests) = Default::default();
-        Ok(Self { group_name, source, allocation, dirty_bitmaps, requests })
-    }
-
-    pub fn close_on_removal(&mut self, removal: CancellationToken) {
-        let source = self.source.clone();
-        self.requests.spawn(async move {
-            removal.cancelled().await;
-            source.connection.close_connection("the client's attachment has ended");
+        let source =
+            Arc::new(Source { snapshot, reader, connection, is_deleted: false.into(), removal });
+        let (mut requests, watched) = (JoinSet::new(), source.clone());
+        let metadata = gateway.metadata.clone();
+        requests.spawn(async move {
+            watched.removal.run_until_cancelled(watched.follow_record(&metadata, &name, id)).await;
+            watched.connection.close_connection(DETACHED);
         });
+        Ok(Self { group_name, source, allocation: Arc::default(), dirty_bitmaps, requests })
     }
 }
 
@@ -132,8 +149,44 @@ impl Export for SnapshotExport {
 }
 
 impl Source {
+    /// Sets `is_deleted` while a trusted record shows the deletion. It never returns.
+    async fn follow_record(&self, metadata: &Client, name: &Name, id: VolumeId) {
+        let may_exist = |record: Option<&VolumeRecord>| {
+            record.is_some_and(|VolumeRecord { volume, snapshots, report, .. }| {
+                let is_listed = snapshots.published.iter().any(|it| it.id == self.snapshot.id);
+                matches!(report.availability, Availability::MetadataOutdated { .. })
+                    || (volume.id == id && (is_listed || snapshots.is_unconfirmed))
+            })
+        };
+        let confirm_deletion = async || {
+            let stored = metadata.read_record(name).await?;
+            metadata.check_cluster().await?;
+            Ok::<_, Error>(!may_exist(stored.as_ref().map(|stored| &stored.record)))
+        };
+        let mut watch = metadata.watch_entry::<VolumeRecord>(name);
+        loop {
+            // The watch ends only when the runtime stops.
+            let Some(stored) = watch.recv().await else { return std::future::pending().await };
+            let mut is_deleted = !may_exist(stored.as_ref().map(|stored| &stored.value));
+            while is_deleted {
+                if let Ok(is_confirmed) = confirm_deletion().await {
+                    is_deleted = is_confirmed;
+                    break;
+                }
+                sleep(DELETION_CHECK_RETRY_DELAY).await;
+            }
+            self.is_deleted.store(is_deleted, Ordering::Relaxed);
+        }
+    }
+
     async fn answer_request(&self, tag: u64, request: IoRequest, status: &BlockStatus) {
+        if self.removal.is_cancelled() {
+            return self.connection.close_connection(DETACHED);
+        }
         let result = match request {
+            _ if self.is_deleted.load(Ordering::Relaxed) => {
+                Err(SnapshotError::NotFound(self.snapshot.name.clone()).into())
+            }
             IoRequest::Read { .. } => self.read_data(request.get_bytes()).await,
             IoRequest::ReadAllocation { .. } => self.read_status(status, request.get_bytes()).await,
             _ => unreachable!("the server refuses writes to a read-only export"),

@@ -27,10 +27,13 @@ pub enum SocketError {
     Io(PathBuf, io::Error),
 }
 
-/// Removes its file when it is dropped.
+/// Removes the file when it is dropped.
+pub struct SocketPath(PathBuf);
+
 pub struct SocketFile {
     pub listener: UnixListener,
-    path: PathBuf,
+    /// `None` once the caller has taken over the removal of the file.
+    pub path: Option<SocketPath>,
 }
 
 impl SocketFile {
@@ -43,11 +46,12 @@ impl SocketFile {
         SocketAddr::from_pathname(path).map_err(wrap_error)?;
         // AppArmor checks a client's rule against this name, so it needs the suffix of `path`.
         let temporary_name = format!("new-{}.sock", NEXT_NUMBER.fetch_add(1, Ordering::Relaxed));
-        let mut socket = Self::bind(&path.with_file_name(temporary_name), mode).await?;
+        let temporary_path = path.with_file_name(temporary_name);
+        let mut socket = Self::bind(&temporary_path, mode).await?;
         // Unlike a rename, this fails if another listener has `path`.
-        fs::hard_link(&socket.path, path).map_err(wrap_error)?;
-        let temporary_path = std::mem::replace(&mut socket.path, path.to_owned());
-        fs::remove_file(temporary_path).map_err(wrap_error)?;
+        fs::hard_link(&temporary_path, path).map_err(wrap_error)?;
+        // This drops the guard of `temporary_path`.
+        socket.path = Some(SocketPath(path.to_owned()));
         Ok(socket)
     }
 
@@ -71,14 +75,14 @@ impl SocketFile {
         // Nobody can connect before `listen`, so the mode that the umask gave is never usable.
         fs::set_permissions(path, Permissions::from_mode(mode)).map_err(wrap_error)?;
         let listener = socket.listen(LISTEN_BACKLOG).map_err(wrap_error)?;
-        Ok(Self { listener, path: path.to_owned() })
+        Ok(Self { listener, path: Some(SocketPath(path.to_owned())) })
     }
 }
 
-impl Drop for SocketFile {
+impl Drop for SocketPath {
     fn drop(&mut self) {
-        if let Err(error) = fs::remove_file(&self.path) {
-            tracing::warn!(path = ?self.path, %error, "cannot remove the NBD socket");
+        if let Err(error) = fs::remove_file(&self.0) {
+            tracing::warn!(path = ?self.0, %error, "cannot remove the NBD socket");
         }
     }
 }

@@ -60,6 +60,8 @@ pub struct Client {
     pub(crate) priority: Priority,
     /// Applies to conditional writes without a lease.
     write_options: OperationOptions,
+    /// A conflict need not prove that no earlier attempt of the write was applied.
+    is_idempotent: bool,
 }
 
 impl Client {
@@ -81,6 +83,7 @@ impl Client {
             transport,
             priority,
             write_options: OperationOptions::default(),
+            is_idempotent: false,
         })
     }
 
@@ -99,6 +102,12 @@ impl Client {
     pub(crate) fn create_expedited_client(&self, is_expedited: bool) -> Self {
         let write_options = OperationOptions { is_expedited, ..self.write_options };
         Self { write_options, ..self.clone() }
+    }
+
+    /// Returns a client for changes that may be applied twice. If the transport repeats a write, an
+    /// earlier attempt may have been applied and replaced. This client reports that as a conflict.
+    pub fn create_idempotent_client(&self) -> Self {
+        Self { is_idempotent: true, ..self.clone() }
     }
 
     /// Adds counters whose names start with `etcd_`, and the certificate's expiry.
@@ -346,7 +355,7 @@ impl Client {
                 Ok(WriteOutcome::Written { revision: current.mod_revision })
             }
             // An earlier attempt may have succeeded, and then been overwritten or deleted.
-            _ if is_repeated => {
+            _ if is_repeated && !self.is_idempotent => {
                 Err(Error::Unavailable(format!("the outcome of a write to {key} is unknown")))
             }
             current => Ok(WriteOutcome::Conflict(current.as_ref().map(decode_value).transpose()?)),

@@ -41,7 +41,7 @@ pub use schema::{
     ControllerRegistration, GatewayLoad, GatewayRegistration, NodeRecord, NodeRegistration,
     get_unix_time_ms,
 };
-pub use snapshot_attachments::{SnapshotAttachment, SnapshotAttachments};
+pub use snapshot_attachments::{SnapshotAttachment, SnapshotSocket};
 pub use snapshot_clients::SnapshotClient;
 pub use version::Version;
 pub use watch::{Change, EncodedChange, EntryWatch, StoreUpdate};

@@ -1,13 +1,23 @@
 //! The sockets that `volume attach` has created for snapshots. They need no ownership and exclude no
-//! other client, so they are stored by gateway and not in the volume's record.
+//! other client, so each has its own entry, outside the volume's record.
+//!
+//! `volume detach` fences the entry's attachment. The gateway confirms that by deleting the entry.
 
 use mirrorvol_core::{
     attachment::Attachment,
+    block::{BlockHasher, ChecksumKey},
     id::{Name, SnapshotId},
 };
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, de::IgnoredAny};
+use tokio::sync::mpsc;
 
-use crate::Entry;
+use crate::{
+    Client, Entry, EntryWatch, Error, StoreUpdate, Stored, WriteOutcome,
+    client::{MAX_UPDATE_ATTEMPTS, create_contention_error},
+    cluster::CLUSTER_KEY,
+    entry::{decode_value, format_entry_key, format_entry_prefix},
+    etcd::messages::Compare,
+};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct SnapshotAttachment {
@@ -19,9 +29,50 @@ pub struct SnapshotAttachment {
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct SnapshotAttachments {
-    pub gateway: Name,
-    pub entries: Vec<SnapshotAttachment>,
+pub struct SnapshotSocket {
+    /// A hash of the gateway's name, and the attachment's id.
+    key: Name,
+    /// The last rebuild at the time of the write. After another one, a restore may have revived it.
+    pub rebuilt_at_ms: u64,
+    pub target: SnapshotAttachment,
+}
+
+fn hash_gateway_name(gateway: &Name) -> String {
+    format!("{:032x}", BlockHasher::new(ChecksumKey(0)).compute_digest(gateway.as_str().as_bytes()))
+}
+
+fn format_gateway_prefix(gateway: &Name) -> String {
+    format!("{}{}-", format_entry_prefix::<SnapshotSocket>(), hash_gateway_name(gateway))
+}
+
+impl SnapshotSocket {
+    pub fn new(target: SnapshotAttachment, rebuilt_at_ms: u64) -> Self {
+        let Attachment { id, gateway, .. } = &target.attachment;
+        let key = format!("{}-{id}", hash_gateway_name(gateway));
+        Self { key: key.parse().expect("a hash and an id form a name"), rebuilt_at_ms, target }
+    }
+
+    /// Compares all but the gateway's report on the socket, and `rebuilt_at_ms`.
+    pub fn is_same_attachment(&self, other: &Self) -> bool {
+        let mut target = other.target.clone();
+        target.attachment.socket.clone_from(&self.target.attachment.socket);
+        self.target == target
+    }
+}
+
+impl Entry for SnapshotSocket {
+    const TABLE: &str = "snapshot-sockets";
+
+    fn get_name(&self) -> &Name {
+        &self.key
+    }
+}
+
+/// Formats 2 and 3 keep all of a gateway's attachments in one entry.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+struct SnapshotAttachments {
+    gateway: Name,
+    entries: Vec<SnapshotAttachment>,
 }
 
 impl Entry for SnapshotAttachments {
@@ -29,5 +80,60 @@ impl Entry for SnapshotAttachments {
 
     fn get_name(&self) -> &Name {
         &self.gateway
+    }
+}
+
+impl Client {
+    /// Returns the sockets of `gateway`, or of all gateways.
+    pub async fn list_snapshot_sockets(
+        &self,
+        gateway: Option<&Name>,
+    ) -> Result<Vec<Stored<SnapshotSocket>>, Error> {
+        let (former_entries, prefix) = match gateway {
+            Some(name) => {
+                (Vec::from_iter(self.get_entry(name).await?), format_gateway_prefix(name))
+            }
+            None => (self.list_entries().await?, format_entry_prefix::<SnapshotSocket>()),
+        };
+        for stored in former_entries {
+            self.create_idempotent_client().convert_attachments(stored).await?;
+        }
+        self.list_prefix(&prefix, false).await?.0.iter().map(decode_value).collect()
+    }
+
+    /// No attachment is ended before the former entry is deleted, so none is created again.
+    async fn convert_attachments(&self, stored: Stored<SnapshotAttachments>) -> Result<(), Error> {
+        let Stored { revision, value: SnapshotAttachments { gateway, entries } } = stored;
+        let key = format_entry_key::<SnapshotAttachments>(&gateway);
+        let rebuilt_at_ms = self.read_last_rebuild().await?;
+        'entries: for target in entries {
+            let socket = SnapshotSocket::new(target, rebuilt_at_ms);
+            for _ in 0..MAX_UPDATE_ATTEMPTS {
+                let conditions = vec![Compare::new(&key, revision)];
+                let outcome = self.attempt_creation(&socket, conditions, Vec::new()).await?;
+                if outcome != WriteOutcome::Conflict(None) {
+                    continue 'entries;
+                }
+                if self.get_entry::<SnapshotAttachments>(&gateway).await?.is_none() {
+                    return Ok(());
+                }
+            }
+            return Err(create_contention_error(&key));
+        }
+        self.delete_entry::<SnapshotAttachments>(&gateway, revision).await.map(drop)
+    }
+
+    pub fn watch_snapshot_sockets(&self, gateway: &Name) -> mpsc::Receiver<StoreUpdate> {
+        self.watch_prefix(format_gateway_prefix(gateway))
+    }
+
+    /// Like `check_cluster`, and returns the value that identifies the last rebuild.
+    pub async fn read_last_rebuild(&self) -> Result<u64, Error> {
+        Ok(self.check_cluster().await?.terms.last.rebuilt_at_ms)
+    }
+
+    /// Reports every change that can affect the result of `read_last_rebuild`.
+    pub fn watch_rebuilds(&self) -> EntryWatch<IgnoredAny> {
+        self.watch_value(CLUSTER_KEY.into())
     }
 }

@@ -140,7 +140,7 @@ async fn reconnect(
     None
 }
 
-/// Returns once the client is dropped.
+/// Returns once the client is dropped, after `NBD_CMD_DISC` if the socket has room for it.
 async fn send_requests(
     writer: &mut Writer,
     outstanding: &Outstanding,
@@ -161,6 +161,11 @@ async fn send_requests(
             pending::<()>().await;
         }
     }
+    let (command, completion) = (nbd::CMD_DISC, tokio::sync::oneshot::channel().0);
+    let request =
+        Request { command, offset_bytes: 0, length_bytes: 0, payload: Bytes::new(), completion };
+    messages.push((encode_header(cookie + 1, &request), Bytes::new()));
+    timeout(Duration::ZERO, write_messages(writer, &mut messages)).await.ok();
 }
 
 type Header = [u8; 28];

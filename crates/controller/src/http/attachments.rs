@@ -52,8 +52,15 @@ async fn attach_volume(
 ) -> Reply<AttachmentStatus> {
     let attachment = create_attachment(&context, &name, request).await?;
     let (id, gateway) = (attachment.id, &attachment.gateway);
-    change_clients(&context, &name, |record| record.add_explicit_attachment(attachment.clone()))
-        .await?;
+    let mut was_added = false;
+    let add = |record: &mut VolumeRecord| {
+        if !was_added || record.attachments.find_by_client(gateway, &attachment.client).is_none() {
+            record.add_explicit_attachment(attachment.clone())?;
+        }
+        was_added = true;
+        Ok(())
+    };
+    change_clients(&context, &name, add).await?;
 
     let find_reported = |record: &VolumeRecord| {
         record.attachments.find_by_id(id).filter(|entry| entry.socket.is_some()).cloned()
@@ -210,14 +217,18 @@ async fn report_change(context: &Context, name: &Name, message: String) -> Reply
 }
 
 /// Applies `command` to the record. Clients that it ends need `enforce_revocations` too.
+/// After a lost answer, `command` is also given a record that has its change already.
 pub async fn change_clients(
     context: &Context,
     name: &Name,
-    command: impl Fn(&mut VolumeRecord) -> Result<(), CommandError>,
+    mut command: impl FnMut(&mut VolumeRecord) -> Result<(), CommandError>,
 ) -> Result<(), Failure> {
     context.metadata.check_cluster().await?;
     let change = |record: &mut _| command(record).map_err(|error| explain_error(name, &error));
-    context.update_volume(name, change).await.map(drop)
+    context
+        .update_volume_with(&context.metadata.create_idempotent_client(), name, change)
+        .await
+        .map(drop)
 }
 
 fn explain_error(name: &Name, error: &CommandError) -> Failure {

@@ -6,15 +6,18 @@ use axum::{
     Json,
     extract::{Path, Query, State},
 };
+use futures_util::future::join_all;
 use mirrorvol_api::{
     AttachVolume, AttachmentStatus, DetachVolume, Empty, ErrorCode,
     routes::{ATTACH_SNAPSHOT, DETACH_SNAPSHOT, UNFENCE_SNAPSHOT},
 };
 use mirrorvol_core::{
-    attachment::{Attachment, SocketState},
+    attachment::{Attachment, AttachmentState, SocketState},
     id::Name,
 };
-use mirrorvol_metadata::{Entry, SnapshotAttachment, SnapshotAttachments, SnapshotClient, Stored};
+use mirrorvol_metadata::{
+    Entry, SnapshotAttachment, SnapshotClient, SnapshotSocket, Stored, WriteOutcome,
+};
 use mirrorvol_policy::status::describe_attachment;
 use tokio::time::timeout;
 use utoipa_axum::routes;
@@ -25,7 +28,7 @@ use super::{
 };
 use crate::{context::Context, failure::Failure};
 
-/// Bounds the size of one gateway's entry.
+/// Bounds a gateway's listening sockets. Concurrent requests may exceed it by their number.
 const MAX_GATEWAY_ATTACHMENT_COUNT: usize = 1024;
 
 pub fn build_routes() -> ApiRouter {
@@ -48,27 +51,28 @@ async fn attach_snapshot(
     let attachment = create_attachment(&context, &volume, request).await?;
     let (id, gateway) = (attachment.id, attachment.gateway.clone());
     let entry = SnapshotAttachment { volume: volume.clone(), snapshot, snapshot_id, attachment };
-    let empty = SnapshotAttachments { gateway: gateway.clone(), entries: Vec::new() };
-    context.metadata.create_entry(&empty).await?;
-    let add_entry = |SnapshotAttachments { entries, .. }: &mut SnapshotAttachments| {
-        let obstacle = if entries.iter().any(|other| other.attachment.id == id) {
-            format!("an attachment {id}")
-        } else if entries.len() >= MAX_GATEWAY_ATTACHMENT_COUNT {
-            format!("{MAX_GATEWAY_ATTACHMENT_COUNT} snapshot attachments, which is the limit")
-        } else {
-            entries.push(entry.clone());
-            return Ok(());
-        };
-        Err(Failure::new(ErrorCode::Conflict, format!("gateway {gateway} already has {obstacle}")))
-    };
-    context.metadata.update_entry(&gateway, add_entry).await?;
+    let metadata = &context.metadata.create_idempotent_client();
+    if metadata.list_snapshot_sockets(Some(&gateway)).await?.len() >= MAX_GATEWAY_ATTACHMENT_COUNT {
+        let message = format!(
+            "gateway {gateway} already has {MAX_GATEWAY_ATTACHMENT_COUNT} snapshot attachments, \
+             which is the limit"
+        );
+        return Err(Failure::new(ErrorCode::Conflict, message));
+    }
+    let socket = SnapshotSocket::new(entry.clone(), metadata.read_last_rebuild().await?);
+    // An equal entry may be that of an earlier attempt, whose answer was lost.
+    if let WriteOutcome::Conflict(Some(other)) = metadata.create_entry(&socket).await?
+        && !socket.is_same_attachment(&other.value)
+    {
+        let message = format!("gateway {gateway} already has an attachment {id}");
+        return Err(Failure::new(ErrorCode::Conflict, message));
+    }
 
     let wait_for_socket = async {
-        let mut watch = context.metadata.watch_entry::<SnapshotAttachments>(&gateway);
+        let mut watch = metadata.watch_entry::<SnapshotSocket>(socket.get_name());
         loop {
-            let mut attachments =
-                watch.recv().await??.value.entries.into_iter().map(|it| it.attachment);
-            if let Some(found) = attachments.find(|it| it.id == id && it.socket.is_some()) {
+            let attachment = watch.recv().await?.map(|stored| stored.value.target.attachment);
+            if let Some(found) = attachment.filter(|it| it.is_active() && it.socket.is_some()) {
                 return Some(found);
             }
         }
@@ -88,7 +92,7 @@ async fn attach_snapshot(
     Err(Failure::new(ErrorCode::Conflict, message))
 }
 
-/// Ends a snapshot's attachments. Their gateways then remove the sockets and close the connections.
+/// Ends a snapshot's attachments. When it succeeds, their clients can no longer read.
 #[utoipa::path(delete, path = DETACH_SNAPSHOT.path, params(("volume" = String, Path), ("snapshot" = String, Path), DetachVolume), responses((status = OK, body = Empty)))]
 async fn detach_snapshot(
     State(context): State<Arc<Context>>,
@@ -100,12 +104,19 @@ async fn detach_snapshot(
         (&entry.volume, &entry.snapshot) == (&volume, &snapshot)
             && id.is_none_or(|id| id == entry.attachment.id)
     };
-    if !remove_attachments(&context, is_selected).await? {
+    let mut sockets = context.metadata.list_snapshot_sockets(None).await?;
+    context.metadata.check_cluster().await?;
+    sockets.retain(|stored| is_selected(&stored.value.target));
+    if sockets.is_empty() {
         let message = format!(
             "{volume}@{snapshot} has no such attachment; see `mirrorvol snapshot list {volume}`"
         );
         return Err(Failure::new(ErrorCode::NotFound, message));
     }
+    let endings = sockets.iter().map(|stored| end_attachment(&context, &stored.value));
+    join_all(endings).await.into_iter().try_for_each(|result| result)?;
+    // A missing entry is a confirmation only if etcd has lost nothing.
+    context.metadata.check_cluster().await?;
     context.publish_volume_event(&volume, format!("an operator detached snapshot {snapshot}"));
     Ok(Json(Empty {}))
 }
@@ -137,23 +148,50 @@ async fn unfence_snapshot(
 }
 
 pub async fn list_attachments(context: &Context) -> Result<Vec<SnapshotAttachment>, Failure> {
-    let stored = context.metadata.list_entries::<SnapshotAttachments>().await?;
-    Ok(stored.into_iter().flat_map(|stored| stored.value.entries).collect())
+    let sockets = context.metadata.list_snapshot_sockets(None).await?;
+    let targets = sockets.into_iter().map(|stored| stored.value.target);
+    Ok(targets.filter(|target| target.attachment.is_active()).collect())
 }
 
-/// Returns whether there were any.
+/// Deletes entries without their gateways' confirmation. Their sockets must reach no snapshot, or
+/// be unknown to every client.
 pub async fn remove_attachments(
     context: &Context,
     is_selected: impl Fn(&SnapshotAttachment) -> bool,
-) -> Result<bool, Failure> {
-    let mut selected = list_attachments(context).await?;
-    selected.retain(&is_selected);
-    for entry in &selected {
-        let remove = |stored: &mut SnapshotAttachments| {
-            stored.entries.retain(|entry| !is_selected(entry));
-            Ok::<_, Failure>(())
-        };
-        context.metadata.update_entry(&entry.attachment.gateway, remove).await?;
+) -> Result<(), Failure> {
+    for stored in context.metadata.list_snapshot_sockets(None).await? {
+        let mut current = Some(stored);
+        while let Some(Stored { revision, value }) =
+            current.filter(|it| is_selected(&it.value.target))
+        {
+            current = match context.metadata.delete_entry(value.get_name(), revision).await? {
+                WriteOutcome::Written { .. } => None,
+                WriteOutcome::Conflict(latest) => latest,
+            };
+        }
     }
-    Ok(!selected.is_empty())
+    Ok(())
+}
+
+/// Returns once the gateway has closed the connections of `socket`.
+async fn end_attachment(context: &Context, socket: &SnapshotSocket) -> Result<(), Failure> {
+    let (metadata, key) = (context.metadata.create_idempotent_client(), socket.get_name());
+    let fence = |stored: &mut SnapshotSocket| {
+        stored.target.attachment.state = AttachmentState::Fenced;
+        Ok::<_, Failure>(())
+    };
+    let Some(fenced) = metadata.update_entry(key, fence).await? else { return Ok(()) };
+    let wait_for_deletion = async {
+        let mut watch = metadata.watch_entry::<SnapshotSocket>(key);
+        while watch.recv().await.flatten().is_some_and(|it| it.revision <= fenced.revision) {}
+    };
+    timeout(SOCKET_TIMEOUT, wait_for_deletion).await.map_err(|_| {
+        let Attachment { id, gateway, .. } = &socket.target.attachment;
+        let message = format!(
+            "attachment {id} has ended, but its client may still read the snapshot: gateway \
+             {gateway} has not confirmed the end within {SOCKET_TIMEOUT:?}. Stop that client, \
+             delete the snapshot, or see `mirrorvol cluster status` and repeat this command"
+        );
+        Failure::new(ErrorCode::Unavailable, message)
+    })
 }

@@ -86,15 +86,17 @@ pub(super) struct Applicant<'a> {
     pub has_connected_rival: bool,
 }
 
-/// Returns the entries from which a named TCP client moves to the applicant's gateway and address.
+/// Returns the entries from which the client moves to the applicant's gateway and address.
 fn list_former_entries(record: &VolumeRecord, applicant: &Applicant) -> Vec<AttachmentId> {
     let is_vacated = |entry: &Attachment| match entry.gateway == *applicant.gateway {
         _ if !entry.is_active() => true,
         true => entry.access == Access::ReadWrite && !applicant.has_connected_rival,
         false => !can_coexist(&record.migration_gateways, &entry.gateway, applicant.gateway),
     };
+    let client = applicant.client;
     (record.attachments.iter_unfenced())
-        .filter(|entry| entry.client.has_same_client_name(applicant.client) && is_vacated(entry))
+        .filter(|entry| entry.client == *client || entry.client.has_same_client_name(client))
+        .filter(|entry| is_vacated(entry))
         .map(|entry| entry.id)
         .collect()
 }

@@ -68,13 +68,14 @@ impl VolumeRecord {
         self.attachments.revocations = revocations.cloned().collect();
     }
 
-    /// Only the owner that committed the head acknowledges writes. It has stopped if it has sealed
-    /// the head, or if a successor has committed another one.
+    /// An owner has stopped if it has sealed its own head, or if a successor has committed another
+    /// one. An owner without a head of its own answers reads, and leaves an earlier seal in place.
     fn is_revocation_pending(&self, revocation: &Revocation) -> bool {
         let is_owner =
             get_owning_gateway(self) == Some(&revocation.gateway) && self.epoch == revocation.epoch;
         let has_unfenced_predecessor = self.head.as_ref().is_some_and(|head| {
-            head.epoch <= revocation.epoch && head.epoch < self.epoch && !self.is_sealed()
+            let has_stopped = head.epoch == revocation.epoch && self.is_sealed();
+            head.epoch <= revocation.epoch && head.epoch < self.epoch && !has_stopped
         });
         is_owner || has_unfenced_predecessor
     }

@@ -11,8 +11,8 @@ use crate::{
     block::ChecksumKey,
     counter::{Epoch, Sequence},
     id::{AttachmentId, DiskId, Incarnation, InstanceId, Name, OwnerId, VolumeId},
-    lineage::{ChangeReason, Generation, Member, WriteQuorum},
-    record::{Availability, Owner, OwnerKind, VolumeRecord},
+    lineage::{ChangeReason, Generation, Member, Position, WriteQuorum},
+    record::{Availability, Floor, Owner, OwnerKind, VolumeRecord},
     replica::VolumeDescriptor,
 };
 
@@ -364,4 +364,29 @@ fn anonymous_writer_of_format_3_keeps_its_access() {
         record.attachments.suspend_entries(Attachment::is_active_writer);
         assert_eq!(admit_tcp_client(&mut record, 1, None), Ok(Access::ReadWrite), "{state}");
     }
+}
+
+#[test]
+fn suspended_process_moves_to_a_third_gateway_without_a_fence() {
+    let mut record = build_record(None);
+    admit_process(&mut record, "local", 1).unwrap();
+    record.reserve_for_gateway(&parse_name("dead"), false);
+    assert_eq!(admit_process(&mut record, "other", 1), Ok(Access::ReadWrite));
+    assert_eq!(record.attachments.iter_all().count(), 1);
+}
+
+#[test]
+fn seal_of_an_earlier_owner_does_not_confirm_the_detach_of_a_reader() {
+    let mut record = build_record(Some((OwnerKind::Gateway, "local", 1)));
+    let head = Generation::new(None, Sequence::ZERO, Epoch(1), vec![], ChangeReason::Created, 0);
+    let position = Position { generation: head.id, sequence: Sequence::ZERO };
+    (record.head, record.floor) = (Some(head), Floor { position, is_sealed: true });
+    record.epoch = Epoch(2);
+    admit_process(&mut record, "local", 1).unwrap();
+    record.detach_clients(None).unwrap();
+    // The controller has acquired and released the record, and has reached no node.
+    (record.epoch, record.owner) = (Epoch(3), None);
+    assert_eq!(record.plan_enforcement(None), Enforcement::FenceOwner);
+    record.attachments.confirm_revocations_before(Epoch(3));
+    assert_eq!(record.plan_enforcement(None), Enforcement::Complete);
 }

@@ -36,6 +36,10 @@ impl SnapshotBinding {
         self.snapshot
     }
 
+    pub fn has_connection(&self, connection: u64) -> bool {
+        self.connections.contains(&connection)
+    }
+
     /// `snapshot` has the name at present. The change must be durable before `connection` is served.
     pub fn admit_connection(
         &mut self,

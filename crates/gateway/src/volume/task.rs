@@ -99,8 +99,7 @@ impl VolumeTask {
             record: Default::default(),
             limiter: Default::default(),
         });
-        let writer_file = gateway.socket_directory.get_writer_file(name);
-        let writer_changes = writer_file.map(|file| file.load_changes()).unwrap_or_default();
+        let writer_changes = gateway.socket_directory.get_writer_file(name).load_value();
         let task = Self {
             gateway: gateway.clone(),
             name: name.clone(),
@@ -361,9 +360,7 @@ impl VolumeTask {
             }
             Action::Release => volume.expect("it is owned").release(),
             Action::SaveWriterChanges(changes) => {
-                if let Some(file) = gateway.socket_directory.get_writer_file(name) {
-                    file.save_changes(&changes);
-                }
+                gateway.socket_directory.get_writer_file(name).save_value(&changes);
             }
             Action::Accept { connection: id, size_bytes, access } => {
                 let (connection, reply) = self.connections.get_mut(&id).expect("it is opening");

@@ -2,9 +2,15 @@
 
 use std::fs;
 
+use mirrorvol_core::{
+    attachment::{Access, Attachment},
+    record::VolumeRecord,
+};
+
 use crate::{
     attachments_explicit::get_socket,
-    harness::{Guest, TestCluster, wait_until},
+    harness::{Disk, Guest, TestCluster, wait_until},
+    raw_nbd::RawClient,
 };
 
 #[test]
@@ -85,4 +91,38 @@ fn revoking_the_sharing_fences_the_second_writer_of_a_socket() {
     drop(first);
     cluster.wait_for_refusal(&second);
     Guest::start(&uri).verify_block(3);
+}
+
+#[test]
+fn attachment_that_reuses_an_id_has_its_own_options() {
+    let cluster = TestCluster::start_for_guests();
+    let (id, uri) = cluster.create_attachment("vm", "gateway-0", &["--read-only"]);
+    // One swap ends the attachment and creates it again, as a gateway that was paused sees it.
+    let (client, name) = (cluster.connect_etcd(), "vm".parse().unwrap());
+    let replace = |record: &mut VolumeRecord| {
+        let former = record.attachments.iter_all().next().unwrap().clone();
+        record.detach_clients(None).unwrap();
+        let attachment = Attachment { access: Access::ReadWrite, socket: None, ..former };
+        record.add_explicit_attachment(attachment).unwrap();
+        record.version += 1;
+        Ok::<_, mirrorvol_metadata::Error>(())
+    };
+    Disk::block_on(client.update_entry(&name, replace)).unwrap();
+    cluster.wait_for_status("vm", "has a socket", |status| status.attachments[0].uri.is_some());
+    let guest = Guest::start(&uri);
+    guest.write_block(1);
+    Guest::assert_read_only(&uri);
+    assert_eq!(cluster.get_status("vm").attachments[0].id, id);
+}
+
+#[test]
+fn running_process_that_closes_without_a_disconnect_command_is_fenced_by_a_successor() {
+    let cluster = TestCluster::start_for_guests();
+    drop(RawClient::open_export(&cluster, "vm"));
+    cluster.wait_for_status("vm", "is released", |status| status.owner.is_none());
+    let successor = Guest::start(&cluster.get_uri("gateway-0", "vm"));
+    successor.write_block(1);
+    successor.disconnect();
+    let error = cluster.try_attach("gateway-0", "vm").err().expect("the process was admitted");
+    assert!(error.to_string().contains("this client is fenced"), "{error}");
 }

@@ -6,6 +6,7 @@ mod attachments;
 mod attachments_detach;
 mod attachments_explicit;
 mod attachments_isolation;
+mod attachments_snapshots;
 mod attachments_tcp;
 mod attachments_writer;
 mod background_work;

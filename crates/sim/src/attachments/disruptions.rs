@@ -127,19 +127,14 @@ impl Run {
                 let attachment = Attachment::new(id, name, client.clone(), access);
                 if self.run_command(|record| record.add_explicit_attachment(attachment)) {
                     self.start_guest(gateway_index, Some(client));
-                    let guest = self.guests.last_mut().expect("it has just started");
-                    guest.keeps_last_connection = self.world.rng.bool();
                 }
             }
             Disruption::JoinSocket => {
-                let is_joinable = |guest: &&Guest| {
-                    guest.keeps_last_connection && guest.identity.get_process().is_none()
-                };
+                let is_joinable =
+                    |guest: &&Guest| matches!(guest.identity, ClientIdentity::Explicit { .. });
                 if let Some(guest) = guest_index.map(|index| &guests[index]).filter(is_joinable) {
                     let (gateway_index, client) = (guest.gateway_index, guest.identity.clone());
                     self.start_guest(gateway_index, Some(client));
-                    self.guests.last_mut().expect("it has just started").keeps_last_connection =
-                        true;
                 }
             }
             Disruption::DuplicateTcpClient => {

@@ -124,8 +124,6 @@ pub struct Guest {
     pub identity: ClientIdentity,
     pub gateway_index: usize,
     pub is_idle: bool,
-    /// Closing the last connection would give its attachment, or its socket, to another guest.
-    pub keeps_last_connection: bool,
     pub last_reply_time: Duration,
     /// The first carries the requests. A second is a spare, as the kernel's client may have.
     sockets: VecDeque<Rc<Socket>>,
@@ -145,7 +143,6 @@ impl Guest {
         let can_lose_connection = matches!(identity, ClientIdentity::Network { .. });
         Self {
             id,
-            keeps_last_connection: matches!(identity, ClientIdentity::Process(_)),
             identity,
             gateway_index,
             is_idle: false,
@@ -167,13 +164,10 @@ impl Guest {
 
     /// Gives the first connection up, as after a timeout.
     pub fn abandon_connection(&mut self) {
-        let is_open =
-            |socket: &Rc<Socket>| socket.access.get().is_some() && !socket.is_disconnected();
-        if (!self.keeps_last_connection || self.sockets.get(1).is_some_and(is_open))
-            && let Some(socket) = self.remove_first_socket()
+        if let Some(socket) = self.remove_first_socket()
             && !self.can_lose_connection
         {
-            socket.close_socket(CloseCause::Client);
+            socket.close_socket(CloseCause::Hangup);
         }
     }
 

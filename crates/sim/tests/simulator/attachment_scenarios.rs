@@ -8,6 +8,7 @@ use mirrorvol_core::{
         Observation, StoredVolume, WriterScope,
     },
     block::ChecksumKey,
+    coordinator::CloseReason,
     counter::Epoch,
     id::{AttachmentId, Incarnation, Name, OwnerId, VolumeId},
     record::{Availability, Owner, OwnerKind, StoredRecord, SwapOutcome, VolumeRecord},
@@ -121,4 +122,19 @@ fn client_is_not_accepted_while_a_delayed_swap_can_end_its_attachment() {
     assert!(manager.poll_action(now).is_none());
     manager.handle_swap_outcome(SwapOutcome::Written { revision: 3 }, now);
     assert!(matches!(manager.poll_action(now), Some(Action::Accept { .. })));
+}
+
+#[test]
+fn handover_closes_the_connections_of_an_owner_that_has_only_read() {
+    let (mut manager, mut record, _) = accept_tcp_client(Some("guest"));
+    let now = Duration::from_secs(1);
+    manager.handle_owner_close(CloseReason::Fenced, false, now);
+    assert!(matches!(answer_read(&mut manager, &record, now), Some(Action::Acquire { .. })));
+    record.migration_gateways = ["gateway", "other"].map(|name| name.parse().unwrap()).into();
+    (record.epoch, record.handover_request) = (Epoch(2), Some("other".parse().unwrap()));
+    manager.handle_owner_status(record.into(), Availability::ReadOnly, now);
+    assert!(matches!(manager.poll_action(now), Some(Action::StartForwarding)));
+    assert!(matches!(manager.poll_action(now * 2), Some(Action::Release)));
+    manager.handle_owner_close(CloseReason::Released, true, now * 2);
+    assert!(matches!(manager.poll_action(now * 2), Some(Action::Close { .. })));
 }

@@ -186,7 +186,11 @@ impl Connections {
         if self.has_writable_connection(entry.id, &WriterScope::Connection) {
             return Ok(Access::ReadOnly);
         }
-        let WriterScope::Process(process) = &opening.scope else { return Ok(entry.access) };
+        let WriterScope::Process(process) = &opening.scope else {
+            // The connection came through the socket of an ended read-only attachment with this id.
+            let is_outdated = entry.is_explicit() && entry.access == Access::ReadWrite;
+            return if is_outdated { Err(Refusal::Detached) } else { Ok(entry.access) };
+        };
         let writers = self.writer_changes.list_writers(entry, is_shared);
         match writers.iter().find(|writer| writer.process == *process) {
             Some(writer) if writer.is_fenced => Err(Refusal::Fenced),
@@ -241,7 +245,7 @@ impl Connections {
         };
         let is_anonymous_reader = client.is_anonymous() && access == Access::ReadOnly;
         let cause = match cause {
-            CloseCause::Hangup if client.is_tcp() && !is_anonymous_reader => CloseCause::Timeout,
+            CloseCause::Hangup if !is_anonymous_reader => CloseCause::Timeout,
             CloseCause::Hangup => CloseCause::Client,
             cause => cause,
         };
@@ -289,7 +293,9 @@ impl Connections {
     /// Removes and returns the accepted connections that `attachments` do not permit.
     pub fn remove_detached(&mut self, attachments: &Attachments) -> Vec<(ConnectionId, Refusal)> {
         let find_refusal = |accepted: &AcceptedConnection| {
-            let Some(entry) = attachments.find_by_id(accepted.attachment_id) else {
+            // `volume attach --id` may have given the id to another user.
+            let entry = attachments.find_by_id(accepted.attachment_id);
+            let Some(entry) = entry.filter(|entry| entry.client == accepted.client) else {
                 return Some(Refusal::Detached);
             };
             let WriterScope::Process(process) = &accepted.scope else {

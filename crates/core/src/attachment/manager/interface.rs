@@ -30,10 +30,10 @@ pub enum CloseCause {
     /// The client is finished with the volume, and its attachment ends.
     Client,
     /// The peer closed the socket without `NBD_CMD_DISC`. A proxy or a firewall may have done that,
-    /// so it counts as `Timeout` for a TCP client, except for an anonymous reader, whose fence would
-    /// cover every later program on its host. Only the client itself closes a Unix socket.
+    /// or a client that will reconnect. So it counts as `Timeout`, except for an anonymous reader,
+    /// whose fence would cover every later program on its host.
     Hangup,
-    /// The client's host is dead or cut off, and its attachment is suspended.
+    /// The connection was interrupted, and its attachment is suspended.
     Timeout,
     /// The client will reconnect and resend, and its attachment stays.
     Gateway,

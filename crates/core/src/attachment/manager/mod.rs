@@ -40,7 +40,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(250);
 enum Ownership {
     None,
     Acquiring,
-    Serving { start_time: Duration, availability: Availability, was_writable: bool },
+    Serving { start_time: Duration, availability: Availability },
     Releasing,
 }
 
@@ -64,6 +64,8 @@ pub struct AttachmentManager {
     rebuilt_at_ms: u64,
     connections: Connections,
     ownership: Ownership,
+    /// The present owner has had a generation of its own.
+    was_writable: bool,
     call: Call,
     /// When the next read is due.
     read_time: Option<Duration>,
@@ -84,6 +86,7 @@ impl AttachmentManager {
             rebuilt_at_ms: 0,
             connections,
             ownership: Ownership::None,
+            was_writable: false,
             call: Call::None,
             read_time: None,
             has_waiting_requests: false,
@@ -171,21 +174,18 @@ impl AttachmentManager {
             }
             self.adopt_record(record);
         }
-        let is_writable = availability == Availability::Writable;
+        self.was_writable |= availability == Availability::Writable;
         match &mut self.ownership {
             // Until the former owner is fenced, a client could resend a queued write there, and
             // overwrite it before it takes effect here.
             Ownership::Acquiring if availability != Availability::Starting => {
-                self.ownership =
-                    Ownership::Serving { start_time: now, availability, was_writable: is_writable };
+                self.ownership = Ownership::Serving { start_time: now, availability };
                 self.actions.push_back(Action::StartForwarding);
                 if self.connections.is_empty() {
                     self.schedule_read(now);
                 }
             }
-            Ownership::Serving { availability: present, was_writable, .. } => {
-                (*present, *was_writable) = (availability, *was_writable || is_writable);
-            }
+            Ownership::Serving { availability: present, .. } => *present = availability,
             _ => {}
         }
     }
@@ -197,12 +197,12 @@ impl AttachmentManager {
         has_answered_read: bool,
         now: Duration,
     ) {
-        let ownership = std::mem::replace(&mut self.ownership, Ownership::None);
+        self.ownership = Ownership::None;
+        let was_writable = std::mem::take(&mut self.was_writable);
         // An owner without a generation of its own may have returned unacknowledged writes that
         // its successor drops. Its clients must not see that on one connection.
         let is_history_uncertain = matches!(reason, CloseReason::NewerReplicaFound { .. })
-            || (has_answered_read
-                && matches!(ownership, Ownership::Serving { was_writable: false, .. }));
+            || (has_answered_read && !was_writable);
         if is_history_uncertain {
             for (connection, _) in self.connections.remove_detached(&Default::default()) {
                 let refusal = Refusal::OwnershipEnded(reason.clone());

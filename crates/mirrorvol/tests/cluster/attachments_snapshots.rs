@@ -1,0 +1,143 @@
+//! Clients of snapshots: the end of their access, and a loss or restore of etcd.
+
+use std::{sync::atomic::Ordering, thread, time::Duration};
+
+use crate::{
+    attachments::start_with_etcd_proxy,
+    attachments_explicit::get_socket,
+    harness::{
+        Disk, Guest, TestCluster, VolumeState,
+        scenario::{NODE_A, VOLUME},
+        wait_until,
+    },
+    metadata_loss::{read_first_byte, rebuild_metadata},
+};
+
+const SNAPSHOT: &str = "vm@daily";
+
+#[test]
+fn reader_does_not_reach_a_recreated_snapshot_after_a_loss_of_etcd() {
+    check_recreated_snapshot(false);
+}
+
+#[test]
+fn reader_does_not_reach_a_recreated_snapshot_if_etcd_was_lost_while_its_gateway_was_down() {
+    check_recreated_snapshot(true);
+}
+
+fn check_recreated_snapshot(is_gateway_killed: bool) {
+    let cluster = TestCluster::start_with_volume(&[]);
+    cluster.fill_regions(&[(0, 1)]);
+    cluster.run(&["snapshot", "create", SNAPSHOT]);
+    let reader = Guest::start_reader(&cluster.get_uri("gateway-0", SNAPSHOT));
+    reader.verify_block(1);
+    if is_gateway_killed {
+        cluster.kill(&["gateway-0"]);
+    }
+    rebuild_metadata(&cluster, None);
+    cluster.start_processes(&["gateway-0"]);
+    wait_until("the snapshot is deleted", || {
+        cluster.run_command(&["snapshot", "delete", SNAPSHOT, "--yes"])
+    });
+    cluster.fill_regions(&[(0, 2)]);
+    cluster.run(&["snapshot", "create", SNAPSHOT]);
+    cluster.restart_gateway("gateway-0");
+    let verification = thread::spawn(move || reader.verify_block(2)).join();
+    assert!(verification.is_err(), "the reader of the first snapshot read the second");
+}
+
+#[test]
+fn restore_does_not_reopen_a_detached_snapshot_socket() {
+    let cluster = TestCluster::start_with_volume(&[]);
+    cluster.run(&["snapshot", "create", SNAPSHOT]);
+    let (_, uri) = cluster.create_attachment(SNAPSHOT, "gateway-0", &[]);
+    let backup = cluster.snapshot_data_dir("etcd-0");
+    cluster.run(&["volume", "detach", SNAPSHOT]);
+    wait_until("the socket is removed", || (!get_socket(&uri).exists()).then_some(()).ok_or(&uri));
+    rebuild_metadata(&cluster, Some(&backup));
+    synchronize_snapshot_sockets(&cluster);
+    let reader = Guest::try_start(&uri, |command| command.arg("--read-only"));
+    assert!(reader.is_err(), "the detached socket serves the snapshot again");
+}
+
+#[test]
+fn snapshot_attachment_survives_a_loss_of_etcd() {
+    let cluster = TestCluster::start_with_volume(&[]);
+    cluster.run(&["snapshot", "create", SNAPSHOT]);
+    let (_, uri) = cluster.create_attachment(SNAPSHOT, "gateway-0", &[]);
+    let reader = Guest::start_reader(&uri);
+    reader.verify_block(0);
+    rebuild_metadata(&cluster, None);
+    synchronize_snapshot_sockets(&cluster);
+    assert!(get_socket(&uri).exists(), "the socket of the snapshot attachment was removed");
+    reader.verify_block(0);
+}
+
+/// Attaches a new snapshot. The gateway applies all stored attachments before it binds that socket.
+fn synchronize_snapshot_sockets(cluster: &TestCluster) {
+    cluster.wait_for_state(VOLUME, VolumeState::Healthy);
+    wait_until("vm@barrier is created", || {
+        cluster.run_command(&["snapshot", "create", "vm@barrier"])
+    });
+    wait_until("vm@barrier is attached", || {
+        cluster.run_command(&["volume", "attach", "vm@barrier", "--gateway", "gateway-0"])
+    });
+}
+
+#[test]
+fn detach_of_a_snapshot_fails_until_its_gateway_confirms_it() {
+    let (cluster, is_reachable) = start_with_etcd_proxy();
+    cluster.run(&["snapshot", "create", SNAPSHOT]);
+    let (_, uri) = cluster.create_attachment(SNAPSHOT, "gateway-0", &[]);
+    let reader = Guest::start_reader(&uri);
+    is_reachable.store(false, Ordering::SeqCst);
+    cluster.assert_refused(&["volume", "detach", SNAPSHOT], "may still read");
+    is_reachable.store(true, Ordering::SeqCst);
+    wait_until("the socket is removed", || (!get_socket(&uri).exists()).then_some(()).ok_or(&uri));
+    reader.start_read(0);
+    reader.assert_request_waits();
+}
+
+#[test]
+fn deleted_snapshot_is_not_read_from_a_replica_that_missed_the_deletion() {
+    let cluster = TestCluster::start_with_volume(&[]);
+    cluster.fill_regions(&[(0, 1)]);
+    cluster.run(&["snapshot", "create", SNAPSHOT]);
+    let reader: Disk = cluster.attach(SNAPSHOT);
+    cluster.wait_for_state(VOLUME, VolumeState::Healthy);
+    cluster.kill(&[NODE_A]);
+    cluster.run(&["snapshot", "delete", SNAPSHOT, "--yes"]);
+    assert_eq!(read_first_byte(&reader), None);
+    cluster.stop(&["controller"]);
+    cluster.start_processes(&[NODE_A]);
+    // No state shows when the gateway has connected to the node again.
+    for _ in 0..20 {
+        assert_eq!(read_first_byte(&reader), None, "the deleted snapshot was read");
+        thread::sleep(Duration::from_millis(100));
+    }
+}
+
+#[test]
+fn attachments_and_opens_succeed_while_etcd_answers_late() {
+    let cluster = TestCluster::start_with_volume(&[]);
+    cluster.run(&["snapshot", "create", SNAPSHOT]);
+    let run_cycles = |name| {
+        for _ in 0..10 {
+            let (id, _) = cluster.create_attachment(name, "gateway-0", &["--read-only"]);
+            cluster.try_attach("gateway-0", SNAPSHOT).unwrap();
+            cluster.run(&["volume", "detach", name, "--attachment", &id]);
+        }
+    };
+    thread::scope(|scope| {
+        let names = [VOLUME, VOLUME, VOLUME, VOLUME, VOLUME, VOLUME, SNAPSHOT, SNAPSHOT];
+        let threads = names.map(|name| scope.spawn(move || run_cycles(name)));
+        // The transport repeats a call that has no answer after 100 ms.
+        while !threads.iter().all(|thread| thread.is_finished()) {
+            cluster.pause(&["etcd-0"]);
+            thread::sleep(Duration::from_millis(250));
+            cluster.resume(&["etcd-0"]);
+            thread::sleep(Duration::from_millis(250));
+        }
+    });
+    assert_eq!(cluster.get_status(VOLUME).attachments, []);
+}
