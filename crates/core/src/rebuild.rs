@@ -9,6 +9,7 @@ mod head;
 
 use std::collections::BTreeSet;
 
+pub(crate) use self::head::list_recent_members;
 use self::head::{Candidate, list_heads};
 use crate::{
     block::Extent,
@@ -263,6 +264,8 @@ fn list_involved_nodes(input: &RebuildInput, head: Candidate) -> BTreeSet<Name> 
     let mut involved = head.list_recent_members();
     let assignments = input.record.iter().flat_map(|record| &record.assignments);
     involved.extend(assignments.map(|entry| entry.node.clone()));
+    let targets = head.iterate_holders(input).flat_map(|details| &details.summary.copy_targets);
+    involved.extend(targets.map(|target| target.node.clone()));
     let prepared = input.replicas.iter().filter_map(|details| details.summary.prepared.as_ref());
     let attempts = prepared.filter(|entry| entry.number >= head.entry.number);
     involved.extend(attempts.flat_map(|entry| &entry.members).map(|member| member.node.clone()));
@@ -278,7 +281,7 @@ fn check_absent_nodes(input: &RebuildInput, head: Candidate) -> Result<(), Rebui
     if !absent.is_empty() {
         return Err(RebuildRefusal::AbsentNodes(absent));
     }
-    // After a removal or a promotion, a generation may be only in its own members' lineages. It
+    // The promotion of an old replica is only in the lineages of its own history. A generation there
     // needs `min_write_replicas` members to acknowledge a write. `lost_nodes` count as possible
     // members, because the operator has not given up the writes that they share with an absent node.
     // So does a wiped node that `check_members` does not cover.

@@ -156,6 +156,17 @@ pub struct ReplicaSummary {
     /// That owner's head when the resync began. Epochs repeat after a restore, so only this names the
     /// copy's history. `None` without a resync, and for one that began before disk format 3.
     pub stream_generation: Option<GenerationId>,
+    /// A generation on these nodes alone would be in no lineage of this one's members, so a rebuild
+    /// waits for them.
+    pub copy_targets: Vec<CopyTarget>,
+}
+
+/// A node that has begun a resync from this replica, and has not been a member since.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct CopyTarget {
+    pub node: Name,
+    /// Of the resync's owner.
+    pub epoch: Epoch,
 }
 
 impl ReplicaSummary {
@@ -178,6 +189,9 @@ impl ReplicaSummary {
                 (self.stream_acked_sequence, self.stream_generation) = (Sequence::ZERO, None);
             }
         }
+        // A later owner starts each resync again.
+        self.copy_targets
+            .retain(|it| it.epoch >= entry.epoch && entry.find_member(&it.node).is_none());
         self.lineage.append_generation(entry);
     }
 }
@@ -240,6 +254,7 @@ pub enum ReplicaRecord {
     AddSnapshotArea(SnapshotArea),
     /// Drops the prepared entry, which will never be committed.
     Abandon,
+    AddCopyTarget(CopyTarget),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -307,6 +322,10 @@ impl Replica {
             ReplicaRecord::Fence(fence) => self.fence = *fence,
             ReplicaRecord::Prepare(entry) => summary.prepared = Some(entry.clone()),
             ReplicaRecord::Abandon => summary.prepared = None,
+            ReplicaRecord::AddCopyTarget(target) => {
+                summary.copy_targets.retain(|other| other.node != target.node);
+                summary.copy_targets.push(target.clone());
+            }
             ReplicaRecord::Activate => {
                 self.record_departures();
                 let summary = &mut self.summary;

@@ -3,16 +3,18 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use super::{
-    ConnectionId, Context, Sessions,
+    ConnectionId, Context, DurableAction, Sessions,
     read_job::{ReadJob, Requester, answer_job, refuse_job},
     require,
     scheduler::{Direction, Permit, PriorityQueue},
 };
 use crate::{
     counter::Sequence,
-    id::VolumeId,
+    id::{Name, VolumeId},
     lineage::Position,
     message::{AdminReply, NodeError, OwnerReply, PeerReply, Priority, Reply},
+    rebuild::list_recent_members,
+    replica::{CopyTarget, Replica, ReplicaRecord},
     store::{ReadResult, ReadToken, Store},
 };
 
@@ -132,7 +134,18 @@ impl Reads {
             let summary = Box::new(bitmap.build_summary(node));
             let used_bytes = context.store.get_used_bytes(volume);
             let body = PeerReply::Bitmap { changes, summary, used_bytes };
-            return context.send_reply(job.connection, Reply::Peer { volume, id, sequence, body });
+            let (reply, target) =
+                (Reply::Peer { volume, id, sequence, body }, find_copy_target(replica, node));
+            let Some(target) = target else { return context.send_reply(job.connection, reply) };
+            // The copy starts with this reply, so a rebuild can know of each node that has one.
+            if !replica.summary.copy_targets.contains(&target) {
+                if !context.store.has_log_space() {
+                    return refuse_job(context, job, NodeError::DiskFull);
+                }
+                context.store.append_record(volume, ReplicaRecord::AddCopyTarget(target));
+            }
+            return context
+                .await_durability(DurableAction::SendReply(job.connection, reply.into()));
         }
         let token = context.allocate_read_token();
         if let Requester::DigestComparison { level, indexes, .. } = &job.requester {
@@ -259,6 +272,13 @@ impl Reads {
         }
         answer_job(context, sessions, read.job, read.position, result);
     }
+}
+
+/// Returns `None` if a rebuild waits for `node` anyway.
+fn find_copy_target(replica: &Replica, node: &Name) -> Option<CopyTarget> {
+    let lineage = &replica.summary.lineage;
+    let is_recent = list_recent_members(lineage.get_last()?, Some(lineage)).contains(node);
+    (!is_recent).then(|| CopyTarget { node: node.clone(), epoch: replica.fence.epoch })
 }
 
 /// Returns whether `read` can start or must be refused.

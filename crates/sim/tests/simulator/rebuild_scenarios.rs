@@ -17,7 +17,7 @@ use mirrorvol_sim::{
     simulation::Fault,
 };
 
-use crate::script::{A, B, BLOCKS, C, SECOND, Script, expect_no_violation, get_owner_request};
+use crate::script::{A, B, BLOCKS, C, D, SECOND, Script, expect_no_violation, get_owner_request};
 
 fn derive_record(
     script: &Script,
@@ -186,4 +186,41 @@ fn copy_with_a_higher_epoch_than_a_rebuilt_promotion_is_quarantined() {
     script.update_record(|record| *record = rebuilt);
     script.attach_writer();
     script.wait_until("the quarantine of B", |script| script.get_summary(B).is_quarantined);
+}
+
+/// A fails before it has prepared the generation that adds D and E, so no lineage of A, B or C names them.
+#[test]
+fn rebuild_waits_for_replacements_that_continued_without_their_source() {
+    const E: NodeIndex = 4;
+    let mut script = Script::start_with(1, 2, 5);
+    script.write_block(BLOCKS[0]);
+    script.cut_power(&[B, C]);
+    script.hold_messages(|channel, message| {
+        matches!(get_owner_request(channel, message, &[A]), Some(OwnerRequest::Prepare(_)))
+    });
+    [D, E].into_iter().for_each(|node| script.assign_node(node));
+    script.wait_until("both copies", |script| {
+        [D, E].iter().all(|&node| {
+            let replica = script.simulation.cluster.get_replica(node, 0);
+            replica.is_some_and(|it| it.summary.lineage.get_last().is_some())
+        })
+    });
+    script.cut_power(&[A]);
+    script.release_messages();
+    script.wait_until_in_sync(&[D, E]);
+    script.write_block(BLOCKS[0]);
+    script.abandon_writer();
+    script.start_nodes(&[A, B, C]);
+
+    let cluster = &script.simulation.cluster;
+    let describe_replica = |node| cluster.get_node(node).unwrap().describe_replica(VolumeId(0));
+    let result = rebuild_record(&RebuildInput {
+        record: None,
+        replicas: &[A, B, C].map(|node| describe_replica(node).unwrap()),
+        answered_nodes: &[A, B, C].map(get_node_name).into(),
+        absent_nodes: &BTreeSet::new(),
+        lost_nodes: &BTreeSet::new(),
+        term: cluster.continuity.terms.last,
+    });
+    assert_eq!(result.err(), Some(RebuildRefusal::AbsentNodes([D, E].map(get_node_name).into())));
 }

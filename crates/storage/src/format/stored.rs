@@ -12,8 +12,8 @@ use mirrorvol_core::{
     id::Name,
     lineage::{ChangeReason, Generation, Lineage, Member, WriteQuorum},
     replica::{
-        Content, Fence, Replica, ReplicaRecord, ReplicaSummary, VolumeDescriptor, VolumeLabel,
-        Write,
+        Content, CopyTarget, Fence, Replica, ReplicaRecord, ReplicaSummary, VolumeDescriptor,
+        VolumeLabel, Write,
     },
     snapshot::SnapshotArea,
 };
@@ -61,6 +61,7 @@ define_stored_enum!(StoredRecord for ReplicaRecord {
     MarkDamaged,
     AddSnapshotArea(area: StoredArea),
     Abandon,
+    AddCopyTarget(target: StoredCopyTarget),
 });
 
 define_stored_struct!(StoredState for Replica {
@@ -110,6 +111,13 @@ define_stored_struct!(StoredSummary for ReplicaSummary {
     stream_acked_sequence: u64,
     #[serde(default)]
     stream_generation: Option<u128>,
+    #[serde(default)]
+    copy_targets: Vec<StoredCopyTarget>,
+});
+
+define_stored_struct!(StoredCopyTarget for CopyTarget {
+    node: Name,
+    epoch: u64,
 });
 
 define_stored_struct!(StoredBitmap for IntentBitmap {
