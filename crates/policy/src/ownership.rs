@@ -130,6 +130,12 @@ fn needs_owner(view: &View, assessment: &Assessment) -> bool {
         .filter(|(assignment, state)| *state == ReplicaState::InSync && !assignment.is_retiring)
         .count();
     let has_replica_work = assessment.iter_replicas().any(|(assignment, state)| {
+        // Only an owner stores a quarantine on the replica.
+        if state == ReplicaState::Quarantined
+            && find_current_report(view, record, &assignment.node).is_none()
+        {
+            return true;
+        }
         let is_member = is_head_member(record, &assignment.node);
         if assignment.is_retiring
             && staying_count >= REPLICA_COUNT
@@ -228,6 +234,22 @@ mod tests {
         assert_eq!(count_attempts(&mut fleet, &mut scheduler, 10), 0);
         fleet.view.gateways.clear();
         assert_eq!(count_attempts(&mut fleet, &mut scheduler, 2), 0);
+        assert_eq!(count_attempts(&mut fleet, &mut scheduler, 1), 1);
+    }
+
+    /// Otherwise only etcd knows of the quarantine, and a rebuild finds two histories to choose from.
+    #[test]
+    fn quarantine_that_the_controller_assigned_gets_an_owner_to_store_it() {
+        let mut fleet = Fleet::with_one_volume(4, 1);
+        let mut nodes = fleet.view.nodes.keys();
+        let node =
+            nodes.find(|it| fleet.get_record().find_assignment(it).is_none()).unwrap().clone();
+        let record = fleet.edit_record();
+        record.quarantined.push(record::Branch::from_summary(node.clone(), &Default::default()));
+        record
+            .assignments
+            .push(record::Assignment { is_retiring: true, ..record::Assignment::new(node) });
+        let mut scheduler = OwnershipScheduler::new(Incarnation(1));
         assert_eq!(count_attempts(&mut fleet, &mut scheduler, 1), 1);
     }
 
