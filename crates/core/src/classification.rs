@@ -4,7 +4,7 @@ use std::fmt;
 
 use crate::{
     counter::Sequence,
-    lineage::{Generation, Lineage, Member},
+    lineage::{ChangeReason, Generation, Lineage, Member},
     record::VolumeRecord,
     replica::ReplicaSummary,
 };
@@ -29,7 +29,8 @@ pub enum Verdict {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Divergence {
     AlreadyQuarantined,
-    ForcedBeyondHistory,
+    BeyondHistory,
+    IncompletePromotion,
     NotAnAncestor,
     WritesPastFork { fork_sequence: Sequence },
     ResyncBeforeForce,
@@ -62,8 +63,14 @@ impl fmt::Display for Divergence {
             Self::AlreadyQuarantined => {
                 write!(formatter, "it stays quarantined until `volume resolve`")
             }
-            Self::ForcedBeyondHistory => {
-                write!(formatter, "it is older than the retained history and a forced promotion")
+            Self::BeyondHistory => {
+                write!(
+                    formatter,
+                    "it is older than the retained history, and may not be part of it"
+                )
+            }
+            Self::IncompletePromotion => {
+                write!(formatter, "it may hold blocks that the incomplete promoted replica lacks")
             }
             Self::NotAnAncestor => {
                 write!(formatter, "its last generation is not in the head's ancestry")
@@ -117,19 +124,16 @@ pub fn is_member_at_head(record: &VolumeRecord, member: &Member, summary: &Repli
 }
 
 /// Returns the generations of `ancestry` that other owners committed after the replica's unfinished
-/// resync, oldest first. `None` without such a resync, or if it copied another history.
+/// resync, oldest first. `None` without such a resync, or if `ancestry` lacks its generation.
 pub fn list_stream_successors<'a>(
     ancestry: &'a Lineage,
     summary: &ReplicaSummary,
 ) -> Option<impl Iterator<Item = &'a Generation> + use<'a>> {
     let epoch = summary.resync_epoch?;
-    let may_precede_history =
-        ancestry.get_first().is_some_and(|first| first.number > 1 && epoch <= first.epoch);
     let number = match summary.stream_generation.map(|id| ancestry.iter().rfind(|it| it.id == id)) {
-        Some(Some(entry)) => entry.number,
-        Some(None) if !may_precede_history => return None,
+        Some(entry) => entry?.number,
         // Only the epoch is left to order it.
-        _ => ancestry.iter().rfind(|entry| entry.epoch <= epoch).map_or(0, |entry| entry.number),
+        None => ancestry.iter().rfind(|entry| entry.epoch <= epoch).map_or(0, |entry| entry.number),
     };
     // An owner's promotion precedes its resyncs, so a later one with its epoch is another owner's.
     let later = ancestry.iter_from(number + 1).map(|entry| &**entry);
@@ -155,6 +159,14 @@ fn find_stream_divergence(
     // A later owner that started below the writes of an unfinished resync had lost them.
     (summary.stream_acked_sequence > fork_sequence)
         .then_some(Divergence::WritesPastFork { fork_sequence })
+}
+
+/// Returns the reason of the generation that promotes the replica with `summary`.
+pub fn select_promotion_reason(summary: &ReplicaSummary) -> ChangeReason {
+    match summary.resync_epoch {
+        Some(_) => ChangeReason::ForcedIncomplete,
+        None => ChangeReason::Forced,
+    }
 }
 
 /// Classifies the replica on `member`, after `settle_prepared`. The first matching rule applies.
@@ -195,15 +207,22 @@ pub fn classify_replica(
                 common_sequence = Some(summary.sequence.min(fork_sequence));
             }
             None if !is_before_history => return Verdict::Diverged(Divergence::NotAnAncestor),
-            None if record.last_forced_epoch > last.epoch => {
-                return Verdict::Diverged(Divergence::ForcedBeyondHistory);
+            // The owner of its unfinished resync has classified its earlier history.
+            None if summary.stream_generation.is_some() => {
+                common_sequence = Some(summary.acked_sequence.max(last.start_sequence));
             }
-            // The fork is unknown, but without a promotion no acknowledged write lies past it.
-            None => common_sequence = Some(summary.acked_sequence.max(last.start_sequence)),
+            None => match record.forks.get(&member.node).filter(|it| it.generation == last.id) {
+                Some(fork) => common_sequence = Some(summary.sequence.min(fork.sequence)),
+                None => return Verdict::Diverged(Divergence::BeyondHistory),
+            },
         }
     }
     if let Some(divergence) = find_stream_divergence(record, ancestry, summary) {
         return Verdict::Diverged(divergence);
+    }
+    let mut successors = last.into_iter().flat_map(|last| ancestry.iter_from(last.number + 1));
+    if successors.any(|entry| entry.reason == ChangeReason::ForcedIncomplete) {
+        return Verdict::Diverged(Divergence::IncompletePromotion);
     }
     if is_member_at_head(record, member, summary) && summary.resync_epoch.is_none() {
         return Verdict::HoldsHead;

@@ -65,6 +65,8 @@ pub enum ChangeReason {
     MemberRestarted = 4,
     /// An operator promoted a replica that was not proven current.
     Forced = 5,
+    /// Like `Forced`, for a damaged or partly resynced replica, which may lack any earlier write.
+    ForcedIncomplete = 6,
 }
 
 impl fmt::Display for ChangeReason {
@@ -76,6 +78,7 @@ impl fmt::Display for ChangeReason {
             Self::MemberAdded => "member added",
             Self::MemberRestarted => "member restarted",
             Self::Forced => "forced",
+            Self::ForcedIncomplete => "forced, incomplete",
         })
     }
 }
@@ -194,7 +197,7 @@ impl Generation {
     }
 
     pub fn is_forced(&self) -> bool {
-        self.reason == ChangeReason::Forced
+        matches!(self.reason, ChangeReason::Forced | ChangeReason::ForcedIncomplete)
     }
 
     pub fn find_member(&self, node: &Name) -> Option<&Member> {

@@ -232,6 +232,7 @@ fn build_record(input: &RebuildInput, head: Candidate) -> VolumeRecord {
         head: Some(head.clone()),
         last_forced_epoch: forced_epochs.fold(base.last_forced_epoch, Epoch::max),
         confirmed_term: term,
+        forks: Default::default(),
         quarantined: quarantined
             .map(|entry| Branch::from_summary(entry.member.node.clone(), &entry.summary))
             .collect(),

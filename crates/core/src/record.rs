@@ -3,7 +3,7 @@
 //! Every change is a compare-and-swap that increments `version`. The controller changes the fields
 //! up to `required_scrub_request`, and the owner changes the others.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
@@ -268,6 +268,10 @@ pub struct VolumeRecord {
     /// may have acknowledged writes up to here if a restore erased its commit. A commit clears it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub min_takeover_position: Option<Position>,
+    /// Where each assigned replica left the head's ancestry, if no later write in that generation was
+    /// acknowledged. It classifies a replica that is older than the retained history.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub forks: BTreeMap<Name, Position>,
     pub quarantined: Vec<Branch>,
     pub report: OwnerReport,
     pub last_scrub: ScrubResult,
@@ -321,6 +325,7 @@ impl VolumeRecord {
             floor: Floor::default(),
             confirmed_term: Term::default(),
             min_takeover_position: None,
+            forks: BTreeMap::new(),
             quarantined: Vec::new(),
             report: OwnerReport::default(),
             last_scrub: ScrubResult::default(),

@@ -7,9 +7,9 @@ use std::collections::BTreeMap;
 
 use mirrorvol_api::{ChoicePreview, DiscardedHistory};
 use mirrorvol_core::{
-    classification::{Verdict, classify_replica},
+    classification::{Verdict, classify_replica, select_promotion_reason},
     id::{Name, SnapshotId},
-    lineage::{ChangeReason, Generation, Lineage, Position},
+    lineage::{Generation, Lineage, Position},
     message::ReplicaDetails,
     record::{Branch, ReplicaState, VolumeRecord},
     replica::ReplicaSummary,
@@ -175,11 +175,11 @@ fn simulate_promotion(
 ) -> (VolumeRecord, Option<Lineage>) {
     let (epoch, mut ancestry) = (record.epoch.get_next(), kept.summary.lineage.clone());
     let (sequence, members) = (kept.summary.sequence, vec![kept.member.clone()]);
-    let head =
-        Generation::new(ancestry.get_last(), sequence, epoch, members, ChangeReason::Forced, 0);
+    let reason = select_promotion_reason(&kept.summary);
+    let head = Generation::new(ancestry.get_last(), sequence, epoch, members, reason, 0);
     ancestry.append_generation(head.clone());
-    let record =
-        VolumeRecord { epoch, head: Some(head), last_forced_epoch: epoch, ..record.clone() };
+    let (head, forks) = (Some(head), BTreeMap::new());
+    let record = VolumeRecord { epoch, head, last_forced_epoch: epoch, forks, ..record.clone() };
     (record, Some(ancestry))
 }
 
@@ -319,6 +319,15 @@ mod tests {
         assert!(choice.preview.needs_promotion);
         assert_eq!(list_losses(&choice), [("node-2-0", Some(Sequence(10)), Some(5))]);
         assert_eq!(choice.lossless_discards[0].node.as_str(), "node-1-0");
+    }
+
+    #[test]
+    fn keeping_a_damaged_replica_discards_an_intact_one_at_its_position() {
+        let mut divergence = Divergence::new();
+        divergence.edit_details("node-0-0").summary.resync_epoch = Some(Epoch(1));
+        let choice = evaluate_node(&divergence, "node-0-0").unwrap();
+        assert_eq!(choice.lossless_discards, []);
+        assert_eq!(list_losses(&choice)[0].0, "node-1-0");
     }
 
     #[test]

@@ -3,7 +3,7 @@ use crate::{
     block::ChecksumKey,
     counter::Epoch,
     id::{DiskId, Incarnation, InstanceId, VolumeId},
-    lineage::{ChangeReason, Generation, RETAINED_GENERATION_COUNT},
+    lineage::{ChangeReason, Generation, Position, RETAINED_GENERATION_COUNT},
     replica::VolumeDescriptor,
 };
 
@@ -148,7 +148,7 @@ fn resyncing_member_does_not_hold_the_head() {
 }
 
 #[test]
-fn replica_older_than_the_history_is_behind_unless_a_promotion_was_forced() {
+fn replica_older_than_the_history_diverges_unless_the_record_has_its_fork() {
     let first = create_lineage();
     let mut ancestry = first.clone();
     for _ in 0..=RETAINED_GENERATION_COUNT {
@@ -162,16 +162,43 @@ fn replica_older_than_the_history_is_behind_unless_a_promotion_was_forced() {
             0,
         ));
     }
-    let summary = build_summary(&first, Sequence(9), Sequence(7));
-    assert_eq!(
-        classify_summary(&ancestry, &summary),
-        Verdict::Behind { common_sequence: Some(Sequence(7)) }
-    );
-    let forced = extend(&ancestry, Sequence::ZERO, ChangeReason::Forced, 0);
-    assert_eq!(
-        classify_summary(&forced, &summary),
-        Verdict::Diverged(Divergence::ForcedBeyondHistory)
-    );
+    let sibling = extend(&Lineage::default(), Sequence::ZERO, ChangeReason::Created, 1);
+    let mut record = build_record(&ancestry);
+    let classify_lineage = |record: &VolumeRecord, lineage| {
+        let summary = build_summary(lineage, Sequence(9), Sequence(7));
+        classify_replica(record, Some(&ancestry), &build_member(), &summary)
+    };
+    let diverged = Verdict::Diverged(Divergence::BeyondHistory);
+    assert_eq!(classify_lineage(&record, &first), diverged);
+    let fork = Position { generation: first.get_last_id(), sequence: Sequence(8) };
+    record.forks.insert(build_member().node, fork);
+    let behind = Verdict::Behind { common_sequence: Some(Sequence(8)) };
+    assert_eq!(classify_lineage(&record, &first), behind);
+    assert_eq!(classify_lineage(&record, &sibling), diverged);
+
+    let partial_copy = ReplicaSummary {
+        resync_epoch: Some(Epoch(1)),
+        stream_generation: Some(sibling.get_last_id()),
+        ..Default::default()
+    };
+    let verdict = classify_summary(&ancestry, &partial_copy);
+    assert_eq!(verdict, Verdict::Diverged(Divergence::ResyncFromOtherHistory));
+}
+
+#[test]
+fn every_earlier_replica_diverges_from_an_incomplete_promotion() {
+    let first = create_lineage();
+    let forced = extend(&first, Sequence(8), ChangeReason::ForcedIncomplete, 0);
+    let ancestry = extend(&forced, Sequence(8), ChangeReason::MemberAdded, 0);
+    let diverged = Verdict::Diverged(Divergence::IncompletePromotion);
+    for sequence in [Sequence(3), Sequence(8)] {
+        assert_eq!(
+            classify_summary(&ancestry, &build_summary(&first, sequence, sequence)),
+            diverged
+        );
+    }
+    let later = build_summary(&forced, Sequence(8), Sequence(8));
+    assert!(matches!(classify_summary(&ancestry, &later), Verdict::Behind { .. }));
 }
 
 #[test]

@@ -18,7 +18,9 @@ use super::{
     volume::OwnedVolume,
 };
 use crate::{
-    classification::{Verdict, classify_replica, extract_ancestry, settle_prepared},
+    classification::{
+        Verdict, classify_replica, extract_ancestry, select_promotion_reason, settle_prepared,
+    },
     counter::Sequence,
     id::Name,
     lineage::{ChangeReason, Generation, Lineage, Member},
@@ -306,7 +308,8 @@ impl Membership {
         if summary.resync_epoch >= Some(volume.record.get_stored().epoch) {
             return Err(PromotionError::DamagedDuringPromotion);
         }
-        self.start_change(volume, Some(&parent), summary.sequence, &[index], ChangeReason::Forced);
+        let reason = select_promotion_reason(summary);
+        self.start_change(volume, Some(&parent), summary.sequence, &[index], reason);
         Ok(())
     }
 

@@ -10,9 +10,9 @@ use super::{
 };
 use crate::{
     classification::{Verdict, is_member_at_head},
-    lineage::Position,
+    lineage::{Generation, Position},
     message::NodeError,
-    proof::compute_floor,
+    proof::{compute_floor, is_fork_exact},
     record::{Availability, Branch, Floor, OwnerReport, ReplicaReport, ReplicaState, VolumeRecord},
     replica::ReplicaSummary,
 };
@@ -50,6 +50,7 @@ impl Reporter<'_> {
                     scrub.nodes.retain(|node| entry.find_member(node).is_none());
                 }
                 record.lost_blocks.is_check_pending |= !record.lost_blocks.extents.is_empty();
+                record_forks(&mut record, entry);
                 record.head = Some(entry.clone());
                 record.min_takeover_position = None;
             } else if self.membership.is_changing() {
@@ -323,4 +324,18 @@ impl Reporter<'_> {
             }
         }
     }
+}
+
+/// Updates `record.forks` for the commit of `entry`, which is not the head of `record` yet.
+fn record_forks(record: &mut VolumeRecord, entry: &Generation) {
+    if entry.is_forced() {
+        return record.forks.clear();
+    }
+    if let Some(head) = record.head.as_ref().filter(|it| is_fork_exact(it, entry.members.iter())) {
+        let fork = Position { generation: head.id, sequence: entry.start_sequence };
+        record.forks.extend(entry.list_removed_nodes(head).map(|node| (node, fork)));
+    }
+    record.forks.retain(|node, _| {
+        entry.find_member(node).is_none() && record.assignments.iter().any(|it| it.node == *node)
+    });
 }

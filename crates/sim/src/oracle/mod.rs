@@ -103,7 +103,9 @@ pub struct Oracle {
     committed_generations: BTreeSet<GenerationId>,
     /// The start of each committed forced generation.
     promotions: Vec<Position>,
-    /// The value of `clock` at the last of those commits.
+    /// The forced generations that a damaged or partly resynced replica has prepared.
+    incomplete_promotions: BTreeSet<GenerationId>,
+    /// The value of `clock` at the last commit of a forced generation.
     promotion_time: Instant,
     /// The record that each of those generations replaced.
     replaced_records: BTreeMap<GenerationId, VolumeRecord>,
@@ -136,6 +138,7 @@ impl Oracle {
             backup_epoch: None,
             is_rebuilt: false,
             promotions: Vec::new(),
+            incomplete_promotions: BTreeSet::new(),
             promotion_time: 0,
             replaced_records: BTreeMap::new(),
             abandoned_generations: BTreeSet::new(),

@@ -234,6 +234,8 @@ impl Oracle {
                         start,
                         Position { generation: entry.parent_id, ..start },
                     );
+                } else if before.replica.summary.resync_epoch.is_some() {
+                    self.incomplete_promotions.insert(entry.id);
                 }
             }
             ReplicaRecord::Quarantine => {
@@ -242,7 +244,9 @@ impl Oracle {
                 let is_explained = self.may_diverge()
                     && (Stream::from_summary(summary)
                         .is_some_and(|it| self.may_have_abandoned_stream(it))
-                        || self.has_diverged(summary.get_position()));
+                        || self.has_diverged(summary.get_position())
+                        || (self.committed_generations.iter())
+                            .any(|&head| self.precedes_incomplete_promotion(&before, head)));
                 ensure!(is_explained, FalseQuarantine, "on node {node}");
             }
             ReplicaRecord::DiscardHistory => {
@@ -339,6 +343,22 @@ impl Oracle {
         })
     }
 
+    /// Returns whether `head` descends from the promotion of an incomplete replica, and `target` has a
+    /// history that does not. It may then hold the last copy of any block.
+    fn precedes_incomplete_promotion(&self, target: &ReplicaSnapshot, head: GenerationId) -> bool {
+        let summary = &target.replica.summary;
+        let descends_from = |start, generation| {
+            self.history.is_ancestor(start, Position { generation, sequence: Sequence::MAX })
+        };
+        summary.lineage.get_last().is_some_and(|last| {
+            self.promotions.iter().any(|&start| {
+                self.incomplete_promotions.contains(&start.generation)
+                    && descends_from(start, head)
+                    && !descends_from(start, last.id)
+            })
+        })
+    }
+
     /// Returns whether the head is a promotion that its member has only prepared. It has acknowledged
     /// no write and its command has not succeeded. Without the record it looks like a failed one.
     pub(super) fn is_promotion_inactive(&self) -> bool {
@@ -355,6 +375,11 @@ impl Oracle {
         head: GenerationId,
         action: &str,
     ) -> CheckResult {
+        ensure!(
+            !self.precedes_incomplete_promotion(target, head),
+            SilentDiscard,
+            "{action} of node {node} discards a history that precedes an incomplete promotion"
+        );
         for (index, &stamp) in target.image.iter().enumerate() {
             ensure!(
                 !self.acknowledged_writes.contains(&stamp)

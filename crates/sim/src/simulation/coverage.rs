@@ -135,7 +135,7 @@ fn describe_event(event: &Event) -> &'static str {
             ChangeReason::MemberRemoved => "commit: member removed",
             ChangeReason::MemberAdded => "commit: member added",
             ChangeReason::MemberRestarted => "commit: member restarted",
-            ChangeReason::Forced => "commit: forced",
+            ChangeReason::Forced | ChangeReason::ForcedIncomplete => "commit: forced",
         },
         Event::Classified { verdict, .. } => match verdict {
             Verdict::Blank => "verdict: blank",
@@ -144,8 +144,9 @@ fn describe_event(event: &Event) -> &'static str {
             Verdict::HoldsHead => "verdict: holds the head",
             Verdict::Behind { .. } => "verdict: behind",
             Verdict::Diverged(divergence) => match divergence {
+                Divergence::IncompletePromotion => "verdict: diverged, incomplete promotion",
                 Divergence::AlreadyQuarantined => "verdict: already quarantined",
-                Divergence::ForcedBeyondHistory => "verdict: diverged beyond the history",
+                Divergence::BeyondHistory => "verdict: diverged beyond the history",
                 Divergence::NotAnAncestor | Divergence::ResyncFromOtherHistory => {
                     "verdict: diverged, not an ancestor"
                 }

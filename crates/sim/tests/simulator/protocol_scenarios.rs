@@ -142,7 +142,13 @@ fn bitmaps_are_not_trusted_across_a_forced_generation() {
     script.wait_until("C's bitmap to be cleared", |script| script.are_bitmaps_clear(&[C]));
 
     script.restart_from_backup(A);
-    script.wait_until_in_sync(&[A, C]);
+    script.wait_until("the quarantine of A", |script| {
+        script.get_record().quarantined.iter().any(|it| it.node == get_node_name(A))
+    });
+    script.update_record(|record| record.discards = record.quarantined.clone());
+    script.wait_until("A to be in sync", |script| {
+        script.list_nodes(ReplicaState::InSync).contains(&A)
+    });
     assert_eq!(script.get_stored_stamp(A, BLOCKS[1]), copied);
 }
 

@@ -211,6 +211,7 @@ define_stored_enum!(#[serde(rename_all = "snake_case")] StoredReason for ChangeR
     MemberAdded,
     MemberRestarted,
     Forced,
+    ForcedIncomplete,
 });
 
 define_stored_struct!(StoredWrite for Write {
