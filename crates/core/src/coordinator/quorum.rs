@@ -24,7 +24,7 @@ fn find_quorum_value<T: Copy + Ord>(
 }
 
 /// Returns the last write that a write quorum of `entry` has stored.
-fn find_stored_sequence(
+pub fn find_stored_sequence(
     entry: &Generation,
     get_sequence: impl Fn(&Member) -> Option<Sequence>,
 ) -> Option<Sequence> {

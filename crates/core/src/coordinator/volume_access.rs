@@ -9,6 +9,7 @@ use super::{
     context::Context,
     dependencies::Dependencies,
     interface::SessionFailure,
+    quorum,
     replica_view::ReplicaView,
     request_timers::TimedRequest,
     resync,
@@ -171,6 +172,15 @@ impl VolumeAccess<'_> {
         let sequence = self.volume.find_durable_sequence(proposal)?;
         self.volume.window.note_acknowledgement(sequence, self.get_time());
         Some(sequence)
+    }
+
+    /// Returns the last write that is durable on a write quorum of the head, whichever owner committed
+    /// it. Every later takeover adopts that write.
+    pub fn find_stored_sequence(&self) -> Option<Sequence> {
+        quorum::find_stored_sequence(self.get_record().head.as_ref()?, |member| {
+            let session = self.volume.sessions.iter().find(|it| it.node == member.node)?;
+            Some(session.get_follower().filter(|open| !open.was_resynced())?.durable_sequence)
+        })
     }
 
     /// Removes the oldest write as acknowledged, unless it is later than `durable_sequence`.

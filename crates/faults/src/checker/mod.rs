@@ -7,19 +7,12 @@
 //!
 //! A failed write may take effect at any later time or never, with one limit that clients which
 //! resend depend on: it never replaces an acknowledged write that started after it had failed.
-//! Once read, it must stay, with one exception: an owner of a read-only volume may return a write
-//! that it inherited, and a later owner may drop that. `Connection` has the evidence of ownership.
+//! Once read, it must stay.
 
-mod connections;
-
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    ops::Range,
-};
+use std::{collections::BTreeMap, ops::Range};
 
 use serde::Serialize;
 
-use self::connections::{Connection, Connections, describe_connections};
 use crate::history::{Content, Event, Operation, Request, Time};
 
 /// Requests are indexed by aligned ranges of this many sectors.
@@ -87,7 +80,6 @@ pub fn check_history(events: &[Event]) -> Result<HistorySummary, Violation> {
     let mut summary =
         HistorySummary { required_refusal_count: refusals.len(), ..HistorySummary::default() };
     let mut buckets: BTreeMap<(u64, u64), Vec<&Request>> = BTreeMap::new();
-    let connections = describe_connections(&requests);
     for request in requests {
         let Range { start, end } = request.sectors;
         let is_read = request.operation == Operation::Read;
@@ -113,7 +105,7 @@ pub fn check_history(events: &[Event]) -> Result<HistorySummary, Violation> {
             let requests = requests.iter().filter(|request| request.sectors.contains(&index));
             let (reads, writes): (Vec<_>, Vec<_>) =
                 requests.partition(|request| request.operation == Operation::Read);
-            check_sector(index, &writes, &reads, &connections)?;
+            check_sector(index, &writes, &reads)?;
         }
     }
     Ok(summary)
@@ -143,9 +135,8 @@ impl<'a> Group<'a> {
         Self { write, first_ended: write, last_started: write, successor }
     }
 
-    /// `is_durable` means that the write must not disappear after `read`.
-    fn add_read(mut self, read: &'a Request, is_durable: bool) -> Self {
-        if is_durable && read.end < self.get_first_end() {
+    fn add_read(mut self, read: &'a Request) -> Self {
+        if read.end < self.get_first_end() {
             self.first_ended = read;
         }
         if read.start > self.last_started.start {
@@ -191,37 +182,7 @@ impl<'a> GroupIndex<'a> {
 }
 
 /// `writes` and `reads` are ordered by start.
-fn check_sector(
-    index: u64,
-    writes: &[&Request],
-    reads: &[&Request],
-    connections: &Connections,
-) -> Result<(), Violation> {
-    let mut exposing_connections = BTreeSet::new();
-    check_register(index, writes, reads, |write, read| {
-        let Connection { has_acknowledged_write, has_one_owner, .. } =
-            connections[&read.connection_id];
-        let is_own_write = has_one_owner && write.connection_id == read.connection_id;
-        let is_durable = write.error.is_none() || has_acknowledged_write || is_own_write;
-        if !is_durable && has_one_owner {
-            exposing_connections.insert(read.connection_id);
-        }
-        is_durable
-    })?;
-    // An owner never drops a write that it has returned itself.
-    exposing_connections.into_iter().try_for_each(|id| {
-        let reads: Vec<_> = reads.iter().copied().filter(|it| it.connection_id == id).collect();
-        check_register(index, writes, &reads, |_, _| true)
-    })
-}
-
-/// `is_durable` tells whether a write must not disappear after a read that returned it.
-fn check_register(
-    index: u64,
-    writes: &[&Request],
-    reads: &[&Request],
-    mut is_durable: impl FnMut(&Request, &Request) -> bool,
-) -> Result<(), Violation> {
+fn check_sector(index: u64, writes: &[&Request], reads: &[&Request]) -> Result<(), Violation> {
     let fail = |kind, requests: &[&Request]| Err(build_violation(kind, index, requests));
     let mut groups: Vec<_> = writes.iter().map(|write| Group::new(write, writes)).collect();
     let mut zero_reads = Vec::new();
@@ -239,8 +200,7 @@ fn check_register(
         let Some(write_index) = write_index else {
             return fail(ViolationKind::UnwrittenData, &[read]);
         };
-        let is_durable = is_durable(writes[write_index], read);
-        groups[write_index] = groups[write_index].add_read(read, is_durable);
+        groups[write_index] = groups[write_index].add_read(read);
     }
     let is_data = |group: &Group| group.write.operation == Operation::Write;
     let zero_groups: Vec<_> = groups.iter().copied().filter(|group| !is_data(group)).collect();
@@ -266,8 +226,7 @@ fn check_register(
         // Without a predecessor, the read fits the initial content.
         let Some(predecessor) = data_groups.find_predecessor(read.start) else { continue };
         let started_count = zero_groups.partition_point(|group| group.write.start < read.end);
-        let mut candidates =
-            zero_groups[..started_count].iter().rev().map(|it| it.add_read(read, true));
+        let mut candidates = zero_groups[..started_count].iter().rev().map(|it| it.add_read(read));
         if !candidates.any(|group| {
             group.find_late_successor().is_none() && data_groups.find_conflict(&group).is_none()
         }) {

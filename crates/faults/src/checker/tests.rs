@@ -66,16 +66,9 @@ fn failed_write_may_appear_late_or_never() {
 }
 
 #[test]
-fn failed_write_that_was_read_may_disappear_only_between_owners_of_a_read_only_volume() {
+fn failed_write_that_was_read_never_disappears() {
     // The connections of the failed write, of its read, and of the read of the older data.
-    let cases = [
-        ([0, 0, 1], Some(StaleRead), "the owner could write"),
-        ([1, 1, 2], Some(StaleRead), "the owner did not inherit the write"),
-        ([0, 1, 1], Some(StaleRead), "the owner did not change"),
-        ([0, 1, 2], None, "a later owner dropped it"),
-        ([1, 2, 1], None, "a migration moved the volume"),
-    ];
-    for (connection_ids, expected, case) in cases {
+    for connection_ids in [[0, 0, 1], [1, 1, 2], [0, 1, 1], [0, 1, 2], [1, 2, 1]] {
         let mut requests = vec![
             build_write(1..2),
             build_failed_write(3..4),
@@ -85,7 +78,7 @@ fn failed_write_that_was_read_may_disappear_only_between_owners_of_a_read_only_v
         for (request, connection_id) in requests[1..].iter_mut().zip(connection_ids) {
             request.connection_id = connection_id;
         }
-        assert_eq!(find_violation(&requests), expected, "{case}");
+        assert_eq!(find_violation(&requests), Some(StaleRead), "{connection_ids:?}");
     }
 }
 

@@ -367,8 +367,7 @@ impl<S: Store> Cluster<S> {
             Action::Complete { id, .. } if owner.departed_clients.contains(&id.client) => {}
             Action::Complete { id, result } => {
                 owner.requests.remove(&id);
-                let is_writable = availability == Availability::Writable;
-                oracle.check_reply(&owner.knowledge, id, &result, is_writable)?;
+                oracle.check_reply(&owner.knowledge, id, &result)?;
                 self.notifications.push((host, Notification::Completed { id, result }));
             }
             Action::Report(event) => {

@@ -27,7 +27,7 @@ use self::{
     faults::NodeFaults,
     history::History,
     limits::Adoption,
-    register::{Instant, Observer, Register},
+    register::{Instant, Register},
     replicas::ReplicaModel,
     requests::PendingRequest,
     snapshots::SnapshotModel,
@@ -251,10 +251,6 @@ impl Oracle {
             self.record_rebuilt_head(head, record.epoch);
         }
         let previous = std::mem::replace(&mut self.record, record.clone());
-        // A restored record gives its next owner an epoch that another owner has had.
-        if self.is_affected_by_restore(record.epoch) && record.owner != previous.owner {
-            self.registers.iter_mut().for_each(Register::forget_exposures);
-        }
         self.record_snapshot_list(&previous);
         self.record_detectable_blocks(&previous);
         if let Some(head) = record.head.as_ref().filter(|head| head.id != previous.get_head_id()) {
@@ -325,13 +321,12 @@ impl Oracle {
             LostWrite,
             "{head:?} replaces {previous_id:?}"
         );
-        let (now, observer) =
-            (self.advance_clock(), Observer { epoch: head.epoch, is_permanent: true });
+        let now = self.advance_clock();
         // The writes after the entry are checked on the members' disks below.
         let start_time = self.history.get_prepare_time(head.id).unwrap_or(now);
         for (index, (register, stamp)) in self.registers.iter_mut().zip(image).enumerate() {
             ensure!(
-                register.observe_value(stamp, observer, start_time, now),
+                register.observe_value(stamp, start_time, now),
                 LostWrite,
                 "generation {:?} starts with {stamp:?} in {}",
                 head.id,

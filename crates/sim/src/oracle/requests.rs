@@ -9,7 +9,7 @@ use mirrorvol_core::{
 
 use super::{
     Oracle, OwnerKnowledge,
-    register::{Instant, Observer, Register},
+    register::{Instant, Register},
 };
 use crate::{
     content::{BLOCK_SECTORS, Layout, SECTOR_BYTES, Stamp},
@@ -54,7 +54,7 @@ impl PendingRequest {
             OperationKind::WriteZeros { .. } => Stamp::ZERO,
         };
         for register in &mut registers[layout.find_indexes(self.operation.sectors.clone())] {
-            register.start_write(stamp, value, self.epoch, self.start);
+            register.start_write(stamp, value, self.start);
         }
     }
 }
@@ -98,13 +98,11 @@ impl Oracle {
         operation
     }
 
-    /// `is_writable` is the state of the owner that replies.
     pub fn check_reply(
         &mut self,
         knowledge: &OwnerKnowledge,
         id: RequestId,
         result: &Result<IoReply, IoError>,
-        is_writable: bool,
     ) -> CheckResult {
         let stamp = Stamp::from_request(id);
         let Some(request) = self.requests.get(&stamp).cloned() else {
@@ -126,10 +124,7 @@ impl Oracle {
         let now = self.advance_clock();
         match reply {
             IoReply::Written => self.check_acknowledgement(stamp, &request, now),
-            // An earlier part of a split read may have completed while the volume was read-only.
-            IoReply::Data(parts) => {
-                self.check_data(&request, &parts.concat(), is_writable && parts.len() == 1)
-            }
+            IoReply::Data(parts) => self.check_data(&request, &parts.concat()),
             IoReply::Allocation(runs) => self.check_allocation(&request, runs),
         }
     }
@@ -175,12 +170,7 @@ impl Oracle {
         self.check_intact_members(indexes)
     }
 
-    fn check_data(
-        &mut self,
-        request: &PendingRequest,
-        data: &[u8],
-        is_permanent: bool,
-    ) -> CheckResult {
+    fn check_data(&mut self, request: &PendingRequest, data: &[u8]) -> CheckResult {
         let sectors = request.operation.sectors.clone();
         let expected_bytes = (sectors.end - sectors.start) * SECTOR_BYTES;
         let length_bytes = data.len() as u64;
@@ -190,9 +180,9 @@ impl Oracle {
             let indexes = self.layout.find_indexes(sector..sector + 1);
             let is_valid = !indexes.is_empty() || value == Stamp::ZERO;
             ensure!(is_valid, StaleRead, "sector {sector} was never written, but holds {value:?}");
-            self.check_read(request, indexes, value, is_permanent)?;
+            self.check_read(request, indexes, value)?;
         }
-        // Except for a read-only volume's inherited writes, returned data must be on every member.
+        // Returned data must be on a write quorum.
         self.check_intact_members(self.layout.find_indexes(request.operation.sectors.clone()))
     }
 
@@ -208,7 +198,7 @@ impl Oracle {
             let sectors = sector..sector + run.length_bytes / SECTOR_BYTES;
             sector = sectors.end;
             if run.is_zero {
-                self.check_read(request, self.layout.find_indexes(sectors), Stamp::ZERO, false)?;
+                self.check_read(request, self.layout.find_indexes(sectors), Stamp::ZERO)?;
             }
         }
         ensure!(start < sector && sector <= end, StaleRead, "{request:?} got the runs {runs:?}");
@@ -220,13 +210,11 @@ impl Oracle {
         request: &PendingRequest,
         indexes: Range<usize>,
         value: Stamp,
-        is_permanent: bool,
     ) -> CheckResult {
-        let observer = Observer { epoch: request.epoch, is_permanent };
         for index in indexes {
             let register = &mut self.registers[index];
             ensure!(
-                register.observe_value(value, observer, request.start, self.clock),
+                register.observe_value(value, request.start, self.clock),
                 StaleRead,
                 "{request:?} read {value:?} from {}",
                 self.layout.describe_sector(index)

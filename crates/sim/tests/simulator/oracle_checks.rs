@@ -26,7 +26,7 @@ fn forge_reply(
     let (tag, _) =
         oracle.start_request(Operation::from_block(kind, block), script.get_record().epoch);
     let (knowledge, id) = (OwnerKnowledge::default(), RequestId { client: 0, tag });
-    oracle.check_reply(&knowledge, id, &result, true).err().map(|violation| violation.check)
+    oracle.check_reply(&knowledge, id, &result).err().map(|violation| violation.check)
 }
 
 fn forge_read(script: &Script, block: u64, stamp: Stamp) -> Option<Check> {

@@ -73,7 +73,7 @@ fn member_whose_session_ended_during_the_commit_need_not_supply_a_block() {
         let read = Operation::from_block(OperationKind::Read, 0);
         let id = RequestId { client: 0, tag: oracle.start_request(read, record.epoch).0 };
         let result = Err(IoError::Corrupt { block: 0 });
-        let violation = oracle.check_reply(&knowledge, id, &result, true).err();
+        let violation = oracle.check_reply(&knowledge, id, &result).err();
         assert_eq!(violation.map(|it| it.check), expected, "is_closed={is_closed}");
     }
 }

@@ -9,6 +9,7 @@ use mirrorvol_core::{
 use mirrorvol_sim::{
     cluster::{Channel, Message, Process},
     content::Stamp,
+    naming::get_node_name,
     simulation::Fault,
 };
 use mirrorvol_storage::FileId;

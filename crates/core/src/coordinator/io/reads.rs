@@ -422,13 +422,10 @@ impl Reads {
         let confirmed_round =
             round_confirmed_by_members.unwrap_or(0).max(volume.get_metadata_round());
         let exposed_sequence = if !volume.has_enough_followers() {
-            // An inherited write may have been acknowledged, and no commit is coming to settle
-            // that, so it waits only for a proven replica. This owner's own writes were not.
-            let readers = volume.list_replicas().filter(ReplicaView::is_reader);
-            readers
-                .filter_map(|it| it.get_progress())
-                .map(|it| it.durable_sequence.min(volume.get_window().get_inherited_sequence()))
-                .max()
+            // An inherited write may have been acknowledged, so the older data must not be returned.
+            // But a later owner may drop it unless a quorum has it. This owner's own were not.
+            (volume.find_stored_sequence())
+                .map(|sequence| sequence.min(volume.get_window().get_inherited_sequence()))
                 .max(Some(volume.get_window().get_acked_sequence()))
         } else {
             // Until this owner's first commit, a late member can still raise the position.
