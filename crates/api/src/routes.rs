@@ -108,6 +108,8 @@ define_routes! {
     GET_NODE = Get "/v1/nodes/{node}", Empty => NodeStatus;
     /// Declares the node lost for good. Refused while it is up.
     REMOVE_NODE = Delete "/v1/nodes/{node}", Empty => RemovedNode;
+    /// Declares the disks lost that a running node had before its present one.
+    REMOVE_FORMER_DISK = Delete "/v1/nodes/{node}/former-disk", Empty => RemovedNode;
     /// Returns at once. Poll `GET_NODE` until `replica_count` is 0.
     SET_DRAIN = Put "/v1/nodes/{node}/drain", SetEnabled => NodeStatus;
     /// `target` is a node or a rack, here and in the next three routes.

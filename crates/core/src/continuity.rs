@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     classification::settle_prepared,
     counter::Sequence,
-    id::Name,
+    id::{DiskId, Name},
     lineage::{ChangeReason, Generation},
     record::{REPLICA_COUNT, VolumeRecord},
     replica::ReplicaSummary,
@@ -142,9 +142,9 @@ impl NodeHistory {
 pub enum Confirmation {
     /// Every assigned node has answered, and each member has its history.
     Complete,
-    /// The other nodes cannot have formed a writable generation by themselves, or an operator has
-    /// removed them. They could have with a node that was assigned after the backup, so the owner
-    /// first gives them, and the witness counters, time to show that.
+    /// Each node without its history has answered, and they cannot have formed a writable generation
+    /// by themselves, or an operator has removed them. They could have with a node that was assigned
+    /// after the backup, so the owner first gives the witness counters time to show that.
     Sufficient,
 }
 
@@ -189,6 +189,15 @@ impl<'a> NodeSurvey<'a> {
 
     pub fn add_history(&mut self, node: &'a Name, history: NodeHistory) {
         self.histories.insert(node, history);
+    }
+
+    /// Notes the disk from which `node` has answered. Its former disk may hold the history that it lacks.
+    pub fn check_disk(&mut self, node: &Name, disk_id: DiskId) {
+        if self.record.awaits_former_disk(node, disk_id)
+            && self.get_history(node) == NodeHistory::Lost
+        {
+            self.histories.remove(node);
+        }
     }
 
     fn get_history(&self, node: &Name) -> NodeHistory {
@@ -239,6 +248,10 @@ impl<'a> NodeSurvey<'a> {
             {
                 uncertain_nodes.remove(&assignment.node);
             }
+        }
+        // An absent node may have been promoted, or have continued with a node that `record` lacks.
+        if assigned().any(|it| uncertain_nodes.contains(it) && !self.histories.contains_key(it)) {
+            return None;
         }
         let intact_count = self.histories.values().filter(|it| **it == NodeHistory::Intact).count();
         let is_sufficient = has_all_members

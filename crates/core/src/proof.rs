@@ -2,10 +2,12 @@
 //!
 //! A disk restored from a copy taken inside the head generation has the right lineage and old data.
 //! So holding the head proves nothing without further evidence that excludes such a rollback.
+//! A proof that is not exact needs an answer from every replica that could know of a later write.
 
 use crate::{
     classification::{Verdict, is_member_at_head, list_stream_successors},
     counter::Sequence,
+    id::Name,
     lineage::{Generation, Lineage, Member},
     record::VolumeRecord,
     replica::ReplicaSummary,
@@ -42,15 +44,8 @@ pub enum Proof {
     ExactFloor,
     /// A second member that holds the head has answered, and none has a higher position.
     HighestOfSeveral,
-    /// Every other member has answered without the head, or was removed by an operator.
+    /// An operator has removed every other member.
     SoleSurvivor,
-}
-
-impl Proof {
-    /// Returns whether the proof holds however many disks were rolled back.
-    pub fn is_exact(self) -> bool {
-        matches!(self, Self::NotRestarted | Self::ExactFloor)
-    }
 }
 
 /// Returns the first kind of proof that applies to `candidate`.
@@ -64,11 +59,15 @@ pub fn find_proof(evidence: &Evidence, candidate: Answer) -> Option<Proof> {
     if candidate.verdict != Verdict::HoldsHead || sequence < evidence.floor_sequence {
         return None;
     }
-    // A member without an assignment was removed by an operator.
-    let others = (head.members.iter())
-        .filter(|member| member.node != candidate.member.node)
-        .filter(|member| record.find_assignment(&member.node).is_some())
-        .map(|member| answers.iter().find(|answer| answer.member.node == member.node));
+    let find_answer = |node: &Name| answers.iter().find(|answer| answer.member.node == *node);
+    let has_returned = |node| find_answer(node).is_some_and(|it| it.verdict == Verdict::HoldsHead);
+    let others = (head.members.iter().map(|member| &member.node))
+        .filter(|&node| *node != candidate.member.node)
+        .filter(|&node| !record.is_member_removed(node) || has_returned(node))
+        .map(find_answer);
+    let have_all_answered = record.iterate_evidence_nodes().all(|node| {
+        find_answer(node).is_some_and(|it| !record.awaits_former_disk(node, it.member.disk_id))
+    });
     let find_max_sequence = |is_selected: &dyn Fn(&Answer) -> bool| {
         let selected = others.clone().flatten().filter(|other| is_selected(other));
         selected.map(|other| other.summary.sequence).max()
@@ -82,8 +81,6 @@ pub fn find_proof(evidence: &Evidence, candidate: Answer) -> Option<Proof> {
     };
     let second_sequence = find_max_sequence(&|other| other.verdict == Verdict::HoldsHead)
         .or_else(|| find_max_sequence(&is_interrupted));
-    let is_lost =
-        |other: Option<&Answer>| other.is_some_and(|other| other.verdict != Verdict::HoldsHead);
     let is_later_write_unavailable = find_max_sequence(&|other| {
         other.lacks_retained_writes && is_member_at_head(record, other.member, other.summary)
     }) > Some(sequence);
@@ -104,7 +101,7 @@ pub fn find_proof(evidence: &Evidence, candidate: Answer) -> Option<Proof> {
         Some(Proof::NotRestarted)
     } else if record.is_sealed() || evidence.is_floor_known_to_owner {
         Some(Proof::ExactFloor)
-    } else if is_later_write_unavailable {
+    } else if is_later_write_unavailable || !have_all_answered {
         None
     } else if head.has_majority_quorum() {
         // A write may be on two members only. If one of them was rolled back, the other must still
@@ -115,7 +112,7 @@ pub fn find_proof(evidence: &Evidence, candidate: Answer) -> Option<Proof> {
             .then_some(Proof::HighestOfSeveral)
     } else if second_sequence.is_some_and(|second_sequence| sequence >= second_sequence) {
         Some(Proof::HighestOfSeveral)
-    } else if others.clone().all(is_lost) {
+    } else if others.count() == 0 {
         Some(Proof::SoleSurvivor)
     } else {
         None

@@ -233,6 +233,7 @@ fn build_record(input: &RebuildInput, head: Candidate) -> VolumeRecord {
         last_forced_epoch: forced_epochs.fold(base.last_forced_epoch, Epoch::max),
         confirmed_term: term,
         forks: Default::default(),
+        removed_members: &members & input.lost_nodes,
         quarantined: quarantined
             .map(|entry| Branch::from_summary(entry.member.node.clone(), &entry.summary))
             .collect(),

@@ -12,7 +12,7 @@ use crate::{
     continuity::Term,
     counter::{Epoch, Sequence},
     discarded_writes::SavedFiles,
-    id::{Incarnation, InstanceId, Name, OwnerId},
+    id::{DiskId, Incarnation, InstanceId, Name, OwnerId},
     lineage::{Generation, GenerationId, Position, WriteQuorum},
     lost_blocks::LostBlocks,
     replica::{ReplicaSummary, VolumeDescriptor},
@@ -159,7 +159,7 @@ pub enum Availability {
     Writable,
     /// A replica is proven current, but fewer than `min_write_replicas` can take writes.
     ReadOnly,
-    /// No reachable replica is proven current. `waiting_for` are the head's absent members.
+    /// No reachable replica is proven current. `waiting_for` are the absent nodes that a proof needs.
     Unavailable {
         waiting_for: Vec<Name>,
     },
@@ -217,6 +217,9 @@ pub struct VolumeRecord {
     pub has_shared_rack: bool,
     /// A member of the head that is missing here was declared lost by an operator.
     pub assignments: Vec<Assignment>,
+    /// Those members stay given up if their nodes are assigned again. A commit clears this.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub removed_members: BTreeSet<Name>,
     pub limits: IoLimits,
     /// A client that was told a smaller size is disconnected at its next request, so that it
     /// reconnects and learns the present size.
@@ -305,6 +308,7 @@ impl VolumeRecord {
             write_quorum: WriteQuorum::default(),
             has_shared_rack: false,
             assignments: assignments.collect(),
+            removed_members: BTreeSet::new(),
             limits: IoLimits::default(),
             min_connection_bytes: 0,
             reserved_gateway: None,
@@ -385,6 +389,36 @@ impl VolumeRecord {
 
     pub fn is_sealed(&self) -> bool {
         self.get_head_floor().is_some_and(|floor| floor.is_sealed)
+    }
+
+    /// Returns whether an operator has given up the head's member on `node`.
+    pub fn is_member_removed(&self, node: &Name) -> bool {
+        self.find_assignment(node).is_none() || self.removed_members.contains(node)
+    }
+
+    /// Returns whether the head has a member on `node` whose disk is not `disk_id`, and is not given
+    /// up. That disk may be intact and not mounted, so the node's answer does not count for it.
+    pub fn awaits_former_disk(&self, node: &Name, disk_id: DiskId) -> bool {
+        let member = self.head.as_ref().and_then(|head| head.find_member(node));
+        member.is_some_and(|member| member.disk_id != disk_id) && !self.is_member_removed(node)
+    }
+
+    /// Yields the nodes that may know of a later write in the head. Any replica may have been a resync
+    /// target, except a quarantined one that no operator has discarded.
+    pub fn iterate_evidence_nodes(&self) -> impl Iterator<Item = &Name> {
+        self.assignments.iter().map(|assignment| &assignment.node).filter(|&node| {
+            self.head.as_ref().is_some_and(|head| head.find_member(node).is_some())
+                || self.quarantined.iter().all(|branch| branch.node != *node)
+                || self.discards.iter().any(|branch| branch.node == *node)
+        })
+    }
+
+    /// Returns whether the return of the absent `node` can help to end a refusal of I/O. A replica outside
+    /// the head can only complete the proof of a candidate member, or the confirmation after a gap.
+    pub fn is_node_awaited(&self, node: &Name, has_candidate: bool, is_confirmed: bool) -> bool {
+        self.head.as_ref().is_none_or(|head| head.find_member(node).is_some())
+            || (has_candidate
+                && (!is_confirmed || self.iterate_evidence_nodes().any(|it| it == node)))
     }
 
     pub fn find_assignment(&self, node: &Name) -> Option<&Assignment> {

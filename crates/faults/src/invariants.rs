@@ -41,16 +41,40 @@ impl Run {
         let time = self.recorder.read_clock();
         wait_until("every volume acknowledges a write", RECOVERY_TIMEOUT, || {
             self.volumes.iter().try_for_each(|slot| {
-                let has_written = slot.get_volume().progress.has_written_since(time);
-                ensure!(has_written, "{} has not: {:?}", slot.name, self.get_status(&slot.name));
-                Ok(())
+                if slot.get_volume().progress.has_written_since(time) {
+                    return Ok(());
+                }
+                let status = self.get_status(&slot.name);
+                status.iter().for_each(|status| self.remove_former_disks(status));
+                bail!("{} has not: {status:?}", slot.name)
             })
         })
     }
 
     pub(crate) fn retry_command(&self, arguments: &[&str]) -> Result<()> {
-        let run_command = || Ok(self.cluster.run_command(arguments).map(drop)?);
-        wait_until("the command succeeds", RECOVERY_TIMEOUT, run_command)
+        wait_until("the command succeeds", RECOVERY_TIMEOUT, || {
+            let result = self.cluster.run_command(arguments).inspect_err(|_| {
+                self.list_volumes().iter().flatten().for_each(|it| self.remove_former_disks(it));
+            });
+            Ok(result.map(drop)?)
+        })
+    }
+
+    /// Only an operator can tell a wiped disk from one that is not mounted. A volume waits for that if
+    /// its other members and its owner, or all of etcd, have restarted too. The caller retries.
+    fn remove_former_disks(&self, volume: &VolumeStatus) {
+        let is_awaited = |replica: &&ReplicaStatus| {
+            volume.state == VolumeState::Unavailable
+                && replica.state != ReplicaState::Offline
+                && volume.waiting_for.contains(&replica.node)
+        };
+        for ReplicaStatus { node, .. } in volume.replicas.iter().filter(is_awaited) {
+            let command = ["node", "remove", node.as_str(), "--former-disk", "--yes"];
+            self.count_effect(
+                "removed_former_disks",
+                self.cluster.run_command(&command).is_ok().into(),
+            );
+        }
     }
 
     pub(crate) fn get_status(&self, name: &str) -> Result<VolumeStatus> {

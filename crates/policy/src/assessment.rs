@@ -8,7 +8,7 @@ use mirrorvol_api::{ReplicaState, VolumeState};
 use mirrorvol_core::{
     continuity::{NodeHistory, NodeSurvey},
     id::Name,
-    lineage::WriteQuorum,
+    lineage::Member,
     record::{self, Availability, OwnerKind, REPLICA_COUNT, ReplicaReport, VolumeRecord},
 };
 
@@ -254,9 +254,11 @@ fn can_confirm_record(view: &View, record: &VolumeRecord) -> bool {
     }
     let mut survey = NodeSurvey::new(record);
     let nodes = record.assignments.iter().map(|assignment| &assignment.node);
-    for node in nodes.filter(|node| view.find_live_process(node).is_some()) {
+    for node in nodes {
+        let Some(process) = view.find_live_process(node) else { continue };
         let is_lost = has_changed_disk(view, record, node);
         survey.add_history(node, if is_lost { NodeHistory::Lost } else { NodeHistory::Intact });
+        survey.check_disk(node, process.disk_id);
     }
     survey.confirm_record(view.continuity.terms.first).is_some()
 }
@@ -264,29 +266,22 @@ fn can_confirm_record(view: &View, record: &VolumeRecord) -> bool {
 /// Returns whether the next owner can expect to prove one of the head's members current.
 fn has_witness(view: &View, record: &VolumeRecord) -> bool {
     let Some(head) = &record.head else { return true };
-    let (mut running_count, mut holder_count, mut blank_count, mut absent_count) = (0, 0, 0, 0);
-    for member in head.members.iter().filter(|entry| record.find_assignment(&entry.node).is_some())
-    {
-        match view.find_live_process(&member.node) {
-            Some(process) if process.incarnation == member.incarnation => running_count += 1,
-            Some(process) if process.disk_id == member.disk_id => holder_count += 1,
-            Some(_) => blank_count += 1,
-            None => absent_count += 1,
-        }
-    }
-    let (has_second_holder, have_all_answered) =
-        (running_count + holder_count >= 2, absent_count == 0);
+    let members = head.members.iter().filter(|member| !record.is_member_removed(&member.node));
+    let is_running = |member: &&Member| {
+        view.find_live_process(&member.node).is_some_and(|it| it.incarnation == member.incarnation)
+    };
+    let have_all_answered = record.iterate_evidence_nodes().all(|node| {
+        view.find_live_process(node).is_some_and(|it| !record.awaits_former_disk(node, it.disk_id))
+    });
     record.is_sealed()
-        || running_count >= head.count_takeover_quorum()
-        || match head.quorum {
-            WriteQuorum::All => has_second_holder || have_all_answered,
-            WriteQuorum::Majority => has_second_holder && have_all_answered && blank_count == 0,
-        }
+        || members.clone().filter(is_running).count() >= head.count_takeover_quorum()
+        || (have_all_answered && members.count() >= head.count_takeover_quorum())
 }
 
 #[cfg(test)]
 mod tests {
     use mirrorvol_api::{ReplicaState::*, VolumeState::*};
+    use mirrorvol_core::lineage::WriteQuorum;
 
     use super::*;
     use crate::fixture::Fleet;
@@ -331,7 +326,7 @@ mod tests {
     }
 
     #[test]
-    fn lone_restarted_member_of_an_unsealed_volume_is_unavailable() {
+    fn restarted_members_of_an_unsealed_volume_are_unavailable_until_all_have_started() {
         let mut fleet = Fleet::with_one_volume(3, 1);
         fleet.attach_gateway();
         fleet.view.gateways.clear();
@@ -341,6 +336,8 @@ mod tests {
         fleet.start_node("node-0-0");
         assert_eq!(assess_first(&fleet), (Unavailable, vec![Unproven, Offline, Offline]));
         fleet.start_node("node-1-0");
+        assert_eq!(assess_first(&fleet).0, Unavailable);
+        fleet.start_node("node-2-0");
         assert_eq!(assess_first(&fleet).0, Degraded);
     }
 

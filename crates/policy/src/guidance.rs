@@ -13,8 +13,7 @@ use mirrorvol_core::{
 };
 
 use super::assessment::{
-    Assessment, find_current_report, find_report, has_changed_disk, is_discarded, is_head_member,
-    is_quarantined,
+    Assessment, find_current_report, find_report, is_discarded, is_head_member, is_quarantined,
 };
 use crate::{
     space::{get_volume_bytes, is_node_full, lacks_space},
@@ -26,11 +25,14 @@ pub fn explain_state(view: &View, assessment: &Assessment, status: &mut VolumeSt
     let record = assessment.record;
     status.reason = Some(match assessment.state {
         VolumeState::Unavailable => {
+            let has_candidate = assessment.count_replicas(ReplicaState::Unproven) > 0;
+            let is_confirmed = view.continuity.covers_record(record);
             status.waiting_for = list_nodes(assessment, |node, state| {
                 state == ReplicaState::Offline
-                    && (record.head.is_none() || is_head_member(record, node))
+                    && record.is_node_awaited(node, has_candidate, is_confirmed)
             });
             status.options = list_unavailable_options(view, assessment, &status.waiting_for);
+            status.waiting_for.extend(list_changed_nodes(view, assessment));
             match join_names(&status.waiting_for).as_str() {
                 "" => "no replica is proven current".into(),
                 nodes => format!("no reachable replica is proven current; waiting for {nodes}"),
@@ -345,10 +347,19 @@ fn list_read_only_options(view: &View, assessment: &Assessment, awaited: &[Name]
     options
 }
 
+/// Returns the running nodes whose former disk the volume waits for.
+fn list_changed_nodes(view: &View, assessment: &Assessment) -> Vec<Name> {
+    list_nodes(assessment, |node, state| {
+        let disk_id = view.find_live_process(node).map(|process| process.disk_id);
+        state != ReplicaState::Offline
+            && disk_id.is_some_and(|id| assessment.record.awaits_former_disk(node, id))
+    })
+}
+
 fn list_unavailable_options(view: &View, assessment: &Assessment, awaited: &[Name]) -> Vec<String> {
     let (record, mut options) = (assessment.record, list_remedies(view, assessment, awaited));
     let volume = &record.name;
-    let changed_nodes = list_nodes(assessment, |node, _| has_changed_disk(view, record, node));
+    let changed_nodes = list_changed_nodes(view, assessment);
     if !changed_nodes.is_empty() {
         let option = format!(
             "Mount the former disk at the data_dir of {}, and restart each node. This loses no data.",
@@ -356,12 +367,18 @@ fn list_unavailable_options(view: &View, assessment: &Assessment, awaited: &[Nam
         );
         options.insert(0, option);
     }
-    if !awaited.is_empty() && assessment.count_replicas(ReplicaState::Unproven) > 0 {
-        let commands: Vec<_> =
-            awaited.iter().map(|node| format!("`mirrorvol node remove {node}`")).collect();
+    let commands: Vec<_> = (awaited.iter().map(|node| format!("`mirrorvol node remove {node}`")))
+        .chain(
+            changed_nodes
+                .iter()
+                .map(|node| format!("`mirrorvol node remove {node} --former-disk`")),
+        )
+        .collect();
+    if !commands.is_empty() && assessment.count_replicas(ReplicaState::Unproven) > 0 {
         options.push(format!(
-            "If those nodes are lost for good, remove them. The remaining member is then trusted, \
-             and any write that only they hold is lost. To see the risk and how to confirm it, run {}.",
+            "If those nodes' disks are lost for good, remove them, once for all their volumes. The \
+             remaining members are then trusted, and any write that only those disks hold is lost. \
+             To see the risk and how to confirm it, run {}.",
             commands.join(" and ")
         ));
     }
@@ -432,6 +449,29 @@ mod tests {
             assert!(status.options[0].starts_with("Start or reconnect node-1-0, node-2-0"));
             assert_eq!(status.options.len(), option_count, "{:?}", status.options);
         }
+    }
+
+    #[test]
+    fn restarted_members_wait_for_a_replica_outside_the_head_and_for_a_former_disk() {
+        let mut fleet = Fleet::with_one_volume(3, 1);
+        fleet.attach_gateway();
+        fleet.view.gateways.clear();
+        fleet.start_node("node-0-0");
+        fleet.start_node("node-1-0");
+        fleet.start_node("node-2-0");
+        let assert_awaited = |fleet: &Fleet, arguments: &str| {
+            let status =
+                describe_volume(&fleet.view, &Assessment::new(&fleet.view, fleet.get_record()));
+            assert_eq!(status.state, VolumeState::Unavailable);
+            assert_eq!(join_names(&status.waiting_for), "node-2-0");
+            let command = format!("`mirrorvol node remove {arguments}`");
+            assert!(status.options[1].contains(&command), "{:?}", status.options);
+        };
+        fleet.edit_record().head.as_mut().unwrap().members[2].disk_id.0 += 1;
+        assert_awaited(&fleet, "node-2-0 --former-disk");
+        fleet.edit_record().head.as_mut().unwrap().members.truncate(2);
+        fleet.stop_node("node-2-0");
+        assert_awaited(&fleet, "node-2-0");
     }
 
     fn join_options(fleet: &Fleet) -> String {

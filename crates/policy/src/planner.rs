@@ -58,8 +58,11 @@ impl RecordUpdate {
         }
         let has_shared_rack = has_shared_rack(view, &assignments);
         let is_subset = assignments.iter().all(|entry| record.assignments.contains(entry));
+        let members = record.head.iter().flat_map(|head| &head.members).map(|it| &it.node);
+        let removed = members.filter(|&node| assignments.iter().all(|it| it.node != *node));
         let mut record = VolumeRecord {
             version: record.version + 1,
+            removed_members: removed.chain(&record.removed_members).cloned().collect(),
             assignments,
             has_shared_rack,
             ..record.clone()

@@ -9,7 +9,10 @@ use axum::{
 use futures_util::future::try_join_all;
 use mirrorvol_api::{
     ErrorCode, NodeQuery, NodeState, NodeStatus, RemovedNode, SetEnabled,
-    routes::{GET_NODE, GET_TARGET_DRAIN, LIST_NODES, REMOVE_NODE, SET_DRAIN, SET_TARGET_DRAIN},
+    routes::{
+        GET_NODE, GET_TARGET_DRAIN, LIST_NODES, REMOVE_FORMER_DISK, REMOVE_NODE, SET_DRAIN,
+        SET_TARGET_DRAIN,
+    },
 };
 use mirrorvol_core::{id::Name, record::VolumeRecord};
 use mirrorvol_metadata::NodeRecord;
@@ -27,6 +30,7 @@ pub fn build_routes() -> ApiRouter {
     ApiRouter::new()
         .routes(routes!(list_nodes))
         .routes(routes!(get_node, remove_node))
+        .routes(routes!(remove_former_disk))
         .routes(routes!(set_drain))
         .routes(routes!(get_target_drain, set_target_drain))
 }
@@ -141,6 +145,39 @@ async fn remove_node(
         return Err(Failure::new(ErrorCode::Unavailable, message));
     }
     Ok(Json(RemovedNode { volume_count: node.replica_count }))
+}
+
+/// Declares the disks lost that a running node had before its present one. Volumes stop waiting for them.
+#[utoipa::path(delete, path = REMOVE_FORMER_DISK.path, params(("node" = String, Path)), responses((status = OK, body = RemovedNode)))]
+async fn remove_former_disk(
+    State(context): State<Arc<Context>>,
+    Path(name): Path<Name>,
+) -> Reply<RemovedNode> {
+    context.metadata.check_cluster().await?;
+    describe_node(&context, &name)?;
+    let (disk_id, volumes) = {
+        let view = &context.watcher.read_state().view;
+        let Some(disk_id) = view.find_live_process(&name).map(|process| process.disk_id) else {
+            let message = format!(
+                "node {name} is not running on a working disk; start it, or omit --former-disk"
+            );
+            return Err(Failure::new(ErrorCode::Conflict, message));
+        };
+        let records = view.volumes.values().map(|stored| &stored.record);
+        let affected = records.filter(|record| record.awaits_former_disk(&name, disk_id));
+        (disk_id, Vec::from_iter(affected.map(|record| record.name.clone())))
+    };
+    for volume in &volumes {
+        let remove = |record: &mut VolumeRecord| {
+            if record.awaits_former_disk(&name, disk_id) {
+                record.removed_members.insert(name.clone());
+            }
+            Ok(())
+        };
+        context.update_volume(volume, remove).await?;
+        context.publish_volume_event(volume, format!("gave up the former disk of {name}"));
+    }
+    Ok(Json(RemovedNode { volume_count: volumes.len() }))
 }
 
 /// Fails while `view` may lack volumes, because their nodes would appear to hold no replica.

@@ -80,20 +80,20 @@ fn record_is_covered_only_without_a_gap() {
 fn record_from_before_a_gap_needs_its_nodes() {
     // Each row has `min_write_replicas`, and the history of each assigned node.
     let rows: [(usize, &[NodeHistory], Option<Confirmation>); 14] = [
-        (2, &[Intact, Intact, Unknown], Some(Sufficient)),
+        (2, &[Intact, Intact, Unknown], None),
         (2, &[Intact, Intact, Lost], Some(Sufficient)),
         (2, &[Intact, Unknown, Unknown], None),
         (2, &[Intact, Lost, Unknown], None),
         (2, &[Intact, Lost, Lost], None),
         (2, &[Intact, Intact, Lost, Unknown], None),
-        (2, &[Intact, Unknown], None),
+        (2, &[Intact, Intact], Some(Sufficient)),
         (2, &[Intact], Some(Sufficient)),
-        (1, &[Intact, Intact, Unknown], None),
+        (1, &[Intact, Intact, Lost], None),
         (1, &[Intact, Intact, Intact], Some(Complete)),
         (1, &[Intact, Intact, Intact, Lost], Some(Complete)),
-        (1, &[Intact, Intact, Intact, Unknown], Some(Sufficient)),
+        (1, &[Intact, Intact, Intact, Unknown], None),
         (3, &[Intact, Unknown, Unknown], None),
-        (3, &[Intact, Intact, Unknown], Some(Sufficient)),
+        (3, &[Intact, Intact, Unknown], None),
     ];
     for row @ (min_write_replicas, histories, expected) in rows {
         let record = build_record(min_write_replicas, histories.len());
@@ -108,9 +108,25 @@ fn only_a_node_assigned_after_the_last_gap_need_not_be_intact() {
     for (gap_raft_term, expected) in [(5, Some(Sufficient)), (4, None), (3, None)] {
         record.assignments[3].gap_term = Some(build_range(gap_raft_term, 9).first);
         for history in [Lost, Unknown] {
-            assert_eq!(confirm_histories(&record, &[Intact, Intact, Unknown, history]), expected);
-            assert_eq!(confirm_histories(&record, &[Intact, Lost, Unknown, history]), None);
+            assert_eq!(confirm_histories(&record, &[Intact, Intact, Lost, history]), expected);
+            assert_eq!(confirm_histories(&record, &[Intact, Lost, Lost, history]), None);
+            assert_eq!(confirm_histories(&record, &[Intact, Intact, Unknown, history]), None);
         }
+    }
+}
+
+#[test]
+fn member_on_another_disk_is_absent_until_it_is_removed() {
+    let mut record = build_record(2, 3);
+    let node = record.assignments[2].node.clone();
+    for expected in [None, Some(Sufficient)] {
+        let mut survey = NodeSurvey::new(&record);
+        for (assignment, history) in record.assignments.iter().zip([Intact, Intact, Lost]) {
+            survey.add_history(&assignment.node, history);
+        }
+        survey.check_disk(&node, DiskId(7));
+        assert_eq!(survey.confirm_record(FIRST_TERM), expected);
+        record.removed_members.insert(node.clone());
     }
 }
 
@@ -143,10 +159,11 @@ fn members_of_a_prepared_child_must_be_intact_too() {
         ChangeReason::MemberAdded,
         0,
     );
-    for (prepared, expected) in [(None, Some(Sufficient)), (Some(child), None)] {
+    for (prepared, expected) in [(None, Some(Complete)), (Some(child), None)] {
         let summary = ReplicaSummary { prepared, ..build_summary(&record) };
         let mut survey = NodeSurvey::new(&record);
         head.members.iter().for_each(|member| survey.add_answer(&member.node, &summary));
+        survey.add_history(&record.assignments[3].node, Lost);
         assert_eq!(survey.confirm_record(FIRST_TERM), expected);
     }
 }

@@ -155,6 +155,7 @@ impl Attempt {
                 survey.add_history(&open.member.node, NodeHistory::Intact);
             } else {
                 survey.add_answer(&open.member.node, &open.summary);
+                survey.check_disk(&open.member.node, open.member.disk_id);
             }
         }
         survey

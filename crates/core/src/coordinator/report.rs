@@ -53,6 +53,7 @@ impl Reporter<'_> {
                 record_forks(&mut record, entry);
                 record.head = Some(entry.clone());
                 record.min_takeover_position = None;
+                record.removed_members.clear();
             } else if self.membership.is_changing() {
                 // Keep the record free for the commit, which writes are waiting for.
                 return record;
@@ -122,9 +123,12 @@ impl Reporter<'_> {
         } else if self.volume.sessions.iter().any(is_readable) {
             Availability::ReadOnly
         } else {
+            let has_candidate = (self.volume.sessions.iter().filter_map(Session::get_open))
+                .any(|open| open.verdict == Verdict::HoldsHead);
+            let is_confirmed = self.takeover.is_record_confirmed(self.volume);
             let is_awaited = |session: &&Session| {
                 session.get_open().is_none()
-                    && (record.head.is_none() || self.volume.is_head_member(session))
+                    && record.is_node_awaited(&session.node, has_candidate, is_confirmed)
             };
             let absent = self.volume.sessions.iter().filter(is_awaited);
             Availability::Unavailable {

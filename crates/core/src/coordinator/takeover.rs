@@ -15,7 +15,7 @@ use crate::{
     id::Name,
     lineage::Position,
     message::{OwnerRequest, SessionId},
-    proof::{Answer, Evidence, Proof, compute_floor, find_proof},
+    proof::{Answer, Evidence, compute_floor, find_proof},
     record::VolumeRecord,
     replica::Write,
 };
@@ -30,9 +30,6 @@ enum State {
     Promoting { node: Name, deadline: Duration },
     /// No member is proven. Until `deadline`, the owner waits for the members that may answer.
     Collecting { deadline: Duration },
-    /// A member is proven unless several disks were rolled back, which only an absent replica could
-    /// show. The owner has waited for it since `start_time`.
-    AwaitingAbsentMembers { start_time: Duration },
     /// The retained writes of the highest member are being loaded.
     Loading { session: SessionId, deadline: Duration, was_adopted: bool },
     /// The window ends at a position that includes every acknowledged write.
@@ -44,7 +41,6 @@ enum State {
 struct Selection {
     index: usize,
     sequence: Sequence,
-    is_proof_exact: bool,
 }
 
 #[derive(Clone, Hash)]
@@ -108,9 +104,7 @@ impl Takeover {
     /// Returns whether the takeover has neither adopted a position nor found the proof lacking.
     pub fn is_undecided(&self, volume: &OwnedVolume) -> bool {
         match self.state {
-            State::Acquiring { .. }
-            | State::Promoting { .. }
-            | State::AwaitingAbsentMembers { .. } => true,
+            State::Acquiring { .. } | State::Promoting { .. } => true,
             State::Collecting { .. } => {
                 self.is_collecting_answers(volume) || self.is_confirmation_pending(volume)
             }
@@ -167,18 +161,12 @@ impl Takeover {
             self.state = State::Adopted;
             return Ok(());
         }
-        let selection = self.select_member(volume);
-        if let Some(selection) = selection.filter(|_| self.is_adopted()) {
-            // This needs no confirmation, since the member's resync needs none. That resync clears
-            // its retained writes, and its position would then stop every later proof.
+        // A late member needs no confirmation, since its resync needs none. That resync clears its
+        // retained writes, and its position would then stop every later proof.
+        if (is_confirmed || self.is_adopted())
+            && let Some(selection) = self.select_member(volume)
+        {
             self.adopt_position(volume, selection);
-        } else if let Some(selection) = selection.filter(|_| !self.confirmation.is_refused()) {
-            // The wait for absent members overlaps that of the confirmation.
-            if (selection.is_proof_exact || !self.await_absent_members(volume)) && is_confirmed {
-                self.adopt_position(volume, selection);
-            }
-        } else if let State::AwaitingAbsentMembers { .. } = self.state {
-            self.state = State::Collecting { deadline: volume.context.get_time() };
         }
         Ok(())
     }
@@ -218,27 +206,6 @@ impl Takeover {
         self.state = if was_adopted { State::Adopted } else { State::Collecting { deadline: now } };
     }
 
-    /// Returns whether the takeover must keep waiting for a member of the head that has not answered.
-    /// Another replica may know of later acknowledgements from a resync, and gets `takeover_timeout`.
-    fn await_absent_members(&mut self, volume: &mut OwnedVolume) -> bool {
-        let is_absent =
-            |session: &Session| session.get_open().is_none() && volume.is_head_member(session);
-        let (now, config) = (volume.context.get_time(), &volume.context.config);
-        let timeout = if volume.sessions.iter().any(is_absent) {
-            config.get_absent_node_timeout()
-        } else if volume.sessions.iter().any(|session| session.is_answer_expected(now)) {
-            config.takeover_timeout
-        } else {
-            return false;
-        };
-        let start_time = match self.state {
-            State::AwaitingAbsentMembers { start_time } => start_time,
-            _ => now,
-        };
-        self.state = State::AwaitingAbsentMembers { start_time };
-        !volume.context.poll_deadline(start_time + timeout)
-    }
-
     fn adopt_position(&mut self, volume: &mut OwnedVolume, selection: Selection) {
         let was_adopted = self.is_adopted();
         if !was_adopted {
@@ -269,8 +236,9 @@ impl Takeover {
             is_floor_known_to_owner: volume.owns_head() || self.is_adopted(),
             floor_sequence: self.get_floor_sequence(record),
         };
-        let proofs = answers.iter().filter_map(|&answer| find_proof(&evidence, answer));
-        let is_proof_exact = self.is_adopted() || proofs.map(Proof::is_exact).max()?;
+        if !self.is_adopted() && answers.iter().all(|&it| find_proof(&evidence, it).is_none()) {
+            return None;
+        }
         (volume.sessions.iter().enumerate())
             .filter_map(|(index, session)| Some((index, session.get_open()?)))
             .filter(|(_, open)| {
@@ -281,11 +249,7 @@ impl Takeover {
                     && Some(open.summary.sequence) >= record.get_min_takeover_sequence()
             })
             .max_by_key(|(_, open)| (open.summary.sequence, open.summary.is_intact()))
-            .map(|(index, open)| Selection {
-                index,
-                sequence: open.summary.sequence,
-                is_proof_exact,
-            })
+            .map(|(index, open)| Selection { index, sequence: open.summary.sequence })
     }
 
     /// Returns the writes that continue the window up to the position of the session at `index`,

@@ -21,6 +21,10 @@ enum MemberState {
     /// Damaged, and its log shows that its last write was acknowledged.
     DamagedAfterAcknowledgement(u64),
     Blank,
+    /// Blank, on another disk.
+    Unmounted,
+    /// The same, after an operator has removed the former disk.
+    Replaced,
     Absent,
     Removed,
 }
@@ -34,7 +38,8 @@ enum FloorState {
 
 use FloorState::{KnownToOwner, Published, Sealed};
 use MemberState::{
-    Absent, Blank, Damaged, DamagedAfterAcknowledgement, Removed, Restarted, Resyncing, Running,
+    Absent, Blank, Damaged, DamagedAfterAcknowledgement, Removed, Replaced, Restarted, Resyncing,
+    Running, Unmounted,
 };
 
 fn create_member(index: usize, incarnation: u64) -> Member {
@@ -49,7 +54,7 @@ fn create_member(index: usize, incarnation: u64) -> Member {
 fn create_summary(state: MemberState, lineage: &Lineage) -> Option<ReplicaSummary> {
     match state {
         Absent | Removed => None,
-        Blank => Some(ReplicaSummary::default()),
+        Blank | Unmounted | Replaced => Some(ReplicaSummary::default()),
         DamagedAfterAcknowledgement(acked_sequence) => Some(ReplicaSummary {
             acked_sequence: Sequence(acked_sequence),
             ..create_summary(Damaged(acked_sequence), lineage)?
@@ -82,6 +87,8 @@ fn prove_first_member(
     let assigned = members.iter().zip(states).filter(|(_, state)| !matches!(state, Removed));
     let nodes = assigned.map(|(member, _)| member.node.clone());
     let mut record = VolumeRecord::new("volume".parse().unwrap(), volume, 2, nodes);
+    let replaced = members.iter().zip(states).filter(|(_, state)| matches!(state, Replaced));
+    record.removed_members.extend(replaced.map(|(member, _)| member.node.clone()));
     let position = Position { generation: head.id, sequence: FLOOR_SEQUENCE };
     record.floor = Floor { position, is_sealed: floor_state == Sealed };
     (record.epoch, record.head) = (Epoch(2), Some(head));
@@ -89,7 +96,9 @@ fn prove_first_member(
     let replicas: Vec<(Member, ReplicaSummary)> = (states.into_iter().enumerate())
         .filter_map(|(index, state)| {
             let incarnation = if matches!(state, Running(_)) { 1 } else { 2 };
-            Some((create_member(index, incarnation), create_summary(state, &lineage)?))
+            let disk_id = DiskId(if matches!(state, Unmounted | Replaced) { 2 } else { 1 });
+            let member = Member { disk_id, ..create_member(index, incarnation) };
+            Some((member, create_summary(state, &lineage)?))
         })
         .collect();
     let answers: Vec<Answer> = (replicas.iter())
@@ -117,21 +126,27 @@ fn proof_follows_the_decision_table() {
         ([Restarted(10), Absent, Absent], Sealed, Some(Proof::ExactFloor)),
         ([Restarted(9), Absent, Absent], Sealed, None),
         ([Restarted(10), Absent, Absent], KnownToOwner, Some(Proof::ExactFloor)),
-        ([Restarted(12), Restarted(12), Absent], Published, Some(Proof::HighestOfSeveral)),
+        ([Restarted(12), Restarted(12), Absent], Published, None),
+        ([Restarted(12), Restarted(12), Unmounted], Published, None),
+        ([Restarted(12), Restarted(12), Blank], Published, Some(Proof::HighestOfSeveral)),
+        ([Restarted(12), Restarted(12), Removed], Published, Some(Proof::HighestOfSeveral)),
+        ([Restarted(12), Restarted(12), Replaced], Published, Some(Proof::HighestOfSeveral)),
+        ([Restarted(12), Replaced, Replaced], Published, Some(Proof::SoleSurvivor)),
+        ([Restarted(12), Unmounted, Replaced], Published, None),
         ([Restarted(12), Restarted(11), Restarted(13)], Published, None),
-        ([Restarted(12), Resyncing(12), Absent], Published, Some(Proof::HighestOfSeveral)),
-        ([Restarted(12), Resyncing(13), Absent], Published, None),
+        ([Restarted(12), Resyncing(12), Blank], Published, Some(Proof::HighestOfSeveral)),
+        ([Restarted(12), Resyncing(13), Blank], Published, None),
         ([Restarted(12), Damaged(12), Absent], Published, None),
         ([Restarted(12), Blank, Absent], Published, None),
-        ([Restarted(12), Blank, Damaged(12)], Published, Some(Proof::SoleSurvivor)),
+        ([Restarted(12), Blank, Damaged(12)], Published, None),
         ([Restarted(12), Removed, Removed], Published, Some(Proof::SoleSurvivor)),
-        ([Restarted(9), Blank, Blank], Published, None),
+        ([Restarted(9), Removed, Removed], Published, None),
         ([Restarted(12), Blank, DamagedAfterAcknowledgement(13)], Published, None),
         ([Restarted(12), Restarted(12), DamagedAfterAcknowledgement(13)], Published, None),
         ([Restarted(12), Absent, DamagedAfterAcknowledgement(13)], KnownToOwner, None),
-        ([Restarted(12), Blank, Resyncing(13)], Published, None),
+        ([Restarted(12), Removed, Resyncing(13)], Published, None),
         ([Restarted(12), Restarted(12), Resyncing(13)], Published, None),
-        ([Restarted(12), Blank, Damaged(13)], Published, Some(Proof::SoleSurvivor)),
+        ([Restarted(12), Blank, Damaged(13)], Published, None),
         ([Running(12), Blank, Resyncing(13)], Published, Some(Proof::NotRestarted)),
         ([Damaged(12), Blank, Blank], Sealed, None),
         ([Resyncing(12), Restarted(12), Blank], KnownToOwner, None),

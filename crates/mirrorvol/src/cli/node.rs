@@ -23,6 +23,9 @@ pub enum NodeCommand {
     /// Declare a node lost for good, and replace its replicas
     Remove {
         node: Name,
+        /// Declare only its former disk lost. The node runs on a new one, and stays in service
+        #[arg(long)]
+        former_disk: bool,
         /// Confirm the removal
         #[arg(long)]
         yes: bool,
@@ -62,7 +65,10 @@ pub async fn run_command(context: &Context, command: NodeCommand) -> Result<()> 
             context.print_result(&nodes, |nodes| render_nodes(nodes))
         }
         NodeCommand::Drain(options) => drain_nodes(context, options).await,
-        NodeCommand::Remove { node, yes } => remove_node(context, &node, yes).await,
+        NodeCommand::Remove { node, former_disk: true, yes } => {
+            remove_former_disk(context, &node, yes).await
+        }
+        NodeCommand::Remove { node, yes, .. } => remove_node(context, &node, yes).await,
         NodeCommand::Maintenance(command) => run_maintenance_command(context, command).await,
     }
 }
@@ -130,6 +136,22 @@ async fn remove_node(context: &Context, node: &Name, is_confirmed: bool) -> Resu
     let removed = context.api.call_route(routes::REMOVE_NODE, &[node], &Empty {}).await?;
     context.print_result(&removed, |removed| {
         format!("Removed {node} from {}.", format_count(removed.volume_count, "volume"))
+    })
+}
+
+async fn remove_former_disk(context: &Context, node: &Name, is_confirmed: bool) -> Result<()> {
+    if !is_confirmed {
+        context.api.fetch_value(routes::GET_NODE, &[node]).await?;
+        bail!(
+            "this would declare the former disk of {node} lost. The volumes that wait for it would \
+             continue without any write that only it holds. If it is merely not mounted, mount it and \
+             restart the node instead. Nothing was changed: add --yes to confirm"
+        );
+    }
+    let removed = context.api.call_route(routes::REMOVE_FORMER_DISK, &[node], &Empty {}).await?;
+    context.print_result(&removed, |removed| {
+        let volumes = format_count(removed.volume_count, "volume");
+        format!("Removed the former disk of {node} from {volumes}.")
     })
 }
 

@@ -220,6 +220,7 @@ fn f10_volume_recovers_from_the_surviving_member_of_the_last_generation() {
     cluster.start_processes(&[NODE_A, NODE_C]);
     cluster.assert_unavailable();
     cluster.start_processes(&[NODE_B]);
+    cluster.remove_awaited(&format!("{NODE_C} --former-disk"));
     cluster.assert_recovery();
 }
 

@@ -8,7 +8,7 @@ use std::{
     },
 };
 
-use mirrorvol_api::{NodeState, NodeStatus, RebuildReport};
+use mirrorvol_api::{NodeState, NodeStatus, RebuildReport, VolumeStatus};
 
 use crate::harness::{
     Disk, MIB, ReplicaState, TestCluster, Topology, VolumeState,
@@ -79,10 +79,25 @@ pub fn probe_first_byte(cluster: &TestCluster) -> Option<u8> {
     })
 }
 
+/// The restart of `member` is a gap. Returns once the volumes that were healthy are confirmed again,
+/// after which they no longer need all their nodes.
 pub fn back_up_etcd(cluster: &TestCluster, member: &str) -> String {
+    let volumes: Vec<VolumeStatus> = cluster.query_json(&["volume", "list"]).unwrap();
     cluster.kill(&[member]);
     let backup = cluster.back_up_data_dir(member);
     cluster.start_processes(&[member]);
+    let client = cluster.connect_etcd();
+    for volume in volumes.iter().filter(|volume| volume.state == VolumeState::Healthy) {
+        wait_until("the record is confirmed", || {
+            let continuity = Disk::block_on(client.check_cluster()).map_err(|it| it.to_string())?;
+            let stored =
+                Disk::block_on(client.read_record(&volume.name)).map_err(|it| it.to_string())?;
+            continuity
+                .covers_record(&stored.unwrap().record)
+                .then_some(())
+                .ok_or(format!("{continuity:?}"))
+        });
+    }
     backup
 }
 
@@ -91,8 +106,9 @@ fn start_with_stale_replica_and_backup() -> (TestCluster, String) {
     let cluster = TestCluster::start_with_volume(&[]);
     cluster.write_detached(0..2 * MIB);
     cluster.wait_for_state(VOLUME, VolumeState::Healthy);
-    cluster.stop(&[NODE_C]);
     let backup = back_up_etcd(&cluster, "etcd-0");
+    cluster.wait_for_state(VOLUME, VolumeState::Healthy);
+    cluster.stop(&[NODE_C]);
     cluster.write_detached(get_region(1));
     (cluster, backup)
 }

@@ -402,3 +402,31 @@ fn idle_owner_confirms_its_record_after_an_etcd_restart() {
     });
     assert_eq!(confirmed.owner, previous.owner);
 }
+
+#[test]
+fn stale_pair_is_not_served_after_a_restore() {
+    let cluster = TestCluster::start(Topology { racks: 4, ..Topology::default() });
+    cluster.create_volume(VOLUME, VOLUME_BYTES);
+    let disk = cluster.attach(VOLUME);
+    disk.write(get_region(0));
+    let replicas = cluster.wait_for_state(VOLUME, VolumeState::Healthy).replicas;
+    let stale_nodes = [0, 1].map(|index| replicas[index].node.as_str());
+    cluster.pause(&["gateway"]);
+    cluster.kill(&stale_nodes);
+    let backup = cluster.snapshot_data_dir("etcd-0");
+    cluster.resume(&["gateway"]);
+    disk.write(get_region(0));
+    cluster.kill(&DAEMONS);
+    replace_etcd(&cluster, Some(&backup));
+    cluster.start_processes(&[stale_nodes, ["controller", "gateway"]].concat());
+    cluster.assert_awaited(replicas[2].node.as_str());
+    // Longer than any timeout of a confirmation.
+    std::thread::sleep(std::time::Duration::from_secs(8));
+    assert_not_served(&cluster);
+
+    start_daemons_except(&cluster, &[stale_nodes[0], stale_nodes[1], "controller-0", "gateway-0"]);
+    wait_for_detection(&cluster, 4);
+    cluster.run(&REBUILD);
+    cluster.run(&["volume", "unfence", VOLUME, "--yes"]);
+    cluster.attach(VOLUME).verify_writes();
+}

@@ -96,7 +96,11 @@ fn old_copy_from_inside_the_head_generation_is_not_trusted() {
         let (cluster, _disk, [backup]) = start_with_backups_inside_head([NODE_C], is_sealed);
         crash_all_except_etcd(&cluster);
         start_with_old_copy(&cluster, &backup);
-        cluster.attach(VOLUME).verify_writes();
+        if is_sealed {
+            cluster.attach(VOLUME).verify_writes();
+        } else {
+            cluster.assert_awaited(NODE_B);
+        }
         cluster.start_processes(&[NODE_B]);
         cluster.assert_recovery();
     }
@@ -114,7 +118,9 @@ fn old_copy_that_reaches_the_floor_is_not_trusted_after_an_etcd_restart() {
     disk.write(2 * MIB..6 * MIB);
     cluster.crash_cluster();
     start_with_old_copy(&cluster, &backup);
+    cluster.remove_awaited(NODE_B);
     cluster.attach(VOLUME).verify_writes();
+    cluster.wipe_data_dir(NODE_B);
     cluster.start_processes(&[NODE_B]);
     cluster.assert_recovery();
 }
@@ -236,14 +242,22 @@ fn restart_with_two_wiped_replicas(crash: fn(&TestCluster)) -> TestCluster {
         if nodes.iter().any(is_offline) { Ok(()) } else { Err(nodes) }
     });
     let status = cluster.assert_unavailable();
-    assert_eq!(status.waiting_for, [NODE_C.parse().unwrap()]);
+    assert_eq!(status.waiting_for, [NODE_C, NODE_A, NODE_B].map(|node| node.parse().unwrap()));
     cluster.start_processes(&[NODE_C]);
     cluster
 }
 
 #[test]
-fn two_wiped_replicas_are_rebuilt_from_the_third() {
-    restart_with_two_wiped_replicas(crash_all_except_etcd).assert_recovery();
+fn two_wiped_replicas_are_rebuilt_from_the_third_once_their_former_disks_are_removed() {
+    let cluster = restart_with_two_wiped_replicas(crash_all_except_etcd);
+    cluster.assert_refused(&["node", "remove", NODE_A, "--former-disk"], "Nothing was changed");
+    assert_contains(
+        &cluster.run(&["node", "remove", NODE_C, "--former-disk", "--yes"]),
+        "0 volumes",
+    );
+    cluster.remove_awaited(&format!("{NODE_A} --former-disk"));
+    cluster.remove_awaited(&format!("{NODE_B} --former-disk"));
+    cluster.assert_recovery();
 }
 
 #[test]
@@ -290,9 +304,8 @@ fn removal_of_two_lost_nodes_proves_the_third_and_replaces_them() {
 }
 
 #[test]
-fn replacement_of_a_dead_node_does_not_block_two_members_after_an_etcd_restart() {
+fn dead_node_is_replaced_after_an_etcd_restart_only_once_it_is_removed() {
     let topology = Topology { nodes_per_rack: 2, ..Topology::default() };
-    // The delay ends before the owner's wait for the absent member does.
     let settings = [
         NO_EJECTION,
         "controller.policy.node_replacement_delay=1s",
@@ -308,6 +321,7 @@ fn replacement_of_a_dead_node_does_not_block_two_members_after_an_etcd_restart()
     cluster.wait_for_replica_state(VOLUME, dead_node, ReplicaState::Offline);
     let nodes = cluster.select_processes("node").into_iter().map(|process| process.name.as_str());
     cluster.start_processes(&nodes.filter(|node| *node != dead_node).collect::<Vec<_>>());
+    cluster.remove_awaited(dead_node);
     cluster.wait_for_three_replicas(VOLUME, &[dead_node]);
     cluster.assert_recovery();
 }

@@ -48,9 +48,34 @@ fn writes_of_a_survivor_that_starts_seconds_later_are_served() {
 }
 
 #[test]
-fn survivor_that_starts_after_the_takeover_is_quarantined_with_its_writes() {
+fn rolled_back_members_are_refused_until_the_survivor_starts() {
     let (cluster, expected) = start_with_rollback(&[NODE_A, NODE_B]);
-    let _disk = cluster.attach(VOLUME);
+    cluster.assert_awaited(NODE_C);
+    // Longer than any timeout of a takeover.
+    thread::sleep(Duration::from_secs(8));
+    cluster.assert_awaited(NODE_C);
+    cluster.start_processes(&[NODE_C]);
+    cluster.assert_volume_content(&expected);
+    cluster.assert_images_converge(&[VOLUME]);
+}
+
+/// Starts the stopped `node` on an empty disk, gives up its former one, and commits a generation without
+/// it. The node is then stopped, and has its former disk again.
+fn continue_without_disk(cluster: &TestCluster, node: &str, expected: &[u8]) {
+    let disk = cluster.back_up_data_dir(node);
+    cluster.wipe_data_dir(node);
+    cluster.start_processes(&[node]);
+    cluster.remove_awaited(&format!("{node} --former-disk"));
+    cluster.wait_for_state(VOLUME, VolumeState::Healthy);
+    cluster.kill(&[node]);
+    cluster.assert_volume_content(expected);
+    cluster.restore_data_dir(node, &disk);
+}
+
+#[test]
+fn disk_that_returns_after_its_removal_is_quarantined_with_its_writes() {
+    let (cluster, expected) = start_with_rollback(&[NODE_A, NODE_B]);
+    continue_without_disk(&cluster, NODE_C, &build_content(&[(0, 1)]));
     cluster.start_processes(&[NODE_C]);
     cluster.wait_for_quarantine(&[NODE_C]);
     assert_same_content(&cluster.export_replica(NODE_C), &expected);
@@ -69,6 +94,9 @@ fn survivor_with_a_corrupt_watermark_is_not_overwritten_by_an_old_copy() {
 
     cluster.forget_clients(VOLUME);
     cluster.run(&["volume", "force-promote", VOLUME, "--node", NODE_C, "--accept-data-loss"]);
+    cluster.wait_for_quarantine(&[NODE_A]);
+    assert_same_content(&cluster.export_replica(NODE_A), &build_content(&[(0, 1)]));
+    cluster.run(&["volume", "resolve", VOLUME, "--keep", NODE_C, "--yes"]);
     cluster.assert_volume_content(&expected);
     cluster.assert_images_converge(&[VOLUME]);
 }
@@ -84,7 +112,7 @@ fn fork_before_last_write(cluster: &TestCluster, [first, second, survivor]: [&st
     let image = cluster.export_replica(survivor);
     cluster.crash_cluster();
     cluster.start_processes(&[first, second]);
-    cluster.assert_volume_content(&build_content(&[]));
+    continue_without_disk(cluster, survivor, &build_content(&[]));
     image[BLOCK_BYTES as usize..][..BLOCK_BYTES as usize].to_vec()
 }
 

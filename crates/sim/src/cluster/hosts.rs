@@ -24,9 +24,6 @@ use crate::{
     violation::{CheckResult, ensure},
 };
 
-/// A member that starts within this many `takeover_timeout`s, by default 5 s, must be consulted.
-const LATE_START_TIMEOUT_COUNT: u32 = 10;
-
 #[derive(Clone, Copy, Debug, Hash)]
 enum CallKind {
     Swap,
@@ -49,7 +46,6 @@ struct ActiveOwner {
     /// Clients that have left. The coordinator may still complete their requests.
     departed_clients: BTreeSet<u64>,
     knowledge: OwnerKnowledge,
-    late_start_deadline: Duration,
     /// For each link that has some. A host has one volume, so no other volume shortens the delay.
     deferred_requests: BTreeMap<NodeIndex, DeferredRequests>,
 }
@@ -151,8 +147,6 @@ impl<S: Store> Cluster<S> {
             requests: BTreeSet::new(),
             departed_clients: BTreeSet::new(),
             knowledge: OwnerKnowledge::default(),
-            late_start_deadline: self.now
-                + self.coordinator_config.takeover_timeout * LATE_START_TIMEOUT_COUNT,
             deferred_requests: BTreeMap::new(),
         });
         self.flush_host(host)
@@ -340,7 +334,6 @@ impl<S: Store> Cluster<S> {
                 &mut owner.knowledge,
                 owner.coordinator.get_record(),
                 outdated_record.as_ref().unwrap_or(oracle.get_record()).get_head_id(),
-                self.now >= owner.late_start_deadline,
             );
         }
         match action {

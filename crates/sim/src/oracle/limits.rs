@@ -97,7 +97,7 @@ impl OwnerKnowledge {
         self.answers.iter().any(|answer| answer.0 == node)
     }
 
-    /// A node that fails before the proof is like an absent one: its later writes may be unacknowledged.
+    /// A node that fails before the proof is like an absent one.
     pub fn end_session(&mut self, node: NodeIndex) {
         self.sessions.remove(&node);
         self.proposed_nodes.remove(&node);
@@ -246,13 +246,12 @@ impl Oracle {
     }
 
     /// The owner of `record` treats a position in its head as current. `stored_head` is the head in
-    /// the metadata store. `has_waited` is whether an absent member has had the time to start.
+    /// the metadata store.
     pub fn record_proof(
         &mut self,
         knowledge: &mut OwnerKnowledge,
         record: &VolumeRecord,
         stored_head: GenerationId,
-        has_waited: bool,
     ) {
         if knowledge.adoption.is_some() {
             return;
@@ -278,7 +277,8 @@ impl Oracle {
         knowledge.is_exempt = if head == self.record.get_head_id() {
             self.history.has_later_position(position)
                 && !self.excludes_later_acknowledgement(position)
-                && self.is_rollback_untraceable(knowledge, has_waited)
+                && self.is_rollback_untraceable(knowledge)
+                && !self.has_unconsulted_stream(knowledge, position)
         } else {
             head == stored_head && self.may_revert_head(head, knowledge)
         };
@@ -351,10 +351,9 @@ impl Oracle {
 
     /// Returns whether the answers can lack a write that a quorum of the head has stored.
     ///
-    /// An intact member that has not answered must be consulted, with one exception: if every
-    /// member stores each write, two answers suffice once the owner has waited for the others.
+    /// An intact member must be consulted, and a sole survivor needs the removal of the others.
     /// Under a majority, every assigned member must answer with the head.
-    fn is_rollback_untraceable(&self, knowledge: &OwnerKnowledge, has_waited: bool) -> bool {
+    fn is_rollback_untraceable(&self, knowledge: &OwnerKnowledge) -> bool {
         let is_majority = self.record.has_majority_head();
         let (answered, absent): (Vec<_>, Vec<_>) =
             self.iterate_intact_members().partition(|&node| knowledge.has_answer(node));
@@ -362,13 +361,26 @@ impl Oracle {
             self.iterate_rolled_back_members().filter(|&node| knowledge.has_answer(node)).count();
         let holds_head = |member: &Member| {
             let answer = (get_node_index(&member.node), self.record.get_head_id());
-            self.record.find_assignment(&member.node).is_none()
+            self.record.is_member_removed(&member.node)
                 || knowledge.answers.iter().any(|it| (it.0, it.1.generation) == answer)
         };
+        let retained_count =
+            self.iterate_members().filter(|it| !self.record.is_member_removed(&it.node)).count();
         rollback_count > 0
             && (!is_majority || self.iterate_members().all(holds_head))
             && answered.len() <= usize::from(is_majority)
-            && (absent.is_empty() || !is_majority && has_waited && rollback_count >= 2)
+            && absent.is_empty()
+            && rollback_count + answered.len() >= retained_count.min(2)
+    }
+
+    /// Returns whether an assigned resync target knows of a write after `position`, and has not answered.
+    fn has_unconsulted_stream(&self, knowledge: &OwnerKnowledge, position: Position) -> bool {
+        let nodes = self.record.assignments.iter().map(|it| get_node_index(&it.node));
+        let summaries = (nodes.filter(|&node| !knowledge.has_answer(node)))
+            .filter_map(|node| Some(&self.find_intact_snapshot(node)?.replica.summary));
+        summaries.filter(|it| !it.is_quarantined).filter_map(Stream::from_summary).any(|stream| {
+            stream.acked_sequence > position.sequence && !self.may_have_abandoned_stream(stream)
+        })
     }
 
     /// Without the metadata, only the head's members know of it. So it cannot be found if none of

@@ -1,7 +1,8 @@
 //! The end of a run: once the faults stop, every volume must recover and serve all requests.
 //!
 //! The operator acts only where the design needs one: to rebuild outdated metadata, to discard
-//! quarantined histories, and to promote a replica when no member of the head is intact.
+//! quarantined histories, to give up lost members after a restart of all others, and to promote a
+//! replica when no member of the head is intact.
 
 use std::{collections::BTreeSet, time::Duration};
 
@@ -268,6 +269,9 @@ impl Run {
                 operator_time = now + OPERATOR_DELAY;
                 self.run_for(POLL_INTERVAL)?;
             } else if now > operator_time {
+                if let Availability::Unavailable { .. } = record.report.availability {
+                    self.remove_lost_members(volume)?;
+                }
                 self.delete_blocking_snapshots(volume)?;
             }
             if is_attached {

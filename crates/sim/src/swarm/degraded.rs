@@ -161,7 +161,12 @@ impl Run {
         let has_proof = if record.has_majority_head() {
             running_count >= 2
         } else {
-            witnesses.len() >= 2 || running_count >= 1
+            let have_all_answered = self.list_members_to_remove(volume).is_empty()
+                && record.iterate_evidence_nodes().all(|node| is_working(&get_node_index(node)));
+            let is_floor_exact = record.is_sealed()
+                || (self.find_live_gateway(volume).is_some()
+                    && record.head.as_ref().is_some_and(|head| head.epoch == record.epoch));
+            running_count >= 1 || (witnesses.len() >= 2 && (is_floor_exact || have_all_answered))
         };
         let is_mark_explained =
             self.refused_volumes.contains(&volume) || oracle.has_lost_growth(record);

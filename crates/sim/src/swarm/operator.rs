@@ -1,11 +1,11 @@
 //! The operator's commands.
 
-use mirrorvol_core::{bitmap::REGION_BLOCKS, block::BLOCK_BYTES};
+use mirrorvol_core::{bitmap::REGION_BLOCKS, block::BLOCK_BYTES, id::Name, lineage::Member};
 
 use super::{Run, Timer, profile::MAX_REGION_COUNT};
 use crate::{
     content::SECTOR_BYTES,
-    naming::{NodeIndex, VolumeIndex},
+    naming::{NodeIndex, VolumeIndex, get_node_index},
     oracle::DataLoss,
     simulation::Fault,
     violation::CheckResult,
@@ -20,6 +20,56 @@ impl Run {
             oracle.record_data_loss(node, DataLoss::Detectable);
         }
         self.schedule_return("remove", node);
+    }
+
+    /// Returns the head's members that have lost it and that only an operator can give up: those on
+    /// another disk, and all of them if a single restarted member is left.
+    pub(super) fn list_members_to_remove(&self, volume: VolumeIndex) -> Vec<Name> {
+        let cluster = &self.simulation.cluster;
+        let record = cluster.get_record(volume);
+        let Some(head) = &record.head else { return Vec::new() };
+        let get_details = |member: &Member| {
+            cluster.get_node(get_node_index(&member.node))?.describe_replica(record.volume.id).ok()
+        };
+        let has_other_disk = |member: &Member| {
+            get_details(member).is_some_and(|it| it.member.disk_id != member.disk_id)
+        };
+        let has_position = |member: &&Member| {
+            get_details(member).is_none_or(|it| {
+                (it.member.disk_id, it.member.instance) == (member.disk_id, member.instance)
+                    && !it.summary.is_damaged
+                    && !it.summary.is_quarantined
+                    && it
+                        .summary
+                        .lineage
+                        .get_last()
+                        .into_iter()
+                        .chain(&it.summary.prepared)
+                        .any(|entry| entry == head)
+            })
+        };
+        let members = head.members.iter().filter(|member| !record.is_member_removed(&member.node));
+        let (holders, mut lost): (Vec<&Member>, Vec<_>) = members.partition(has_position);
+        let running_count = holders.iter().filter(|it| cluster.is_member_running(it)).count();
+        let is_exact = record.is_sealed() || running_count >= head.count_takeover_quorum();
+        let is_confirmed = cluster.continuity.covers_record(record);
+        lost.retain(|member| match has_other_disk(member) {
+            true => !is_exact || !is_confirmed,
+            false => !is_exact && holders.len() == 1,
+        });
+        lost.into_iter().map(|member| member.node.clone()).collect()
+    }
+
+    /// Leaves the record as after `node remove` and the return of each node. The nodes' other volumes
+    /// are not affected, so that their checks stay in force.
+    pub(super) fn remove_lost_members(&mut self, volume: VolumeIndex) -> CheckResult {
+        let nodes = self.list_members_to_remove(volume);
+        if nodes.is_empty() {
+            return Ok(());
+        }
+        self.simulation.coverage.count_state("operator: removal needed to converge");
+        self.simulation
+            .update_record(volume, "remove", |record| record.removed_members.extend(nodes))
     }
 
     pub(super) fn drain_node(&mut self, node: NodeIndex) {

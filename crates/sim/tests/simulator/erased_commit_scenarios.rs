@@ -69,8 +69,10 @@ fn ejected_member_does_not_serve_alone_after_a_confirmation_by_two_nodes() {
     let mut script = Script::start(1);
     let stamp = erase_ejection(&mut script, &[A, B]);
     script.cut_power(&[B]);
+    script.remove_node(B);
     confirm_record(&mut script);
     script.abandon_writer();
+    script.assign_node(B);
     script.attach_writer();
     assert_nodes_are_required(&mut script, &[A, B], stamp);
 }

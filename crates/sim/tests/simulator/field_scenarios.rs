@@ -299,6 +299,8 @@ fn f9_write_waits_until_the_exclusion_is_durable() {
     for is_commit_applied in [false, true] {
         let mut script = Script::start(9);
         let older = script.write_block(BLOCKS[0]);
+        // C learns that the write was acknowledged.
+        script.run_for(SECOND / 5);
         let first_host = script.host;
         script.cut_off_host(first_host, &[Process::Node(C)]);
         let head = script.get_record().head.clone();
@@ -336,10 +338,12 @@ fn f10_volume_recovers_from_the_member_that_kept_its_data() {
         script.inject_fault(Fault::WipeDisk(C));
         script.start_nodes(&[A, B, C]);
         script.attach_writer();
+        script.assert_awaited(&[]);
+        script.replace_disk(C);
 
         // With a minimum of 1, C could have acknowledged writes alone.
         if min_write_replicas == 1 {
-            script.assert_unavailable();
+            script.assert_awaited(&[]);
             assert_eq!(script.get_stored_stamp(B, BLOCKS[0]), stamp);
             script.crash_writer();
             script.force_promote(B);

@@ -151,7 +151,7 @@ fn replicas_that_match_a_restored_record_are_not_served() {
 }
 
 #[test]
-fn lone_survivor_is_served_once_a_second_replica_has_confirmed_the_record() {
+fn lone_survivor_is_served_once_the_other_replicas_have_confirmed_the_record() {
     let mut script = Script::start(1);
     let stamp = script.write_block(BLOCKS[0]);
     script.release_writer();
@@ -160,9 +160,11 @@ fn lone_survivor_is_served_once_a_second_replica_has_confirmed_the_record() {
     script.attach_writer();
     script.assert_unavailable();
     script.start_nodes(&[B]);
-    script.wait_until_in_sync(&[A, B]);
+    script.assert_awaited(&[C]);
+    script.start_nodes(&[C]);
+    script.wait_until_in_sync(&[A, B, C]);
     script.release_writer();
-    script.cut_power(&[B]);
+    script.cut_power(&[B, C]);
     script.attach_writer();
     assert_eq!(script.read_block(BLOCKS[0]), Some(stamp));
 }
@@ -306,8 +308,10 @@ fn stale_replica_and_two_blank_ones_do_not_confirm_a_restored_record() {
 }
 
 #[test]
-fn two_members_confirm_a_record_without_an_operator() {
-    for has_owner_crashed in [true, false] {
+fn two_members_confirm_a_record_only_once_the_third_answers_or_is_removed() {
+    for (has_owner_crashed, is_removed) in
+        [(true, true), (true, false), (false, true), (false, false)]
+    {
         let mut script = Script::start(1);
         let stamp = script.write_block(BLOCKS[0]);
         script.cut_off_host(script.host, &[Process::Metadata]);
@@ -322,10 +326,15 @@ fn two_members_confirm_a_record_without_an_operator() {
             script.reconnect_host(script.host, &[Process::Metadata]);
             script.wait_until("the release", |script| script.get_record().owner.is_none());
         }
-        let start = script.simulation.get_time();
         script.attach_writer();
-        script.wait_until_in_sync(&[A, B]);
-        assert!(script.simulation.get_time() < start + 7 * SECOND, "it waited twice for C");
+        script.assert_awaited(&[C]);
+        if is_removed {
+            script.remove_node(C);
+            script.wait_until_in_sync(&[A, B]);
+        } else {
+            script.start_nodes(&[C]);
+            script.wait_until_in_sync(&[A, B, C]);
+        }
         assert_eq!(script.read_block(BLOCKS[0]), Some(stamp));
     }
 }
@@ -481,7 +490,10 @@ fn late_replica_with_a_lost_resize_marks_the_record() {
     script.simulation.cluster.restore_record(0, backup);
     script.start_nodes(&[A, B]);
     script.attach_writer();
+    script.assert_awaited(&[C]);
+    script.remove_node(C);
     script.wait_until_in_sync(&[A, B]);
+    script.assign_node(C);
     script.start_nodes(&[C]);
     script.wait_until("the mark", |script| is_marked_outdated(script.get_record()));
 }
@@ -551,6 +563,8 @@ fn resync_from_a_restored_head_discards_none_of_its_writes() {
     backup.record.assignments.retain(|assignment| assignment.node != get_node_name(C));
     script.simulation.cluster.restore_record(0, backup);
     script.attach_writer();
+    script.assert_awaited(&[B]);
+    script.remove_node(B);
     script.wait_until_in_sync(&[A, D]);
     assert_eq!(script.read_block(BLOCKS[0]), Some(stamp));
 }

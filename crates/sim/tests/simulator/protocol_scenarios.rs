@@ -9,7 +9,6 @@ use mirrorvol_core::{
 use mirrorvol_sim::{
     cluster::{Channel, Message, Process},
     content::Stamp,
-    naming::get_node_name,
     simulation::Fault,
 };
 use mirrorvol_storage::FileId;
@@ -116,7 +115,8 @@ fn rolled_back_member_needs_a_witness() {
     assert_eq!(script.list_nodes(ReplicaState::Unproven), [C]);
 
     script.start_nodes(&[A]);
-    assert_eq!(script.read_block(BLOCKS[0]), None, "the takeover first waits for B");
+    script.assert_awaited(&[B]);
+    script.start_nodes(&[B]);
     assert_eq!(script.read_block(BLOCKS[0]), Some(newer));
 }
 
@@ -143,13 +143,8 @@ fn bitmaps_are_not_trusted_across_a_forced_generation() {
     script.wait_until("C's bitmap to be cleared", |script| script.are_bitmaps_clear(&[C]));
 
     script.restart_from_backup(A);
-    script.wait_until("the quarantine of A", |script| {
-        script.get_record().quarantined.iter().any(|it| it.node == get_node_name(A))
-    });
-    script.update_record(|record| record.discards = record.quarantined.clone());
-    script.wait_until("A to be in sync", |script| {
-        script.list_nodes(ReplicaState::InSync).contains(&A)
-    });
+    script.discard_quarantined(&[A, B]);
+    script.assert_converged(&[(BLOCKS[1], copied)]);
     assert_eq!(script.get_stored_stamp(A, BLOCKS[1]), copied);
 }
 

@@ -432,6 +432,8 @@ fn read_only_owner_does_not_expose_its_own_unacknowledged_write() {
     script.release_messages();
     script.start_nodes(&[A, B]);
     script.attach_writer();
+    script.assert_awaited(&[C]);
+    script.remove_node(C);
     script.wait_until_in_sync(&[A, B]);
     assert_eq!(script.read_block(BLOCKS[0]), Some(stamps[0]));
 }
@@ -550,6 +552,7 @@ fn proof_survives_an_owner_change_during_the_resync_of_its_witness() {
     script.cut_power(&[A, B]);
     script.restart_from_backup(C);
     script.start_nodes(&[A]);
+    script.remove_node(B);
     script.hold_messages(|_, message| matches!(message, Message::Reply(Reply::Peer { .. })));
     script.attach_writer();
     script.wait_until("the resync", |script| script.get_summary(C).resync_epoch.is_some());

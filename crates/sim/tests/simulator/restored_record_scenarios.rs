@@ -29,6 +29,8 @@ fn replacement_from_after_the_last_gap_does_not_block_two_members() {
     script.cut_power(&[C]);
     assign_replacement_after_gap(&mut script);
     script.attach_writer();
+    script.assert_awaited(&[C]);
+    script.remove_node(C);
     script.wait_until_in_sync(&[A, B, D]);
     assert_eq!(script.read_block(BLOCKS[0]), Some(stamp));
 }
@@ -160,6 +162,9 @@ fn unacknowledged_write_of_a_quarantined_member_is_not_required_after_a_restore(
     script.attach_writer();
     script.run_for(SECOND);
     script.start_nodes(&[B]);
+    script.assert_awaited(&[A]);
+    script.remove_node(A);
+    script.replace_disk(C);
     script.run_for(20 * SECOND);
     assert_eq!(script.read_block(BLOCKS[0]), Some(stamp));
 }

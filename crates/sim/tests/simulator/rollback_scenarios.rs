@@ -38,6 +38,7 @@ fn start_with_empty_and_damaged_members(idle_time: Duration) -> (Script, Stamp) 
     script.inject_fault(Fault::WipeDisk(B));
     script.inject_fault(Fault::RemoveFile(C, FileId::Watermark));
     script.start_nodes(&[B, C]);
+    script.replace_disk(B);
     script.attach_writer();
     (script, stamp)
 }
@@ -53,7 +54,10 @@ fn restarted_members_wait_for_the_absent_one() {
 
 #[test]
 fn retained_writes_of_a_damaged_member_are_replayed() {
-    let (mut script, stamp) = start_with_empty_and_damaged_members(Duration::ZERO);
+    let (mut script, stamp) = start_with_rollback(&[A, B], Duration::ZERO);
+    script.inject_fault(Fault::RemoveFile(C, FileId::Watermark));
+    script.start_nodes(&[C]);
+    script.attach_writer();
     script.assert_converged(&[(BLOCKS[0], stamp)]);
 }
 
@@ -63,6 +67,7 @@ fn acknowledgement_on_a_damaged_member_stops_the_proof() {
     script.assert_unavailable();
     assert_eq!(script.list_nodes(ReplicaState::Unproven), [A, C]);
     script.force_promote(C);
+    script.discard_quarantined(&[A]);
     script.assert_converged(&[(BLOCKS[0], stamp)]);
 }
 
@@ -73,6 +78,7 @@ fn acknowledgement_outlives_the_member_and_the_owner_that_saw_it() {
     script.crash_writer();
     script.inject_fault(Fault::WipeDisk(C));
     script.start_nodes(&[C]);
+    script.replace_disk(C);
     script.attach_writer();
     script.assert_unavailable();
 }
@@ -120,6 +126,8 @@ fn late_damaged_member_supplies_its_writes_before_its_resync_after_a_gap() {
     script.abandon_writer();
     script.cut_power(&[A, B]);
     script.start_nodes(&[A, B, C]);
+    // Its damage leaves B as the sole survivor.
+    script.replace_disk(A);
     script.attach_writer();
     script.assert_converged(&[(BLOCKS[0], Stamp::from_request(id))]);
 }
@@ -133,6 +141,12 @@ fn count_saves_of_unacknowledged_write(mut script: Script, stopped_nodes: &[Node
     script.cut_power(stopped_nodes);
     script.start_nodes(stopped_nodes);
     script.attach_writer();
+    if stopped_nodes == [A, B] {
+        script.assert_awaited(&[C]);
+        script.remove_node(C);
+        script.wait_until_in_sync(&[A, B]);
+        script.assign_node(C);
+    }
     script.wait_until_in_sync(&[A, B]);
     script.start_nodes(&[C]);
     script.assert_converged(&[(BLOCKS[0], Stamp::ZERO)]);
@@ -143,7 +157,9 @@ fn count_saves_of_unacknowledged_write(mut script: Script, stopped_nodes: &[Node
 fn saved_writes_are_discarded_only_after_the_record_reports_them() {
     let (mut script, stamp) = start_with_rollback(&[A, B], Duration::ZERO);
     script.attach_writer();
+    script.remove_node(C);
     script.wait_until_in_sync(&[A, B]);
+    script.assign_node(C);
     let first_host = script.host;
     script.hold_messages(move |channel, message| match (channel, message) {
         (Channel::MetadataRequest(call), Message::SwapRecord { record, .. }) => {
@@ -293,6 +309,7 @@ fn streamed_writes_are_saved_if_the_resync_precedes_the_first_generation() {
     let mut script = start_with_streamed_write_on_target_only(false);
     script.inject_fault(Fault::WipeDisk(B));
     script.start_nodes(&[B, C]);
+    script.replace_disk(B);
     script.attach_writer();
     script.assert_converged(&[(BLOCKS[0], Stamp::ZERO)]);
     assert_eq!(script.get_count(SAVED_WRITES_STATE), 1);
@@ -324,22 +341,71 @@ fn rollback_of_unacknowledged_writes_grants_no_exemption() {
     script.cut_power(&[C]);
     [A, B].into_iter().for_each(|node| script.restart_from_backup(node));
     script.attach_writer();
-    script.run_for(10 * SECOND);
+    script.assert_awaited(&[C]);
+    script.start_nodes(&[C]);
     assert_eq!(script.read_block(BLOCKS[0]), Some(Stamp::from_request(id)));
     assert!(!script.simulation.cluster.get_oracle(0).has_reached_limit());
 }
 
 #[test]
-#[should_panic(expected = "rolled-back members were served")]
 fn rolled_back_members_are_refused_while_the_intact_one_is_absent() {
-    let (mut script, _) = start_with_rollback(&[A, B], ANNOUNCEMENT_TIME);
-    script.attach_writer();
-    script.run_for(15 * SECOND);
-    assert_eq!(script.read_block(BLOCKS[0]), None, "rolled-back members were served");
+    for idle_time in [Duration::ZERO, ANNOUNCEMENT_TIME] {
+        let (mut script, stamp) = start_with_rollback(&[A, B], idle_time);
+        script.attach_writer();
+        script.assert_awaited(&[C]);
+        script.start_nodes(&[C]);
+        script.assert_converged(&[(BLOCKS[0], stamp)]);
+    }
 }
 
 #[test]
-#[should_panic(expected = "the block reverted between two reads")]
+fn restarted_members_are_served_once_the_absent_one_is_removed() {
+    let (mut script, stamp) = start_with_rollback(&[], Duration::ZERO);
+    script.start_nodes(&[A, B]);
+    script.attach_writer();
+    script.assert_awaited(&[C]);
+    script.remove_node(C);
+    script.wait_until_in_sync(&[A, B]);
+    assert_eq!(script.read_block(BLOCKS[0]), Some(stamp));
+}
+
+#[test]
+fn rolled_back_members_are_refused_while_the_intact_disk_is_not_mounted() {
+    for (rolled_back_nodes, unmounted_nodes) in [(&[A, B][..], &[C][..]), (&[A], &[B, C])] {
+        let (mut script, _) = start_with_rollback(rolled_back_nodes, ANNOUNCEMENT_TIME);
+        unmounted_nodes.iter().for_each(|&node| script.inject_fault(Fault::WipeDisk(node)));
+        script.start_nodes(unmounted_nodes);
+        script.attach_writer();
+        script.assert_awaited(&[]);
+    }
+}
+
+#[test]
+fn rolled_back_members_are_refused_while_a_resync_target_is_absent() {
+    let mut script = start_with_streamed_write_on_target_only(true);
+    script.attach_writer();
+    script.assert_awaited(&[C]);
+    script.start_nodes(&[C]);
+    script.assert_awaited(&[]);
+}
+
+#[test]
+fn member_that_fails_during_the_load_of_its_later_write_is_awaited() {
+    let (mut script, stamp) = start_with_rollback(&[A, B], Duration::ZERO);
+    script.start_nodes(&[C]);
+    script.hold_messages(|channel, message| {
+        matches!(get_owner_request(channel, message, &[C]), Some(OwnerRequest::LoadRetainedWrites))
+    });
+    script.attach_writer();
+    script.run_for(SECOND);
+    script.cut_power(&[C]);
+    script.release_messages();
+    script.assert_awaited(&[C]);
+    script.start_nodes(&[C]);
+    script.assert_converged(&[(BLOCKS[0], stamp)]);
+}
+
+#[test]
 fn write_that_a_read_only_owner_returned_is_never_dropped() {
     let mut script = Script::start(1);
     script.hold_writes([(A, Sequence::ZERO), (B, Sequence::ZERO)]);
@@ -349,17 +415,18 @@ fn write_that_a_read_only_owner_returned_is_never_dropped() {
     script.cut_power(&[A, B]);
     script.attach_writer();
     let first_read = script.read_block(BLOCKS[0]);
+    assert_eq!(script.read_block(BLOCKS[1]), Some(Stamp::ZERO));
     script.crash_writer();
     script.cut_power(&[C]);
     script.start_nodes(&[A, B]);
     script.attach_writer();
-    script.run_for(15 * SECOND);
+    script.remove_node(C);
+    script.wait_until_in_sync(&[A, B]);
     let reads = [first_read, script.read_block(BLOCKS[0])];
     assert_ne!(reads, [Some(stamp), Some(Stamp::ZERO)], "the block reverted between two reads");
 }
 
 #[test]
-#[should_panic(expected = "the intact replicas were not quarantined")]
 fn promotion_of_a_damaged_replica_quarantines_the_intact_ones() {
     let (mut script, _) = start_with_rollback(&[], ANNOUNCEMENT_TIME);
     script.inject_fault(Fault::RemoveFile(C, FileId::Watermark));
@@ -369,4 +436,15 @@ fn promotion_of_a_damaged_replica_quarantines_the_intact_ones() {
     script.run_for(5 * SECOND);
     let quarantined = script.list_nodes(ReplicaState::Quarantined);
     assert_eq!(quarantined, [A, B], "the intact replicas were not quarantined");
+}
+
+#[test]
+fn rolled_back_member_is_refused_beside_damaged_ones() {
+    let (mut script, _) = start_with_rollback(&[A, B, C], Duration::ZERO);
+    [B, C]
+        .into_iter()
+        .for_each(|node| script.inject_fault(Fault::RemoveFile(node, FileId::Watermark)));
+    script.start_nodes(&[B, C]);
+    script.attach_writer();
+    script.assert_awaited(&[]);
 }

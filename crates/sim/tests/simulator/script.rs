@@ -19,7 +19,7 @@ use mirrorvol_sim::{
     cluster::{Channel, ClusterConfig, Message, Process, create_record},
     content::{BLOCK_SECTORS, Layout, SECTOR_BYTES, Stamp},
     naming::{HostIndex, NodeIndex, get_node_index, get_node_name},
-    oracle::{Operation, OperationKind},
+    oracle::{DataLoss, Operation, OperationKind},
     simulation::{Fault, SCRIPT_CLIENT, Simulation, Timing},
     trace::Trace,
     violation::CheckResult,
@@ -203,6 +203,40 @@ impl Script {
     pub fn assign_node(&mut self, node: NodeIndex) {
         let assignment = Assignment::new(get_node_name(node));
         self.update_record(|record| record.assignments.push(assignment));
+    }
+
+    /// Has the effect of `node remove`: the operator gives up what `node` has stored.
+    pub fn remove_node(&mut self, node: NodeIndex) {
+        self.simulation.cluster.get_oracle_mut(0).record_data_loss(node, DataLoss::Detectable);
+        let name = get_node_name(node);
+        self.update_record(|record| {
+            record.assignments.retain(|assignment| assignment.node != name);
+            let member = record.head.as_ref().and_then(|head| head.find_member(&name));
+            record.removed_members.extend(member.map(|member| member.node.clone()));
+        });
+    }
+
+    /// Removes `node`, and assigns it again, as the controller does when it returns with an empty disk.
+    pub fn replace_disk(&mut self, node: NodeIndex) {
+        self.remove_node(node);
+        self.assign_node(node);
+    }
+
+    /// Requires that the volume still refuses I/O after every timeout, and waits for `nodes`.
+    pub fn assert_awaited(&mut self, nodes: &[NodeIndex]) {
+        self.run_for(15 * SECOND);
+        self.assert_unavailable();
+        let waiting_for = nodes.iter().copied().map(get_node_name).collect();
+        assert_eq!(
+            self.get_record().report.availability,
+            Availability::Unavailable { waiting_for }
+        );
+    }
+
+    pub fn discard_quarantined(&mut self, nodes: &[NodeIndex]) {
+        self.wait_until_quarantined(nodes);
+        self.run_for(SECOND);
+        self.update_record(|record| record.discards = record.quarantined.clone());
     }
 
     pub fn hold_messages(&mut self, filter: impl Fn(Channel, &Message) -> bool + 'static) {

@@ -429,6 +429,10 @@ fn deletion_from_a_late_member_damages_no_snapshot() {
     script.run_for(SECOND / 100);
     assert!(script.get_record().snapshots.is_unconfirmed);
     script.release_messages();
+    // A later owner could drop the deletion until B has it.
+    script.run_for(SECOND);
+    assert!(script.get_record().snapshots.is_unconfirmed);
+    script.start_nodes(&[B]);
     assert_eq!(script.list_damage(), [false; 0]);
 }
 

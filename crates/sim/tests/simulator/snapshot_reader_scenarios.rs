@@ -295,10 +295,10 @@ fn creation_that_was_in_flight_at_an_outage_stays_listed_and_unconfirmed() {
     assert!(script.get_record().snapshots.open_creations.contains_key(&retry.name));
 }
 
-/// Only A has the creation, and a read-only owner lists it after a rebuild.
+/// Only A has the creation, and a read-only owner loads the directory after a rebuild.
 #[test]
-fn creation_that_a_read_only_owner_lists_succeeds_only_once_a_write_quorum_has_it() {
-    for (nodes, expected_count) in [([B, C], 1), ([A, B], 2)] {
+fn creation_that_a_read_only_owner_inherits_succeeds_only_once_a_write_quorum_has_it() {
+    for (nodes, absent_node, expected_count) in [([B, C], A, 1), ([A, B], C, 2)] {
         let mut script = Script::start_with_snapshot();
         let sequence = script.get_summary(A).sequence;
         script.hold_writes([(B, sequence), (C, sequence)]);
@@ -309,13 +309,16 @@ fn creation_that_a_read_only_owner_lists_succeeds_only_once_a_write_quorum_has_i
         script.cut_power(&[B, C]);
         script.update_record(|record| record.snapshots.note_rebuild());
         script.attach_writer();
-        script.wait_until("the list", |it| it.get_record().snapshots.published.len() == 2);
+        script.run_for(5 * SECOND);
+        assert_eq!(script.get_record().snapshots.published.len(), 1);
         script.submit_creation(1);
         script.update_record(|it| assert_eq!(creation.confirm_snapshot(&mut it.snapshots), None));
+        script.wait_until("the refusal", |it| it.get_record().snapshots.requests.is_empty());
 
         script.abandon_writer();
         script.cut_power(&[A]);
         script.start_nodes(&nodes);
+        script.remove_node(absent_node);
         script.attach_writer();
         script.wait_for_snapshot_count(expected_count);
         let is_created = creation.find_snapshot(&script.get_record().snapshots).is_some();

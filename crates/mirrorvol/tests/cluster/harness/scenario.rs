@@ -96,6 +96,22 @@ impl TestCluster {
         status
     }
 
+    /// Asserts that the volume is refused, and that its status names `node remove` with `arguments`.
+    #[track_caller]
+    pub fn assert_awaited(&self, arguments: &str) {
+        self.assert_unavailable();
+        self.wait_for_status_text(&format!("`mirrorvol node remove {arguments}`"));
+    }
+
+    /// Like `assert_awaited`, and then runs that command.
+    #[track_caller]
+    pub fn remove_awaited(&self, arguments: &str) {
+        self.assert_awaited(arguments);
+        self.run(&Vec::from_iter(
+            ["node", "remove", "--yes"].into_iter().chain(arguments.split(' ')),
+        ));
+    }
+
     /// Waits until the text of `volume status` contains `expected`, and returns it.
     #[track_caller]
     pub fn wait_for_status_text(&self, expected: &str) -> String {
