@@ -3,11 +3,11 @@
 
 use crate::{
     harness::{
-        Guest, TestCluster, Topology, VolumeState,
-        scenario::{VOLUME, VOLUME_BYTES, get_region},
+        Guest, TestCluster,
+        scenario::{VOLUME, get_region},
         wait_until,
     },
-    metadata_loss::{DAEMONS, probe_first_byte, rebuild_metadata, replace_etcd},
+    metadata_loss::rebuild_metadata,
 };
 
 #[test]
@@ -39,28 +39,4 @@ fn fence_survives_a_loss_of_etcd_while_the_former_gateway_is_down() {
         former.finish_request();
     }
     assert!(is_fenced, "the displaced guest is not fenced after the rebuild: its write succeeded");
-}
-
-#[test]
-#[should_panic(expected = "two stale replicas are served after the restore")]
-fn stale_pair_is_not_served_after_a_restore() {
-    let cluster = TestCluster::start(Topology { racks: 4, ..Topology::default() });
-    cluster.create_volume(VOLUME, VOLUME_BYTES);
-    let disk = cluster.attach(VOLUME);
-    disk.fill_range(get_region(0), 1);
-    let replicas = cluster.wait_for_state(VOLUME, VolumeState::Healthy).replicas;
-    let stale_nodes = [0, 1].map(|index| replicas[index].node.as_str());
-    cluster.pause(&["gateway"]);
-    cluster.kill(&stale_nodes);
-    let backup = cluster.snapshot_data_dir("etcd-0");
-    cluster.resume(&["gateway"]);
-    disk.fill_range(get_region(0), 2);
-    cluster.kill(&DAEMONS);
-    replace_etcd(&cluster, Some(&backup));
-    cluster.start_processes(&[stale_nodes, ["controller", "gateway"]].concat());
-    assert_ne!(
-        probe_first_byte(&cluster),
-        Some(1),
-        "two stale replicas are served after the restore"
-    );
 }

@@ -106,9 +106,9 @@ fn start_with_stale_replica_and_backup() -> (TestCluster, String) {
     let cluster = TestCluster::start_with_volume(&[]);
     cluster.write_detached(0..2 * MIB);
     cluster.wait_for_state(VOLUME, VolumeState::Healthy);
-    let backup = back_up_etcd(&cluster, "etcd-0");
-    cluster.wait_for_state(VOLUME, VolumeState::Healthy);
     cluster.stop(&[NODE_C]);
+    // After a restart of etcd, the volume would wait for `NODE_C`.
+    let backup = cluster.snapshot_data_dir("etcd-0");
     cluster.write_detached(get_region(1));
     (cluster, backup)
 }

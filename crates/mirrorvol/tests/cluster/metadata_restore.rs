@@ -13,7 +13,7 @@ use crate::{
         },
         wait_until,
     },
-    metadata_loss::{REBUILD, back_up_etcd, replace_etcd, wait_for_detection, wait_for_nodes},
+    metadata_loss::{REBUILD, replace_etcd, wait_for_detection, wait_for_nodes},
 };
 
 const DAEMONS: [&str; 3] = ["gateway", "controller", "node"];
@@ -24,7 +24,8 @@ fn start_with_backup() -> (TestCluster, [String; 3], String) {
     cluster.create_volume(VOLUME, VOLUME_BYTES);
     cluster.write_detached(get_region(0));
     let replicas = cluster.wait_for_state(VOLUME, VolumeState::Healthy).replicas;
-    let backup = back_up_etcd(&cluster, "etcd-0");
+    // The confirmation after a restart of etcd would leave a later epoch on every replica.
+    let backup = cluster.snapshot_data_dir("etcd-0");
     (cluster, [0, 1, 2].map(|index| replicas[index].node.to_string()), backup)
 }
 
@@ -86,9 +87,11 @@ fn writes_on_a_wiped_member_and_an_absent_replacement_block_the_rebuild() {
 
 #[test]
 fn writes_on_absent_nodes_that_no_lineage_names_block_the_rebuild() {
-    let (cluster, old_nodes, etcd_backup) = start_with_backup();
+    let (cluster, old_nodes, _) = start_with_backup();
     let old_nodes = old_nodes.each_ref().map(String::as_str);
     let node_backups = old_nodes.map(|node| cluster.back_up_data_dir(node));
+    // A witness counter that is newer on a node than in etcd would show the restore.
+    let etcd_backup = cluster.snapshot_data_dir("etcd-0");
     for node in old_nodes {
         cluster.run(&["node", "drain", node, "--wait"]);
     }

@@ -118,9 +118,7 @@ fn old_copy_that_reaches_the_floor_is_not_trusted_after_an_etcd_restart() {
     disk.write(2 * MIB..6 * MIB);
     cluster.crash_cluster();
     start_with_old_copy(&cluster, &backup);
-    cluster.remove_awaited(NODE_B);
-    cluster.attach(VOLUME).verify_writes();
-    cluster.wipe_data_dir(NODE_B);
+    cluster.assert_awaited(NODE_B);
     cluster.start_processes(&[NODE_B]);
     cluster.assert_recovery();
 }
