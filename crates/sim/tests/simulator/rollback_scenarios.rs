@@ -448,3 +448,17 @@ fn rolled_back_member_is_refused_beside_damaged_ones() {
     script.attach_writer();
     script.assert_awaited(&[]);
 }
+
+/// See `journal/rollback-of-every-copy.md`.
+#[test]
+#[should_panic(expected = "a read returned the data from before an acknowledged write")]
+fn rollback_of_every_disk_that_stored_a_write_is_detected() {
+    let (mut script, _) = start_with_rollback(&[A, B, C], Duration::ZERO);
+    script.attach_writer();
+    let stamp = script.read_block(BLOCKS[0]);
+    assert_ne!(
+        stamp,
+        Some(Stamp::ZERO),
+        "a read returned the data from before an acknowledged write"
+    );
+}
