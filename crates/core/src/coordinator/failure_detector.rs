@@ -11,11 +11,9 @@ use super::{
     membership::Membership,
     replica::{Replica, Role},
     session::Session,
-    volume::{MAX_FAILURE_TIMEOUT, OwnedVolume},
+    volume::{MAX_FAILURE_TIMEOUT, OwnedVolume, REQUIRED_REPLICA_MULTIPLE},
 };
 
-/// Multiplies the failure timeout for a replica without which writes cannot continue.
-const REQUIRED_REPLICA_MULTIPLE: u32 = 4;
 /// For how long a follower that nothing waits for may make no progress.
 pub const TRAILING_TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -99,7 +97,7 @@ fn measure_lag(
     let timeout = match open.get_role() {
         Role::Resyncing(_) if !open.backlog.is_full() => MAX_FAILURE_TIMEOUT,
         Role::Resyncing(_) if volume.can_acknowledge() => failure_timeout,
-        _ if volume.is_awaited(session) => failure_timeout * REQUIRED_REPLICA_MULTIPLE,
+        _ if volume.is_awaited(session) => volume.get_awaited_timeout(session),
         _ => TRAILING_TIMEOUT + failure_timeout,
     };
     // An ejection is cheaper than the end of the session, so it comes first.

@@ -97,6 +97,11 @@ impl HealthReporter {
         let (session, now) = (&mut volume.sessions[index], volume.context.get_time());
         let timely_sample = sample.filter(|it| it.get_lag() < session.health.base_timeout / 2);
         let stall_start = session.health.stall_start;
+        if sample.is_some_and(|it| {
+            it.kind == RequestKind::Commit && it.latency < session.health.base_timeout
+        }) {
+            session.min_required_timeout = Duration::ZERO;
+        }
         let Some(open) = session.get_open_mut() else { return };
         match timely_sample {
             Some(LatencySample { kind: RequestKind::Read, .. }) => {

@@ -141,6 +141,11 @@ impl ReplicaView<'_> {
         self.session.health.base_timeout
     }
 
+    /// Returns the silence that ends the session while requests wait for it.
+    pub fn get_awaited_timeout(&self) -> Duration {
+        self.volume.get_awaited_timeout(self.session)
+    }
+
     /// Returns when the node last reported, in this session, that a request waits for its scheduler.
     pub fn get_deferral_time(&self) -> Option<Duration> {
         self.session.get_open().map(|open| open.deferral_time)

@@ -26,6 +26,8 @@ pub struct Session {
     pub failure_count: u32,
     /// When a `SessionBatch` last timed out on this node.
     pub batch_timeout_time: Option<Duration>,
+    /// Twice the last timeout that ended a session which writes needed, until a commit is fast again.
+    pub min_required_timeout: Duration,
 
     pub rejoin: RejoinBackoff,
     /// What the node last reported in this session.
@@ -88,6 +90,7 @@ impl Session {
             failure: None,
             failure_count: 0,
             batch_timeout_time: None,
+            min_required_timeout: Duration::ZERO,
 
             rejoin: RejoinBackoff::default(),
             is_space_low: false,

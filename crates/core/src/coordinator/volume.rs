@@ -31,6 +31,8 @@ const MAX_REFUSAL_DELAY: Duration = Duration::from_secs(2);
 const MIN_FAILURE_TIMEOUT: Duration = Duration::from_millis(150);
 const FAILURE_MULTIPLE: u32 = 8;
 pub const MAX_FAILURE_TIMEOUT: Duration = Duration::from_secs(2);
+/// Multiplies the failure timeout for a replica that requests wait for.
+pub const REQUIRED_REPLICA_MULTIPLE: u32 = 4;
 /// The timeout is at least this multiple of the mean write latency, so that overload alone does
 /// not eject the slowest member.
 const LATENCY_MULTIPLE: u32 = 4;
@@ -236,6 +238,19 @@ impl OwnedVolume {
         adaptive.max((eject_timeout * FAILURE_MULTIPLE).min(MIN_FAILURE_TIMEOUT)).max(eject_timeout)
     }
 
+    /// Returns whether no generation can be formed without the follower in `session`.
+    fn is_required(&self, session: &Session) -> bool {
+        session.get_writable_follower().is_some()
+            && self.count_writable_followers() <= self.record.get_stored().min_write_replicas
+    }
+
+    /// Returns the lag that ends the session of a replica that requests wait for. The mean latency
+    /// adapts only to acknowledged writes, so it cannot help a replica that the first one needs.
+    pub fn get_awaited_timeout(&self, session: &Session) -> Duration {
+        let timeout = self.get_failure_timeout() * REQUIRED_REPLICA_MULTIPLE;
+        if self.is_required(session) { timeout.max(session.min_required_timeout) } else { timeout }
+    }
+
     pub fn find_session(&self, id: SessionId) -> Option<usize> {
         self.sessions.iter().position(|session| session.id == id)
     }
@@ -278,6 +293,12 @@ impl OwnedVolume {
     pub fn fail_session(&mut self, index: usize, cause: SessionFailure) {
         if self.get_reader(&self.sessions[index]).is_some() {
             self.clear_bitmaps();
+        }
+        if let SessionFailure::Lagged(timeout) = cause
+            && self.is_required(&self.sessions[index])
+        {
+            self.sessions[index].min_required_timeout =
+                (timeout * 2).min(MAX_FAILURE_TIMEOUT * REQUIRED_REPLICA_MULTIPLE);
         }
         let is_member = self.is_head_member(&self.sessions[index]);
         let session = &mut self.sessions[index];

@@ -119,6 +119,11 @@ impl VolumeAccess<'_> {
         self.volume.count_writable_followers() >= self.get_record().min_write_replicas
     }
 
+    /// Returns the fewest members that slowness may leave.
+    pub fn get_min_member_count(&self) -> usize {
+        self.volume.get_min_member_count()
+    }
+
     pub fn get_failure_timeout(&self) -> Duration {
         self.volume.get_failure_timeout()
     }

@@ -2,6 +2,7 @@
 
 mod attachment_scenarios;
 mod bitmap_scenarios;
+mod blocked_request_scenarios;
 mod crash_scenarios;
 mod departure_scenarios;
 mod disk_fault_scenarios;
@@ -22,6 +23,7 @@ mod protocol_scenarios;
 mod rebuild_scenarios;
 mod regression_scenarios;
 mod required_replica_scenarios;
+mod resize_scenarios;
 mod resolution_scenarios;
 mod restored_promotion_scenarios;
 mod restored_record_scenarios;

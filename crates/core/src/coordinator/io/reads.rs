@@ -91,9 +91,11 @@ pub struct Reads {
     next_id: u64,
     /// The reads that have no valid data yet.
     pending: BTreeMap<u64, Read>,
-    /// Those of `pending` that need another attempt. Retries come first: they count toward
-    /// `sent_block_count`, so a first attempt that waits for that limit must not block them.
+    /// Those of `pending` that need another attempt. Retries come first: one that frees a part of
+    /// `sent_block_count` must not be behind a first attempt that waits for that limit.
     unsent: VecDeque<u64>,
+    /// The blocks of the reads with an outstanding attempt. A read that waits for an absent member
+    /// does not count, or it would block the reads that another member can serve.
     sent_block_count: u64,
     /// Client reads with their data, waiting for their round and barrier.
     answered: Vec<(Read, Bytes)>,
@@ -159,7 +161,7 @@ impl Reads {
 
     fn remove_read(&mut self, id: u64) -> Option<Read> {
         let read = self.pending.remove(&id)?;
-        if read.round > 0 {
+        if !read.attempts.is_empty() {
             self.sent_block_count -= read.extent.block_count;
         }
         Some(read)
@@ -177,7 +179,7 @@ impl Reads {
 
     pub fn forget_session(&mut self, session: SessionId) {
         for (&id, read) in &mut self.pending {
-            if read.end_attempt(session) && read.schedule_retry() {
+            if read.end_attempt(session, &mut self.sent_block_count) && read.schedule_retry() {
                 self.unsent.push_front(id);
             }
         }
@@ -221,9 +223,12 @@ impl Reads {
                 held_ids.push(id);
                 continue;
             }
-            if read.round == 0 && self.sent_block_count >= MAX_SENT_BLOCKS {
-                self.unsent.push_front(id);
-                break;
+            if read.attempts.is_empty() && self.sent_block_count >= MAX_SENT_BLOCKS {
+                held_ids.push(id);
+                if read.round == 0 {
+                    break;
+                }
+                continue;
             }
             let newest = volume.get_window().list_overlapping(read.extent).next();
             let min_sequence = newest.map_or(Sequence::ZERO, |write| write.sequence);
@@ -236,6 +241,8 @@ impl Reads {
             let read = self.pending.get_mut(&id).expect("the read is pending");
             if read.round == 0 {
                 read.round = round;
+            }
+            if read.attempts.is_empty() {
                 self.sent_block_count += read.extent.block_count;
             }
             (read.barrier, read.sent_time) = (read.barrier.max(barrier), volume.get_time());
@@ -353,10 +360,10 @@ impl Reads {
         conflicting_blocks: &BlockSet,
     ) -> Result<ReadFindings, SessionFailure> {
         let Some(read) = self.pending.get_mut(&id) else { return Ok(ReadFindings::default()) };
-        let range = read.extent.to_range();
+        let (range, session) = (read.extent.to_range(), volume.get_replica(index).get_session_id());
         if !blocks.has_block_count(read.extent.block_count)
             || !invalid_blocks.iter().all(|block| range.contains(block))
-            || !read.end_attempt(volume.get_replica(index).get_session_id())
+            || !read.end_attempt(session, &mut self.sent_block_count)
         {
             return Err(SessionFailure::InvalidReply);
         }
@@ -456,9 +463,14 @@ impl Reads {
 }
 
 impl Read {
-    fn end_attempt(&mut self, session: SessionId) -> bool {
-        let index = self.attempts.iter().position(|&attempt| attempt == session);
-        index.map(|index| self.attempts.swap_remove(index)).is_some()
+    /// Returns whether `session` had an attempt. The last one reduces `sent_block_count`.
+    fn end_attempt(&mut self, session: SessionId, sent_block_count: &mut u64) -> bool {
+        let Some(index) = self.attempts.iter().position(|&it| it == session) else { return false };
+        self.attempts.swap_remove(index);
+        if self.attempts.is_empty() {
+            *sent_block_count -= self.extent.block_count;
+        }
+        true
     }
 
     /// Returns whether the read must be added to `unsent`, where it is not yet.

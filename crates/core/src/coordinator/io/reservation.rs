@@ -20,8 +20,9 @@ use crate::{
 
 /// A grant is unavailable to other volumes while the batch waits for its other nodes.
 const MAX_BATCH_BLOCKS: u64 = (MAX_WINDOW_BYTES / BLOCK_BYTES) as u64;
-/// Multiplies the ejection timeout, since one operation of a checkpoint takes longer than a commit.
-const TIMEOUT_MULTIPLE: u32 = 4;
+/// Multiplies the ejection timeout for a replica that a preallocation can do without, since one
+/// operation of a checkpoint takes longer than a commit.
+const OPTIONAL_TIMEOUT_MULTIPLE: u32 = 4;
 /// Bounds what one tick adds to a wait, so that a pause of this process ejects no member.
 const MAX_TICK_DURATION: Duration = Duration::from_millis(20);
 /// A node that has refused a sequenced write gets this long to find the space for it.
@@ -84,6 +85,26 @@ impl Batch {
     fn is_awaited(&self, replica: &ReplicaView) -> bool {
         must_ask(replica, self.has_preallocation)
             && matches!(self.find_answer(replica), Some(Answer::Missing { .. }))
+    }
+
+    /// Returns whether the decision must wait. Once enough followers have granted every part, a
+    /// silent node that is not low on space is left to the failure detector: it reserves an
+    /// unreserved preallocation itself, and can be ejected if it refuses.
+    fn is_answer_needed(&self, volume: &VolumeAccess) -> bool {
+        let has_granted = |replica: &ReplicaView| {
+            replica.is_writable_follower()
+                && !replica.is_space_low()
+                && matches!(self.find_answer(replica), Some(Answer::Grants(it)) if !it.contains(&false))
+        };
+        let can_eject = !volume.is_metadata_failing()
+            && volume.list_replicas().filter(has_granted).count() >= volume.get_min_member_count();
+        let is_optional = |replica: &ReplicaView| {
+            let timeout = OPTIONAL_TIMEOUT_MULTIPLE * replica.get_read_timeout();
+            can_eject
+                && !replica.is_space_low()
+                && matches!(self.find_answer(replica), Some(Answer::Missing { stalled }) if *stalled >= timeout)
+        };
+        volume.list_replicas().any(|replica| self.is_awaited(&replica) && !is_optional(&replica))
     }
 
     fn has_refused(&self, replica: &ReplicaView, part_index: usize) -> bool {
@@ -149,7 +170,7 @@ impl Reservations {
             return Admission::Pending;
         };
         if !batch.is_decided {
-            if volume.list_replicas().any(|replica| batch.is_awaited(&replica)) {
+            if batch.is_answer_needed(volume) {
                 return Admission::Pending;
             }
             if let refusal @ Admission::Refused(_) = batch.decide_parts(volume) {
@@ -243,13 +264,13 @@ impl Reservations {
         if !volume.list_replicas().any(is_ready) {
             return;
         }
-        let timeout = TIMEOUT_MULTIPLE * volume.get_failure_timeout();
         for (session, answer) in &mut batch.answers {
             if let (Answer::Missing { stalled }, Some(replica)) =
                 (answer, volume.find_replica(*session))
                 && must_ask(&replica, batch.has_preallocation)
             {
                 *stalled += elapsed;
+                let timeout = replica.get_awaited_timeout();
                 if *stalled >= timeout {
                     volume.fail_session(replica.get_index(), SessionFailure::Lagged(timeout));
                 }
