@@ -11,6 +11,7 @@ use std::{
 };
 
 use mirrorvol_bench::client::Client;
+use mirrorvol_core::record::VolumeRecord;
 use mirrorvol_wire::{Credentials, PROTOCOL_NAME, Role};
 use rustls::{
     ClientConfig, ClientConnection, RootCertStore, StreamOwned,
@@ -20,7 +21,7 @@ use serde_json::Value;
 
 use crate::{
     clients::write_random_image,
-    harness::{Disk, MIB, NODES, TIMEOUT, TestCluster, Topology, run_program},
+    harness::{BINARY, Disk, MIB, NODES, TIMEOUT, TestCluster, Topology, run_program},
     inspection::list_tree,
 };
 
@@ -231,6 +232,65 @@ fn nbd_beyond_loopback_requires_starttls_with_a_client_certificate() {
     let gateway_uri = format!("--gateway-uri=nbds://{address}");
     cluster.run(&["volume", "export", "vm", "--output", &copy, &gateway_uri]);
     assert!(fs::read(image).unwrap() == fs::read(copy).unwrap());
+}
+
+#[test]
+#[should_panic(expected = "a node's certificate changed a volume's record")]
+fn node_certificate_cannot_change_a_volume() {
+    let cluster = start_cluster(&[]);
+    let credentials = Credentials::load(&cluster.get_credentials_dir("node/node-0-0")).unwrap();
+    let endpoints = [format!("https://{}", cluster.read_manifest_field("etcd-0", "address"))];
+    let result = Disk::block_on(async {
+        let client = mirrorvol_metadata::Client::new(&endpoints, &credentials)?;
+        let change = |record: &mut VolumeRecord| {
+            record.min_write_replicas = 1;
+            Ok::<(), mirrorvol_metadata::Error>(())
+        };
+        client.update_record(&"vm".parse().unwrap(), change).await
+    });
+    assert!(result.is_err(), "a node's certificate changed a volume's record");
+}
+
+#[test]
+#[should_panic(expected = "a client certificate opened a volume that was never granted to it")]
+fn client_certificate_does_not_open_every_volume() {
+    let cluster = start_cluster(&["--set=gateway.nbd_address=0.0.0.0:0"]);
+    let (address, directory) =
+        (cluster.get_tcp_address("gateway-0"), cluster.get_credentials_dir(NBD_CLIENT));
+    let uri = format!("nbds://{address}/vm?tls-certificates={}", directory.display());
+    let is_open = Disk::block_on(Client::connect(&uri.parse().unwrap(), Duration::ZERO)).is_ok();
+    assert!(!is_open, "a client certificate opened a volume that was never granted to it");
+}
+
+#[test]
+#[should_panic(expected = "a client sent its request to a revoked controller")]
+fn client_refuses_a_revoked_controller() {
+    let cluster = start_cluster(&[]);
+    cluster
+        .run_credentials_command(&["revoke", "controller/controller-0", "--yes", "--force"])
+        .unwrap();
+    cluster.stop(&["controller"]);
+    cluster.edit_config("controller", |config| {
+        drop(config.insert("loopback_https".into(), true.into()))
+    });
+    cluster.start_processes(&["controller"]);
+    let config = load_tls_config(&cluster.get_credentials_dir("operator/admin"));
+    let response =
+        exchange_bytes(&cluster, "controller-0", Some(config), b"GET / HTTP/1.0\r\n\r\n");
+    assert!(response.is_empty(), "a client sent its request to a revoked controller");
+}
+
+#[test]
+#[should_panic(expected = "a renewal of the whole tree kept the authority's key")]
+fn key_of_the_authority_can_be_rotated() {
+    let directory = tempfile::tempdir().unwrap();
+    let tree = directory.path().join("tree");
+    let run_and_read_key = |command| {
+        run_program(BINARY, &["credentials", command, "--dir", tree.to_str().unwrap()]);
+        fs::read(tree.join("authority/ca-key.pem")).unwrap()
+    };
+    let is_kept = run_and_read_key("create") == run_and_read_key("renew");
+    assert!(!is_kept, "a renewal of the whole tree kept the authority's key");
 }
 
 #[test]

@@ -311,6 +311,16 @@ fn change_leaves_an_event_although_its_controller_stops() {
     });
 }
 
+#[test]
+#[should_panic(expected = "the change has no event")]
+fn change_leaves_an_event_although_its_controller_crashes() {
+    check_event_of_interrupted_change(|cluster, _| {
+        cluster.kill(&["controller"]);
+        cluster.start_processes(&["controller"]);
+        assert_eq!(list_operator_events(cluster).len(), 2, "the change has no event");
+    });
+}
+
 fn check_event_of_interrupted_change(interrupt: impl Fn(&TestCluster, &mut std::process::Child)) {
     let cluster = TestCluster::start_with_volume(&[]);
     let _disk = cluster.attach(VOLUME);
