@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use mirrorvol_core::{
+    block::Extent,
     id::VolumeId,
     lineage::GenerationId,
     message::{AdminRequest, OwnerRequest, Request},
@@ -14,7 +15,7 @@ use mirrorvol_core::{
 use mirrorvol_sim::{
     cluster::{Channel, Message, Process},
     naming::{NodeIndex, get_node_name},
-    simulation::Fault,
+    simulation::{Corruption, Fault},
 };
 
 use crate::script::{A, B, BLOCKS, C, D, SECOND, Script, expect_no_violation, get_owner_request};
@@ -223,4 +224,31 @@ fn rebuild_waits_for_replacements_that_continued_without_their_source() {
         term: cluster.continuity.terms.last,
     });
     assert_eq!(result.err(), Some(RebuildRefusal::AbsentNodes([D, E].map(get_node_name).into())));
+}
+
+/// A rebuild with a surplus replica makes every block suspect, and only three members can clear one.
+#[test]
+fn hole_that_two_members_reported_is_checked_again_with_the_third() {
+    let mut script = Script::start_with(1, 2, 4);
+    // This resync delays the next inspections until D has joined.
+    script.cut_power(&[B]);
+    script.write_block(BLOCKS[0]);
+    script.start_nodes(&[B]);
+    script.wait_until_in_sync(&[A, B, C]);
+    script.release_writer();
+    script.update_record(|record| {
+        record.assignments.pop();
+        record.lost_blocks.extents = vec![Extent::from_range(1..record.volume.get_block_count())];
+        record.lost_blocks.is_check_pending = true;
+    });
+    script.attach_writer();
+    script.wait_until_in_sync(&[A, B]);
+    script.run_for(SECOND / 100);
+    script.assign_node(D);
+    script.wait_until_in_sync(&[A, B, D]);
+    // The hole ends here on D, so one inspection of all three does not cover the rest.
+    let (block, corruption) = (BLOCKS[1], Corruption::DataBit);
+    script.inject_fault(Fault::CorruptBlock { node: D, volume: 0, block, corruption });
+    script.wait_until("the check", |script| !script.get_record().lost_blocks.is_check_pending);
+    assert_eq!(script.get_record().lost_blocks.extents, []);
 }

@@ -98,8 +98,12 @@ impl Scrubber {
         for block in extent.to_range().filter(|&block| !inspection.is_written(block)) {
             compare_copies(io, inspection, block);
         }
-        io.losses
-            .note_hole(extent.get_end()..inspection.get_hole_end(), inspection.count_answers());
+        // A member that has joined since the inspection began has restarted the check.
+        let mut members = io.volume.get_record().head.iter().flat_map(|head| &head.members);
+        let answer_count = inspection.count_answers();
+        if answer_count >= REPLICA_COUNT || members.all(|it| inspection.has_answer_from(&it.node)) {
+            io.losses.note_hole(extent.get_end()..inspection.get_hole_end(), answer_count);
+        }
         if !inspection.is_complete() {
             io.losses.repeat_extent(extent);
         }
