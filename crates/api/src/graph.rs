@@ -9,7 +9,7 @@ use mirrorvol_core::{counter::Sequence, id::Name};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{GenerationInfo, ReplicaLineage, Verdict, VolumeLineage};
+use crate::{CountBound, GenerationInfo, ReplicaLineage, Verdict, VolumeLineage};
 
 /// By default, this many of each branch's newest generations are never omitted.
 pub const RECENT_GENERATION_COUNT: usize = 12;
@@ -18,6 +18,8 @@ pub const RECENT_GENERATION_COUNT: usize = 12;
 pub struct LineageGraph {
     pub rows: Vec<GraphRow>,
     pub replicas: Vec<ReplicaLineage>,
+    #[serde(default)]
+    pub warnings: Vec<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -42,13 +44,16 @@ pub enum GraphEntry {
         nodes: Vec<Name>,
         /// The most writes that one of `nodes` has made since the histories forked.
         writes_since_fork: Option<u64>,
+        #[serde(default)]
+        count_bound: CountBound,
     },
-    /// A quarantined replica whose node does not answer. It forked no later than this point.
+    /// A quarantined replica whose node does not answer. It is in lane 0 if its fork is unknown.
     UnreachableBranch {
         #[schema(value_type = String)]
         node: Name,
-        /// A lower bound.
         writes_since_fork: Option<u64>,
+        #[serde(default)]
+        count_bound: CountBound,
     },
     /// Writes of a diverged replica, made after the point at which the head's history left its
     /// last generation.
@@ -59,6 +64,8 @@ pub enum GraphEntry {
         first_sequence: Sequence,
         #[schema(value_type = u64)]
         last_sequence: Sequence,
+        #[serde(default)]
+        count_bound: CountBound,
     },
     /// Consecutive generations without a fork, a forced promotion or a replica.
     Omitted { first_number: u64, last_number: u64 },
@@ -87,7 +94,10 @@ impl LineageGraph {
         for root in roots {
             layout.add_branch(root, 0, recent_count);
         }
-        Self { rows: layout.rows, replicas: lineage.replicas }
+        for entry in layout.list_unreachable_branches(None) {
+            layout.add_row(GraphRow { lane: 0, is_tip: true, is_base: true, entry });
+        }
+        Self { rows: layout.rows, replicas: lineage.replicas, warnings: lineage.warnings }
     }
 }
 
@@ -102,17 +112,13 @@ impl<'a> Layout<'a> {
             chain.push((generation, children));
         }
 
-        let has_head = chain.iter().any(|(entry, _)| self.lineage.head.as_ref() == Some(&entry.id));
-        let promotion_index = chain.iter().rposition(|(entry, _)| entry.is_forced).unwrap_or(0);
         let mut previous_was_fork = false;
         let mut steps = Vec::new();
         for (index, (generation, children)) in chain.iter().enumerate() {
             let (nodes, mut diverged_writes) = self.find_replicas(generation, children.first());
-            if has_head && index == promotion_index.saturating_sub(1) {
-                diverged_writes.extend(self.iter_unreachable_branches());
-            }
+            diverged_writes.extend(self.list_unreachable_branches(Some(&generation.id)));
             let replicas = self.lineage.replicas.iter().filter(|it| nodes.contains(&it.node));
-            let writes_since_fork = replicas.filter_map(|replica| replica.writes_since_fork).max();
+            let longest = replicas.max_by_key(|replica| replica.writes_since_fork);
             let is_head = self.lineage.head.as_ref() == Some(&generation.id);
             let is_fork = children.len() > 1 || !diverged_writes.is_empty();
             let is_shown = index == 0
@@ -129,7 +135,8 @@ impl<'a> Layout<'a> {
                     is_head,
                     is_fork,
                     nodes,
-                    writes_since_fork,
+                    writes_since_fork: longest.and_then(|replica| replica.writes_since_fork),
+                    count_bound: longest.map(|replica| replica.count_bound).unwrap_or_default(),
                 }
             } else {
                 let number = generation.number;
@@ -150,14 +157,18 @@ impl<'a> Layout<'a> {
         }
     }
 
-    fn iter_unreachable_branches(&self) -> impl Iterator<Item = GraphEntry> {
-        let replicas = self.lineage.replicas.iter();
-        let replicas =
-            replicas.filter(|it| it.is_quarantined && it.verdict == Verdict::Unreachable);
-        replicas.map(|replica| GraphEntry::UnreachableBranch {
+    fn list_unreachable_branches(&self, fork_generation_id: Option<&String>) -> Vec<GraphEntry> {
+        let replicas = self.lineage.replicas.iter().filter(|replica| {
+            replica.is_quarantined
+                && replica.verdict == Verdict::Unreachable
+                && replica.fork_generation_id.as_ref() == fork_generation_id
+        });
+        let build_entry = |replica: &ReplicaLineage| GraphEntry::UnreachableBranch {
             node: replica.node.clone(),
             writes_since_fork: replica.writes_since_fork,
-        })
+            count_bound: replica.count_bound,
+        };
+        replicas.map(build_entry).collect()
     }
 
     /// Splits the replicas whose last generation is `generation` into those that end in it, and
@@ -168,7 +179,7 @@ impl<'a> Layout<'a> {
         successor: Option<&&GenerationInfo>,
     ) -> (Vec<Name>, Vec<GraphEntry>) {
         let (mut nodes, mut diverged_writes) = (Vec::new(), Vec::new());
-        for ReplicaLineage { node, verdict, position, .. } in &self.lineage.replicas {
+        for ReplicaLineage { node, verdict, position, count_bound, .. } in &self.lineage.replicas {
             let position = position.as_ref().filter(|last| last.generation_id == generation.id);
             let Some(last_sequence) = position.map(|position| position.sequence) else { continue };
             match successor.map(|successor| successor.start_sequence) {
@@ -177,6 +188,7 @@ impl<'a> Layout<'a> {
                         node: node.clone(),
                         first_sequence: fork.get_next(),
                         last_sequence,
+                        count_bound: *count_bound,
                     });
                 }
                 _ => nodes.push(node.clone()),

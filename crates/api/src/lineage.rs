@@ -19,6 +19,31 @@ pub struct VolumeLineage {
     /// number. They form a tree through `parent_id`; the oldest ones' parents may be absent.
     pub generations: Vec<GenerationInfo>,
     pub replicas: Vec<ReplicaLineage>,
+    /// Why a fork or a count of writes is not exact, one sentence each.
+    #[serde(default)]
+    pub warnings: Vec<String>,
+}
+
+/// How a count of writes relates to the number that clients made.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum CountBound {
+    #[default]
+    Exact,
+    /// The fork is unknown.
+    AtLeast,
+    /// The count includes the writes that maintain snapshots.
+    AtMost,
+}
+
+impl CountBound {
+    pub fn get_prefix(self) -> &'static str {
+        match self {
+            Self::Exact => "",
+            Self::AtLeast => "at least ",
+            Self::AtMost => "at most ",
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -69,9 +94,14 @@ pub struct ReplicaLineage {
     pub position: Option<ReplicaPosition>,
     /// This stays set while its node is down.
     pub is_quarantined: bool,
-    /// Its writes since the histories forked, which are lost if the other side is kept. It is a
-    /// lower bound while a quarantined replica is unreachable, and null without a fork.
+    /// Its writes since the histories forked, which are lost if the other side is kept. Null without
+    /// a fork, or if unknown.
     pub writes_since_fork: Option<u64>,
+    #[serde(default)]
+    pub count_bound: CountBound,
+    /// The last generation that it shares with the other side. Null without a fork, or if unknown.
+    #[serde(default)]
+    pub fork_generation_id: Option<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -122,6 +152,8 @@ pub struct DiscardedHistory {
     pub fork_sequence: Option<Sequence>,
     /// The number of its writes after that one. Null if unknown.
     pub write_count: Option<u64>,
+    #[serde(default)]
+    pub count_bound: CountBound,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]

@@ -7,6 +7,7 @@ const LANE_WIDTH = 18;
 /** The height of `.graph-row` in style.css. */
 const ROW_HEIGHT = 32;
 const MIDDLE = ROW_HEIGHT / 2;
+const BOUND_PREFIXES = { exact: "", at_least: "at least ", at_most: "at most " };
 
 /** @param {LineageGraph} graph */
 export function createLineageGraph({ rows, replicas }) {
@@ -39,13 +40,17 @@ export function createLineageGraph({ rows, replicas }) {
 }
 
 /**
- * @param {string} qualifier
+ * @param {CountBound} bound
  * @param {number | null} writeCount
  */
-function describeForkWrites(qualifier, writeCount) {
+function describeForkWrites(bound, writeCount) {
   return (
     writeCount !== null &&
-    createElement("strong", {}, `${qualifier}${formatCount(writeCount, "write")} since the fork`)
+    createElement(
+      "strong",
+      {},
+      `${BOUND_PREFIXES[bound]}${formatCount(writeCount, "write")} since the fork`,
+    )
   );
 }
 
@@ -93,7 +98,7 @@ function describeEntry(entry, createNodeBadge) {
       ];
     case "diverged_writes":
       return [
-        describeForkWrites("", entry.last_sequence - entry.first_sequence + 1),
+        describeForkWrites(entry.count_bound, entry.last_sequence - entry.first_sequence + 1),
         createMutedText(
           `${formatNumber(entry.first_sequence)} to ${formatNumber(entry.last_sequence)}`,
         ),
@@ -101,7 +106,7 @@ function describeEntry(entry, createNodeBadge) {
       ];
     case "unreachable_branch":
       return [
-        describeForkWrites("at least ", entry.writes_since_fork),
+        describeForkWrites(entry.count_bound, entry.writes_since_fork),
         createBadge("quarantined", "quarantined and unreachable"),
         createNodeBadge(entry.node),
       ];
@@ -112,7 +117,7 @@ function describeEntry(entry, createNodeBadge) {
         createElement("code", { class: "muted", title: id }, id.slice(0, 8)),
         createElement("span", { title: `members: ${members.join(", ")}` }, reason),
         createMutedText(`began after write ${formatNumber(start_sequence)}`),
-        describeForkWrites("", entry.writes_since_fork),
+        describeForkWrites(entry.count_bound, entry.writes_since_fork),
         entry.is_head && createBadge("resyncing", "head"),
         entry.is_fork && createBadge("diverged", "fork"),
         ...entry.nodes.map(createNodeBadge),

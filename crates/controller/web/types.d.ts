@@ -101,6 +101,8 @@ interface VolumePage {
   totalCount: number;
 }
 
+type CountBound = "exact" | "at_least" | "at_most";
+
 type GraphEntry =
   | {
       kind: "generation";
@@ -115,9 +117,21 @@ type GraphEntry =
       is_fork: boolean;
       nodes: string[];
       writes_since_fork: number | null;
+      count_bound: CountBound;
     }
-  | { kind: "unreachable_branch"; node: string; writes_since_fork: number | null }
-  | { kind: "diverged_writes"; node: string; first_sequence: number; last_sequence: number }
+  | {
+      kind: "unreachable_branch";
+      node: string;
+      writes_since_fork: number | null;
+      count_bound: CountBound;
+    }
+  | {
+      kind: "diverged_writes";
+      node: string;
+      first_sequence: number;
+      last_sequence: number;
+      count_bound: CountBound;
+    }
   | { kind: "omitted"; first_number: number; last_number: number };
 
 interface GraphRow {
@@ -130,6 +144,7 @@ interface GraphRow {
 interface LineageGraph {
   rows: GraphRow[];
   replicas: { node: string; verdict: string; reason: string }[];
+  warnings: string[];
 }
 
 interface VolumeEvent {

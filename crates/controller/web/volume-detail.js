@@ -112,7 +112,11 @@ export async function loadVolumeLineage(name) {
     createBadge(verdict),
     reason.startsWith(`${verdict}: `) ? reason.slice(verdict.length + 2) : reason,
   ]);
-  return [createLineageGraph(graph), createTable(["Node", "Verdict", "Reason"], rows)];
+  return [
+    ...graph.warnings.map(createNotice),
+    createLineageGraph(graph),
+    createTable(["Node", "Verdict", "Reason"], rows),
+  ];
 }
 
 /** @param {string} name */

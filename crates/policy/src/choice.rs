@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use mirrorvol_api::{ChoicePreview, DiscardedHistory};
+use mirrorvol_api::{ChoicePreview, CountBound, DiscardedHistory};
 use mirrorvol_core::{
     classification::{Verdict, classify_replica, select_promotion_reason},
     id::{Name, SnapshotId},
@@ -17,7 +17,10 @@ use mirrorvol_core::{
 
 use super::{
     assessment::{Assessment, find_report, is_head_member},
-    lineage::{Answer, Survey, describe_position, find_fork_sequence},
+    lineage::{
+        Answer, MIXED_IMAGE_DESCRIPTION, SNAPSHOT_COUNT_WARNING, Survey, describe_position,
+        find_fork_sequence,
+    },
 };
 
 #[derive(Debug, PartialEq, thiserror::Error)]
@@ -84,12 +87,15 @@ pub fn evaluate_choice(
 
     let (mut discarded, mut discards, mut warnings) = (Vec::new(), Vec::new(), Vec::new());
     let mut lossless_discards = Vec::new();
+    let count_bound =
+        if survey.has_snapshot_writes() { CountBound::AtMost } else { CountBound::Exact };
     for (other, answer) in survey.answers.iter().filter(|(other, _)| *other != node) {
         let unknown = DiscardedHistory {
             node: other.clone(),
             position: None,
             fork_sequence: None,
             write_count: None,
+            count_bound,
         };
         if let Answer::Replica(details) = answer {
             let summary = &details.summary;
@@ -101,8 +107,9 @@ pub fn evaluate_choice(
                 lossless_discards.push(Branch::from_summary(other.clone(), summary));
             } else if let Verdict::Diverged(_) = classify(summary) {
                 let fork_sequence = find_fork_sequence(&kept.summary, summary);
-                let write_count =
-                    fork_sequence.map(|fork| summary.sequence.count_writes_since(fork));
+                let write_count = fork_sequence
+                    .filter(|_| summary.resync_epoch.is_none())
+                    .map(|fork| summary.sequence.count_writes_since(fork));
                 let position = describe_position(summary);
                 discarded.push(DiscardedHistory {
                     position,
@@ -124,6 +131,9 @@ pub fn evaluate_choice(
                 ));
             }
         }
+    }
+    if survey.has_snapshot_writes() && discarded.iter().any(|it| it.write_count.is_some()) {
+        warnings.push(SNAPSHOT_COUNT_WARNING.into());
     }
     if needs_promotion {
         warnings.extend(list_promotion_risks(record, kept));
@@ -198,9 +208,7 @@ fn list_promotion_risks(record: &VolumeRecord, kept: &ReplicaDetails) -> Vec<Str
         }
     }
     if summary.resync_epoch.is_some() {
-        risks.push(format!(
-            "{node} is partly resynced or damaged: its blocks are from different points in time."
-        ));
+        risks.push(format!("{node} is {MIXED_IMAGE_DESCRIPTION}."));
     }
     risks
 }
@@ -274,7 +282,7 @@ mod tests {
     use mirrorvol_core::{
         block::Extent,
         counter::{Epoch, Sequence},
-        snapshot::Snapshot,
+        snapshot::{Snapshot, SnapshotArea},
     };
 
     use super::*;
@@ -405,6 +413,16 @@ mod tests {
         let warnings = preview.warnings.join(" ");
         assert!(warnings.contains("No command can save weekly, daily"), "{warnings}");
         assert!(!warnings.contains("volume export"), "{warnings}");
+    }
+
+    #[test]
+    fn loss_is_an_upper_bound_with_snapshots_and_unknown_for_a_mixed_image() {
+        let mut divergence = Divergence::new();
+        divergence.fleet.edit_record().volume.snapshot_area = Some(SnapshotArea::DEFAULT);
+        divergence.edit_details("node-1-0").summary.resync_epoch = Some(Epoch(2));
+        let discarded = evaluate_node(&divergence, "node-2-0").unwrap().preview.discarded;
+        let counts: Vec<_> = discarded.iter().map(|it| (it.write_count, it.count_bound)).collect();
+        assert_eq!(counts, [(Some(20), CountBound::AtMost), (None, CountBound::AtMost)]);
     }
 
     #[test]

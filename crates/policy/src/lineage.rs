@@ -1,21 +1,31 @@
 //! The replicas' histories and verdicts, from their answers to a query.
 
-use std::collections::{BTreeMap, HashSet};
+use std::{
+    collections::{BTreeMap, HashMap, HashSet},
+    iter::successors,
+};
 
 use mirrorvol_api::{
-    self as api, GenerationInfo, ReplicaLineage, ReplicaPosition, ReplicaState, VolumeLineage,
+    self as api, CountBound, GenerationInfo, ReplicaLineage, ReplicaPosition, ReplicaState,
+    VolumeLineage,
 };
 use mirrorvol_core::{
     classification::{Verdict, classify_replica, extract_ancestry, settle_prepared},
     counter::Sequence,
-    id::Name,
-    lineage::{Generation, GenerationId, Lineage},
+    id::{Name, join_names},
+    lineage::{Generation, GenerationId, Lineage, Position},
     message::ReplicaDetails,
     record::VolumeRecord,
     replica::ReplicaSummary,
 };
 
-use super::assessment::{Assessment, find_report, is_quarantined};
+use super::assessment::{Assessment, find_report, is_head_member, is_quarantined};
+
+pub const MIXED_IMAGE_DESCRIPTION: &str =
+    "partly resynced or damaged: its image is mixed, with blocks from different points in time";
+
+pub const SNAPSHOT_COUNT_WARNING: &str = "The counts of writes include those that maintain \
+    snapshots, so the side with the higher count may have fewer writes of clients.";
 
 /// A node's answer to `AdminRequest::QueryReplica`.
 #[derive(Clone, Debug)]
@@ -52,6 +62,12 @@ impl<'a> Survey<'a> {
 
     pub fn classify_details(&self, details: &ReplicaDetails) -> Verdict {
         classify_replica(self.record, self.ancestry.as_ref(), &details.member, &details.summary)
+    }
+
+    /// Returns whether sequence numbers may also count the writes that maintain snapshots.
+    pub fn has_snapshot_writes(&self) -> bool {
+        let mut volumes = self.iter_replicas().map(|it| &it.volume).chain([&self.record.volume]);
+        volumes.any(|volume| volume.snapshot_area.is_some())
     }
 
     /// Returns the replicas that are in sync by the record, and that confirmed it by their answer.
@@ -108,20 +124,100 @@ pub fn find_fork_sequence(first: &ReplicaSummary, second: &ReplicaSummary) -> Op
     Some(get_end(first).min(get_end(second)))
 }
 
-/// Returns the writes of the replica on `node` that the other side of a divergence lacks.
-fn count_writes_since_fork(survey: &Survey, node: &Name) -> Option<u64> {
-    let record = survey.record;
-    record.quarantined.first()?;
+type GenerationIndex<'a> = HashMap<GenerationId, &'a Generation>;
+
+/// Where one replica's history leaves the other side of a divergence.
+struct Fork {
+    /// `None` if no reachable replica links both sides. `write_count` is then a lower bound.
+    generation: Option<GenerationId>,
+    /// `None` for a mixed image, which its position does not describe.
+    write_count: Option<u64>,
+}
+
+/// Returns the last position that both histories contain, if `generations` links them.
+fn find_common_position(
+    generations: &GenerationIndex,
+    first: Position,
+    second: Position,
+) -> Option<Position> {
+    let iter_ancestors = |last| {
+        successors(Some(last), |position: &Position| {
+            let entry = generations.get(&position.generation)?;
+            Some(Position { generation: entry.parent_id, sequence: entry.start_sequence })
+        })
+    };
+    let ends: HashMap<_, _> =
+        iter_ancestors(second).map(|it| (it.generation, it.sequence)).collect();
+    let common = iter_ancestors(first).find(|it| ends.contains_key(&it.generation))?;
+    let sequence = common.sequence.min(ends[&common.generation]);
+    generations.contains_key(&common.generation).then_some(Position { sequence, ..common })
+}
+
+/// Compares a quarantined replica with the head, and any other replica with the quarantined ones.
+fn find_fork(survey: &Survey, generations: &GenerationIndex, node: &Name) -> Option<Fork> {
+    let (record, head) = (survey.record, survey.record.head.as_ref()?);
     let branch = record.quarantined.iter().find(|branch| branch.node == *node);
-    let summary = survey.answers.get(node)?.get_details().map(|details| &details.summary);
-    let sequence = summary.map(|it| it.sequence).or(branch.map(|it| it.position.sequence))?;
-    let other_side = (survey.iter_replicas())
-        .filter(|other| is_quarantined(record, &other.member.node) != branch.is_some());
-    let fork_sequence = other_side.filter_map(|other| find_fork_sequence(summary?, &other.summary));
-    // Without both lineages, the fork is known to be no later than the last promotion.
-    let find_promotion = || survey.ancestry.as_ref()?.iter().rev().find(|it| it.is_forced());
-    let fork_sequence = fork_sequence.min().or_else(|| Some(find_promotion()?.start_sequence))?;
-    Some(sequence.count_writes_since(fork_sequence))
+    let (position, resync_epoch) = match survey.answers.get(node)? {
+        Answer::Replica(details) => (details.summary.get_position(), details.summary.resync_epoch),
+        Answer::Unreachable(_) => (branch?.position, branch?.resync_epoch),
+        Answer::Missing => return None,
+    };
+    let other_side = if branch.is_some() {
+        let others = survey.iter_replicas().filter(|it| !is_quarantined(record, &it.member.node));
+        let positions = others.map(|details| details.summary.get_position());
+        let last = positions.filter(|it| it.generation == head.id).max_by_key(|it| it.sequence);
+        let start = Position { generation: head.id, sequence: head.start_sequence };
+        vec![last.or((position.generation != head.id).then_some(start))?]
+    } else {
+        record.quarantined.iter().map(|branch| branch.position).collect()
+    };
+    let forks = other_side.into_iter().map(|other| {
+        match find_common_position(generations, position, other) {
+            Some(common) => (common.sequence, Some(common.generation)),
+            // No quarantined history descends from the head.
+            None => (other.sequence.min(head.start_sequence), None),
+        }
+    });
+    let forks: Vec<_> = forks.collect();
+    let &(sequence, generation) = forks.iter().min()?;
+    Some(Fork {
+        generation: generation.filter(|_| forks.iter().all(|(_, id)| id.is_some())),
+        write_count: resync_epoch.is_none().then(|| position.sequence.count_writes_since(sequence)),
+    })
+}
+
+/// Returns no count where it would be neither an upper bound nor an informative lower one.
+fn bound_write_count(survey: &Survey, fork: &Fork) -> (Option<u64>, CountBound) {
+    match (fork.generation, survey.has_snapshot_writes()) {
+        (Some(_), false) => (fork.write_count, CountBound::Exact),
+        (Some(_), true) => (fork.write_count, CountBound::AtMost),
+        (None, false) => (fork.write_count.filter(|&count| count > 0), CountBound::AtLeast),
+        (None, true) => (None, CountBound::AtMost),
+    }
+}
+
+fn list_warnings(survey: &Survey, replicas: &[ReplicaLineage]) -> Vec<String> {
+    let mut warnings = Vec::new();
+    let is_fork_unknown =
+        replicas.iter().any(|it| it.is_quarantined && it.fork_generation_id.is_none());
+    let awaited = replicas.iter().filter(|replica| {
+        replica.verdict == api::Verdict::Unreachable
+            && match replica.is_quarantined {
+                true => replica.fork_generation_id.is_none(),
+                false => survey.ancestry.is_none() && is_head_member(survey.record, &replica.node),
+            }
+    });
+    let nodes = join_names(awaited.map(|replica| &replica.node));
+    if is_fork_unknown && !nodes.is_empty() {
+        warnings.push(format!(
+            "The histories have forked. Start or reconnect {nodes} to see where, and the writes of \
+             each side."
+        ));
+    }
+    if survey.has_snapshot_writes() && replicas.iter().any(|it| it.writes_since_fork.is_some()) {
+        warnings.push(SNAPSHOT_COUNT_WARNING.into());
+    }
+    warnings
 }
 
 pub fn describe_lineage(survey: &Survey, assessment: &Assessment) -> VolumeLineage {
@@ -129,6 +225,7 @@ pub fn describe_lineage(survey: &Survey, assessment: &Assessment) -> VolumeLinea
     let histories = survey.iter_replicas().flat_map(|details| details.summary.lineage.iter());
     let by_number: BTreeMap<_, _> =
         histories.chain(&record.head).map(|entry| ((entry.number, entry.id), entry)).collect();
+    let by_id: GenerationIndex = by_number.values().map(|&entry| (entry.id, entry)).collect();
     let mut ancestor_ids = HashSet::from([record.get_head_id()]);
     let generations = by_number.into_values().rev().map(|entry| {
         let is_head_ancestor = ancestor_ids.contains(&entry.id);
@@ -139,6 +236,13 @@ pub fn describe_lineage(survey: &Survey, assessment: &Assessment) -> VolumeLinea
         let answer = survey.answers.get(&assignment.node)?;
         let (verdict, reason) = explain_answer(survey, &assignment.node, answer, state);
         let position = answer.get_details().and_then(|details| describe_position(&details.summary));
+        let fork = find_fork(survey, &by_id, &assignment.node);
+        let (writes_since_fork, count_bound) =
+            fork.as_ref().map(|fork| bound_write_count(survey, fork)).unwrap_or_default();
+        let reason = match position.as_ref().is_some_and(|position| position.is_resyncing) {
+            true => format!("{reason}; {MIXED_IMAGE_DESCRIPTION}"),
+            false => reason,
+        };
         Some(ReplicaLineage {
             node: assignment.node.clone(),
             state,
@@ -146,14 +250,18 @@ pub fn describe_lineage(survey: &Survey, assessment: &Assessment) -> VolumeLinea
             reason,
             position,
             is_quarantined: is_quarantined(record, &assignment.node),
-            writes_since_fork: count_writes_since_fork(survey, &assignment.node),
+            writes_since_fork,
+            count_bound,
+            fork_generation_id: fork.and_then(|fork| fork.generation).map(|id| id.to_string()),
         })
     });
+    let replicas: Vec<_> = replicas.collect();
     VolumeLineage {
         name: record.name.clone(),
         head: record.head.as_ref().map(|head| head.id.to_string()),
         generations: generations.collect(),
-        replicas: replicas.collect(),
+        warnings: list_warnings(survey, &replicas),
+        replicas,
     }
 }
 
@@ -209,6 +317,11 @@ fn explain_answer(
 
 #[cfg(test)]
 mod tests {
+    use mirrorvol_api::{GraphEntry, LineageGraph};
+    use mirrorvol_core::{
+        counter::Epoch, lineage::ChangeReason, record::Branch, snapshot::SnapshotArea,
+    };
+
     use super::*;
     use crate::fixture::Divergence;
 
@@ -231,5 +344,107 @@ mod tests {
             [api::Verdict::Diverged, api::Verdict::Diverged, api::Verdict::Current]
         );
         assert!(lineage.replicas[0].reason.contains("not in the head's ancestry"));
+    }
+
+    fn stop_nodes(divergence: &mut Divergence, nodes: &[&str]) {
+        for node in nodes {
+            divergence.fleet.stop_node(node);
+            divergence.answers.insert(node.parse().unwrap(), Answer::Unreachable("down".into()));
+        }
+    }
+
+    /// Appends a generation to the replica on `node`, and makes it the head.
+    fn commit_generation(divergence: &mut Divergence, node: &str, reason: ChangeReason) {
+        let ReplicaDetails { summary, member, .. } = divergence.edit_details(node);
+        let (parent, members) = (summary.lineage.get_last(), vec![member.clone()]);
+        let head = Generation::new(parent, summary.sequence, Epoch(3), members, reason, 1);
+        summary.lineage.append_generation(head.clone());
+        summary.is_quarantined = false;
+        divergence.fleet.edit_record().head = Some(head);
+    }
+
+    fn build_graph(divergence: &Divergence) -> LineageGraph {
+        let (view, record) = (&divergence.fleet.view, divergence.fleet.get_record());
+        let survey = Survey::new(record, divergence.answers.clone());
+        LineageGraph::from_lineage(describe_lineage(&survey, &Assessment::new(view, record)), 9)
+    }
+
+    fn list_counts(graph: &LineageGraph) -> Vec<String> {
+        let format_count = |replica: &ReplicaLineage| match replica.writes_since_fork {
+            Some(count) => format!("{}{count}", replica.count_bound.get_prefix()),
+            None => "unknown".into(),
+        };
+        graph.replicas.iter().map(format_count).collect()
+    }
+
+    fn list_fork_numbers(graph: &LineageGraph) -> Vec<u64> {
+        let numbers = graph.rows.iter().filter_map(|row| match &row.entry {
+            GraphEntry::Generation { generation, is_fork: true, .. } => Some(generation.number),
+            _ => None,
+        });
+        numbers.collect()
+    }
+
+    #[test]
+    fn counts_that_include_snapshot_writes_are_upper_bounds() {
+        let mut divergence = Divergence::new();
+        assert_eq!(list_counts(&build_graph(&divergence)), ["20", "20", "5"]);
+        let volume = &mut divergence.edit_details("node-0-0").volume;
+        volume.snapshot_area = Some(SnapshotArea::DEFAULT);
+        let graph = build_graph(&divergence);
+        assert_eq!(list_counts(&graph), ["at most 20", "at most 20", "at most 5"]);
+        assert_eq!(graph.warnings, [SNAPSHOT_COUNT_WARNING]);
+    }
+
+    #[test]
+    fn second_promotion_is_not_shown_as_the_fork() {
+        let mut divergence = Divergence::new();
+        let summary = &divergence.edit_details("node-2-0").summary;
+        let branch = Branch::from_summary("node-2-0".parse().unwrap(), summary);
+        divergence.fleet.edit_record().quarantined = vec![branch];
+        commit_generation(&mut divergence, "node-0-0", ChangeReason::Forced);
+        let graph = build_graph(&divergence);
+        assert_eq!(list_counts(&graph), ["20", "20", "5"]);
+        assert_eq!(list_fork_numbers(&graph), [1]);
+
+        stop_nodes(&mut divergence, &["node-2-0"]);
+        let graph = build_graph(&divergence);
+        assert_eq!(list_counts(&graph), ["at least 15", "at least 15", "unknown"]);
+        assert_eq!(list_fork_numbers(&graph), [0; 0]);
+        assert!(graph.warnings[0].contains("Start or reconnect node-2-0 to see where"));
+    }
+
+    #[test]
+    fn fork_is_shown_or_its_nodes_are_named_while_the_promoted_side_is_down() {
+        for (is_head_forced, expected_count) in [(true, "20"), (false, "at least 15")] {
+            let mut divergence = Divergence::new();
+            if !is_head_forced {
+                commit_generation(&mut divergence, "node-2-0", ChangeReason::OwnerChanged);
+            }
+            stop_nodes(&mut divergence, &["node-1-0", "node-2-0"]);
+            let graph = build_graph(&divergence);
+            assert_eq!(list_counts(&graph), [expected_count, expected_count, "unknown"]);
+            assert_eq!(list_fork_numbers(&graph) == [1], is_head_forced);
+            assert_eq!(graph.warnings.concat().contains("node-2-0 to see where"), !is_head_forced);
+        }
+    }
+
+    #[test]
+    fn replica_that_is_behind_does_not_move_the_fork() {
+        let mut divergence = Divergence::new();
+        divergence.fleet.edit_record().quarantined.pop();
+        let summary = &mut divergence.edit_details("node-1-0").summary;
+        summary.lineage = summary.lineage.iter().take(1).cloned().collect();
+        (summary.sequence, summary.is_quarantined) = (Sequence(3), false);
+        assert_eq!(list_counts(&build_graph(&divergence)), ["20", "0", "5"]);
+    }
+
+    #[test]
+    fn partly_resynced_replica_is_called_mixed_and_has_no_count() {
+        let mut divergence = Divergence::new();
+        divergence.edit_details("node-0-0").summary.resync_epoch = Some(Epoch(2));
+        let graph = build_graph(&divergence);
+        assert!(graph.replicas[0].reason.contains("its image is mixed"), "{:?}", graph.replicas[0]);
+        assert_eq!(list_counts(&graph), ["unknown", "20", "5"]);
     }
 }

@@ -108,6 +108,11 @@ test("each side of a divergence shows its writes, also while it is down", async 
     ".graph-row",
     "at least 500 writes since the forkquarantined and unreachablenode-2-0",
   );
+  await waitForText(
+    "#volume-lineage .notice",
+    "Start or reconnect node-1-0, node-2-0 to see where",
+  );
+  await waitForCount('.graph-row span[data-state="diverged"]', 0);
   await waitForText("#volume-table tr", /vm-3.*quarantined.*node-2-0 offline/);
   await runLocalCommand("start", "rack-1");
   await waitForText("#volume-status", "node-1-0rack-1quarantined");
@@ -118,6 +123,26 @@ test("each side of a divergence shows its writes, also while it is down", async 
   );
   assert.doesNotMatch((await page.locator("#volume-status").textContent()) ?? "", /replica export/);
   await runLocalCommand("start", "rack-2");
+  await waitForText(selectPanel("Volumes"), "3 of 3 healthy");
+});
+
+test("counts that include the writes for a snapshot are shown as upper bounds", async () => {
+  await runCommand("volume", "delete", "vm-3", "--yes");
+  await runCommand("volume", "create", "--size=64MiB", "--min-write-replicas=1", "vm-3");
+  await page.goto(`${cluster.url}#volume=vm-3`);
+  await accessVolume("vm-3", "write -q 0 8k");
+  await runCommand("snapshot", "create", "vm-3@daily");
+  await runLocalCommand("kill", "rack-0");
+  await accessVolume("vm-3", "write -q 0 4k; write -q 4k 4k");
+  await waitForText("#volume-status", /no client is connected.*node-0-0rack-0offline/);
+  await runLocalCommand("kill", "rack-1", "rack-2");
+  await runLocalCommand("start", "rack-0");
+  await waitForText("#volume-status code", /force-promote vm-3 --node node-0-0$/);
+  await runCommand("volume", "force-promote", "vm-3", "--node=node-0-0", "--accept-data-loss");
+  await runLocalCommand("start", "rack-1", "rack-2");
+  await waitForText(".graph-row", /at most 6 writes since the fork.*node-1-0/);
+  await waitForText("#volume-lineage .notice", "include those that maintain snapshots");
+  await runCommand("volume", "resolve", "vm-3", "--keep=node-0-0", "--yes");
   await waitForText(selectPanel("Volumes"), "3 of 3 healthy");
 });
 

@@ -99,7 +99,7 @@ async fn apply_choice(context: &Context, volume: &Name, node: &Name, choice: Cho
 
 fn format_position(position: &ReplicaPosition) -> String {
     let generation = format_generation(position.generation_number, &position.generation_id);
-    let note = if position.is_resyncing { ", partly resynced" } else { "" };
+    let note = if position.is_resyncing { ", mixed image" } else { "" };
     format!("generation {generation}, write {}{note}", position.sequence)
 }
 
@@ -119,7 +119,11 @@ fn render_preview(preview: &ChoicePreview, consequence: &str) -> String {
                 &history.node,
                 format_known(history.position.as_ref().map(format_position)),
                 format_known(history.fork_sequence.map(|sequence| sequence.to_string())),
-                format_known(history.write_count.map(|count| count.to_string())),
+                format_known(
+                    history
+                        .write_count
+                        .map(|count| format!("{}{count}", history.count_bound.get_prefix()))
+                ),
             ]
         });
         lines.push(format!("These histories {consequence}:\n"));

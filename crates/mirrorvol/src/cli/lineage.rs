@@ -1,6 +1,8 @@
 //! A volume's histories as a text graph, newest first.
 
-use mirrorvol_api::{GraphEntry, GraphRow, LineageGraph, RECENT_GENERATION_COUNT, VolumeLineage};
+use mirrorvol_api::{
+    CountBound, GraphEntry, GraphRow, LineageGraph, RECENT_GENERATION_COUNT, VolumeLineage,
+};
 
 use super::format::{
     build_row, build_state_cell, format_count, format_list, format_optional, format_state,
@@ -26,7 +28,8 @@ pub fn render_lineage(lineage: VolumeLineage, shows_all: bool) -> String {
         ]
     });
     let table = render_table(&["NODE", "VERDICT", "GENERATION", "LAST WRITE", "REASON"], replicas);
-    format!("{}\n\n{table}", render_graph(&graph.rows))
+    let warnings = graph.warnings.iter().map(|warning| format!("Warning: {warning}"));
+    [render_graph(&graph.rows), table].into_iter().chain(warnings).collect::<Vec<_>>().join("\n\n")
 }
 
 pub fn format_generation(number: u64, id: &str) -> String {
@@ -40,7 +43,9 @@ fn render_graph(rows: &[GraphRow]) -> String {
     let mut lines = Vec::new();
     for (index, row) in rows.iter().enumerate() {
         if row.lane == 0 && row.is_tip && index > 0 {
-            lines.push("~ no common ancestor is retained".into());
+            lines.push(
+                "~ no reachable replica holds the generations that link these histories".into(),
+            );
         }
         let marker = if matches!(row.entry, GraphEntry::Omitted { .. }) { ':' } else { '*' };
         lines.push(format!("{}{marker} {}", "| ".repeat(row.lane), describe_entry(&row.entry)));
@@ -53,7 +58,14 @@ fn render_graph(rows: &[GraphRow]) -> String {
 
 fn describe_entry(entry: &GraphEntry) -> String {
     match entry {
-        GraphEntry::Generation { generation, is_head, is_fork, nodes, writes_since_fork } => {
+        GraphEntry::Generation {
+            generation,
+            is_head,
+            is_fork,
+            nodes,
+            writes_since_fork,
+            count_bound,
+        } => {
             let marks = [is_head.then_some("HEAD"), is_fork.then_some("FORK")];
             let labels = marks.into_iter().flatten().chain(nodes.iter().map(|node| node.as_str()));
             let labels = format_list(labels);
@@ -64,14 +76,14 @@ fn describe_entry(entry: &GraphEntry) -> String {
                 generation.reason,
                 generation.start_sequence,
                 format_list(&generation.members),
-                describe_fork_writes("", *writes_since_fork),
+                describe_fork_writes(*count_bound, *writes_since_fork),
             )
         }
-        GraphEntry::UnreachableBranch { node, writes_since_fork } => {
-            let writes = describe_fork_writes("at least ", *writes_since_fork);
+        GraphEntry::UnreachableBranch { node, writes_since_fork, count_bound } => {
+            let writes = describe_fork_writes(*count_bound, *writes_since_fork);
             format!("({node}) quarantined and unreachable{writes}")
         }
-        GraphEntry::DivergedWrites { node, first_sequence, last_sequence } => {
+        GraphEntry::DivergedWrites { node, first_sequence, last_sequence, .. } => {
             format!("({node}) diverged: writes {first_sequence} to {last_sequence}")
         }
         GraphEntry::Omitted { first_number, last_number } => {
@@ -81,9 +93,10 @@ fn describe_entry(entry: &GraphEntry) -> String {
     }
 }
 
-fn describe_fork_writes(qualifier: &str, write_count: Option<u64>) -> String {
+fn describe_fork_writes(bound: CountBound, write_count: Option<u64>) -> String {
+    let prefix = bound.get_prefix();
     let writes = write_count.map(|count| format_count(count, "write"));
-    writes.map(|writes| format!("; {qualifier}{writes} since the fork")).unwrap_or_default()
+    writes.map(|writes| format!("; {prefix}{writes} since the fork")).unwrap_or_default()
 }
 
 #[cfg(test)]
@@ -142,6 +155,8 @@ mod tests {
             position: Some(position),
             is_quarantined: false,
             writes_since_fork: None,
+            count_bound: CountBound::Exact,
+            fork_generation_id: None,
         }
     }
 
@@ -154,7 +169,7 @@ mod tests {
         let mut generations = chains.concat();
         generations.sort_by_key(|generation| std::cmp::Reverse(generation.number));
         let (name, head) = ("vm".parse().unwrap(), Some(head.into()));
-        let lineage = VolumeLineage { name, head, generations, replicas };
+        let lineage = VolumeLineage { name, head, generations, replicas, warnings: Vec::new() };
         render_graph(&LineageGraph::from_lineage(lineage, recent_count).rows)
     }
 
@@ -217,7 +232,7 @@ mod tests {
         let chains = [build_chain("a", 9000..=9000, "a"), build_chain("b", 3..=3, "b")];
         let expected = "\
 * 9000 a9000 (HEAD) changed after write 90000; members n
-~ no common ancestor is retained
+~ no reachable replica holds the generations that link these histories
 * 3 b3 changed after write 30; members n";
         assert_eq!(draw_lineage("a9000", &chains, Vec::new(), 5), expected);
     }
