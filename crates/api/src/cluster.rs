@@ -54,7 +54,17 @@ pub struct VolumeCounts {
     pub with_lost_blocks: usize,
     /// Volumes with discarded writes that no operator has acknowledged, in any state.
     pub with_discarded_writes: usize,
+    /// The unavailable volumes whose import has not finished.
+    #[serde(default)]
+    pub importing: usize,
+    /// Volumes that are not healthy, or have a fault such as lost blocks or a damaged snapshot.
+    #[serde(default)]
+    pub needing_attention: usize,
+    /// Volumes to which a client is connected.
     pub attached: usize,
+    /// Volumes that have an attachment, or a snapshot with one, even if no client is connected.
+    #[serde(default)]
+    pub with_attachments: usize,
     /// Volumes with a retiring replica.
     pub moving: usize,
 }

@@ -55,7 +55,22 @@ impl Collector for FleetGauges {
         let mut gauge =
             encoder.encode_descriptor("metadata_available", help, None, MetricType::Gauge)?;
         gauge.encode_gauge(&u64::from(state.is_etcd_available))?;
-        if !state.is_loaded() {
+        for (name, help, value) in [
+            (
+                "etcd_alarms",
+                "Kinds of alarm that etcd has raised",
+                state.etcd_health.alarms.len() as u64,
+            ),
+            (
+                "controller_elected",
+                "1 on the elected controller",
+                (is_elected && state.is_etcd_available).into(),
+            ),
+        ] {
+            encoder.encode_descriptor(name, help, None, MetricType::Gauge)?.encode_gauge(&value)?;
+        }
+        // Alerts take the maximum over the controllers, so one stale view would keep them firing.
+        if !state.is_loaded() || !state.is_etcd_available {
             return Ok(());
         }
         let view = &state.view;
@@ -67,7 +82,8 @@ impl Collector for FleetGauges {
             ("healthy", volumes.healthy),
             ("degraded", volumes.degraded),
             ("read_only", volumes.read_only),
-            ("unavailable", volumes.unavailable),
+            ("unavailable", volumes.unavailable - volumes.importing),
+            ("importing", volumes.importing),
         ];
         encode_states(&mut encoder, "volumes", "Volumes by state", &volume_counts)?;
 
@@ -130,12 +146,6 @@ impl Collector for FleetGauges {
             ),
             ("orphan_volumes", "Volumes with a replica but no record", orphans.len() as u64),
             ("metadata_outdated", "1 if etcd is older than the replicas", is_outdated.into()),
-            (
-                "etcd_alarms",
-                "Kinds of alarm that etcd has raised",
-                state.etcd_health.alarms.len() as u64,
-            ),
-            ("controller_elected", "1 on the elected controller", is_elected.into()),
             ("capacity_bytes", "The sum of the nodes' capacities", cluster.capacity_bytes),
             ("used_bytes", "The used space of the nodes' file systems", cluster.used_bytes),
             ("free_bytes", "Their free space", cluster.free_bytes),

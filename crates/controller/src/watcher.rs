@@ -14,11 +14,11 @@ use mirrorvol_core::{
 };
 use mirrorvol_metadata::{
     Change, ControllerRegistration, Entry, EtcdHealth, GatewayRegistration, NodeRecord,
-    NodeRegistration, StoreUpdate, Stored, Version,
+    NodeRegistration, SnapshotSocket, StoreUpdate, Stored, Version,
 };
 use mirrorvol_policy::{
     resync_meter::ResyncMeter,
-    view::{DiskState, GatewayView, NodeProcess, NodeView, View},
+    view::{DiskState, GatewayView, NodeProcess, NodeView, SnapshotAttachmentView, View},
 };
 use parking_lot::{RwLock, RwLockReadGuard};
 use tokio::sync::watch;
@@ -154,6 +154,7 @@ pub async fn follow_metadata(context: Arc<Context>) {
                 state.apply_update::<NodeRegistration>(&update, now);
                 state.apply_update::<GatewayRegistration>(&update, now);
                 state.apply_update::<ControllerRegistration>(&update, now);
+                state.apply_update::<SnapshotSocket>(&update, now);
                 update.apply_to_versions(&mut state.daemon_versions);
                 state.revision = update.revision;
                 state.load_count += u64::from(update.is_snapshot);
@@ -354,5 +355,18 @@ impl WatchedEntry for ControllerRegistration {
             &name,
             entry.map(|entry| entry.value.incarnation),
         );
+    }
+}
+
+impl WatchedEntry for SnapshotSocket {
+    fn list_names(state: &WatchedState) -> HashSet<Name> {
+        state.view.snapshot_attachments.keys().cloned().collect()
+    }
+
+    fn store_entry(state: &mut WatchedState, name: Name, entry: Option<Stored<Self>>, _: Duration) {
+        let target = entry.map(|entry| entry.value.target).filter(|it| it.attachment.is_active());
+        let attachment = target
+            .map(|it| SnapshotAttachmentView { volume: it.volume, gateway: it.attachment.gateway });
+        replace_value(&mut state.view.snapshot_attachments, &name, attachment);
     }
 }

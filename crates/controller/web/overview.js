@@ -44,13 +44,16 @@ export function renderOverview(cluster) {
   const badges = states
     .filter((state) => volumes[state] > 0)
     .map((state) => createBadge(state, `${formatNumber(volumes[state])} ${formatState(state)}`));
+  const healthyCount = volumes.total - volumes.needing_attention;
   const nodeCount = sumField(racks, "node_count");
   const upNodeCount = sumField(racks, "up_node_count");
   return [
     createPanel(
-      ["Volumes", formatNumber(volumes.healthy), `of ${formatNumber(volumes.total)} healthy`],
-      createProgressBar("healthy", volumes.healthy, volumes.total),
-      createMutedText(`${formatNumber(volumes.attached)} attached to a client`),
+      ["Volumes", formatNumber(healthyCount), `of ${formatNumber(volumes.total)} healthy`],
+      createProgressBar("healthy", healthyCount, volumes.total),
+      createMutedText(
+        `${formatNumber(volumes.with_attachments)} attached, ${formatNumber(volumes.attached)} served by a gateway`,
+      ),
       createElement(
         "div",
         { class: "badges" },

@@ -8,7 +8,9 @@ interface ClusterStatus {
     | "read_only"
     | "unavailable"
     | "quarantined"
+    | "needing_attention"
     | "attached"
+    | "with_attachments"
     | "with_discarded_writes"
     | "with_lost_blocks",
     number
@@ -93,6 +95,7 @@ interface SnapshotStatus {
   created_millis: number;
   creation: "complete" | "pending" | "unconfirmed";
   is_damaged: boolean;
+  attachments: AttachmentStatus[];
   lost_ranges: { offset_bytes: number; length_bytes: number }[];
 }
 

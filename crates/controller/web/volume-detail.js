@@ -75,7 +75,7 @@ export async function loadVolumeStatus(name) {
   const details = [
     `${formatBytes(volume.used_bytes)} of ${formatBytes(volume.size_bytes)} used`,
     `generation ${volume.generation}`,
-    volume.owner ? `served by ${volume.owner}` : "no client is connected",
+    volume.owner ? `served by ${volume.owner}` : "no client is connected to the live volume",
   ];
   const attachmentHeader = ["Id", "Gateway", "Client", "Access"];
   return [
@@ -95,6 +95,13 @@ export async function loadVolumeStatus(name) {
     ...createTitledTable("Replicas", ["Node", "Rack", "State", "Reason"], replicaRows),
     ...createTitledTable("Snapshots", ["Name", "Created (UTC)", "Size", "Fault"], snapshotRows),
     ...createTitledTable("Attachments", attachmentHeader, listAttachmentRows(volume.attachments)),
+    ...createTitledTable(
+      "Snapshot attachments",
+      ["Snapshot", ...attachmentHeader],
+      snapshots.flatMap(({ name, attachments }) =>
+        listAttachmentRows(attachments).map((row) => [name, ...row]),
+      ),
+    ),
     ...createTitledTable(
       "Fenced clients",
       attachmentHeader,

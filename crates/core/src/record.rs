@@ -134,6 +134,9 @@ pub struct ReplicaReport {
     /// The replica is not classified yet, or has diverged. `quarantined` may not have it yet.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub may_have_diverged: bool,
+    /// The replica is idle, and partly resynced or damaged, so its position does not give its content.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_mixed: bool,
 }
 
 /// The latency of one recent request on a slow node, and on the fastest other replica.

@@ -133,7 +133,10 @@ fn describe_event(event: Event) -> Report {
             ("writes_discarded", Some(Warning), message, Some(node))
         }
         Event::HistoryDiscarded { node } => {
-            let message = format!("discarded the diverged history of the replica on {node}");
+            let message = format!(
+                "the quarantine of the replica on {node} has ended. It is resynced from the kept \
+                 history, which erases any write that this history lacks"
+            );
             ("history_discarded", Some(Warning), message, Some(node))
         }
         Event::CorruptionFound { node, block } => {

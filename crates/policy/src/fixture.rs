@@ -236,6 +236,7 @@ fn seal_record(record: &mut VolumeRecord, head: Generation) {
         last_generation_number: None,
         last_sequence: None,
         may_have_diverged: false,
+        is_mixed: false,
     });
     record.report =
         OwnerReport { availability: Availability::Writable, replicas: replicas.collect() };

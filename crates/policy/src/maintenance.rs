@@ -80,6 +80,13 @@ pub fn check_stop_safety(
             blocking_nodes.extend(earlier);
         }
     }
+    // A node keeps its files of discarded writes after its replica is unassigned.
+    let with_saved_file = view.volumes.values().map(|stored| &stored.record).filter(|record| {
+        record.discarded_writes.get_files().iter().any(|file| nodes.contains(&file.node))
+    });
+    last_copy_volumes.extend(with_saved_file.map(|record| &record.name));
+    last_copy_volumes.sort();
+    last_copy_volumes.dedup();
     let truncate_list =
         |names: &[&Name]| names.iter().take(MAX_LISTED_VOLUMES).copied().cloned().collect();
     StopSafety {
@@ -112,6 +119,7 @@ fn find_earlier_nodes<'a>(
 mod tests {
     use mirrorvol_core::{
         block::Extent,
+        discarded_writes::SavedFile,
         id::join_names,
         record::{self, Assignment},
     };
@@ -127,6 +135,18 @@ mod tests {
             fleet.view.find_target_nodes(&target.parse().unwrap()),
             &BTreeSet::new(),
         )
+    }
+
+    #[test]
+    fn file_of_discarded_writes_is_a_last_copy() {
+        let mut fleet = Fleet::with_one_volume(3, 1);
+        fleet.add_node(3, 0);
+        for node in ["node-0-0", "node-3-0"] {
+            assert_eq!(check_target(&fleet, &[], node).last_copy_volume_count, 0);
+            let file = SavedFile { node: node.parse().unwrap(), path: "/data/saved".into() };
+            fleet.edit_record().discarded_writes.add_file(file);
+            assert_eq!(join_names(&check_target(&fleet, &[], node).last_copy_volumes), "volume-0");
+        }
     }
 
     #[test]

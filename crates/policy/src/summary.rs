@@ -10,6 +10,7 @@ use mirrorvol_api::{
     ResyncSummary, VolumeCounts, VolumeState,
 };
 use mirrorvol_core::{
+    attachment::Attachment,
     id::{Name, join_names},
     record::{self, REPLICA_COUNT, Slowness, VolumeRecord},
     store::space::SpaceThreshold,
@@ -108,9 +109,17 @@ pub fn summarize_cluster(view: &View, rates: ResyncRates) -> ClusterStatus {
     let mut attached_counts: HashMap<&Name, usize> = HashMap::new();
     let mut shared_rack_volumes = BTreeSet::new();
     let mut remaining_bytes: BTreeMap<&Name, u64> = BTreeMap::new();
+    let snapshot_attachments = view.snapshot_attachments.values();
+    let with_attached_snapshot: BTreeSet<_> = snapshot_attachments.map(|it| &it.volume).collect();
     for stored in view.volumes.values() {
         let assessment = Assessment::new(view, &stored.record);
         count_volume(&mut volumes, &assessment);
+        volumes.needing_attention += usize::from(assessment.needs_attention(view));
+        volumes.with_attachments += usize::from(
+            assessment.get_attached_gateway().is_some()
+                || stored.record.attachments.iter_all().any(Attachment::is_active)
+                || with_attached_snapshot.contains(&stored.record.name),
+        );
         if assessment.lacks_rack_diversity(view) {
             shared_rack_volumes.insert(&stored.record.name);
         }
@@ -198,7 +207,9 @@ fn summarize_racks(view: &View) -> BTreeMap<&Name, RackStatus> {
 
 fn count_volume(counts: &mut VolumeCounts, assessment: &Assessment) {
     counts.total += 1;
+    counts.importing += usize::from(assessment.record.is_importing);
     *match assessment.state {
+        _ if assessment.record.is_importing => &mut counts.unavailable,
         VolumeState::Healthy => &mut counts.healthy,
         VolumeState::Degraded => &mut counts.degraded,
         VolumeState::ReadOnly => &mut counts.read_only,
@@ -229,9 +240,11 @@ fn list_warnings<'a>(
         view.gateways.iter().filter(|(_, load)| predicate(load)).map(|(name, _)| name).collect()
     };
     let attachments = records.clone().flat_map(|record| record.attachments.iter_all());
-    let stranded_attachments = attachments.filter(|attachment| {
-        attachment.is_active() && !view.gateways.contains_key(&attachment.gateway)
-    });
+    let attached_gateways = (attachments.filter(|it| it.is_active()).map(|it| &it.gateway))
+        .chain(view.snapshot_attachments.values().map(|it| &it.gateway));
+    let importing = records.clone().filter(|record| record.is_importing);
+    let with_unreadable_snapshot =
+        records.clone().filter(|record| record.iter_unreadable_snapshots().next().is_some());
     let outdated = records.clone().filter(|record| is_marked_outdated(record));
     let discarding = records.clone().filter(|record| !record.discarded_writes.is_empty());
     let corrupt = records.filter(|record| record.lost_blocks.block_count > 0);
@@ -246,11 +259,16 @@ fn list_warnings<'a>(
         ),
         (corrupt.map(|record| &record.name).collect(), "Volumes with lost blocks"),
         (
+            with_unreadable_snapshot.map(|record| &record.name).collect(),
+            "Volumes with a damaged or incomplete snapshot",
+        ),
+        (importing.map(|record| &record.name).collect(), "Volumes whose import has not finished"),
+        (
             discarding.map(|record| &record.name).collect(),
             "Volumes with discarded writes; see `mirrorvol volume status`",
         ),
         (
-            stranded_attachments.map(|attachment| &attachment.gateway).collect(),
+            attached_gateways.filter(|name| !view.gateways.contains_key(name)).collect(),
             "Gateways with attached clients that are down or cut off from etcd",
         ),
         (
@@ -289,12 +307,51 @@ fn list_warnings<'a>(
     }
     let rack_count = racks.iter().filter(|rack| rack.up_node_count > 0).count();
     if rack_count < REPLICA_COUNT {
-        warnings
-            .push(format!("{rack_count} racks have a live node; a volume needs {REPLICA_COUNT}."));
+        warnings.push(format!(
+            "{rack_count} racks have a live node; creating a volume, or keeping one at full \
+             redundancy, needs {REPLICA_COUNT}."
+        ));
     }
     warnings
 }
 
 fn get_progress(record: &VolumeRecord, node: &Name) -> record::ResyncProgress {
     find_report(record, node).and_then(|report| report.progress).unwrap_or_default()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fixture::Fleet;
+
+    fn summarize_fleet(fleet: &Fleet) -> (VolumeCounts, String) {
+        let status = summarize_cluster(&fleet.view, ResyncRates::default());
+        (status.volumes, status.warnings.join("\n"))
+    }
+
+    #[test]
+    fn unfinished_import_is_counted_as_unavailable() {
+        let mut fleet = Fleet::with_one_volume(3, 1);
+        fleet.edit_record().is_importing = true;
+        let (counts, warnings) = summarize_fleet(&fleet);
+        assert_eq!((counts.healthy, counts.unavailable, counts.importing), (0, 1, 1));
+        assert!(warnings.contains("import has not finished: volume-0"), "{warnings}");
+    }
+
+    #[test]
+    fn volume_with_lost_blocks_is_counted_as_needing_attention() {
+        let mut fleet = Fleet::with_one_volume(3, 1);
+        assert_eq!(summarize_fleet(&fleet).0.needing_attention, 0);
+        fleet.edit_record().lost_blocks.block_count = 1;
+        assert_eq!(summarize_fleet(&fleet).0.needing_attention, 1);
+    }
+
+    #[test]
+    fn stopped_rack_is_not_said_to_stop_volumes() {
+        let mut fleet = Fleet::with_one_volume(3, 1);
+        fleet.stop_node("node-0-0");
+        let (counts, warnings) = summarize_fleet(&fleet);
+        assert_eq!(counts.degraded, 1);
+        assert!(warnings.contains("2 racks have a live node; creating a volume"), "{warnings}");
+    }
 }

@@ -73,6 +73,12 @@ pub struct GatewayView {
     pub stalled_volume_count: u64,
 }
 
+#[derive(Clone, Debug)]
+pub struct SnapshotAttachmentView {
+    pub volume: Name,
+    pub gateway: Name,
+}
+
 /// A node and its rack.
 pub type Location<'a> = (&'a Name, &'a Name);
 
@@ -83,6 +89,8 @@ pub struct View {
     /// The maximum file size of each node that has registered one.
     pub max_file_bytes: HashMap<Name, u64>,
     pub gateways: HashMap<Name, GatewayView>,
+    /// The active ones, by the name of their entry.
+    pub snapshot_attachments: HashMap<Name, SnapshotAttachmentView>,
     pub controllers: HashMap<Name, Incarnation>,
     /// Per node, the volumes that have a replica there, but neither a record nor a tombstone.
     pub orphans: HashMap<Name, Vec<Name>>,

@@ -68,6 +68,12 @@ fn build_volume_list(context: &Context, query: &VolumeQuery) -> Result<Response,
     if let Some(reason) = view.outdated_reason.as_ref().filter(|_| view.volumes.is_empty()) {
         return Err(Failure::new(ErrorCode::Conflict, reason));
     }
+    if let Some(node) = &query.node
+        && !view.nodes.contains_key(node)
+        && view.volumes.values().all(|stored| stored.record.find_assignment(node).is_none())
+    {
+        return Err(Failure::from_unknown_name("node", node));
+    }
     let (volumes, total_count) = status::list_volumes(view, query);
     // Serialization takes longest, and must not delay updates of the view.
     drop(state);

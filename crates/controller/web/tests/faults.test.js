@@ -38,6 +38,23 @@ test("a dead etcd member and a dead gateway are named", async () => {
   await waitForCount("#warnings .notice", 0);
 });
 
+test("attachments of a volume and of a snapshot are shown without a connection", async () => {
+  await runCommand("volume", "detach", "vm-1");
+  await waitForText(selectPanel("Volumes"), "0 attached, 0 served");
+  await runCommand("snapshot", "create", "vm-1@daily");
+  await runCommand("volume", "attach", "vm-1@daily", "--gateway=gateway-0");
+  await page.goto(`${cluster.url}#volume=vm-1`);
+  await waitForText("#volume-status", /Snapshot attachments.*daily.*gateway-0.*read-only/);
+  await runLocalCommand("kill", "gateway-0");
+  await waitForText("#warnings", /that are down.*: gateway-0/);
+  await runLocalCommand("start", "gateway-0");
+  await waitForCount("#warnings .notice", 0);
+  await runCommand("volume", "attach", "vm-2", "--gateway=gateway-0");
+  await waitForText(selectPanel("Volumes"), "2 attached, 0 served");
+  await runCommand("volume", "detach", "vm-2");
+  await runCommand("snapshot", "delete", "vm-1@daily", "--yes");
+});
+
 test("stalled and failed requests are not shown as throughput", async () => {
   await runUnderLoad(async () => {
     await runLocalCommand("kill", "rack-1", "rack-2");
@@ -140,7 +157,11 @@ test("counts that include the writes for a snapshot are shown as upper bounds", 
   await waitForText("#volume-status code", /force-promote vm-3 --node node-0-0$/);
   await runCommand("volume", "force-promote", "vm-3", "--node=node-0-0", "--accept-data-loss");
   await runLocalCommand("start", "rack-1", "rack-2");
-  await waitForText(".graph-row", /at most 6 writes since the fork.*node-1-0/);
+  await waitForText("#volume-status", /node-1-0rack-1quarantined.*node-2-0rack-2quarantined/);
+  const { stdout } = await runCommand("volume", "lineage", "vm-3", "--json");
+  const writeCount = JSON.parse(stdout).replicas[1].writes_since_fork;
+  assert.ok(writeCount > 2, `the client's 2 writes are counted as ${writeCount}`);
+  await waitForText(".graph-row", RegExp(`at most ${writeCount} writes since the fork.*node-1-0`));
   await waitForText("#volume-lineage .notice", "include those that maintain snapshots");
   await runCommand("volume", "resolve", "vm-3", "--keep=node-0-0", "--yes");
   await waitForText(selectPanel("Volumes"), "3 of 3 healthy");
@@ -157,7 +178,7 @@ test("a block that is corrupt on all replicas is shown as lost", async () => {
   await accessVolume("vm-2", "read -q 4k 4k");
   await assert.rejects(runCommand("volume", "scrub", "vm-2", "--wait"));
   await waitForText("#volume-table tbody tr:first-child", /^vm-21 lost block/);
-  await waitForText(selectPanel("Volumes"), "1 with lost blocks");
+  await waitForText(selectPanel("Volumes"), /2 of 3 healthy.*1 with lost blocks/);
   await page.getByRole("link", { name: "vm-2" }).click();
   await waitForText("#volume-status", /Lost ranges.*Length04 KiB/);
 });

@@ -183,6 +183,7 @@ impl Reporter<'_> {
                 may_have_diverged: idle.is_some_and(|open| {
                     matches!(open.verdict, Verdict::Pending | Verdict::Diverged(_))
                 }),
+                is_mixed: idle.is_some_and(|open| open.summary.resync_epoch.is_some()),
                 node,
                 state,
                 incarnation,

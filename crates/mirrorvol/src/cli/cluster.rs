@@ -114,7 +114,7 @@ fn render_status(status: &ClusterStatus) -> String {
     let (allocated, capacity) =
         (format_bytes(status.allocated_bytes), format_bytes(status.capacity_bytes));
     let [used, free] = [status.used_bytes, status.free_bytes].map(format_bytes);
-    let attached = format_count(status.volumes.attached, "volume");
+    let attached = format_count(status.volumes.with_attachments, "volume");
     let mut fields = vec![
         build_row!["Volumes:", describe_volumes(status)],
         build_row!["Resync:", describe_resync(&status.resync)],

@@ -275,6 +275,8 @@ async fn acknowledge_writes(context: &Context, name: &Name) -> Result<()> {
 async fn list_volumes(context: &Context, mut query: VolumeQuery) -> Result<Vec<VolumeStatus>> {
     // The order by urgency has no pages.
     query.limit = (!query.needs_attention).then_some(PAGE_VOLUME_COUNT);
+    // Without `after`, an exact match of `search` would precede the order by name.
+    query.after = query.limit.map(|_| String::new());
     let mut volumes = Vec::new();
     loop {
         let page = context.api.call_route(routes::LIST_VOLUMES, &[], &query).await?;

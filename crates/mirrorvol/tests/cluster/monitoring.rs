@@ -63,6 +63,9 @@ fn health_endpoints_follow_an_etcd_outage() {
     wait_for_statuses([200, 503, 503, 503]);
     let controller = cluster.get_process("controller-0");
     assert_eq!(controller.read_metric("mirrorvol_metadata_available").unwrap(), 0);
+    assert_eq!(controller.read_metric("mirrorvol_controller_elected").unwrap(), 0);
+    let (_, metrics) = fetch_url(&cluster.read_manifest_field("controller-0", "metrics_url"));
+    assert!(!metrics.contains("mirrorvol_nodes{"), "gauges of a stale view are exported");
     let gateway = cluster.get_process("gateway-0");
     assert_ne!(gateway.read_metric("mirrorvol_etcd_failed_calls_total").unwrap(), 0);
     cluster.start_processes(&["etcd"]);

@@ -4,7 +4,11 @@ use std::fs;
 
 use crate::harness::{
     NODES, ReplicaState, TestCluster, VolumeState, get_replica,
-    scenario::{NODE_A, NODE_B, NODE_C, VOLUME, assert_same_content, build_content, get_region},
+    scenario::{
+        NODE_A, NODE_B, NODE_C, VOLUME, assert_contains, assert_same_content, build_content,
+        get_region,
+    },
+    wait_until,
 };
 
 #[test]
@@ -71,4 +75,31 @@ fn image_path_holds_the_content_after_a_clean_stop() {
         }
         cluster.start_processes(&["node"]);
     }
+}
+
+#[test]
+fn volume_list_names_each_match_once_and_refuses_an_unknown_node() {
+    let cluster = TestCluster::start_with_volume(&[]);
+    // They fill more than one page, and sort before the exact match.
+    let names: Vec<_> = (0..300).map(|index| format!("a{index}-{VOLUME}")).collect();
+    let mut arguments = vec!["volume", "create", "--size=1MiB"];
+    arguments.extend(names.iter().map(String::as_str));
+    cluster.run(&arguments);
+    let list = cluster.run(&["volume", "list", "--search", VOLUME, "--json"]);
+    assert_eq!(serde_json::from_str::<Vec<serde_json::Value>>(&list).unwrap().len(), 301);
+    cluster.assert_refused(&["volume", "list", "--node", "rack-0"], "rack-0");
+}
+
+#[test]
+fn snapshot_attachment_is_counted_and_its_dead_gateway_is_named() {
+    let cluster = TestCluster::start_with_volume(&[]);
+    let snapshot = format!("{VOLUME}@daily");
+    cluster.run(&["snapshot", "create", &snapshot]);
+    cluster.run(&["volume", "attach", &snapshot, "--gateway", "gateway-0"]);
+    assert_contains(&cluster.run(&["cluster", "status"]), "1 volume attached");
+    cluster.kill(&["gateway-0"]);
+    wait_until("a warning names gateway-0", || {
+        let status = cluster.run(&["cluster", "status"]);
+        status.contains("down or cut off from etcd: gateway-0").then_some(()).ok_or(status)
+    });
 }
