@@ -76,6 +76,7 @@ pub fn explain_state(view: &View, assessment: &Assessment, status: &mut VolumeSt
         explain_lost_blocks(assessment, status);
     }
     explain_unreadable_snapshots(assessment, status);
+    explain_waiting_writes(assessment, status);
     status.options.extend(list_quarantine_options(assessment));
     let needs_node = record.assignments.len() < REPLICA_COUNT
         || record.assignments.iter().any(|entry| needs_space(view, assessment, &entry.node));
@@ -237,6 +238,22 @@ fn explain_unreadable_snapshots(assessment: &Assessment, status: &mut VolumeStat
         "`mirrorvol snapshot list {volume}` shows the unreadable ranges of {names}. A replica that is \
          not in sync may hold them, so none is deleted until they are recovered, or you run \
          `mirrorvol snapshot delete {volume}@SNAPSHOT`."
+    ));
+}
+
+fn explain_waiting_writes(assessment: &Assessment, status: &mut VolumeStatus) {
+    let list = &assessment.record.snapshots;
+    let snapshot = list.published.iter().find(|it| Some(it.id) == list.blocking_snapshot);
+    let nodes = join_names(&list_nodes(assessment, |_, state| {
+        !matches!(state, ReplicaState::InSync | ReplicaState::Quarantined)
+    }));
+    let Some(snapshot) = snapshot.filter(|_| !nodes.is_empty()) else { return };
+    let reason = status.reason.take().unwrap_or_default();
+    status.reason = Some(format!("{reason}; writes to a snapshot's lost blocks wait for {nodes}"));
+    status.options.push(format!(
+        "Those writes would replace what may be the last copy. They continue once each replica on \
+         {nodes} is in sync or removed, or after `mirrorvol snapshot delete {}@{}`.",
+        status.name, snapshot.name
     ));
 }
 
@@ -520,6 +537,18 @@ mod tests {
         list.lost_ranges.insert(id, vec![Extent::from_block(1)]);
         let options = join_options(&fleet);
         assert!(options.contains("of monday") && options.contains("snapshot delete"), "{options}");
+    }
+
+    #[test]
+    fn snapshot_for_which_writes_wait_is_named_with_the_absent_node() {
+        let mut fleet = Fleet::with_one_volume(3, 1);
+        fleet.stop_node("node-2-0");
+        let (id, name, epoch) = (SnapshotId(1), "monday".parse().unwrap(), Epoch(1));
+        let list = &mut fleet.edit_record().snapshots;
+        list.published.push(Snapshot { id, name, size_bytes: 8192, created_millis: 0, epoch });
+        list.blocking_snapshot = Some(id);
+        let options = join_options(&fleet);
+        assert!(options.contains("on node-2-0 is") && options.contains("@monday`"), "{options}");
     }
 
     #[test]

@@ -19,6 +19,7 @@ use crate::{
         AdminReply, MAX_INTACT_READ_BLOCKS, NodeError, OwnerReply, PeerReply, PeerRequest, Reply,
         SessionId,
     },
+    replica::ReplicaRecord,
     store::{ReadResult, Store},
 };
 
@@ -233,7 +234,18 @@ pub fn answer_job(
     let reply = match (job.requester, result) {
         (Requester::OwnerRead { id }, ReadResult::Blocks { blocks, corrupt_blocks }) => {
             context.statistics.read_bytes += job.extents[0].block_count * BLOCK_BYTES as u64;
-            build_owner_reply(OwnerReply::Read { id, blocks, corrupt_blocks })
+            let has_corrupt_blocks = !corrupt_blocks.is_empty();
+            let body = OwnerReply::Read { id, blocks, corrupt_blocks };
+            // The owner may overwrite such a block as lost. A disk that fails every operation may
+            // return with all its data, so the reply follows a commit.
+            if let Some(owner) =
+                owner.filter(|_| has_corrupt_blocks && context.store.has_log_space())
+                && let Some(fence) = context.store.get_replica(volume).map(|it| it.fence)
+            {
+                context.store.append_record(volume, ReplicaRecord::Fence(fence));
+                return context.reply_when_durable(owner, body);
+            }
+            build_owner_reply(body)
         }
         (Requester::Inspection { id, .. }, result) => {
             let (checksums, corrupt_blocks, hole_block_count) = match result {

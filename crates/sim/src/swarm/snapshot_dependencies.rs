@@ -10,7 +10,7 @@ use mirrorvol_core::{
 
 use super::Run;
 use crate::{
-    naming::VolumeIndex,
+    naming::{VolumeIndex, get_node_index},
     oracle::{Operation, OperationKind},
     simulation::{Corruption, Fault},
     violation::{CheckResult, ensure},
@@ -109,6 +109,10 @@ impl Run {
     /// Returns whether it requested a deletion.
     pub(super) fn delete_named_snapshots(&mut self, volume: VolumeIndex) -> CheckResult<bool> {
         self.delete_snapshots_if(volume, |run, it| {
+            if run.simulation.cluster.get_record(volume).snapshots.blocking_snapshot == Some(it.id)
+            {
+                return run.may_have_unreadable_dependency(volume);
+            }
             if run.has_replica_reason(volume, &format!("@{}), because", it.name)) {
                 return run.may_have_lost_directory(volume);
             }
@@ -152,6 +156,18 @@ impl Run {
             |block| (0..cluster.get_node_count()).any(|node| oracle.may_be_corrupt(node, block));
         (area.get_map(0).start..area.get_pool().start).any(is_corrupt)
             || (0..area.get_pool().start).any(|block| oracle.may_be_lost(block))
+    }
+
+    /// Returns whether faults explain that no replica in sync can read some block or map page.
+    fn may_have_unreadable_dependency(&self, volume: VolumeIndex) -> bool {
+        let (cluster, oracle) =
+            (&self.simulation.cluster, self.simulation.cluster.get_oracle(volume));
+        let record = cluster.get_record(volume);
+        let Some(area) = record.volume.snapshot_area else { return false };
+        let in_sync = record.report.replicas.iter().filter(|it| it.state == ReplicaState::InSync);
+        (0..area.get_pool().start).any(|block| {
+            in_sync.clone().all(|it| oracle.may_be_corrupt(get_node_index(&it.node), block))
+        })
     }
 
     /// Returns whether faults explain that a source can read neither the directory nor its copy.

@@ -171,6 +171,19 @@ fn damage_is_recorded_although_etcd_and_the_node_restart_during_the_promotion() 
     }
 }
 
+/// Known issue: a resync overwrites its target in place. C held the snapshot whole until then.
+#[test]
+#[should_panic(expected = "the snapshot of a partly resynced replica is damaged")]
+fn snapshot_survives_the_loss_of_all_sources_during_a_resync() {
+    let mut script = Script::start_with_partial_replica();
+    script.force_promote(C);
+    assert_eq!(
+        script.list_damage(),
+        [false],
+        "the snapshot of a partly resynced replica is damaged"
+    );
+}
+
 #[test]
 fn snapshot_stays_intact_in_a_rebuild_past_the_retained_generations() {
     let mut script = Script::start_with_snapshot();
@@ -347,7 +360,7 @@ fn lost_directory_is_recovered_unless_a_write_has_needed_it() {
 #[test]
 fn write_under_a_lost_page_replaces_that_page() {
     let mut script = start_with_absent_copies(|it| vec![it.get_area().get_map_block(0, 0)]);
-    script.write_block(1);
+    script.write_after_removal_of_c(1);
     assert_eq!(script.list_lost_extents(), [[FIRST_PAGE]]);
     script.start_nodes(&[C]);
     script.wait_until_in_sync(&[A, B, C]);
@@ -517,14 +530,16 @@ fn saving_a_block_does_not_wait_for_a_paused_member() {
 }
 
 #[test]
-fn overwrite_of_a_lost_block_does_not_wait_for_a_paused_replica() {
+fn overwrite_of_a_lost_block_waits_for_a_paused_replica_only_until_its_removal() {
     let mut script = Script::start_with_snapshot();
     script.lose_blocks(&[1]);
     script.inject_fault(Fault::SetPaused(Process::Node(C), true));
     script.write_block(0);
+    let id = script.submit_write(1);
+    script.write_block(2);
+    assert!(!script.wait_for_acknowledgement(id));
     let start_time = script.simulation.get_time();
-    script.write_block(1);
-    // The session with C ends only after 3 s.
+    script.write_after_removal_of_c(1);
     assert!(script.simulation.get_time() - start_time < 2 * SECOND);
     assert_eq!(script.list_lost_extents(), [[Extent::from_block(1)]]);
 }
@@ -540,7 +555,9 @@ fn overwrite_of_a_corrupt_block_ejects_members_with_hung_disks() {
     }
     let id = script.submit_write(1);
     script.wait_until("the ejections", |it| it.list_nodes(ReplicaState::InSync) == [A]);
-    script.inject_fault(Fault::SetDiskHung(B, false));
+    for node in [B, C] {
+        script.inject_fault(Fault::SetDiskHung(node, false));
+    }
     assert!(script.wait_for_acknowledgement(id));
 }
 
@@ -577,11 +594,10 @@ fn required_member_with_a_hung_disk_keeps_the_last_copy_of_a_snapshot_block() {
         script.run_for(3 * SECOND);
         if has_replacement {
             script.start_nodes(&[C]);
-        } else {
-            script.inject_fault(Fault::SetDiskHung(B, false));
+            assert!(!script.wait_for_acknowledgement(id));
         }
-        assert!(script.wait_for_acknowledgement(id));
         script.inject_fault(Fault::SetDiskHung(B, false));
+        assert!(script.wait_for_acknowledgement(id));
         script.wait_until("B is in sync", |it| it.list_nodes(ReplicaState::InSync).contains(&B));
         assert_eq!(script.list_lost_extents(), [[]]);
         assert_eq!(script.list_readable_blocks(0), [true; 3]);

@@ -12,7 +12,7 @@ use mirrorvol_core::{
 };
 use mirrorvol_sim::{
     cluster::{Message, Process},
-    naming::NodeIndex,
+    naming::{NodeIndex, get_node_name},
     simulation::{Corruption, DISK_BYTES, Fault, Query},
 };
 
@@ -27,9 +27,20 @@ impl Script {
         script.lose_blocks_without_c(&[1]);
         script.start_nodes(&[A, B]);
         script.attach_writer();
-        script.write_block(1);
+        script.write_after_removal_of_c(1);
         script.wait_until("the report", |it| !it.get_record().snapshots.lost_ranges.is_empty());
         script
+    }
+
+    fn unassign_c(&mut self) {
+        self.update_record(|record| record.assignments.retain(|it| it.node != get_node_name(C)));
+    }
+
+    /// The overwrite of a lost block waits for every assigned replica. C is assigned again afterwards.
+    pub fn write_after_removal_of_c(&mut self, block: u64) {
+        self.unassign_c();
+        self.write_block(block);
+        self.assign_node(C);
     }
 
     fn hold_peer_requests(&mut self) {
@@ -192,7 +203,7 @@ fn lost_ranges_that_a_guest_left_are_restored() {
         }]);
         script.start_nodes(&[A, B]);
         script.attach_writer();
-        script.write_block(1);
+        script.write_after_removal_of_c(1);
         script.wait_until("the report", |it| !it.get_record().snapshots.lost_ranges.is_empty());
         script.start_nodes(&[C]);
         script.assert_snapshots_are_whole();
@@ -215,11 +226,13 @@ fn start_with_lost_entry_on_absent_member(is_page_changed: bool) -> Script {
     script.run_for(SECOND);
     let sequence = script.get_summary(A).sequence;
     script.hold_writes([(A, sequence)]);
+    script.unassign_c();
     script.submit_write(1);
     script.wait_until("the overwrite on B", |it| it.get_summary(B).sequence >= sequence + 2);
     script.run_for(SECOND / 100);
     script.abandon_writer();
     script.cut_power(&[B]);
+    script.assign_node(C);
     script
 }
 
@@ -455,7 +468,7 @@ fn saved_block_is_restored_although_no_source_can_read_the_directory() {
 }
 
 #[test]
-fn block_that_only_a_paused_replica_can_read_is_restored_after_its_overwrite() {
+fn overwrite_of_a_block_that_only_a_paused_replica_can_read_waits_for_it() {
     for is_ejected in [false, true] {
         let mut script = Script::start_with_snapshot();
         script.corrupt_copies(&[(A, 1), (B, 1)], Corruption::DataBit);
@@ -465,9 +478,10 @@ fn block_that_only_a_paused_replica_can_read_is_restored_after_its_overwrite() {
         if is_ejected {
             script.write_block(0);
         }
-        script.write_block(1);
+        let id = script.submit_write(1);
+        assert!(!script.wait_for_acknowledgement(id));
         script.inject_fault(Fault::SetPaused(Process::Node(C), false));
-        script.run_for(SECOND);
+        assert!(script.wait_for_acknowledgement(id));
         script.assert_snapshots_are_whole();
     }
 }
@@ -681,4 +695,70 @@ fn unchanged_directory_is_repaired_so_that_a_lost_page_can_be_restored() {
     script.attach_writer();
     script.assert_snapshots_are_whole();
     assert_eq!(script.get_record().snapshots.damaged, []);
+}
+
+/// Only C can read block 1. It has left before the snapshot, or its resync has begun.
+#[test]
+fn overwrite_of_a_lost_block_waits_for_the_replica_with_its_last_copy() {
+    for is_resyncing in [false, true] {
+        let mut script = Script::start(1);
+        (0..3).for_each(|block| _ = script.write_block(block));
+        script.inject_fault(Fault::ShutDownNode(C));
+        script.wait_until_in_sync(&[A, B]);
+        script.request_snapshot("first");
+        script.wait_for_snapshot_count(1);
+        script.lose_blocks_without_c(&[1]);
+        script.start_nodes(&[A, B]);
+        script.attach_writer();
+        if is_resyncing {
+            script.hold_peer_requests();
+            script.start_nodes(&[C]);
+            script.wait_until("the resync", |script| !script.get_summary(C).is_intact());
+        }
+        let id = script.submit_write(1);
+        script.write_block(2);
+        script.run_for(2 * SECOND);
+        script.release_messages();
+        script.start_nodes(&[C]);
+        assert!(script.wait_for_acknowledgement(id));
+        script.assert_snapshots_are_whole();
+    }
+}
+
+#[test]
+fn deletion_of_the_snapshot_ends_the_wait_for_an_absent_replica() {
+    let mut script = Script::start_with_snapshot();
+    script.inject_fault(Fault::ShutDownNode(C));
+    script.lose_blocks_without_c(&[1]);
+    script.start_nodes(&[A, B]);
+    script.attach_writer();
+    let id = script.submit_write(1);
+    assert!(!script.wait_for_acknowledgement(id));
+    assert_eq!(script.get_record().snapshots.blocking_snapshot, Some(script.get_snapshot(0).id));
+    script.request_snapshot_deletion("first");
+    assert!(script.wait_for_acknowledgement(id));
+}
+
+#[test]
+fn disks_that_fail_every_operation_until_their_restart_lose_no_map_page() {
+    let mut script = Script::start_with_snapshot();
+    script.write_block(0);
+    script.unassign_c();
+    script.inject_fault(Fault::WipeDisk(C));
+    script.run_for(60 * SECOND);
+    for node in [A, B] {
+        script.inject_fault(Fault::SetReadErrorPercent(node, 100));
+        script.inject_fault(Fault::FailNextWrite(node));
+    }
+    let id = script.submit_write(1);
+    script.run_for(SECOND);
+    for node in [A, B] {
+        script.inject_fault(Fault::KillNode(node));
+        script.inject_fault(Fault::SetReadErrorPercent(node, 0));
+    }
+    script.start_nodes(&[A, B]);
+    assert!(script.wait_for_acknowledgement(id));
+    script.assign_node(C);
+    script.start_nodes(&[C]);
+    script.assert_snapshots_are_whole();
 }

@@ -110,6 +110,8 @@ pub struct Engine {
     /// `replicas.active_bytes` at the previous `drive`.
     observed_active_bytes: u64,
     idle_deadline: Option<Duration>,
+    /// The latest `idle_deadline`, once the active log has a trim.
+    trim_deadline: Option<Duration>,
     retry_deadline: Option<Duration>,
     /// The checkpoints that must finish before the stamps that recovery deferred are valid again.
     restamp_checkpoint_count: u8,
@@ -153,6 +155,7 @@ impl Engine {
             completion_count: 0,
             observed_active_bytes: 0,
             idle_deadline: None,
+            trim_deadline: None,
             retry_deadline: None,
             restamp_checkpoint_count: if state.damaged_volumes.is_empty() { 0 } else { 2 },
             is_checkpoint_requested: false,

@@ -30,6 +30,9 @@ const MAX_TOTAL_FILL: u64 = FULL * 5 / 2;
 /// files, and on a `discard` mount each freed extent delays commits.
 const MAX_NEW_REPLICA_BYTES: u64 = 4 << 20;
 
+/// A checkpoint starts at most this many `idle_timeout`s after a trim.
+const TRIM_DELAY_MULTIPLE: u32 = 3;
+
 /// While no checkpoint can finish, the last `log_bytes` over this are kept for deletions.
 const DELETION_LOG_DIVISOR: u64 = 32;
 
@@ -144,7 +147,13 @@ impl Engine {
         {
             self.statistics.invalid_page_count = invalid_page_count;
             self.observed_active_bytes = self.replicas.active_bytes;
-            self.idle_deadline = Some(now + self.config.idle_timeout);
+            let deadline = now + self.config.idle_timeout;
+            // Only a checkpoint frees trimmed blocks, so light writes must not postpone it for ever.
+            if self.space.ledger.has_active_trims() {
+                self.trim_deadline
+                    .get_or_insert(now + self.config.idle_timeout * TRIM_DELAY_MULTIPLE);
+            }
+            self.idle_deadline = Some(deadline.min(self.trim_deadline.unwrap_or(deadline)));
         }
         if self.running.as_ref().is_some_and(|running| running.checkpoint.is_complete()) {
             self.finish_checkpoint();
@@ -213,7 +222,7 @@ impl Engine {
         self.space.ledger.begin_checkpoint();
         self.next_checkpoint_number += 1;
         self.next_checkpoint_slot ^= 1;
-        (self.observed_active_bytes, self.idle_deadline) = (0, None);
+        (self.observed_active_bytes, self.idle_deadline, self.trim_deadline) = (0, None, None);
     }
 
     pub(super) fn continue_checkpoint(&mut self, now: Duration) {

@@ -264,6 +264,10 @@ impl Ledger {
             || (!self.can_charge(self.max_write_cost_bytes) && self.get_unapplied_bytes() > 0)
     }
 
+    pub fn has_active_trims(&self) -> bool {
+        self.active.has_trims
+    }
+
     pub fn is_checkpoint_due(&self) -> bool {
         self.is_checkpoint_urgent() || (self.active.has_trims && self.is_low())
     }

@@ -381,3 +381,19 @@ fn node_without_its_log_starts_on_a_full_file_system() {
     store.disk.set_available_bytes(0);
     Engine::open(&mut store.disk, store.config, &build_identity(), 2).expect("the node must start");
 }
+
+#[test]
+fn trim_frees_its_blocks_under_light_writes() {
+    let mut store = TestStore::open(SimulatedDisk::new(1), build_default_config(16 << 20), 1);
+    store.create_replica(VOLUME, BLOCK_COUNT);
+    store.write_blocks(VOLUME, 0..64);
+    store.run_checkpoint();
+    store.write_zeros(1..64, false);
+    for _ in 0..8 {
+        store.now += store.config.idle_timeout / 2;
+        store.write_blocks(VOLUME, 0..1);
+        store.complete_operations();
+    }
+    let allocated_bytes = store.disk.get_allocated_bytes(FileId::Image(VOLUME));
+    assert!(allocated_bytes <= 2 * BLOCK_BYTES as u64, "allocated_bytes={allocated_bytes}");
+}

@@ -3,7 +3,7 @@
 //! Invariant: the saved block, its map entry and the client's write are sequenced in that order.
 //! Every replica holds a prefix of the order, so they need no commit between them.
 
-use std::{collections::BTreeMap, ops::Range};
+use std::{collections::BTreeMap, ops::Range, time::Duration};
 
 use bytes::Bytes;
 
@@ -29,6 +29,8 @@ const MAX_RUNNING_BLOCKS: u64 = 2048;
 const MAX_LONG_WRITE_BLOCKS: u64 = 1024;
 /// Bounds the searches for holes that precede a short write's requests on a node.
 const MAX_QUERY_COUNT: usize = 8;
+/// Precedes the next copy for a write that waits for a replica.
+const RETRY_DELAY: Duration = Duration::from_millis(200);
 /// Bounds `saved_blocks` to 8 MiB of memory.
 const MAX_CACHED_COUNT: u64 = 4 << 20;
 
@@ -37,8 +39,9 @@ type Claims = Vec<(Serial, Range<u64>)>;
 
 #[derive(Clone, Hash)]
 enum Stage {
-    /// It reads the page of each layer, and then the claimed blocks.
-    Reading(BlockRead),
+    /// It reads the page of each layer, and then the claimed blocks. `is_partial` is
+    /// `SnapshotIo::has_unread_replica` as of its start.
+    Reading { read: BlockRead, is_partial: bool },
     /// It reads `map_blocks`, which are the pages of a snapshot that has `contents`.
     Restoring { read: BlockRead, map_blocks: Vec<u64>, contents: BTreeMap<u64, Bytes> },
     /// The content of a lost block is `None`.
@@ -135,6 +138,36 @@ fn plan_restoration(
     }
 }
 
+/// Removes the claims that would make a loss permanent, and their blocks in `contents`. Those writes
+/// are retried. `contents` starts with `page_count` pages.
+fn defer_losses(
+    io: &SnapshotIo,
+    held: &mut HeldWrites,
+    page_count: usize,
+    claims: &mut Claims,
+    contents: &mut Contents,
+) {
+    let mut claimed_contents = contents.split_off(page_count).into_iter();
+    let pages = Vec::from_iter(contents.iter().flatten().map(|data| MapPage::from_block(data)));
+    claims.retain(|(serial, blocks)| {
+        let own = Vec::from_iter(claimed_contents.by_ref().take(blocks.clone().count()));
+        let has_loss = blocks.clone().zip(&own).any(|(block, content)| {
+            !pages.iter().any(|page| page.get_entry(block).is_some())
+                && (content.is_none() || pages.len() < page_count)
+        });
+        match held.find_write(*serial).filter(|_| has_loss) {
+            Some(write) => {
+                (write.is_claimed, write.retry_time) = (false, io.volume.get_time() + RETRY_DELAY);
+                false
+            }
+            None => {
+                contents.extend(own);
+                true
+            }
+        }
+    });
+}
+
 /// The `layers` of its methods start with the newest snapshot. They change only while it is idle.
 #[derive(Clone, Default, Hash)]
 pub struct Copier {
@@ -148,6 +181,8 @@ pub struct Copier {
     saved_count: u64,
     /// A `SavedBlock::Lost` was written or restored since the last `poll_changed_losses`.
     has_changed_losses: bool,
+    /// A write has waited for a replica, and some replica has been unread ever since.
+    has_deferred_write: bool,
     /// The map blocks that were written since the last `take_written_pages`, or may have been.
     written_pages: Vec<u64>,
     pool: Pool,
@@ -167,7 +202,17 @@ impl Copier {
         stages.any(|stage| matches!(stage, Stage::Writing { serial, .. } if *serial == request))
     }
 
-    pub fn forget_saved_blocks(&mut self) {
+    pub fn has_deferred_write(&self) -> bool {
+        self.has_deferred_write
+    }
+
+    /// Forgets what it has learned about the former layers.
+    pub fn reset_layers(&mut self) {
+        self.has_deferred_write = false;
+        self.forget_saved_blocks();
+    }
+
+    fn forget_saved_blocks(&mut self) {
         (self.saved_blocks, self.saved_count) = Default::default();
     }
 
@@ -197,6 +242,10 @@ impl Copier {
         held: &mut HeldWrites,
     ) {
         self.pool.finish_query(io);
+        if self.has_deferred_write && !io.has_unread_replica() {
+            self.has_deferred_write = false;
+            io.volume.get_context().request_control();
+        }
         let mut has_long_write_advanced = self.finish_queries(io, held);
         for (page_index, mut copy) in std::mem::take(&mut self.copies) {
             let Some(result) = self.poll_copy(io, layers, held, page_index, &mut copy) else {
@@ -253,8 +302,18 @@ impl Copier {
     ) -> Option<Result<(), IoError>> {
         loop {
             *stage = match stage {
-                Stage::Reading(read) => match read.poll_contents(io)? {
-                    Ok(contents) => self.plan_copy(io, layers, held, page_index, claims, contents),
+                Stage::Reading { read, is_partial } => match read.poll_contents(io)? {
+                    Ok(mut contents) => {
+                        if *is_partial || io.has_unread_replica() {
+                            let claim_count = claims.len();
+                            defer_losses(io, held, layers.len(), claims, &mut contents);
+                            if claims.len() < claim_count && !self.has_deferred_write {
+                                self.has_deferred_write = true;
+                                io.volume.get_context().request_control();
+                            }
+                        }
+                        self.plan_copy(io, layers, held, page_index, claims, contents)
+                    }
                     Err(error) => return Some(Err(error)),
                 },
                 Stage::Restoring { read, map_blocks, contents } => match read.poll_contents(io)? {
@@ -381,6 +440,9 @@ impl Copier {
         let mut running_count: u64 = self.copies.values().map(|it| count_blocks(&it.claims)).sum();
         let mut new_claims: BTreeMap<u64, Claims> = BTreeMap::new();
         for (serial, write) in held.iterate_unclaimed() {
+            if !io.volume.get_context().poll_deadline(write.retry_time) {
+                continue;
+            }
             let start = write.unsaved.start;
             let page_index = start / MAP_PAGE_ENTRIES;
             let room = MAX_COPY_BLOCKS - new_claims.get(&page_index).map_or(0, count_blocks);
@@ -402,7 +464,8 @@ impl Copier {
         for (page_index, claims) in new_claims {
             let pages = io.area.list_map_blocks(layers, page_index);
             let blocks = claims.iter().flat_map(|(_, blocks)| blocks.clone());
-            let stage = Stage::Reading(BlockRead::start(io, pages.chain(blocks)));
+            let read = BlockRead::start(io, pages.chain(blocks));
+            let stage = Stage::Reading { read, is_partial: io.has_unread_replica() };
             self.copies.insert(page_index, PageCopy { claims, stage });
         }
     }

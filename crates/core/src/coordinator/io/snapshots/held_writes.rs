@@ -1,6 +1,6 @@
 //! The client writes that wait until the blocks that they change are saved.
 
-use std::{collections::BTreeMap, ops::Range};
+use std::{collections::BTreeMap, ops::Range, time::Duration};
 
 use super::{
     copier::MAX_COPY_BLOCKS,
@@ -27,6 +27,8 @@ pub struct HeldWrite {
     pub unsaved: Range<u64>,
     /// A copy or a query is working on the start of `unsaved`.
     pub is_claimed: bool,
+    /// The last copy found a block lost that another replica may have. None starts before this.
+    pub retry_time: Duration,
     /// The blocks before this one need no search for holes.
     searched_end_block: u64,
     /// The blocks that the last search found to be no holes. `None` before the first search.
@@ -38,7 +40,14 @@ impl HeldWrite {
         let unsaved = cover_bytes(&request.get_bytes()).to_range();
         let is_data = matches!(request, IoRequest::Write { .. });
         let searched_end_block = if is_data { unsaved.end } else { unsaved.start };
-        Self { request, unsaved, is_claimed: false, searched_end_block, data_blocks: None }
+        Self {
+            request,
+            unsaved,
+            is_claimed: false,
+            retry_time: Duration::ZERO,
+            searched_end_block,
+            data_blocks: None,
+        }
     }
 
     /// Returns whether the write may need several copies.

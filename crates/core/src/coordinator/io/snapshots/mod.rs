@@ -4,8 +4,8 @@
 //! Invariants:
 //! - No client write is queued, and no copy or merge starts, while the directory is unknown, stale
 //!   or being written. So each of them is ordered entirely before or after a change of the directory.
-//! - No lost block fails a client write that covers it. If the write's old content cannot be saved,
-//!   the snapshots' loss is sequenced before the write, so no later recovery gives wrong data.
+//! - If a write's old content cannot be saved, the write waits until every replica was asked for it.
+//!   The snapshots' loss is then sequenced before the write, so no later recovery gives wrong data.
 //! - A slot is freed only after each write to its map was merged.
 
 mod block_read;
@@ -43,8 +43,8 @@ use crate::{
     bitmap::BlockSet,
     block::Extent,
     coordinator::{
-        dependencies::Dependencies, interface::IoRequest, volume_access::VolumeAccess,
-        window::Serial,
+        dependencies::Dependencies, interface::IoRequest, replica_view::ReplicaView,
+        volume_access::VolumeAccess, window::Serial,
     },
     counter::Epoch,
     id::SnapshotId,
@@ -154,6 +154,11 @@ impl Snapshots {
                 catalog.remove_answered_requests(list);
                 list.is_reclaiming = catalog.directory.0.iter().any(|entry| entry.is_deleted)
                     || self.reclaimer.as_ref().is_some_and(|it| !it.is_finished());
+                list.blocking_snapshot = list
+                    .published
+                    .last()
+                    .map(|it| it.id)
+                    .filter(|_| self.copier.has_deferred_write());
                 let has_creation = list.list_requested_names().next().is_some();
                 list.reclaim_progress = (self.reclaimer.as_ref().map(Reclaimer::get_progress))
                     .filter(|_| has_creation && list.is_reclaiming);
@@ -258,7 +263,10 @@ impl Snapshots {
         let reached_goal =
             reclaimer.as_ref().filter(|it| it.is_finished()).map(Reclaimer::get_goal);
         let record = io.volume.get_record();
-        if let Some(change) = catalog.choose_change(&record.snapshots, reached_goal, !held.is_empty())
+        // The stream would replace the directory of a resync target, which may be the only valid one.
+        let is_target = |it: ReplicaView| it.is_resyncing() && it.get_last_epoch().is_some();
+        let has_writes = !held.is_empty() && !io.volume.list_replicas().any(is_target);
+        if let Some(change) = catalog.choose_change(&record.snapshots, reached_goal, has_writes)
             // A snapshot is read from one replica, so the record must list every conflict first.
             && (record.are_members_compared || !matches!(change, Change::Create { .. }))
             && (may_start || (is_writable && !is_stored))
@@ -361,7 +369,7 @@ impl Snapshots {
         }
         self.has_failed = io.volume.get_time() < self.next_change_time;
         self.held.restart_writes();
-        self.copier.forget_saved_blocks();
+        self.copier.reset_layers();
         self.reclaimer = Reclaimer::new(&io.area, &catalog.directory);
         io.volume.get_context().request_control();
         State::Known(catalog)

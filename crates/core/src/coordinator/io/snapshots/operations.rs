@@ -119,6 +119,17 @@ impl SnapshotIo<'_, '_> {
         self.volume.list_replicas().all(|replica| replica.is_reader())
     }
 
+    /// Returns whether a replica that reads do not reach may have a block which they find lost. Its
+    /// resync would replace that copy by any write to the block. A quarantined replica gets none.
+    pub fn has_unread_replica(&self) -> bool {
+        let quarantined = &self.volume.get_record().quarantined;
+        self.volume.list_replicas().any(|replica| {
+            let is_blank = replica.is_open() && replica.get_last_epoch().is_none();
+            !(replica.is_reader() || replica.is_fallback_reader() || is_blank)
+                && quarantined.iter().all(|branch| branch.node != *replica.get_node())
+        })
+    }
+
     /// Returns a number that no other call returns, in this owner or another. It is never 0.
     pub fn generate_number(&mut self) -> u64 {
         let (epoch, context) = (self.volume.get_record().epoch, self.volume.get_context());
