@@ -1,6 +1,6 @@
 # Shards
 
-The gateway's shards no longer own volumes: see [sparse links](sparse-links.md).
+The [sparse links](sparse-links.md) and the removal of the node's shards, below, are [reverted](reverted-speed-work.md).
 
 ## Problem
 

@@ -46,10 +46,10 @@ pub struct Config {
     pub metrics_address: Option<SocketAddr>,
     /// The threads of the control plane and of TLS handshakes.
     pub worker_threads: Option<usize>,
-    /// The most threads of the data path. Defaults to half of the cores, and at most 4.
+    /// The threads of the data path. Defaults to half of the cores, and at most 4.
     pub shard_count: Option<usize>,
     /// Poll instead of sleeping while a client sends one request at a time, without pauses. It
-    /// takes one core, and starts only while at least half of 8 or more cores are idle.
+    /// takes one core, and applies only while at least half of 8 or more cores are idle.
     #[serde(default = "get_default_busy_polling")]
     pub busy_polling: bool,
     /// The path of a Unix socket for NBD clients. Its owner and group can use every volume.

@@ -11,7 +11,7 @@ use mirrorvol_metadata::{Client, GatewayLoad, GatewayRegistration, Registration}
 use mirrorvol_owner::{OwnerIdentity, OwnerPool, OwnerProcess};
 use mirrorvol_telemetry::{Endpoint, EndpointError, Health, notify_ready};
 use mirrorvol_wire::{
-    Balancer, Credentials, CredentialsError, Role, ShardError, ShardThreads, count_cores,
+    Credentials, CredentialsError, Role, ShardError, ShardSet, count_cores,
     credentials::generate_random_bytes,
 };
 use prometheus_client::registry::Registry;
@@ -33,7 +33,7 @@ use crate::{
 /// Without etcd the gateway reports readiness after this long, so that the host finishes booting.
 const READINESS_TIMEOUT: Duration = Duration::from_secs(60);
 const READINESS_POLL_INTERVAL: Duration = Duration::from_millis(20);
-/// Three nodes are saturated before this many shards are. See `journal/shards.md`.
+/// More shards raise the peak rate, and cost CPU time below it. See `journal/shards.md`.
 const MAX_DEFAULT_SHARD_COUNT: usize = 4;
 const LOAD_REPORT_INTERVAL: Duration = Duration::from_secs(2);
 /// A volume that is not released by then is recovered by its next owner, as after a crash.
@@ -64,10 +64,7 @@ pub struct Gateway {
     pub metadata: Client,
     pub registration: Registration<GatewayRegistration>,
     pub owners: Arc<OwnerProcess>,
-    pub pool: OwnerPool,
-    /// Runs the links and the NBD connections. Its first shard also runs the volumes' tasks.
-    pub balancer: Balancer,
-    _shard_threads: ShardThreads,
+    pub shards: ShardSet<OwnerPool>,
     pub volumes: Volumes,
     pub socket_directory: SocketDirectory,
     pub snapshot_bindings: SnapshotBindings,
@@ -169,14 +166,11 @@ impl Gateway {
             metadata.clone(),
             registry,
         );
+        let create_pool = || Ok(owners.create_pool(credentials));
         // The other half of the cores is for the guests, and for the kernel's network work.
         let shard_count =
             config.shard_count.unwrap_or((count_cores() / 2).clamp(1, MAX_DEFAULT_SHARD_COUNT));
-        let (balancer, _shard_threads) = Balancer::start(shard_count, config.busy_polling)?;
-        let pool = {
-            let _guard = balancer.get_first_runtime().enter();
-            owners.create_pool(credentials, Some(balancer.clone()))
-        };
+        let shards = ShardSet::start("shard", shard_count, config.busy_polling, create_pool)?;
         let load = GatewayLoad::default();
         let registration = metadata.register_process(GatewayRegistration {
             name: name.clone(),
@@ -189,9 +183,7 @@ impl Gateway {
             metadata,
             registration,
             owners,
-            pool,
-            balancer,
-            _shard_threads,
+            shards,
             volumes,
             snapshot_bindings: SnapshotBindings::load_bindings(&socket_directory),
             socket_directory,

@@ -17,6 +17,7 @@ use mirrorvol_nbd::{Export, ExportInfo, ExportProvider, Refusal, ReplyQueue, Sub
 use mirrorvol_wire::{ConnectionSource, Identity, Role, credentials::Serial};
 use parking_lot::Mutex;
 use tokio::{
+    runtime::Handle,
     sync::{SetOnce, watch},
     time::{sleep_until, timeout},
 };
@@ -341,6 +342,12 @@ macro_rules! delegate_call {
     };
 }
 
+impl GatewayExport {
+    pub fn get_runtime(&self) -> &Handle {
+        delegate_call!(self, export => export.get_runtime())
+    }
+}
+
 impl Export for GatewayExport {
     fn get_volume_name(&self) -> &str {
         delegate_call!(self, export => export.get_volume_name())
@@ -368,6 +375,11 @@ pub struct VolumeExport {
 }
 
 impl VolumeExport {
+    /// Returns the runtime of the volume's shard.
+    pub fn get_runtime(&self) -> &Handle {
+        &self.opened.volume.shard.runtime
+    }
+
     /// Returns the volume's `limits` and `min_connection_bytes`.
     fn get_settings(&self) -> (IoLimits, u64) {
         let select_settings = |record: &VolumeRecord| (record.limits, record.min_connection_bytes);

@@ -1,26 +1,25 @@
-//! Accepts NBD connections. Each negotiates on a worker thread, and then moves to a shard.
+//! Accepts NBD connections. Each negotiates on a worker thread, and then moves to its volume's shard.
 
 use std::{
     io,
     net::SocketAddr,
-    sync::{
-        Arc,
-        atomic::{AtomicUsize, Ordering},
-    },
+    os::fd::{AsFd, OwnedFd},
+    sync::Arc,
     time::Duration,
 };
 
-use mirrorvol_nbd::{ConnectionError, Server, TlsAcceptor};
-use mirrorvol_wire::{ConnectionSource, Credentials, MovableSocket, RegisteredSocket};
+use mirrorvol_nbd::{ConnectionError, Server, Stream, TlsAcceptor};
+use mirrorvol_wire::{ConnectionSource, Credentials};
 use prometheus_client::{
     metrics::{counter::Counter, gauge::Gauge},
     registry::Registry,
 };
 use tokio::{
-    net::{TcpListener, TcpStream},
+    net::{TcpListener, TcpStream, UnixStream},
     sync::mpsc,
     task::JoinSet,
 };
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
     attachment_socket::AttachmentListener,
@@ -56,11 +55,27 @@ impl TlsPolicy {
     }
 }
 
+trait ClientSocket: Stream + AsFd + Sized + 'static {
+    /// Adds `descriptor` to the epoll set of the calling runtime.
+    fn register_descriptor(descriptor: OwnedFd) -> io::Result<Self>;
+}
+
+impl ClientSocket for UnixStream {
+    fn register_descriptor(descriptor: OwnedFd) -> io::Result<Self> {
+        Self::from_std(descriptor.into())
+    }
+}
+
+impl ClientSocket for TcpStream {
+    fn register_descriptor(descriptor: OwnedFd) -> io::Result<Self> {
+        Self::from_std(descriptor.into())
+    }
+}
+
 pub struct Acceptor {
     gateway: Arc<Gateway>,
     server: Server,
     quotas: Arc<Quotas>,
-    next_task_number: AtomicUsize,
     open_connections: Gauge,
     failed_connections: Counter,
 }
@@ -73,8 +88,7 @@ impl Acceptor {
         let help = "NBD connections that the gateway ended because of an error";
         registry.register("connection_errors", help, failed_connections.clone());
         let (quotas, server) = (Quotas::new(max_connections), Server::default());
-        let next_task_number = AtomicUsize::new(0);
-        Self { gateway, server, quotas, next_task_number, open_connections, failed_connections }
+        Self { gateway, server, quotas, open_connections, failed_connections }
     }
 
     /// Accepts on each attachment's socket until the attachment ends.
@@ -137,7 +151,7 @@ impl Acceptor {
 
     async fn start_connection(
         self: &Arc<Self>,
-        stream: impl RegisteredSocket,
+        stream: impl ClientSocket,
         peer: ConnectionSource,
         transport: Transport,
         tls: Option<TlsAcceptor>,
@@ -190,19 +204,22 @@ impl Acceptor {
         Ok(())
     }
 
-    async fn serve_connection(
+    async fn serve_connection<S: ClientSocket>(
         self: Arc<Self>,
-        socket: impl RegisteredSocket,
+        socket: S,
         tls: Option<&TlsAcceptor>,
         provider: &VolumeProvider,
     ) -> Result<(), ConnectionError> {
-        let socket = MovableSocket::new(socket);
-        let Some(connection) = Server::negotiate_export(socket, tls, provider).await? else {
+        let Some(mut connection) = Server::negotiate_export(socket, tls, provider).await? else {
             return Ok(());
         };
-        let task_number = self.next_task_number.fetch_add(1, Ordering::Relaxed);
-        let transmission = async move { self.server.serve_connection(connection).await };
-        provider.gateway.balancer.run_task(task_number, transmission).await
+        let runtime = connection.get_export().get_runtime().clone();
+        let transmission = runtime.spawn(async move {
+            let socket = connection.get_socket_mut();
+            *socket = S::register_descriptor(socket.as_fd().try_clone_to_owned()?)?;
+            self.server.serve_connection(connection).await
+        });
+        AbortOnDropHandle::new(transmission).await.map_err(io::Error::from)?
     }
 
     fn report_error(&self, peer: ConnectionSource, error: &ConnectionError) {

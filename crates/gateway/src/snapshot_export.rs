@@ -23,9 +23,9 @@ use mirrorvol_core::{
 };
 use mirrorvol_metadata::{Client, Error};
 use mirrorvol_nbd::{Export, MAX_EXTENT_COUNT, Refusal, Submission};
-use mirrorvol_owner::SnapshotReader;
-use mirrorvol_wire::measure_load;
-use tokio::{sync::Mutex, task::JoinSet, time::sleep};
+use mirrorvol_owner::{OwnerPool, SnapshotReader};
+use mirrorvol_wire::Shard;
+use tokio::{runtime::Handle, sync::Mutex, task::JoinSet, time::sleep};
 use tokio_util::sync::CancellationToken;
 
 use crate::{
@@ -92,6 +92,7 @@ pub struct SnapshotExport {
     source: Arc<Source>,
     allocation: Arc<BlockStatus>,
     dirty_bitmaps: Vec<Arc<BlockStatus>>,
+    shard: Arc<Shard<OwnerPool>>,
     requests: JoinSet<()>,
 }
 
@@ -111,10 +112,11 @@ impl SnapshotExport {
             Ok(BlockStatus { base: Some(base.clone()), ..Default::default() }.into())
         };
         let dirty_bitmaps = bitmap_names.iter().map(select_bitmap).collect::<Result<_, _>>()?;
+        let shard = gateway.shards.assign_shard();
         let FoundSnapshot { record, snapshot } = found;
         let group_name = format!("{}@", record.name);
         let (name, id) = (record.name.clone(), record.volume.id);
-        let reader = SnapshotReader::new(gateway.pool.clone(), record, RETRY_DURATION);
+        let reader = SnapshotReader::new(shard.state.clone(), record, RETRY_DURATION);
         let source =
             Arc::new(Source { snapshot, reader, connection, is_deleted: false.into(), removal });
         let (mut requests, watched) = (JoinSet::new(), source.clone());
@@ -123,7 +125,11 @@ impl SnapshotExport {
             watched.removal.run_until_cancelled(watched.follow_record(&metadata, &name, id)).await;
             watched.connection.close_connection(DETACHED);
         });
-        Ok(Self { group_name, source, allocation: Arc::default(), dirty_bitmaps, requests })
+        Ok(Self { group_name, source, allocation: Arc::default(), dirty_bitmaps, shard, requests })
+    }
+
+    pub fn get_runtime(&self) -> &Handle {
+        &self.shard.runtime
     }
 }
 
@@ -138,8 +144,7 @@ impl Export for SnapshotExport {
             let status =
                 bitmap_index.map_or(&self.allocation, |it| &self.dirty_bitmaps[it]).clone();
             let source = self.source.clone();
-            let answer = async move { source.answer_request(tag, request, &status).await };
-            self.requests.spawn(measure_load(answer));
+            self.requests.spawn(async move { source.answer_request(tag, request, &status).await });
         }
     }
 

@@ -50,6 +50,20 @@ pub struct NegotiatedConnection<S, E> {
     pub(crate) session: Session<E>,
 }
 
+impl<S, E> NegotiatedConnection<S, E> {
+    /// Returns the socket below any TLS layer.
+    pub fn get_socket_mut(&mut self) -> &mut S {
+        match &mut self.stream {
+            Either::Left(socket) => socket,
+            Either::Right(stream) => stream.get_mut().0,
+        }
+    }
+
+    pub fn get_export(&self) -> &E {
+        &self.session.export
+    }
+}
+
 enum NextStep<E> {
     ReadOption,
     SendList(Arc<[String]>),

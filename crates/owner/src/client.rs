@@ -80,7 +80,7 @@ impl VolumeClients {
         self.edit_requests(|requests, _, now| {
             let expired = requests.expire_requests(timeout, now).into_iter();
             let mut samples = expired.map(|request| RequestSample::new(request, now)).collect();
-            self.pool.process.metrics.meter.record_requests(&mut samples);
+            self.pool.meter.record_requests(&mut samples);
             requests
                 .find_first_waiting_time()
                 .map(|time| self.pool.process.start_time + time + timeout)

@@ -179,7 +179,7 @@ impl Driver {
             .process
             .slow_nodes
             .count_degraded_writes(state.coordinator.get_record(), &state.samples);
-        self.pool.process.metrics.meter.record_requests(&mut state.samples);
+        self.pool.meter.record_requests(&mut state.samples);
         let status_change = self.publish_status(state);
         drop(guard);
         for event in events {
@@ -189,11 +189,6 @@ impl Driver {
             self.pool.process.events.report_status_change(&previous, &current);
         }
         output
-    }
-
-    /// Returns whether the coordinator can have a session on `node`.
-    pub fn is_assigned_to(&self, node: &Name) -> bool {
-        self.state.lock().coordinator.get_record().find_assignment(node).is_some()
     }
 
     /// Returns whether a request has been unanswered for `STALL_DURATION`.

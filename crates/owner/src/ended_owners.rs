@@ -1,6 +1,10 @@
 //! Releases the records that name an ended owner of this process.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeSet,
+    sync::{Arc, Weak},
+    time::Duration,
+};
 
 use mirrorvol_core::{
     coordinator::CloseReason,
@@ -71,11 +75,12 @@ impl OwnerProcess {
         is_written
     }
 
-    /// `drivers` holds an owner's driver before its first swap, and until it has closed.
+    /// A pool lists an owner's driver before its first swap, and until it has closed.
     fn has_owner_ended(&self, owner: &Owner) -> bool {
         let identity = &self.identity;
         (owner.kind, &owner.name, owner.incarnation)
             == (identity.kind, &identity.name, identity.incarnation)
-            && !self.drivers.read().contains_key(&owner.id)
+            && (self.drivers.lock().iter().filter_map(Weak::upgrade))
+                .all(|drivers| !drivers.read().contains_key(&owner.id))
     }
 }

@@ -1,6 +1,6 @@
 //! Runs [`mirrorvol_core::coordinator::Coordinator`]s against real nodes, etcd and time.
 //!
-//! An [`OwnerPool`] holds what a process's volumes share. It creates an [`OwnedVolume`] for each
+//! An [`OwnerPool`] holds what a shard's volumes share. It creates an [`OwnedVolume`] for each
 //! takeover, and [`VolumeClients`] gives the connections' requests to each in turn.
 
 mod client;

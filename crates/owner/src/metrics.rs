@@ -1,4 +1,6 @@
 //! Request metrics. They have no volume label, so their number is fixed.
+//!
+//! Each shard counts in a `RequestMeter` of its own, and a scrape adds those up.
 
 use std::{
     fmt,
@@ -95,8 +97,8 @@ struct MeterState {
     recent_error_count: u64,
 }
 
-#[derive(Clone, Debug)]
-pub struct RequestMeter(Arc<Mutex<MeterState>>);
+#[derive(Debug)]
+pub struct RequestMeter(Mutex<MeterState>);
 
 impl RequestMeter {
     /// Leaves `samples` empty.
@@ -123,13 +125,33 @@ impl RequestMeter {
     }
 }
 
-impl Collector for RequestMeter {
+#[derive(Clone, Debug, Default)]
+struct MeterList(Arc<Mutex<Vec<Arc<RequestMeter>>>>);
+
+impl MeterList {
+    fn sum_totals(&self) -> [OperationTotals; 4] {
+        let mut sums = [OperationTotals::default(); 4];
+        for meter in self.0.lock().iter() {
+            for (sum, totals) in sums.iter_mut().zip(meter.0.lock().operations) {
+                for (sum, count) in sum.request_counts.iter_mut().zip(totals.request_counts) {
+                    *sum += count;
+                }
+                sum.latency_seconds += totals.latency_seconds;
+                sum.covered_bytes = sum.covered_bytes.wrapping_add(totals.covered_bytes);
+                sum.error_count += totals.error_count;
+            }
+        }
+        sums
+    }
+}
+
+impl Collector for MeterList {
     fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
         type EncodeSeries = fn(MetricEncoder, &OperationTotals) -> fmt::Result;
-        let operations = self.0.lock().operations;
+        let sums = self.sum_totals();
         let mut encode_family = |name, help, kind, encode_series: EncodeSeries| {
             let mut family = encoder.encode_descriptor(name, help, None, kind)?;
-            Operation::LABELS.into_iter().zip(&operations).try_for_each(|(label, totals)| {
+            Operation::LABELS.into_iter().zip(&sums).try_for_each(|(label, totals)| {
                 encode_series(family.encode_family(&[("operation", label)])?, totals)
             })
         };
@@ -159,7 +181,7 @@ impl Collector for RequestMeter {
 }
 
 pub struct Metrics {
-    pub meter: RequestMeter,
+    meters: MeterList,
     last_load_time: Mutex<Instant>,
     pub owned_volumes: Gauge,
 }
@@ -170,20 +192,28 @@ fn create_latency_histogram() -> Histogram<u64> {
 
 impl Metrics {
     pub fn register(registry: &mut Registry) -> Self {
+        let (meters, owned_volumes) = (MeterList::default(), Gauge::default());
+        registry.register_collector(Box::new(meters.clone()));
+        registry.register("owned_volumes", "Volumes that this process owns", owned_volumes.clone());
+        Self { meters, last_load_time: Instant::now().into(), owned_volumes }
+    }
+
+    pub fn create_meter(&self) -> Arc<RequestMeter> {
         let (operations, write_latency_micros) = (Default::default(), create_latency_histogram());
         let state = MeterState { operations, write_latency_micros, recent_error_count: 0 };
-        let (meter, owned_volumes) = (RequestMeter(Arc::new(state.into())), Gauge::default());
-        registry.register_collector(Box::new(meter.clone()));
-        registry.register("owned_volumes", "Volumes that this process owns", owned_volumes.clone());
-        Self { meter, last_load_time: Instant::now().into(), owned_volumes }
+        let meter = Arc::new(RequestMeter(state.into()));
+        self.meters.0.lock().push(meter.clone());
+        meter
     }
 
     pub fn take_recent_load(&self, stalled_volume_count: u64) -> GatewayLoad {
-        let empty_histogram = create_latency_histogram();
-        let mut state = self.meter.0.lock();
-        let latency_micros = std::mem::replace(&mut state.write_latency_micros, empty_histogram);
-        let error_count = std::mem::take(&mut state.recent_error_count);
-        drop(state);
+        let (mut latency_micros, mut error_count) = (create_latency_histogram(), 0);
+        for meter in self.meters.0.lock().iter() {
+            let state = &mut *meter.0.lock();
+            latency_micros += &state.write_latency_micros;
+            state.write_latency_micros.reset();
+            error_count += std::mem::take(&mut state.recent_error_count);
+        }
         let interval =
             std::mem::replace(&mut *self.last_load_time.lock(), Instant::now()).elapsed();
         let compute_rate = |count: u64| (count as f64 / interval.as_secs_f64()).ceil() as u64;

@@ -1,4 +1,4 @@
-//! What the volumes of one process share: the links to the nodes.
+//! What the volumes of one shard share: links and request counters.
 
 use std::{sync::Arc, time::Duration};
 
@@ -10,40 +10,42 @@ use mirrorvol_core::{
 };
 use mirrorvol_metadata::AddressResolver;
 use mirrorvol_wire::{
-    Balancer, Credentials, LinkConfig, LinkEvent, LinkPool, credentials::generate_random_bytes,
+    Credentials, LinkConfig, LinkEvent, LinkPool, credentials::generate_random_bytes,
 };
 
 use crate::{
     OwnedVolume, OwnerIdentity, OwnerProcess, VolumeClients, VolumeStatus,
     driver::{Driver, Drivers},
+    metrics::RequestMeter,
 };
 
 pub struct PoolState {
     pub process: Arc<OwnerProcess>,
+    drivers: Arc<Drivers>,
     pub links: LinkPool,
+    pub meter: Arc<RequestMeter>,
 }
 
 #[derive(Clone)]
 pub struct OwnerPool(Arc<PoolState>);
 
 impl OwnerProcess {
-    /// Must be called in a tokio runtime, which runs the pool's links unless `balancer` does.
-    pub fn create_pool(
-        self: &Arc<Self>,
-        credentials: &Credentials,
-        balancer: Option<Balancer>,
-    ) -> OwnerPool {
-        let (resolver, recipients) = (AddressResolver::new(&self.metadata), self.drivers.clone());
+    /// Must be called in a tokio runtime, which then runs the pool's links.
+    pub fn create_pool(self: &Arc<Self>, credentials: &Credentials) -> OwnerPool {
+        let drivers = Arc::<Drivers>::default();
+        self.drivers.lock().push(Arc::downgrade(&drivers));
+        let (resolver, recipients) = (AddressResolver::new(&self.metadata), drivers.clone());
         let links = LinkPool::new(
             credentials,
-            LinkConfig { balancer, ..LinkConfig::default() },
+            LinkConfig::default(),
             move |node| resolver.clone().resolve_address(node),
             move |node, event| match event {
                 LinkEvent::Replies { replies, .. } => deliver_replies(&recipients, node, replies),
                 LinkEvent::Failed(_) => deliver_link_failure(&recipients, node),
             },
         );
-        OwnerPool(Arc::new(PoolState { process: self.clone(), links }))
+        let meter = self.metrics.create_meter();
+        OwnerPool(Arc::new(PoolState { process: self.clone(), drivers, links, meter }))
     }
 }
 
@@ -92,14 +94,14 @@ impl OwnerPool {
             self.0.process.start_time.elapsed(),
         );
         let driver = Arc::new(Driver::new(self.0.clone(), coordinator));
-        self.0.process.drivers.write().insert(id, driver.clone());
+        self.0.drivers.write().insert(id, driver.clone());
         self.0.process.metrics.owned_volumes.inc();
         driver.apply_input(|_, _| {});
         let (pool, volume) = (self.0.clone(), OwnedVolume(driver.clone()));
         tokio::spawn(async move {
             let status = OwnedVolume(driver.clone()).watch_status();
             driver.run_until_closed().await;
-            pool.process.drivers.write().remove(&id);
+            pool.drivers.write().remove(&id);
             let VolumeStatus { record, close_reason, .. } = status.borrow().clone();
             pool.process.ended_owners.lock().record_close(&record.name, close_reason.as_ref());
             pool.process.metrics.owned_volumes.dec();
@@ -134,7 +136,7 @@ fn deliver_replies(drivers: &Drivers, node: &Name, mut replies: Vec<Reply>) {
 
 fn deliver_link_failure(drivers: &Drivers, node: &Name) {
     let recipients: Vec<_> = drivers.read().values().cloned().collect();
-    for driver in recipients.into_iter().filter(|driver| driver.is_assigned_to(node)) {
+    for driver in recipients {
         driver.apply_input(|state, now| state.coordinator.handle_link_failure(node, now));
     }
 }

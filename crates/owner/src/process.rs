@@ -1,6 +1,9 @@
-//! What all owners in one process share: its identity, the etcd client, the clock and the reports.
+//! What all pools of one process share: its identity, the etcd client, the clock and the reports.
 
-use std::{sync::Arc, time::Instant};
+use std::{
+    sync::{Arc, Weak},
+    time::Instant,
+};
 
 use mirrorvol_core::{
     coordinator::CoordinatorConfig,
@@ -31,7 +34,8 @@ pub struct OwnerIdentity {
 pub struct OwnerProcess {
     pub(crate) identity: OwnerIdentity,
     pub(crate) config: CoordinatorConfig,
-    pub(crate) drivers: Arc<Drivers>,
+    /// One entry for each pool.
+    pub(crate) drivers: Mutex<Vec<Weak<Drivers>>>,
     pub(crate) ended_owners: Mutex<EndedOwners>,
     pub(crate) metadata: Client,
     pub(crate) metrics: Metrics,
@@ -56,7 +60,7 @@ impl OwnerProcess {
             events: EventReporter::new(identity.name.clone(), metadata.clone(), registry),
             identity,
             config,
-            drivers: Arc::default(),
+            drivers: Mutex::default(),
             ended_owners: Mutex::default(),
             metadata,
             start_time: Instant::now(),
@@ -100,6 +104,10 @@ impl OwnerProcess {
     }
 
     pub(crate) fn list_drivers(&self) -> Vec<Arc<Driver>> {
-        self.drivers.read().values().cloned().collect()
+        let mut all_drivers = Vec::new();
+        for drivers in self.drivers.lock().iter().filter_map(Weak::upgrade) {
+            all_drivers.extend(drivers.read().values().cloned());
+        }
+        all_drivers
     }
 }

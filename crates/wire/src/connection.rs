@@ -21,10 +21,10 @@ use tokio::{
 };
 
 use crate::{
-    Identity, MovableSocket,
+    Identity,
     credentials::Serial,
     frame::{Batch, FrameDecoder, FrameEncoder, FrameError},
-    queue::{QueueReceiver, QueuedMessage, SEND_BATCH_BYTES},
+    queue::{QueueReceiver, QueuedMessage},
 };
 
 /// The ALPN protocol name, which carries the version of the frames and messages.
@@ -32,6 +32,8 @@ pub const PROTOCOL_NAME: &str = "mirrorvol/4";
 pub const WIRE_VERSION: u8 = PROTOCOL_NAME.as_bytes()[PROTOCOL_NAME.len() - 1] - b'0';
 
 const RECEIVE_BATCH_BYTES: usize = 256 << 10;
+/// A batch ends with the message that reaches this size.
+const SEND_BATCH_BYTES: usize = 128 << 10;
 /// Bytes in the socket cannot be overtaken, so the backlog stays in the fair queue.
 const MAX_UNSENT_SOCKET_BYTES: u32 = 128 << 10;
 const KEEPALIVE_IDLE_TIME: Duration = Duration::from_secs(5);
@@ -102,7 +104,7 @@ pub(crate) fn configure_socket(socket: &TcpStream) -> io::Result<()> {
 }
 
 pub(crate) struct Connection {
-    socket: MovableSocket<TcpStream>,
+    socket: TcpStream,
     tls: rustls::Connection,
     decoder: FrameDecoder,
     /// The handshake may have read application data along with its last message.
@@ -121,7 +123,7 @@ impl Connection {
         let peer = Identity::from_peer(&tls).ok_or(LinkError::MissingIdentity)?;
         // `poll_transmit` encrypts a batch only when the previous one has been written.
         tls.set_buffer_limit(None);
-        let (socket, decoder) = (MovableSocket::new(socket), FrameDecoder::default());
+        let decoder = FrameDecoder::default();
         Ok((Self { socket, tls, decoder, has_handshake_remainder: true }, peer))
     }
 
@@ -144,7 +146,7 @@ impl Connection {
                 Poll::Ready(self.decrypt_records(buffer.filled(), &mut batch))
             }))?;
         }
-        if self.socket.get_local().poll_read_ready(context).is_ready() {
+        if self.socket.poll_read_ready(context).is_ready() {
             context.waker().wake_by_ref();
         }
         Poll::Ready(Ok(batch))
@@ -218,9 +220,8 @@ impl Connection {
 
     fn poll_flush(&mut self, context: &mut Context) -> Poll<io::Result<()>> {
         while self.tls.wants_write() {
-            let socket = self.socket.get_local();
-            ready!(socket.poll_write_ready(context))?;
-            match self.tls.write_tls(&mut SocketWriter(socket)) {
+            ready!(self.socket.poll_write_ready(context))?;
+            match self.tls.write_tls(&mut SocketWriter(&self.socket)) {
                 Err(error) if error.kind() != io::ErrorKind::WouldBlock => {
                     return Poll::Ready(Err(error));
                 }
@@ -239,8 +240,7 @@ impl Write for SocketWriter<'_> {
     }
 
     fn write_vectored(&mut self, slices: &[IoSlice]) -> io::Result<usize> {
-        // `send` skips the file layer, through which `writev` goes.
-        if let [slice] = slices { self.write(slice) } else { self.0.try_write_vectored(slices) }
+        self.0.try_write_vectored(slices)
     }
 
     fn flush(&mut self) -> io::Result<()> {

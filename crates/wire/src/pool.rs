@@ -29,7 +29,7 @@ use tokio_rustls::TlsConnector;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
-    Balancer, Credentials, LinkError, PROTOCOL_NAME,
+    Credentials, LinkError, PROTOCOL_NAME,
     credentials::Revocations,
     link::Link,
     queue::{QueueSender, create_queue},
@@ -42,8 +42,6 @@ pub struct LinkConfig {
     /// A link without sessions and unanswered requests closes after one to two such periods.
     pub idle_timeout: Duration,
     pub admin_timeout: Duration,
-    /// Runs the links. Without it they run in the runtime that has created the pool.
-    pub balancer: Option<Balancer>,
 }
 
 impl Default for LinkConfig {
@@ -52,7 +50,6 @@ impl Default for LinkConfig {
             queue_limit_bytes: 256 << 20,
             idle_timeout: Duration::from_secs(30),
             admin_timeout: Duration::from_secs(10),
-            balancer: None,
         }
     }
 }
@@ -113,7 +110,7 @@ struct PoolState {
 pub struct LinkPool(Arc<PoolState>);
 
 impl LinkPool {
-    /// Must be called within a tokio runtime.
+    /// Must be called within a tokio runtime, which then runs the links.
     ///
     /// `resolve_address` returns a node's `host:port`, or `None` if it is unknown at present.
     /// `handle_event` runs on the node's link task, so one node's events never overlap. It must
@@ -218,23 +215,17 @@ impl LinkPool {
         if let Some(link) = self.0.links.read().get(node) {
             return operation(link);
         }
-        let mut links = self.0.links.write();
-        // With few links, this keeps the first shard for the clients' connections.
-        let task_number = links.len() + 1;
-        operation(links.entry(node.clone()).or_insert_with(|| self.spawn_link(node, task_number)));
+        operation(
+            self.0.links.write().entry(node.clone()).or_insert_with(|| self.spawn_link(node)),
+        );
     }
 
-    fn spawn_link(&self, node: &Name, task_number: usize) -> LinkHandle {
+    fn spawn_link(&self, node: &Name) -> LinkHandle {
         let context = self.0.context.clone();
         let (queue, receiver) = create_queue(context.config.queue_limit_bytes);
         let admin_calls = Arc::<AdminCalls>::default();
         let link = Link::new(node.clone(), context, receiver, admin_calls.clone());
-        let task = match self.0.context.config.balancer.clone() {
-            Some(balancer) => (self.0.runtime)
-                .spawn(async move { balancer.run_task(task_number, link.run_link()).await }),
-            None => self.0.runtime.spawn(link.run_link()),
-        };
-        let _task = AbortOnDropHandle::new(task);
+        let _task = AbortOnDropHandle::new(self.0.runtime.spawn(link.run_link()));
         LinkHandle { queue, deferred: Mutex::default(), admin_calls, _task }
     }
 }

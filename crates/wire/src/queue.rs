@@ -22,8 +22,6 @@ use parking_lot::Mutex;
 
 use crate::LinkError;
 
-/// A batch ends with the message that reaches this size.
-pub(crate) const SEND_BATCH_BYTES: usize = 128 << 10;
 /// Charged to every message, on top of its bulk data.
 const MESSAGE_OVERHEAD_BYTES: usize = 128;
 /// The capacity, in messages, that an empty queue keeps.
@@ -185,20 +183,13 @@ impl<T: QueuedMessage> QueueReceiver<T> {
             return Poll::Ready(Err(LinkError::QueueFull { limit_bytes: shared.limit_bytes }));
         }
         shared.queued_bytes -= std::mem::take(&mut self.popped_bytes);
-        if !shared.waker.as_ref().is_some_and(|waker| waker.will_wake(context.waker())) {
-            shared.waker = Some(context.waker().clone());
-        }
+        shared.waker = Some(context.waker().clone());
         std::mem::swap(&mut shared.arrivals, &mut self.spare_arrivals);
-        // Within one batch the order of the volumes does not matter.
-        let is_single_batch = self.backlog.is_empty() && shared.queued_bytes <= SEND_BATCH_BYTES;
         drop(shared);
         for (message, cost_bytes) in self.spare_arrivals.drain(..) {
-            let mut start_time = self.virtual_time;
-            if !is_single_batch {
-                let finish_time = self.finish_times.entry(message.get_volume()).or_default();
-                start_time = start_time.max(*finish_time);
-                *finish_time = start_time + cost_bytes as u64;
-            }
+            let finish_time = self.finish_times.entry(message.get_volume()).or_default();
+            let start_time = self.virtual_time.max(*finish_time);
+            *finish_time = start_time + cost_bytes as u64;
             self.arrival_count += 1;
             self.backlog_bytes += cost_bytes;
             self.backlog.push(Entry {

@@ -11,7 +11,8 @@ use mirrorvol_core::{
     record::VolumeRecord,
 };
 use mirrorvol_nbd::Refusal;
-use mirrorvol_owner::VolumeClients;
+use mirrorvol_owner::{OwnerPool, VolumeClients};
+use mirrorvol_wire::Shard;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc, oneshot, watch};
 use tokio_util::task::task_tracker::TaskTrackerToken;
@@ -27,6 +28,8 @@ pub type Volumes = Mutex<HashMap<Name, Arc<VolumeHandle>>>;
 pub struct VolumeHandle {
     /// Holds at most two messages per connection, and one per new attachment.
     messages: mpsc::UnboundedSender<Message>,
+    /// Runs the task, the connections and the links of this volume.
+    pub shard: Arc<Shard<OwnerPool>>,
     pub clients: VolumeClients,
     /// Tells the task that requests wait for an ownership.
     pub waiting_requests: Notify,

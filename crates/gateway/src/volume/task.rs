@@ -92,9 +92,11 @@ async fn wait_if_present<F: Future>(future: Option<F>) -> F::Output {
 impl VolumeTask {
     pub fn start(gateway: &Arc<Gateway>, name: &Name) -> Arc<VolumeHandle> {
         let (sender, messages) = mpsc::unbounded_channel();
+        let shard = gateway.shards.assign_shard();
         let handle = Arc::new(VolumeHandle {
             messages: sender,
-            clients: gateway.pool.create_clients(),
+            clients: shard.state.create_clients(),
+            shard,
             waiting_requests: Default::default(),
             record: Default::default(),
             limiter: Default::default(),
@@ -116,7 +118,7 @@ impl VolumeTask {
             exit_poll_time: Instant::now() + EXIT_POLL_INTERVAL,
             probe_time: Instant::now(),
         };
-        gateway.tasks.spawn_on(task.run_until_finished(), gateway.balancer.get_first_runtime());
+        gateway.tasks.spawn_on(task.run_until_finished(), &handle.shard.runtime);
         handle
     }
 
@@ -350,7 +352,7 @@ impl VolumeTask {
                 }));
             }
             Action::Acquire { stored, record } => {
-                let volume = gateway.pool.acquire_with_change(*stored, *record);
+                let volume = handle.shard.state.acquire_with_change(*stored, *record);
                 let mut status = volume.watch_status();
                 status.mark_changed();
                 self.ownership = Some((volume, status));
