@@ -171,6 +171,38 @@ fn opening_waits_until_no_earlier_write_references_a_file() {
     });
 }
 
+/// Returns the copy and its content.
+fn replace_with_sparse_copy(path: &Path) -> (fs::File, Vec<u8>) {
+    let content = fs::read(path).unwrap();
+    fs::remove_file(path).unwrap();
+    let copy = fs::File::create(path).unwrap();
+    copy.set_len(content.len() as u64).unwrap();
+    for (index, page) in content.chunks(4096).enumerate() {
+        if page.iter().any(|&byte| byte != 0) {
+            copy.write_all_at(page, index as u64 * 4096).unwrap();
+        }
+    }
+    (copy, content)
+}
+
+#[test]
+#[should_panic(expected = "the preallocation must be restored")]
+fn recovery_allocates_the_preallocated_blocks_of_a_sparsely_copied_image() {
+    run_with_each_backend(|path, open_disk| {
+        let mut store = TestStore::open(open_disk(), build_default_config(8 << 20), 1);
+        store.create_replica(VOLUME, 64);
+        let zeros = Content::Zeros { keep_allocated: true };
+        store.append_write(VOLUME, Extent::from_range(0..64), zeros);
+        store.engine.shut_down(&mut store.disk).unwrap();
+        let (candidates, config) = (store.get_candidates().to_vec(), store.config.clone());
+        drop(store);
+        let (copy, _) = replace_with_sparse_copy(&get_image_path(path, VOLUME));
+        TestStore::recover(open_disk(), config, 2, &candidates).run_checkpoint();
+        let allocated_bytes = copy.metadata().unwrap().blocks() * 512;
+        assert!(allocated_bytes >= 64 * 4096, "the preallocation must be restored");
+    });
+}
+
 #[test]
 fn recovery_allocates_the_holes_of_a_sparsely_copied_log() {
     run_with_each_backend(|path, open_disk| {
@@ -182,15 +214,7 @@ fn recovery_allocates_the_holes_of_a_sparsely_copied_log() {
         drop(store);
 
         let log_path = path.join(FileId::Log.to_string());
-        let content = fs::read(&log_path).unwrap();
-        fs::remove_file(&log_path).unwrap();
-        let copy = fs::File::create(&log_path).unwrap();
-        copy.set_len(content.len() as u64).unwrap();
-        for (index, page) in content.chunks(4096).enumerate() {
-            if page.iter().any(|&byte| byte != 0) {
-                copy.write_all_at(page, index as u64 * 4096).unwrap();
-            }
-        }
+        let (copy, content) = replace_with_sparse_copy(&log_path);
         let store = TestStore::recover(open_disk(), config, 2, &candidates);
         let allocated_bytes = copy.metadata().unwrap().blocks() * 512;
         assert!(allocated_bytes >= content.len() as u64, "allocated_bytes={allocated_bytes}");
