@@ -150,7 +150,7 @@ test("counts that include the writes for a snapshot are shown as upper bounds", 
   await accessVolume("vm-3", "write -q 0 8k");
   await runCommand("snapshot", "create", "vm-3@daily");
   await runLocalCommand("kill", "rack-0");
-  await accessVolume("vm-3", "write -q 0 4k; write -q 4k 4k");
+  await accessVolume("vm-3", "write -q -P 1 0 4k; write -q -P 2 4k 4k");
   await waitForText("#volume-status", /no client is connected.*node-0-0rack-0offline/);
   await runLocalCommand("kill", "rack-1", "rack-2");
   await runLocalCommand("start", "rack-0");
