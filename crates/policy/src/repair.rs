@@ -134,7 +134,7 @@ pub fn find_drain_blocker(
         "is unavailable; see `mirrorvol volume status`"
     } else if record.lost_blocks.block_count > 0 {
         "has lost blocks, so all its replicas are kept; see `mirrorvol volume status`"
-    } else if record.requires_all_replicas() {
+    } else if record.iter_unreadable_snapshots().next().is_some() {
         "has a damaged or incomplete snapshot, so all its replicas are kept; see `mirrorvol volume \
          status`"
     } else if staying.len() >= REPLICA_COUNT
