@@ -214,6 +214,8 @@ pub enum OwnerReply {
     Opened {
         member: Member,
         summary: Box<ReplicaSummary>,
+        /// The last write received. It differs from `summary.sequence` only during a resync.
+        stream_sequence: Sequence,
         is_full: bool,
     },
     /// All writes up to `sequence` are durable.

@@ -64,12 +64,7 @@ pub fn decide_disposal(view: &View, survey: &Survey, surplus: &ReplicaDetails) -
             if surplus.summary.lineage.get_last().is_none()
                 && survey.iter_current(&assessment).count() >= REPLICA_COUNT - 1 =>
         {
-            // A read-only volume cannot be scrubbed, and may need this space to become writable.
-            if assessment.state == VolumeState::ReadOnly {
-                Disposal::Delete
-            } else {
-                verified_deletion
-            }
+            verified_deletion
         }
         // A report from before its first generation can make a complete replica pass for a partial copy.
         Verdict::Behind { .. }
@@ -100,6 +95,7 @@ mod tests {
         counter::{Epoch, Sequence},
         id::{Name, SnapshotId},
         record::{Assignment, StoredRecord},
+        replica::ReplicaSummary,
     };
 
     use super::*;
@@ -193,6 +189,22 @@ mod tests {
             *member = Answer::Missing;
         });
         assert_eq!(disposal, Disposal::Delete);
+    }
+
+    #[test]
+    fn partial_copy_of_a_read_only_volume_is_not_deleted_without_a_scrub() {
+        let (mut fleet, old_node, mut answers) = replace_replica();
+        let summary = &mut answers.get_mut(&old_node).unwrap().edit_details().summary;
+        *summary = ReplicaSummary { resync_epoch: Some(Epoch(1)), ..Default::default() };
+        let record = fleet.edit_record();
+        (record.min_write_replicas, record.surplus_scrub) = (3, None);
+        let member = record.assignments[0].node.clone();
+        fleet.stop_node(member.as_str());
+        answers.insert(member, Answer::Missing);
+        assert_eq!(Assessment::new(&fleet.view, fleet.get_record()).state, VolumeState::ReadOnly);
+        let survey = Survey::new(fleet.get_record(), answers);
+        let surplus = survey.answers[&old_node].get_details().unwrap();
+        assert_eq!(decide_disposal(&fleet.view, &survey, surplus), Disposal::Scrub);
     }
 
     #[test]

@@ -150,6 +150,20 @@ mod tests {
     }
 
     #[test]
+    fn removal_names_a_quarantined_history_until_it_is_discarded() {
+        let mut fleet = Fleet::with_one_volume(3, 1);
+        let branch = record::Branch::from_summary("node-0-0".parse().unwrap(), &Default::default());
+        fleet.edit_record().quarantined.push(branch.clone());
+        fleet.stop_node("node-0-0");
+        assert_eq!(
+            join_names(&check_target(&fleet, &[], "node-0-0").last_copy_volumes),
+            "volume-0"
+        );
+        fleet.edit_record().discards.push(branch);
+        assert_eq!(check_target(&fleet, &[], "node-0-0").last_copy_volume_count, 0);
+    }
+
+    #[test]
     fn stopping_a_second_rack_is_unsafe() {
         let mut fleet = Fleet::with_one_volume(3, 1);
         assert!(check_target(&fleet, &[], "rack-1").is_safe_to_stop);

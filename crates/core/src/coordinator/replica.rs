@@ -10,6 +10,7 @@ use crate::{
     counter::Sequence,
     lineage::{Generation, GenerationId, Member},
     proof::Answer,
+    record::VolumeRecord,
     replica::ReplicaSummary,
 };
 
@@ -59,6 +60,8 @@ pub struct Replica {
     pub member: Member,
     /// As of the opening. It stays exact until the replica follows or is resynced.
     pub summary: ReplicaSummary,
+    /// The last write of its unfinished resync, as of the opening.
+    stream_sequence: Sequence,
     /// The number of the first read or swap of the record that starts after the opening.
     pub first_operation_number: u64,
     pub verdict: Verdict,
@@ -88,6 +91,7 @@ impl Replica {
     pub fn new(
         member: Member,
         summary: ReplicaSummary,
+        stream_sequence: Sequence,
         is_full: bool,
         first_operation_number: u64,
         now: Duration,
@@ -106,6 +110,7 @@ impl Replica {
             sent_sequence: summary.sequence,
             durable_sequence: summary.sequence,
             summary,
+            stream_sequence,
             prepared_id: None,
             sent_round: 0,
             expected_round: 0,
@@ -222,6 +227,16 @@ impl Replica {
     pub fn may_hold_promotion(&self) -> bool {
         matches!(self.verdict, Verdict::Diverged(_))
             || self.summary.prepared.as_ref().is_some_and(Generation::is_forced)
+    }
+
+    /// Returns the last write in the head of `record` that the replica had stored when it answered: at
+    /// its position, or from the stream of a resync by the owner that committed the head.
+    pub fn find_last_head_write(&self, record: &VolumeRecord) -> Option<Sequence> {
+        let (head, summary) = (record.head.as_ref()?, &self.summary);
+        let has_stream =
+            summary.resync_epoch == Some(head.epoch) && summary.stream_generation.is_some();
+        let position = (summary.lineage.get_last_id() == head.id).then_some(summary.sequence);
+        position.max(has_stream.then_some(self.stream_sequence))
     }
 
     pub fn has_unconfirmed_writes(&self) -> bool {

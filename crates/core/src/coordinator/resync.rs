@@ -134,13 +134,12 @@ pub fn get_common_sequence(volume: &OwnedVolume, open: &Replica) -> Option<Seque
 /// its retained writes and keeps its position, which would then stop the proof of a lower member.
 /// A replica that was about to join can be the highest too, and its sources must reach it first.
 fn has_unique_writes(volume: &OwnedVolume, target: &Replica) -> bool {
-    let is_at_head =
-        target.summary.lineage.get_last_id() == volume.record.get_stored().get_head_id();
-    let sequence = target.summary.sequence.min(volume.window.get_issued_sequence());
+    let last_write = target.find_last_head_write(volume.record.get_stored());
+    let sequence = last_write.min(Some(volume.window.get_issued_sequence()));
     let mut followers = volume.sessions.iter().filter_map(Session::get_writable_follower);
     target.is_saving_writes()
         || volume.unreported_files.get_files().iter().any(|file| file.node == target.member.node)
-        || (is_at_head && followers.any(|follower| follower.durable_sequence < sequence))
+        || followers.any(|follower| Some(follower.durable_sequence) < sequence)
 }
 
 /// Has the node of `session` save its retained writes past `fork_sequence` before its next resync.

@@ -30,8 +30,8 @@ enum State {
     Promoting { node: Name, deadline: Duration },
     /// No member is proven. Until `deadline`, the owner waits for the members that may answer.
     Collecting { deadline: Duration },
-    /// The retained writes of the highest member are being loaded.
-    Loading { session: SessionId, deadline: Duration, was_adopted: bool },
+    /// The retained writes up to `sequence` are being loaded.
+    Loading { session: SessionId, sequence: Sequence, deadline: Duration, was_adopted: bool },
     /// The window ends at a position that includes every acknowledged write.
     Adopted,
 }
@@ -190,7 +190,9 @@ impl Takeover {
 
     /// Returns whether retained writes are still being loaded, and abandons a load that has failed.
     fn poll_loading(&mut self, volume: &mut OwnedVolume) -> bool {
-        let State::Loading { session, deadline, was_adopted } = self.state else { return false };
+        let State::Loading { session, deadline, was_adopted, .. } = self.state else {
+            return false;
+        };
         let index = volume.find_session(session);
         if let Some(index) = index.filter(|&index| volume.sessions[index].get_open().is_some()) {
             if !volume.context.poll_deadline(deadline) {
@@ -218,14 +220,19 @@ impl Takeover {
         let session = &volume.sessions[selection.index];
         let deadline = volume.context.get_time() + LOAD_TIMEOUT;
         volume.context.send_request(session, OwnerRequest::LoadRetainedWrites);
-        self.state = State::Loading { session: session.id, deadline, was_adopted };
+        self.state = State::Loading {
+            session: session.id,
+            sequence: selection.sequence,
+            deadline,
+            was_adopted,
+        };
         volume.context.schedule_control(deadline);
     }
 
-    /// Returns the idle replica with the highest position in the head, if some member is proven.
+    /// Returns the idle replica with the last write in the head, if some member is proven.
     ///
-    /// That replica may be damaged. Its retained writes come from its log and carry their checksums,
-    /// so they are valid although its image may not be.
+    /// That replica may be damaged or partly resynced. Its retained writes come from its log and carry
+    /// their checksums, so they are valid although its image may not be.
     fn select_member(&self, volume: &OwnedVolume) -> Option<Selection> {
         let record = volume.record.get_stored();
         let open_sessions = volume.sessions.iter().filter_map(Session::get_open);
@@ -244,12 +251,12 @@ impl Takeover {
             .filter(|(_, open)| {
                 open.is_idle()
                     && matches!(open.verdict, Verdict::HoldsHead | Verdict::Behind { .. })
-                    && open.summary.lineage.get_last_id() == record.get_head_id()
                     && !open.lacks_retained_writes
-                    && Some(open.summary.sequence) >= record.get_min_takeover_sequence()
             })
-            .max_by_key(|(_, open)| (open.summary.sequence, open.summary.is_intact()))
-            .map(|(index, open)| Selection { index, sequence: open.summary.sequence })
+            .filter_map(|(index, open)| Some((index, open, open.find_last_head_write(record)?)))
+            .filter(|&(.., sequence)| Some(sequence) >= record.get_min_takeover_sequence())
+            .max_by_key(|&(_, open, sequence)| (sequence, open.summary.is_intact()))
+            .map(|(index, _, sequence)| Selection { index, sequence })
     }
 
     /// Returns the writes that continue the window up to the position of the session at `index`,
@@ -261,22 +268,22 @@ impl Takeover {
         mut writes: Vec<Arc<Write>>,
     ) -> Result<Vec<Arc<Write>>, SessionFailure> {
         let session = &mut volume.sessions[index];
-        let was_adopted = match self.state {
-            State::Loading { session: id, was_adopted, .. } if id == session.id => was_adopted,
+        let (sequence, was_adopted) = match self.state {
+            State::Loading { session: id, sequence, was_adopted, .. } if id == session.id => {
+                (sequence, was_adopted)
+            }
             _ => return Err(SessionFailure::InvalidReply),
         };
         let open = session.get_open_mut().expect("replies belong to open sessions");
         let issued_sequence = volume.window.get_issued_sequence();
-        let missing_sequences = issued_sequence.get_next()..=open.summary.sequence;
+        let missing_sequences = issued_sequence.get_next()..=sequence;
         writes.retain(|write| missing_sequences.contains(&write.sequence));
         if !writes.iter().all(|write| write.is_well_formed(&volume.record.get_stored().volume)) {
             return Err(SessionFailure::InvalidReply);
         }
-        let expected_sequences = issued_sequence.iterate_until(open.summary.sequence);
+        let expected_sequences = issued_sequence.iterate_until(sequence);
         // A replica that has answered during the load may have raised the floor, and voided the proof.
-        if !was_adopted
-            && open.summary.sequence < self.get_floor_sequence(volume.record.get_stored())
-        {
+        if !was_adopted && sequence < self.get_floor_sequence(volume.record.get_stored()) {
             self.abandon_load(was_adopted, volume.context.get_time());
             Ok(Vec::new())
         } else if writes.iter().map(|write| write.sequence).eq(expected_sequences) {

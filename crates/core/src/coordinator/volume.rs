@@ -261,7 +261,7 @@ impl OwnedVolume {
     }
 
     pub fn handle_opened(&mut self, index: usize, reply: OwnerReply) -> Result<(), SessionFailure> {
-        let OwnerReply::Opened { member, summary, is_full } = reply else {
+        let OwnerReply::Opened { member, summary, stream_sequence, is_full } = reply else {
             return Err(SessionFailure::InvalidReply);
         };
         // Comparing a long lineage with a verified one is much faster than hashing it.
@@ -282,8 +282,14 @@ impl OwnedVolume {
             self.required_scrub_request = record.scrub_request.max(record.last_scrub.request + 1);
         }
         let operation_number = self.record.get_next_operation_number();
-        let open =
-            Replica::new(member, *summary, is_full, operation_number, self.context.get_time());
+        let open = Replica::new(
+            member,
+            *summary,
+            stream_sequence,
+            is_full,
+            operation_number,
+            self.context.get_time(),
+        );
         session.state = SessionState::Open(Box::new(open));
         self.context.request_control();
         Ok(())

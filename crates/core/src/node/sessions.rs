@@ -138,7 +138,8 @@ impl Sessions {
         if is_same_owner && last.is_some_and(|last| last.epoch == epoch && !last.is_forced()) {
             summary.lineage = summary.lineage.copy_suffix(last);
         }
-        let body = OwnerReply::Opened { member: context.get_member(replica), summary, is_full };
+        let (member, stream_sequence) = (context.get_member(replica), replica.stream_sequence);
+        let body = OwnerReply::Opened { member, summary, stream_sequence, is_full };
 
         self.close_session(
             context,

@@ -277,7 +277,12 @@ impl Fleet {
                     incarnation: Incarnation(1),
                     instance: Default::default(),
                 };
-                OwnerReply::Opened { member, summary: Box::default(), is_full: false }
+                OwnerReply::Opened {
+                    member,
+                    summary: Box::default(),
+                    stream_sequence: Default::default(),
+                    is_full: false,
+                }
             }
             OwnerRequest::Write { write, .. } => OwnerReply::Durable { sequence: write.sequence },
             OwnerRequest::Prepare(entry) => OwnerReply::Prepared(entry.id),

@@ -43,8 +43,12 @@ fn answer_in_an_earlier_session_confirms_no_record() {
         for (node, number) in [(A, 2), (B, number)] {
             let member = previous.head.as_ref().unwrap().find_member(&get_node_name(node));
             let summary = Box::new(script.get_summary(node).clone());
-            let reply =
-                OwnerReply::Opened { member: member.unwrap().clone(), summary, is_full: false };
+            let reply = OwnerReply::Opened {
+                member: member.unwrap().clone(),
+                summary,
+                stream_sequence: Default::default(),
+                is_full: false,
+            };
             knowledge.record_reply(oracle, node, create_session(number), &reply);
         }
         let violation = knowledge.check_confirmation(previous, &record).err();

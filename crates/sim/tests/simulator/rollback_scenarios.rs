@@ -266,7 +266,7 @@ fn start_with_streaming_target() -> Script {
 }
 
 /// A and B lose an acknowledged write. C has stored it from the stream, and is stopped.
-fn start_with_streamed_write_on_target_only(is_announced: bool) -> Script {
+fn start_with_streamed_write_on_target_only(is_announced: bool) -> (Script, Stamp) {
     let mut script = start_with_streaming_target();
     script.hold_messages(move |channel, message| {
         let request = get_owner_request(channel, message, &[C]);
@@ -280,39 +280,52 @@ fn start_with_streamed_write_on_target_only(is_announced: bool) -> Script {
     script.cut_power(&[C]);
     assert_eq!(script.get_stored_stamp(C, BLOCKS[0]), stamp);
     [A, B].into_iter().for_each(|node| script.restart_from_backup(node));
-    script
+    (script, stamp)
 }
 
 #[test]
 fn announcement_to_a_resync_target_stops_the_proof() {
-    let mut script = start_with_streamed_write_on_target_only(true);
+    let (mut script, _) = start_with_streamed_write_on_target_only(true);
     script.start_nodes(&[C]);
     script.attach_writer();
     script.assert_unavailable();
 }
 
 #[test]
-fn streamed_writes_are_saved_whether_the_target_answers_before_or_after_the_takeover() {
+fn streamed_write_is_served_whether_the_target_answers_before_or_after_the_members() {
     for (early_nodes, late_nodes) in [(&[C][..], &[][..]), (&[], &[C])] {
-        let mut script = start_with_streamed_write_on_target_only(false);
+        let (mut script, stamp) = start_with_streamed_write_on_target_only(false);
         script.start_nodes(early_nodes);
         script.attach_writer();
         script.run_for(SECOND);
         script.start_nodes(late_nodes);
-        script.assert_converged(&[(BLOCKS[0], Stamp::ZERO)]);
-        assert_eq!(script.get_count(SAVED_WRITES_STATE), 1, "late_nodes={late_nodes:?}");
+        script.assert_converged(&[(BLOCKS[0], stamp)]);
+        assert_eq!(script.get_count(SAVED_WRITES_STATE), 0, "late_nodes={late_nodes:?}");
     }
 }
 
 #[test]
-fn streamed_writes_are_saved_if_the_resync_precedes_the_first_generation() {
-    let mut script = start_with_streamed_write_on_target_only(false);
+fn streamed_write_is_served_if_the_resync_precedes_the_first_generation() {
+    let (mut script, stamp) = start_with_streamed_write_on_target_only(false);
     script.inject_fault(Fault::WipeDisk(B));
     script.start_nodes(&[B, C]);
     script.replace_disk(B);
     script.attach_writer();
-    script.assert_converged(&[(BLOCKS[0], Stamp::ZERO)]);
-    assert_eq!(script.get_count(SAVED_WRITES_STATE), 1);
+    script.assert_converged(&[(BLOCKS[0], stamp)]);
+}
+
+#[test]
+fn resync_of_a_target_waits_until_its_streamed_writes_are_stored_elsewhere() {
+    let (mut script, stamp) = start_with_streamed_write_on_target_only(false);
+    let resync_count = script.get_count("resync: started");
+    script.hold_writes([(A, Sequence::ZERO), (B, Sequence::ZERO)]);
+    script.start_nodes(&[C]);
+    script.attach_writer();
+    script.run_for(SECOND / 10);
+    assert_eq!(script.get_count("resync: started"), resync_count);
+    script.abandon_writer();
+    script.attach_writer();
+    script.assert_converged(&[(BLOCKS[0], stamp)]);
 }
 
 #[test]
@@ -382,7 +395,7 @@ fn rolled_back_members_are_refused_while_the_intact_disk_is_not_mounted() {
 
 #[test]
 fn rolled_back_members_are_refused_while_a_resync_target_is_absent() {
-    let mut script = start_with_streamed_write_on_target_only(true);
+    let (mut script, _) = start_with_streamed_write_on_target_only(true);
     script.attach_writer();
     script.assert_awaited(&[C]);
     script.start_nodes(&[C]);
