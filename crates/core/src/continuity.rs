@@ -80,6 +80,8 @@ impl TermHistory {
 pub struct Continuity {
     /// From the last gap to the present. It starts at `Term::default()` if there was no gap.
     pub terms: TermRange,
+    /// Identifies the last gap. Two restores of one backup start the same term.
+    pub gap_id: u64,
 }
 
 impl Continuity {

@@ -82,9 +82,18 @@ impl Client {
         self.transport.regressions.report_evidence(evidence);
     }
 
+    /// Returns a number that changes whenever an answer may have come from a restored etcd.
+    pub fn get_change_count(&self) -> u64 {
+        self.transport.terms.get_change_count()
+    }
+
     /// Declares the metadata trustworthy, once the records have been rebuilt from the replicas.
     /// The new `rebuilt_at_ms` exceeds every known one, even if a clock was or is wrong.
-    pub async fn finish_rebuild(&self) -> Result<(), Error> {
+    ///
+    /// `change_count` precedes the first read of those records. The call fails if it has changed, since
+    /// etcd may then hold records of another restore.
+    pub async fn finish_rebuild(&self, change_count: u64) -> Result<(), Error> {
+        let guarded = self.create_guarded_client(change_count);
         let mut current = self.read_value::<ClusterRecord>(CLUSTER_KEY).await?;
         loop {
             let (revision, previous_ms) =
@@ -92,7 +101,7 @@ impl Client {
             let lost_ms = self.read_value::<u64>(LOST_REBUILD_KEY).await?.map_or(0, |it| it.value);
             let rebuilt_at_ms = get_unix_time_ms().max(previous_ms.max(lost_ms) + 1);
             let record = self.build_trusted_record(rebuilt_at_ms).await?;
-            match self.swap_value(CLUSTER_KEY, revision, &record).await? {
+            match guarded.swap_value(CLUSTER_KEY, revision, &record).await? {
                 WriteOutcome::Written { .. } => return Ok(()),
                 WriteOutcome::Conflict(latest) => current = latest,
             }

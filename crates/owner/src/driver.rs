@@ -161,7 +161,8 @@ impl Driver {
                         revision: expected_revision,
                         record: state.coordinator.get_record().clone(),
                     };
-                    tokio::spawn(self.clone().swap_record(known, record));
+                    let gap_id = state.coordinator.get_swap_gap_id();
+                    tokio::spawn(self.clone().swap_record(known, record, gap_id));
                 }
                 Action::ReadRecord => _ = tokio::spawn(self.clone().read_record()),
                 Action::Report(event) => events.push(event),
@@ -220,19 +221,25 @@ impl Driver {
         Some((self.status.send_replace(status.clone()), status))
     }
 
-    async fn swap_record(self: Arc<Self>, known: StoredRecord, record: Box<VolumeRecord>) {
+    async fn swap_record(
+        self: Arc<Self>,
+        known: StoredRecord,
+        record: Box<VolumeRecord>,
+        gap_id: Option<u64>,
+    ) {
         let StoredRecord { revision, record: known } = known;
         let metadata = &self.pool.process.metadata;
-        let check = if record.confirmed_term != known.confirmed_term {
+        let may_send = if record.confirmed_term != known.confirmed_term {
             // A node may have marked the cluster while the owner waited for the absent ones.
-            metadata.check_cluster().await.map(drop)
+            metadata.check_cluster().await.map(|it| Some(it.gap_id) == gap_id)
         } else if needs_continuity(&known, &record) {
-            metadata.refresh_continuity(&record).await
+            metadata.refresh_continuity(&record).await.map(|()| true)
         } else {
-            Ok(())
+            Ok(true)
         };
-        let mut outcome = match check {
-            Ok(()) => metadata.replace_record(revision, &known, &record).await,
+        let mut outcome = match may_send {
+            Ok(true) => metadata.replace_record(revision, &known, &record).await,
+            Ok(false) => SwapOutcome::Unknown,
             Err(error) => {
                 delay_if_outdated(&error).await;
                 SwapOutcome::Unknown

@@ -87,12 +87,14 @@ async fn rebuild_cluster(
     Err(Failure::new(ErrorCode::Conflict, message))
 }
 
-/// Returns `None` if an owner changed a record meanwhile. `rebuilt` accumulates over the attempts.
+/// Returns `None` if an owner changed a record, or etcd may have been restored, meanwhile.
+/// `rebuilt` accumulates over the attempts.
 async fn attempt_rebuild(
     context: &Context,
     request: &RebuildCluster,
     rebuilt: &mut Vec<RebuildOutcome>,
 ) -> Result<Option<RebuildReport>, Failure> {
+    let change_count = context.metadata.get_change_count();
     let mut survey = survey_fleet(context, request.lost_nodes.clone()).await?;
     survey.is_outdated |= request.is_restored;
     if survey.answered_nodes.is_empty() {
@@ -125,7 +127,10 @@ async fn attempt_rebuild(
         restore_reports(context, &survey.answered_nodes, is_selected).await?;
         // The refused volumes are now marked one by one, so the others can be used.
         if survey.is_outdated {
-            context.metadata.finish_rebuild().await?;
+            match context.metadata.finish_rebuild(change_count).await {
+                Err(_) if context.metadata.get_change_count() != change_count => return Ok(None),
+                result => result?,
+            }
         }
         context.watcher.edit_state(|state| {
             state.view.orphans.clear();

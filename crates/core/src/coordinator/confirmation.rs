@@ -26,7 +26,8 @@ struct FenceCheck {
 /// The evidence that has been collected since one gap.
 #[derive(Clone, Hash)]
 struct Attempt {
-    first_term: Term,
+    /// The first term after the gap, and the gap's id.
+    gap: (Term, u64),
     checks: Vec<FenceCheck>,
     /// When the answers first sufficed, or last ceased to.
     verdict_time: Duration,
@@ -62,11 +63,11 @@ impl RecordConfirmation {
     ) -> Result<(), CloseReason> {
         let now = volume.context.get_time();
         let continuity = volume.record.get_continuity().filter(|_| !volume.record.is_confirmed());
-        let first_term = continuity.map(|continuity| continuity.terms.first);
-        self.attempt.take_if(|attempt| Some(attempt.first_term) != first_term);
-        let Some(first_term) = first_term else { return Ok(()) };
+        let gap = continuity.map(|continuity| (continuity.terms.first, continuity.gap_id));
+        self.attempt.take_if(|attempt| Some(attempt.gap) != gap);
+        let Some(gap @ (first_term, _)) = gap else { return Ok(()) };
         let attempt = self.attempt.get_or_insert(Attempt {
-            first_term,
+            gap,
             checks: Vec::new(),
             verdict_time: now,
             is_sufficient: false,

@@ -170,6 +170,12 @@ impl Coordinator {
         self.volume.record.set_continuity(continuity, &mut self.volume.context);
     }
 
+    /// Returns `Continuity::gap_id` as it was when the last swap began. A swap that changes
+    /// `confirmed_term` must not be sent to a metadata store with another one.
+    pub fn get_swap_gap_id(&self) -> Option<u64> {
+        self.volume.record.get_swap_gap_id()
+    }
+
     pub fn submit_request(&mut self, id: RequestId, request: IoRequest, now: Duration) {
         self.note_input(now);
         self.io.submit_request(&mut VolumeAccess::new(&mut self.volume), id, request);

@@ -97,8 +97,8 @@ pub struct RecordAccess {
     checked_rebuild_ms: Option<u64>,
     /// The first term in which this owner held the record.
     acquired_term: Option<Term>,
-    /// The last term in which the nodes have confirmed the record to this owner.
-    confirmed_term: Option<Term>,
+    /// `continuity` when the nodes last confirmed the record to this owner.
+    confirmed_continuity: Option<Continuity>,
     /// `NodeSurvey::find_successor_sequence` at that confirmation.
     successor_sequence: Option<Sequence>,
     read: Option<RecordRead>,
@@ -132,7 +132,7 @@ impl RecordAccess {
             continuity: None,
             checked_rebuild_ms: None,
             acquired_term: None,
-            confirmed_term: None,
+            confirmed_continuity: None,
             successor_sequence: None,
             read: None,
             operation_count: 0,
@@ -167,6 +167,10 @@ impl RecordAccess {
 
     pub fn get_continuity(&self) -> Option<Continuity> {
         self.continuity
+    }
+
+    pub fn get_swap_gap_id(&self) -> Option<u64> {
+        self.swap_continuity.map(|continuity| continuity.gap_id)
     }
 
     pub fn set_continuity(&mut self, continuity: Option<Continuity>, context: &mut Context) {
@@ -226,7 +230,7 @@ impl RecordAccess {
     /// Makes the next swap record that the nodes have confirmed the record.
     pub fn note_confirmation(&mut self, successor_sequence: Option<Sequence>) {
         self.successor_sequence = successor_sequence;
-        self.confirmed_term = self.continuity.map(|continuity| continuity.terms.last);
+        self.confirmed_continuity = self.continuity;
     }
 
     /// Returns `term` if no gap has followed it.
@@ -244,7 +248,10 @@ impl RecordAccess {
     pub fn add_confirmation(&self, record: &mut VolumeRecord) {
         let is_promotion = record.head != self.stored.record.head
             && record.head.as_ref().is_some_and(Generation::is_forced);
-        let term = if is_promotion { self.acquired_term } else { self.confirmed_term };
+        let gap_id = self.continuity.map(|continuity| continuity.gap_id);
+        let confirmation = self.confirmed_continuity.filter(|it| Some(it.gap_id) == gap_id);
+        let term =
+            if is_promotion { self.acquired_term } else { confirmation.map(|it| it.terms.last) };
         if let Some(term) = self.filter_continuous_term(term)
             && self.is_serving()
             && !self.is_confirmed()

@@ -31,6 +31,9 @@ pub struct Rollback {
 pub struct EtcdHistory {
     start: LogPosition,
     terms: TermHistory,
+    /// A random number, which changes with the start of the latest range in `terms`.
+    #[serde(default)]
+    gap_id: u64,
     #[serde(default)]
     attestation: Attestation,
 }
@@ -61,7 +64,12 @@ impl LogPosition {
 impl EtcdHistory {
     /// `start.revision` must have been read linearizably, and after `start.raft_index`.
     pub fn new(start: LogPosition, terms: TermRange) -> Self {
-        Self { start, terms: TermHistory::new(terms), attestation: Attestation::default() }
+        Self {
+            start,
+            terms: TermHistory::new(terms),
+            gap_id: 0,
+            attestation: Attestation::default(),
+        }
     }
 }
 
@@ -73,7 +81,7 @@ impl ClusterRecord {
     /// Returns `None` if the metadata is outdated.
     pub fn get_continuity(&self) -> Option<Continuity> {
         let history = self.history.as_ref().filter(|_| self.rollback.is_none())?;
-        Some(Continuity { terms: history.terms.get_latest() })
+        Some(Continuity { terms: history.terms.get_latest(), gap_id: history.gap_id })
     }
 
     /// Extends the history by the member's terms, or marks the record if its log was replaced.
@@ -96,7 +104,7 @@ impl ClusterRecord {
             last: build_term(terms.end()),
         });
         if history.terms.get_latest().first != previous.first {
-            history.attestation = Attestation::default();
+            (history.gap_id, history.attestation) = (fastrand::u64(..), Attestation::default());
         }
     }
 }

@@ -133,7 +133,7 @@ fn witness_notices_a_changed_cluster_record_between_two_advances() {
         witness.advance_counter().await.unwrap();
         client.mark_outdated("a test reported a restore".into()).await.unwrap();
         assert!(matches!(witness.advance_counter().await, Err(Error::Outdated(_))));
-        client.finish_rebuild().await.unwrap();
+        client.finish_rebuild(client.get_change_count()).await.unwrap();
         witness.advance_counter().await.unwrap();
     });
 }

@@ -239,3 +239,16 @@ fn check_of_a_surplus_replica_skips_the_holes_of_a_snapshot_area() {
     cluster.run(&REBUILD);
     cluster.wait_for_three_replicas(VOLUME, &[]);
 }
+
+#[test]
+fn rebuild_does_not_declare_an_etcd_trusted_that_was_replaced_after_its_survey() {
+    let cluster = TestCluster::start(Topology::default());
+    let client = cluster.connect_etcd();
+    Disk::block_on(client.mark_outdated("a test reported a restore".into())).unwrap();
+    let change_count = client.get_change_count();
+    replace_etcd(&cluster, None);
+    wait_for_nodes(&cluster, 3);
+    wait_until("the client reconnects", || Disk::block_on(client.get_revision()));
+    assert!(Disk::block_on(client.finish_rebuild(change_count)).is_err());
+    assert!(Disk::block_on(client.check_cluster()).is_err());
+}

@@ -47,7 +47,8 @@ impl<S: Store> Cluster<S> {
     pub fn restart_metadata(&mut self) {
         let last = self.continuity.terms.last;
         let term = Term { raft_term: last.raft_term + 1, ..last };
-        self.continuity = Continuity { terms: TermRange { first: term, last: term } };
+        let gap_id = self.continuity.gap_id + 1;
+        self.continuity = Continuity { terms: TermRange { first: term, last: term }, gap_id };
     }
 
     /// A real watch repeats its record after a gap, which makes an idle owner confirm that record.
@@ -149,6 +150,14 @@ impl<S: Store> Cluster<S> {
             Message::SwapRecord { expected, record }
                 if needs_continuity(&expected, &record)
                     && !self.check_continuity().is_some_and(|it| it.covers_record(&record)) =>
+            {
+                Message::SwapOutcome(SwapOutcome::Unknown)
+            }
+            Message::SwapRecord { expected, record }
+                if record.confirmed_term != expected.confirmed_term
+                    && self.get_coordinator(call.host).is_some_and(|owner| {
+                        owner.get_swap_gap_id() != Some(self.continuity.gap_id)
+                    }) =>
             {
                 Message::SwapOutcome(SwapOutcome::Unknown)
             }

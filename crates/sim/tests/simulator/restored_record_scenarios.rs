@@ -201,3 +201,38 @@ fn only_the_owner_of_a_backup_may_repeat_an_outdated_report() {
     script.wait_until_in_sync(&[A, B, C]);
     assert_eq!(forge_repeated_report(&script), Some(Check::StaleReplicaUsed));
 }
+
+/// Each restore of one backup starts the same Raft term. The owner does not learn that its confirmation
+/// after the first was stored, and a successor writes on A and B before the second.
+#[test]
+fn confirmation_after_one_restore_does_not_cover_a_second_with_the_same_term() {
+    let mut script = Script::start_with(1, 1, 3);
+    script.write_block(BLOCKS[0]);
+    script.run_for(20 * SECOND);
+    let (old_host, backup) = (script.host, script.simulation.cluster.read_record(0));
+    let (head, old_term) = (backup.record.head.clone(), backup.record.confirmed_term);
+    script.simulation.cluster.restore_record(0, backup.clone());
+    let terms = script.simulation.cluster.continuity.terms;
+    script.wait_until("the confirmation", |script| script.get_record().confirmed_term != old_term);
+    let others = [Process::Metadata, Process::Node(A), Process::Node(B)];
+    script.cut_off_host(old_host, &others);
+    script.run_for(10 * SECOND);
+    script.cut_off_host(old_host + 1, &[Process::Node(C)]);
+    script.attach_writer();
+    script.write_block(BLOCKS[0]);
+    script.crash_writer();
+
+    let network = &mut script.simulation.cluster.network;
+    for channel in Vec::from_iter(network.iterate_channels()) {
+        while matches!(channel, Channel::MetadataReply(_)) && network.pop_message(channel).is_some()
+        {
+        }
+    }
+    script.simulation.cluster.restore_record(0, backup);
+    script.simulation.cluster.continuity.terms = terms;
+    script.reconnect_host(old_host, &[Process::Metadata]);
+    script.host = old_host;
+    script.submit_write(BLOCKS[1]);
+    script.run_for(20 * SECOND);
+    assert_eq!(script.get_record().head, head);
+}
