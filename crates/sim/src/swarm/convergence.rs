@@ -2,7 +2,7 @@
 //!
 //! The operator acts only where the design needs one: to rebuild outdated metadata, to discard
 //! quarantined histories, to give up lost members after a restart of all others, and to promote a
-//! replica when no member of the head is intact.
+//! replica when no member of the head is intact. A volume without any history is deleted.
 
 use std::{collections::BTreeSet, time::Duration};
 
@@ -51,6 +51,7 @@ impl Run {
             self.simulation.heal_faults()?;
         }
         self.simulation.cluster.resume_watches();
+        let mut outcome = Outcome::Converged;
         for volume in 0..self.simulation.cluster.get_volume_count() {
             if self.simulation.cluster.is_deleted(volume) {
                 self.wait_until_deleted(volume)?;
@@ -61,7 +62,11 @@ impl Run {
             }
             let is_attached = !self.profile.converges_detached;
             if !self.wait_until_healthy(volume, is_attached)? {
-                return Ok(Outcome::AllReplicasLost);
+                if self.simulation.cluster.get_oracle(volume).get_record().head.is_some() {
+                    outcome = Outcome::AllReplicasLost;
+                }
+                self.delete_lost_volume(volume)?;
+                continue;
             }
             self.wait_until_healthy(volume, true)?;
             if self.simulation.cluster.get_oracle(volume).has_corruption() {
@@ -84,7 +89,20 @@ impl Run {
                 });
             }
         }
-        Ok(Outcome::Converged)
+        Ok(outcome)
+    }
+
+    /// Deletes a volume that has lost every replica, or that a rebuild refuses because it has never
+    /// had a generation. The checks of the other volumes then continue.
+    fn delete_lost_volume(&mut self, volume: VolumeIndex) -> CheckResult {
+        ensure!(
+            !self.has_member_with_history(volume),
+            NoConvergence,
+            "no assigned replica of v{volume} has a history, but an intact member has one"
+        );
+        self.simulation.coverage.count_state("operator: volume without a history deleted");
+        self.simulation.delete_volume(volume, None);
+        self.wait_until_deleted(volume)
     }
 
     /// Recovery compares what each disk really holds with the oracle's model of it.
@@ -400,14 +418,17 @@ impl Run {
     /// Returns `false` if the rebuild is refused, and no intact member has a history.
     fn try_rebuild(&mut self, volume: VolumeIndex) -> CheckResult<bool> {
         self.rebuild_metadata(true)?;
+        Ok(!self.is_metadata_outdated(volume) || self.has_member_with_history(volume))
+    }
+
+    fn has_member_with_history(&self, volume: VolumeIndex) -> bool {
         let has_history = |node| {
             self.simulation
                 .cluster
                 .get_replica(node, volume)
                 .is_some_and(|replica| replica.summary.lineage.get_last().is_some())
         };
-        let mut members = self.simulation.cluster.get_oracle(volume).iterate_intact_members();
-        Ok(!self.is_metadata_outdated(volume) || members.any(has_history))
+        self.simulation.cluster.get_oracle(volume).iterate_intact_members().any(has_history)
     }
 
     fn is_promotion_needed(&self, volume: VolumeIndex) -> bool {
