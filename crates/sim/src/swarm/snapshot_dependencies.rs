@@ -98,6 +98,10 @@ impl Run {
         let has_surplus_in_sync =
             record.assignments.len() > REPLICA_COUNT && in_sync.count() == record.assignments.len();
         if has_surplus_in_sync || self.has_replica_reason(volume, "lost the snapshot directory") {
+            // The deletion would hide a snapshot that is marked as damaged without a cause.
+            if !self.is_metadata_outdated(volume) {
+                self.simulation.cluster.get_oracle(volume).check_snapshot_faults()?;
+            }
             self.delete_snapshots_if(volume, |run, it| {
                 run.simulation.cluster.get_record(volume).snapshots.is_damaged(it)
             })?;
