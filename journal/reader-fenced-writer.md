@@ -4,5 +4,5 @@
 - **Symptom:** A link outage, or `migration --revoke`, fenced the guest if a reader was attached.
 - **Cause:** Both decisions counted readers like writers.
 - **Fix:** Readers on its gateway leave a writer suspended, and the end of a migration keeps the only writer.
-- **Test:** `suspended_writer_is_fenced_only_once_a_reader_becomes_a_writer`, `end_of_a_migration_keeps_the_only_writer`.
+- **Test:** `suspended_writer_is_fenced_only_by_a_new_writer`, `end_of_a_migration_keeps_the_only_writer`.
 - **Cost:** None.

@@ -72,7 +72,7 @@ define_routes! {
     ATTACH_VOLUME = Post "/v1/volumes/{volume}/attachments", AttachVolume => AttachmentStatus;
     /// Returns when the clients can neither read nor write.
     DETACH_VOLUME = Delete "/v1/volumes/{volume}/attachments", DetachVolume => VolumeStatus;
-    UNFENCE_VOLUME = Delete "/v1/volumes/{volume}/fences", Empty => VolumeStatus;
+    UNFENCE_VOLUME = Delete "/v1/volumes/{volume}/fences", Empty => Option<VolumeStatus>;
     SET_SHARING = Put "/v1/volumes/{volume}/sharing", SetEnabled => VolumeStatus;
     RESIZE_VOLUME = Put "/v1/volumes/{volume}/size", ResizeVolume => VolumeStatus;
     SET_LIMITS = Put "/v1/volumes/{volume}/limits", VolumeLimits => VolumeStatus;

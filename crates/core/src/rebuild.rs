@@ -248,10 +248,15 @@ fn build_record(input: &RebuildInput, head: Candidate) -> VolumeRecord {
         rebuilt.snapshots.note_rebuild();
     }
     // A restored record that has missed an owner may name clients that were displaced since.
-    if record.is_some_and(|record| record.epoch < newest.fence.epoch) {
+    // A fence without an owner is a rebuild's own, one above that of the last owner.
+    let owner_epochs = replicas.iter().map(|ReplicaDetails { fence, .. }| {
+        Epoch(fence.epoch.0.saturating_sub(u64::from(fence.owner_id == OwnerId::NONE)))
+    });
+    let owner_epoch = owner_epochs.fold(base.epoch, Epoch::max);
+    if record.is_some_and(|record| record.epoch < owner_epoch) {
         rebuilt.attachments.fence_all();
     }
-    rebuilt.attachments.note_rebuild(found_epoch, rebuilt.epoch);
+    rebuilt.attachments.note_rebuild(owner_epoch, rebuilt.epoch);
     // The lost record may have been keeping a surplus replica for the last valid copy of a block.
     if rebuilt.assignments.len() > REPLICA_COUNT {
         rebuilt.lost_blocks.extents = vec![Extent::from_range(0..rebuilt.volume.get_block_count())];

@@ -49,6 +49,7 @@ pub struct Connection {
     close_cause: OnceLock<CloseCause>,
     /// Set once the NBD server reads no further command: whether the last was `NBD_CMD_DISC`.
     has_disconnect_command: SetOnce<bool>,
+    has_written: AtomicBool,
 }
 
 /// Only an answer from the peer's kernel shows that the peer has closed the connection.
@@ -87,7 +88,7 @@ impl Connection {
         replies: Arc<ReplyQueue>,
     ) -> Self {
         let id = ConnectionId(NEXT_ID.fetch_add(1, Ordering::Relaxed));
-        let (is_closed, close_cause, has_disconnect_command) = Default::default();
+        let (is_closed, close_cause, has_disconnect_command, has_written) = Default::default();
         Self {
             id,
             client,
@@ -97,6 +98,7 @@ impl Connection {
             is_closed,
             close_cause,
             has_disconnect_command,
+            has_written,
         }
     }
 
@@ -152,7 +154,10 @@ impl Connection {
 
     pub fn get_close_cause(&self) -> CloseCause {
         if self.has_disconnect_command.get() == Some(&true) {
-            return CloseCause::Client;
+            // Any program on its host shares the attachment of an earlier release's anonymous writer.
+            let is_ambiguous =
+                self.client.is_anonymous() && !self.has_written.load(Ordering::Relaxed);
+            return if is_ambiguous { CloseCause::Hangup } else { CloseCause::Client };
         }
         self.poll_hangup();
         *self.close_cause.get_or_init(|| CloseCause::Gateway)
@@ -180,6 +185,9 @@ impl Connection {
 
 impl ClientConnection for Connection {
     fn complete_request(&self, tag: u64, result: Result<IoReply, IoError>) {
+        if matches!(result, Ok(IoReply::Written)) {
+            self.has_written.store(true, Ordering::Relaxed);
+        }
         self.replies.complete(tag, result);
     }
 

@@ -8,8 +8,8 @@ use std::{
 };
 
 use mirrorvol_core::{
-    attachment::{Access, ClientConnection, ClientIdentity, WriterScope},
-    id::Name,
+    attachment::{Access, ClientConnection, ClientIdentity, WriterScope, check_selection},
+    id::{Name, VolumeId},
     record::{IoLimits, VolumeRecord},
     snapshot::SnapshotName,
 };
@@ -187,16 +187,6 @@ impl VolumeProvider {
         Ok(GatewayExport::Snapshot { export, _charge: charge })
     }
 
-    async fn check_stored_selection(
-        &self,
-        name: &Name,
-        expected_id: Option<&str>,
-    ) -> Result<(), Refusal> {
-        let stored = self.gateway.metadata.read_record(name).await;
-        let stored = stored.map_err(|error| describe_refusal(name, error))?;
-        check_selection(&stored.ok_or_else(|| describe_missing_volume(name))?.record, expected_id)
-    }
-
     fn build_info(&self, size_bytes: u64, is_read_only: bool) -> ExportInfo {
         ExportInfo { size_bytes, can_multi_conn: self.transport.can_multi_conn(), is_read_only }
     }
@@ -270,10 +260,10 @@ impl ExportProvider for VolumeProvider {
         bitmap_names: &[String],
         replies: Arc<ReplyQueue>,
     ) -> Result<(ExportInfo, GatewayExport), Refusal> {
-        let (expected_id, export_name) =
-            export_name.split_once(':').map_or((None, export_name), |(id, name)| (Some(id), name));
+        let (expected_id, export_name) = split_volume_id(export_name)?;
         if let Some(found) = self.resolve_snapshot(export_name).await? {
-            check_selection(&found.record, expected_id)?;
+            check_selection(&found.record, expected_id)
+                .map_err(|refusal| describe_refusal(&found.record.name, refusal))?;
             let info = self.build_info(found.snapshot.size_bytes, true);
             return Ok((
                 info,
@@ -281,29 +271,23 @@ impl ExportProvider for VolumeProvider {
             ));
         }
         let (name, client) = self.resolve_export(export_name).await?;
-        if expected_id.is_some() {
-            // An admission to another volume could displace that volume's clients.
-            self.check_stored_selection(&name, expected_id).await?;
-        }
         let connection = Connection::new(client, self.socket.clone(), self.transport, replies);
         let scope = self.select_writer_scope(&name).await?;
         // Every other refusal precedes the admission, which changes the volume's attachments.
         let charge = self.quota.charge_volume(name.as_str(), self.socket.as_fd())?;
-        let (opened, volume) =
-            VolumeConnection::open_volume(&self.gateway, &name, connection.into(), scope).await?;
+        let (opened, volume) = VolumeConnection::open_volume(
+            &self.gateway,
+            &name,
+            connection.into(),
+            scope,
+            expected_id,
+        )
+        .await?;
         let client = &opened.connection.client;
         if client.is_anonymous() && volume.access == Access::ReadOnly {
             tracing::info!(volume = %name, %client, "the export is read-only; a TCP writer must open {name}/CLIENT");
         }
         let record = opened.volume.record.subscribe();
-        let known = record.borrow().clone().ok_or_else(|| describe_missing_volume(&name))?;
-        let selection = match check_selection(&known, expected_id) {
-            // The gateway may not have seen the import's confirmation yet.
-            Err(_) if expected_id.is_none() => self.check_stored_selection(&name, None).await,
-            selection => selection,
-        };
-        // The client has never written to this volume, so it needs no fence.
-        selection.inspect_err(|_| opened.connection.note_disconnect_command())?;
         let info = self.build_info(volume.size_bytes, volume.access == Access::ReadOnly);
         let opened = self.opened.get_or_init(|| opened.into()).clone();
         let export = VolumeExport { name, opened, record, size_bytes: volume.size_bytes };
@@ -311,20 +295,12 @@ impl ExportProvider for VolumeProvider {
     }
 }
 
-/// `expected_id` is from the export name `ID:NAME`, which an unfinished import requires.
-fn check_selection(record: &VolumeRecord, expected_id: Option<&str>) -> Result<(), Refusal> {
-    let (name, id) = (&record.name, record.volume.id.to_string());
-    let reason = match expected_id {
-        Some(expected_id) if expected_id != id => format!(
-            "it has id {id}, not {expected_id}: the volume was replaced, or this gateway belongs \
-             to another cluster"
-        ),
-        None if record.is_importing => {
-            format!("its import has not finished; see `mirrorvol volume status {name}`")
-        }
-        _ => return Ok(()),
-    };
-    Err(describe_refusal(name, reason))
+/// Splits the export name `ID:NAME`, which selects one volume of one cluster.
+fn split_volume_id(export_name: &str) -> Result<(Option<VolumeId>, &str), Refusal> {
+    let Some((text, name)) = export_name.split_once(':') else { return Ok((None, export_name)) };
+    let id = u64::from_str_radix(text, 16)
+        .map_err(|_| Refusal::NotFound(format!("invalid volume id {text:?} in the export name")))?;
+    Ok((Some(VolumeId(id)), name))
 }
 
 pub enum GatewayExport {

@@ -37,7 +37,7 @@ pub fn explain_refusal(
         InUse(_) => format!("{refusal}; detach its clients, or {takeover}"),
         EarlierConnection => format!("{refusal}; try again after the gateway's tcp_timeout"),
         Reserved(_) => format!("{refusal}; connect there, or {takeover}"),
-        Detached | TooManyAttachments => format!("{refusal}; {status}"),
+        Detached | Importing | TooManyAttachments => format!("{refusal}; {status}"),
         _ => refusal.to_string(),
     };
     describe_refusal(name, reason)

@@ -6,7 +6,7 @@
 
 use mirrorvol_core::{
     attachment::Attachments,
-    id::Name,
+    id::{Name, VolumeId},
     record::{StoredRecord, VolumeRecord},
 };
 use serde::{Deserialize, Serialize};
@@ -23,6 +23,16 @@ use crate::{
 pub struct OrphanedFences {
     pub name: Name,
     pub fences: Attachments,
+    /// The deleted record was a restored one without replicas. A later volume may have had the name,
+    /// and has no record until the next rebuild.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub obsolete_id: Option<VolumeId>,
+}
+
+impl OrphanedFences {
+    pub fn is_empty(&self) -> bool {
+        self.fences.is_empty() && self.obsolete_id.is_none()
+    }
 }
 
 impl Entry for OrphanedFences {
@@ -80,10 +90,12 @@ impl Client {
     ) -> Result<WriteOutcome<VolumeRecord>, Error> {
         let fences_key = format_entry_key::<OrphanedFences>(&record.name);
         let mut orphaned: Option<Stored<OrphanedFences>> = None;
+        let own_attachments = record.attachments.clone();
         for _ in 0..MAX_UPDATE_ATTEMPTS {
-            let revision;
-            (revision, record.attachments) =
+            let (revision, fences) =
                 orphaned.map(|stored| (stored.revision, stored.value.fences)).unwrap_or_default();
+            record.attachments.clone_from(&own_attachments);
+            record.attachments.inherit_fences(&fences);
             let conditions = vec![Compare::new(&fences_key, revision)];
             let operations = vec![RequestOp::new_delete(&fences_key)];
             match self.attempt_creation(&*record, conditions, operations).await? {
@@ -95,18 +107,31 @@ impl Client {
     }
 
     /// Like `delete_entry`. The same transaction writes `tombstone`, and fences the volume's clients.
+    /// See `OrphanedFences::obsolete_id` for `is_obsolete`.
     pub async fn delete_record(
         &self,
         stored: &StoredRecord,
         tombstone: &impl Entry,
+        is_obsolete: bool,
     ) -> Result<WriteOutcome<VolumeRecord>, Error> {
         let (name, fences) =
             (&stored.record.name, stored.record.attachments.build_inherited_fences());
         let mut operations = vec![build_put(tombstone)];
-        if !fences.is_empty() {
-            operations.push(build_put(&OrphanedFences { name: name.clone(), fences }));
+        let obsolete_id = is_obsolete.then_some(stored.record.volume.id);
+        let orphaned = OrphanedFences { name: name.clone(), fences, obsolete_id };
+        if !orphaned.is_empty() {
+            operations.push(build_put(&orphaned));
         }
         self.execute_deletion(name, stored.revision, operations).await
+    }
+
+    /// Fails if `name` has no record only because volume `id` awaits a rebuild.
+    pub async fn check_deletion(&self, name: &Name, id: VolumeId) -> Result<(), Error> {
+        let orphaned = self.get_entry::<OrphanedFences>(name).await?;
+        match orphaned.and_then(|stored| stored.value.obsolete_id) {
+            Some(other) if other != id => Err(Error::Outdated(format!("it lacks volume {name}"))),
+            _ => Ok(()),
+        }
     }
 
     pub fn watch_gateway_volumes(&self, gateway: &Name) -> GatewayVolumeWatch {

@@ -300,8 +300,18 @@ impl Driver {
                 .call_once(|| self.pool.process.metadata.report_rolled_back_record(known));
         }
         let id = known.volume.id;
-        let is_lost = stored.is_none_or(|it| it.volume.id != id || may_be_rebuilt(known, it))
-            && self.pool.process.metadata.check_cluster().await.is_err();
+        let metadata = &self.pool.process.metadata;
+        // The restored record of an earlier volume of this name keeps a rebuild from writing this one.
+        let is_awaiting_rebuild = match stored {
+            Some(record) => {
+                record.volume.id != id
+                    && matches!(record.report.availability, Availability::MetadataOutdated { .. })
+            }
+            None => metadata.check_deletion(&self.name, id).await.is_err(),
+        };
+        let is_lost = is_awaiting_rebuild
+            || (stored.is_none_or(|it| it.volume.id != id || may_be_rebuilt(known, it))
+                && metadata.check_cluster().await.is_err());
         if is_lost {
             sleep(LOST_RECORD_RETRY_DELAY).await;
         }

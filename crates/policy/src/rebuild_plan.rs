@@ -65,7 +65,8 @@ pub fn plan_rebuild(survey: &FleetSurvey) -> (Vec<RebuildStep>, usize) {
         for replicas in &volumes {
             steps.push(if holder.is_some_and(|id| !survey.replicas.contains_key(id)) {
                 let cause = "its name belongs to another volume's record, of which no replica was \
-                             found; if that one was deleted, delete it again and rebuild again";
+                             found; if that one was deleted, delete it again with --force and \
+                             rebuild again";
                 RebuildStep {
                     volume: name.clone(),
                     write: None,

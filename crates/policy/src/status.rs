@@ -57,9 +57,14 @@ pub fn describe_volume(view: &View, assessment: &Assessment) -> VolumeStatus {
     let replicas = replicas.map(|(entry, state)| describe_replica(view, assessment, entry, state));
     let scrub = &record.last_scrub;
     let has_scrub = scrub.replica_count > 0 || !scrub.unread_nodes.is_empty();
-    let list_attachments = |is_active| {
+    let list_attachments = |is_active: bool| {
         let attachments = record.attachments.iter_all().filter(|it| it.is_active() == is_active);
-        attachments.map(|attachment| describe_attachment(&record.name, attachment)).collect()
+        let writers = record.attachments.iter_fenced_writers().filter(|_| !is_active);
+        attachments
+            .cloned()
+            .chain(writers)
+            .map(|it| describe_attachment(&record.name, &it))
+            .collect()
     };
     let mut status = VolumeStatus {
         name: record.name.clone(),

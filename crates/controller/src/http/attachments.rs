@@ -18,14 +18,16 @@ use mirrorvol_core::{
     id::{AttachmentId, Name, join_names},
     record::VolumeRecord,
 };
-use mirrorvol_metadata::GatewayRegistration;
+use mirrorvol_metadata::{GatewayRegistration, OrphanedFences};
 use mirrorvol_policy::status::describe_attachment;
 use mirrorvol_wire::credentials::generate_random_bytes;
 use tokio::time::timeout;
 use utoipa_axum::routes;
 
 use super::{
-    ApiRouter, Reply, lifecycle::DETACH_TIMEOUT, revocations::enforce_revocations,
+    ApiRouter, Reply,
+    lifecycle::{DETACH_TIMEOUT, check_record_current},
+    revocations::enforce_revocations,
     volumes::read_status,
 };
 use crate::{context::Context, failure::Failure, http::volume_pin::check_pinned_id};
@@ -110,18 +112,33 @@ async fn detach_volume(
     report_change(&context, &name, format!("an operator ended {subject}")).await
 }
 
-/// Lets fenced clients connect again. They may then resend old writes.
-#[utoipa::path(delete, path = UNFENCE_VOLUME.path, params(("volume" = String, Path)), responses((status = OK, body = VolumeStatus)))]
+/// Lets fenced clients connect again. They may then resend old writes. Returns null for a deleted volume.
+#[utoipa::path(delete, path = UNFENCE_VOLUME.path, params(("volume" = String, Path)), responses((status = OK, body = Option<VolumeStatus>)))]
 async fn unfence_volume(
     State(context): State<Arc<Context>>,
     Path(name): Path<Name>,
-) -> Reply<VolumeStatus> {
+) -> Reply<Option<VolumeStatus>> {
+    const MESSAGE: &str = "an operator removed its client fences";
+    context.metadata.check_cluster().await?;
+    let clear = |orphaned: &mut OrphanedFences| {
+        orphaned.fences = Default::default();
+        Ok::<_, Failure>(())
+    };
+    if context.metadata.read_record(&name).await?.is_none()
+        && let Some(stored) = context.metadata.update_entry(&name, clear).await?
+    {
+        if stored.value.is_empty() {
+            context.metadata.delete_entry::<OrphanedFences>(&name, stored.revision).await?;
+        }
+        context.publish_volume_event(&name, MESSAGE.into());
+        return Ok(Json(None));
+    }
     let unfence = |record: &mut VolumeRecord| {
         record.remove_client_fences();
         Ok(())
     };
     change_clients(&context, &name, unfence).await?;
-    report_change(&context, &name, "an operator removed its client fences".into()).await
+    Ok(Json(Some(report_change(&context, &name, MESSAGE.into()).await?.0)))
 }
 
 /// Lets several clients of one gateway write. Revoking that fences all writers but the oldest.
@@ -224,7 +241,10 @@ pub async fn change_clients(
     mut command: impl FnMut(&mut VolumeRecord) -> Result<(), CommandError>,
 ) -> Result<(), Failure> {
     context.metadata.check_cluster().await?;
-    let change = |record: &mut _| command(record).map_err(|error| explain_error(name, &error));
+    let change = |record: &mut VolumeRecord| {
+        check_record_current(context, record)?;
+        command(record).map_err(|error| explain_error(name, &error))
+    };
     context
         .update_volume_with(&context.metadata.create_idempotent_client(), name, change)
         .await

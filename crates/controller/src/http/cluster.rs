@@ -212,7 +212,7 @@ async fn apply_step(context: &Context, step: &RebuildStep) -> Result<bool, Failu
     let Some((expected_revision, record)) = &step.write else { return Ok(true) };
     let outcome = match *expected_revision {
         Some(revision) => context.metadata.swap_entry(revision, record).await?,
-        None => context.metadata.create_entry(record).await?,
+        None => context.metadata.create_record(&mut record.clone()).await?,
     };
     let is_written = matches!(outcome, WriteOutcome::Written { .. });
     if is_written {

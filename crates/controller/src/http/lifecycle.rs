@@ -17,13 +17,19 @@ use mirrorvol_core::{
     record::{Availability, OwnerKind, StoredRecord, VolumeRecord},
 };
 use mirrorvol_metadata::WriteOutcome;
-use mirrorvol_policy::{assessment::is_metadata_outdated, placement::Placer};
+use mirrorvol_policy::{
+    assessment::{is_marked_outdated, is_metadata_outdated},
+    placement::Placer,
+};
 use tokio::time::{Instant, sleep};
 use utoipa_axum::routes;
 
 use super::{
-    ApiRouter, Reply, attachments::change_clients, revocations::enforce_revocations,
-    snapshot_attachments::remove_attachments, volumes::read_status,
+    ApiRouter, Reply,
+    attachments::{change_clients, wait_for_record},
+    revocations::{enforce_revocations, fence_unknown_owner},
+    snapshot_attachments::remove_attachments,
+    volumes::read_status,
 };
 use crate::{
     context::Context,
@@ -36,6 +42,8 @@ const SECTOR_BYTES: u64 = 512;
 /// A gateway releases a volume shortly after its last client has exited.
 pub const DETACH_TIMEOUT: Duration = Duration::from_secs(2);
 const DETACH_POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// How long the owner's gateway gets to confirm a new size.
+const RESIZE_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub fn build_routes() -> ApiRouter {
     ApiRouter::new().routes(routes!(resize_volume)).routes(routes!(delete_volume))
@@ -79,6 +87,9 @@ async fn resize_volume(
             );
             return Err(Failure::new(ErrorCode::Conflict, message));
         }
+        if let Some(owner) = record.owner.as_ref().filter(|it| it.kind == OwnerKind::Gateway) {
+            record.attachments.unconfirmed_size_gateway = Some(owner.name.clone());
+        }
         if reconnect {
             record.min_connection_bytes = size_bytes;
         }
@@ -101,6 +112,21 @@ async fn resize_volume(
     let stored = context.update_volume(&name, grow).await?;
     drop(allocation_guard);
     context.publish_volume_event(&name, format!("resized to {size_bytes} bytes"));
+    if let Some(gateway) = &stored.record.attachments.unconfirmed_size_gateway {
+        let is_confirmed = |VolumeRecord { attachments, .. }: &VolumeRecord| {
+            attachments.unconfirmed_size_gateway.as_ref() != Some(gateway)
+                || attachments.iter_unfenced().all(|entry| entry.gateway != *gateway)
+        };
+        let confirmation = |record: &VolumeRecord| is_confirmed(record).then_some(());
+        wait_for_record(&context, &name, RESIZE_TIMEOUT, confirmation).await.ok_or_else(|| {
+            let message = format!(
+                "volume {name} has grown, but gateway {gateway} has not confirmed that within \
+                 {RESIZE_TIMEOUT:?}, so its clients may still get the former size. See `mirrorvol \
+                 cluster status`, and repeat this command"
+            );
+            Failure::new(ErrorCode::Unavailable, message)
+        })?;
+    }
     // Each owner brings the replicas to the recorded size.
     if stored.record.owner.is_none() {
         let ownership = Ownership::acquire(&context, stored);
@@ -123,11 +149,21 @@ async fn delete_volume(
     context.metadata.check_cluster().await?;
     for _ in 0..MAX_ATTEMPTS {
         let stored = if request.force {
-            change_clients(&context, &name, |record| record.detach_clients(None)).await?;
+            if !is_marked_outdated(&context.read_volume(&name).await?.record) {
+                change_clients(&context, &name, |record| record.detach_clients(None)).await?;
+            }
             context.read_volume(&name).await?
         } else {
             read_detached_volume(&context, &name).await?
         };
+        if stored.record.attachments.may_lack_clients() && !request.force {
+            let message = format!(
+                "volume {name} may have clients on a gateway that has not seen the last rebuild; \
+                 start all gateways and check `mirrorvol volume status {name}`, then run \
+                 `mirrorvol volume detach {name}`, or use --force"
+            );
+            return Err(Failure::new(ErrorCode::Conflict, message));
+        }
         if stored.record.snapshots.is_unconfirmed && !request.force {
             let message = format!(
                 "volume {name} may have snapshots that are not listed since a rebuild or a \
@@ -143,13 +179,14 @@ async fn delete_volume(
             );
             return Err(Failure::new(ErrorCode::Conflict, message));
         }
+        let is_obsolete = fence_unknown_owner(&context, &stored.record).await?;
         if stored.record.is_deletion_awaiting_revocation() {
             enforce_revocations(&context, &name, None).await?.map_err(|mut failure| {
                 failure.0.message +=
                     ". If its nodes are lost for good, run `mirrorvol node remove` for each first";
                 failure
             })?;
-        } else if delete_record(&context, &stored).await? {
+        } else if remove_record(&context, &stored, is_obsolete).await? {
             return Ok(Json(Empty {}));
         }
     }
@@ -160,8 +197,16 @@ async fn delete_volume(
 
 /// Returns false if the record has changed since it was read.
 pub async fn delete_record(context: &Context, stored: &StoredRecord) -> Result<bool, Failure> {
+    remove_record(context, stored, false).await
+}
+
+async fn remove_record(
+    context: &Context,
+    stored: &StoredRecord,
+    is_obsolete: bool,
+) -> Result<bool, Failure> {
     let (name, tombstone) = (&stored.record.name, Tombstone::new(&stored.record));
-    let outcome = context.metadata.delete_record(stored, &tombstone).await?;
+    let outcome = context.metadata.delete_record(stored, &tombstone, is_obsolete).await?;
     match outcome {
         WriteOutcome::Written { .. } => {}
         WriteOutcome::Conflict(Some(_)) => return Ok(false),

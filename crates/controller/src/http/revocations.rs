@@ -6,12 +6,19 @@ use mirrorvol_api::ErrorCode;
 use mirrorvol_core::{
     attachment::{Enforcement, Revocation},
     coordinator::CloseReason,
-    id::{AttachmentId, Name},
+    id::{AttachmentId, Name, join_names},
+    message::AdminRequest,
     record::{Availability, StoredRecord, VolumeRecord},
 };
+use mirrorvol_policy::{assessment::is_marked_outdated, lineage::Answer};
 
 use super::attachments::wait_for_record;
-use crate::{context::Context, failure::Failure, ownership::Ownership};
+use crate::{
+    context::Context,
+    failure::Failure,
+    ownership::Ownership,
+    replicas::{call_node, query_replica, query_replicas},
+};
 
 /// How long a gateway gets to confirm a revocation that a takeover can enforce too.
 const SHORT_CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(2);
@@ -32,6 +39,9 @@ pub async fn enforce_revocations(
         context.read_volume(name).await
     };
     let mut stored = context.read_volume(name).await?;
+    if let Err(failure) = fence_unknown_owner(context, &stored.record).await {
+        return Ok(Err(failure));
+    }
     if let Enforcement::AwaitGateway { can_fence } = stored.record.plan_enforcement(id) {
         let timeout =
             if can_fence { SHORT_CONFIRMATION_TIMEOUT } else { LONG_CONFIRMATION_TIMEOUT };
@@ -50,6 +60,52 @@ pub async fn enforce_revocations(
     }
     let pending = stored.record.iter_pending_revocations(id).next();
     Ok(pending.map_or(Ok(()), |revocation| Err(explain_pending_revocation(name, revocation))))
+}
+
+/// Fences, at the replicas, an owner that a rebuilt or refused record does not name. Returns whether
+/// that found the volume to have no replica.
+pub async fn fence_unknown_owner(
+    context: &Context,
+    record: &VolumeRecord,
+) -> Result<bool, Failure> {
+    let rebuild_epoch = record.find_unenforced_rebuild().filter(|_| !is_marked_outdated(record));
+    if rebuild_epoch.is_none() && !is_marked_outdated(record) {
+        return Ok(false);
+    }
+    let mut nodes: Vec<_> = record.assignments.iter().map(|entry| entry.node.clone()).collect();
+    nodes.retain(|node| {
+        !context.watcher.read_state().view.nodes.get(node).is_some_and(|it| it.is_removed)
+    });
+    let volume = record.volume.id;
+    let answers = query_replicas(context, nodes, volume).await;
+    let fences = answers.values().filter_map(Answer::get_details).map(|it| it.fence.epoch);
+    let highest_epoch = fences.max();
+    let epoch = rebuild_epoch.unwrap_or(highest_epoch.unwrap_or_default().get_next());
+    let mut unfenced_nodes = Vec::new();
+    for (node, answer) in &answers {
+        let is_fenced = match answer {
+            Answer::Replica(details) if details.fence.epoch < epoch => {
+                let request = AdminRequest::FenceReplica { volume, epoch };
+                // A new owner may have raised the fence meanwhile.
+                call_node(context, node, request).await.is_ok()
+                    || (query_replica(context, node, volume).await.get_details())
+                        .is_some_and(|details| details.fence.epoch >= epoch)
+            }
+            Answer::Replica(_) | Answer::Missing => true,
+            Answer::Unreachable(_) => false,
+        };
+        unfenced_nodes.extend((!is_fenced).then(|| node.clone()));
+    }
+    if unfenced_nodes.len() < record.min_write_replicas {
+        return Ok(highest_epoch.is_none());
+    }
+    let message = format!(
+        "a client from before the rebuild may still use volume {} through {}. Start those nodes, or \
+         run `mirrorvol node remove` for each that is lost for good, and repeat this command",
+        record.name,
+        join_names(&unfenced_nodes)
+    );
+    Err(Failure::new(ErrorCode::Unavailable, message))
 }
 
 /// Returns false if another owner came between. A gateway takes the volume back for the clients

@@ -5,7 +5,9 @@ use std::time::Duration;
 use super::table::{Access, Attachment, AttachmentState, ClientIdentity, MAX_ATTACHMENT_COUNT};
 use crate::{
     coordinator::CloseReason,
-    id::{AttachmentId, Incarnation, Name},
+    counter::Epoch,
+    id::{AttachmentId, Incarnation, Name, VolumeId},
+    lineage::GenerationId,
     record::{Availability, OwnerKind, VolumeRecord},
 };
 
@@ -14,6 +16,13 @@ use crate::{
 pub enum Refusal {
     #[error("it does not exist")]
     MissingVolume,
+    #[error(
+        "it has id {actual}, not {expected}: the volume was replaced, or this gateway belongs to \
+         another cluster"
+    )]
+    OtherVolume { expected: VolumeId, actual: VolumeId },
+    #[error("its import has not finished")]
+    Importing,
     #[error("this client is fenced, because it lost the volume and may resend old writes")]
     Fenced,
     #[error("the client's attachment has ended")]
@@ -42,6 +51,20 @@ pub enum Refusal {
     Metadata(String),
     #[error(transparent)]
     OwnershipEnded(CloseReason),
+}
+
+/// `expected_id` is from the export name `ID:NAME`, which an unfinished import requires.
+pub fn check_selection(
+    record: &VolumeRecord,
+    expected_id: Option<VolumeId>,
+) -> Result<(), Refusal> {
+    match (expected_id, record.volume.id) {
+        (Some(expected), actual) if expected != actual => {
+            Err(Refusal::OtherVolume { expected, actual })
+        }
+        (None, _) if record.is_importing => Err(Refusal::Importing),
+        _ => Ok(()),
+    }
 }
 
 /// The registered gateways among `list_competitors`.
@@ -133,8 +156,12 @@ pub(super) fn admit_client(
             record.insert_attachment(attachment);
         }
     }
-    let can_become_writer =
-        !is_explicit && !client.is_anonymous() && !record.attachments.is_fenced(client, boot_id);
+    // A reader that returns from the same outage must not displace the writer.
+    let is_awaiting_writer = id != new_id && record.attachments.has_suspended_writer();
+    let can_become_writer = !is_explicit
+        && !is_awaiting_writer
+        && !client.is_anonymous()
+        && !record.attachments.is_fenced(client, boot_id);
     let is_writer =
         can_become_writer && record.attachments.find_exclusive_writer(gateway).is_none();
     let entry = record.attachments.edit_entry(id).expect("the client is attached");
@@ -170,6 +197,12 @@ fn check_displacement(
 }
 
 impl VolumeRecord {
+    /// Returns whether the clients of a record with `epoch` and `head` may resume after its rebuild.
+    /// A promotion since may have selected another history.
+    pub(super) fn can_restore_clients(&self, epoch: Epoch, head: GenerationId) -> bool {
+        self.attachments.is_rebuilt_from(epoch, head) && self.last_forced_epoch <= epoch
+    }
+
     /// Fences the clients that only the reservation kept from resuming.
     pub(super) fn end_reservation(&mut self) {
         if let Some(reserved) = self.reserved_gateway.take() {

@@ -22,11 +22,11 @@ mod table;
 #[cfg(test)]
 mod tests;
 
-pub use admission::{Refusal, list_competitors};
+pub use admission::{Refusal, check_selection, list_competitors};
 pub use commands::CommandError;
 pub use manager::{
     Action, AttachmentManager, CloseCause, ConnectionId, MetadataFailure, Observation,
-    StoredVolume, WriterChange, WriterScope,
+    SavedClients, StoredVolume, WriterChange, WriterScope,
 };
 pub use requests::{ClientConnection, FinishedRequest, RequestSink, RequestTable};
 pub use revocation::{Enforcement, Revocation};

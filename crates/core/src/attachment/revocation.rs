@@ -104,6 +104,13 @@ impl VolumeRecord {
         nodes.filter(|node| self.find_assignment(node).is_some())
     }
 
+    /// Returns the epoch of the last rebuild if no owner has fenced the replicas since. An owner that
+    /// the record does not name may then still acknowledge writes.
+    pub fn find_unenforced_rebuild(&self) -> Option<Epoch> {
+        let epoch = self.attachments.last_rebuild_epoch;
+        self.head.as_ref().is_some_and(|head| head.epoch < epoch).then_some(epoch)
+    }
+
     /// Decides how the revocation of attachment `id`, or all of them, can take effect.
     pub fn plan_enforcement(&self, id: Option<AttachmentId>) -> Enforcement {
         let mut pending = self.iter_pending_revocations(id).peekable();
@@ -148,13 +155,16 @@ impl Revocation {
 }
 
 impl Attachments {
+    /// The end of its clients' right to the former size counts too.
     pub(super) fn has_revocation_for(&self, gateway: &Name) -> bool {
         self.revocations.iter().any(|revocation| revocation.gateway == *gateway)
+            || self.unconfirmed_size_gateway.as_ref() == Some(gateway)
     }
 
     /// Requires that `gateway` has closed the connections that these attachments do not permit.
     pub(super) fn confirm_revocations(&mut self, gateway: &Name) {
         self.revocations.retain(|revocation| revocation.gateway != *gateway);
+        self.unconfirmed_size_gateway.take_if(|other| other == gateway);
     }
 
     /// Requires `has_fenced_former_owners` for the owner of `epoch`.

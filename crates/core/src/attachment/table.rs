@@ -201,7 +201,7 @@ pub struct Attachments {
     entries: Vec<Attachment>,
     /// `volume share` lets several clients of one gateway write.
     pub(super) is_shared: bool,
-    /// One more than the highest epoch that `cluster rebuild` found, until the clients change. The
+    /// One more than the last owner's epoch that `cluster rebuild` found, until the clients change. The
     /// gateway that knew that epoch restores the attachments that the metadata store lost.
     pub(super) rebuild_epoch: Option<Epoch>,
     /// The epoch of the last rebuild, or 0. Any entry of a lower epoch may have been lost.
@@ -216,9 +216,16 @@ pub struct Attachments {
     /// revocation was confirmed can so be repeated, while a mistyped id is refused.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub(super) detached_ids: Vec<AttachmentId>,
+    /// This gateway owned the volume at its last growth, and may still give clients the former size.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub unconfirmed_size_gateway: Option<Name>,
 }
 
 impl Attachments {
+    pub(super) fn from_entries<'a>(entries: impl Iterator<Item = &'a Attachment>) -> Self {
+        Self { entries: entries.cloned().collect(), ..Self::default() }
+    }
+
     /// Includes suspended and fenced attachments.
     pub fn iter_all(&self) -> impl Iterator<Item = &Attachment> + Clone {
         self.entries.iter()
@@ -280,6 +287,10 @@ impl Attachments {
         self.is_shared
     }
 
+    pub(super) fn has_suspended_writer(&self) -> bool {
+        self.iter_unfenced().any(|entry| !entry.is_active() && entry.access == Access::ReadWrite)
+    }
+
     /// Returns the attachment that keeps any further client of `gateway` from writing.
     pub fn find_exclusive_writer(&self, gateway: &Name) -> Option<&Attachment> {
         let mut writers = self.entries.iter().filter(|entry| entry.is_active_writer());
@@ -308,7 +319,7 @@ impl Attachments {
         });
     }
 
-    /// `found_epoch` is the highest one of the record and the replicas, and `epoch` is the new one.
+    /// `found_epoch` is that of the last owner, and `epoch` is the new one.
     pub fn note_rebuild(&mut self, found_epoch: Epoch, epoch: Epoch) {
         (self.rebuild_epoch, self.last_rebuild_epoch) = (Some(found_epoch.get_next()), epoch);
         self.complete_heads = None;
@@ -335,13 +346,34 @@ impl Attachments {
 
     /// Adds a fence for each client of `gateway` that only `known` has. Returns whether any exists.
     pub(super) fn fence_missing_clients(&mut self, known: &Self, gateway: &Name) -> bool {
+        self.add_missing_clients(known, gateway, |_| AttachmentState::Fenced)
+    }
+
+    pub(super) fn add_missing_clients(
+        &mut self,
+        known: &Self,
+        gateway: &Name,
+        get_state: impl Fn(&Attachment) -> AttachmentState,
+    ) -> bool {
         let previous_count = self.entries.len();
         for entry in known.iter_on_gateway(gateway).filter(|entry| !entry.is_explicit()) {
             if self.find_by_client(gateway, &entry.client).is_none() {
-                self.entries.push(Attachment { state: AttachmentState::Fenced, ..entry.clone() });
+                self.entries.push(Attachment { state: get_state(entry), ..entry.clone() });
             }
         }
         self.entries.len() > previous_count
+    }
+
+    /// Adds the fences that a deleted volume of this name has left.
+    pub fn inherit_fences(&mut self, fences: &Self) {
+        for gateway in BTreeSet::from_iter(fences.iter_all().map(|entry| &entry.gateway)) {
+            self.fence_missing_clients(fences, gateway);
+        }
+    }
+
+    /// Returns whether a gateway that has not seen the last rebuild yet could restore clients.
+    pub fn may_lack_clients(&self) -> bool {
+        self.rebuild_epoch.is_some()
     }
 
     pub fn remove_entries(&mut self, is_selected: impl Fn(&Attachment) -> bool) {

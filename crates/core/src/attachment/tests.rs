@@ -251,14 +251,15 @@ fn detached_tcp_writer_cannot_write_from_another_address() {
 }
 
 #[test]
-fn suspended_writer_is_fenced_only_once_a_reader_becomes_a_writer() {
+fn suspended_writer_is_fenced_only_by_a_new_writer() {
     let mut record = build_record(None);
     admit_tcp_client(&mut record, 1, Some("guest")).unwrap();
     assert_eq!(admit_process(&mut record, "local", 1), Ok(Access::ReadOnly));
     record.attachments.suspend_entries(Attachment::is_active_writer);
     assert_eq!(admit_tcp_client(&mut record, 1, Some("guest")), Ok(Access::ReadWrite));
     record.attachments.suspend_entries(Attachment::is_active_writer);
-    assert_eq!(admit_process(&mut record, "local", 1), Ok(Access::ReadWrite));
+    assert_eq!(admit_process(&mut record, "local", 1), Ok(Access::ReadOnly));
+    assert_eq!(admit_process(&mut record, "local", 2), Ok(Access::ReadWrite));
     assert_eq!(admit_tcp_client(&mut record, 1, Some("guest")), Err(Refusal::Fenced));
 }
 

@@ -7,7 +7,7 @@ use std::{collections::HashMap, sync::Arc};
 
 use mirrorvol_core::{
     attachment::{Access, ConnectionId, WriterScope},
-    id::Name,
+    id::{Name, VolumeId},
     record::VolumeRecord,
 };
 use mirrorvol_nbd::Refusal;
@@ -42,7 +42,7 @@ pub struct VolumeHandle {
 type OpenReply = oneshot::Sender<Result<OpenedVolume, Refusal>>;
 
 enum Message {
-    Open(Arc<Connection>, WriterScope, OpenReply),
+    Open(Arc<Connection>, WriterScope, Option<VolumeId>, OpenReply),
     Close(ConnectionId),
     /// The volume's key in this gateway's index has this revision. The token is dropped after the
     /// next read of the volume, which starts its attachments' sockets.
@@ -64,6 +64,10 @@ fn send_message(gateway: &Arc<Gateway>, name: Name, message: Message) -> Arc<Vol
 
 /// Starts the task of each volume that has an attachment or a fence on this gateway.
 pub async fn follow_index(gateway: Arc<Gateway>) {
+    // etcd may have lost their keys.
+    for name in gateway.socket_directory.list_saved_volumes() {
+        gateway.volumes.lock().entry(name).or_insert_with_key(|it| VolumeTask::start(&gateway, it));
+    }
     let mut watch = gateway.metadata.watch_gateway_volumes(&gateway.name);
     let startup = &gateway.initial_reads;
     while let Some(volumes) = watch.receive_volumes().await {
@@ -87,10 +91,14 @@ impl VolumeConnection {
         name: &Name,
         connection: Arc<Connection>,
         scope: WriterScope,
+        expected_id: Option<VolumeId>,
     ) -> Result<(Self, OpenedVolume), Refusal> {
         let (sender, receiver) = oneshot::channel();
-        let volume =
-            send_message(gateway, name.clone(), Message::Open(connection.clone(), scope, sender));
+        let volume = send_message(
+            gateway,
+            name.clone(),
+            Message::Open(connection.clone(), scope, expected_id, sender),
+        );
         let connection = Self { connection, volume };
         let reply = receiver.await.map_err(|_| describe_refusal(name, "the client disconnected"));
         Ok((connection, reply??))

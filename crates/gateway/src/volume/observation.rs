@@ -7,7 +7,7 @@ use mirrorvol_core::{
         Attachment, Attachments, MetadataFailure, Observation, ProcessIdentity, StoredVolume,
         list_competitors,
     },
-    id::Name,
+    id::{Name, VolumeId},
     record::Owner,
 };
 use mirrorvol_metadata::{Error, GatewayRegistration, OrphanedFences, Stored, WriteOutcome};
@@ -24,14 +24,15 @@ const REGISTRATION_TIMEOUT: Duration = Duration::from_millis(250);
 pub type ReadResult = Result<(StoredVolume, Observation), MetadataFailure>;
 
 /// `owner` is this gateway's present ownership of the volume, if it has one. `known` are the
-/// processes that its manager knows.
+/// processes that its manager knows, and `known_id` is from its cached record.
 pub async fn observe_volume(
     gateway: Arc<Gateway>,
     name: Name,
     owner: Option<Owner>,
     known: Vec<ProcessIdentity>,
+    known_id: Option<VolumeId>,
 ) -> ReadResult {
-    read_volume(&gateway, &name, owner, known).await.map_err(|error| MetadataFailure {
+    read_volume(&gateway, &name, owner, known, known_id).await.map_err(|error| MetadataFailure {
         is_transient: matches!(error, Error::Unavailable(_)),
         message: error.to_string(),
     })
@@ -42,6 +43,7 @@ async fn read_volume(
     name: &Name,
     owner: Option<Owner>,
     known: Vec<ProcessIdentity>,
+    known_id: Option<VolumeId>,
 ) -> Result<(StoredVolume, Observation), Error> {
     let Gateway { metadata, registration, .. } = gateway;
     timeout(REGISTRATION_TIMEOUT, registration.wait_until_registered()).await.ok();
@@ -57,6 +59,9 @@ async fn read_volume(
     let boot_id = get_boot_id().to_owned();
     let mut observation = Observation { rebuilt_at_ms, boot_id, ..Observation::default() };
     let Some(stored) = stored else {
+        if let Some(id) = known_id {
+            metadata.check_deletion(name, id).await?;
+        }
         observation.exited_processes = list_exited(known).await;
         return Ok((
             StoredVolume::Missing(prune_orphaned_fences(gateway, name).await?),
@@ -98,7 +103,7 @@ async fn prune_orphaned_fences(gateway: &Gateway, name: &Name) -> Result<Attachm
         () if exited.is_empty() || !gateway.registration.is_registered() => {
             return Ok(value.fences);
         }
-        () if pruned.fences.is_empty() => metadata.delete_entry(name, revision).await?,
+        () if pruned.is_empty() => metadata.delete_entry(name, revision).await?,
         () => metadata.swap_entry(revision, &pruned).await?,
     };
     Ok(if let WriteOutcome::Written { .. } = outcome { pruned.fences } else { value.fences })

@@ -102,12 +102,13 @@ impl VolumeTask {
             limiter: Default::default(),
         });
         let writer_changes = gateway.socket_directory.get_writer_file(name).load_value();
+        let saved_clients = gateway.socket_directory.get_client_file(name).load_value();
         let task = Self {
             gateway: gateway.clone(),
             name: name.clone(),
             handle: handle.clone(),
             messages,
-            manager: AttachmentManager::new(gateway.name.clone(), writer_changes),
+            manager: AttachmentManager::new(gateway.name.clone(), writer_changes, saved_clients),
             start_time: Instant::now(),
             connections: BTreeMap::new(),
             ownership: None,
@@ -199,14 +200,21 @@ impl VolumeTask {
 
     async fn handle_message(&mut self, message: Message) {
         match message {
-            Message::Open(connection, scope, reply) => {
+            Message::Open(connection, scope, expected_id, reply) => {
                 let new_id = AttachmentId(u64::from_le_bytes(generate_random_bytes()));
                 let (id, client) = (connection.id, connection.client.clone());
                 let client_description = match &scope {
                     WriterScope::Process(process) => format!("process {} on {client}", process.pid),
                     WriterScope::Attachment | WriterScope::Connection => client.to_string(),
                 };
-                self.manager.open_connection(id, client, scope, new_id, self.get_time());
+                self.manager.open_connection(
+                    id,
+                    client,
+                    scope,
+                    new_id,
+                    expected_id,
+                    self.get_time(),
+                );
                 self.connections
                     .insert(id, (connection, Some(PendingOpen { reply, client_description })));
                 // Without etcd no read would show that the new client's predecessor is gone.
@@ -340,7 +348,8 @@ impl VolumeTask {
                 self.index_key.iter_mut().for_each(|key| key.is_read_started = true);
                 let owner = volume.and_then(|volume| volume.get_status().record.owner.clone());
                 let known = self.manager.list_known_processes();
-                let read = observe_volume(gateway.clone(), name.clone(), owner, known);
+                let known_id = self.manager.get_record().map(|record| record.volume.id);
+                let read = observe_volume(gateway.clone(), name.clone(), owner, known, known_id);
                 self.call = Some(Box::pin(async { CallResult::Read(read.await.map(Box::new)) }));
             }
             Action::SwapRecord { stored, record } => {
@@ -363,6 +372,9 @@ impl VolumeTask {
             Action::Release => volume.expect("it is owned").release(),
             Action::SaveWriterChanges(changes) => {
                 gateway.socket_directory.get_writer_file(name).save_value(&changes);
+            }
+            Action::SaveClients(clients) => {
+                gateway.socket_directory.get_client_file(name).save_value(&*clients);
             }
             Action::Accept { connection: id, size_bytes, access } => {
                 let (connection, reply) = self.connections.get_mut(&id).expect("it is opening");

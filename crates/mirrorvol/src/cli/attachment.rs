@@ -1,8 +1,10 @@
 //! `mirrorvol volume attach`, `detach`, `unfence` and `share`.
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail};
 use clap::Subcommand;
-use mirrorvol_api::{AttachVolume, AttachmentStatus, DetachVolume, Empty, SetEnabled, routes};
+use mirrorvol_api::{
+    ApiError, AttachVolume, AttachmentStatus, DetachVolume, Empty, ErrorCode, SetEnabled, routes,
+};
 use mirrorvol_core::id::Name;
 
 use super::{
@@ -89,14 +91,24 @@ pub async fn run_command(context: &Context, command: AttachmentCommand) -> Resul
                 format!("{name} now has {}.", format_count(status.attachments.len(), "attachment"))
             })
         }
-        AttachmentCommand::Unfence { name, yes } => {
-            let fenced = api.fetch_value(routes::GET_VOLUME, &[&name]).await?.fenced_clients;
-            let clients = format_count(fenced.len(), "fenced client");
-            ensure!(
-                yes,
-                "{name} has {clients}, whose old writes could replace newer data. Nothing was \
+        AttachmentCommand::Unfence { name, yes: false } => {
+            let clients = match api.fetch_value(routes::GET_VOLUME, &[&name]).await {
+                Ok(status) => {
+                    format!("has {}", format_count(status.fenced_clients.len(), "fenced client"))
+                }
+                Err(error) => match error.downcast_ref() {
+                    Some(ApiError { code: ErrorCode::NotFound, .. }) => {
+                        "does not exist, but may have left fenced clients".into()
+                    }
+                    _ => return Err(error),
+                },
+            };
+            bail!(
+                "{name} {clients}, whose old writes could replace newer data. Nothing was \
                  changed: stop those clients, then add --yes to confirm"
-            );
+            )
+        }
+        AttachmentCommand::Unfence { name, yes: true } => {
             let status = api.call_route(routes::UNFENCE_VOLUME, &[&name], &Empty {}).await?;
             context.print_result(&status, |_| format!("Removed the client fences of {name}."))
         }

@@ -147,3 +147,27 @@ fn volume_whose_gateway_and_nodes_are_lost_is_deleted_after_the_removal_of_its_n
     }
     cluster.run(&FORCED_DELETION);
 }
+
+#[test]
+fn resize_fails_until_the_owners_gateway_confirms_it() {
+    let (cluster, is_reachable) = start_with_etcd_proxy();
+    let _disk = cluster.attach("vm");
+    let resize = ["volume", "resize", "vm", "--size", "64MiB"];
+    is_reachable.store(false, Ordering::SeqCst);
+    cluster.assert_refused(&resize, "has not confirmed");
+    is_reachable.store(true, Ordering::SeqCst);
+    wait_until("the resize succeeds", || cluster.run_command(&resize));
+    assert_eq!(cluster.attach("vm").volume.client.get_size_bytes(), 64 << 20);
+}
+
+#[test]
+fn fences_of_a_deleted_volume_can_be_removed() {
+    let cluster = TestCluster::start_for_guests();
+    let guest = Guest::start(&cluster.get_uri("gateway-0", "vm"));
+    cluster.run(&FORCED_DELETION);
+    cluster.assert_refused(&["volume", "unfence", "vm"], "--yes");
+    cluster.run(&["volume", "unfence", "vm", "--yes"]);
+    cluster.assert_refused(&["volume", "unfence", "vm", "--yes"], "no volume");
+    cluster.create_volume("vm", 1 << 20);
+    guest.write_block(1);
+}

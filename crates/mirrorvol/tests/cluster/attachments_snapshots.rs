@@ -42,8 +42,11 @@ fn check_recreated_snapshot(is_gateway_killed: bool) {
     cluster.fill_regions(&[(0, 2)]);
     cluster.run(&["snapshot", "create", SNAPSHOT]);
     cluster.restart_gateway("gateway-0");
-    let verification = thread::spawn(move || reader.verify_block(2)).join();
-    assert!(verification.is_err(), "the reader of the first snapshot read the second");
+    reader.start_read(2);
+    wait_until("the reader is refused", || {
+        reader.assert_request_waits();
+        cluster.read_logs().contains("has opened an earlier snapshot").then_some(()).ok_or(())
+    });
 }
 
 #[test]

@@ -7,12 +7,13 @@ use std::{
 };
 
 use mirrorvol_bench::client::{Client, NbdUri};
+use mirrorvol_core::record::VolumeRecord;
 use mirrorvol_nbd::protocol::*;
 use socket2::{SockFilter, SockRef};
 use zerocopy::IntoBytes;
 
 use crate::{
-    harness::{Disk, Guest, MIB, TestCluster, Topology, wait_until},
+    harness::{Disk, Guest, MIB, TestCluster, Topology, run_program, wait_until},
     raw_nbd::{LOOPBACK_TCP_OPTION, RawClient},
 };
 
@@ -223,4 +224,28 @@ fn suspended_writer_counts_as_a_client() {
     assert!(std::panic::catch_unwind(delete).is_err(), "the check ignored a suspended writer");
     let error = cluster.run_failing(&["volume", "delete", "vm", "--yes"]);
     assert!(error.contains("has a client on gateway-0"), "{error}");
+}
+
+#[test]
+fn stored_anonymous_writer_outlasts_a_reader_of_its_host() {
+    let (cluster, [uri, _]) = start_cluster(&[]);
+    let (etcd, name) = (cluster.connect_etcd(), "vm".parse().unwrap());
+    let add_writer = |record: &mut VolumeRecord| {
+        let text = concat!(
+            r#"{"entries":[{"id":7,"gateway":"gateway-0","client":{"Network":{"address":"#,
+            r#""127.0.0.1","certificate":null}},"access":"ReadWrite","state":"Active"}],"#,
+            r#""is_shared":false}"#
+        );
+        record.attachments = serde_json::from_str(text).unwrap();
+        Ok::<_, mirrorvol_metadata::Error>(())
+    };
+    Disk::block_on(etcd.update_record(&name, add_writer)).unwrap();
+    let uri = NbdUri { export: "vm".into(), ..uri };
+    run_program("qemu-img", &["info", &uri.to_string()]);
+    cluster.wait_for_status("vm", "is released", |status| status.owner.is_none());
+    let guest = Guest::start(&uri);
+    guest.write_block(1);
+    guest.disconnect();
+    cluster.wait_for_status("vm", "is released", |status| status.owner.is_none());
+    Guest::assert_read_only(&uri);
 }

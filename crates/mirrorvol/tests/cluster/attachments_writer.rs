@@ -86,6 +86,9 @@ fn revoking_the_sharing_fences_the_second_writer_of_a_socket() {
     cluster.run(&["volume", "share", "vm", "--revoke"]);
     second.start_write(2);
     cluster.wait_for_refusal(&second);
+    cluster.wait_for_status("vm", "lists the fenced writer", |status| {
+        status.fenced_clients.iter().any(|it| it.client == second.describe_client())
+    });
     first.verify_block(1);
     first.write_block(3);
     drop(first);

@@ -9,8 +9,8 @@ use std::{
 use mirrorvol_core::{
     attachment::{
         Access, Action, Attachment, AttachmentManager, CloseCause, ConnectionId, MetadataFailure,
-        Observation, ProcessIdentity, Refusal, RequestSink, RequestTable, SocketState,
-        StoredVolume, WriterChange, list_competitors,
+        Observation, ProcessIdentity, Refusal, RequestSink, RequestTable, SavedClients,
+        SocketState, StoredVolume, WriterChange, list_competitors,
     },
     coordinator::IoReply,
     id::{Incarnation, Name, OwnerId},
@@ -43,8 +43,9 @@ pub struct Gateway {
     pub is_paused: bool,
     pub is_metadata_blocked: bool,
     process: Option<GatewayProcess>,
-    /// The file on the gateway's host, while no process runs.
+    /// The files on the gateway's host, while no process runs.
     saved_writer_changes: Vec<WriterChange>,
+    saved_clients: SavedClients,
 }
 
 struct GatewayProcess {
@@ -57,6 +58,7 @@ struct GatewayProcess {
     owner: Option<ModelOwner>,
     call: Option<Call>,
     watched_revision: i64,
+    saved_clients: SavedClients,
     saved_writer_changes: Vec<WriterChange>,
 }
 
@@ -69,6 +71,7 @@ impl Gateway {
             is_metadata_blocked: false,
             process: None,
             saved_writer_changes: Vec::new(),
+            saved_clients: SavedClients::default(),
         }
     }
 
@@ -85,7 +88,12 @@ impl Gateway {
         self.process.get_or_insert_with(|| GatewayProcess {
             name: self.name.clone(),
             incarnation: Incarnation(world.generate_id()),
-            manager: AttachmentManager::new(self.name.clone(), self.saved_writer_changes.clone()),
+            manager: AttachmentManager::new(
+                self.name.clone(),
+                self.saved_writer_changes.clone(),
+                self.saved_clients.clone(),
+            ),
+            saved_clients: self.saved_clients.clone(),
             saved_writer_changes: self.saved_writer_changes.clone(),
             requests: RequestTable::default(),
             backlog: VecDeque::new(),
@@ -99,6 +107,7 @@ impl Gateway {
     pub fn kill_process(&mut self, world: &mut World) {
         let Some(process) = self.process.take() else { return };
         self.saved_writer_changes = process.saved_writer_changes;
+        self.saved_clients = process.saved_clients;
         let sockets = process.sockets.values().chain(&process.backlog);
         sockets.for_each(|socket| socket.close_socket(CloseCause::Gateway));
         if let Some(Call::Swap(revision, record)) = process.call {
@@ -156,6 +165,7 @@ impl GatewayProcess {
                 socket.client.clone(),
                 socket.get_writer_scope(),
                 new_id,
+                None,
                 world.now,
             );
             self.sockets.insert(id, socket);
@@ -329,6 +339,7 @@ impl GatewayProcess {
                 self.owner.as_mut().expect("the volume is owned").is_releasing = true;
             }
             Action::SaveWriterChanges(changes) => self.saved_writer_changes = changes,
+            Action::SaveClients(clients) => self.saved_clients = *clients,
             Action::Accept { connection, access, .. } => {
                 let socket = self.sockets[&connection].clone();
                 world.record_line(format_args!("{name}: accept {} {access:?}", socket.guest));

@@ -48,6 +48,11 @@ fn seeds_that_reach_rare_states_pass() {
     }
 }
 
+/// Skips the updates of the gateway's file of clients.
+fn poll_action(manager: &mut AttachmentManager, now: Duration) -> Option<Action> {
+    std::iter::from_fn(|| manager.poll_action(now)).find(|it| !matches!(it, Action::SaveClients(_)))
+}
+
 /// Answers the manager's next read with `record`, and returns the action that follows.
 #[track_caller]
 fn answer_read(
@@ -55,11 +60,11 @@ fn answer_read(
     record: &VolumeRecord,
     now: Duration,
 ) -> Option<Action> {
-    assert!(matches!(manager.poll_action(now), Some(Action::ReadVolume)));
+    assert!(matches!(poll_action(manager, now), Some(Action::ReadVolume)));
     let stored = StoredRecord { revision: record.version as i64, record: record.clone() };
     let observation = Observation { is_registered: true, ..Observation::default() };
     manager.handle_read(Ok((StoredVolume::Present(stored.into()), observation)), now);
-    manager.poll_action(now)
+    poll_action(manager, now)
 }
 
 /// Returns a manager that has accepted `ConnectionId(1)` of a TCP client, its record and that client.
@@ -71,12 +76,13 @@ fn accept_tcp_client(
     let volume = VolumeDescriptor::new(VolumeId(1), 4096, ChecksumKey(1));
     let client =
         ClientIdentity::Network { address: [127, 0, 0, 1].into(), certificate: None, client_name };
-    let mut manager = AttachmentManager::new(name.clone(), Vec::new());
+    let mut manager = AttachmentManager::new(name.clone(), Vec::new(), Default::default());
     manager.open_connection(
         ConnectionId(1),
         client.clone(),
         WriterScope::Connection,
         AttachmentId(1),
+        None,
         now,
     );
     let action = answer_read(&mut manager, &VolumeRecord::new(name.clone(), volume, 2, []), now);
@@ -85,8 +91,8 @@ fn accept_tcp_client(
         Owner { kind: OwnerKind::Gateway, name, incarnation: Incarnation(1), id: OwnerId(1) };
     let record = VolumeRecord { version: 2, epoch: Epoch(1), owner: Some(owner), ..*record };
     manager.handle_owner_status(record.clone().into(), Availability::Writable, now);
-    assert!(matches!(manager.poll_action(now), Some(Action::StartForwarding)));
-    assert!(matches!(manager.poll_action(now), Some(Action::Accept { .. })));
+    assert!(matches!(poll_action(&mut manager, now), Some(Action::StartForwarding)));
+    assert!(matches!(poll_action(&mut manager, now), Some(Action::Accept { .. })));
     (manager, record, client)
 }
 
@@ -115,13 +121,20 @@ fn client_is_not_accepted_while_a_delayed_swap_can_end_its_attachment() {
     manager.close_connection(ConnectionId(1), CloseCause::Client, now);
     assert!(matches!(answer_read(&mut manager, &record, now), Some(Action::SwapRecord { .. })));
     manager.handle_swap_outcome(SwapOutcome::Unknown, now);
-    manager.open_connection(ConnectionId(2), client, WriterScope::Connection, AttachmentId(2), now);
+    manager.open_connection(
+        ConnectionId(2),
+        client,
+        WriterScope::Connection,
+        AttachmentId(2),
+        None,
+        now,
+    );
     // The read shows the attachment, but only a write keeps the delayed swap from succeeding.
     assert!(matches!(answer_read(&mut manager, &record, now), Some(Action::SwapRecord { .. })));
     let now = Duration::from_secs(5);
-    assert!(manager.poll_action(now).is_none());
+    assert!(poll_action(&mut manager, now).is_none());
     manager.handle_swap_outcome(SwapOutcome::Written { revision: 3 }, now);
-    assert!(matches!(manager.poll_action(now), Some(Action::Accept { .. })));
+    assert!(matches!(poll_action(&mut manager, now), Some(Action::Accept { .. })));
 }
 
 #[test]
@@ -133,8 +146,8 @@ fn handover_closes_the_connections_of_an_owner_that_has_only_read() {
     record.migration_gateways = ["gateway", "other"].map(|name| name.parse().unwrap()).into();
     (record.epoch, record.handover_request) = (Epoch(2), Some("other".parse().unwrap()));
     manager.handle_owner_status(record.into(), Availability::ReadOnly, now);
-    assert!(matches!(manager.poll_action(now), Some(Action::StartForwarding)));
-    assert!(matches!(manager.poll_action(now * 2), Some(Action::Release)));
+    assert!(matches!(poll_action(&mut manager, now), Some(Action::StartForwarding)));
+    assert!(matches!(poll_action(&mut manager, now * 2), Some(Action::Release)));
     manager.handle_owner_close(CloseReason::Released, true, now * 2);
-    assert!(matches!(manager.poll_action(now * 2), Some(Action::Close { .. })));
+    assert!(matches!(poll_action(&mut manager, now * 2), Some(Action::Close { .. })));
 }

@@ -9,6 +9,8 @@ pub struct RecordCache {
     record: Option<Arc<VolumeRecord>>,
     /// The fences under the volume's name while `record` is `None`.
     orphaned_fences: Attachments,
+    /// It has held a record or fences since the gateway started.
+    is_filled: bool,
     /// `Some` from the start of a swap until a later version of the record is known. It holds the
     /// active attachments that such swaps end.
     unsettled_endings: Option<BTreeSet<AttachmentId>>,
@@ -43,12 +45,12 @@ impl RecordCache {
 
     pub fn store_record(&mut self, record: Arc<VolumeRecord>) {
         if self.record.as_ref() != Some(&record) {
-            *self = Self { record: Some(record), ..Self::default() };
+            *self = Self { record: Some(record), is_filled: true, ..Self::default() };
         }
     }
 
     pub fn store_fences(&mut self, orphaned_fences: Attachments) {
-        *self = Self { orphaned_fences, ..Self::default() };
+        *self = Self { orphaned_fences, is_filled: true, ..Self::default() };
     }
 
     /// Notes a swap of the cached record that writes `written`.
@@ -57,6 +59,10 @@ impl RecordCache {
         let ended_ids: Vec<_> =
             active_ids.filter(|&id| !written.iter_active().any(|entry| entry.id == id)).collect();
         self.unsettled_endings.get_or_insert_default().extend(ended_ids);
+    }
+
+    pub fn is_filled(&self) -> bool {
+        self.is_filled
     }
 
     pub fn is_settled(&self) -> bool {

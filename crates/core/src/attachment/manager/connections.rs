@@ -11,7 +11,7 @@ use crate::{
         Access, Attachment, AttachmentState, Attachments, ClientIdentity, ProcessIdentity, Refusal,
         table::MAX_ATTACHMENT_COUNT,
     },
-    id::{AttachmentId, Name},
+    id::{AttachmentId, Name, VolumeId},
 };
 
 /// Bounds the wait for etcd and for the replicas when a client opens a volume.
@@ -40,6 +40,7 @@ pub struct Opening {
     pub client: ClientIdentity,
     pub scope: WriterScope,
     pub new_id: AttachmentId,
+    pub expected_volume: Option<VolumeId>,
     /// The client has had an entry on another gateway or address, which that of `new_id` may replace.
     pub is_moving: bool,
     pub stage: Stage,
@@ -57,12 +58,14 @@ impl Opening {
         client: ClientIdentity,
         scope: WriterScope,
         new_id: AttachmentId,
+        expected_volume: Option<VolumeId>,
         now: Duration,
     ) -> Self {
         Self {
             client,
             scope,
             new_id,
+            expected_volume,
             is_moving: false,
             stage: Stage::Arrived,
             refresh_deadline: now + REFRESH_TIMEOUT,

@@ -1,6 +1,6 @@
 //! The attachment manager's inputs and outputs.
 
-pub use super::writers::WriterChange;
+pub use super::{saved_clients::SavedClients, writers::WriterChange};
 use crate::{
     attachment::{Access, Attachments, ProcessIdentity, Refusal, SocketState},
     id::{AttachmentId, Incarnation, Name},
@@ -100,6 +100,8 @@ pub enum Action {
     /// Replaces what the next `AttachmentManager::new` for this volume gets, even after a crash of
     /// the gateway. It need not survive a restart of the host.
     SaveWriterChanges(Vec<WriterChange>),
+    /// Like `SaveWriterChanges`. It precedes the `Accept` of each client that it adds.
+    SaveClients(Box<SavedClients>),
     Accept {
         connection: ConnectionId,
         size_bytes: u64,

@@ -11,6 +11,7 @@ mod cache;
 mod connections;
 mod interface;
 mod reconciliation;
+mod saved_clients;
 mod writers;
 
 use std::{collections::VecDeque, sync::Arc, time::Duration};
@@ -23,12 +24,12 @@ use self::{
     writers::WriterChanges,
 };
 use super::{
-    Access, Attachment, ClientIdentity, ProcessIdentity, Refusal,
-    admission::{get_owning_gateway, is_handover_requested},
+    Access, Attachment, Attachments, ClientIdentity, ProcessIdentity, Refusal,
+    admission::{check_selection, get_owning_gateway, is_handover_requested},
 };
 use crate::{
     coordinator::CloseReason,
-    id::{AttachmentId, Name},
+    id::{AttachmentId, Name, VolumeId},
     record::{Availability, VolumeRecord},
 };
 
@@ -62,6 +63,8 @@ pub struct AttachmentManager {
     cache: RecordCache,
     /// The last rebuild after which the metadata store was seen to have the fences of `cache`.
     rebuilt_at_ms: u64,
+    /// What the caller has stored.
+    saved_clients: SavedClients,
     connections: Connections,
     ownership: Ownership,
     /// The present owner has had a generation of its own.
@@ -76,35 +79,43 @@ pub struct AttachmentManager {
 }
 
 impl AttachmentManager {
-    /// `writer_changes` are those of the last `Action::SaveWriterChanges` for the volume.
-    pub fn new(gateway: Name, writer_changes: Vec<WriterChange>) -> Self {
+    /// The arguments are those of the last `Action::SaveWriterChanges` and `Action::SaveClients`.
+    pub fn new(
+        gateway: Name,
+        writer_changes: Vec<WriterChange>,
+        saved_clients: SavedClients,
+    ) -> Self {
         let mut connections = Connections::default();
         connections.writer_changes = WriterChanges::new(writer_changes);
         Self {
             gateway,
             cache: RecordCache::default(),
-            rebuilt_at_ms: 0,
+            rebuilt_at_ms: saved_clients.rebuilt_at_ms,
+            read_time: (!saved_clients.attachments.is_empty()).then_some(Duration::ZERO),
+            saved_clients,
             connections,
             ownership: Ownership::None,
             was_writable: false,
             call: Call::None,
-            read_time: None,
             has_waiting_requests: false,
             handover_deadline: None,
             actions: VecDeque::new(),
         }
     }
 
-    /// Leads to `Action::Accept` or `Action::Close`. `new_id` is random.
+    /// Leads to `Action::Accept` or `Action::Close`. `new_id` is random. See `check_selection` for
+    /// `expected_volume`.
     pub fn open_connection(
         &mut self,
         connection: ConnectionId,
         client: ClientIdentity,
         scope: WriterScope,
         new_id: AttachmentId,
+        expected_volume: Option<VolumeId>,
         now: Duration,
     ) {
-        self.connections.openings.insert(connection, Opening::new(client, scope, new_id, now));
+        let opening = Opening::new(client, scope, new_id, expected_volume, now);
+        self.connections.openings.insert(connection, opening);
         self.schedule_read(now);
     }
 
@@ -224,7 +235,8 @@ impl AttachmentManager {
 
     /// Returns the processes that the cache names, or that the next swap adds.
     pub fn list_known_processes(&self) -> Vec<ProcessIdentity> {
-        let recorded = self.iter_attachments().flat_map(Attachment::iter_processes);
+        let entries = self.get_known_attachments().iter_on_gateway(&self.gateway);
+        let recorded = entries.flat_map(Attachment::iter_processes);
         recorded.chain(self.connections.writer_changes.iter_admitted()).cloned().collect()
     }
 
@@ -253,6 +265,7 @@ impl AttachmentManager {
             && self.cache.is_settled()
             && self.iter_attachments().next().is_none()
             && self.connections.writer_changes.is_empty()
+            && self.saved_clients.attachments.is_empty()
             && !self.cache.get_attachments().has_revocation_for(&self.gateway)
     }
 
@@ -277,7 +290,27 @@ impl AttachmentManager {
             self.start_read(now);
         }
         let unsaved_changes = self.connections.writer_changes.take_unsaved();
-        unsaved_changes.map(Action::SaveWriterChanges).or_else(|| self.actions.pop_front())
+        (unsaved_changes.map(Action::SaveWriterChanges))
+            .or_else(|| self.take_unsaved_clients().map(Action::SaveClients))
+            .or_else(|| self.actions.pop_front())
+    }
+
+    fn take_unsaved_clients(&mut self) -> Option<Box<SavedClients>> {
+        if !self.cache.is_filled() {
+            return None;
+        }
+        let clients = SavedClients::from_cache(&self.cache, &self.gateway, self.rebuilt_at_ms);
+        (clients != self.saved_clients).then(|| {
+            self.saved_clients = clients.clone();
+            clients.into()
+        })
+    }
+
+    fn get_known_attachments(&self) -> &Attachments {
+        match self.cache.is_filled() {
+            true => self.cache.get_attachments(),
+            false => &self.saved_clients.attachments,
+        }
     }
 
     fn has_unbound_socket(&self, record: &VolumeRecord) -> bool {
@@ -350,6 +383,7 @@ impl AttachmentManager {
     }
 
     fn find_attachment(&self, opening: &Opening) -> Option<&Attachment> {
+        check_selection(self.cache.get_record()?, opening.expected_volume).ok()?;
         (self.cache.get_attachments().find_by_client(&self.gateway, &opening.client))
             .filter(|entry| entry.is_active() && !self.cache.may_have_ended(entry.id))
     }

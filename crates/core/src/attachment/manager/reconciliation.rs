@@ -9,7 +9,7 @@ use super::{
 use crate::{
     attachment::{
         Attachments, Refusal,
-        admission::{Applicant, TakeoverDecision, admit_client, decide_takeover},
+        admission::{Applicant, TakeoverDecision, admit_client, check_selection, decide_takeover},
     },
     coordinator::CloseReason,
     counter::Epoch,
@@ -42,7 +42,7 @@ fn recover_attachments(
 ) -> Option<VolumeRecord> {
     let is_same_volume = record.volume.id == known.volume.id;
     let is_rebuilt_successor =
-        is_same_volume && record.attachments.is_rebuilt_from(known.epoch, known.get_head_id());
+        is_same_volume && record.can_restore_clients(known.epoch, known.get_head_id());
     if is_rebuilt_successor || is_older(record, known) {
         Some(VolumeRecord {
             attachments: known.attachments.clone(),
@@ -60,6 +60,10 @@ fn recover_attachments(
     }
 }
 
+fn is_marked_outdated(record: &VolumeRecord) -> bool {
+    matches!(record.report.availability, Availability::MetadataOutdated { .. })
+}
+
 impl AttachmentManager {
     pub fn handle_read(
         &mut self,
@@ -73,7 +77,22 @@ impl AttachmentManager {
             Ok(answer) => answer,
             Err(failure) => return self.handle_failure(failure, now),
         };
-        let recovered_fences = self.recover_inherited_fences(&volume, &observation);
+        let mut recovered_fences = None;
+        if let StoredVolume::Present(stored) = &volume {
+            // The record of a refused volume would replace the clients that a later rebuild needs.
+            let has_trusted_clients = match self.cache.get_record() {
+                Some(record) => !is_marked_outdated(record),
+                None => !self.cache.is_filled() && self.saved_clients.get_volume_id().is_some(),
+            };
+            if is_marked_outdated(&stored.record) && has_trusted_clients {
+                return self.handle_outdated_record(now);
+            }
+            if !self.cache.is_filled() {
+                recovered_fences = self.saved_clients.merge_into(&stored.record, &self.gateway);
+            }
+        }
+        let recovered_fences =
+            recovered_fences.or_else(|| self.recover_inherited_fences(&volume, &observation));
         match (volume, recovered_fences) {
             (StoredVolume::Missing(fences), recovered) => {
                 self.handle_missing_volume(recovered.unwrap_or(fences), now)
@@ -102,14 +121,17 @@ impl AttachmentManager {
         observation: &Observation,
     ) -> Option<Attachments> {
         let rebuilt_at_ms = observation.rebuilt_at_ms.filter(|&it| it != self.rebuilt_at_ms)?;
-        let known_id = self.cache.get_record().map(|record| record.volume.id);
+        let known_id = match self.cache.is_filled() {
+            true => self.cache.get_record().map(|record| record.volume.id),
+            false => self.saved_clients.get_volume_id(),
+        };
         let (mut attachments, is_deleted) = match volume {
             StoredVolume::Missing(fences) => (fences.clone(), true),
             StoredVolume::Present(stored) => {
                 (stored.record.attachments.clone(), known_id != Some(stored.record.volume.id))
             }
         };
-        let mut known = self.cache.get_attachments().clone();
+        let mut known = self.get_known_attachments().clone();
         known.remove_entries(|entry| entry.has_exited(&observation.exited_processes));
         if is_deleted && attachments.fence_missing_clients(&known, &self.gateway) {
             return Some(attachments);
@@ -176,11 +198,13 @@ impl AttachmentManager {
                 }
             }
             Ownership::Serving { .. } if stored.record.epoch > known_epoch => self.release_volume(),
-            _ => {
-                let message = CloseReason::MetadataOutdated.to_string();
-                self.handle_failure(MetadataFailure { message, is_transient: false }, now);
-            }
+            _ => self.handle_outdated_record(now),
         }
+    }
+
+    fn handle_outdated_record(&mut self, now: Duration) {
+        let message = CloseReason::MetadataOutdated.to_string();
+        self.handle_failure(MetadataFailure { message, is_transient: false }, now);
     }
 
     fn reconcile_record(
@@ -237,7 +261,7 @@ impl AttachmentManager {
         observation: &Observation,
         now: Duration,
     ) -> Plan {
-        if let Availability::MetadataOutdated { .. } = record.report.availability {
+        if is_marked_outdated(record) {
             return Plan::Wait(Refusal::OwnershipEnded(CloseReason::MetadataOutdated));
         }
         match decide_takeover(record, &self.gateway, &observation.live_gateways) {
@@ -272,7 +296,9 @@ impl AttachmentManager {
         for (opening, rival_check) in openings.filter(|(it, _)| it.stage != Stage::Arrived) {
             let is_new =
                 record.attachments.find_by_client(&self.gateway, &opening.client).is_none();
-            if is_new && let Err(refusal) = rival_check {
+            let selection = check_selection(record, opening.expected_volume);
+            let precondition = if is_new { rival_check.clone().map(drop) } else { Ok(()) };
+            if let Err(refusal) = selection.and(precondition) {
                 opening.note_decision(Err(refusal), now);
                 continue;
             }

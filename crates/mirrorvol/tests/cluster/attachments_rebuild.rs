@@ -1,0 +1,216 @@
+//! Clients and their fences across a loss or a restore of etcd.
+
+use std::fs;
+
+use mirrorvol_core::record::VolumeRecord;
+
+use crate::{
+    attachments_explicit::get_socket,
+    harness::{
+        Disk, Guest, MIB, TestCluster, VolumeState,
+        scenario::{NODE_A, NODE_B, NODE_C, VOLUME, get_region},
+        wait_until,
+    },
+    metadata_loss::{REBUILD, rebuild_metadata, replace_etcd, wait_for_live_nodes},
+};
+
+const REBUILD_RESTORED: [&str; 4] = ["cluster", "rebuild", "--yes", "--restored"];
+const FORCED_DELETION: [&str; 5] = ["volume", "delete", VOLUME, "--yes", "--force"];
+
+/// Returns a guest on the shared socket of `gateway-0` that has written 1.
+fn start_cluster() -> (TestCluster, Guest) {
+    let cluster = TestCluster::start_for_guests();
+    let guest = Guest::start(&cluster.get_uri("gateway-0", VOLUME));
+    guest.write_block(1);
+    cluster.wait_for_state(VOLUME, VolumeState::Healthy);
+    (cluster, guest)
+}
+
+/// Replaces etcd's data while `NODE_C` is down, so that the rebuild refuses the volume.
+fn refuse_volume(cluster: &TestCluster, backup: Option<&str>) {
+    cluster.stop(&[NODE_C]);
+    replace_etcd(cluster, backup);
+    wait_for_live_nodes(cluster, &[NODE_A, NODE_B]);
+    let command = if backup.is_some() { &REBUILD_RESTORED[..] } else { &REBUILD };
+    cluster.assert_refused(command, "refused 1 volume");
+}
+
+fn check_displaced_guest(is_host_file_lost: bool) {
+    let cluster = TestCluster::start_for_guests();
+    let former = Guest::start(&cluster.get_uri("gateway-0", VOLUME));
+    former.write_block(1);
+    cluster.kill(&["gateway-0"]);
+    former.start_write(2);
+    cluster.run(&["volume", "takeover", VOLUME, "--gateway", "gateway-1"]);
+    let successor =
+        wait_until("gateway-1 serves the volume", || cluster.try_attach("gateway-1", VOLUME));
+    successor.fill_range(get_region(0), 3);
+    cluster.detach(VOLUME, successor);
+    rebuild_metadata(&cluster, None);
+    if is_host_file_lost {
+        let socket = cluster.get_process("gateway-0").nbd_socket.as_ref().unwrap();
+        fs::remove_dir_all(socket.with_added_extension("d")).unwrap();
+    }
+    cluster.start_processes(&["gateway-0"]);
+
+    let client = former.describe_client();
+    let status = cluster.wait_for_status(VOLUME, "lists the displaced guest", |status| {
+        status
+            .attachments
+            .iter()
+            .chain(&status.fenced_clients)
+            .any(|it| it.client.contains(&client))
+    });
+    let is_fenced = status.fenced_clients.iter().any(|it| it.client.contains(&client));
+    if !is_fenced {
+        former.finish_request();
+    }
+    assert!(is_fenced, "the displaced guest is not fenced after the rebuild: its write succeeded");
+}
+
+#[test]
+fn fence_survives_a_loss_of_etcd_while_the_former_gateway_is_down() {
+    check_displaced_guest(false);
+}
+
+/// A TCP guest outlives the restart of its gateway's host, which removes that directory.
+#[test]
+#[should_panic(expected = "the displaced guest is not fenced after the rebuild")]
+fn fence_survives_a_loss_of_etcd_and_of_the_former_gateways_files() {
+    check_displaced_guest(true);
+}
+
+#[test]
+fn guest_of_a_stopped_gateway_is_attached_again_if_no_owner_came_between() {
+    let (cluster, guest) = start_cluster();
+    cluster.stop(&["gateway-0"]);
+    rebuild_metadata(&cluster, None);
+    cluster.assert_refused(&["volume", "delete", VOLUME, "--yes"], "may have clients");
+    cluster.start_processes(&["gateway-0"]);
+    cluster.wait_for_status(VOLUME, "is attached", |status| !status.attachments.is_empty());
+    guest.write_block(2);
+}
+
+#[test]
+fn rebuilt_volume_inherits_the_restored_fences_of_its_name() {
+    let (cluster, guest) = start_cluster();
+    cluster.kill(&["gateway-0"]);
+    cluster.run(&FORCED_DELETION);
+    let backup = cluster.snapshot_data_dir("etcd-0");
+    cluster.create_volume(VOLUME, MIB);
+    Guest::start(&cluster.get_uri("gateway-1", VOLUME)).write_block(2);
+    rebuild_metadata(&cluster, Some(&backup));
+    let fenced_clients = cluster.get_status(VOLUME).fenced_clients;
+    assert!(fenced_clients.iter().any(|it| it.client == guest.describe_client()));
+}
+
+#[test]
+fn returning_gateway_does_not_revert_a_detach_after_the_rebuild() {
+    let (cluster, guest) = start_cluster();
+    cluster.pause_all_threads("gateway-0");
+    rebuild_metadata(&cluster, None);
+    cluster.run(&["volume", "detach", VOLUME]);
+    guest.start_write(2);
+    cluster.resume(&["gateway-0"]);
+    cluster.wait_for_refusal(&guest);
+    Guest::start(&cluster.get_uri("gateway-0", VOLUME)).verify_block(1);
+}
+
+#[test]
+fn guest_of_a_refused_volume_cannot_be_detached_and_is_fenced_by_its_deletion() {
+    let (cluster, guest) = start_cluster();
+    refuse_volume(&cluster, None);
+    cluster.assert_refused(&["volume", "detach", VOLUME], "are unknown");
+    cluster.pause_all_threads("gateway-0");
+    cluster.run(&FORCED_DELETION);
+    guest.start_write(2);
+    cluster.resume(&["gateway-0"]);
+    guest.assert_request_waits();
+    cluster.stop(&["gateway-0"]);
+    cluster.start_processes(&[NODE_C]);
+    wait_until("the name is reused", || {
+        cluster.run_command(&["volume", "create", VOLUME, "--size", "1MiB"])
+    });
+    cluster.start_processes(&["gateway-0"]);
+    cluster.wait_for_refusal(&guest);
+}
+
+#[test]
+fn guest_survives_the_loss_of_etcd_together_with_a_node() {
+    let (cluster, guest) = start_cluster();
+    cluster.kill(&["etcd-0", NODE_A]);
+    // The owner prepares a generation without the node, and cannot commit it.
+    guest.start_write(2);
+    guest.assert_request_waits();
+    replace_etcd(&cluster, None);
+    cluster.start_processes(&[NODE_A]);
+    wait_for_live_nodes(&cluster, &[NODE_A, NODE_B, NODE_C]);
+    wait_until("the rebuild succeeds", || cluster.run_command(&REBUILD));
+    cluster.wait_for_status(VOLUME, "lists the guest", |status| {
+        status.attachments.len() + status.fenced_clients.len() > 0
+    });
+    assert_eq!(cluster.get_status(VOLUME).fenced_clients, []);
+    guest.finish_request();
+}
+
+#[test]
+fn idle_attachment_survives_a_rebuild_that_first_refuses_its_volume() {
+    let cluster = TestCluster::start_with_volume(&[]);
+    let (_, uri) = cluster.create_attachment(VOLUME, "gateway-0", &[]);
+    let backup = cluster.snapshot_data_dir("etcd-0");
+    Guest::start(&uri).write_block(1);
+    cluster.wait_for_status(VOLUME, "is released", |status| status.owner.is_none());
+    refuse_volume(&cluster, Some(&backup));
+    // The gateway reads the marked record for this connection.
+    Guest::assert_refused(&uri, "cluster rebuild");
+    cluster.start_processes(&[NODE_C]);
+    wait_until("the rebuild succeeds", || cluster.run_command(&REBUILD));
+    wait_until("the guest starts", || Guest::try_start(&uri, |command| command)).verify_block(1);
+}
+
+#[test]
+fn guest_of_a_recreated_volume_survives_the_restore_of_its_predecessors_record() {
+    let cluster = TestCluster::start_with_volume(&[]);
+    cluster.fill_regions(&[(0, 1)]);
+    let images = [NODE_A, NODE_B, NODE_C].map(|node| cluster.get_image_path(VOLUME, node));
+    let backup = cluster.snapshot_data_dir("etcd-0");
+    cluster.run(&FORCED_DELETION);
+    wait_until("the images are deleted", || {
+        images.iter().find(|it| it.exists()).map_or(Ok(()), Err)
+    });
+    cluster.create_volume(VOLUME, MIB);
+    let (_, uri) = cluster.create_attachment(VOLUME, "gateway-0", &[]);
+    let guest = Guest::start(&uri);
+    guest.write_block(2);
+
+    replace_etcd(&cluster, Some(&backup));
+    wait_for_live_nodes(&cluster, &[NODE_A, NODE_B, NODE_C]);
+    cluster.assert_refused(&REBUILD_RESTORED, "refused 2 volumes");
+    Guest::start_reader(&uri).verify_block(2);
+    cluster.run(&FORCED_DELETION);
+    Guest::start_reader(&uri).verify_block(2);
+    wait_until("the rebuild succeeds", || cluster.run_command(&REBUILD));
+    cluster.wait_for_status(VOLUME, "is attached", |status| !status.attachments.is_empty());
+    guest.write_block(3);
+    assert!(get_socket(&uri).exists());
+}
+
+#[test]
+fn restored_import_mark_does_not_end_the_attachment_of_a_guest() {
+    let (cluster, guest) = start_cluster();
+    cluster.stop(&["gateway-0"]);
+    let (client, name) = (cluster.connect_etcd(), VOLUME.parse().unwrap());
+    let mark = |record: &mut VolumeRecord| {
+        record.is_importing = true;
+        Ok::<_, mirrorvol_metadata::Error>(())
+    };
+    Disk::block_on(client.update_record(&name, mark)).unwrap();
+    cluster.start_processes(&["gateway-0"]);
+    guest.start_write(2);
+    wait_until("the guest is refused", || {
+        cluster.read_logs().contains("its import has not finished").then_some(()).ok_or(())
+    });
+    cluster.run(&["volume", "detach", VOLUME]);
+    cluster.run(&["volume", "confirm-import", VOLUME, "--yes"]);
+    cluster.wait_for_refusal(&guest);
+}
