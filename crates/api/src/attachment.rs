@@ -12,12 +12,22 @@ pub struct AttachmentStatus {
     /// A description of the client, such as "process 4711".
     pub client: String,
     pub is_read_only: bool,
+    /// The client is listed among the fenced ones, but may still reconnect and resume.
+    #[serde(default)]
+    pub is_suspended: bool,
     /// Valid on the gateway's host. Null for a client that opened the volume by its name.
     pub uri: Option<String>,
     /// The socket's path in `uri`.
     pub socket: Option<String>,
     /// The export's name in `uri`.
     pub export: Option<String>,
+}
+
+impl crate::VolumeStatus {
+    /// Returns the attached and the suspended clients.
+    pub fn iter_clients(&self) -> impl Iterator<Item = &AttachmentStatus> {
+        self.attachments.iter().chain(self.fenced_clients.iter().filter(|it| it.is_suspended))
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]

@@ -229,6 +229,7 @@ impl<'a> Session<'a> {
             _ = slots.and_then(|_| client.disconnect().map(Ok)) => {}
             () = run_timer => {}
         }
+        client.abort_connection();
     }
 
     async fn read_all_sectors(&self) -> Result<Vec<u8>> {

@@ -5,7 +5,7 @@ use mirrorvol_api::{
     ScrubStatus, VolumeLimits, VolumeQuery, VolumeState, VolumeStatus,
 };
 use mirrorvol_core::{
-    attachment::{Access, Attachment, SocketState},
+    attachment::{Access, Attachment, AttachmentState, SocketState},
     block::BLOCK_BYTES,
     id::Name,
     record::{self, Assignment},
@@ -149,6 +149,7 @@ pub fn describe_attachment(volume: &Name, attachment: &Attachment) -> Attachment
         gateway: attachment.gateway.clone(),
         client: attachment.describe_client(),
         is_read_only: attachment.access == Access::ReadOnly,
+        is_suspended: attachment.state == AttachmentState::Suspended,
         uri: socket.map(|path| {
             format!("nbd+unix:///{export}?socket={}", utf8_percent_encode(path, ESCAPED))
         }),

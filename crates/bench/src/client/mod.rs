@@ -47,13 +47,14 @@ pub struct Extent {
     pub is_zero: bool,
 }
 
-/// Dropping the last clone closes the connection, without waiting for outstanding requests.
+/// Dropping the last clone sends `NBD_CMD_DISC` and closes the connection, without waiting for outstanding requests.
 #[derive(Clone)]
 pub struct Client {
     requests: mpsc::Sender<Request>,
     size_bytes: u64,
     is_read_only: bool,
     has_allocation_context: bool,
+    task: tokio::task::AbortHandle,
 }
 
 impl Client {
@@ -62,14 +63,15 @@ impl Client {
     pub async fn connect(uri: &NbdUri, reconnect_timeout: Duration) -> Result<Self, ClientError> {
         let session = handshake::open_session(uri).await?;
         let (requests, receiver) = mpsc::channel(QUEUE_CAPACITY);
-        let client = Self {
-            requests,
-            size_bytes: session.size_bytes,
-            is_read_only: session.is_read_only,
-            has_allocation_context: session.has_allocation_context,
-        };
-        tokio::spawn(connection::run_connection(session, uri.clone(), reconnect_timeout, receiver));
-        Ok(client)
+        let handshake::Session { size_bytes, is_read_only, has_allocation_context, .. } = session;
+        let task = connection::run_connection(session, uri.clone(), reconnect_timeout, receiver);
+        let task = tokio::spawn(task).abort_handle();
+        Ok(Self { requests, size_bytes, is_read_only, has_allocation_context, task })
+    }
+
+    /// Closes the connection without `NBD_CMD_DISC`.
+    pub fn abort_connection(&self) {
+        self.task.abort();
     }
 
     pub fn get_size_bytes(&self) -> u64 {

@@ -94,10 +94,10 @@ impl Fault<'_> {
         for (arguments, is_expected) in steps {
             // A failed command has an unknown outcome, so the listing decides.
             wait_until("the command takes effect", RECOVERY_TIMEOUT, || {
-                // This process stays attached if a gateway's crash closed its last connection.
+                // This process stays attached unless its last connection ended with `NBD_CMD_DISC`.
                 if run
                     .get_status(name)
-                    .is_ok_and(|it| it.owner.is_none() && !it.attachments.is_empty())
+                    .is_ok_and(|it| it.owner.is_none() && it.iter_clients().next().is_some())
                 {
                     self.retry_command(&["volume", "detach", name])?;
                 }

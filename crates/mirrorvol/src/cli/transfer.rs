@@ -6,14 +6,14 @@
 //! Both open the export `ID:NAME`, which no other volume or cluster has. An imported volume stays
 //! unavailable until the import confirms its end, so that a killed one leaves no usable volume.
 
-use std::{ops::Range, path::PathBuf, pin::pin, time::Duration};
+use std::{ops::Range, path::PathBuf, pin::pin, sync::OnceLock, time::Duration};
 
 use anyhow::{Context as _, Result, anyhow, bail, ensure};
 use bytes::Bytes;
 use clap::Args;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use mirrorvol_api::{
-    ApiError, CreateVolumes, DeleteVolume, Empty, ErrorCode, VolumeStatus, routes,
+    ApiError, CreateVolumes, DeleteVolume, DetachVolume, Empty, ErrorCode, VolumeStatus, routes,
 };
 use mirrorvol_bench::{
     client::{Address, Client, ClientError, NbdUri},
@@ -79,25 +79,67 @@ struct GatewayOptions {
 }
 
 impl GatewayOptions {
-    /// Returns the URIs at which to try `volume`, in order.
-    fn list_uris(self, context: &Context, volume: &str) -> Result<Vec<NbdUri>> {
+    fn prepare_connection(self, context: &Context, volume: &str) -> Result<GatewayConnection> {
+        // An interrupted command then leaves no fence for other programs on this host.
+        let client_name = format!("cli-{:016x}", u64::from_le_bytes(generate_random_bytes()));
         let sockets = context.cluster_file.list_gateway_sockets();
         let uris: Vec<_> = match self.gateway_uri {
             Some(NbdUri { mut address, .. }) => {
                 if let Address::Tls { credentials_dir, .. } = &mut address {
                     credentials_dir.get_or_insert(context.cluster_file.credentials_dir.clone());
                 }
-                // An interrupted command then leaves no fence for other programs on this host.
                 let export = match address {
                     Address::Unix(_) => volume.to_string(),
-                    _ => format!("{volume}/cli-{:x}", u64::from_le_bytes(generate_random_bytes())),
+                    _ => format!("{volume}/{client_name}"),
                 };
                 vec![NbdUri { address, export }]
             }
             None => sockets.map(|socket| NbdUri::from_socket(socket, volume)).collect(),
         };
         ensure!(!uris.is_empty(), "the cluster file lists no gateway: pass --gateway-uri");
-        Ok(uris)
+        Ok(GatewayConnection { uris, client_name, client: OnceLock::new() })
+    }
+}
+
+/// Outlives an interrupted transfer, so that its attachment can be ended.
+struct GatewayConnection {
+    /// They are tried in order.
+    uris: Vec<NbdUri>,
+    /// Applies to TCP.
+    client_name: String,
+    client: OnceLock<Client>,
+}
+
+impl GatewayConnection {
+    async fn open_volume(&self, volume_id: &str) -> Result<&Client> {
+        let client = connect_gateway(self.uris.clone(), volume_id).await?;
+        Ok(self.client.get_or_init(|| client))
+    }
+
+    /// Follows a failure. If `NBD_CMD_DISC` does not get through, it detaches this client from `volume`.
+    async fn end_attachment(&self, context: &Context, volume: Option<&Name>) {
+        let Some(client) = self.client.get() else { return };
+        tokio::time::timeout(RELEASE_TIMEOUT, client.disconnect()).await.ok();
+        client.abort_connection();
+        let Some(name) = volume else { return };
+        let deadline = tokio::time::Instant::now() + RELEASE_TIMEOUT;
+        while let Ok(status) = context.api.fetch_value(routes::GET_VOLUME, &[name]).await
+            && let Some(own) =
+                status.iter_clients().find(|it| self.is_own_client(&status, &it.client))
+        {
+            if own.is_suspended || tokio::time::Instant::now() >= deadline {
+                let request = DetachVolume { attachment: Some(own.id.clone()) };
+                context.api.call_route(routes::DETACH_VOLUME, &[name], &request).await.ok();
+                return;
+            }
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    /// Another host may have a process with this pid, but only the import can attach to its volume.
+    fn is_own_client(&self, status: &VolumeStatus, description: &str) -> bool {
+        description.contains(&self.client_name)
+            || (status.is_importing && description == format!("process {}", std::process::id()))
     }
 }
 
@@ -133,7 +175,7 @@ pub async fn import_volume(context: &Context, options: ImportOptions) -> Result<
         image.size_bytes,
         format_bytes(image.size_bytes)
     );
-    let uris = gateway.list_uris(context, name.as_str())?;
+    let connection = gateway.prepare_connection(context, name.as_str())?;
 
     let request = CreateVolumes {
         names: vec![name.clone()],
@@ -147,14 +189,17 @@ pub async fn import_volume(context: &Context, options: ImportOptions) -> Result<
     let id = created.ids.first().context("the controller returned no id for the new volume")?;
     context.api.pin_volume(&name, id);
     let result = signals.run_until_signal(async {
-        let client = connect_gateway(uris, id).await?;
-        let data_bytes = upload_image(&image, &client).await?;
+        let client = connection.open_volume(id).await?;
+        let data_bytes = upload_image(&image, client).await?;
         client.disconnect().await;
         Ok(data_bytes)
     });
     let data_bytes = match result.await {
         Ok(data_bytes) => data_bytes,
-        Err(error) => bail!("{error:#}\n{}", delete_incomplete_volume(context, &name).await),
+        Err(error) => {
+            connection.end_attachment(context, Some(&name)).await;
+            bail!("{error:#}\n{}", delete_incomplete_volume(context, &name).await)
+        }
     };
     context.api.call_route(routes::CONFIRM_IMPORT, &[&name], &Empty {}).await.with_context(|| {
         format!(
@@ -213,26 +258,34 @@ async fn upload_image(image: &InputImage, client: &Client) -> Result<u64> {
 
 pub async fn export_volume(context: &Context, options: ExportOptions) -> Result<()> {
     let ExportOptions { name, output, gateway } = options;
-    let uris = gateway.list_uris(context, &name.to_string())?;
+    let connection = gateway.prepare_connection(context, &name.to_string())?;
     let signals = SignalHandlers::install_handlers()?;
     let mut image = OutputImage::create(output)?;
-    signals
+    let result = signals
         .run_until_signal(async {
             match &name {
                 VolumeOrSnapshot::Volume(name) => {
-                    download_volume(context, name, uris, &mut image).await
+                    download_volume(context, name, &connection, &mut image).await
                 }
                 VolumeOrSnapshot::Snapshot(name) => {
                     let status =
                         context.api.fetch_value(routes::GET_VOLUME, &[&name.volume]).await?;
-                    let client = connect_gateway(uris, &status.id).await?;
-                    download_image(&client, &mut image).await?;
+                    let client = connection.open_volume(&status.id).await?;
+                    download_image(client, &mut image).await?;
                     client.disconnect().await;
                     Ok(())
                 }
             }
         })
-        .await?;
+        .await;
+    if result.is_err() {
+        let volume = match &name {
+            VolumeOrSnapshot::Volume(name) => Some(name),
+            VolumeOrSnapshot::Snapshot(_) => None,
+        };
+        connection.end_attachment(context, volume).await;
+    }
+    result?;
     context.print_result(&image.commit_image()?, |summary| {
         format!("Exported {name} to {:?}: {}.", summary.path, summary.format_sizes())
     })
@@ -242,7 +295,7 @@ pub async fn export_volume(context: &Context, options: ExportOptions) -> Result<
 async fn download_volume(
     context: &Context,
     name: &Name,
-    uris: Vec<NbdUri>,
+    connection: &GatewayConnection,
     image: &mut OutputImage,
 ) -> Result<()> {
     let initial = wait_until_detached(context, name).await?;
@@ -256,7 +309,7 @@ async fn download_volume(
              snapshot, or run `mirrorvol volume {command} {name} --revoke`"
         );
     }
-    let client = connect_gateway(uris, &initial.id).await?;
+    let client = connection.open_volume(&initial.id).await?;
     if client.is_read_only() {
         client.disconnect().await;
         bail!(
@@ -264,7 +317,7 @@ async fn download_volume(
              clients first, or export a snapshot"
         );
     }
-    download_image(&client, image).await?;
+    download_image(client, image).await?;
     client.disconnect().await;
     let status = context.api.poll_value(routes::GET_VOLUME, &[name]).await?;
     ensure!(
@@ -279,7 +332,7 @@ async fn wait_until_detached(context: &Context, name: &Name) -> Result<VolumeSta
     let deadline = tokio::time::Instant::now() + RELEASE_TIMEOUT;
     loop {
         let status = context.api.fetch_value(routes::GET_VOLUME, &[name]).await?;
-        let gateway = status.attachments.last().map(|entry| &entry.gateway);
+        let gateway = status.iter_clients().last().map(|entry| &entry.gateway);
         let Some(owner) = gateway.or(status.owner.as_ref()) else { return Ok(status) };
         ensure!(
             tokio::time::Instant::now() < deadline,

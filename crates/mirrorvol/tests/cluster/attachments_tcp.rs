@@ -3,12 +3,14 @@
 use std::{
     io::{Read, Write},
     net::{SocketAddr, TcpStream},
+    process::Stdio,
     time::Duration,
 };
 
 use mirrorvol_bench::client::{Client, NbdUri};
 use mirrorvol_core::record::VolumeRecord;
 use mirrorvol_nbd::protocol::*;
+use rustix::process::{Pid, Signal, kill_process};
 use socket2::{SockFilter, SockRef};
 use zerocopy::IntoBytes;
 
@@ -224,6 +226,8 @@ fn suspended_writer_counts_as_a_client() {
     assert!(std::panic::catch_unwind(delete).is_err(), "the check ignored a suspended writer");
     let error = cluster.run_failing(&["volume", "delete", "vm", "--yes"]);
     assert!(error.contains("has a client on gateway-0"), "{error}");
+    let output = cluster.get_scratch_path("output.raw");
+    cluster.assert_refused(&["volume", "export", "vm", "--output", &output], "is attached at");
 }
 
 #[test]
@@ -248,4 +252,27 @@ fn stored_anonymous_writer_outlasts_a_reader_of_its_host() {
     guest.disconnect();
     cluster.wait_for_status("vm", "is released", |status| status.owner.is_none());
     Guest::assert_read_only(&uri);
+}
+
+#[test]
+fn interrupted_export_over_tcp_leaves_no_client() {
+    let (cluster, [uri, _]) = start_cluster(&[]);
+    let disk = cluster.attach("vm");
+    disk.write(0..8 * MIB);
+    cluster.detach("vm", disk);
+    // The limit keeps the export running until the signal arrives.
+    cluster.run(&["volume", "limits", "vm", "--bandwidth=1KiB"]);
+    let (output, gateway_uri) = (cluster.get_scratch_path("output.raw"), uri.to_string());
+    let arguments = ["volume", "export", "vm", "--output", &output, "--gateway-uri", &gateway_uri];
+    let mut export = cluster.build_command(&arguments).stderr(Stdio::null()).spawn().unwrap();
+    wait_until("the export has written data", || {
+        let parent = std::path::Path::new(&output).parent().unwrap();
+        let mut files = std::fs::read_dir(parent).unwrap().flatten();
+        files.any(|it| it.metadata().is_ok_and(|it| it.len() == 16 * MIB)).then_some(()).ok_or(())
+    });
+    kill_process(Pid::from_child(&export), Signal::INT).unwrap();
+    assert_eq!(export.wait().unwrap().code(), Some(1));
+    wait_until("the volume is deleted", || {
+        cluster.run_command(&["volume", "delete", "vm", "--yes"])
+    });
 }
