@@ -37,7 +37,7 @@ pub struct Context {
     pub counters: Counters,
     /// The number of `ownership::Claim`s on each volume.
     pub claims: Mutex<HashMap<VolumeId, usize>>,
-    /// Held from a check against the overcommit limit until the view shows the allocation.
+    /// This controller's part of `allocation::lock_allocations`.
     pub allocation_lock: tokio::sync::Mutex<()>,
     pub releases: TaskTracker,
 }

@@ -5,6 +5,7 @@
 //! paused former leader can do no harm. `policy` makes the decisions; the rest performs the I/O.
 
 mod actor;
+mod allocation;
 mod certificates;
 mod config;
 mod context;
@@ -108,6 +109,7 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
     tasks.spawn(watcher::follow_etcd_health(context.clone()));
     tasks.spawn(certificates::follow_expiries(context.clone()));
     tasks.spawn(reconciler::reconcile_volumes(context.clone()));
+    tasks.spawn(allocation::release_unused_locks(context.clone()));
     tasks.spawn(inventory::collect_garbage(context.clone()));
     tasks.spawn(context.metadata.clone().maintain_etcd(context.leadership.clone()));
     let changes = http::RunningChanges::default();

@@ -11,7 +11,7 @@ use mirrorvol_core::{
     coordinator::CloseReason,
     id::{Name, VolumeId},
     message::{AdminReply, AdminRequest},
-    record::{StoredRecord, VolumeRecord},
+    record::{OwnerKind, StoredRecord, VolumeRecord},
 };
 use mirrorvol_owner::{OwnedVolume, VolumeStatus};
 use tokio::time::timeout;
@@ -109,7 +109,8 @@ async fn release_volume(context: &Context, volume: &OwnedVolume) {
 #[derive(Clone, Copy, PartialEq)]
 pub enum OwnerLiveness {
     Registered,
-    /// Its lease has lapsed, but a node receives its heartbeats.
+    /// A gateway whose lease has lapsed, but a node receives its heartbeats. A controller has no guest
+    /// to protect, and can finish no repair without etcd.
     HeardByNodes,
     Absent,
 }
@@ -129,6 +130,7 @@ pub async fn read_owner_liveness(
         let is_any_live = nodes.iter().any(|node| view.find_live_process(node).is_some());
         // A dead node would delay every takeover. But a fault of etcd can end all leases at once.
         nodes.retain(|node| !is_any_live || view.find_live_process(node).is_some());
+        nodes.retain(|_| owner.kind == OwnerKind::Gateway);
     }
     let request = AdminRequest::QueryHeartbeat { volume: record.volume.id };
     let queries = nodes

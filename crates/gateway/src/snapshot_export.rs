@@ -205,6 +205,7 @@ impl Source {
                 IoError::Timeout
             }
         };
+        self.reader.record_error(&request);
         self.connection.complete_request(tag, Err(error));
     }
 

@@ -101,6 +101,13 @@ struct MeterState {
 pub struct RequestMeter(Mutex<MeterState>);
 
 impl RequestMeter {
+    /// Counts a failed request whose latency is not comparable to that of a guest.
+    pub fn record_error(&self, request: &IoRequest) {
+        let state = &mut *self.0.lock();
+        state.operations[Operation::classify_request(request).0 as usize].error_count += 1;
+        state.recent_error_count += 1;
+    }
+
     /// Leaves `samples` empty.
     pub fn record_requests(&self, samples: &mut Vec<RequestSample>) {
         if samples.is_empty() {

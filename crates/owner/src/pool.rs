@@ -54,6 +54,10 @@ impl OwnerPool {
         &self.0.links
     }
 
+    pub(crate) fn get_meter(&self) -> &RequestMeter {
+        &self.0.meter
+    }
+
     pub(crate) fn get_process(&self) -> &OwnerProcess {
         &self.0.process
     }

@@ -11,7 +11,7 @@ use std::{
 };
 
 use mirrorvol_core::{
-    coordinator::Event,
+    coordinator::{Event, IoRequest},
     id::Name,
     record::VolumeRecord,
     snapshot::{
@@ -50,6 +50,11 @@ pub struct SnapshotReader {
 }
 
 impl SnapshotReader {
+    /// Counts a client's request that is answered with an error.
+    pub fn record_error(&self, request: &IoRequest) {
+        self.pool.get_meter().record_error(request);
+    }
+
     pub fn new(pool: OwnerPool, record: VolumeRecord, retry_duration: Duration) -> Self {
         let preferred_index = usize::from(u8::from_le_bytes(generate_random_bytes())).into();
         Self {

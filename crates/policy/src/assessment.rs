@@ -99,7 +99,7 @@ impl<'a> Assessment<'a> {
         self.state != VolumeState::Healthy
             || self.record.is_importing
             || self.has_lost_blocks()
-            || self.record.requires_all_replicas()
+            || self.record.iter_unreadable_snapshots().next().is_some()
             || !self.record.discarded_writes.is_empty()
             || self.has_quarantined_replica()
             || self.lacks_rack_diversity(view)
@@ -193,6 +193,17 @@ pub fn is_metadata_outdated(view: &View, record: &VolumeRecord) -> bool {
 
 pub fn find_report<'a>(record: &'a VolumeRecord, node: &Name) -> Option<&'a ReplicaReport> {
     record.report.replicas.iter().find(|report| report.node == *node)
+}
+
+/// Returns the last owner's report on `node`, if that owner stopped waiting for the node's answer.
+pub fn find_unanswered_report<'a>(
+    record: &'a VolumeRecord,
+    node: &Name,
+) -> Option<&'a ReplicaReport> {
+    find_report(record, node).filter(|report| {
+        (report.state, report.incarnation) == (record::ReplicaState::Offline, None)
+            && record.report.availability != Availability::Starting
+    })
 }
 
 /// Returns the owner's report on `node`, if it describes the process that runs now.

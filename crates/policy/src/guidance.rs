@@ -16,6 +16,7 @@ use super::assessment::{
     Assessment, find_current_report, find_report, is_discarded, is_head_member, is_quarantined,
 };
 use crate::{
+    lineage::MIXED_IMAGE_DESCRIPTION,
     space::{get_volume_bytes, is_node_full, lacks_space},
     view::{DiskState, View},
 };
@@ -391,7 +392,19 @@ fn list_unavailable_options(view: &View, assessment: &Assessment, awaited: &[Nam
                 .map(|node| format!("`mirrorvol node remove {node} --former-disk`")),
         )
         .collect();
-    if !commands.is_empty() && assessment.count_replicas(ReplicaState::Unproven) > 0 {
+    // Under `majority`, one remaining member may lack an acknowledged write.
+    let have_remaining_members_proof = record.head.as_ref().is_none_or(|head| {
+        let remaining = head.members.iter().map(|member| &member.node).filter(|node| {
+            !record.is_member_removed(node)
+                && !awaited.contains(node)
+                && !changed_nodes.contains(node)
+        });
+        remaining.count() >= head.count_takeover_quorum()
+    });
+    if !commands.is_empty()
+        && have_remaining_members_proof
+        && assessment.count_replicas(ReplicaState::Unproven) > 0
+    {
         options.push(format!(
             "If those nodes' disks are lost for good, remove them, once for all their volumes. The \
              remaining members are then trusted, and any write that only those disks hold is lost. \
@@ -416,20 +429,27 @@ fn list_unavailable_options(view: &View, assessment: &Assessment, awaited: &[Nam
         return options;
     };
     let mut candidates: Vec<_> = (reports.into_iter())
-        .filter_map(|report| {
-            Some((report.last_generation_number?, report.last_sequence, &report.node))
-        })
+        .filter_map(|report| Some((report.last_generation_number?, report.last_sequence, report)))
         .collect();
-    candidates.sort_by_key(|&(number, sequence, _)| Reverse((number, sequence)));
+    candidates
+        .sort_by_key(|&(number, sequence, report)| (report.is_mixed, Reverse((number, sequence))));
     let start_sequence = record.head.as_ref().map_or(Sequence::ZERO, |head| head.start_sequence);
     let known_sequence = record.get_head_floor().map_or(start_sequence, |it| it.position.sequence);
-    options.extend(candidates.iter().map(|(number, sequence, node)| {
+    options.extend(candidates.iter().map(|&(number, sequence, report)| {
+        let node = &report.node;
         let loss = match sequence.map(|sequence| known_sequence.count_writes_since(sequence)) {
-            Some(write_count @ 1..) => format!("at least {write_count}"),
+            // A resync installs later blocks, and snapshots add writes of their own.
+            Some(write_count @ 1..) if !report.is_mixed && record.volume.snapshot_area.is_none() => {
+                format!("at least {write_count}")
+            }
             _ => "their number is unknown".into(),
         };
+        let risk = match report.is_mixed {
+            true => format!(" It is {MIXED_IMAGE_DESCRIPTION}, which can corrupt a file system."),
+            false => String::new(),
+        };
         format!(
-            "Give up the writes that {node} (generation {number}) lacks: {loss}. `mirrorvol volume \
+            "Give up the writes that {node} (generation {number}) lacks: {loss}.{risk} `mirrorvol volume \
              force-promote {volume} --node {node}` shows the loss, and how to confirm it.{precondition}"
         )
     }));
@@ -494,6 +514,45 @@ mod tests {
     fn join_options(fleet: &Fleet) -> String {
         let assessment = Assessment::new(&fleet.view, fleet.get_record());
         describe_volume(&fleet.view, &assessment).options.join("\n")
+    }
+
+    #[test]
+    fn mixed_replica_is_not_offered_as_merely_behind() {
+        let mut fleet = Fleet::with_only_ejected_replica();
+        let node: Name = "node-0-0".parse().unwrap();
+        let incarnation = fleet.view.find_live_process(&node).map(|it| it.incarnation);
+        let record = fleet.edit_record();
+        record.floor.position.sequence = Sequence(9);
+        let report = &mut record.report.replicas[0];
+        (report.node, report.incarnation) = (node, incarnation);
+        (report.last_generation_number, report.last_sequence) = (Some(1), Some(Sequence(2)));
+        assert!(join_options(&fleet).contains("lacks: at least 7. `"));
+
+        fleet.edit_record().volume.snapshot_area =
+            Some(mirrorvol_core::snapshot::SnapshotArea::DEFAULT);
+        assert!(join_options(&fleet).contains("lacks: their number is unknown. `"));
+        fleet.edit_record().report.replicas[0].is_mixed = true;
+        assert!(join_options(&fleet).contains("its image is mixed"));
+    }
+
+    #[test]
+    fn removal_is_advised_only_if_the_remaining_members_have_a_proof() {
+        use mirrorvol_core::lineage::WriteQuorum;
+        for (quorum, stopped_count, expected) in [
+            (WriteQuorum::All, 2, true),
+            (WriteQuorum::Majority, 1, true),
+            (WriteQuorum::Majority, 2, false),
+        ] {
+            let mut fleet = Fleet::with_one_volume(3, 1);
+            fleet.edit_record().head.as_mut().unwrap().quorum = quorum;
+            fleet.attach_gateway();
+            fleet.view.gateways.clear();
+            let nodes = ["node-0-0", "node-1-0", "node-2-0"];
+            nodes.iter().for_each(|node| fleet.start_node(node));
+            nodes[..stopped_count].iter().for_each(|node| fleet.stop_node(node));
+            let options = join_options(&fleet);
+            assert_eq!(options.contains("node remove"), expected, "{quorum}: {options}");
+        }
     }
 
     #[test]

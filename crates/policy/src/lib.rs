@@ -15,7 +15,8 @@ pub mod maintenance;
 pub mod ownership;
 pub mod placement;
 pub mod planner;
-pub mod rebalance;
+pub mod reachability;
+mod rebalance;
 pub mod rebuild_plan;
 #[cfg(test)]
 mod rebuild_tests;

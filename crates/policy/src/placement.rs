@@ -66,6 +66,28 @@ pub fn check_file_size_limits(view: &View, record: &VolumeRecord) -> Result<(), 
     Ok(())
 }
 
+/// Returns a node that keeps its replica of `record`, and would pass `overcommit_ratio` if the volume
+/// grew by `added_bytes`. A node that is down, draining or in maintenance counts too.
+pub fn find_overcommitted_node<'a>(
+    view: &View,
+    record: &'a VolumeRecord,
+    added_bytes: u64,
+    overcommit_ratio: f64,
+) -> Option<&'a Name> {
+    let is_staying = |record: &VolumeRecord, node: &Name| {
+        record.find_assignment(node).is_some_and(|entry| !entry.is_retiring)
+    };
+    let is_overcommitted = |node: &Name| {
+        let records = view.volumes.values().map(|stored| &stored.record);
+        let sizes = records.filter(|it| is_staying(it, node)).map(|it| it.volume.size_bytes);
+        let allocated_bytes = sizes.sum::<u64>() + added_bytes;
+        let capacity_bytes = view.nodes.get(node).map_or(0, |node| node.capacity_bytes);
+        capacity_bytes > 0 && allocated_bytes as f64 / capacity_bytes as f64 > overcommit_ratio
+    };
+    let mut nodes = record.assignments.iter().map(|entry| &entry.node);
+    nodes.find(|node| added_bytes > 0 && is_staying(record, node) && is_overcommitted(node))
+}
+
 #[derive(Clone, Copy, Debug)]
 pub struct ReplicaSize {
     pub size_bytes: u64,

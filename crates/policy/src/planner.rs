@@ -19,6 +19,7 @@ use super::{
     assessment::{Assessment, is_metadata_outdated, is_scrub_pending},
     evacuation::plan_evacuations,
     placement::Placer,
+    reachability::UnreachableReplicas,
     rebalance::plan_moves,
     repair::{Outage, Reassignment, plan_repair},
     slowness::SlowReplicas,
@@ -98,6 +99,7 @@ pub struct Planner {
     /// Since when each replica has been unable to take writes.
     unusable_since: HashMap<(VolumeId, Name), Duration>,
     slow_replicas: SlowReplicas,
+    unreachable_replicas: UnreachableReplicas,
     /// When each rack last had most of its nodes down.
     rack_outage_times: HashMap<Name, Duration>,
     /// The nodes that accept replicas, and when that set last changed.
@@ -113,6 +115,7 @@ impl Planner {
             start_time: now,
             unusable_since: HashMap::new(),
             slow_replicas: SlowReplicas::default(),
+            unreachable_replicas: UnreachableReplicas::default(),
             rack_outage_times: HashMap::new(),
             candidates: (BTreeSet::new(), now),
             random: fastrand::Rng::with_seed(seed),
@@ -145,6 +148,9 @@ impl Planner {
                     assessment.state != VolumeState::Unavailable
                         && view.nodes[&assignment.node].is_writable()
                         && !lacks_space(view, record, &assignment.node)
+                        && !self
+                            .unreachable_replicas
+                            .is_unreachable(record.volume.id, &assignment.node)
                 }
                 ReplicaState::InSync => assignment.is_retiring && !record.requires_all_replicas(),
                 _ => false,
@@ -223,14 +229,17 @@ impl Planner {
     }
 
     fn update_timers(&mut self, view: &View, assessments: &[Assessment], now: Duration) {
+        self.unreachable_replicas.update_observations(view, assessments);
         let mut unusable_since = HashMap::new();
         for assessment in assessments {
+            let id = assessment.record.volume.id;
             for (assignment, state) in assessment.iter_replicas() {
                 if matches!(state, ReplicaState::Offline | ReplicaState::Quarantined)
+                    || self.unreachable_replicas.is_unreachable(id, &assignment.node)
                     || !view.nodes[&assignment.node].is_writable()
                     || lacks_space(view, assessment.record, &assignment.node)
                 {
-                    let key = (assessment.record.volume.id, assignment.node.clone());
+                    let key = (id, assignment.node.clone());
                     let since = self.unusable_since.get(&key).copied().unwrap_or(now);
                     unusable_since.insert(key, since);
                 }

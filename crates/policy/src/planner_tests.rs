@@ -410,3 +410,35 @@ fn periodic_scrubs_continue_beside_a_move_that_cannot_finish() {
     assert!(scenario.fleet.get_record().assignments.iter().any(|entry| entry.is_retiring));
     assert_periodic_scrub(&mut scenario);
 }
+
+/// Does what the controller's attempt does to a detached volume whose `node` does not answer.
+fn report_unanswered_node(scenario: &mut Scenario, node: &str) {
+    let record = scenario.fleet.edit_record();
+    let mut report = record.report.replicas[0].clone();
+    (report.node, report.state) = (node.parse().unwrap(), record::ReplicaState::Offline);
+    report.incarnation = None;
+    record.report.replicas.retain(|other| other.node != report.node);
+    record.report.replicas.push(report);
+    record.epoch += 1;
+}
+
+#[test]
+fn detached_replica_on_a_registered_node_is_replaced_only_if_an_owner_cannot_reach_it() {
+    let mut scenario = Scenario::new(3, 2, 1);
+    let (node, delay) = (scenario.nodes[0].clone(), Policy::default().node_replacement_delay);
+    scenario.stop_first_node();
+    report_unanswered_node(&mut scenario, &node);
+    scenario.fleet.start_node(&node);
+    scenario.advance_time(SECOND);
+    assert_eq!(scenario.advance_time(2 * delay), 0, "the report is about the former process");
+
+    report_unanswered_node(&mut scenario, &node);
+    assert_eq!(scenario.advance_time(SECOND), 0);
+    let status = &list_volumes(&scenario.fleet.view, &VolumeQuery::default()).0[0];
+    assert!(status.replicas[0].reason.as_ref().unwrap().contains("did not answer"), "{status:?}");
+    let report = std::mem::take(&mut scenario.fleet.edit_record().report);
+    assert_eq!(scenario.advance_time(delay / 2), 0);
+    scenario.fleet.edit_record().report = report;
+    assert_eq!(scenario.advance_time(delay / 2), 1, "the unreachable replica is not replaced");
+    assert_eq!(scenario.list_assigned().len(), 4);
+}

@@ -15,10 +15,11 @@ use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 
 use super::{
     assessment::{
-        Assessment, find_current_report, find_report, has_changed_disk, is_discarded,
-        is_metadata_outdated, is_quarantined, is_scrub_pending,
+        Assessment, find_current_report, find_report, find_unanswered_report, has_changed_disk,
+        is_discarded, is_metadata_outdated, is_quarantined, is_scrub_pending,
     },
     guidance::explain_state,
+    lineage::MIXED_IMAGE_DESCRIPTION,
     space::{get_volume_bytes, lacks_space},
 };
 use crate::view::{DiskState, View};
@@ -216,6 +217,7 @@ fn explain_replica(
     let record = assessment.record;
     let report = find_current_report(view, record, node);
     let reported = report.and_then(|entry| entry.reason.as_deref());
+    let unanswered = find_unanswered_report(record, node);
     let is_interrupted = report.is_some_and(|entry| entry.state == record::ReplicaState::Resyncing);
     let reason = match (state, view.get_disk_state(node)) {
         (ReplicaState::InSync, _) => return None,
@@ -235,6 +237,17 @@ fn explain_replica(
             .unwrap_or("the volume's owner cannot reach its node"),
         (ReplicaState::Behind, _) if has_changed_disk(view, record, node) => {
             "its node's disk has changed: data_dir is unmounted, emptied or replaced"
+        }
+        (ReplicaState::Behind | ReplicaState::Unproven, _) if unanswered.is_some() => {
+            let cause = unanswered.and_then(|report| report.reason.as_ref());
+            let cause = cause.map(|cause| format!(": {cause}")).unwrap_or_default();
+            return Some(format!(
+                "its node is registered, but did not answer the volume's last owner{cause}"
+            ));
+        }
+        (ReplicaState::Behind, _) if report.is_some_and(|report| report.is_mixed) => {
+            let prefix = reported.map(|reason| format!("{reason}; ")).unwrap_or_default();
+            return Some(format!("{prefix}{MIXED_IMAGE_DESCRIPTION}"));
         }
         (ReplicaState::Behind, _) if is_interrupted => "its resync waits for the next owner",
         (ReplicaState::Behind, _) => {

@@ -32,6 +32,7 @@ use super::{
     volumes::validate_limits,
 };
 use crate::{
+    allocation::lock_allocations,
     context::Context,
     failure::Failure,
     ownership::{Claim, Ownership},
@@ -83,7 +84,7 @@ async fn create_volumes(
     }
     context.metadata.check_cluster().await?;
 
-    let allocation_guard = context.allocation_lock.lock().await;
+    let allocation_guard = lock_allocations(&context).await?;
     let records = place_volumes(&context, &names, size_bytes, min_write_replicas)?;
     let ids = records.iter().map(|record| record.volume.id.to_string()).collect();
     let creation = Creation { context: &context, progress_time: Mutex::new(Instant::now()) };

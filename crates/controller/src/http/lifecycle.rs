@@ -19,7 +19,7 @@ use mirrorvol_core::{
 use mirrorvol_metadata::WriteOutcome;
 use mirrorvol_policy::{
     assessment::{is_marked_outdated, is_metadata_outdated},
-    placement::Placer,
+    placement::find_overcommitted_node,
 };
 use tokio::time::{Instant, sleep};
 use utoipa_axum::routes;
@@ -32,6 +32,7 @@ use super::{
     volumes::read_status,
 };
 use crate::{
+    allocation::lock_allocations,
     context::Context,
     failure::Failure,
     inventory::Tombstone,
@@ -71,7 +72,7 @@ async fn resize_volume(
     let ResizeVolume { size_bytes, reconnect } = request;
     check_size(size_bytes)?;
     context.metadata.check_cluster().await?;
-    let allocation_guard = context.allocation_lock.lock().await;
+    let allocation_guard = lock_allocations(&context).await?;
     let grow = |record: &mut VolumeRecord| {
         let present_bytes = std::mem::replace(&mut record.volume.size_bytes, size_bytes);
         let Some(added_bytes) = size_bytes.checked_sub(present_bytes) else {
@@ -94,15 +95,16 @@ async fn resize_volume(
             record.min_connection_bytes = size_bytes;
         }
         let ratio = context.policy.overcommit_ratio;
-        let placer = Placer::new(&context.watcher.read_state().view, ratio, 0);
-        let mut nodes =
-            record.assignments.iter().filter_map(|entry| placer.find_candidate(&entry.node));
-        match nodes.find(|node| added_bytes > 0 && !placer.has_capacity(node, added_bytes)) {
+        match find_overcommitted_node(
+            &context.watcher.read_state().view,
+            record,
+            added_bytes,
+            ratio,
+        ) {
             Some(node) => {
                 let message = format!(
-                    "{added_bytes} more bytes would put {} past the overcommit limit of {ratio} \
-                     times its capacity; add nodes or raise policy.overcommit_ratio",
-                    node.name
+                    "{added_bytes} more bytes would put {node} past the overcommit limit of {ratio} \
+                     times its capacity; add nodes or raise policy.overcommit_ratio"
                 );
                 Err(Failure::new(ErrorCode::Conflict, message))
             }

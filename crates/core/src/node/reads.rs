@@ -168,21 +168,48 @@ impl Reads {
             { self.queued.iter().find(|(_, read)| is_ready(read, context, sessions)) }
         {
             let result = read.job.check_start(context, sessions);
+            let is_export = matches!(read.job.requester, Requester::Admin { .. });
             let mut permit = None;
             if result.is_ok()
                 && let Some(cost) = read.job.compute_cost()
             {
-                if !context.scheduler.can_start(Direction::Outgoing, priority, context.get_time()) {
+                let now = context.get_time();
+                let can_start = match is_export {
+                    true => context.scheduler.can_start_export(now),
+                    false => context.scheduler.can_start(Direction::Outgoing, priority, now),
+                };
+                if !can_start {
                     return;
                 }
                 permit = Some(context.scheduler.take_read_permit(priority, cost));
             }
-            let read = self.queued.pop_first_if(|read| is_ready(read, context, sessions));
-            let job = read.expect("the read is still queued").job;
+            let read = self.queued.pop_first_if(|_, read| is_ready(read, context, sessions));
+            let job = read.expect("the read is still queued").1.job;
             match result {
                 Ok(()) => self.start_read(context, job, permit),
                 Err(error) => refuse_job(context, job, error),
             }
+            if is_export {
+                self.start_lower_priority_read(context, sessions);
+            }
+        }
+    }
+
+    /// Alternates moves and scrubs with the reads of exports, which would otherwise starve them.
+    fn start_lower_priority_read(
+        &mut self,
+        context: &mut Context<impl Store>,
+        sessions: &Sessions,
+    ) {
+        let read = self.queued.pop_first_if(|priority, read| {
+            context.scheduler.can_follow_export(priority, context.get_time())
+                && read.is_sequence_reached(&context.store)
+                && read.job.check_start(context, sessions).is_ok()
+        });
+        if let Some((priority, BackgroundRead { job, .. })) = read {
+            let permit =
+                job.compute_cost().map(|it| context.scheduler.take_read_permit(priority, it));
+            self.start_read(context, job, permit);
         }
     }
 

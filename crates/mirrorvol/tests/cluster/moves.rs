@@ -1,5 +1,10 @@
 //! Drains, rebalancing and maintenance never lower redundancy, whichever controller finishes them.
 
+use std::sync::{
+    Arc,
+    atomic::{AtomicBool, Ordering},
+};
+
 use mirrorvol_api::NodeStatus;
 
 use crate::{
@@ -102,6 +107,53 @@ fn interrupt_move(interrupt: impl FnOnce(&TestCluster, &str)) -> (TestCluster, S
 fn move_is_finished_by_the_successor_of_a_killed_controller() {
     let (cluster, _) = interrupt_move(|cluster, leader| cluster.kill(&[leader]));
     cluster.verify_volume();
+}
+
+#[test]
+fn move_is_finished_by_the_successor_of_a_controller_that_lost_only_etcd() {
+    let options = ["--controllers", "2", "--set", SLOW_RESYNC];
+    let cluster = TestCluster::start_with_options(TWO_PER_RACK, &options);
+    let is_reachable = Arc::new(AtomicBool::new(true));
+    let endpoint = cluster.start_etcd_proxy({
+        let is_reachable = is_reachable.clone();
+        move || is_reachable.load(Ordering::SeqCst)
+    });
+    cluster.redirect_etcd_endpoint("controller-1", &endpoint);
+    cluster.stop(&["controller-0"]);
+    cluster.start_processes(&["controller-0"]);
+    cluster.wait_for_cluster("is led by controller-1", |status| {
+        status.elected_controller.as_ref().is_some_and(|name| name.as_str() == "controller-1")
+    });
+    let drained_node = &cluster.create_filled_volume(8 * MIB)[0];
+    cluster.run(&["node", "drain", drained_node]);
+    cluster.wait_for_copy();
+    is_reachable.store(false, Ordering::SeqCst);
+    cluster.wait_for_three_replicas(VOLUME, &[drained_node]);
+    is_reachable.store(true, Ordering::SeqCst);
+    cluster.verify_volume();
+}
+
+#[test]
+fn drain_finishes_while_a_backup_reads_a_snapshot() {
+    let cluster = TestCluster::start(TWO_PER_RACK);
+    let drained_node = &cluster.create_filled_volume(8 * MIB)[0];
+    let snapshot = format!("{VOLUME}@daily");
+    cluster.run(&["snapshot", "create", &snapshot]);
+    // Each reader prefers one replica at random.
+    let readers: Vec<_> = (0..8).map(|_| cluster.attach(&snapshot)).collect();
+    cluster.run(&["node", "drain", drained_node]);
+    let is_done = AtomicBool::new(false);
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            while !is_done.load(Ordering::SeqCst) {
+                readers.iter().for_each(|reader| drop(reader.read_range(0..MIB / 4)));
+            }
+        });
+        let wait = || cluster.wait_for_three_replicas(VOLUME, &[drained_node]);
+        let result = std::panic::catch_unwind(std::panic::AssertUnwindSafe(wait));
+        is_done.store(true, Ordering::SeqCst);
+        assert!(result.is_ok(), "the drain did not finish during the backup");
+    });
 }
 
 #[test]

@@ -111,6 +111,55 @@ fn creation_and_growth_past_the_overcommit_limit_are_refused() {
 }
 
 #[test]
+fn growth_past_the_overcommit_limit_of_a_node_that_accepts_no_replicas_is_refused() {
+    let settings = ["node.capacity_bytes=1GiB", "controller.policy.overcommit_ratio=2"];
+    let cluster = TestCluster::start_with_settings(Topology::default(), &settings);
+    cluster.run(&["volume", "create", "first", "--size", "1GiB"]);
+    for rack in ["rack-0", "rack-1", "rack-2"] {
+        cluster.run(&["node", "drain", rack]);
+    }
+    cluster.assert_refused(&["volume", "resize", "first", "--size", "3GiB"], "overcommit");
+    cluster.run(&["volume", "resize", "first", "--size", "2GiB"]);
+}
+
+#[test]
+fn concurrent_creations_on_two_controllers_respect_the_overcommit_limit() {
+    let options = [
+        "--controllers=2",
+        "--set=node.capacity_bytes=1GiB",
+        "--set=controller.policy.overcommit_ratio=2",
+    ];
+    let cluster = TestCluster::start_with_options(Topology::default(), &options);
+    let manifest = std::fs::read(cluster.get_scratch_path("cluster/cluster.json")).unwrap();
+    let mut manifest: serde_json::Value = serde_json::from_slice(&manifest).unwrap();
+    let targets = ["controller-0", "controller-1"].map(|name| {
+        manifest["controller_urls"] = vec![cluster.read_manifest_field(name, "url")].into();
+        let path = cluster.get_scratch_path(&format!("cluster/{name}.json"));
+        std::fs::write(&path, manifest.to_string()).unwrap();
+        (name, path)
+    });
+    for _ in 0..10 {
+        let children = targets.each_ref().map(|(name, path)| {
+            let mut command = cluster.build_command(&[
+                "--cluster",
+                path,
+                "volume",
+                "create",
+                name,
+                "--size=1536MiB",
+            ]);
+            (name, command.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap())
+        });
+        let created = children
+            .into_iter()
+            .filter_map(|(name, mut child)| child.wait().unwrap().success().then_some(name));
+        let created: Vec<_> = created.collect();
+        assert_eq!(created.len(), 1, "exactly one volume fits: {created:?}");
+        cluster.run(&["volume", "delete", created[0], "--yes"]);
+    }
+}
+
+#[test]
 fn status_watch_shows_progress_rate_and_remaining_time_of_a_resync() {
     let cluster = TestCluster::start_with_settings(Topology::default(), &[SLOW_RESYNC]);
     let nodes = cluster.create_filled_volume(VOLUME_BYTES);

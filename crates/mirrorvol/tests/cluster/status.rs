@@ -3,7 +3,9 @@
 use std::fs;
 
 use crate::harness::{
-    NODES, ReplicaState, TestCluster, VolumeState, get_replica,
+    NODES, ReplicaState, TestCluster, VolumeState,
+    data_directory::corrupt_block,
+    get_replica,
     scenario::{
         NODE_A, NODE_B, NODE_C, VOLUME, assert_contains, assert_same_content, build_content,
         get_region,
@@ -102,4 +104,21 @@ fn snapshot_attachment_is_counted_and_its_dead_gateway_is_named() {
         let status = cluster.run(&["cluster", "status"]);
         status.contains("down or cut off from etcd: gateway-0").then_some(()).ok_or(status)
     });
+}
+
+#[test]
+fn failed_read_of_a_snapshot_is_counted_as_a_request_error() {
+    const METRIC: &str = "mirrorvol_request_errors_total{operation=\"read\"}";
+    let cluster = TestCluster::start_with_volume(&[]);
+    cluster.write_detached(get_region(0));
+    let snapshot = format!("{VOLUME}@daily");
+    cluster.run(&["snapshot", "create", &snapshot]);
+    cluster.stop(&["node"]);
+    NODES.iter().for_each(|node| corrupt_block(&cluster.get_image_path(VOLUME, node), 0));
+    cluster.start_processes(&["node"]);
+    cluster.wait_for_state(VOLUME, VolumeState::Healthy);
+    assert_eq!(cluster.read_metric("gateway-0", METRIC), 0);
+    let path = cluster.get_scratch_path("daily.img");
+    cluster.run_failing(&["volume", "export", &snapshot, "--output", &path]);
+    assert_ne!(cluster.read_metric("gateway-0", METRIC), 0, "no read error is counted");
 }

@@ -42,7 +42,7 @@ const MIN_BATCH_BLOCKS: u64 = 16;
 /// Bounds the scrub reads that a foreground read or a new resync can find ahead of it, however
 /// many volumes are being scrubbed.
 const MAX_SCRUB_IN_FLIGHT_COST: u64 = 512 << 10;
-/// A scrub waits this long after other background I/O, which covers the gaps between the requests
+/// A scrub waits this long after the I/O of a resync, which covers the gaps between the requests
 /// of a resync.
 const SCRUB_DELAY: Duration = Duration::from_millis(500);
 
@@ -194,6 +194,22 @@ impl Scheduler {
         } else if in_flight >= MAX_SCRUB_IN_FLIGHT_COST {
             return false;
         }
+        self.has_capacity(direction, priority, now)
+    }
+
+    /// Unlike a resync, an export delays no scrub: a backup can last for hours, and a drain needs one.
+    pub fn can_start_export(&mut self, now: Duration) -> bool {
+        self.has_capacity(Direction::Outgoing, Priority::Normal, now)
+    }
+
+    /// Returns whether a read with `priority` may start together with that of an export.
+    pub fn can_follow_export(&self, priority: Priority, now: Duration) -> bool {
+        priority == Priority::Move
+            || (priority == Priority::Scrub && now >= self.earliest_scrub_time)
+    }
+
+    fn has_capacity(&mut self, direction: Direction, priority: Priority, now: Duration) -> bool {
+        let in_flight = self.in_flight[direction as usize];
         let has_room = in_flight < MAX_IN_FLIGHT_COST;
         let Some(rate) = self.get_rate_limit(now) else {
             self.credit = 0.0;

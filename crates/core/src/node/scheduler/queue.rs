@@ -34,7 +34,12 @@ impl<T> PriorityQueue<T> {
         self.entries.extract_if(.., |_, entry| is_extracted(entry)).map(|(_, it)| it).collect()
     }
 
-    pub fn pop_first_if(&mut self, is_ready: impl Fn(&T) -> bool) -> Option<T> {
-        self.entries.extract_if(.., |_, entry| is_ready(entry)).next().map(|(_, entry)| entry)
+    pub fn pop_first_if(
+        &mut self,
+        is_ready: impl Fn(Priority, &T) -> bool,
+    ) -> Option<(Priority, T)> {
+        let first =
+            self.entries.extract_if(.., |&(priority, _), entry| is_ready(priority, entry)).next();
+        first.map(|((priority, _), entry)| (priority, entry))
     }
 }

@@ -1,0 +1,8 @@
+# A detached volume's unreachable replica was never replaced
+
+- **Found by:** A model that tested the operator's tools.
+- **Symptom:** The node was registered, but refused connections. The volume stayed `degraded`, and status named no cause.
+- **Cause:** An owner's finding ended with its ownership, which reset the replacement timer after each attempt.
+- **Fix:** The planner keeps the finding until an owner reaches the node or the node restarts. Status shows it.
+- **Test:** `detached_replica_on_a_registered_node_is_replaced_only_if_an_owner_cannot_reach_it`.
+- **Cost:** None.
