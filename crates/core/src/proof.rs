@@ -97,7 +97,14 @@ pub fn find_proof(evidence: &Evidence, candidate: Answer) -> Option<Proof> {
         })
         .count();
 
-    if running_count >= head.count_takeover_quorum() {
+    // Only a second member shows an old block that passes every check of disk format 1.
+    let awaits_comparison = record.needs_second_member()
+        && others.clone().flatten().all(|other| other.verdict != Verdict::HoldsHead)
+        && others.clone().any(|other| other.is_none());
+
+    if awaits_comparison {
+        None
+    } else if running_count >= head.count_takeover_quorum() {
         Some(Proof::NotRestarted)
     } else if record.is_sealed() || evidence.is_floor_known_to_owner {
         Some(Proof::ExactFloor)

@@ -226,6 +226,7 @@ fn build_record(input: &RebuildInput, head: Candidate) -> VolumeRecord {
         handover_request: None,
         discards: Vec::new(),
         are_members_compared: record.is_some_and(|record| record.are_members_compared),
+        is_origin_unknown: record.is_none_or(|record| record.is_origin_unknown),
         required_scrub_request: base.last_scrub.request + 1,
         epoch: Epoch(found_epoch.get_next().0.next_multiple_of(REBUILD_EPOCH_STEP)),
         owner: None,
@@ -246,6 +247,9 @@ fn build_record(input: &RebuildInput, head: Candidate) -> VolumeRecord {
     rebuilt.volume.snapshot_area = rebuilt.volume.snapshot_area.or(area);
     if rebuilt.volume.snapshot_area.is_some() {
         rebuilt.snapshots.note_rebuild();
+        if rebuilt.last_forced_epoch > record.map_or(Epoch::ZERO, |it| it.last_forced_epoch) {
+            rebuilt.snapshots.unknown_damage_epoch = Some(rebuilt.last_forced_epoch);
+        }
     }
     // A restored record that has missed an owner may name clients that were displaced since.
     // A fence without an owner is a rebuild's own, one above that of the last owner.

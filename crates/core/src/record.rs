@@ -287,6 +287,9 @@ pub struct VolumeRecord {
     /// records of earlier formats, whose replicas may have lost a write before they had digests.
     #[serde(default)]
     pub are_members_compared: bool,
+    /// A rebuild found no record, so nothing suggests that an earlier format has written the volume.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_origin_unknown: bool,
     /// The guest may have lost these writes. The controller adds and removes files too.
     #[serde(default, skip_serializing_if = "SavedFiles::is_empty")]
     pub discarded_writes: SavedFiles,
@@ -338,6 +341,7 @@ impl VolumeRecord {
             last_scrub: ScrubResult::default(),
             lost_blocks: LostBlocks::default(),
             are_members_compared: true,
+            is_origin_unknown: false,
             discarded_writes: SavedFiles::default(),
             snapshots: SnapshotList::default(),
         }
@@ -369,6 +373,11 @@ impl VolumeRecord {
 
     pub fn has_majority_head(&self) -> bool {
         self.head.as_ref().is_some_and(Generation::has_majority_quorum)
+    }
+
+    /// Returns whether the volume is from an earlier format, so that one member alone may have old blocks.
+    pub fn needs_second_member(&self) -> bool {
+        !self.are_members_compared && !self.is_origin_unknown
     }
 
     pub fn has_unknown_lost_blocks(&self) -> bool {

@@ -154,7 +154,7 @@ fn plan_orphan(survey: &FleetSurvey, name: Name, replicas: &[ReplicaDetails]) ->
     let nodes = replicas.iter().map(|details| details.member.node.clone());
     let record = VolumeRecord::new(name, *volume, label.min_write_replicas, nodes);
     // The lost record may have been one whose comparison had not finished.
-    let fallback = VolumeRecord { are_members_compared: false, ..record };
+    let fallback = VolumeRecord { are_members_compared: false, is_origin_unknown: true, ..record };
     build_step(None, derive_record(survey, Some(&fallback), replicas), fallback, replicas)
 }
 

@@ -44,6 +44,10 @@ impl Reporter<'_> {
                     record.last_forced_epoch = entry.epoch;
                     if record.volume.snapshot_area.is_some() {
                         record.snapshots.request_confirmation();
+                        for open in entry.members.iter().filter_map(|it| self.volume.find_open(it))
+                        {
+                            record.snapshots.note_promotion(&open.summary.lineage);
+                        }
                     }
                 }
                 if let Some(scrub) = &mut record.surplus_scrub {

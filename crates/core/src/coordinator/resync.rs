@@ -161,6 +161,14 @@ fn find_uncommitted_fork(volume: &OwnedVolume, target: &Session) -> Option<Seque
         .then(|| volume.window.get_issued_sequence())
 }
 
+/// Returns whether the only source may have old blocks of disk format 1 that an absent member would
+/// show. A generation of that source and its copy would end the comparison without that member.
+fn is_comparison_interrupted(volume: &OwnedVolume) -> bool {
+    volume.record.get_stored().needs_second_member()
+        && list_sources(volume).count() == 1
+        && volume.sessions.iter().any(|it| it.get_open().is_none() && volume.is_head_member(it))
+}
+
 fn begin_resync(volume: &mut OwnedVolume, index: usize) {
     if let Some(fork_sequence) = find_uncommitted_fork(volume, &volume.sessions[index]) {
         request_save(&mut volume.context, &mut volume.sessions[index], fork_sequence);
@@ -169,6 +177,9 @@ fn begin_resync(volume: &mut OwnedVolume, index: usize) {
         return volume
             .context
             .schedule_control(volume.context.get_time() + UNIQUE_WRITES_POLL_INTERVAL);
+    }
+    if is_comparison_interrupted(volume) {
+        return;
     }
     let current_replica_count = volume.count_writable_followers();
     let is_urgent = is_resync_urgent(volume);

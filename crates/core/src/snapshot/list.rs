@@ -12,6 +12,7 @@ use crate::{
     block::{Extent, cover_bytes},
     counter::Epoch,
     id::{Name, NameError, SnapshotId},
+    lineage::Lineage,
     record::VolumeRecord,
 };
 
@@ -72,6 +73,10 @@ pub struct SnapshotList {
     /// stored, since format 2 requires the field.
     #[serde(default, rename = "damaged_epoch")]
     pub format_2_damage_epoch: Epoch,
+    /// The last promotion whose `format_2_damage_epoch` a rebuild could not recover. It applies only
+    /// to a directory without a copy, which no later format has written. A writable owner clears it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub unknown_damage_epoch: Option<Epoch>,
 }
 
 #[derive(Debug, PartialEq, thiserror::Error)]
@@ -166,6 +171,21 @@ impl SnapshotList {
     pub fn note_rebuild(&mut self) {
         self.requests.clear();
         self.request_confirmation();
+    }
+
+    /// Forgets the damage from promotions that are not in the promoted replica's `lineage`.
+    pub fn note_promotion(&mut self, lineage: &Lineage) {
+        // Any generation before the retained history may have been forced.
+        let truncated = lineage.get_first().filter(|first| first.number > 1);
+        let forced = lineage.iter().filter(|entry| entry.is_forced()).chain(truncated);
+        let epochs = Vec::from_iter(forced.map(|entry| entry.epoch));
+        let find_epoch = |limit: Epoch| {
+            let is_truncated = truncated.is_some_and(|first| first.epoch > limit);
+            let earlier = epochs.iter().copied().filter(|&epoch| epoch <= limit);
+            earlier.max().or(is_truncated.then_some(limit))
+        };
+        self.format_2_damage_epoch = find_epoch(self.format_2_damage_epoch).unwrap_or_default();
+        self.unknown_damage_epoch = self.unknown_damage_epoch.and_then(find_epoch);
     }
 
     /// Requests an owner to publish the directory and the lost ranges.

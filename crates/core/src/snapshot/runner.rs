@@ -188,8 +188,18 @@ impl<Q: SnapshotQuery> QueryRunner<Q> {
             self.query.restart_query();
             return self.build_call();
         }
-        // An interrupted replica is present, so the next round must compare it.
-        if self.failures.iter().all(|(_, error)| *error != QueryError::Interrupted)
+        // An interrupted replica is present, so the next round must compare it. A single answer
+        // may be the old one, and suffices only if no other member could contradict it.
+        let is_single_answer = self.failures.len() + 1 == self.attempt_count;
+        let is_member =
+            |node: &Name| self.record.head.iter().any(|it| it.find_member(node).is_some());
+        let is_awaited = |(node, error): &(Name, QueryError)| match error {
+            QueryError::Node(_) => {
+                is_single_answer && is_member(node) && self.record.needs_second_member()
+            }
+            error => *error == QueryError::Interrupted,
+        };
+        if !self.failures.iter().any(is_awaited)
             && let Some(output) = self.output.take()
         {
             return RunnerStep::Finish(Ok(output));

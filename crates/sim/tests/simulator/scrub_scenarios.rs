@@ -4,6 +4,7 @@ use mirrorvol_core::{
     block::{BLOCK_BYTES, BlockHasher, Blocks, Extent},
     counter::{Epoch, Sequence},
     message::OwnerRequest,
+    record::Availability,
     replica::ReplicaRecord,
     store::Store,
 };
@@ -372,4 +373,45 @@ fn scrub_repairs_its_blocks_while_client_reads_fill_the_repair_queue() {
     script.update_record(|record| record.scrub_request = 2);
     script.wait_until("the second scrub", |script| script.get_record().last_scrub.request == 2);
     assert_eq!(script.get_record().last_scrub.repaired_block_count, 0);
+}
+
+#[test]
+fn single_migrated_member_serves_nothing_until_another_answers_or_all_are_removed() {
+    for is_removed in [false, true] {
+        let (mut script, far) = start_with_migrated_volume(A);
+        script.cut_power(&[B, C]);
+        script.attach_writer();
+        script.run_for(20 * SECOND);
+        assert_eq!(script.read_block(FAR_BLOCKS[1]), None);
+        let waiting_for = [B, C].map(get_node_name).into();
+        let availability = &script.get_record().report.availability;
+        assert_eq!(*availability, Availability::Unavailable { waiting_for });
+        if is_removed {
+            [B, C].into_iter().for_each(|node| script.remove_node(node));
+        } else {
+            script.start_nodes(&[B]);
+            assert_eq!(script.read_block(BLOCK), None);
+        }
+        assert_eq!(script.read_block(FAR_BLOCKS[1]), Some(far));
+    }
+}
+
+#[test]
+fn last_migrated_member_serves_and_copies_no_block_that_was_not_compared() {
+    let (mut script, _) = start_with_migrated_volume(A);
+    script.hold_messages(|channel, message| {
+        let request = get_owner_request(channel, message, &[B, C]);
+        matches!(request, Some(OwnerRequest::Inspect { verify: None, .. }))
+    });
+    script.attach_writer();
+    script.wait_until_in_sync(&[A, B, C]);
+    script.cut_power(&[B, C]);
+    script.inject_fault(Fault::WipeDisk(C));
+    script.release_messages();
+    script.start_nodes(&[C]);
+    script.run_for(20 * SECOND);
+    assert_eq!((script.read_block(BLOCK), script.get_count("resync: started")), (None, 0));
+    script.cut_power(&[C]);
+    script.start_nodes(&[B]);
+    script.wait_until("the conflict", |script| script.get_record().lost_blocks.block_count == 1);
 }

@@ -3,13 +3,15 @@
 use std::{cell::Cell, collections::BTreeSet, rc::Rc};
 
 use mirrorvol_core::{
-    block::{Extent, MAX_MESSAGE_BLOCKS},
+    block::{Blocks, Checksum, Extent, MAX_MESSAGE_BLOCKS, ZERO_BLOCK},
     coordinator::IoError,
     counter::Epoch,
     message::{OwnerRequest, PeerRequest, Request},
     rebuild::{RebuildInput, rebuild_record},
     record::{Availability, ReplicaState},
+    replica::ReplicaRecord,
     snapshot::SnapshotReadError,
+    store::Store,
 };
 use mirrorvol_sim::{
     cluster::{Channel, Message, Process},
@@ -255,6 +257,52 @@ fn damage_in_a_record_of_format_2_moves_to_the_directory() {
     script.request_snapshot_deletion("first");
     script.wait_for_snapshot_count(1);
     assert_eq!(script.list_readable_blocks(0), [true; 3]);
+}
+
+/// Format 2 kept the damage of C's promotion in the record.
+#[test]
+fn damage_in_a_record_of_format_2_leaves_with_the_discarded_history() {
+    let mut script = Script::start_with_partial_replica();
+    script.force_promote(C);
+    script.start_nodes(&[A, B]);
+    script.wait_until_quarantined(&[A, B]);
+    script.crash_writer();
+    script.update_record(|it| it.snapshots.format_2_damage_epoch = it.last_forced_epoch);
+    script.force_promote(A);
+    assert_eq!(script.list_damage(), [false]);
+}
+
+/// Format 2 wrote no copy of the directory, and only its record showed whether C was intact.
+#[test]
+fn rebuild_treats_a_snapshot_of_format_2_as_damaged_by_a_promotion() {
+    for is_format_2 in [false, true] {
+        let mut script = Script::start_with_snapshot();
+        script.release_writer();
+        script.cut_power(&[A, B]);
+        script.force_promote(C);
+        script.run_for(SECOND);
+        script.crash_writer();
+        let volume = script.get_record().volume.id;
+        if is_format_2 {
+            let extents = vec![Extent::from_block(script.get_area().get_directory_blocks()[1])];
+            let blocks = Blocks::from_iter([(Checksum::ZERO, &ZERO_BLOCK[..])]);
+            let store = script.simulation.cluster.get_store_mut(C).unwrap();
+            store.append_record(volume, ReplicaRecord::Install { extents, blocks });
+        }
+        let node = script.simulation.cluster.get_node(C).unwrap();
+        let rebuilt = rebuild_record(&RebuildInput {
+            term: Default::default(),
+            record: None,
+            replicas: &[node.describe_replica(volume).unwrap()],
+            answered_nodes: &[get_node_name(C)].into(),
+            absent_nodes: &BTreeSet::new(),
+            lost_nodes: &[A, B].map(get_node_name).into(),
+        });
+        script.update_record(|record| record.snapshots = rebuilt.unwrap().snapshots);
+        script.attach_writer();
+        script.wait_until("the list", |script| !script.get_record().snapshots.is_unconfirmed);
+        assert_eq!(script.get_record().snapshots.damaged.len(), usize::from(is_format_2));
+    }
 }
 
 #[test]

@@ -130,3 +130,11 @@ fn search_for_data_reports_a_block_that_one_uncompared_member_holds_as_a_hole() 
         }
     }
 }
+
+#[test]
+fn single_uncompared_member_serves_no_snapshot() {
+    let mut script = start_with_migrated_snapshot(A, 2);
+    script.cut_power(&[B, C]);
+    let outcome = read_snapshot_block(&mut script, BLOCK);
+    assert!(matches!(outcome, Err(SnapshotReadError::Unavailable(_))), "{outcome:?}");
+}

@@ -116,6 +116,8 @@ enum Gate {
     #[default]
     Closed,
     ComparedChunks,
+    /// Like `ComparedChunks`, but no further chunk is compared until a second member returns.
+    Paused,
     /// There is nothing to compare.
     Open,
 }
@@ -137,7 +139,7 @@ impl Comparison {
     pub fn can_read(&self, extent: Extent) -> bool {
         match self.gate {
             Gate::Closed => false,
-            Gate::ComparedChunks => {
+            Gate::ComparedChunks | Gate::Paused => {
                 cover_chunks(extent).all(|it| self.compared_chunks.contains(it))
             }
             Gate::Open => true,
@@ -193,8 +195,14 @@ impl Comparison {
         }
         self.readers = readers;
         let is_expected = |it: ReplicaView| it.is_head_member() && it.is_answer_expected();
+        let is_absent = |it: ReplicaView| it.is_head_member() && !it.is_open();
         self.gate = match self.readers.len() {
             2.. => Gate::ComparedChunks,
+            _ if volume.get_record().needs_second_member()
+                && volume.list_replicas().any(is_absent) =>
+            {
+                Gate::Paused
+            }
             _ if volume.list_replicas().any(is_expected) => Gate::Closed,
             _ => Gate::Open,
         };

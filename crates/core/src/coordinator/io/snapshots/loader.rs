@@ -76,12 +76,12 @@ impl Loader {
         let stored = Directory::from_copies(&area, &blocks);
         let slots = list_slots(&area, stored.as_ref());
         let is_lost = stored.is_none() && blocks.iter().flatten().all(|it| it[..] != DAMAGE_MARKER);
+        let has_copy = blocks[1].as_ref().is_none_or(|it| it[..] != ZERO_BLOCK);
         let (directory, snapshots) = match stored {
-            Some(directory) => join_headers(record, directory, &contents),
+            Some(directory) => join_headers(record, directory, &contents, has_copy),
             None => list_damaged_snapshots(&record.snapshots, &contents),
         };
         let source = if is_lost && !snapshots.is_empty() { Source::Lost } else { Source::Stored };
-        let has_copy = blocks[1].as_ref().is_none_or(|it| it[..] != ZERO_BLOCK);
         let mut catalog = Catalog::new(area, directory, snapshots, source, has_copy);
         let headers = slots.into_iter().map(|slot| area.get_header_block(slot)).zip(contents);
         for (block, content) in area.get_directory_blocks().into_iter().zip(blocks).chain(headers) {
@@ -96,6 +96,7 @@ fn join_headers(
     record: &VolumeRecord,
     mut directory: Directory,
     headers: &Contents,
+    has_copy: bool,
 ) -> (Directory, Vec<Snapshot>) {
     let (mut snapshots, mut damaged_count) = (Vec::new(), 0);
     let entries = directory.0.iter().enumerate().filter(|(_, entry)| !entry.is_deleted);
@@ -105,7 +106,9 @@ fn join_headers(
         let is_mismatch = header.is_some() && decoded.is_none();
         let published = record.snapshots.published.iter().find(|it| it.id == entry.id).cloned();
         let snapshot = decoded.or(published).unwrap_or_else(|| name_snapshot(record, entry.id));
-        if is_mismatch || record.snapshots.is_damaged_in_format_2(&snapshot) {
+        let may_be_damaged =
+            !has_copy && Some(snapshot.epoch) < record.snapshots.unknown_damage_epoch;
+        if may_be_damaged || is_mismatch || record.snapshots.is_damaged_in_format_2(&snapshot) {
             damaged_count = index + 1;
         }
         snapshots.push(snapshot);

@@ -163,7 +163,7 @@ impl Snapshots {
                 list.reclaim_progress = (self.reclaimer.as_ref().map(Reclaimer::get_progress))
                     .filter(|_| has_creation && list.is_reclaiming);
                 if catalog.source == Source::Stored {
-                    list.format_2_damage_epoch = Epoch::ZERO;
+                    (list.format_2_damage_epoch, list.unknown_damage_epoch) = (Epoch::ZERO, None);
                 }
             }
             _ => {}
