@@ -185,8 +185,14 @@ impl<'a> NodeSurvey<'a> {
 
     /// Returns the last write that a prepared child of the head may have acknowledged. A member of
     /// the head can lack it and still have a proof, since it may not be a member of that child.
+    /// A member without its history may have been the last one with that entry, so any replica may then
+    /// have been in the child.
     pub fn find_successor_sequence(&self) -> Option<Sequence> {
-        self.successors.iter().filter_map(|node| self.sequences.get(node)).copied().max()
+        let may_lack_entry = !self.list_uncertain_members().is_empty();
+        let sequences = self.sequences.iter();
+        let possible =
+            sequences.filter(|(node, _)| may_lack_entry || self.successors.contains(*node));
+        possible.map(|(_, &sequence)| sequence).max()
     }
 
     pub fn add_history(&mut self, node: &'a Name, history: NodeHistory) {

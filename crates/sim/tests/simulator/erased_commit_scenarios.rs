@@ -102,3 +102,56 @@ fn one_member_of_the_erased_generation_supplies_its_writes() {
     script.wait_until_in_sync(&[B, C]);
     assert_eq!(script.read_block(BLOCKS[0]), Some(stamp));
 }
+
+/// The replay of B's last write drops the entry on A, and the second restore erases the
+/// confirmation that had seen it. After the removal of B, no replica shows the erased commit.
+#[test]
+fn ejected_member_does_not_serve_alone_after_two_restores() {
+    let mut script = Script::start(1);
+    script.write_block(BLOCKS[0]);
+    script.run_for(SECOND);
+    let backup = script.simulation.cluster.read_record(0);
+    let sequence = script.get_summary(A).sequence + 1;
+    script.hold_messages(move |channel, message| {
+        match get_owner_request(channel, message, &[A, B]) {
+            Some(OwnerRequest::Write { write, .. }) => {
+                write.sequence > sequence && get_owner_request(channel, message, &[A]).is_some()
+            }
+            request => matches!(request, Some(OwnerRequest::Activate(_))),
+        }
+    });
+    script.cut_off_host(script.host, &[Process::Node(C)]);
+    let id = script.submit_write(BLOCKS[0]);
+    script.break_connection(script.host, C);
+    // The activation would delay every later request on its connection.
+    script.wait_until("the commit", |script| script.count_members() == 2);
+    script.submit_write(BLOCKS[1]);
+    assert!(script.wait_for_acknowledgement(id));
+    script.run_for(SECOND / 100);
+    assert_eq!(script.get_summary(B).sequence, sequence + 1);
+    script.abandon_writer();
+
+    script.simulation.cluster.restore_record(0, backup.clone());
+    script.hold_messages(|channel, message| {
+        let request = get_owner_request(channel, message, &[A, B, C]);
+        let is_for_c = get_owner_request(channel, message, &[C]).is_some();
+        matches!(request, Some(OwnerRequest::Prepare(_)))
+            || (is_for_c && matches!(request, Some(OwnerRequest::Write { .. })))
+            || matches!(request, Some(OwnerRequest::BeginResync(_)))
+    });
+    script.attach_writer();
+    script.wait_until("the replay", |script| script.get_summary(A).prepared.is_none());
+    script.run_for(SECOND / 100);
+    script.abandon_writer();
+
+    script.simulation.cluster.restore_record(0, backup);
+    // This backup follows the takeover, and precedes its confirmation.
+    script.update_record(|record| record.epoch += 1);
+    script.cut_power(&[B]);
+    script.remove_node(B);
+    confirm_record(&mut script);
+    script.abandon_writer();
+    script.assign_node(B);
+    script.attach_writer();
+    assert_nodes_are_required(&mut script, &[A, B], Stamp::from_request(id));
+}
