@@ -190,6 +190,11 @@ fn package_holds_a_working_binary_and_the_files_that_the_guide_uses() {
 
     let version = run_command(Command::new(root.join("usr/bin/mirrorvol")).arg("--version"));
     assert_eq!(version, run_command(Command::new(BINARY).arg("--version")));
+    let version = version.unwrap();
+    assert!(
+        version.starts_with(concat!("mirrorvol ", env!("CARGO_PKG_VERSION"), " (")),
+        "{version}"
+    );
     let guide = read_repository_file("docs/deployment.md");
     let example_pattern = Regex::new(r"usr/share/mirrorvol/[\w.]+").unwrap();
     let expected_paths = [

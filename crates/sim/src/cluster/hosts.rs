@@ -7,7 +7,7 @@ use std::{
 
 use mirrorvol_core::{
     continuity::Term,
-    coordinator::{Action, CloseReason, Coordinator, CoordinatorConfig, RequestId},
+    coordinator::{Action, CloseReason, Coordinator, RequestId},
     counter::Epoch,
     deferred_requests::DeferredRequests,
     health::Health,
@@ -53,13 +53,14 @@ struct ActiveOwner {
 /// Returns whether only an owner that has proved a member current sends `request`.
 fn implies_proof(request: &Request) -> bool {
     use OwnerRequest::{BeginResync, Inspect, Prepare, Read, Write};
-    matches!(
-        request,
-        Request::Owner {
-            body: Write { .. } | Read { .. } | Inspect { .. } | Prepare(_) | BeginResync(_),
-            ..
+    match request {
+        // A promotion gives up writes only once it is committed.
+        Request::Owner { body: Prepare(entry), .. } => !entry.is_forced(),
+        Request::Owner { body, .. } => {
+            matches!(body, Write { .. } | Read { .. } | Inspect { .. } | BeginResync(_))
         }
-    )
+        _ => false,
+    }
 }
 
 #[derive(Clone, Hash)]
@@ -79,10 +80,6 @@ impl Host {
 }
 
 impl<S: Store> Cluster<S> {
-    pub fn get_coordinator_config(&self) -> &CoordinatorConfig {
-        &self.coordinator_config
-    }
-
     pub fn get_host_volume(&self, host: HostIndex) -> VolumeIndex {
         self.hosts[host].volume
     }

@@ -1,5 +1,5 @@
 //! The one exemption: an acknowledged write may be lost if faults have erased every trace of it from
-//! the record and from each node that the protocol must consult.
+//! the record and from each node that the protocol must consult, and no intact replica holds it.
 //!
 //! The oracle then resets to the last position that has a trace, and the later writes count as
 //! unacknowledged. No check is disabled, so a surviving copy must still be quarantined or saved.
@@ -217,11 +217,12 @@ impl Oracle {
         })
     }
 
-    /// Returns whether a reset has given up the history that the owner serves.
-    pub(super) fn is_superseded(&self, knowledge: &OwnerKnowledge) -> bool {
+    /// Returns whether a reset has given up the history that the owner serves, after the start of a
+    /// request at `request_start`. A later request of that owner must not succeed in that history.
+    pub(super) fn is_superseded(&self, knowledge: &OwnerKnowledge, request_start: Instant) -> bool {
         knowledge.adoption.is_some_and(|adoption| {
             self.resets.iter().any(|reset| {
-                adoption.time < reset.time
+                adoption.time.max(request_start) < reset.time
                     && (adoption.head != reset.head || adoption.epoch < reset.epoch)
             })
         })
@@ -337,15 +338,30 @@ impl Oracle {
         }
     }
 
-    /// Makes `position` the last acknowledged one, on behalf of the owner of `epoch`.
+    /// Returns whether an undamaged replica or resync target, which no operator has given up, holds
+    /// the acknowledged content of sector `index`. It need not be assigned or running.
+    fn has_intact_copy(&self, index: usize) -> bool {
+        let snapshots = (0..self.nodes.len()).filter_map(|node| self.find_intact_snapshot(node));
+        let replicas = snapshots.filter(|it| !it.replica.summary.is_damaged);
+        !self.is_promotion_inactive()
+            && replicas.map(|snapshot| snapshot.image[index]).any(|stamp| {
+                self.acknowledged_writes.contains(&stamp) && !self.registers[index].is_stale(stamp)
+            })
+    }
+
+    /// Makes `position` the last acknowledged one, on behalf of the owner of `epoch`. A sector with an
+    /// intact copy of a later write keeps that write, so serving `position` fails a check.
     pub(super) fn reset_to_position(&mut self, position: Position, epoch: Epoch) {
         let reset = self.create_adoption(position, epoch);
         self.resets.push(reset);
         let blank_image = self.layout.create_image();
         let image = self.history.get_image(position).unwrap_or(&blank_image);
         let later_images = self.history.list_later_images(position, self.record.get_head_id());
-        for (index, register) in self.registers.iter_mut().enumerate() {
-            register.reset_value(image[index], later_images.iter().map(|it| it[index]), reset.time);
+        for (index, &stamp) in image.iter().enumerate() {
+            if !(self.registers[index].is_stale(stamp) && self.has_intact_copy(index)) {
+                let later_stamps = later_images.iter().map(|it| it[index]);
+                self.registers[index].reset_value(stamp, later_stamps, reset.time);
+            }
         }
     }
 
@@ -370,7 +386,7 @@ impl Oracle {
             && (!is_majority || self.iterate_members().all(holds_head))
             && answered.len() <= usize::from(is_majority)
             && absent.is_empty()
-            && rollback_count + answered.len() >= retained_count.min(2)
+            && (is_majority || rollback_count + answered.len() >= retained_count.min(2))
     }
 
     /// Returns whether an assigned resync target knows of a write after `position`, and has not answered.

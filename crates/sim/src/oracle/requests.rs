@@ -114,7 +114,7 @@ impl Oracle {
         // A forced promotion voids the promises of the owners before it.
         let is_void = request.epoch < self.record.last_forced_epoch
             || self.precedes_promotion(knowledge)
-            || self.is_superseded(knowledge);
+            || self.is_superseded(knowledge, request.start);
         let reply = result.as_ref().ok().filter(|_| !is_void);
         let Some(reply) = reply else {
             self.abandon_request(id);

@@ -26,6 +26,9 @@ use crate::{
     violation::CheckResult,
 };
 
+/// Exceeds the faults of most runs, at whose end every node reaches the metadata store.
+const MAX_DETECTION_DELAY: Duration = Duration::from_secs(30);
+
 pub(super) struct Backup {
     /// One per volume.
     records: Vec<StoredRecord>,
@@ -113,9 +116,7 @@ impl Run {
         self.controllers.fill_with(|| None);
         if is_detected {
             // The process with the evidence may reach the store after an owner does.
-            let timeout =
-                self.simulation.cluster.get_coordinator_config().get_absent_node_timeout();
-            let delay = self.sample_duration(timeout / 2);
+            let delay = self.sample_duration(MAX_DETECTION_DELAY);
             match self.simulation.rng.bool() {
                 true => self.mark_metadata(),
                 false => self.set_timer(delay, Timer::MarkMetadata),
@@ -259,16 +260,25 @@ impl Run {
                 .all(|it| it.sequence < floor.position.sequence)
     }
 
-    /// With `accepts_blank_members`, the operator gives up whatever the running nodes have lost, and
-    /// chooses the newest of divergent histories.
+    /// With `accepts_blank_members`, the operator names as few running nodes as lost as the rebuild
+    /// requires, and chooses the newest of divergent histories.
     pub(super) fn rebuild_metadata(&mut self, accepts_blank_members: bool) -> CheckResult {
         let mut survey = self.survey_fleet();
         if !accepts_blank_members {
             return self.apply_rebuild(plan_rebuild(&survey).0);
         }
-        survey.lost_nodes.extend(survey.answered_nodes.clone());
-        let (mut steps, _) = plan_rebuild(&survey);
         let is_refused = |step: &RebuildStep| step.result.is_err() && step.fences.is_empty();
+        let has_refusal = |survey: &FleetSurvey| plan_rebuild(survey).0.iter().any(is_refused);
+        survey.lost_nodes.extend(survey.answered_nodes.clone());
+        if !has_refusal(&survey) {
+            for node in survey.answered_nodes.clone() {
+                survey.lost_nodes.remove(&node);
+                if has_refusal(&survey) {
+                    survey.lost_nodes.insert(node);
+                }
+            }
+        }
+        let (mut steps, _) = plan_rebuild(&survey);
         for index in (0..steps.len()).rev() {
             if !is_refused(&steps[index]) {
                 continue;

@@ -10,7 +10,7 @@ use mirrorvol_core::{
 use mirrorvol_sim::{
     cluster::{Message, Process},
     content::Stamp,
-    simulation::Fault,
+    simulation::{Fault, switch_quorum},
 };
 
 use crate::script::{A, B, BLOCKS, C, D, SECOND, Script, get_owner_request};
@@ -255,4 +255,26 @@ fn replica_that_was_unassigned_serves_no_unproven_block() {
     script.cut_power(&[A]);
     resync_from_unreadable_source(&mut script, C);
     assert_eq!([UNCHANGED_BLOCK, MISSED_BLOCK].map(|block| script.read_block(block)), [None; 2]);
+}
+
+/// Known issue: B lacks an acknowledged write when it leaves, so its departure does not reach back to it.
+#[test]
+#[should_panic(expected = "a block that no write has changed is unreadable")]
+fn replica_that_left_under_a_majority_keeps_its_unchanged_blocks() {
+    let mut script = Script::start(1);
+    script.update_record(switch_quorum);
+    script.run_for(SECOND);
+    let unchanged = script.write_block(UNCHANGED_BLOCK);
+    script.run_for(SECOND / 1000);
+    script.hold_writes([(B, script.get_summary(B).sequence)]);
+    script.write_block(MISSED_BLOCK);
+    script.run_for(SECOND / 10);
+    script.abandon_writer();
+    script.cut_power(&[B]);
+    script.attach_writer();
+    script.wait_until_in_sync(&[A, C]);
+    script.cut_power(&[A]);
+    resync_from_unreadable_source(&mut script, C);
+    let actual = script.read_block(UNCHANGED_BLOCK);
+    assert_eq!(actual, Some(unchanged), "a block that no write has changed is unreadable");
 }

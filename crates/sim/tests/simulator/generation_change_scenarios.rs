@@ -388,20 +388,24 @@ fn resync_of_the_highest_replica_waits_until_its_sources_have_its_writes() {
     script.assert_converged(&[(BLOCKS[1], stamp)]);
 }
 
-/// A is rolled back to before it activated the head's parent, with acknowledged writes after that
-/// entry's start. The promotion's entry, which is never committed, must not replace that entry.
-#[test]
-fn uncommitted_promotion_keeps_the_prepared_parent_of_the_head() {
+/// A is rolled back to before it activated an entry that `later_generation_count` generations have
+/// followed, with acknowledged writes after that entry's start. Its promotion is never committed.
+fn abandon_promotion_over_a_prepared_entry(
+    later_generation_count: u64,
+) -> (Script, [(u64, Stamp); 2]) {
     let mut script = start_unsettled_addition(WriteQuorum::All, true);
     let expected = [BLOCKS[0], BLOCKS[1]].map(|block| (block, script.write_block(block)));
     script.run_for(10 * MILLISECOND);
     let entry = script.get_summary(A).prepared.clone().unwrap();
     assert!(script.get_summary(A).acked_sequence > entry.start_sequence);
     script.inject_fault(Fault::BackUpDisk(A));
-    script.abandon_writer();
-    script.attach_writer();
-    script.write_block(BLOCKS[2]);
-    assert_eq!(script.get_record().head.as_ref().unwrap().parent_id, entry.id);
+    for _ in 0..later_generation_count {
+        script.abandon_writer();
+        script.attach_writer();
+        script.write_block(BLOCKS[2]);
+    }
+    let head_number = script.get_record().head.as_ref().unwrap().number;
+    assert_eq!(head_number, entry.number + later_generation_count);
 
     script.abandon_writer();
     script.cut_power(&[B, C]);
@@ -417,5 +421,20 @@ fn uncommitted_promotion_keeps_the_prepared_parent_of_the_head() {
     let promoting_host = script.host;
     script.hold_messages(move |channel, _| channel.get_ends().0 == Process::Host(promoting_host));
     script.attach_writer();
+    (script, expected)
+}
+
+/// The promotion's entry must not replace the prepared one.
+#[test]
+fn uncommitted_promotion_keeps_the_prepared_parent_of_the_head() {
+    let (mut script, expected) = abandon_promotion_over_a_prepared_entry(1);
+    script.assert_converged(&expected);
+}
+
+/// Known issue: without another replica, the promoting owner cannot know that the entry was committed.
+#[test]
+#[should_panic(expected = "FalseQuarantine")]
+fn uncommitted_promotion_keeps_an_older_prepared_ancestor_of_the_head() {
+    let (mut script, expected) = abandon_promotion_over_a_prepared_entry(2);
     script.assert_converged(&expected);
 }

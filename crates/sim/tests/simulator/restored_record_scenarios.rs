@@ -236,3 +236,28 @@ fn confirmation_after_one_restore_does_not_cover_a_second_with_the_same_term() {
     script.run_for(20 * SECOND);
     assert_eq!(script.get_record().head, head);
 }
+
+/// Known issue: only D, which the restored record does not name, has a trace of the later generation.
+/// It is down, so its witness counter cannot show the restore.
+#[test]
+#[should_panic(expected = "LostWrite")]
+fn write_on_an_absent_replacement_survives_a_restore_of_etcd_and_of_the_other_member() {
+    let mut script = Script::start_with(1, 2, 4);
+    script.write_block(BLOCKS[0]);
+    script.run_for(20 * SECOND);
+    let backup = script.simulation.cluster.read_record(0);
+    script.inject_fault(Fault::BackUpDisk(A));
+    script.cut_power(&[B, C]);
+    script.assign_node(D);
+    script.wait_until_in_sync(&[A, D]);
+    script.write_block(BLOCKS[0]);
+    script.crash_writer();
+    script.cut_power(&[D]);
+
+    script.restart_from_backup(A);
+    script.simulation.cluster.restore_record(0, backup);
+    script.start_nodes(&[B, C]);
+    script.attach_writer();
+    script.run_for(20 * SECOND);
+    script.assert_unavailable();
+}

@@ -97,12 +97,16 @@ fn promises_hold_and_volumes_converge() {
 
 #[test]
 fn promises_hold_in_each_focused_profile() {
+    let (mut total_converged_count, mut total_count) = (0, 0);
     for workload in Workload::iterate_all().filter(|workload| workload.focus != Focus::General) {
         let seed_count =
             if workload.has_snapshots { FOCUSED_SEED_COUNT / 4 } else { FOCUSED_SEED_COUNT };
         let converged_count = check_seeds(workload, seed_count).get_count("outcome: converged");
-        assert!(converged_count > seed_count * 4 / 5, "{workload}: {converged_count} converged");
+        assert!(converged_count > seed_count * 9 / 10, "{workload}: {converged_count} converged");
+        total_converged_count += converged_count;
+        total_count += seed_count;
     }
+    assert!(total_converged_count > total_count * 98 / 100, "{total_converged_count} converged");
 }
 
 #[test]
