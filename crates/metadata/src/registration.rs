@@ -140,6 +140,7 @@ impl Client {
                 () = keep_lease_alive(&client.transport, &client.lease) => unreachable!("it never returns"),
                 () = client.follow_revocations() => unreachable!("it never returns"),
                 () = client.reload_certificates() => unreachable!("it never returns"),
+                () = client.transport.maintain_connections() => unreachable!("it never returns"),
                 () = client.report_observations() => unreachable!("it never returns"),
             };
             let message =

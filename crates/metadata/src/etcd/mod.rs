@@ -1,6 +1,7 @@
 //! A client for the part of etcd's v3 gRPC API that the schema needs.
 
 pub mod batch;
+pub mod connections;
 pub mod messages;
 pub mod precondition;
 pub mod regression;

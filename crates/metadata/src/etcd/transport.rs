@@ -19,7 +19,7 @@ use std::{
 
 use futures_util::{
     StreamExt,
-    future::BoxFuture,
+    future::{BoxFuture, join_all},
     stream::{self, FuturesUnordered},
 };
 use hyper_util::rt::TokioIo;
@@ -31,7 +31,7 @@ use prometheus_client::{
 use rustls::ClientConfig;
 use tokio::{
     net::TcpStream,
-    time::{Instant, sleep_until, timeout},
+    time::{Instant, sleep, sleep_until, timeout},
 };
 use tokio_rustls::TlsConnector;
 use tonic::{
@@ -44,7 +44,12 @@ use tonic::{
 use tonic_prost::ProstCodec;
 
 use super::{
-    messages::Call, precondition::Precondition, regression::RegressionDetector, terms::TermTracker,
+    add_jitter,
+    connections::{ConnectionCounts, enable_keepalive},
+    messages::{Call, StatusRequest},
+    precondition::Precondition,
+    regression::RegressionDetector,
+    terms::TermTracker,
 };
 use crate::Error;
 
@@ -53,6 +58,8 @@ pub type StartCheck = fn(&Transport) -> BoxFuture<'_, Result<(), Error>>;
 
 pub const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(4);
+/// The mean delay before each attempt to connect to one member while the others work.
+const RECONNECT_DELAY: Duration = Duration::from_millis(500);
 /// etcd closes a connection that pings more often than every 5 s.
 const PING_INTERVAL: Duration = Duration::from_secs(10);
 /// A watch that catches up receives up to 1,000 revisions in one message.
@@ -127,6 +134,7 @@ struct Member {
 
 pub struct Transport {
     members: Vec<Member>,
+    connection_counts: ConnectionCounts,
     preferred_index: AtomicUsize,
     /// A moving average over the attempts that were answered.
     mean_latency_micros: AtomicU64,
@@ -149,15 +157,16 @@ impl Transport {
         tls_config.alpn_protocols = vec![b"h2".to_vec()];
         let connector = TlsConnector::from(Arc::new(tls_config));
         let terms = Arc::new(TermTracker::new(endpoints.len()));
+        let connection_counts = ConnectionCounts::new(endpoints.len());
         let members = endpoints.iter().enumerate().map(|(index, endpoint)| {
-            let terms = terms.clone();
-            match create_channel(endpoint, &connector, move || terms.record_connection(index)) {
+            match create_channel(endpoint, &connector, index, &terms, &connection_counts) {
                 Some(channel) => Ok(Member { endpoint: endpoint.clone(), channel }),
                 None => Err(Error::InvalidEndpoint(endpoint.clone())),
             }
         });
         Ok(Self {
             members: members.collect::<Result<_, _>>()?,
+            connection_counts,
             preferred_index: fastrand::usize(..endpoints.len()).into(),
             mean_latency_micros: 0.into(),
             start_check,
@@ -290,6 +299,27 @@ impl Transport {
         Some((response, terms))
     }
 
+    /// Connects again to each member that has restarted. It never returns.
+    pub async fn maintain_connections(&self) {
+        join_all((0..self.members.len()).map(|index| self.maintain_connection(index))).await;
+    }
+
+    async fn maintain_connection(&self, index: usize) {
+        loop {
+            self.connection_counts.wait_for_disconnection(index).await;
+            loop {
+                // These attempts must add no load while all of etcd is down.
+                self.connection_counts.wait_for_any_connection().await;
+                sleep(add_jitter(RECONNECT_DELAY)).await;
+                // The answer gives the connection its first term.
+                if self.call_member(index, StatusRequest {}).await.is_some() {
+                    break;
+                }
+            }
+            tracing::info!(endpoint = self.members[index].endpoint, "connected to an etcd member");
+        }
+    }
+
     pub fn iter_endpoints(&self) -> impl ExactSizeIterator<Item = &String> {
         self.members.iter().map(|member| &member.endpoint)
     }
@@ -369,7 +399,9 @@ fn get_cause(status: &Status) -> String {
 fn create_channel(
     endpoint: &str,
     connector: &TlsConnector,
-    record_connection: impl Fn() + Clone + Send + 'static,
+    member_index: usize,
+    terms: &Arc<TermTracker>,
+    counts: &ConnectionCounts,
 ) -> Option<Channel> {
     let uri: Uri = endpoint.parse().ok()?;
     if uri.scheme_str() != Some("https") || uri.path() != "/" {
@@ -377,16 +409,17 @@ fn create_channel(
     }
     let host = uri.host()?.trim_matches(['[', ']']).to_owned();
     let address = (host, uri.port_u16()?);
-    let connector = connector.clone();
+    let (connector, terms, counts) = (connector.clone(), terms.clone(), counts.clone());
     let connect = tower::service_fn(move |_: Uri| {
         let (address, connector) = (address.clone(), connector.clone());
-        let record_connection = record_connection.clone();
+        let (terms, counts) = (terms.clone(), counts.clone());
         async move {
             let stream = TcpStream::connect(address).await?;
             stream.set_nodelay(true)?;
+            enable_keepalive(&stream)?;
             let stream = connector.connect(Role::Etcd.get_server_name(), stream).await?;
-            record_connection();
-            io::Result::Ok(TokioIo::new(stream))
+            terms.record_connection(member_index);
+            io::Result::Ok(TokioIo::new(counts.track_stream(member_index, stream)))
         }
     });
     let endpoint = Endpoint::from(uri)

@@ -1,6 +1,10 @@
 //! A crash or pause under load loses no acknowledged write, fails no request and needs no operator.
 
-use crate::harness::{MIB, TestCluster, Topology, VolumeState};
+use crate::harness::{
+    MIB, TestCluster, Topology, VolumeState,
+    scenario::{VOLUME, VOLUME_BYTES},
+    wait_until,
+};
 
 const VOLUMES: [&str; 4] = ["vm-0", "vm-1", "vm-2", "vm-3"];
 
@@ -122,4 +126,30 @@ fn removed_node_rejoins_only_with_an_empty_disk() {
         cluster.get_process("node-1-0").wipe_data_dir().unwrap();
         cluster.start_processes(&["node-1-0"]);
     });
+}
+
+/// After a gap, a volume would wait for the nodes of the lost rack.
+#[test]
+fn loss_of_a_rack_and_the_etcd_leader_is_no_gap_after_the_followers_have_restarted() {
+    let cluster = TestCluster::start(Topology { etcd_members: 3, ..Topology::default() });
+    cluster.create_volume(VOLUME, VOLUME_BYTES);
+    cluster.write_detached(0..MIB);
+    cluster.move_etcd_leader("etcd-2");
+    for member in ["etcd-0", "etcd-1"] {
+        let address = cluster.read_manifest_field(member, "address");
+        let count_reconnections = || {
+            let log = std::fs::read_to_string(&cluster.get_process("node-0-0").log_file).unwrap();
+            log.lines().filter(|it| it.contains("connected to") && it.contains(&address)).count()
+        };
+        cluster.kill(&[member]);
+        let previous_count = count_reconnections();
+        cluster.start_processes(&[member]);
+        wait_until("node-0-0 reconnects to the member", || {
+            (count_reconnections() > previous_count).then_some(()).ok_or(member)
+        });
+    }
+    cluster.kill(&["etcd-2", "rack-2", "controller"]);
+    let disk = cluster.attach(VOLUME);
+    disk.verify_writes();
+    disk.write(0..MIB);
 }
