@@ -134,8 +134,9 @@ fn loss_of_a_rack_and_the_etcd_leader_is_no_gap_after_the_followers_have_restart
     let cluster = TestCluster::start(Topology { etcd_members: 3, ..Topology::default() });
     cluster.create_volume(VOLUME, VOLUME_BYTES);
     cluster.write_detached(0..MIB);
-    cluster.move_etcd_leader("etcd-2");
-    for member in ["etcd-0", "etcd-1"] {
+    // An election would make the daemons connect to every member.
+    let leader = wait_until("etcd has a leader", || cluster.find_etcd_leader().ok_or(()));
+    for member in ["etcd-0", "etcd-1", "etcd-2"].into_iter().filter(|member| *member != leader) {
         let address = cluster.read_manifest_field(member, "address");
         let count_reconnections = || {
             let log = std::fs::read_to_string(&cluster.get_process("node-0-0").log_file).unwrap();
@@ -148,7 +149,7 @@ fn loss_of_a_rack_and_the_etcd_leader_is_no_gap_after_the_followers_have_restart
             (count_reconnections() > previous_count).then_some(()).ok_or(member)
         });
     }
-    cluster.kill(&["etcd-2", "rack-2", "controller"]);
+    cluster.kill(&[leader, "rack-2", "controller"]);
     let disk = cluster.attach(VOLUME);
     disk.verify_writes();
     disk.write(0..MIB);

@@ -49,23 +49,27 @@ impl TestCluster {
         tracer
     }
 
+    /// Returns the ids of `member` and of its leader.
+    fn read_etcd_ids(&self, member: &str) -> (u64, Option<u64>) {
+        let text = self.run_etcdctl(member, &["endpoint", "status", "--write-out=json"]);
+        let status = &serde_json::from_str::<serde_json::Value>(&text).unwrap()[0]["Status"];
+        (status["header"]["member_id"].as_u64().unwrap(), status["leader"].as_u64())
+    }
+
+    pub fn find_etcd_leader(&self) -> Option<&str> {
+        let mut members = self.select_processes("etcd").into_iter().map(|it| it.name.as_str());
+        let is_leader = |(id, leader)| leader == Some(id);
+        members.find(|member| is_leader(self.read_etcd_ids(member)))
+    }
+
     pub fn move_etcd_leader(&self, target: &str) {
-        let read_status = |member: &str| {
-            let text = self.run_etcdctl(member, &["endpoint", "status", "--write-out=json"]);
-            let status = &serde_json::from_str::<serde_json::Value>(&text).unwrap()[0]["Status"];
-            (status["header"]["member_id"].as_u64().unwrap(), status["leader"].as_u64())
-        };
-        let target_id = read_status(target).0;
-        wait_until(&format!("{target} is the leader"), || {
-            let mut members = self.select_processes("etcd").into_iter().map(|it| &it.name);
-            let is_leader = |(id, leader)| leader == Some(id);
-            match members.find(|member| is_leader(read_status(member))) {
-                Some(leader) if leader == target => Ok(()),
-                Some(leader) => {
-                    Err(self.try_etcdctl(leader, &["move-leader", &format!("{target_id:x}")]).err())
-                }
-                None => Err(None),
+        let target_id = self.read_etcd_ids(target).0;
+        wait_until(&format!("{target} is the leader"), || match self.find_etcd_leader() {
+            Some(leader) if leader == target => Ok(()),
+            Some(leader) => {
+                Err(self.try_etcdctl(leader, &["move-leader", &format!("{target_id:x}")]).err())
             }
+            None => Err(None),
         });
     }
 
