@@ -176,20 +176,51 @@ All of those, and the table at cfe7cc3 above, have fixes or corrected checks. At
 
 ### The failures at 058cbd2
 
-The same seeds give two failures, neither with wrong data. Neither is traced.
+Both reproduce at 4ff214f. After a restart of etcd during a generation change, the confirmation stored `min_takeover_position`, and the only replica that had reached it then failed.
+That refusal is a [documented limit](../docs/promises.md#limits), which the liveness checks do not model. They were left strict, so such a seed still fails.
 
-| arguments of `trace` | check | end state |
+| arguments of `trace` | check | the only replica at that position |
 | --- | --- | --- |
-| `20217707 --disruptions 0,1,2,3,4,5,6,7,8,9,10,11,12,13,14,22` | `Unavailable` | The head is [ad], and the owner waits for the absent d |
-| `20008435 --profile space --disruptions 0,1,2,3,5,7` | `NoConvergence` | Two members are unproven, and the third is behind |
+| `20217707 --disruptions 0,1,2,3,4,5,6,7,8,9,10,11,12,13,14,22` | `Unavailable` | is cut off, and the volume rightly waits |
+| `20008435 --profile space --disruptions 0,1,2,3,5,7` | `NoConvergence` | is removed, and the volume needs a promotion too. Open: `removal_of_the_only_member_of_the_erased_generation_ends_the_wait` |
 
-### Known by reading, and not reproduced
+### Faults that were known by reading
 
-| fault | where |
+| fault | state |
 | --- | --- |
-| **Old data after two restores.** A replay drops A's prepared entry, a second restore erases the confirmation, and A and C confirm without B. No `min_takeover_position` is stored, so C can serve alone if A fails | `core/src/continuity.rs` |
-| **`snapshot delete` can report success while the snapshot remains**, if a rebuild or another client removes its request. It should require a confirmed list without the id | `controller/src/http/snapshot_requests.rs` |
-| A snapshot can lose a block that only an outdated replica holds, if the guest overwrites it during the check, or a late member answers after the resync began | `io/snapshots/dependency_check.rs` |
-| That check's common sequence is not limited to the stream's start, as a resync's is since 7ae6a01 | the same |
-| A replica that left under `majority` has no departure, so a lost table page on its source can make its current blocks unreadable | `departures.md` |
-| A prepared entry two generations before the head, a rollback and an uncommitted promotion can cause a needless quarantine | `settle_prepared` |
+| Old data after two restores | Reproduced and [fixed](old-data-after-two-restores.md) |
+| `snapshot delete` reports success while the snapshot remains | [Fixed](deletion-after-rebuild.md) |
+| A snapshot loses a block that only an outdated replica holds | The guest's overwrite [now waits](overwrite-of-lost-blocks.md). Open if the replica was unassigned during that write, and the write's only member answers after the resync began: `lost_entry_from_a_member_that_answers_during_the_resync_is_restored` |
+| The dependency check's common sequence is not limited to the stream's start | Not reproduced. By reading it is harmless: the stream repeats every write after its start |
+| Under `majority`, a departure may not reach back to its replica | Open: `replica_that_left_under_a_majority_keeps_its_unchanged_blocks` |
+| A prepared entry two generations before the head, a rollback and an uncommitted promotion cause a needless quarantine | Open: `uncommitted_promotion_keeps_an_older_prepared_ancestor_of_the_head` |
+
+## The failures at the release 6563faf
+
+All 16 reproduce there, and the causes are model-labelled. For each of the first five rows, the fix was reverted and the scenario failed.
+The first three causes were also confirmed at 6563faf: with only that rule changed, their five seeds converge.
+
+| seeds | fault | cause | scenario |
+| --- | --- | --- | --- |
+| 71029154 disk-faults | product | A restore reverted a resize, the running owner adopted the smaller size, and a replacement was copied without the last blocks | `replacement_gets_the_blocks_of_a_resize_that_a_restore_has_reverted` |
+| 71027939 majority, 20840770 | product | A release without a drain reported a lagging member as in sync | `member_that_lags_at_a_release_after_a_gap_is_not_reported_in_sync` |
+| 71016224, 20142033 disk-faults | product | A partial write waited for a paused member without a limit | `partial_write_that_needs_a_paused_member_does_not_block_later_writes` |
+| 30002246 S | product | A resync cleared a late member's writes before they were loaded | `late_damaged_member_supplies_its_writes_before_its_resync_after_a_gap` |
+| 20000223 restores | product | Each refused rebuild raised its fence | `delayed_fence_of_a_refused_rebuild_does_not_displace_a_later_owner` |
+| 71019435 disk-faults S | simulator | Resyncs and two volumes' scrubs shared the fixed 2 MiB/s past the deadline. With 60 s the seed converges | None, since a script has one volume |
+| 20033685 disk-faults S | product | The restorer read only one source | `corrupt_page_of_one_source_delays_no_resync` |
+| 20034867 restores S | both | A restore erased a promotion that had reported success before its activation | `restore_reverts_only_a_promotion_that_was_never_activated` |
+| 20160164 space | simulator | Another program took released space during a power loss | `power_loss_can_free_released_space_for_another_program` |
+| 20071669 restores | simulator | It compared epochs across a restore | `erased_owner_may_resync_within_its_own_history` |
+| 20038446 majority | simulator | It counted a reply of an earlier session | `answer_in_an_earlier_session_confirms_no_record` |
+| 20165251 | simulator | A restored image's stamp rightly damaged every replica | `restored_image_from_an_abandoned_checkpoint_damages_every_replica` |
+| 20034799 disk-faults S | simulator | A fault hit the former trailer of a growing image | `reverted_trailer_of_a_growing_image_damages_the_replica` |
+| 20001451 majority S | simulator | The last recovery zeroed a lost block, which was its right content | None. The run scrubs again |
+
+## New seeds with the narrowed exemption
+
+| seed | fault | cause | scenario |
+| --- | --- | --- | --- |
+| 82002953 restores | simulator | It took a partial copy of a lost head for an intact replica | `partial_copy_of_a_lost_head_is_no_intact_replica` |
+| 82005034 S | simulator | It compared two snapshot lists across a restore, and inferred a deletion | `restore_of_a_list_without_a_snapshot_confirms_no_deletion` |
+| 82009183 `--attachments` | simulator, open | A gateway that was cut off closes a writer that was fenced and unfenced meanwhile. The check knows only the newest record | None |

@@ -339,10 +339,14 @@ impl Oracle {
     }
 
     /// Returns whether an undamaged replica or resync target, which no operator has given up, holds
-    /// the acknowledged content of sector `index`. It need not be assigned or running.
-    fn has_intact_copy(&self, index: usize) -> bool {
+    /// the acknowledged content of sector `index`. It need not be assigned or running. If the head
+    /// is lost, a partial copy of it has no position from which the volume could continue.
+    fn has_intact_copy(&self, index: usize, is_head_lost: bool) -> bool {
         let snapshots = (0..self.nodes.len()).filter_map(|node| self.find_intact_snapshot(node));
-        let replicas = snapshots.filter(|it| !it.replica.summary.is_damaged);
+        let replicas = snapshots.filter(|it| {
+            let summary = &it.replica.summary;
+            !(summary.is_damaged || (is_head_lost && summary.resync_epoch.is_some()))
+        });
         !self.is_promotion_inactive()
             && replicas.map(|snapshot| snapshot.image[index]).any(|stamp| {
                 self.acknowledged_writes.contains(&stamp) && !self.registers[index].is_stale(stamp)
@@ -357,8 +361,11 @@ impl Oracle {
         let blank_image = self.layout.create_image();
         let image = self.history.get_image(position).unwrap_or(&blank_image);
         let later_images = self.history.list_later_images(position, self.record.get_head_id());
+        let is_head_lost =
+            position.generation != self.record.get_head_id() || self.record.owner.is_none();
         for (index, &stamp) in image.iter().enumerate() {
-            if !(self.registers[index].is_stale(stamp) && self.has_intact_copy(index)) {
+            if !(self.registers[index].is_stale(stamp) && self.has_intact_copy(index, is_head_lost))
+            {
                 let later_stamps = later_images.iter().map(|it| it[index]);
                 self.registers[index].reset_value(stamp, later_stamps, reset.time);
             }

@@ -179,6 +179,7 @@ impl Oracle {
             self.record.report = backup.report.clone();
         }
         (self.restored_epoch, self.recovered_epoch) = (Some(self.max_epoch), None);
+        self.snapshots.is_list_restored = true;
         (self.backup_epoch, self.is_rebuilt) = (Some(backup.epoch), false);
     }
 

@@ -64,6 +64,8 @@ pub(super) struct SnapshotModel {
     /// Published by a writable owner or within the floor, with no deletion requested since.
     required: BTreeSet<SnapshotId>,
     deletion_requests: BTreeSet<SnapshotId>,
+    /// The next record derives from a backup, so its list does not follow from the previous one.
+    pub(super) is_list_restored: bool,
     /// An owner has confirmed their deletion.
     deleted: BTreeSet<SnapshotId>,
     /// The count of the oracle's resets that `requests` and `deleted` reflect.
@@ -216,6 +218,7 @@ impl Oracle {
                     .or_insert_with(|| (Stamp(self.request_count), self.registers.clone()));
             }
         }
+        let is_list_restored = std::mem::take(&mut model.is_list_restored);
         if is_promotion {
             // The operator has given up the history that the promoted replica lacks.
             model.forget_acknowledgements();
@@ -239,7 +242,7 @@ impl Oracle {
             let was_requested =
                 |&id: &_| previous.snapshots.requests.contains(&SnapshotRequest::Delete(id));
             // A rebuild can repeat the last owner's epoch, and no owner has published its list.
-            if !list.is_unconfirmed {
+            if !list.is_unconfirmed && !is_list_restored {
                 model.deleted.extend((&old - &new).into_iter().filter(was_requested));
             }
         }

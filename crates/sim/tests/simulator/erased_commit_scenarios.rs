@@ -155,3 +155,19 @@ fn ejected_member_does_not_serve_alone_after_two_restores() {
     script.attach_writer();
     assert_nodes_are_required(&mut script, &[A, B], Stamp::from_request(id));
 }
+
+/// Known issue: `min_takeover_position` outlasts the removal of the only replica that had reached it,
+/// so the volume also needs a promotion.
+#[test]
+#[should_panic(expected = "the volume is unavailable after the removal")]
+fn removal_of_the_only_member_of_the_erased_generation_ends_the_wait() {
+    let mut script = Script::start_with(1, 1, 3);
+    erase_ejection(&mut script, &[A]);
+    confirm_record(&mut script);
+    script.abandon_writer();
+    script.cut_power(&[A]);
+    script.remove_node(A);
+    script.attach_writer();
+    script.run_for(20 * SECOND);
+    assert!(script.read_block(BLOCKS[1]).is_some(), "the volume is unavailable after the removal");
+}

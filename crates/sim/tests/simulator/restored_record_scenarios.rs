@@ -261,3 +261,31 @@ fn write_on_an_absent_replacement_survives_a_restore_of_etcd_and_of_the_other_me
     script.run_for(20 * SECOND);
     script.assert_unavailable();
 }
+
+/// Both members of the newest head are wiped and given up. The partial copy on C has their last write
+/// but no position, so the volume continues from D and quarantines C.
+#[test]
+fn partial_copy_of_a_lost_head_is_no_intact_replica() {
+    let mut script = Script::start_with(1, 2, 4);
+    script.assign_node(D);
+    script.wait_until_in_sync(&[A, B, C, D]);
+    let stamp = script.write_block(BLOCKS[0]);
+    script.run_for(20 * SECOND);
+    let backup = script.simulation.cluster.read_record(0);
+    script.cut_power(&[D]);
+    script.start_partial_copy();
+    script.crash_writer();
+    script.release_messages();
+    [A, B].into_iter().for_each(|node| script.inject_fault(Fault::WipeDisk(node)));
+    script.start_nodes(&[A, B, D]);
+
+    script.simulation.cluster.restore_record(0, backup);
+    script.simulation.cluster.finish_rebuild();
+    script.update_record(|record| record.epoch += 2);
+    [A, B, C].into_iter().for_each(|node| {
+        script.update_record(|record| _ = record.removed_members.insert(get_node_name(node)));
+    });
+    script.attach_writer();
+    script.wait_until_quarantined(&[C]);
+    assert_eq!(script.read_block(BLOCKS[0]), Some(stamp));
+}

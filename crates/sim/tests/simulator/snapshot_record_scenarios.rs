@@ -138,3 +138,19 @@ fn single_uncompared_member_serves_no_snapshot() {
     let outcome = read_snapshot_block(&mut script, BLOCK);
     assert!(matches!(outcome, Err(SnapshotReadError::Unavailable(_))), "{outcome:?}");
 }
+
+/// Both records have the same epoch, and the restored one the higher version. No owner has deleted the
+/// snapshot, so the oracle must not take its absence from the second list for a confirmed deletion.
+#[test]
+fn restore_of_a_list_without_a_snapshot_confirms_no_deletion() {
+    let (mut script, mut backup, _) = start_with_backup_before_snapshot();
+    script.crash_writer();
+    script.request_snapshot_deletion("first");
+    backup.record.version = script.get_record().version;
+    let area = script.get_area();
+    script.simulation.cluster.restore_record(0, backup);
+    script.update_record(|record| record.volume.snapshot_area = Some(area));
+    script.attach_writer();
+    script.wait_until("the list", |script| !script.get_record().snapshots.published.is_empty());
+    assert_eq!(script.simulation.cluster.get_oracle(0).check_snapshot_list(), Ok(()));
+}

@@ -288,6 +288,24 @@ fn lost_entry_from_a_late_member_is_restored() {
     }
 }
 
+/// Known issue: B's writes reach C in the stream of a resync whose check has already ended.
+#[test]
+#[should_panic(expected = "the snapshot has lost a block")]
+fn lost_entry_from_a_member_that_answers_during_the_resync_is_restored() {
+    let mut script = start_with_lost_entry_on_absent_member(false);
+    script.hold_peer_requests();
+    script.start_nodes(&[C]);
+    script.attach_writer();
+    script.wait_until("the resync", |script| !script.get_summary(C).is_intact());
+    let sequence = script.get_summary(A).sequence;
+    script.start_nodes(&[B]);
+    script.wait_until("B's writes", |script| script.get_summary(A).sequence > sequence);
+    script.release_messages();
+    script.wait_until_in_sync(&[A, B, C]);
+    script.run_for(5 * SECOND);
+    assert!(script.get_record().snapshots.lost_ranges.is_empty(), "the snapshot has lost a block");
+}
+
 #[test]
 fn only_copy_is_kept_while_another_replica_is_about_to_make_the_volume_writable() {
     let mut script = Script::start_with_outdated_replica();
