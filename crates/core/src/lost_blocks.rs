@@ -8,7 +8,8 @@ use std::{cmp::Reverse, ops::Range};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    bitmap::BlockSet, block::Extent, lineage::Member, record::VolumeRecord, replica::ReplicaSummary,
+    bitmap::BlockSet, block::Extent, counter::Epoch, lineage::Member, record::VolumeRecord,
+    replica::ReplicaSummary,
 };
 
 /// Bounds the size of the volume record.
@@ -56,15 +57,15 @@ pub struct Conflicts {
     pub possible: BlockSet,
 }
 
-/// Returns whether an earlier owner began a resync of the replica, and did not make it a member. That
-/// owner may not have recorded the blocks which no source could supply. They have their correct
-/// checksums, so no later resync finds them. Any scrub by a later owner does, so each such resync
-/// requires one scrub, however many owners find the replica in that state.
-pub fn may_hide_lost_blocks(
+/// Returns the epoch of an earlier owner that began a resync of the replica, and did not make it a member.
+/// That owner may not have recorded the blocks which no source could supply. They have their correct
+/// checksums, so no later resync finds them. Any scrub that a later owner starts does, so each
+/// such resync requires one scrub, however many owners find the replica in that state.
+pub fn find_unverified_resync_epoch(
     record: &VolumeRecord,
     member: &Member,
     summary: &ReplicaSummary,
-) -> bool {
+) -> Option<Epoch> {
     let finished_epoch = (summary
         .prepared
         .as_ref()
@@ -73,8 +74,8 @@ pub fn may_hide_lost_blocks(
     .filter(|entry| entry.find_member(&member.node).is_none_or(|it| it.instance != member.instance))
     .map(|entry| entry.epoch);
     let unscrubbed_epochs = record.last_scrub.epoch..record.epoch;
-    !summary.is_damaged
-        && summary.resync_epoch.or(finished_epoch).is_some_and(|it| unscrubbed_epochs.contains(&it))
+    let epoch = summary.resync_epoch.or(finished_epoch);
+    epoch.filter(|epoch| !summary.is_damaged && unscrubbed_epochs.contains(epoch))
 }
 
 /// Covers the ascending, disjoint `runs` with at most `MAX_LOST_EXTENT_COUNT` extents, by closing

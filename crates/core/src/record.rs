@@ -13,7 +13,7 @@ use crate::{
     counter::{Epoch, Sequence},
     discarded_writes::SavedFiles,
     id::{DiskId, Incarnation, InstanceId, Name, OwnerId},
-    lineage::{Generation, GenerationId, Position, WriteQuorum},
+    lineage::{Generation, GenerationId, Member, Position, WriteQuorum},
     lost_blocks::LostBlocks,
     replica::{ReplicaSummary, VolumeDescriptor},
     snapshot::{Snapshot, SnapshotList},
@@ -183,7 +183,7 @@ pub struct OwnerReport {
 pub struct ScrubResult {
     /// The value of `scrub_request` at the start of the scrub.
     pub request: u64,
-    /// The epoch of the owner that ran it. Earlier formats have 0.
+    /// The epoch of the owner that started it. Earlier formats have 0.
     #[serde(default)]
     pub epoch: Epoch,
     /// The fewest replicas on which any block was read.
@@ -195,6 +195,19 @@ pub struct ScrubResult {
     pub repaired_block_count: u64,
     /// Blocks without a valid copy, or whose valid copies disagree.
     pub lost_block_count: u64,
+}
+
+/// An unfinished scrub, at a point where every block before `next_block` was verified and repaired.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ScrubProgress {
+    pub result: ScrubResult,
+    pub next_block: u64,
+    /// The replicas that were assigned at the start, and have answered every inspection since.
+    pub read_nodes: Vec<Name>,
+    /// The head's members and the record's `confirmed_term` at that point. Another owner resumes
+    /// the scrub only if both are unchanged.
+    pub members: Vec<Member>,
+    pub confirmed_term: Term,
 }
 
 /// The scrub that must finish before the replicas on `nodes` are unassigned or deleted.
@@ -218,6 +231,9 @@ pub struct VolumeRecord {
     /// Two of the assigned nodes are in one rack.
     #[serde(default)]
     pub has_shared_rack: bool,
+    /// The rack of each assigned node, while one of them is retiring.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub racks: BTreeMap<Name, Name>,
     /// A member of the head that is missing here was declared lost by an operator.
     pub assignments: Vec<Assignment>,
     /// Those members stay given up if their nodes are assigned again. A commit clears this.
@@ -281,6 +297,8 @@ pub struct VolumeRecord {
     pub quarantined: Vec<Branch>,
     pub report: OwnerReport,
     pub last_scrub: ScrubResult,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub scrub_progress: Option<ScrubProgress>,
     #[serde(default)]
     pub lost_blocks: LostBlocks,
     /// The members are known to have equal checksums, apart from `lost_blocks`. It is false in the
@@ -313,6 +331,7 @@ impl VolumeRecord {
             min_write_replicas,
             write_quorum: WriteQuorum::default(),
             has_shared_rack: false,
+            racks: BTreeMap::new(),
             assignments: assignments.collect(),
             removed_members: BTreeSet::new(),
             limits: IoLimits::default(),
@@ -339,6 +358,7 @@ impl VolumeRecord {
             quarantined: Vec::new(),
             report: OwnerReport::default(),
             last_scrub: ScrubResult::default(),
+            scrub_progress: None,
             lost_blocks: LostBlocks::default(),
             are_members_compared: true,
             is_origin_unknown: false,
@@ -378,6 +398,11 @@ impl VolumeRecord {
     /// Returns whether the volume is from an earlier format, so that one member alone may have old blocks.
     pub fn needs_second_member(&self) -> bool {
         !self.are_members_compared && !self.is_origin_unknown
+    }
+
+    /// A node that `racks` lacks counts as its own rack.
+    pub fn count_racks<'a>(&'a self, nodes: impl Iterator<Item = &'a Name>) -> usize {
+        BTreeSet::from_iter(nodes.map(|node| self.racks.get(node).ok_or(node))).len()
     }
 
     pub fn has_unknown_lost_blocks(&self) -> bool {

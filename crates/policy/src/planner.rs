@@ -5,7 +5,7 @@
 
 use std::{
     cmp::Reverse,
-    collections::{BTreeSet, HashMap, HashSet},
+    collections::{BTreeMap, BTreeSet, HashMap, HashSet},
     time::Duration,
 };
 
@@ -58,6 +58,7 @@ impl RecordUpdate {
             added.for_each(|assignment| assignment.gap_term = Some(view.continuity.terms.first));
         }
         let has_shared_rack = has_shared_rack(view, &assignments);
+        let racks = list_racks(view, &assignments);
         let is_subset = assignments.iter().all(|entry| record.assignments.contains(entry));
         let members = record.head.iter().flat_map(|head| &head.members).map(|it| &it.node);
         let removed = members.filter(|&node| assignments.iter().all(|it| it.node != *node));
@@ -66,6 +67,7 @@ impl RecordUpdate {
             removed_members: removed.chain(&record.removed_members).cloned().collect(),
             assignments,
             has_shared_rack,
+            racks,
             ..record.clone()
         };
         if let Some(scrub) = record.surplus_scrub.as_mut().filter(|_| !is_subset) {
@@ -82,15 +84,26 @@ fn has_shared_rack(view: &View, assignments: &[Assignment]) -> bool {
     view.select_distinct_racks(assignments.iter()).len() < assignments.len()
 }
 
+/// The owner needs them only to exclude a retiring replica from the head.
+fn list_racks(view: &View, assignments: &[Assignment]) -> BTreeMap<Name, Name> {
+    if !assignments.iter().any(|entry| entry.is_retiring) {
+        return BTreeMap::new();
+    }
+    let nodes = assignments.iter().filter_map(|entry| view.nodes.get_key_value(&entry.node));
+    nodes.map(|(name, node)| (name.clone(), node.rack.clone())).collect()
+}
+
 /// A node's rack can change without any change of the assignments.
 fn plan_rack_update(view: &View, record: &VolumeRecord) -> Option<Reassignment> {
     let is_shared = has_shared_rack(view, &record.assignments);
-    (is_shared != record.has_shared_rack).then(|| {
-        let mut plan = Reassignment::new(record);
+    let mut plan = Reassignment::new(record);
+    if is_shared != record.has_shared_rack {
         let count = if is_shared { "two" } else { "no two" };
         plan.reasons.push(format!("{count} of its nodes are in one rack"));
-        plan
-    })
+    } else if list_racks(view, &record.assignments) != record.racks {
+        plan.reasons.push("the racks of its nodes are recorded".into());
+    }
+    (!plan.reasons.is_empty()).then_some(plan)
 }
 
 pub struct Planner {

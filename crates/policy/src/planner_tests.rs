@@ -442,3 +442,16 @@ fn detached_replica_on_a_registered_node_is_replaced_only_if_an_owner_cannot_rea
     assert_eq!(scenario.advance_time(delay / 2), 1, "the unreachable replica is not replaced");
     assert_eq!(scenario.list_assigned().len(), 4);
 }
+
+#[test]
+fn record_has_the_racks_while_a_replica_is_retiring() {
+    let mut scenario = Scenario::new(3, 2, 1);
+    scenario.fleet.edit_node(&scenario.nodes[0]).is_draining = true;
+    scenario.advance_time(SECOND);
+    let count_racks = |record: &VolumeRecord| {
+        (record.assignments.len(), record.count_racks(record.assignments.iter().map(|it| &it.node)))
+    };
+    assert_eq!(count_racks(scenario.fleet.get_record()), (4, 3));
+    scenario.converge_fleet();
+    assert!(scenario.fleet.get_record().racks.is_empty());
+}

@@ -13,7 +13,10 @@ use crate::{
     lineage::{Generation, Position},
     message::NodeError,
     proof::{compute_floor, is_fork_exact},
-    record::{Availability, Branch, Floor, OwnerReport, ReplicaReport, ReplicaState, VolumeRecord},
+    record::{
+        Availability, Branch, Floor, OwnerReport, ReplicaReport, ReplicaState, ScrubProgress,
+        VolumeRecord,
+    },
     replica::ReplicaSummary,
 };
 
@@ -76,7 +79,8 @@ impl Reporter<'_> {
             record.required_scrub_request.max(self.volume.required_scrub_request);
         if let Some(mut result) = self.io.get_scrub_result() {
             // A scrub that read some block on no replica has not found all lost blocks.
-            if result.replica_count == 0 {
+            // Nor has a resumed one that turns out to have started too early.
+            if result.replica_count == 0 || result.epoch < self.volume.min_scrub_epoch {
                 result.epoch = record.last_scrub.epoch;
                 if record.has_unknown_lost_blocks() {
                     record.required_scrub_request =
@@ -85,6 +89,11 @@ impl Reporter<'_> {
             }
             record.last_scrub = result;
         }
+        let progress = self.io.get_scrub_checkpoint().or(record.scrub_progress.take());
+        record.scrub_progress = progress.filter(|ScrubProgress { result, .. }| {
+            result.request > record.last_scrub.request
+                && result.epoch >= self.volume.min_scrub_epoch
+        });
         record.snapshots.withdraw_blocked_creations(&self.get_availability());
         self.io.publish_snapshots(&mut record.snapshots);
         if let Some(lost_blocks) = self.io.summarize_lost_blocks(record.get_head_id()) {

@@ -14,10 +14,10 @@ use super::{
 use crate::{
     block::BlockHasher,
     classification::Verdict,
-    counter::Sequence,
+    counter::{Epoch, Sequence},
     discarded_writes::SavedFiles,
     lineage::{Generation, Member},
-    lost_blocks::may_hide_lost_blocks,
+    lost_blocks::find_unverified_resync_epoch,
     message::{NodeError, OwnerReply, OwnerRequest, SessionId},
     record::{REPLICA_COUNT, StoredRecord},
     replica::VolumeLabel,
@@ -47,6 +47,8 @@ pub struct OwnedVolume {
     pub window: Window,
     /// The least value that this owner publishes in the record's field of that name.
     pub required_scrub_request: u64,
+    /// A scrub that was started in an earlier epoch may have missed lost blocks.
+    pub min_scrub_epoch: Epoch,
     /// The files of saved writes that the record does not name yet.
     pub unreported_files: SavedFiles,
     /// The ended sessions whose outstanding reads have not been rescheduled yet.
@@ -62,6 +64,7 @@ impl OwnedVolume {
             sessions: Vec::new(),
             window: Window::default(),
             required_scrub_request: 0,
+            min_scrub_epoch: Epoch::ZERO,
             unreported_files: SavedFiles::default(),
             ended_sessions: VecDeque::new(),
         }
@@ -146,7 +149,7 @@ impl OwnedVolume {
         self.sessions.iter().filter_map(Session::get_writable_follower).count()
     }
 
-    /// Returns whether the replica is retiring and enough others can be members without it.
+    /// Returns whether the replica is retiring, and others in enough racks can be members without it.
     pub fn is_surplus(&self, session: &Session) -> bool {
         let is_retiring = |session: &Session| {
             self.record
@@ -154,15 +157,15 @@ impl OwnedVolume {
                 .find_assignment(&session.node)
                 .is_none_or(|entry| entry.is_retiring)
         };
-        let staying = self.sessions.iter().filter(|other| !is_retiring(other));
+        let record = self.record.get_stored();
+        let substitutes = self.sessions.iter().filter(|other| {
+            !is_retiring(other)
+                && other.can_be_member()
+                && other.get_latency_state() == LatencyState::Normal
+        });
         is_retiring(session)
-            && !self.record.get_stored().requires_all_replicas()
-            && staying
-                .filter(|other| {
-                    other.can_be_member() && other.get_latency_state() == LatencyState::Normal
-                })
-                .count()
-                >= REPLICA_COUNT
+            && !record.requires_all_replicas()
+            && record.count_racks(substitutes.map(|other| &other.node)) >= REPLICA_COUNT
     }
 
     /// Returns whether the replica must not be changed yet. A restore may have erased this owner, and
@@ -277,8 +280,9 @@ impl OwnedVolume {
             return Err(SessionFailure::InvalidReply);
         }
         let record = self.record.get_stored();
-        if may_hide_lost_blocks(record, &member, &summary) {
-            // A pending request suffices, because only this owner or a later one can complete it.
+        if let Some(epoch) = find_unverified_resync_epoch(record, &member, &summary) {
+            self.min_scrub_epoch = self.min_scrub_epoch.max(epoch.get_next());
+            // A pending request suffices, because no scrub from before that epoch is resumed.
             self.required_scrub_request = record.scrub_request.max(record.last_scrub.request + 1);
         }
         let operation_number = self.record.get_next_operation_number();

@@ -19,7 +19,7 @@ use super::{
 };
 use crate::{
     block::{BLOCK_BYTES, BlockHasher, Extent},
-    counter::Sequence,
+    counter::{Epoch, Sequence},
     lineage::Generation,
     message::{OwnerRequest, Priority, SessionId},
     record::VolumeRecord,
@@ -53,6 +53,10 @@ impl VolumeAccess<'_> {
 
     pub fn get_hasher(&self) -> &BlockHasher {
         &self.volume.hasher
+    }
+
+    pub fn get_min_scrub_epoch(&self) -> Epoch {
+        self.volume.min_scrub_epoch
     }
 
     pub fn get_record(&self) -> &VolumeRecord {

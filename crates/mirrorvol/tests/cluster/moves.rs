@@ -216,3 +216,21 @@ fn drain_of_a_rack_empties_all_its_nodes() {
     assert!(cluster.list_node_statuses().iter().all(|node| !node.is_draining));
     cluster.verify_volume();
 }
+
+#[test]
+fn drain_finishes_although_a_client_keeps_reconnecting() {
+    let cluster = TestCluster::start_with_settings(TWO_PER_RACK, &[SLOW_RESYNC]);
+    let drained_node = &cluster.create_filled_volume(8 * MIB)[0];
+    cluster.run(&["node", "drain", drained_node]);
+    cluster.wait_for_status(VOLUME, "is being scrubbed", |status| status.is_scrub_pending);
+    // Each ownership is much shorter than the 8 s that the whole scrub takes.
+    wait_until("the drained replica is unassigned", || {
+        let disk = cluster.attach(VOLUME);
+        disk.write(0..4096);
+        std::thread::sleep(std::time::Duration::from_secs(3));
+        cluster.detach(VOLUME, disk);
+        let nodes = list_nodes(&cluster.get_status(VOLUME));
+        (!nodes.contains(drained_node)).then_some(()).ok_or(nodes)
+    });
+    cluster.verify_volume();
+}

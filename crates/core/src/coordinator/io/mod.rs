@@ -42,7 +42,7 @@ use crate::{
     lineage::GenerationId,
     lost_blocks::LostBlocks,
     message::{OwnerReply, OwnerRequest, SessionId},
-    record::{ScrubResult, VolumeRecord},
+    record::{ScrubProgress, ScrubResult, VolumeRecord},
     replica::Write,
     snapshot::SnapshotList,
 };
@@ -106,6 +106,10 @@ impl Io {
 
     pub fn has_compared_members(&self) -> bool {
         self.comparison.is_finished()
+    }
+
+    pub fn get_scrub_checkpoint(&self) -> Option<ScrubProgress> {
+        self.scrubber.get_checkpoint()
     }
 
     pub fn get_scrub_result(&self) -> Option<ScrubResult> {

@@ -4,7 +4,7 @@
 //! Invariant: a repair replaces only copies that fail their checksum. Valid copies that disagree
 //! are all kept, because the minority may be the only one with the acknowledged write.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 use super::{
     inspection::{Inspection, InspectionIo, Inspections, MAX_INSPECTION_COUNT, StoredCopy},
@@ -15,12 +15,17 @@ use crate::{
     block::{Checksum, Extent, MAX_MESSAGE_BLOCKS},
     coordinator::interface::Event,
     id::Name,
-    record::{REPLICA_COUNT, ScrubResult, VolumeRecord},
+    lineage::Member,
+    record::{REPLICA_COUNT, ScrubProgress, ScrubResult, VolumeRecord},
 };
 
 /// A scrub fails once one node has this many timeouts. Each can restart the scrub, and the node
 /// rejoins after each.
 const MAX_TIMEOUT_COUNT: usize = 3;
+/// An owner records its progress at intervals that double, so that a short ownership advances the
+/// scrub and a long one writes little to the metadata store.
+const MIN_CHECKPOINT_INTERVAL: Duration = Duration::from_millis(100);
+const MAX_CHECKPOINT_INTERVAL: Duration = Duration::from_secs(30);
 
 #[derive(Clone, Hash)]
 struct Scrub {
@@ -28,12 +33,16 @@ struct Scrub {
     next_block: u64,
     /// The replicas that were assigned at the start, and have answered every inspection since.
     read_nodes: Vec<Name>,
+    checkpoint_time: Duration,
+    checkpoint_interval: Duration,
 }
 
 impl Scrub {
-    fn new(record: &VolumeRecord) -> Self {
+    /// Resumes the record's unfinished scrub if its findings still apply.
+    fn new(io: &InspectionIo) -> Self {
+        let record = io.volume.get_record();
         let (request, epoch) = (record.scrub_request, record.epoch);
-        Self {
+        let scrub = Self {
             result: ScrubResult {
                 request,
                 epoch,
@@ -42,6 +51,34 @@ impl Scrub {
             },
             next_block: 0,
             read_nodes: record.assignments.iter().map(|entry| entry.node.clone()).collect(),
+            checkpoint_time: io.volume.get_time(),
+            checkpoint_interval: MIN_CHECKPOINT_INTERVAL,
+        };
+        let progress = record.scrub_progress.clone().filter(|progress| {
+            progress.result.request == request
+                && progress.result.epoch
+                    >= io.volume.get_min_scrub_epoch().max(record.last_forced_epoch)
+                && progress.members == list_members(record)
+                && progress.confirmed_term == record.confirmed_term
+        });
+        match progress {
+            Some(ScrubProgress { result, next_block, read_nodes, .. }) => {
+                Self { result, next_block, read_nodes, ..scrub }
+            }
+            None => scrub,
+        }
+    }
+
+    /// Requires that no verification and no repair is running.
+    fn create_checkpoint(&mut self, record: &VolumeRecord, now: Duration) -> ScrubProgress {
+        self.checkpoint_time = now;
+        self.checkpoint_interval = MAX_CHECKPOINT_INTERVAL.min(self.checkpoint_interval * 2);
+        ScrubProgress {
+            result: self.result.clone(),
+            next_block: self.next_block,
+            read_nodes: self.read_nodes.clone(),
+            members: list_members(record),
+            confirmed_term: record.confirmed_term,
         }
     }
 
@@ -56,9 +93,14 @@ impl Scrub {
     }
 }
 
+fn list_members(record: &VolumeRecord) -> Vec<Member> {
+    record.head.as_ref().map(|head| head.members.clone()).unwrap_or_default()
+}
+
 #[derive(Clone, Default, Hash)]
 pub struct Scrubber {
     scrub: Option<Scrub>,
+    checkpoint: Option<ScrubProgress>,
     last_result: Option<ScrubResult>,
     /// By node, for all attempts since `last_result`.
     timeout_counts: BTreeMap<Name, usize>,
@@ -71,6 +113,10 @@ impl Scrubber {
 
     pub fn get_result(&self) -> Option<ScrubResult> {
         self.last_result.clone()
+    }
+
+    pub fn get_checkpoint(&self) -> Option<ScrubProgress> {
+        self.checkpoint.clone()
     }
 
     pub fn note_repair(&mut self) {
@@ -87,7 +133,7 @@ impl Scrubber {
 
     pub fn finish_verification(&mut self, io: &mut InspectionIo, inspection: &Inspection) {
         let extent = inspection.get_extent();
-        if let Some(Scrub { result, next_block, read_nodes }) = &mut self.scrub {
+        if let Some(Scrub { result, next_block, read_nodes, .. }) = &mut self.scrub {
             read_nodes.retain(|node| inspection.has_answer_from(node));
             result.replica_count = result.replica_count.min(inspection.count_answers() as u64);
             // An inspection of suspect blocks or of an abandoned scrub may be ahead of this scrub.
@@ -145,7 +191,18 @@ impl Scrubber {
 
     fn run_scrub(&mut self, io: &mut InspectionIo, inspections: &mut Inspections) {
         let block_count = io.volume.get_record().volume.get_block_count();
-        let scrub = self.scrub.get_or_insert_with(|| Scrub::new(io.volume.get_record()));
+        self.scrub.take_if(|scrub| scrub.result.epoch < io.volume.get_min_scrub_epoch());
+        let scrub = self.scrub.get_or_insert_with(|| Scrub::new(io));
+        let now = io.volume.get_time();
+        if scrub.next_block < block_count
+            && now >= scrub.checkpoint_time + scrub.checkpoint_interval
+        {
+            if !is_idle(io, inspections) {
+                return;
+            }
+            self.checkpoint = Some(scrub.create_checkpoint(io.volume.get_record(), now));
+            io.volume.get_context().request_control();
+        }
         while scrub.next_block < block_count && has_capacity(io, inspections) {
             let end = (scrub.next_block + MAX_MESSAGE_BLOCKS).min(block_count);
             inspections.start_verification(io, Extent::from_range(scrub.next_block..end));
@@ -164,6 +221,7 @@ impl Scrubber {
             ..scrub.result
         };
         self.last_result = Some(result.clone());
+        self.checkpoint = None;
         self.timeout_counts.clear();
         io.volume.get_context().report_event(Event::ScrubFinished(result));
         io.volume.get_context().request_control();
