@@ -120,6 +120,9 @@ pub struct Generation {
     pub nonce: u64,
     #[serde(default)]
     pub quorum: WriteQuorum,
+    /// `VolumeRecord::is_importing` at its start, for a rebuild.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_importing: bool,
 }
 
 impl Generation {
@@ -146,12 +149,18 @@ impl Generation {
             reason,
             nonce,
             quorum: WriteQuorum::All,
+            is_importing: false,
         };
         Self { id: entry.compute_id(), ..entry }
     }
 
     pub fn with_quorum(mut self, quorum: WriteQuorum) -> Self {
         self.quorum = quorum;
+        Self { id: self.compute_id(), ..self }
+    }
+
+    pub fn with_import_state(mut self, is_importing: bool) -> Self {
+        self.is_importing = is_importing;
         Self { id: self.compute_id(), ..self }
     }
 
@@ -190,6 +199,9 @@ impl Generation {
         // The default adds nothing, so the ids that release 0.1.0 stored stay valid.
         if self.has_majority_quorum() {
             hasher.update(b"majority");
+        }
+        if self.is_importing {
+            hasher.update(b"importing");
         }
         let mut id = [0; 16];
         hasher.finalize_xof().fill(&mut id);

@@ -16,14 +16,14 @@ use crate::{
     continuity::{NodeSurvey, Term},
     counter::{Epoch, Sequence},
     id::{Name, OwnerId, join_names},
-    lineage::{GenerationId, Position},
+    lineage::{Generation, Position},
     message::ReplicaDetails,
     record::{Assignment, Branch, Floor, OwnerReport, REPLICA_COUNT, VolumeRecord},
 };
 
-/// A rebuilt epoch is the next multiple of this. So it also exceeds the epochs that the lost metadata
-/// gave to owners that only absent nodes have seen.
-const REBUILD_EPOCH_STEP: u64 = 1_000_000_000;
+/// A rebuilt epoch exceeds every known one by this, and so also those of owners that only absent nodes
+/// have seen.
+const REBUILD_EPOCH_STEP: u64 = 1_000_000;
 
 #[derive(Debug, PartialEq, thiserror::Error)]
 pub enum RebuildRefusal {
@@ -91,6 +91,8 @@ pub struct RebuildInput<'a> {
     pub lost_nodes: &'a BTreeSet<Name>,
     /// etcd's term when the nodes were asked.
     pub term: Term,
+    /// Exceeds the epochs that followed an earlier rebuild, which every replica here may have missed.
+    pub min_epoch: Epoch,
 }
 
 pub fn rebuild_record(input: &RebuildInput) -> Result<VolumeRecord, RebuildRefusal> {
@@ -114,25 +116,30 @@ pub fn rebuild_record(input: &RebuildInput) -> Result<VolumeRecord, RebuildRefus
     let sequence = find_acked_sequence(input, head);
     rebuilt.floor =
         Floor { position: Position { generation: head.entry.id, sequence }, is_sealed: false };
-    if let Some(complete_heads) = find_complete_heads(input, head) {
-        rebuilt.attachments.note_given_up_writes(complete_heads);
-    }
+    let has_given_up_writes = may_give_up_writes(input, head);
+    // An owner that was committing `head` knows only its parent.
+    let parent_id = head.find_unreplaced_parent().map(|parent| parent.entry.id);
+    let is_complete = !has_given_up_writes || has_running_quorum(input, head.entry);
+    let heads = [head.entry.id].into_iter().chain(parent_id).filter(|_| is_complete);
+    rebuilt.attachments.note_rebuilt_history(heads.collect(), has_given_up_writes);
     Ok(rebuilt)
 }
 
-/// Returns `None` unless a lost node may have writes that `head` lacks. Otherwise returns the generations
-/// whose acknowledged writes all remain. An owner that was committing `head` knows only its parent.
-fn find_complete_heads(input: &RebuildInput, head: Candidate) -> Option<Vec<GenerationId>> {
+/// Returns whether a lost node may have writes that the intact members of `head` lack.
+fn may_give_up_writes(input: &RebuildInput, head: Candidate) -> bool {
     let members: BTreeSet<_> = head.entry.members.iter().map(|it| it.node.clone()).collect();
     let intact_members = &members - &list_uncertain_members(input, head);
     let mut nodes = list_involved_nodes(input, head);
     nodes.extend(input.replicas.iter().map(|details| details.member.node.clone()));
-    if (&nodes - &intact_members).is_disjoint(input.lost_nodes) {
-        return None;
-    }
-    let parent_id = head.find_unreplaced_parent().map(|parent| parent.entry.id);
-    let is_complete = intact_members.len() >= head.entry.count_takeover_quorum();
-    Some([head.entry.id].into_iter().chain(parent_id).filter(|_| is_complete).collect())
+    !(&nodes - &intact_members).is_disjoint(input.lost_nodes)
+}
+
+/// Returns whether each write that `head` has acknowledged is on a member that has not restarted, and
+/// so cannot have been rolled back.
+fn has_running_quorum(input: &RebuildInput, head: &Generation) -> bool {
+    let is_running =
+        |it: &&ReplicaDetails| head.members.contains(&it.member) && it.summary.is_intact();
+    input.replicas.iter().filter(is_running).count() >= head.count_takeover_quorum()
 }
 
 fn select_head<'a>(input: &RebuildInput<'a>) -> Result<Candidate<'a>, RebuildRefusal> {
@@ -224,11 +231,12 @@ fn build_record(input: &RebuildInput, head: Candidate) -> VolumeRecord {
         reserved_gateway: None,
 
         handover_request: None,
+        is_importing: head.is_importing,
         discards: Vec::new(),
         are_members_compared: record.is_some_and(|record| record.are_members_compared),
         is_origin_unknown: record.is_none_or(|record| record.is_origin_unknown),
         required_scrub_request: base.last_scrub.request + 1,
-        epoch: Epoch(found_epoch.get_next().0.next_multiple_of(REBUILD_EPOCH_STEP)),
+        epoch: input.min_epoch.max(found_epoch + REBUILD_EPOCH_STEP),
         owner: None,
         head: Some(head.clone()),
         last_forced_epoch: forced_epochs.fold(base.last_forced_epoch, Epoch::max),

@@ -82,13 +82,20 @@ impl Client {
         self.transport.regressions.report_evidence(evidence);
     }
 
+    /// Returns the Unix time, or a higher value if that does not exceed every known `rebuilt_at_ms`.
+    pub async fn compute_rebuild_time_ms(&self) -> Result<u64, Error> {
+        let record = self.read_value::<ClusterRecord>(CLUSTER_KEY).await?;
+        let previous_ms = record.map_or(0, |stored| stored.value.rebuilt_at_ms);
+        let lost_ms = self.read_value::<u64>(LOST_REBUILD_KEY).await?.map_or(0, |it| it.value);
+        Ok(get_unix_time_ms().max(previous_ms.max(lost_ms) + 1))
+    }
+
     /// Returns a number that changes whenever an answer may have come from a restored etcd.
     pub fn get_change_count(&self) -> u64 {
         self.transport.terms.get_change_count()
     }
 
     /// Declares the metadata trustworthy, once the records have been rebuilt from the replicas.
-    /// The new `rebuilt_at_ms` exceeds every known one, even if a clock was or is wrong.
     ///
     /// `change_count` precedes the first read of those records. The call fails if it has changed, since
     /// etcd may then hold records of another restore.
@@ -96,11 +103,8 @@ impl Client {
         let guarded = self.create_guarded_client(change_count);
         let mut current = self.read_value::<ClusterRecord>(CLUSTER_KEY).await?;
         loop {
-            let (revision, previous_ms) =
-                current.map_or((0, 0), |stored| (stored.revision, stored.value.rebuilt_at_ms));
-            let lost_ms = self.read_value::<u64>(LOST_REBUILD_KEY).await?.map_or(0, |it| it.value);
-            let rebuilt_at_ms = get_unix_time_ms().max(previous_ms.max(lost_ms) + 1);
-            let record = self.build_trusted_record(rebuilt_at_ms).await?;
+            let revision = current.map_or(0, |stored| stored.revision);
+            let record = self.build_trusted_record(self.compute_rebuild_time_ms().await?).await?;
             match guarded.swap_value(CLUSTER_KEY, revision, &record).await? {
                 WriteOutcome::Written { .. } => return Ok(()),
                 WriteOutcome::Conflict(latest) => current = latest,

@@ -157,6 +157,10 @@ fn needs_owner(view: &View, assessment: &Assessment) -> bool {
             && (!record.is_sealed()
                 || !view.continuity.covers_record(record)
                 || has_replica_work
+                || record
+                    .head
+                    .as_ref()
+                    .is_some_and(|head| head.is_importing != record.is_importing)
                 || is_scrub_pending(record)
                 || record.snapshots.has_work()
                 || record.lost_blocks.is_check_pending

@@ -7,7 +7,8 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use mirrorvol_core::{
     continuity::Term,
-    id::{DiskId, MAX_NAME_LENGTH, Name, VolumeId},
+    counter::Epoch,
+    id::{MAX_NAME_LENGTH, Name, VolumeId},
     lineage::WriteQuorum,
     message::{AdminRequest, ReplicaDetails},
     rebuild::{RebuildInput, RebuildRefusal, rebuild_record},
@@ -23,11 +24,12 @@ pub struct FleetSurvey {
     /// Without the replicas of deleted volumes. No list is empty.
     pub replicas: BTreeMap<VolumeId, Vec<ReplicaDetails>>,
     pub answered_nodes: BTreeSet<Name>,
+    /// Includes the removed nodes: a restored etcd may have missed their return with a new disk.
     pub absent_nodes: BTreeSet<Name>,
     /// The nodes that the operator has named for this rebuild.
     pub lost_nodes: BTreeSet<Name>,
-    /// The disk that `node remove` declared lost, for each node that etcd lists as removed.
-    pub removed_disks: BTreeMap<Name, DiskId>,
+    /// See `RebuildInput::min_epoch`.
+    pub min_epoch: Epoch,
     /// etcd's term before the first node was asked.
     pub term: Term,
 }
@@ -95,32 +97,17 @@ fn derive_record(
     record: Option<&VolumeRecord>,
     replicas: &[ReplicaDetails],
 ) -> Result<VolumeRecord, RebuildRefusal> {
-    let (mut absent_nodes, mut lost_nodes) =
-        (survey.absent_nodes.clone(), survey.lost_nodes.clone());
-    for (node, &disk_id) in &survey.removed_disks {
-        // A restored etcd may have missed the node's return with a new disk.
-        let has_rejoined = replicas
-            .iter()
-            .filter_map(|details| find_last_disk(details, node))
-            .any(|last_disk_id| last_disk_id != disk_id);
-        if has_rejoined { &mut absent_nodes } else { &mut lost_nodes }.insert(node.clone());
-    }
     let rebuilt = rebuild_record(&RebuildInput {
         record,
         replicas,
         answered_nodes: &survey.answered_nodes,
-        absent_nodes: &absent_nodes,
-        lost_nodes: &lost_nodes,
+        absent_nodes: &survey.absent_nodes,
+        lost_nodes: &survey.lost_nodes,
         term: survey.term,
+        min_epoch: survey.min_epoch,
     })?;
     // No replica shows a change to `all` that no generation has followed.
     Ok(VolumeRecord { write_quorum: WriteQuorum::All, ..rebuilt })
-}
-
-/// Returns the disk with which `node` was last a member, according to the replica.
-fn find_last_disk(details: &ReplicaDetails, node: &Name) -> Option<DiskId> {
-    let generations = details.summary.lineage.iter().chain(&details.summary.prepared);
-    generations.rev().find_map(|entry| Some(entry.find_member(node)?.disk_id))
 }
 
 fn plan_recorded(survey: &FleetSurvey, stored: &StoredRecord) -> Option<RebuildStep> {
@@ -206,7 +193,7 @@ fn describe_rebuild(previous: &VolumeRecord, rebuilt: &VolumeRecord) -> String {
 
 #[cfg(test)]
 mod tests {
-    use mirrorvol_core::counter::{Epoch, Sequence};
+    use mirrorvol_core::counter::Sequence;
 
     use super::*;
     use crate::fixture::Fleet;
@@ -226,7 +213,7 @@ mod tests {
             answered_nodes: fleet.view.nodes.keys().cloned().collect(),
             absent_nodes: BTreeSet::new(),
             lost_nodes: BTreeSet::new(),
-            removed_disks: BTreeMap::new(),
+            min_epoch: Epoch::ZERO,
             term: Term::default(),
         }
     }
@@ -243,7 +230,7 @@ mod tests {
         let (revision, record) = plan_rebuild(&survey).0.remove(0).write.unwrap();
         assert_eq!(
             (revision, record.epoch, record.is_sealed()),
-            (Some(1), Epoch(1_000_000_000), false)
+            (Some(1), Epoch(1_000_007), false)
         );
     }
 
@@ -270,21 +257,6 @@ mod tests {
         let step = plan_rebuild(&survey).0.remove(0);
         assert!(step.result.unwrap_err().starts_with(absent.as_str()));
         assert!(is_marked_outdated(&step.write.unwrap().1));
-    }
-
-    #[test]
-    fn removal_gives_up_only_the_removed_disk() {
-        let mut survey = build_survey();
-        let member = edit_replicas(&mut survey).remove(0).member;
-        edit_replicas(&mut survey)[0].fence.epoch = Epoch(7);
-        survey.answered_nodes.remove(&member.node);
-        survey.removed_disks.insert(member.node.clone(), member.disk_id);
-        assert!(plan_rebuild(&survey).0[0].result.is_ok());
-        survey.removed_disks.insert(member.node.clone(), DiskId(member.disk_id.0 + 1));
-        let refusal = plan_rebuild(&survey).0.remove(0).result.unwrap_err();
-        assert!(refusal.starts_with(member.node.as_str()), "{refusal}");
-        survey.lost_nodes.insert(member.node);
-        assert!(plan_rebuild(&survey).0[0].result.is_ok());
     }
 
     #[test]

@@ -40,6 +40,7 @@ fn rebuild_with_absent_nodes(
         absent_nodes: &parse_names(absent_nodes),
         lost_nodes: &parse_names(lost_nodes),
         term: Term::default(),
+        min_epoch: Default::default(),
     })
 }
 
@@ -64,7 +65,7 @@ fn forced_branch_becomes_the_unsealed_head_above_every_fence() {
         (&rebuilt.head, rebuilt.last_forced_epoch),
         (&original.head, original.last_forced_epoch)
     );
-    assert_eq!((rebuilt.epoch, rebuilt.is_sealed()), (Epoch(1_000_000_000), false));
+    assert_eq!((rebuilt.epoch, rebuilt.is_sealed()), (Epoch(1_000_040), false));
     assert_eq!((rebuilt.assignments.len(), rebuilt.quarantined.len()), (3, 2));
 }
 
@@ -318,6 +319,7 @@ fn restored_first_generation_that_no_replica_holds_yields_to_their_own() {
         absent_nodes: &BTreeSet::new(),
         lost_nodes: nodes,
         term: Term::default(),
+        min_epoch: Default::default(),
     };
     assert_eq!(rebuild_record(&input).unwrap().head, Some(prepared));
 }
@@ -338,6 +340,7 @@ fn restored_head_that_no_replica_holds_is_kept_only_if_it_has_a_known_write() {
             absent_nodes: &BTreeSet::new(),
             lost_nodes: nodes,
             term: Term::default(),
+            min_epoch: Default::default(),
         };
         assert_eq!(rebuild_record(&input).unwrap().head.as_ref(), Some(expected));
     }
@@ -377,6 +380,7 @@ fn refusal_does_not_locate_a_history_on_nodes_that_lack_it() {
         absent_nodes: &BTreeSet::new(),
         lost_nodes: &BTreeSet::new(),
         term: Term::default(),
+        min_epoch: Default::default(),
     };
     let refusal = rebuild_record(&input).unwrap_err().to_string();
     assert!(refusal.contains("that no replica holds, formerly on node-0-0"), "{refusal}");

@@ -30,6 +30,7 @@ impl<S: Store> Cluster<S> {
             absent_nodes: &BTreeSet::new(),
             lost_nodes: &lost_nodes.iter().copied().map(get_node_name).collect(),
             term: self.continuity.terms.last,
+            min_epoch: Default::default(),
         })
     }
 

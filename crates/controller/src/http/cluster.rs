@@ -12,6 +12,7 @@ use mirrorvol_api::{
     routes::{GET_CLUSTER, REBUILD_CLUSTER},
 };
 use mirrorvol_core::{
+    counter::Epoch,
     id::Name,
     message::ReplicaDetails,
     record::{StoredRecord, VolumeRecord},
@@ -35,6 +36,8 @@ use crate::{
 };
 
 const MAX_REBUILD_ATTEMPTS: usize = 5;
+/// More than one volume can use, since each takeover is a write to etcd.
+const EPOCHS_PER_MILLISECOND: u64 = 1000;
 
 pub fn build_routes() -> ApiRouter {
     ApiRouter::new().routes(routes!(get_cluster)).routes(routes!(rebuild_cluster))
@@ -148,10 +151,8 @@ async fn survey_fleet(context: &Context, lost_nodes: Vec<Name>) -> Result<FleetS
     let term = context.watcher.read_state().view.continuity.terms.last;
     let records = context.metadata.list_entries::<VolumeRecord>().await?;
     let tombstones = context.metadata.list_entries::<Tombstone>().await?;
-    let nodes = context.metadata.list_entries::<NodeRecord>().await?.into_iter();
-    let (removed, nodes): (Vec<_>, Vec<_>) =
-        nodes.map(|stored| stored.value).partition(|node| node.is_removed);
-    let removed = removed.into_iter().map(|node| node.last_registration);
+    let nodes = context.metadata.list_entries::<NodeRecord>().await?;
+    let rebuild_ms = context.metadata.compute_rebuild_time_ms().await?;
     let mut survey = FleetSurvey {
         is_outdated,
         records: records.into_iter().map(StoredRecord::from).collect(),
@@ -159,14 +160,14 @@ async fn survey_fleet(context: &Context, lost_nodes: Vec<Name>) -> Result<FleetS
         answered_nodes: BTreeSet::new(),
         absent_nodes: BTreeSet::new(),
         lost_nodes: lost_nodes.into_iter().collect(),
-        removed_disks: removed.map(|node| (node.name, node.disk_id)).collect(),
+        min_epoch: Epoch(rebuild_ms.saturating_mul(EPOCHS_PER_MILLISECOND)),
         term,
     };
     let deleted_keys: BTreeSet<_> = tombstones.into_iter().map(|stored| stored.value.key).collect();
     let recorded_ids: BTreeSet<_> =
         survey.records.iter().map(|stored| stored.record.volume.id).collect();
     let queries = stream::iter(nodes).map(|node| async move {
-        let name = node.last_registration.name;
+        let name = node.value.last_registration.name;
         let replicas = query_all_replicas(context, &name).await;
         (name, replicas)
     });
@@ -210,9 +211,11 @@ async fn apply_step(context: &Context, step: &RebuildStep) -> Result<bool, Failu
         }
     }
     let Some((expected_revision, record)) = &step.write else { return Ok(true) };
+    // A conflict only repeats the survey, so it may also stand for a write whose outcome is unknown.
+    let metadata = context.metadata.create_idempotent_client();
     let outcome = match *expected_revision {
-        Some(revision) => context.metadata.swap_entry(revision, record).await?,
-        None => context.metadata.create_record(&mut record.clone()).await?,
+        Some(revision) => metadata.swap_entry(revision, record).await?,
+        None => metadata.create_record(&mut record.clone()).await?,
     };
     let is_written = matches!(outcome, WriteOutcome::Written { .. });
     if is_written {

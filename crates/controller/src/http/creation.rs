@@ -28,6 +28,7 @@ use utoipa_axum::routes;
 
 use super::{
     ApiRouter, Reply,
+    attachments::wait_for_record,
     lifecycle::{check_size, delete_record},
     volumes::validate_limits,
 };
@@ -35,7 +36,7 @@ use crate::{
     allocation::lock_allocations,
     context::Context,
     failure::Failure,
-    ownership::{Claim, Ownership},
+    ownership::{Claim, Ownership, STEP_TIMEOUT},
     reconciler::MAX_CONCURRENT_WRITES,
 };
 
@@ -57,9 +58,22 @@ async fn confirm_import(
         record.is_importing = false;
         Ok(())
     };
-    let stored = context.update_volume(&name, confirm).await?;
+    context.update_volume(&name, confirm).await?;
     context.publish_volume_event(&name, "import confirmed".into());
-    Ok(Json(context.describe_volume(&stored.record)))
+    // A rebuild takes the state of the import from the head.
+    let find_confirmed = |record: &VolumeRecord| {
+        let is_stored = record.head.as_ref().is_none_or(|head| !head.is_importing);
+        (is_stored && !record.is_importing).then(|| record.clone())
+    };
+    let record = wait_for_record(&context, &name, STEP_TIMEOUT, find_confirmed).await;
+    let record = record.ok_or_else(|| {
+        let message = format!(
+            "the import of volume {name} is confirmed in etcd, but not yet on its replicas; see \
+             `mirrorvol volume status {name}`"
+        );
+        Failure::new(ErrorCode::Unavailable, message)
+    })?;
+    Ok(Json(context.describe_volume(&record)))
 }
 
 /// Creates volumes, and returns when they are usable.

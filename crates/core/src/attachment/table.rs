@@ -207,9 +207,12 @@ pub struct Attachments {
     /// The epoch of the last rebuild, or 0. Any entry of a lower epoch may have been lost.
     #[serde(default)]
     pub(super) last_rebuild_epoch: Epoch,
-    /// Set if the last rebuild gave up nodes: the generations of which it kept every acknowledged write.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    complete_heads: Option<Box<[GenerationId]>>,
+    /// The newest generations of which the last rebuild kept every acknowledged write.
+    #[serde(default, skip_serializing_if = "<[_]>::is_empty")]
+    complete_heads: Box<[GenerationId]>,
+    /// The last rebuild gave up nodes that may have had later writes.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    has_given_up_writes: bool,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub(super) revocations: Vec<Revocation>,
     /// The ids that `volume detach` was last given, newest first. A command that failed before its
@@ -322,26 +325,31 @@ impl Attachments {
     /// `found_epoch` is that of the last owner, and `epoch` is the new one.
     pub fn note_rebuild(&mut self, found_epoch: Epoch, epoch: Epoch) {
         (self.rebuild_epoch, self.last_rebuild_epoch) = (Some(found_epoch.get_next()), epoch);
-        self.complete_heads = None;
     }
 
-    /// Follows `note_rebuild`. Fences the clients, which may have seen writes that are given up. Only a
-    /// gateway whose last head is in `complete_heads` may restore them.
-    pub fn note_given_up_writes(&mut self, complete_heads: Vec<GenerationId>) {
-        self.fence_entries(|_| true);
-        self.complete_heads = Some(complete_heads.into());
+    /// Follows `note_rebuild`. With `has_given_up_writes` it fences the clients, which may have seen
+    /// those writes. Only a gateway whose last head is in `complete_heads` may then restore them.
+    pub fn note_rebuilt_history(
+        &mut self,
+        complete_heads: Vec<GenerationId>,
+        has_given_up_writes: bool,
+    ) {
+        self.fence_entries(|_| has_given_up_writes);
+        (self.complete_heads, self.has_given_up_writes) =
+            (complete_heads.into(), has_given_up_writes);
     }
 
     pub fn has_given_up_writes(&self) -> bool {
-        self.complete_heads.is_some()
+        self.has_given_up_writes
     }
 
     /// Returns whether a rebuild has directly followed `known_epoch`, and kept every write that was
-    /// acknowledged in `known_head`.
+    /// acknowledged in `known_head`. An owner that no replica of the rebuild has seen had its own history.
     pub(super) fn is_rebuilt_from(&self, known_epoch: Epoch, known_head: GenerationId) -> bool {
-        self.rebuild_epoch.is_some_and(|epoch| epoch <= known_epoch.get_next())
-            && known_epoch < self.last_rebuild_epoch
-            && self.complete_heads.as_ref().is_none_or(|heads| heads.contains(&known_head))
+        let Some(epoch) = self.rebuild_epoch else { return false };
+        let has_all_writes = self.complete_heads.contains(&known_head)
+            || (epoch == known_epoch.get_next() && !self.has_given_up_writes);
+        has_all_writes && epoch <= known_epoch.get_next() && known_epoch < self.last_rebuild_epoch
     }
 
     /// Adds a fence for each client of `gateway` that only `known` has. Returns whether any exists.

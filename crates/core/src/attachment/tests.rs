@@ -11,7 +11,7 @@ use crate::{
     block::ChecksumKey,
     counter::{Epoch, Sequence},
     id::{AttachmentId, DiskId, Incarnation, InstanceId, Name, OwnerId, VolumeId},
-    lineage::{ChangeReason, Generation, Member, Position, WriteQuorum},
+    lineage::{ChangeReason, Generation, GenerationId, Member, Position, WriteQuorum},
     record::{Availability, Floor, Owner, OwnerKind, VolumeRecord},
     replica::VolumeDescriptor,
 };
@@ -390,4 +390,20 @@ fn seal_of_an_earlier_owner_does_not_confirm_the_detach_of_a_reader() {
     assert_eq!(record.plan_enforcement(None), Enforcement::FenceOwner);
     record.attachments.confirm_revocations_before(Epoch(3));
     assert_eq!(record.plan_enforcement(None), Enforcement::Complete);
+}
+
+#[test]
+fn gateway_with_an_unseen_owner_needs_an_equal_head() {
+    let (head, other_head) = (GenerationId(1), GenerationId(2));
+    let mut attachments = Attachments::default();
+    attachments.note_rebuild(Epoch(4), Epoch(1000));
+    attachments.note_rebuilt_history(vec![head], false);
+    let rows = [(4, other_head, true), (5, head, true), (5, other_head, false), (3, head, false)];
+    for (epoch, known_head, expected) in rows {
+        assert_eq!(
+            attachments.is_rebuilt_from(Epoch(epoch), known_head),
+            expected,
+            "epoch={epoch}"
+        );
+    }
 }

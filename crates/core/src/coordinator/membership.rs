@@ -329,7 +329,8 @@ impl Membership {
         let epoch = volume.record.get_stored().epoch;
         let entry =
             Generation::new(parent, start_sequence, epoch, members.collect(), reason, nonce)
-                .with_quorum(volume.record.get_stored().select_quorum(indexes.len()));
+                .with_quorum(volume.record.get_stored().select_quorum(indexes.len()))
+                .with_import_state(volume.record.get_stored().is_importing);
         let mut sessions = Vec::new();
         for (index, session) in volume.sessions.iter().enumerate() {
             if indexes.contains(&index) || session.get_writable_follower().is_some() {

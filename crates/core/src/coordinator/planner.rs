@@ -70,7 +70,9 @@ pub fn plan_change(record: &VolumeRecord, candidates: &[Candidate]) -> Plan {
         reason: find_reason(record.head.as_ref(), &members),
     };
     let own_head = record.head.as_ref().filter(|head| {
-        head.epoch == record.epoch && head.quorum == record.select_quorum(head.members.len())
+        head.epoch == record.epoch
+            && head.quorum == record.select_quorum(head.members.len())
+            && head.is_importing == record.is_importing
     });
     match own_head {
         // No write waits for a member that lags, and omitting it would turn that rule off.

@@ -209,9 +209,7 @@ fn lost_node_option_does_not_revert_a_volume_under_an_open_connection() {
     replace_etcd(&cluster, None);
     cluster.start_processes(&[NODE_A]);
     wait_for_live_nodes(&cluster, &[NODE_A]);
-    cluster.run(&[&REBUILD[..], &["--lost-node", NODE_B, "--lost-node", NODE_C]].concat());
-    let byte = read_first_byte(&disk);
-    assert_ne!(byte, Some(1), "the open connection read data that it had overwritten");
+    assert_no_revert_after_loss(&cluster, &disk);
 }
 
 /// The rebuild makes the whole replica suspect, and its snapshot area ends at 15 TiB.
@@ -251,4 +249,80 @@ fn rebuild_does_not_declare_an_etcd_trusted_that_was_replaced_after_its_survey()
     wait_until("the client reconnects", || Disk::block_on(client.get_revision()));
     assert!(Disk::block_on(client.finish_rebuild(change_count)).is_err());
     assert!(Disk::block_on(client.check_cluster()).is_err());
+}
+
+/// Rebuilds from `NODE_A` alone, and asserts that `disk` does not read the byte 1 that it has overwritten.
+#[track_caller]
+fn assert_no_revert_after_loss(cluster: &TestCluster, disk: &Disk) {
+    cluster.run(&[&REBUILD[..], &["--lost-node", NODE_B, "--lost-node", NODE_C]].concat());
+    let byte = read_first_byte(disk);
+    assert_ne!(byte, Some(1), "the open connection read data that it had overwritten");
+}
+
+#[test]
+fn lost_node_option_does_not_serve_a_rolled_back_member_to_an_open_connection() {
+    let cluster = TestCluster::start_with_volume(&[]);
+    let disk = cluster.attach(VOLUME);
+    disk.fill_range(get_region(0), 1);
+    cluster.wait_for_state(VOLUME, VolumeState::Healthy);
+    let backup = cluster.snapshot_data_dir(NODE_A);
+    disk.fill_range(get_region(0), 2);
+    cluster.kill(&["etcd-0"]);
+    cluster.kill(&["node"]);
+    cluster.restore_data_dir(NODE_A, &backup);
+    replace_etcd(&cluster, None);
+    cluster.start_processes(&[NODE_A]);
+    wait_for_live_nodes(&cluster, &[NODE_A]);
+    assert_no_revert_after_loss(&cluster, &disk);
+}
+
+#[test]
+fn refused_rebuild_does_not_make_the_gateway_forget_its_head() {
+    let cluster = TestCluster::start_with_volume(&[]);
+    let disk = cluster.attach(VOLUME);
+    disk.fill_range(get_region(0), 1);
+    cluster.wait_for_state(VOLUME, VolumeState::Healthy);
+    let backup = cluster.snapshot_data_dir("etcd-0");
+    cluster.kill(&[NODE_A]);
+    disk.fill_range(get_region(0), 2);
+    cluster.kill(&[NODE_B, NODE_C]);
+    replace_etcd(&cluster, Some(&backup));
+    cluster.start_processes(&[NODE_A]);
+    wait_for_live_nodes(&cluster, &[NODE_A]);
+    cluster.assert_refused(&REBUILD_RESTORED, "refused 1 volume");
+    assert!(cluster.try_attach("gateway-0", VOLUME).is_err());
+    assert_no_revert_after_loss(&cluster, &disk);
+}
+
+#[test]
+fn rebuild_waits_for_a_removed_node_whose_return_no_replica_has_seen() {
+    let cluster = TestCluster::start_with_volume(&[]);
+    cluster.fill_regions(&[(0, 1)]);
+    cluster.wait_for_state(VOLUME, VolumeState::Healthy);
+    cluster.stop(&[NODE_B]);
+    wait_until("the node is removed", || cluster.run_command(&["node", "remove", NODE_B, "--yes"]));
+    let backup = cluster.snapshot_data_dir("etcd-0");
+    cluster.stop(&[NODE_C]);
+    replace_etcd(&cluster, Some(&backup));
+    wait_for_live_nodes(&cluster, &[NODE_A]);
+    let command = [&REBUILD_RESTORED[..], &["--lost-node", NODE_C]].concat();
+    cluster.assert_refused(&command, "refused 1 volume");
+    cluster.run(&[&command[..], &["--lost-node", NODE_B]].concat());
+}
+
+#[test]
+fn rebuilt_epoch_exceeds_that_of_a_rebuild_which_no_remaining_replica_has_seen() {
+    let cluster = TestCluster::start_with_volume(&[]);
+    cluster.fill_regions(&[(0, 1)]);
+    let rebuild_from = |nodes: &[&str], options: &[&str]| {
+        cluster.stop(&["node"]);
+        replace_etcd(&cluster, None);
+        cluster.start_processes(nodes);
+        wait_for_live_nodes(&cluster, nodes);
+        cluster.run(&[&REBUILD[..], options].concat());
+        cluster.get_status(VOLUME).epoch
+    };
+    let first_epoch = rebuild_from(&[NODE_B, NODE_C], &["--lost-node", NODE_A]);
+    let second_epoch = rebuild_from(&[NODE_A], &["--lost-node", NODE_B, "--lost-node", NODE_C]);
+    assert!(second_epoch > first_epoch + 100, "{second_epoch} follows {first_epoch}");
 }

@@ -20,6 +20,7 @@ use serde_json::Value;
 use crate::{
     clients::write_random_image,
     harness::{BINARY, MIB, NODES, TestCluster, Topology, VolumeState, run_program, wait_until},
+    metadata_loss::rebuild_metadata,
 };
 
 #[test]
@@ -287,4 +288,21 @@ fn interrupted_import_leaves_no_usable_volume() {
 
     cluster.run(&["volume", "confirm-import", "vm", "--yes"]);
     run_program("qemu-io", &arguments);
+}
+
+#[test]
+fn rebuild_keeps_the_state_of_an_import() {
+    let cluster = TestCluster::start(Topology::default());
+    let input = cluster.get_scratch_path("input.raw");
+    write_random_image(&input, MIB);
+    let mut import =
+        DelayedTransfer::start_transfer(&cluster, &["import", "vm", "--input", &input]);
+    import.process.kill().unwrap();
+    import.process.wait().unwrap();
+    rebuild_metadata(&cluster, None);
+    assert!(cluster.get_status("vm").is_importing, "the killed import counts as finished");
+
+    cluster.run(&["volume", "confirm-import", "vm", "--yes"]);
+    rebuild_metadata(&cluster, None);
+    assert!(!cluster.get_status("vm").is_importing, "the confirmation is lost");
 }

@@ -64,12 +64,6 @@ impl Registry {
         self.view.nodes.get_mut(&get_node_name(node)).expect("every node has a record")
     }
 
-    /// Returns the disk of the node's last registration, if an operator has removed the node.
-    pub fn find_removed_disk(&self, node: NodeIndex) -> Option<DiskId> {
-        let is_removed = self.view.nodes[&get_node_name(node)].is_removed;
-        self.disk_ids.get(&node).copied().filter(|_| is_removed)
-    }
-
     /// Renews the leases of the processes that reach etcd, and returns what etcd then holds.
     pub fn read_view(&mut self, simulation: &Simulation) -> View {
         let cluster = &simulation.cluster;

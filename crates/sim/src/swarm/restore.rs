@@ -314,7 +314,7 @@ impl Run {
 
     /// A node answers only with durable state, so one that is syncing counts as absent.
     fn survey_fleet(&mut self) -> FleetSurvey {
-        let mut removed_disks = BTreeMap::new();
+        let mut lost_nodes = BTreeSet::new();
         let view = self.registry.read_view(&self.simulation);
         let cluster = &self.simulation.cluster;
         let (mut answered_nodes, mut absent_nodes) = (BTreeSet::new(), BTreeSet::new());
@@ -333,8 +333,9 @@ impl Run {
             }
             if node.is_some() {
                 answered_nodes.insert(name);
-            } else if let Some(disk_id) = self.registry.find_removed_disk(index) {
-                removed_disks.insert(name, disk_id);
+            } else if view.nodes[&name].is_removed {
+                // The operator repeats each removal that still applies with `--lost-node`.
+                lost_nodes.insert(name);
             } else {
                 absent_nodes.insert(name);
             }
@@ -345,8 +346,8 @@ impl Run {
             replicas,
             answered_nodes,
             absent_nodes,
-            lost_nodes: BTreeSet::new(),
-            removed_disks,
+            lost_nodes,
+            min_epoch: Default::default(),
             term: cluster.continuity.terms.last,
         }
     }

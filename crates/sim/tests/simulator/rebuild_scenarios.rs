@@ -33,6 +33,7 @@ fn derive_record(
         absent_nodes: &BTreeSet::new(),
         lost_nodes: &lost_nodes.iter().copied().map(get_node_name).collect(),
         term: cluster.continuity.terms.last,
+        min_epoch: Default::default(),
     })
 }
 
@@ -222,6 +223,7 @@ fn rebuild_waits_for_replacements_that_continued_without_their_source() {
         absent_nodes: &BTreeSet::new(),
         lost_nodes: &BTreeSet::new(),
         term: cluster.continuity.terms.last,
+        min_epoch: Default::default(),
     });
     assert_eq!(result.err(), Some(RebuildRefusal::AbsentNodes([D, E].map(get_node_name).into())));
 }

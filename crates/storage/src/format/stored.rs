@@ -182,6 +182,8 @@ define_stored_struct!(StoredGeneration for Generation {
     nonce: u64,
     #[serde(default)]
     quorum: StoredQuorum,
+    #[serde(default)]
+    is_importing: bool,
 });
 
 #[derive(Default, serde::Serialize, serde::Deserialize)]

@@ -43,7 +43,11 @@ fn recover_attachments(
     let is_same_volume = record.volume.id == known.volume.id;
     let is_rebuilt_successor =
         is_same_volume && record.can_restore_clients(known.epoch, known.get_head_id());
-    if is_rebuilt_successor || is_older(record, known) {
+    if is_older(record, known) && record.attachments.has_given_up_writes() {
+        let mut record = record.clone();
+        record.attachments.fence_missing_clients(&known.attachments, gateway);
+        Some(record)
+    } else if is_rebuilt_successor || is_older(record, known) {
         Some(VolumeRecord {
             attachments: known.attachments.clone(),
             migration_gateways: known.migration_gateways.clone(),
