@@ -7,6 +7,7 @@
 **Cause.** The new snapshot needs the deleted one's slot, and the merge of its map took 79 s. A creation after the last snapshot's deletion waits for the sweep in the same way.
 
 **Fix.** While a creation waits, the owner publishes the progress of that work in `reclaim_progress`, and each change restarts the command's 15 s. Failed steps are no progress.
+The first version also counted the restart of a sweep, so a creation without space never timed out; `creation_without_space_reports_no_progress` covers that.
 
 **Tests.** `creation_waits_for_the_slot_of_a_deleted_snapshot`.
 

@@ -40,6 +40,10 @@ impl LostBlocks {
         self.extents.iter().any(|extent| extent.to_range().contains(&block))
     }
 
+    pub fn has_exact_conflict(&self, extent: Extent) -> bool {
+        self.exact_conflicts.iter().any(|conflict| conflict.overlaps(extent))
+    }
+
     pub fn collect_conflicts(&self) -> Conflicts {
         let mut conflicts = Conflicts::default();
         self.exact_conflicts.iter().for_each(|it| conflicts.exact.insert_range(it.to_range()));

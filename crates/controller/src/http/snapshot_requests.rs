@@ -83,7 +83,7 @@ async fn wait_for_answer(
     let mut progress = None;
     loop {
         let find_change = |VolumeRecord { snapshots, .. }: &VolumeRecord| {
-            let has_changed = snapshots.reclaim_progress != progress;
+            let has_changed = snapshots.reclaim_progress.is_some_and(|it| Some(it) != progress);
             (has_changed || is_answered(snapshots, request)).then(|| snapshots.clone())
         };
         let time_limit = deadline - Instant::now();

@@ -193,6 +193,8 @@ fn begin_resync(volume: &mut OwnedVolume, index: usize) {
     }
     let sources = list_sources(volume)
         .map(|source| ResyncSource { node: source.node.clone(), session: source.id });
+    let mut conflicts = volume.record.get_stored().lost_blocks.collect_conflicts();
+    conflicts.exact.remove_all(&volume.overwritten_blocks);
     let plan = ResyncPlan {
         sources: sources.collect(),
         priority: choose_priority(volume),
@@ -203,7 +205,7 @@ fn begin_resync(volume: &mut OwnedVolume, index: usize) {
         common_sequence: get_common_sequence(volume, open)
             .map(|sequence| sequence.min(volume.window.get_acked_sequence())),
         is_source_space_low: list_sources(volume).any(|source| source.is_space_low),
-        conflicts: volume.record.get_stored().lost_blocks.collect_conflicts(),
+        conflicts,
     };
     let stream = Stream::new(plan.sources.clone(), plan.priority, volume.context.get_time());
     let session = &mut volume.sessions[index];

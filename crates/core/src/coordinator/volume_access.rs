@@ -196,6 +196,10 @@ impl VolumeAccess<'_> {
     pub fn pop_write(&mut self, durable_sequence: Sequence) -> Option<(Extent, Option<Origin>)> {
         self.volume.window.pop_write(durable_sequence)
     }
+
+    pub fn note_overwrite(&mut self, extent: Extent) {
+        self.volume.overwritten_blocks.insert_range(extent.to_range());
+    }
 }
 
 /// Reads, and the rounds that confirm that this owner was not fenced when they arrived.

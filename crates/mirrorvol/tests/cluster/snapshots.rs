@@ -285,3 +285,17 @@ fn creation_waits_for_the_slot_of_a_deleted_snapshot() {
     cluster.run(&["snapshot", "create", "vm@s256"]);
     assert_eq!(list_names(&cluster).len(), 256);
 }
+
+/// Known issue: the request adds the snapshot area, which nothing removes.
+#[test]
+#[should_panic(expected = "has had a snapshot")]
+fn failed_first_snapshot_limits_no_size() {
+    let settings = ["controller.policy.overcommit_ratio=1000000"];
+    let cluster = TestCluster::start_with_settings(Topology::default(), &settings);
+    cluster.create_volume("vm", SIZE_BYTES);
+    cluster.stop(&[NODE_B, NODE_C]);
+    cluster.run_failing(&["snapshot", "create", "vm@first"]);
+    cluster.start_processes(&[NODE_B, NODE_C]);
+    cluster.wait_for_state("vm", VolumeState::Healthy);
+    cluster.run(&["volume", "resize", "vm", "--size", "5TiB"]);
+}

@@ -9,6 +9,7 @@ use mirrorvol_core::{
     store::Store,
 };
 use mirrorvol_sim::{
+    cluster::Process,
     content::{BLOCK_SECTORS, Layout, Stamp},
     naming::{NodeIndex, get_node_name},
     oracle::{Operation, OperationKind},
@@ -250,6 +251,36 @@ fn replacement_of_disks_does_not_end_a_conflict() {
         script.wait_until("the recovery", |it| it.get_record().lost_blocks.extents.is_empty());
         script.assert_converged(&[(BLOCK, rewritten)]);
     }
+}
+
+#[test]
+fn overwrite_of_a_conflict_is_acknowledged_once_the_record_lacks_that_conflict() {
+    let (mut script, _) = start_with_reported_conflict(false);
+    script.inject_fault(Fault::WipeDisk(A));
+    script.write_block(BLOCKS[1]);
+    script.cut_off_host(script.host, &[Process::Metadata]);
+    let id = script.submit_write(BLOCK);
+    assert!(!script.wait_for_acknowledgement(id));
+    script.reconnect_host(script.host, &[Process::Metadata]);
+    assert!(script.wait_for_acknowledgement(id));
+    script.crash_writer();
+    script.start_nodes(&[A]);
+    script.attach_writer();
+    script.assert_converged(&[(BLOCK, Stamp::from_request(id))]);
+}
+
+#[test]
+fn resync_copies_an_overwritten_conflict_that_the_record_still_lists() {
+    let (mut script, _) = start_with_reported_conflict(false);
+    script.inject_fault(Fault::WipeDisk(A));
+    script.write_block(BLOCKS[1]);
+    script.cut_off_host(script.host, &[Process::Metadata]);
+    let id = script.submit_write(BLOCK);
+    script.run_for(SECOND);
+    script.start_nodes(&[A]);
+    script.wait_until("the resync", |script| script.get_count("resync: started") > 0);
+    script.run_for(SECOND);
+    assert_eq!(script.get_stored_stamp(A, BLOCK), Stamp::from_request(id));
 }
 
 fn hold_comparisons(script: &mut Script, node: NodeIndex) {

@@ -263,3 +263,18 @@ fn trim_does_not_time_out_while_its_copies_advance() {
     assert!((0..60).any(|_| script.wait_for_acknowledgement(id)));
     assert!(script.simulation.get_time() > start_time + 30 * SECOND, "no timeout was exceeded");
 }
+
+/// Each failed write reloads the directory and restarts the sweep of the empty area.
+#[test]
+fn creation_without_space_reports_no_progress() {
+    let mut script = Script::start(1);
+    script.set_available_bytes(&[A, B, C], 0);
+    script.run_for(5 * SECOND);
+    script.request_snapshot("first");
+    let end_time = script.simulation.get_time() + 10 * SECOND;
+    while script.simulation.get_time() < end_time {
+        script.run_steps(1);
+        assert_eq!(script.get_record().snapshots.reclaim_progress, None);
+    }
+    assert_eq!(script.get_record().snapshots.published, []);
+}

@@ -59,6 +59,9 @@ pub struct Io {
     losses: LossTracker,
     comparison: Comparison,
     snapshots: Snapshots,
+    /// The durable parts of clients' writes to blocks that the record lists as conflicts. A later owner
+    /// would refuse to read those, so the acknowledgement waits for the record.
+    unrecorded_writes: Vec<(Serial, Extent)>,
 }
 
 impl Io {
@@ -394,15 +397,28 @@ impl Io {
         if let Some(sequence) = volume.poll_durable_sequence(self.state.get_proposal()) {
             self.complete_writes(volume, sequence);
         }
+        self.unrecorded_writes.retain(|&(serial, extent)| {
+            let is_listed = volume.get_record().lost_blocks.has_exact_conflict(extent);
+            if !is_listed {
+                self.requests.complete_part(serial, volume.get_context(), |_| {});
+            }
+            is_listed && self.requests.contains(serial)
+        });
     }
 
     pub fn complete_writes(&mut self, volume: &mut VolumeAccess, durable_sequence: Sequence) {
         while let Some((extent, origin)) = volume.pop_write(durable_sequence) {
-            if self.losses.clear_extent(extent) {
+            let is_listed = volume.get_record().lost_blocks.has_exact_conflict(extent);
+            if self.losses.clear_extent(extent) || is_listed {
+                volume.note_overwrite(extent);
                 volume.get_context().request_control();
             }
-            if let Some(origin) = origin {
-                self.finish_write(volume, origin, extent, Ok(()));
+            match origin {
+                Some(Origin::Client(serial)) if is_listed => {
+                    self.unrecorded_writes.push((serial, extent))
+                }
+                Some(origin) => self.finish_write(volume, origin, extent, Ok(())),
+                None => {}
             }
         }
     }

@@ -161,7 +161,7 @@ impl Snapshots {
                     .filter(|_| self.copier.has_deferred_write());
                 let has_creation = list.list_requested_names().next().is_some();
                 list.reclaim_progress = (self.reclaimer.as_ref().map(Reclaimer::get_progress))
-                    .filter(|_| has_creation && list.is_reclaiming);
+                    .filter(|&progress| progress > 0 && has_creation && list.is_reclaiming);
                 if catalog.source == Source::Stored {
                     (list.format_2_damage_epoch, list.unknown_damage_epoch) = (Epoch::ZERO, None);
                 }
