@@ -50,6 +50,8 @@ pub struct Connection {
     /// Set once the NBD server reads no further command: whether the last was `NBD_CMD_DISC`.
     has_disconnect_command: SetOnce<bool>,
     has_written: AtomicBool,
+    /// The NBD server has read all commands, and none was a write.
+    has_ended_without_writes: AtomicBool,
 }
 
 /// Only an answer from the peer's kernel shows that the peer has closed the connection.
@@ -99,6 +101,7 @@ impl Connection {
             close_cause,
             has_disconnect_command,
             has_written,
+            has_ended_without_writes: AtomicBool::new(false),
         }
     }
 
@@ -123,6 +126,11 @@ impl Connection {
 
     pub fn note_disconnect_command(&self) {
         self.has_disconnect_command.set(true).ok();
+    }
+
+    /// Over TCP, a proxy may have dropped the client's writes.
+    pub fn note_end_without_writes(&self) {
+        self.has_ended_without_writes.store(self.transport == Transport::Unix, Ordering::SeqCst);
     }
 
     /// A hangup is visible before the `NBD_CMD_DISC` that precedes it has been read. That command
@@ -160,7 +168,12 @@ impl Connection {
             return if is_ambiguous { CloseCause::Hangup } else { CloseCause::Client };
         }
         self.poll_hangup();
-        *self.close_cause.get_or_init(|| CloseCause::Gateway)
+        match *self.close_cause.get_or_init(|| CloseCause::Gateway) {
+            CloseCause::Hangup if self.has_ended_without_writes.load(Ordering::SeqCst) => {
+                CloseCause::HangupWithoutWrites
+            }
+            cause => cause,
+        }
     }
 
     fn poll_hangup(&self) -> bool {

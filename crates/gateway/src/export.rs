@@ -340,6 +340,10 @@ impl Export for GatewayExport {
     fn note_disconnect_command(&self) {
         delegate_call!(self, export => export.note_disconnect_command())
     }
+
+    fn note_end_without_writes(&self) {
+        delegate_call!(self, export => export.note_end_without_writes())
+    }
 }
 
 pub struct VolumeExport {
@@ -423,5 +427,9 @@ impl Export for VolumeExport {
 
     fn note_disconnect_command(&self) {
         self.opened.connection.note_disconnect_command();
+    }
+
+    fn note_end_without_writes(&self) {
+        self.opened.connection.note_end_without_writes();
     }
 }

@@ -114,9 +114,16 @@ struct CommandReader<'a, E> {
 impl<E: Export> CommandReader<'_, E> {
     /// Returns `Ok` once every command before `CMD_DISC` is answered.
     async fn read_commands(mut self) -> Result<(), ConnectionError> {
+        let mut has_writes = false;
         loop {
-            let header = self.read_header().await?;
-            match validate_command(&header, self.parameters) {
+            let header = self.read_header().await.inspect_err(|error| {
+                if error.is_disconnect() && self.buffer.is_empty() && !has_writes {
+                    self.export.note_end_without_writes();
+                }
+            })?;
+            let command = validate_command(&header, self.parameters);
+            has_writes |= matches!(command, Ok(Command::Write | Command::WriteZeros { .. }));
+            match command {
                 Ok(Command::Disconnect) => break,
                 Ok(Command::NoOperation) => self.answer_command(&header, None).await?,
                 Ok(command) => self.start_command(&header, command).await?,

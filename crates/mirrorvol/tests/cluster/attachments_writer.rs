@@ -1,11 +1,13 @@
 //! One process writes through the socket of `volume attach`, whether or not it is connected.
 
-use std::fs;
+use std::{fs, time::Duration};
 
+use mirrorvol_bench::client::{Client, NbdUri};
 use mirrorvol_core::{
     attachment::{Access, Attachment},
     record::VolumeRecord,
 };
+use mirrorvol_nbd::protocol::CMD_WRITE_ZEROES;
 
 use crate::{
     attachments_explicit::get_socket,
@@ -121,6 +123,11 @@ fn attachment_that_reuses_an_id_has_its_own_options() {
 #[test]
 fn running_process_that_closes_without_a_disconnect_command_is_fenced_by_a_successor() {
     let cluster = TestCluster::start_for_guests();
+    let mut client = RawClient::open_export(&cluster, "vm");
+    client.send_request(CMD_WRITE_ZEROES, 0, 0, 4096);
+    drop(client);
+    cluster.wait_for_status("vm", "is released", |status| status.owner.is_none());
+    // A later connection without writes does not show that the first one's was answered.
     drop(RawClient::open_export(&cluster, "vm"));
     cluster.wait_for_status("vm", "is released", |status| status.owner.is_none());
     let successor = Guest::start(&cluster.get_uri("gateway-0", "vm"));
@@ -128,4 +135,28 @@ fn running_process_that_closes_without_a_disconnect_command_is_fenced_by_a_succe
     successor.disconnect();
     let error = cluster.try_attach("gateway-0", "vm").err().expect("the process was admitted");
     assert!(error.to_string().contains("this client is fenced"), "{error}");
+}
+
+/// fio's parent process reads the size in this way, and its job then connects.
+#[test]
+fn running_process_that_closes_without_a_write_leaves_the_volume_to_the_next_one() {
+    let cluster = TestCluster::start_for_guests();
+    let probe_volume = |uri: &NbdUri| {
+        let client = Disk::block_on(Client::connect(uri, Duration::ZERO)).unwrap();
+        Disk::block_on(client.read(0, 512)).unwrap();
+        client.abort_connection();
+        Disk::block_on(client.read(0, 512)).unwrap_err();
+        cluster.wait_for_status("vm", "is released", |status| status.owner.is_none());
+    };
+    let check_socket = |uri: &NbdUri| {
+        for byte in [1, 2] {
+            probe_volume(uri);
+            let guest = Guest::start(uri);
+            guest.write_block(byte);
+            guest.disconnect();
+        }
+        cluster.wait_for_status("vm", "is released", |status| status.owner.is_none());
+    };
+    check_socket(&cluster.get_uri("gateway-0", "vm"));
+    check_socket(&cluster.create_attachment("vm", "gateway-0", &[]).1);
 }

@@ -108,6 +108,8 @@ struct AcceptedConnection {
     scope: WriterScope,
     access: Access,
     client: ClientIdentity,
+    /// The client has no write of an earlier connection to resend.
+    is_new_client: bool,
     /// The latest time at which the client's host is known to have held the connection.
     answer_time: Duration,
 }
@@ -210,8 +212,9 @@ impl Connections {
         entry: &Attachment,
         access: Access,
     ) -> bool {
-        let Opening { client, scope, .. } =
+        let Opening { client, scope, new_id, is_moving, .. } =
             self.openings.remove(&connection).expect("it is opening");
+        let has_left = self.departures.get(&entry.id) == Some(&CloseCause::Client);
         if access == entry.access {
             self.departures.remove(&entry.id);
         }
@@ -224,7 +227,13 @@ impl Connections {
             }
         }
         let (attachment_id, answer_time) = (entry.id, Duration::ZERO);
-        let accepted = AcceptedConnection { attachment_id, scope, access, client, answer_time };
+        let has_new_entry =
+            (entry.id == new_id && !is_moving) || (has_left && !entry.is_explicit());
+        let is_new_client = is_new_writer
+            || has_new_entry
+            || self.iter_siblings(entry.id, &scope).any(|other| other.is_new_client);
+        let accepted =
+            AcceptedConnection { attachment_id, scope, access, client, is_new_client, answer_time };
         self.accepted.insert(connection, accepted);
         is_new_writer
     }
@@ -241,11 +250,25 @@ impl Connections {
             };
             return self.note_departure(opening.new_id, cause);
         }
-        let Some(AcceptedConnection { attachment_id: id, scope, access, client, .. }) =
-            self.accepted.remove(&connection)
+        let Some(AcceptedConnection {
+            attachment_id: id,
+            scope,
+            access,
+            client,
+            is_new_client,
+            ..
+        }) = self.accepted.remove(&connection)
         else {
             return false;
         };
+        let cause = match cause {
+            CloseCause::HangupWithoutWrites if is_new_client => CloseCause::Client,
+            CloseCause::HangupWithoutWrites => CloseCause::Hangup,
+            cause => cause,
+        };
+        if cause != CloseCause::Client {
+            self.iter_siblings(id, &scope).for_each(|other| other.is_new_client = false);
+        }
         let is_anonymous_reader = client.is_anonymous() && access == Access::ReadOnly;
         let cause = match cause {
             CloseCause::Hangup if !is_anonymous_reader => CloseCause::Timeout,
@@ -268,6 +291,15 @@ impl Connections {
             _ => {}
         }
         self.note_departure(id, cause)
+    }
+
+    /// Returns the accepted connections of one client.
+    fn iter_siblings<'a>(
+        &'a mut self,
+        id: AttachmentId,
+        scope: &'a WriterScope,
+    ) -> impl Iterator<Item = &'a mut AcceptedConnection> {
+        self.accepted.values_mut().filter(move |it| it.attachment_id == id && it.scope == *scope)
     }
 
     fn note_departure(&mut self, id: AttachmentId, cause: CloseCause) -> bool {

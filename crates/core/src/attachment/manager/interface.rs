@@ -29,6 +29,9 @@ pub enum WriterScope {
 pub enum CloseCause {
     /// The client is finished with the volume, and its attachment ends.
     Client,
+    /// Like `Hangup`, on a connection that has carried no write. It counts as `Client` if no other
+    /// connection of the client can have left one to resend.
+    HangupWithoutWrites,
     /// The peer closed the socket without `NBD_CMD_DISC`. A proxy or a firewall may have done that,
     /// or a client that will reconnect. So it counts as `Timeout`, except for an anonymous reader,
     /// whose fence would cover every later program on its host.
