@@ -10,6 +10,9 @@ holds the snapshot and whose resync has not begun. A replica that had left befor
 **Fix.** The write is retried until every assigned replica is a reader, blank or quarantined. The record's `blocking_snapshot` lets the status name the snapshot and the
 nodes. A lost directory is not replaced while a replica with a history is being resynced.
 
+A model that tested this fix found that 128 waiting writes blocked all later ones. They no longer count toward the writes that one pass examines
+(`writes_that_wait_for_an_absent_replica_block_no_other_write`).
+
 Keeping the checksum with a lost entry would keep the write available. It needs a new map format, and helps only if a member still has that checksum.
 
 **Tests.** `overwrite_of_a_lost_block_waits_for_the_replica_with_its_last_copy`, `deletion_of_the_snapshot_ends_the_wait_for_an_absent_replica`. Scenarios that required the

@@ -780,3 +780,14 @@ fn disks_that_fail_every_operation_until_their_restart_lose_no_map_page() {
     script.start_nodes(&[C]);
     script.assert_snapshots_are_whole();
 }
+
+#[test]
+fn writes_that_wait_for_an_absent_replica_block_no_other_write() {
+    let mut script = Script::start_with_snapshot();
+    script.inject_fault(Fault::ShutDownNode(C));
+    script.lose_blocks_without_c(&[1]);
+    script.start_nodes(&[A, B]);
+    script.attach_writer();
+    (0..200).for_each(|_| _ = script.submit_write(1));
+    script.write_block(2);
+}

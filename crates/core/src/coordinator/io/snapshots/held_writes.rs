@@ -16,8 +16,8 @@ use crate::{
     },
 };
 
-/// Only the oldest short writes are examined, which bounds the work of one pass. Long writes do not
-/// count, so that no short one waits for them.
+/// Only the oldest short writes are examined, which bounds the work of one pass. Long and retried
+/// writes do not count, so that no other one waits for them.
 const MAX_EXAMINED_COUNT: usize = 128;
 
 #[derive(Clone, Hash)]
@@ -53,6 +53,10 @@ impl HeldWrite {
     /// Returns whether the write may need several copies.
     pub fn is_long(&self) -> bool {
         cover_bytes(&self.request.get_bytes()).block_count > MAX_COPY_BLOCKS
+    }
+
+    fn may_wait_long(&self) -> bool {
+        self.is_long() || self.retry_time > Duration::ZERO
     }
 
     pub fn needs_search(&self) -> bool {
@@ -131,7 +135,7 @@ impl HeldWrites {
     pub fn iterate_unclaimed(&mut self) -> impl Iterator<Item = (Serial, &mut HeldWrite)> {
         let mut short_count = 0;
         let oldest = self.0.iter_mut().take_while(move |(_, write)| {
-            short_count += usize::from(!write.is_long());
+            short_count += usize::from(!write.may_wait_long());
             short_count <= MAX_EXAMINED_COUNT
         });
         oldest
@@ -171,7 +175,7 @@ impl HeldWrites {
             if is_ready(write) && !waiting_extents.iter().any(|it| it.overlaps(extent)) {
                 ready_serials.push(serial);
             } else if short_count < MAX_EXAMINED_COUNT {
-                short_count += usize::from(!write.is_long());
+                short_count += usize::from(!write.may_wait_long());
                 waiting_extents.push(extent);
             } else {
                 break;
