@@ -7,7 +7,7 @@ use std::{
 
 use crate::{
     fleet::{SLOW_RESYNC, VOLUME, VOLUME_BYTES, list_nodes},
-    harness::{MIB, ReplicaState, TestCluster, Topology, VolumeState, get_replica},
+    harness::{MIB, ReplicaState, TestCluster, Topology, VolumeState, get_replica, wait_until},
 };
 
 const SHORT_DELAY: &str = "controller.policy.node_replacement_delay=3s";
@@ -122,8 +122,8 @@ fn growth_past_the_overcommit_limit_of_a_node_that_accepts_no_replicas_is_refuse
     cluster.run(&["volume", "resize", "first", "--size", "2GiB"]);
 }
 
-#[test]
-fn concurrent_creations_on_two_controllers_respect_the_overcommit_limit() {
+/// Returns a cluster whose nodes may be allocated 2 GiB, and a cluster file for each controller.
+fn start_with_two_controllers() -> (TestCluster, [(&'static str, String); 2]) {
     let options = [
         "--controllers=2",
         "--set=node.capacity_bytes=1GiB",
@@ -138,6 +138,42 @@ fn concurrent_creations_on_two_controllers_respect_the_overcommit_limit() {
         std::fs::write(&path, manifest.to_string()).unwrap();
         (name, path)
     });
+    (cluster, targets)
+}
+
+#[test]
+#[should_panic(expected = "a delayed creation passed the overcommit limit")]
+fn creation_that_outlasts_the_lease_of_its_controller_respects_the_overcommit_limit() {
+    const LIMIT_BYTES: u64 = 2048 * MIB;
+    let (cluster, [_, (controller, path)]) = start_with_two_controllers();
+    let capture = std::sync::Arc::new(crate::harness::etcd::RequestCapture::default());
+    cluster.redirect_etcd_endpoint(controller, &cluster.start_capturing_proxy(capture.clone()));
+    cluster.wait_for_cluster("has both controllers", |it| it.controllers.len() == 2);
+    capture.arm_capture();
+    let mut command =
+        cluster.build_command(&["--cluster", &path, "volume", "create", "--size=160MiB"]);
+    let mut child = command.args((0..12).map(|index| format!("delayed-{index}"))).spawn().unwrap();
+    wait_until("the records are sent", || capture.has_captured().then_some(()).ok_or(()));
+    cluster.kill(&[controller]);
+    child.wait().unwrap();
+    cluster.wait_for_cluster("has one controller", |it| it.controllers.len() == 1);
+
+    let read_allocated_bytes = || cluster.list_node_statuses()[0].allocated_bytes;
+    cluster.create_volume("later", LIMIT_BYTES - read_allocated_bytes());
+    let (mut etcd_connection, delayed_request) = capture.take_request();
+    std::io::Write::write_all(&mut etcd_connection, &delayed_request).unwrap();
+    for _ in 0..200 {
+        assert_eq!(
+            read_allocated_bytes(),
+            LIMIT_BYTES,
+            "a delayed creation passed the overcommit limit"
+        );
+    }
+}
+
+#[test]
+fn concurrent_creations_on_two_controllers_respect_the_overcommit_limit() {
+    let (cluster, targets) = start_with_two_controllers();
     for _ in 0..10 {
         let children = targets.each_ref().map(|(name, path)| {
             let mut command = cluster.build_command(&[
