@@ -135,15 +135,18 @@ async fn create_snapshot(
         edit_effects(|effects| effects.has_record_write = true);
         Failure::new(ErrorCode::Unavailable, "the client has exited")
     })??;
-    let mut confirmed = None;
-    let confirm = |record: &mut VolumeRecord| {
-        confirmed = creation.confirm_snapshot(&mut record.snapshots);
-        Ok(())
+    let confirmed = creation.clone();
+    let confirm = move |record: &mut VolumeRecord| {
+        let snapshot = confirmed.confirm_snapshot(&mut record.snapshots);
+        let snapshot = snapshot.ok_or_else(|| SnapshotError::NotFound(confirmed.name.clone()))?;
+        Ok(SnapshotRequest::Confirm(snapshot.id))
     };
-    let list = context.update_volume(&volume, confirm).await?.record.snapshots;
-    let snapshot = confirmed.ok_or_else(|| SnapshotError::NotFound(creation.name.clone()))?;
+    let list =
+        execute_request(&context, &volume, Instant::now() + REQUEST_TIMEOUT, confirm).await?;
+    let snapshot = creation.find_snapshot(&list);
+    let snapshot = snapshot.ok_or_else(|| SnapshotError::NotFound(creation.name.clone()))?;
     context.publish_volume_event(&volume, format!("snapshot {} created", snapshot.name));
-    Ok(Json(describe_snapshot(&list, &snapshot, &[])))
+    Ok(Json(describe_snapshot(&list, snapshot, &[])))
 }
 
 /// With a snapshot, the first overwrite or trim of each block needs space. A first creation that

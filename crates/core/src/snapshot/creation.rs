@@ -53,10 +53,13 @@ impl Creation {
         list.find_snapshot(&self.name).ok().filter(|it| it.created_millis == self.created_millis)
     }
 
-    /// Ends the creation, and returns its snapshot, if that is published.
+    /// If the snapshot is published, returns it, ends the creation, and requests that of the directory.
     pub fn confirm_snapshot(&self, list: &mut SnapshotList) -> Option<Snapshot> {
         let snapshot = self.find_snapshot(list)?.clone();
         list.open_creations.remove(&self.name);
+        if !list.requests.contains(&SnapshotRequest::Confirm(snapshot.id)) {
+            list.requests.push(SnapshotRequest::Confirm(snapshot.id));
+        }
         Some(snapshot)
     }
 }

@@ -15,6 +15,7 @@ use crate::{
 const ENTRY_BYTES: usize = 11;
 const DELETED_FLAG: u8 = 1;
 const DAMAGED_FLAG: u8 = 2;
+const UNCONFIRMED_FLAG: u8 = 4;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct DirectoryEntry {
@@ -24,6 +25,8 @@ pub struct DirectoryEntry {
     pub is_deleted: bool,
     /// None of its content is known. The entries before it are damaged too.
     pub is_damaged: bool,
+    /// Its `Creation` is open. The flag outlasts a loss of the record.
+    pub is_unconfirmed: bool,
 }
 
 /// The oldest entry comes first.
@@ -48,8 +51,9 @@ impl Directory {
     pub fn from_block(area: &SnapshotArea, data: &[u8]) -> Self {
         let decode_entry = |mut entry: &[u8]| {
             let (id, slot, flags) = (entry.get_u64_le(), entry.get_u16_le(), entry.get_u8());
-            let [is_deleted, is_damaged] = [DELETED_FLAG, DAMAGED_FLAG].map(|it| flags & it != 0);
-            DirectoryEntry { id: SnapshotId(id), slot, is_deleted, is_damaged }
+            let [is_deleted, is_damaged, is_unconfirmed] =
+                [DELETED_FLAG, DAMAGED_FLAG, UNCONFIRMED_FLAG].map(|it| flags & it != 0);
+            DirectoryEntry { id: SnapshotId(id), slot, is_deleted, is_damaged, is_unconfirmed }
         };
         let entries = data.chunks_exact(ENTRY_BYTES).take(area.slot_count.into()).map(decode_entry);
         Self(entries.take_while(|entry| entry.id.0 != 0 && entry.slot < area.slot_count).collect())
@@ -71,7 +75,9 @@ impl Directory {
             data.put_u64_le(entry.id.0);
             data.put_u16_le(entry.slot);
             let deleted_flag = if entry.is_deleted { DELETED_FLAG } else { 0 };
-            data.put_u8(deleted_flag | if entry.is_damaged { DAMAGED_FLAG } else { 0 });
+            let damaged_flag = if entry.is_damaged { DAMAGED_FLAG } else { 0 };
+            let unconfirmed_flag = if entry.is_unconfirmed { UNCONFIRMED_FLAG } else { 0 };
+            data.put_u8(deleted_flag | damaged_flag | unconfirmed_flag);
         }
         pad_block(data)
     }

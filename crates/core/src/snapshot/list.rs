@@ -29,8 +29,13 @@ pub struct Snapshot {
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum SnapshotRequest {
-    Create { name: Name, created_millis: u64 },
+    Create {
+        name: Name,
+        created_millis: u64,
+    },
     Delete(SnapshotId),
+    /// Clears `DirectoryEntry::is_unconfirmed`.
+    Confirm(SnapshotId),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -201,7 +206,7 @@ impl SnapshotList {
     pub fn list_requested_names(&self) -> impl Iterator<Item = &Name> {
         self.requests.iter().filter_map(|request| match request {
             SnapshotRequest::Create { name, .. } => Some(name),
-            SnapshotRequest::Delete(_) => None,
+            SnapshotRequest::Delete(_) | SnapshotRequest::Confirm(_) => None,
         })
     }
 }

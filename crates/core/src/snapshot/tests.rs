@@ -29,8 +29,13 @@ fn pad_block(prefix: &[u8]) -> Vec<u8> {
 
 #[test]
 fn stored_blocks_have_their_documented_bytes() {
-    let entry =
-        DirectoryEntry { id: SnapshotId(0x0102), slot: 255, is_deleted: true, is_damaged: false };
+    let entry = DirectoryEntry {
+        id: SnapshotId(0x0102),
+        slot: 255,
+        is_deleted: true,
+        is_damaged: false,
+        is_unconfirmed: false,
+    };
     let block = pad_block(&[2, 1, 0, 0, 0, 0, 0, 0, 255, 0, 1]);
     assert_eq!(Directory(vec![entry]).to_block(), block);
     assert_eq!(Directory::from_block(&AREA, &block), Directory(vec![entry]));
@@ -67,6 +72,7 @@ fn directory_holds_every_slot() {
         slot,
         is_deleted: false,
         is_damaged: false,
+        is_unconfirmed: slot % 2 == 0,
     };
     let directory = Directory((0..AREA.slot_count).map(create_entry).collect());
     assert_eq!(Directory::from_block(&AREA, &directory.to_block()), directory);

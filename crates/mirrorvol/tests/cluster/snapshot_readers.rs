@@ -391,9 +391,21 @@ fn snapshot_that_is_taken_after_its_controller_died_is_unconfirmed() {
     });
     let text = cluster.run(&["snapshot", "list", VOLUME]);
     ["unconfirmed", "after 20"].iter().for_each(|expected| assert_contains(&text, expected));
+    assert_eq!(read_state_after_rebuild(&cluster), CreationState::Unconfirmed);
     cluster.run(&["snapshot", "delete", SNAPSHOT, "--yes"]);
     cluster.run(&["snapshot", "create", SNAPSHOT]);
     assert_eq!(list_snapshots(&cluster)[0].creation, CreationState::Complete);
+    assert_eq!(read_state_after_rebuild(&cluster), CreationState::Complete);
+}
+
+/// Returns the state of the only snapshot after a loss of etcd.
+fn read_state_after_rebuild(cluster: &TestCluster) -> CreationState {
+    crate::metadata_loss::rebuild_metadata(cluster, None);
+    wait_until("the snapshot is listed", || {
+        let list: Result<Vec<SnapshotStatus>, _> =
+            cluster.query_json(&["snapshot", "list", VOLUME]);
+        list.ok().and_then(|mut list| list.pop()).map(|it| it.creation).ok_or("no snapshot")
+    })
 }
 
 /// The script of docs/snapshots.md, in a directory of its own.

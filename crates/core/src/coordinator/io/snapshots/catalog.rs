@@ -51,6 +51,7 @@ pub enum Change {
         slot: u16,
     },
     Delete(SnapshotId),
+    Confirm(SnapshotId),
     /// Removes a deleted entry whose map is empty.
     FreeSlot(u16),
     RewriteDirectory,
@@ -130,6 +131,7 @@ impl Catalog {
                     || self.list_damaged().next().is_some()
             }
             SnapshotRequest::Delete(id) => self.snapshots.iter().all(|it| it.id != *id),
+            SnapshotRequest::Confirm(id) => self.list_unconfirmed().all(|it| it.id != *id),
         }
     }
 
@@ -137,8 +139,18 @@ impl Catalog {
         self.directory.0.iter().filter(|it| it.is_damaged && !it.is_deleted).map(|it| it.id)
     }
 
+    fn list_unconfirmed(&self) -> impl Iterator<Item = &Snapshot> {
+        let entries = self.directory.0.iter().filter(|entry| entry.is_unconfirmed);
+        entries.filter_map(|entry| self.snapshots.iter().find(|snapshot| snapshot.id == entry.id))
+    }
+
     pub fn publish_snapshots(&self, list: &mut SnapshotList) {
         list.published.clone_from(&self.snapshots);
+        for Snapshot { id, name, created_millis, .. } in self.list_unconfirmed() {
+            if !list.requests.contains(&SnapshotRequest::Confirm(*id)) {
+                list.open_creations.entry(name.clone()).or_insert(*created_millis);
+            }
+        }
         (list.damaged, list.is_unconfirmed) = (self.list_damaged().collect(), false);
         list.lost_ranges.retain(|&id, _| self.directory.find_layers(id).is_some());
     }
@@ -174,6 +186,7 @@ impl Catalog {
                 slot: (0..self.area.slot_count).find(is_free)?,
             }),
             SnapshotRequest::Delete(id) => Some(Change::Delete(id)),
+            SnapshotRequest::Confirm(id) => Some(Change::Confirm(id)),
         });
         let repair = self.needs_repair().then_some(Change::RewriteStaleBlocks);
         requested.or(repair).or(self.needs_copy().then_some(Change::AddCopy))
@@ -191,7 +204,14 @@ impl Catalog {
         match change {
             Change::Create { name, created_millis, slot } => {
                 let (id, size_bytes, epoch) = (new_id, record.volume.size_bytes, record.epoch);
-                entries.push(DirectoryEntry { id, slot, is_deleted: false, is_damaged: false });
+                let is_unconfirmed = record.snapshots.open_creations.contains_key(&name);
+                entries.push(DirectoryEntry {
+                    id,
+                    slot,
+                    is_deleted: false,
+                    is_damaged: false,
+                    is_unconfirmed,
+                });
                 self.snapshots.push(Snapshot { id, name, size_bytes, created_millis, epoch });
                 self.has_copy = true;
                 blocks.insert(0, area.get_header_block(slot));
@@ -207,6 +227,12 @@ impl Catalog {
                 if self.snapshots.is_empty() {
                     entries.clear();
                 }
+            }
+            Change::Confirm(id) => {
+                entries
+                    .iter_mut()
+                    .filter(|it| it.id == id)
+                    .for_each(|it| it.is_unconfirmed = false);
             }
             Change::FreeSlot(slot) => entries.retain(|entry| entry.slot != slot),
             Change::AddCopy => (self.has_copy, blocks) = (true, blocks.split_off(1)),

@@ -145,7 +145,13 @@ fn list_damaged_snapshots(list: &SnapshotList, headers: &Contents) -> (Directory
     let entries = snapshots.iter().filter_map(|snapshot| {
         let slot = headers.iter().position(|header| header.as_ref() == Some(snapshot));
         let slot = slot.or_else(|| free_slots.next())? as u16;
-        Some(DirectoryEntry { id: snapshot.id, slot, is_deleted: false, is_damaged: true })
+        Some(DirectoryEntry {
+            id: snapshot.id,
+            slot,
+            is_deleted: false,
+            is_damaged: true,
+            is_unconfirmed: false,
+        })
     });
     (Directory(entries.collect()), snapshots)
 }
