@@ -37,6 +37,24 @@ fn derive_record(
     })
 }
 
+/// Rebuilds into an empty metadata store, which knows only `nodes`.
+fn derive_lost_record(
+    script: &Script,
+    nodes: [NodeIndex; 3],
+) -> Result<VolumeRecord, RebuildRefusal> {
+    let cluster = &script.simulation.cluster;
+    let describe_replica = |node| cluster.get_node(node).unwrap().describe_replica(VolumeId(0));
+    rebuild_record(&RebuildInput {
+        record: None,
+        replicas: &nodes.map(|node| describe_replica(node).unwrap()),
+        answered_nodes: &nodes.map(get_node_name).into(),
+        absent_nodes: &BTreeSet::new(),
+        lost_nodes: &BTreeSet::new(),
+        term: cluster.continuity.terms.last,
+        min_epoch: Default::default(),
+    })
+}
+
 /// Asserts that the rebuild refuses the volume, and keeps the head once `other_nodes` are given up.
 fn assert_promotion_is_kept(script: &Script, other_nodes: &[NodeIndex]) {
     let result = derive_record(script, &[]);
@@ -214,17 +232,7 @@ fn rebuild_waits_for_replacements_that_continued_without_their_source() {
     script.abandon_writer();
     script.start_nodes(&[A, B, C]);
 
-    let cluster = &script.simulation.cluster;
-    let describe_replica = |node| cluster.get_node(node).unwrap().describe_replica(VolumeId(0));
-    let result = rebuild_record(&RebuildInput {
-        record: None,
-        replicas: &[A, B, C].map(|node| describe_replica(node).unwrap()),
-        answered_nodes: &[A, B, C].map(get_node_name).into(),
-        absent_nodes: &BTreeSet::new(),
-        lost_nodes: &BTreeSet::new(),
-        term: cluster.continuity.terms.last,
-        min_epoch: Default::default(),
-    });
+    let result = derive_lost_record(&script, [A, B, C]);
     assert_eq!(result.err(), Some(RebuildRefusal::AbsentNodes([D, E].map(get_node_name).into())));
 }
 
@@ -253,4 +261,25 @@ fn hole_that_two_members_reported_is_checked_again_with_the_third() {
     script.inject_fault(Fault::CorruptBlock { node: D, volume: 0, block, corruption });
     script.wait_until("the check", |script| !script.get_record().lost_blocks.is_check_pending);
     assert_eq!(script.get_record().lost_blocks.extents, []);
+}
+
+/// A known issue: A, B and D hold no trace of C's promotion, and an empty etcd does not know C.
+#[test]
+#[should_panic(expected = "the rebuild reverts the promotion")]
+fn rebuild_waits_for_a_promoted_replica_that_had_left_the_volume() {
+    let mut script = Script::start_with(1, 1, 4);
+    script.cut_power(&[C]);
+    script.assign_node(D);
+    script.wait_until_in_sync(&[A, B, D]);
+    script.release_writer();
+    script.cut_power(&[A, B, D]);
+    script.start_nodes(&[C]);
+    script.force_promote(C);
+    script.write_block(BLOCKS[0]);
+    script.crash_writer();
+    script.cut_power(&[C]);
+    script.start_nodes(&[A, B, D]);
+
+    let result = derive_lost_record(&script, [A, B, D]);
+    assert!(result.is_err(), "the rebuild reverts the promotion");
 }
