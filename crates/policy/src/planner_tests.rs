@@ -455,3 +455,18 @@ fn record_has_the_racks_while_a_replica_is_retiring() {
     scenario.converge_fleet();
     assert!(scenario.fleet.get_record().racks.is_empty());
 }
+
+#[test]
+fn unavailable_volume_gets_no_replica_while_a_takeover_waits_for_its_registered_nodes() {
+    let mut scenario = Scenario::new(3, 2, 1);
+    let nodes = scenario.nodes.clone();
+    scenario.fleet.edit_record().floor.is_sealed = false;
+    scenario.fleet.edit_record().report.replicas.truncate(1);
+    scenario.advance_time(SECOND);
+    nodes[1..].iter().for_each(|node| report_unanswered_node(&mut scenario, node));
+    let availability = record::Availability::Unavailable { waiting_for: Vec::new() };
+    scenario.fleet.edit_record().report.availability = availability;
+    assert_eq!(scenario.advance_time(SECOND), 0);
+    scenario.fleet.edit_record().report = Default::default();
+    assert_eq!(scenario.advance_time(HOUR), 0, "a replica was added without a source");
+}

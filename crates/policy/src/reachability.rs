@@ -1,7 +1,7 @@
 //! The replicas whose node is registered, but does not answer the volume's owners.
 //!
 //! The controller owns a detached volume only briefly, so a finding must outlast its owner. It holds
-//! until an owner reaches the node, or the node restarts.
+//! until an owner reaches the node or finds the volume unavailable, or the node restarts.
 
 use std::collections::HashMap;
 
@@ -9,6 +9,7 @@ use mirrorvol_api::ReplicaState;
 use mirrorvol_core::{
     counter::Epoch,
     id::{Incarnation, Name, VolumeId},
+    record::Availability,
 };
 
 use crate::{
@@ -32,6 +33,9 @@ impl UnreachableReplicas {
         let previous = std::mem::take(&mut self.0);
         for assessment in assessments {
             let record = assessment.record;
+            // A replacement would have no source, although the registrations predict one.
+            let has_no_source =
+                matches!(record.report.availability, Availability::Unavailable { .. });
             for (assignment, state) in assessment.iter_replicas() {
                 let node = &assignment.node;
                 let Some(process) = view.find_live_process(node) else { continue };
@@ -47,6 +51,7 @@ impl UnreachableReplicas {
                 let mut observation = earlier.copied().unwrap_or(initial);
                 observation.is_unreachable |= record.epoch > observation.first_epoch
                     && find_unanswered_report(record, node).is_some();
+                observation.is_unreachable &= !has_no_source;
                 self.0.insert(key, observation);
             }
         }
