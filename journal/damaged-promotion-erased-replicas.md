@@ -11,3 +11,5 @@
 **Test:** `promotion_of_a_damaged_replica_quarantines_the_intact_ones`, `keeping_a_damaged_replica_discards_an_intact_one_at_its_position`.
 
 **Cost:** Such a promotion needs `volume resolve` afterwards, and the volume is read-only until then unless it has spare nodes.
+
+**Later:** A model that tested this fix found that `volume resolve` then previewed a loss of exactly 0 writes. The preview and the lineage now give no count, and warn (`loss_after_an_incomplete_promotion_is_unknown`).

@@ -11,3 +11,5 @@
 **Test:** `rolled_back_members_are_refused_*` and `member_that_fails_during_the_load_of_its_later_write_is_awaited` in the simulator; `rolled_back_members_are_refused_until_the_survivor_starts` on real processes.
 
 **Cost:** If a volume's owner crashes and all its members restart, a dead node or a replaced disk keeps it unavailable until an operator runs one command for that node. The loss of one rack, gateway, controller or etcd member needs none: a member that has not restarted, or a seal, is an exact proof.
+
+**Later:** A model that tested this fix found that a resync target on an unmounted disk still counted as an answer. The owner now records each target's disk (`rolled_back_members_are_refused_while_the_disk_of_a_resync_target_is_not_mounted`). The resync does not wait for that, so a target whose resync began during an outage of etcd remains unprotected.

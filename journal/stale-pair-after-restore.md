@@ -13,3 +13,5 @@
 **Cost:** After a restart of all of etcd, a volume with a dead node cannot get a new owner until that node starts or is removed. An owner that still has its members keeps serving.
 
 **Not fixed:** If all of the record's nodes answer and the later generation is only on others, the witness counters must still reach etcd in time.
+
+**Later:** A model that tested this fix found that `node remove --former-disk` did not count as a removal in the confirmation (`removal_of_two_former_disks_confirms_the_record_after_an_etcd_restart`).

@@ -264,7 +264,7 @@ impl<'a> NodeSurvey<'a> {
         let intact_count = self.histories.values().filter(|it| **it == NodeHistory::Intact).count();
         let is_sufficient = has_all_members
             || (intact_count >= 2 && uncertain_nodes.len() < record.min_write_replicas.min(2))
-            || uncertain_nodes.iter().all(|node| record.find_assignment(node).is_none());
+            || uncertain_nodes.iter().all(|node| record.is_member_removed(node));
         is_sufficient.then_some(Confirmation::Sufficient)
     }
 }

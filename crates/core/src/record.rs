@@ -30,11 +30,14 @@ pub struct Assignment {
     /// The first term after a gap, if the node was assigned before a confirmation followed that gap.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub gap_term: Option<Term>,
+    /// The disk to which an owner has sent writes while the replica was no member. The owner sets it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub target_disk_id: Option<DiskId>,
 }
 
 impl Assignment {
     pub fn new(node: Name) -> Self {
-        Self { node, is_retiring: false, gap_term: None }
+        Self { node, is_retiring: false, gap_term: None, target_disk_id: None }
     }
 }
 
@@ -433,11 +436,14 @@ impl VolumeRecord {
         self.find_assignment(node).is_none() || self.removed_members.contains(node)
     }
 
-    /// Returns whether the head has a member on `node` whose disk is not `disk_id`, and is not given
-    /// up. That disk may be intact and not mounted, so the node's answer does not count for it.
+    /// Returns whether `node` has had a member of the head or a resync target on another disk than
+    /// `disk_id`, which is not given up. That disk may be intact and not mounted, so the node's answer
+    /// does not count for it.
     pub fn awaits_former_disk(&self, node: &Name, disk_id: DiskId) -> bool {
         let member = self.head.as_ref().and_then(|head| head.find_member(node));
-        member.is_some_and(|member| member.disk_id != disk_id) && !self.is_member_removed(node)
+        let target_disk_id = self.find_assignment(node).and_then(|it| it.target_disk_id);
+        member.map(|member| member.disk_id).or(target_disk_id).is_some_and(|id| id != disk_id)
+            && !self.is_member_removed(node)
     }
 
     /// Yields the nodes that may know of a later write in the head. Any replica may have been a resync

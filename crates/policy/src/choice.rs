@@ -18,8 +18,8 @@ use mirrorvol_core::{
 use super::{
     assessment::{Assessment, find_report, is_head_member},
     lineage::{
-        Answer, MIXED_IMAGE_DESCRIPTION, SNAPSHOT_COUNT_WARNING, Survey, describe_position,
-        find_fork_sequence,
+        Answer, INCOMPLETE_PROMOTION_WARNING, MIXED_IMAGE_DESCRIPTION, SNAPSHOT_COUNT_WARNING,
+        Survey, describe_position, find_fork_sequence, has_incomplete_promotion,
     },
 };
 
@@ -87,6 +87,10 @@ pub fn evaluate_choice(
 
     let (mut discarded, mut discards, mut warnings) = (Vec::new(), Vec::new(), Vec::new());
     let mut lossless_discards = Vec::new();
+    let may_lack_blocks_of = |node: &Name| {
+        let other = survey.answers[node].get_details().map(|details| &details.summary.lineage);
+        ancestry.as_ref().is_some_and(|history| has_incomplete_promotion(history, other))
+    };
     let count_bound =
         if survey.has_snapshot_writes() { CountBound::AtMost } else { CountBound::Exact };
     for (other, answer) in survey.answers.iter().filter(|(other, _)| *other != node) {
@@ -108,7 +112,7 @@ pub fn evaluate_choice(
             } else if let Verdict::Diverged(_) = classify(summary) {
                 let fork_sequence = find_fork_sequence(&kept.summary, summary);
                 let write_count = fork_sequence
-                    .filter(|_| summary.resync_epoch.is_none())
+                    .filter(|_| summary.resync_epoch.is_none() && !may_lack_blocks_of(other))
                     .map(|fork| summary.sequence.count_writes_since(fork));
                 let position = describe_position(summary);
                 discarded.push(DiscardedHistory {
@@ -134,6 +138,11 @@ pub fn evaluate_choice(
     }
     if survey.has_snapshot_writes() && discarded.iter().any(|it| it.write_count.is_some()) {
         warnings.push(SNAPSHOT_COUNT_WARNING.into());
+    }
+    if kept.summary.resync_epoch.is_none()
+        && discarded.iter().any(|it| may_lack_blocks_of(&it.node))
+    {
+        warnings.push(INCOMPLETE_PROMOTION_WARNING.into());
     }
     if needs_promotion {
         warnings.extend(list_promotion_risks(record, kept));
@@ -282,11 +291,12 @@ mod tests {
     use mirrorvol_core::{
         block::Extent,
         counter::{Epoch, Sequence},
+        lineage::ChangeReason,
         snapshot::{Snapshot, SnapshotArea},
     };
 
     use super::*;
-    use crate::fixture::Divergence;
+    use crate::{fixture::Divergence, lineage::describe_lineage};
 
     fn evaluate_node(divergence: &Divergence, node: &str) -> Result<Choice, ChoiceError> {
         evaluate_with_snapshots(divergence, &BTreeMap::new(), node)
@@ -335,7 +345,27 @@ mod tests {
         divergence.edit_details("node-0-0").summary.resync_epoch = Some(Epoch(1));
         let choice = evaluate_node(&divergence, "node-0-0").unwrap();
         assert_eq!(choice.lossless_discards, []);
-        assert_eq!(list_losses(&choice)[0].0, "node-1-0");
+        assert_eq!(list_losses(&choice)[0], ("node-1-0", Some(Sequence(30)), None));
+    }
+
+    #[test]
+    fn loss_after_an_incomplete_promotion_is_unknown() {
+        let mut divergence = Divergence::new();
+        let lineage = &mut divergence.edit_details("node-2-0").summary.lineage;
+        let (first, last) = (lineage.get_first().unwrap().clone(), lineage.get_last().unwrap());
+        let head = Generation { reason: ChangeReason::ForcedIncomplete, ..last.clone() };
+        *lineage = Lineage::from_iter([first, head.clone()]);
+        divergence.fleet.edit_record().head = Some(head);
+        let choice = evaluate_node(&divergence, "node-2-0").unwrap();
+        assert_eq!(Vec::from_iter(list_losses(&choice).iter().map(|it| it.2)), [None, None]);
+        assert_eq!(choice.preview.warnings, [INCOMPLETE_PROMOTION_WARNING]);
+
+        let record = divergence.fleet.get_record();
+        let assessment = Assessment::new(&divergence.fleet.view, record);
+        let lineage =
+            describe_lineage(&Survey::new(record, divergence.answers.clone()), &assessment);
+        assert_eq!(lineage.replicas[0].writes_since_fork, None);
+        assert_eq!(lineage.warnings, [INCOMPLETE_PROMOTION_WARNING]);
     }
 
     #[test]

@@ -406,8 +406,9 @@ fn list_unavailable_options(view: &View, assessment: &Assessment, awaited: &[Nam
         && assessment.count_replicas(ReplicaState::Unproven) > 0
     {
         options.push(format!(
-            "If those nodes' disks are lost for good, remove them, once for all their volumes. The \
-             remaining members are then trusted, and any write that only those disks hold is lost. \
+            "If those nodes' disks are lost for good, remove them, once for all their volumes. Any \
+             write that only those disks hold is then lost. If the remaining replicas are damaged or \
+             rolled back, or too few for a majority, the volume still needs a promotion. \
              To see the risk and how to confirm it, run {}.",
             commands.join(" and ")
         ));

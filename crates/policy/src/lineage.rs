@@ -13,7 +13,7 @@ use mirrorvol_core::{
     classification::{Verdict, classify_replica, extract_ancestry, settle_prepared},
     counter::Sequence,
     id::{Name, join_names},
-    lineage::{Generation, GenerationId, Lineage, Position},
+    lineage::{ChangeReason, Generation, GenerationId, Lineage, Position},
     message::ReplicaDetails,
     record::VolumeRecord,
     replica::ReplicaSummary,
@@ -124,6 +124,27 @@ pub fn find_fork_sequence(first: &ReplicaSummary, second: &ReplicaSummary) -> Op
     Some(get_end(first).min(get_end(second)))
 }
 
+pub const INCOMPLETE_PROMOTION_WARNING: &str = "A damaged or partly resynced replica was promoted. Its \
+    history may lack any earlier block, and read as zeros there. The replicas from before that promotion \
+    may hold the only copy, even without a write since the fork.";
+
+/// Returns whether `history` has the promotion of an incomplete replica that `other` does not have.
+/// Positions then do not count the writes that only `other` holds. `None` is an unknown history.
+pub fn has_incomplete_promotion(history: &Lineage, other: Option<&Lineage>) -> bool {
+    let first_number = other.and_then(Lineage::get_first).map_or(0, |first| first.number);
+    history.iter_from(first_number).any(|entry| {
+        entry.reason == ChangeReason::ForcedIncomplete && other.is_none_or(|it| !it.contains(entry))
+    })
+}
+
+/// Returns whether the quarantined replica on `node` may hold blocks that the promoted one lacked.
+fn precedes_incomplete_promotion(survey: &Survey, node: &Name) -> bool {
+    let details = survey.answers.get(node).and_then(Answer::get_details);
+    is_quarantined(survey.record, node)
+        && (survey.ancestry.as_ref())
+            .is_some_and(|it| has_incomplete_promotion(it, details.map(|it| &it.summary.lineage)))
+}
+
 type GenerationIndex<'a> = HashMap<GenerationId, &'a Generation>;
 
 /// Where one replica's history leaves the other side of a divergence.
@@ -182,7 +203,8 @@ fn find_fork(survey: &Survey, generations: &GenerationIndex, node: &Name) -> Opt
     let &(sequence, generation) = forks.iter().min()?;
     Some(Fork {
         generation: generation.filter(|_| forks.iter().all(|(_, id)| id.is_some())),
-        write_count: resync_epoch.is_none().then(|| position.sequence.count_writes_since(sequence)),
+        write_count: (resync_epoch.is_none() && !precedes_incomplete_promotion(survey, node))
+            .then(|| position.sequence.count_writes_since(sequence)),
     })
 }
 
@@ -198,6 +220,9 @@ fn bound_write_count(survey: &Survey, fork: &Fork) -> (Option<u64>, CountBound) 
 
 fn list_warnings(survey: &Survey, replicas: &[ReplicaLineage]) -> Vec<String> {
     let mut warnings = Vec::new();
+    if replicas.iter().any(|replica| precedes_incomplete_promotion(survey, &replica.node)) {
+        warnings.push(INCOMPLETE_PROMOTION_WARNING.into());
+    }
     let is_fork_unknown =
         replicas.iter().any(|it| it.is_quarantined && it.fork_generation_id.is_none());
     let awaited = replicas.iter().filter(|replica| {

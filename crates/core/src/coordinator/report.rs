@@ -65,6 +65,7 @@ impl Reporter<'_> {
                 // Keep the record free for the commit, which writes are waiting for.
                 return record;
             }
+            self.record_target_disks(&mut record);
             if access.is_floor_due(context.get_time()) {
                 record.floor = self.compute_floor(false);
             }
@@ -315,6 +316,21 @@ impl Reporter<'_> {
             "nothing shows that its disk was not rolled back".into()
         };
         format!("it holds the head generation up to write {}, but {obstacle}", summary.sequence)
+    }
+
+    /// A resync does not wait for this, since it must also work without the metadata store.
+    fn record_target_disks(&self, record: &mut VolumeRecord) {
+        let Some(head) = &record.head else { return };
+        for assignment in &mut record.assignments {
+            let session = self.volume.sessions.iter().find(|it| it.node == assignment.node);
+            if head.find_member(&assignment.node).is_some() {
+                assignment.target_disk_id = None;
+            } else if let Some(open) =
+                session.and_then(Session::get_open).filter(|it| !it.is_idle())
+            {
+                assignment.target_disk_id = Some(open.member.disk_id);
+            }
+        }
     }
 
     fn record_quarantines(&self, record: &mut VolumeRecord) {

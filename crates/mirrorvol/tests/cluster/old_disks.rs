@@ -259,7 +259,15 @@ fn two_wiped_replicas_are_rebuilt_from_the_third_once_their_former_disks_are_rem
 }
 
 #[test]
-fn two_wiped_replicas_need_a_promotion_of_the_third_after_an_etcd_restart() {
+fn removal_of_two_former_disks_confirms_the_record_after_an_etcd_restart() {
+    let cluster = restart_with_two_wiped_replicas(TestCluster::crash_cluster);
+    cluster.remove_awaited(&format!("{NODE_A} --former-disk"));
+    cluster.remove_awaited(&format!("{NODE_B} --former-disk"));
+    cluster.assert_recovery();
+}
+
+#[test]
+fn two_wiped_replicas_are_rebuilt_from_the_promoted_third_after_an_etcd_restart() {
     let cluster = restart_with_two_wiped_replicas(TestCluster::crash_cluster);
     cluster.assert_unavailable();
     cluster.wait_for_status_text(&format!("force-promote {VOLUME} --node {NODE_C}"));

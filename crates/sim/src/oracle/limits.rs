@@ -128,6 +128,7 @@ impl OwnerKnowledge {
             && record.head == previous.head;
         let mut nodes = (record.assignments.iter())
             .filter(|it| it.gap_term.is_none_or(|term| term < record.confirmed_term))
+            .filter(|it| !record.removed_members.contains(&it.node))
             .map(|it| get_node_index(&it.node));
         ensure!(
             !is_confirmation

@@ -1,6 +1,9 @@
 //! The operator's commands.
 
-use mirrorvol_core::{bitmap::REGION_BLOCKS, block::BLOCK_BYTES, id::Name, lineage::Member};
+use mirrorvol_core::{
+    bitmap::REGION_BLOCKS, block::BLOCK_BYTES, id::Name, lineage::Member, record::Assignment,
+    store::Store,
+};
 
 use super::{Run, Timer, profile::MAX_REGION_COUNT};
 use crate::{
@@ -23,7 +26,7 @@ impl Run {
     }
 
     /// Returns the head's members that have lost it and that only an operator can give up: those on
-    /// another disk, and all of them if a single restarted member is left.
+    /// another disk, and all of them if a single restarted member is left. Also the wiped resync targets.
     pub(super) fn list_members_to_remove(&self, volume: VolumeIndex) -> Vec<Name> {
         let cluster = &self.simulation.cluster;
         let record = cluster.get_record(volume);
@@ -57,7 +60,16 @@ impl Run {
             true => !is_exact || !is_confirmed,
             false => !is_exact && holders.len() == 1,
         });
-        lost.into_iter().map(|member| member.node.clone()).collect()
+        let is_wiped_target = |assignment: &&Assignment| {
+            let node = cluster.get_node(get_node_index(&assignment.node));
+            let disk_ids =
+                assignment.target_disk_id.zip(node.map(|it| it.get_store().get_disk_id()));
+            (!is_exact || !is_confirmed)
+                && !record.is_member_removed(&assignment.node)
+                && disk_ids.is_some_and(|(former, present)| former != present)
+        };
+        let targets = record.assignments.iter().filter(is_wiped_target).map(|it| &it.node);
+        lost.into_iter().map(|member| &member.node).chain(targets).cloned().collect()
     }
 
     /// Leaves the record as after `node remove` and the return of each node. The nodes' other volumes

@@ -475,3 +475,14 @@ fn rollback_of_every_disk_that_stored_a_write_is_detected() {
         "a read returned the data from before an acknowledged write"
     );
 }
+
+#[test]
+fn rolled_back_members_are_refused_while_the_disk_of_a_resync_target_is_not_mounted() {
+    let (mut script, _) = start_with_streamed_write_on_target_only(true);
+    script.inject_fault(Fault::WipeDisk(C));
+    script.start_nodes(&[C]);
+    script.attach_writer();
+    script.assert_awaited(&[]);
+    script.replace_disk(C);
+    script.wait_until_in_sync(&[A, B, C]);
+}
