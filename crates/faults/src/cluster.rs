@@ -1,7 +1,7 @@
 //! A local cluster whose links pass through proxies and whose nodes may have faulty disks.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     fs,
     ops::Deref,
     path::Path,
@@ -10,6 +10,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use mirrorvol_bench::local_cluster::{AUDIT_MISMATCH_METRIC, LocalCluster, Process, Topology};
+use parking_lot::Mutex;
 use rustix::process::Signal;
 use toml::{Table, Value};
 
@@ -33,6 +34,8 @@ pub struct Cluster {
     /// Until this is set, every bitmap audit counter must be zero.
     pub has_damaged_files: AtomicBool,
     pub audit_check_count: AtomicU64,
+    /// The nodes and etcd members that were started since the last recovery.
+    pub restarted_servers: Mutex<BTreeSet<String>>,
 }
 
 impl Deref for Cluster {
@@ -64,6 +67,7 @@ impl Cluster {
             disks: BTreeMap::new(),
             has_damaged_files: false.into(),
             audit_check_count: 0.into(),
+            restarted_servers: Mutex::default(),
         };
         cluster.rewrite_configs()?;
         for node in cluster.local.select_processes("node").into_iter().filter(|_| has_faulty_disks)
@@ -147,6 +151,8 @@ impl Cluster {
     }
 
     pub fn start_processes(&self, processes: &[&Process]) -> Result<()> {
+        let servers = processes.iter().filter(|it| it.role == "node" || it.role == "etcd");
+        self.restarted_servers.lock().extend(servers.map(|process| process.name.clone()));
         self.apply_action("start", processes)
     }
 

@@ -63,8 +63,12 @@ impl Run {
     /// Only an operator can tell a wiped disk from one that is not mounted. A volume waits for that if
     /// its other members and its owner, or all of etcd, have restarted too. The caller retries.
     fn remove_former_disks(&self, volume: &VolumeStatus) {
+        let restarted = self.cluster.restarted_servers.lock().clone();
         let is_awaited = |replica: &&ReplicaStatus| {
-            volume.state == VolumeState::Unavailable
+            // One wiped node alone must need no operator.
+            restarted.contains(replica.node.as_str())
+                && restarted.len() > 1
+                && volume.state == VolumeState::Unavailable
                 && replica.state != ReplicaState::Offline
                 && volume.waiting_for.contains(&replica.node)
         };

@@ -141,13 +141,23 @@ impl<'a> Assessment<'a> {
                     view.find_live_process(&assignment.node).is_none()
                         || find_current_report(view, record, &assignment.node).is_some()
                 });
-        let usable_count = in_sync_count + self.count_replicas(ReplicaState::Unproven);
+        let mut usable_count = in_sync_count + self.count_replicas(ReplicaState::Unproven);
         let has_proof = match &record.report.availability {
             Availability::Unavailable { .. } if is_report_current => false,
             Availability::ReadOnly if is_report_current && self.has_live_member(view) => {
                 return VolumeState::ReadOnly;
             }
-            Availability::Writable if self.has_live_owner => true,
+            Availability::Writable if self.has_live_owner => {
+                // Any member of a majority may be reported without the last writes.
+                let is_lagging = |(entry, state): &(&record::Assignment, ReplicaState)| {
+                    *state == ReplicaState::Behind
+                        && record.has_majority_head()
+                        && is_head_member(record, &entry.node)
+                        && find_current_report(view, record, &entry.node).is_some()
+                };
+                usable_count += self.iter_replicas().filter(is_lagging).count();
+                true
+            }
             _ => {
                 can_confirm_record(view, record) && (in_sync_count > 0 || has_witness(view, record))
             }
@@ -324,6 +334,16 @@ mod tests {
         let report = &mut fleet.edit_record().report.replicas[0];
         (report.state, report.incarnation) = (record::ReplicaState::Offline, None);
         assert_eq!(assess_first(&fleet), (Degraded, vec![Unproven, InSync, InSync]));
+    }
+
+    #[test]
+    fn writable_majority_with_unconfirmed_writes_on_every_member_is_available() {
+        let mut fleet = Fleet::with_one_volume(3, 1);
+        fleet.attach_gateway();
+        let record = fleet.edit_record();
+        record.head.as_mut().unwrap().quorum = WriteQuorum::Majority;
+        record.report.replicas.iter_mut().for_each(|it| it.state = record::ReplicaState::Behind);
+        assert_eq!(assess_first(&fleet), (Degraded, vec![Behind; 3]));
     }
 
     #[test]

@@ -95,6 +95,9 @@ fn measure_lag(
 
     let failure_timeout = volume.get_failure_timeout();
     let timeout = match open.get_role() {
+        Role::Resyncing(_) if !open.backlog.is_full() && volume.is_required(session) => {
+            MAX_FAILURE_TIMEOUT.max(session.min_required_timeout)
+        }
         Role::Resyncing(_) if !open.backlog.is_full() => MAX_FAILURE_TIMEOUT,
         Role::Resyncing(_) if volume.can_acknowledge() => failure_timeout,
         _ if volume.is_awaited(session) => volume.get_awaited_timeout(session),

@@ -245,10 +245,12 @@ impl OwnedVolume {
         adaptive.max((eject_timeout * FAILURE_MULTIPLE).min(MIN_FAILURE_TIMEOUT)).max(eject_timeout)
     }
 
-    /// Returns whether no generation can be formed without the follower in `session`.
-    fn is_required(&self, session: &Session) -> bool {
-        session.get_writable_follower().is_some()
-            && self.count_writable_followers() <= self.record.get_stored().min_write_replicas
+    /// Returns whether no generation can be formed without the follower or resync target in `session`.
+    pub fn is_required(&self, session: &Session) -> bool {
+        let other_count = self.count_writable_followers()
+            - usize::from(session.get_writable_follower().is_some());
+        session.get_open().is_some_and(|open| !open.is_idle() && !open.is_full)
+            && other_count < self.record.get_stored().min_write_replicas
     }
 
     /// Returns the lag that ends the session of a replica that requests wait for. The mean latency

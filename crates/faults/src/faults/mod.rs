@@ -238,6 +238,7 @@ impl Run {
         let start = Instant::now();
         self.wait_for_writes()?;
         self.wait_until_healthy()?;
+        self.cluster.restarted_servers.lock().clear();
         // A corrupt block of an image is found only when it is read.
         if self.has_latent_corruption.swap(false, Ordering::SeqCst) {
             for slot in &self.volumes {

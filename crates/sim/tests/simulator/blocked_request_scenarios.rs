@@ -50,6 +50,19 @@ fn slow_replica_becomes_a_member_when_writes_need_it() {
 }
 
 #[test]
+fn slow_resync_target_becomes_a_member_when_writes_need_it() {
+    let mut script = Script::start(1);
+    script.inject_fault(Fault::SetNodeDelay(C, NodeDelay::from_link(2200 * MILLISECOND)));
+    script.write_block(BLOCKS[0]);
+    script.run_for(2 * SECOND);
+    script.cut_power(&[B]);
+    script.submit_write(BLOCKS[1]);
+    script.run_for(60 * SECOND);
+    assert_eq!(script.list_nodes(ReplicaState::InSync), [A, C]);
+    measure_write(&mut script, OperationKind::Write);
+}
+
+#[test]
 fn slow_disk_of_a_required_member_stops_no_write() {
     let mut script = Script::start_with(1, 3, 3);
     script.inject_fault(Fault::SetNodeDelay(C, NodeDelay::from_disk(800 * MILLISECOND)));
