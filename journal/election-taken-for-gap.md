@@ -11,3 +11,5 @@
 **Test:** `loss_of_a_rack_and_the_etcd_leader_is_no_gap_after_the_followers_have_restarted`. Without the fix and the test's wait for the reconnections, the volume was refused in 1 of 5 runs.
 
 **Cost:** While one member is down, each daemon tries to connect to it about twice a second.
+
+**The other test:** `failover_survives_the_loss_of_any_etcd_member` still failed once afterwards. It killed the third member while neither restarted one served clients yet, which is a gap. It now waits for each member to serve.

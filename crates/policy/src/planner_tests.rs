@@ -470,3 +470,21 @@ fn unavailable_volume_gets_no_replica_while_a_takeover_waits_for_its_registered_
     scenario.fleet.edit_record().report = Default::default();
     assert_eq!(scenario.advance_time(HOUR), 0, "a replica was added without a source");
 }
+
+/// A restored etcd lists stopped nodes as registered until their leases expire.
+#[test]
+fn unconfirmed_record_without_a_proof_gets_no_replacement() {
+    let mut fleet = Fleet::with_one_volume(3, 2);
+    fleet.view.continuity.terms.first.raft_term += 1;
+    for (availability, is_replaced) in
+        [(record::Availability::Starting, false), (record::Availability::Writable, true)]
+    {
+        fleet.edit_record().report.availability = availability;
+        let assessment = Assessment::new(&fleet.view, fleet.get_record());
+        let first_node = &fleet.get_record().assignments[0].node;
+        let get_outage = |node: &_| if node == first_node { Outage::None } else { Outage::Awaited };
+        let mut placer = Placer::new(&fleet.view, 1.0, 0);
+        let plan = plan_repair(&fleet.view, &assessment, get_outage, &mut placer);
+        assert_eq!(plan.is_some(), is_replaced, "{plan:?}");
+    }
+}

@@ -9,7 +9,7 @@
 use mirrorvol_api::{ReplicaState, VolumeState};
 use mirrorvol_core::{
     id::{Name, join_names},
-    record::{Assignment, REPLICA_COUNT, VolumeRecord},
+    record::{Assignment, Availability, REPLICA_COUNT, VolumeRecord},
 };
 
 use super::{
@@ -97,8 +97,15 @@ pub fn plan_repair(
     // Without a source, a new replica would stay blank. Generation 1 needs no source, and would
     // never be committed if removed nodes were not replaced.
     let lacks_first_members = record.head.is_none() && record.assignments.len() < REPLICA_COUNT;
+    // The predicted state counts registrations, which a restored etcd also has for stopped nodes.
+    let awaits_confirmation = !view.continuity.covers_record(record)
+        && matches!(
+            record.report.availability,
+            Availability::Starting | Availability::Unavailable { .. }
+        );
     if plan.reasons.is_empty()
-        && (assessment.state != VolumeState::Unavailable || lacks_first_members)
+        && ((assessment.state != VolumeState::Unavailable && !awaits_confirmation)
+            || lacks_first_members)
     {
         let substitutes = assessment.iter_substitutes().filter(|entry| is_staying(view, entry));
         let retained = view.select_distinct_racks(substitutes);

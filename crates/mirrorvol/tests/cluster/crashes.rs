@@ -29,6 +29,21 @@ fn kill_and_restart(cluster: &TestCluster, selector: &str, wait_for_progress: &d
     cluster.start_processes(&[selector]);
 }
 
+/// Starts the stopped `member`, and waits until it serves the gateway. It can take seconds to join, and
+/// until then the loss of another member is a second one.
+fn restart_etcd_member(cluster: &TestCluster, member: &str) {
+    let address = cluster.read_manifest_field(member, "address");
+    let count_connections = || {
+        let log = std::fs::read_to_string(&cluster.get_process("gateway-0").log_file).unwrap();
+        log.lines().filter(|it| it.contains("connected to") && it.contains(&address)).count()
+    };
+    let previous_count = count_connections();
+    cluster.start_processes(&[member]);
+    wait_until("the gateway reconnects to the member", || {
+        (count_connections() > previous_count).then_some(()).ok_or(member)
+    });
+}
+
 #[test]
 fn writes_continue_while_each_rack_is_killed_in_turn() {
     run_under_load(
@@ -84,7 +99,7 @@ fn failover_survives_the_loss_of_any_etcd_member() {
             {
                 cluster.kill(&[member]);
                 kill_and_restart(cluster, rack, wait_for_progress);
-                cluster.start_processes(&[member]);
+                restart_etcd_member(cluster, member);
             }
         },
     );
@@ -137,17 +152,8 @@ fn loss_of_a_rack_and_the_etcd_leader_is_no_gap_after_the_followers_have_restart
     // An election would make the daemons connect to every member.
     let leader = wait_until("etcd has a leader", || cluster.find_etcd_leader().ok_or(()));
     for member in ["etcd-0", "etcd-1", "etcd-2"].into_iter().filter(|member| *member != leader) {
-        let address = cluster.read_manifest_field(member, "address");
-        let count_reconnections = || {
-            let log = std::fs::read_to_string(&cluster.get_process("node-0-0").log_file).unwrap();
-            log.lines().filter(|it| it.contains("connected to") && it.contains(&address)).count()
-        };
         cluster.kill(&[member]);
-        let previous_count = count_reconnections();
-        cluster.start_processes(&[member]);
-        wait_until("node-0-0 reconnects to the member", || {
-            (count_reconnections() > previous_count).then_some(()).ok_or(member)
-        });
+        restart_etcd_member(&cluster, member);
     }
     cluster.kill(&[leader, "rack-2", "controller"]);
     let disk = cluster.attach(VOLUME);
