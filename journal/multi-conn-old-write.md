@@ -1,10 +1,9 @@
-# With `tcp_multi_conn`, a lost connection delivered an old write
+# With `tcp_multi_conn`, a lost connection delivers an old write
 
 - **Found by:** A model that read the documented limits.
-- **Symptom:** A client reconnected and wrote. Its lost connection then delivered an earlier write, which replaced that data.
-- **Cause:** The option also skipped the probe of the client's earlier connections.
-- **Fix:** Every new TCP connection waits until each writable one of its client has answered or ended.
-- **Test:** `lost_connection_delivers_no_old_write_if_multi_conn_is_advertised`.
-- **Cost:** Each further connection opens up to 1 s later.
-- **Open:** A client may resend on a connection that is already open. NBD marks no request as resent, and orders nothing across connections, so
-  the gateway receives what two legitimate writers would send. The option stays off by default for that reason.
+- **Symptom:** A client reconnects and writes. Its lost connection then delivers an earlier write, which replaces that data.
+- **Cause:** The option lets a new connection write beside the client's earlier ones.
+- **Attempt:** A new connection waited until each earlier one had answered a probe or ended. A model that tested it showed that a closed socket
+  with unsent data answers too, and that 16 connections took 15 s to open. So it was undone.
+- **Open:** NBD marks no request as resent, and orders nothing across connections. The option stays off by default.
+- **Test:** `lost_connection_delivers_no_old_write_if_multi_conn_is_advertised` is expected to fail.

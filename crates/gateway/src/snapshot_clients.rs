@@ -170,12 +170,31 @@ async fn add_connection(
 
 /// Polls only while this gateway has entries of running processes.
 pub async fn maintain_bindings(gateway: Arc<Gateway>) {
+    while adopt_stored_bindings(&gateway).await.is_err() {
+        sleep(RETRY_DELAY).await;
+    }
     loop {
         if let Ok(0) = delete_exited_clients(&gateway).await {
             gateway.snapshot_bindings.changes.notified().await;
         }
         sleep(EXIT_POLL_INTERVAL).await;
     }
+}
+
+/// The file of bindings is missing after a restart of the host, and without `nbd_socket`.
+async fn adopt_stored_bindings(gateway: &Gateway) -> Result<(), Error> {
+    let rebuilt_at_ms = gateway.metadata.read_last_rebuild().await?;
+    let entries = gateway.metadata.list_entries::<SnapshotClient>().await?;
+    gateway.snapshot_bindings.edit_connections(|all| {
+        for Stored { value, .. } in entries.iter().filter(|it| it.value.gateway == gateway.name) {
+            let mut entry = value.clone();
+            entry.binding = SnapshotBinding::new(value.binding.get_snapshot());
+            for id in value.binding.iter_connections() {
+                all.entry(id).or_insert_with(|| (entry.clone(), rebuilt_at_ms));
+            }
+        }
+    });
+    Ok(())
 }
 
 /// Returns the number of client processes that it examined.

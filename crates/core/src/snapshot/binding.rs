@@ -36,6 +36,10 @@ impl SnapshotBinding {
         self.snapshot
     }
 
+    pub fn iter_connections(&self) -> impl Iterator<Item = u64> {
+        self.connections.iter().copied()
+    }
+
     pub fn has_connection(&self, connection: u64) -> bool {
         self.connections.contains(&connection)
     }

@@ -173,6 +173,8 @@ fn guest_of_a_recreated_volume_survives_the_restore_of_its_predecessors_record()
     let cluster = TestCluster::start_with_volume(&[]);
     cluster.fill_regions(&[(0, 1)]);
     let images = [NODE_A, NODE_B, NODE_C].map(|node| cluster.get_image_path(VOLUME, node));
+    // An image is created after its replica, so only its removal shows the replica's deletion.
+    wait_until("the images exist", || images.iter().find(|it| !it.exists()).map_or(Ok(()), Err));
     let backup = cluster.snapshot_data_dir("etcd-0");
     cluster.run(&FORCED_DELETION);
     wait_until("the images are deleted", || {

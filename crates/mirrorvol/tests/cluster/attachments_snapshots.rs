@@ -17,23 +17,33 @@ const SNAPSHOT: &str = "vm@daily";
 
 #[test]
 fn reader_does_not_reach_a_recreated_snapshot_after_a_loss_of_etcd() {
-    check_recreated_snapshot(false);
+    check_recreated_snapshot(|_| {});
 }
 
 #[test]
 fn reader_does_not_reach_a_recreated_snapshot_if_etcd_was_lost_while_its_gateway_was_down() {
-    check_recreated_snapshot(true);
+    check_recreated_snapshot(|cluster| cluster.kill(&["gateway-0"]));
 }
 
-fn check_recreated_snapshot(is_gateway_killed: bool) {
+#[test]
+fn gateway_without_its_files_adopts_the_stored_bindings() {
+    check_recreated_snapshot(|cluster| {
+        cluster.stop(&["gateway-0"]);
+        let socket = cluster.get_process("gateway-0").nbd_socket.as_ref().unwrap();
+        let path = socket.with_added_extension("d").join("snapshots.bindings");
+        std::fs::remove_file(&path).unwrap();
+        cluster.start_processes(&["gateway-0"]);
+        wait_until("the bindings are adopted", || path.exists().then_some(()).ok_or(&path));
+    });
+}
+
+fn check_recreated_snapshot(prepare_gateway: impl FnOnce(&TestCluster)) {
     let cluster = TestCluster::start_with_volume(&[]);
     cluster.fill_regions(&[(0, 1)]);
     cluster.run(&["snapshot", "create", SNAPSHOT]);
     let reader = Guest::start_reader(&cluster.get_uri("gateway-0", SNAPSHOT));
     reader.verify_block(1);
-    if is_gateway_killed {
-        cluster.kill(&["gateway-0"]);
-    }
+    prepare_gateway(&cluster);
     rebuild_metadata(&cluster, None);
     cluster.start_processes(&["gateway-0"]);
     wait_until("the snapshot is deleted", || {

@@ -85,16 +85,17 @@ fn second_tcp_client_of_one_address_reads_until_the_first_has_left() {
 
 #[test]
 fn tcp_client_that_lost_its_connection_gets_a_writable_one_after_that_has_ended() {
-    check_lost_connection("--set=gateway.tcp_multi_conn=false");
+    check_lost_connection(&["--set=gateway.tcp_timeout=3s"]);
 }
 
 #[test]
+#[should_panic(expected = "Pattern verification failed")]
 fn lost_connection_delivers_no_old_write_if_multi_conn_is_advertised() {
-    check_lost_connection("--set=gateway.tcp_multi_conn=true");
+    check_lost_connection(&["--set=gateway.tcp_timeout=20s", "--set=gateway.tcp_multi_conn=true"]);
 }
 
-fn check_lost_connection(option: &str) {
-    let (cluster, [uri, _]) = start_cluster(&["--set=gateway.tcp_timeout=3s", option]);
+fn check_lost_connection(options: &[&str]) {
+    let (cluster, [uri, _]) = start_cluster(options);
     let address = cluster.get_tcp_address("gateway-0");
     let mut lost_stream = open_partitioned_connection(address, &uri.export);
     let guest = wait_until("the client reconnects", || {
@@ -274,5 +275,15 @@ fn interrupted_export_over_tcp_leaves_no_client() {
     assert_eq!(export.wait().unwrap().code(), Some(1));
     wait_until("the volume is deleted", || {
         cluster.run_command(&["volume", "delete", "vm", "--yes"])
+    });
+}
+
+#[test]
+fn killed_read_job_leaves_no_entry() {
+    let (cluster, [uri, _]) = start_cluster(&[]);
+    let _guest = Guest::start(&uri);
+    Guest::start_reader(&set_client_name(&uri, "job")).verify_block(0);
+    cluster.wait_for_status("vm", "lists only the guest", |status| {
+        status.attachments.len() == 1 && status.fenced_clients.is_empty()
     });
 }

@@ -42,7 +42,7 @@ fn no_guest_reaches_a_volume_that_it_has_lost() {
 fn seeds_that_reach_rare_states_pass() {
     // They revoke the sharing of a socket, and refuse a process that moves to another gateway.
     // In the last one a fenced gateway accepts a former writer of a volume that is no longer shared.
-    for seed in [11_881, 47_085, 6_366_466] {
+    for seed in [11_881, 16_197, 38_362, 47_085, 6_366_466] {
         let (failures, _) = run_seeds(run_attachment_seed, seed..seed + 1, 1);
         assert!(failures.is_empty(), "{failures:?}");
     }

@@ -159,8 +159,11 @@ impl Connections {
     /// Returns the writable TCP connections that the client of `opening` may have lost.
     pub fn iter_rivals<'a>(&'a self, opening: &'a Opening) -> impl Iterator<Item = ConnectionId> {
         let is_rival = |AcceptedConnection { client, access, .. }: &AcceptedConnection| {
-            (client.is_tcp() && *access == Access::ReadWrite)
-                && (*client == opening.client || client.has_same_client_name(&opening.client))
+            let is_exclusive = match *client == opening.client {
+                true => opening.scope == WriterScope::Connection,
+                false => client.has_same_client_name(&opening.client),
+            };
+            is_exclusive && *access == Access::ReadWrite
         };
         self.accepted.iter().filter(move |(_, accepted)| is_rival(accepted)).map(|(&id, _)| id)
     }
@@ -269,9 +272,9 @@ impl Connections {
         if cause != CloseCause::Client {
             self.iter_siblings(id, &scope).for_each(|other| other.is_new_client = false);
         }
-        let is_anonymous_reader = client.is_anonymous() && access == Access::ReadOnly;
+        let is_tcp_reader = client.is_tcp() && access == Access::ReadOnly;
         let cause = match cause {
-            CloseCause::Hangup if !is_anonymous_reader => CloseCause::Timeout,
+            CloseCause::Hangup if !is_tcp_reader => CloseCause::Timeout,
             CloseCause::Hangup => CloseCause::Client,
             cause => cause,
         };

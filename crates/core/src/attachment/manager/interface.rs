@@ -33,8 +33,8 @@ pub enum CloseCause {
     /// connection of the client can have left one to resend.
     HangupWithoutWrites,
     /// The peer closed the socket without `NBD_CMD_DISC`. A proxy or a firewall may have done that,
-    /// or a client that will reconnect. So it counts as `Timeout`, except for an anonymous reader,
-    /// whose fence would cover every later program on its host.
+    /// or a client that will reconnect. So it counts as `Timeout`, except for a TCP reader, whose
+    /// exit cannot be observed: each finished job would keep an entry.
     Hangup,
     /// The connection was interrupted, and its attachment is suspended.
     Timeout,
