@@ -9,6 +9,8 @@
 **Fix.** A rebuild stores a promotion that its record lacks as `unknown_damage_epoch`. Earlier snapshots count as damaged if the directory has no copy, which shows that no later format has written it.
 Format 2's own rebuild made the same assumption. A marker from a read-only owner would not cover a loss of etcd before that owner.
 
+Seed 561 (`restores`, with snapshots) then showed a promoted replica with the first half of a first creation, and so without a copy. That creation now writes the copy first.
+
 **Tests.** `rebuild_treats_a_snapshot_of_format_2_as_damaged_by_a_promotion`.
 
 **Cost.** If etcd is lost before the volume's first writable owner after the upgrade, a promotion of an intact replica damages its earlier snapshots too.

@@ -62,8 +62,8 @@ impl Directory {
     /// Decodes `SnapshotArea::get_directory_blocks`. Returns `None` if neither of them shows which
     /// maps form the snapshots.
     ///
-    /// The copy is written second, and nothing relies on a change until both are written. So a copy
-    /// that is one change behind is as valid as the directory. A zero copy may never have been written.
+    /// Nothing relies on a change until both are written. So a copy that differs by one change is as
+    /// valid as the directory. A zero copy may never have been written.
     pub fn from_copies(area: &SnapshotArea, blocks: &[Option<Bytes>]) -> Option<Self> {
         let data = blocks[0].as_ref().or(blocks[1].as_ref().filter(|it| it[..] != ZERO_BLOCK))?;
         (data[..] != DAMAGE_MARKER).then(|| Self::from_block(area, data))

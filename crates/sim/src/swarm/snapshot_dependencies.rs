@@ -8,7 +8,7 @@ use mirrorvol_core::{
     snapshot::{Snapshot, SnapshotRequest, request_deletion},
 };
 
-use super::Run;
+use super::{Run, profile::COLD_BLOCK};
 use crate::{
     naming::{VolumeIndex, get_node_index},
     oracle::{Operation, OperationKind},
@@ -162,26 +162,40 @@ impl Run {
             || (0..area.get_pool().start).any(|block| oracle.may_be_lost(block))
     }
 
-    /// Returns whether faults explain that no replica in sync can read some block or map page.
+    /// Returns whether some replica is in sync, and faults explain that none of those can read `block`.
+    fn may_be_unreadable_on_sources(&self, volume: VolumeIndex, block: u64) -> bool {
+        let cluster = &self.simulation.cluster;
+        let replicas = cluster.get_record(volume).report.replicas.iter();
+        let mut sources = replicas.filter(|it| it.state == ReplicaState::InSync).peekable();
+        sources.peek().is_some()
+            && sources.all(|it| {
+                cluster.get_oracle(volume).may_be_corrupt(get_node_index(&it.node), block)
+            })
+    }
+
+    /// Returns whether faults explain that no source can read a block that clients overwrite, or its
+    /// map page. A write to any other block can wait behind an overlapping write to that one.
     fn may_have_unreadable_dependency(&self, volume: VolumeIndex) -> bool {
-        let (cluster, oracle) =
-            (&self.simulation.cluster, self.simulation.cluster.get_oracle(volume));
-        let record = cluster.get_record(volume);
-        let Some(area) = record.volume.snapshot_area else { return false };
-        let in_sync = record.report.replicas.iter().filter(|it| it.state == ReplicaState::InSync);
-        (0..area.get_pool().start).any(|block| {
-            in_sync.clone().all(|it| oracle.may_be_corrupt(get_node_index(&it.node), block))
+        let cluster = &self.simulation.cluster;
+        let descriptor = cluster.get_record(volume).volume;
+        let Some(area) = descriptor.snapshot_area else { return false };
+        let layout = cluster.get_oracle(volume).get_layout();
+        let extents = layout.list_extents(descriptor.get_client_block_count());
+        iterate_blocks(&extents).filter(|&block| block != COLD_BLOCK).any(|block| {
+            let page_index = block * size_of::<u32>() as u64 / BLOCK_LENGTH;
+            let pages = (0..area.slot_count).map(|slot| area.get_map_block(slot, page_index));
+            pages.chain([block]).any(|block| self.may_be_unreadable_on_sources(volume, block))
         })
     }
 
-    /// Returns whether faults explain that a source can read neither the directory nor its copy.
+    /// Returns whether faults explain that the sources can read neither the directory nor its copy,
+    /// or have replaced both as lost.
     fn may_have_lost_directory(&self, volume: VolumeIndex) -> bool {
-        let (cluster, oracle) =
-            (&self.simulation.cluster, self.simulation.cluster.get_oracle(volume));
+        let cluster = &self.simulation.cluster;
         let Some(area) = cluster.get_record(volume).volume.snapshot_area else { return false };
         area.get_directory_blocks().into_iter().all(|block| {
-            oracle.may_be_lost(block)
-                || (0..cluster.get_node_count()).any(|node| oracle.may_be_corrupt(node, block))
+            cluster.get_oracle(volume).may_be_lost(block)
+                || self.may_be_unreadable_on_sources(volume, block)
         })
     }
 

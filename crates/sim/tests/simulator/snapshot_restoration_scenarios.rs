@@ -698,6 +698,10 @@ fn lost_page_beside_a_lost_directory_delays_no_resync_after_a_deletion_or_a_prom
         } else {
             script.start_nodes(&[C]);
             script.attach_writer();
+            let id = script.submit_write(2);
+            assert!(!script.wait_for_acknowledgement(id));
+            script.run_for(30 * SECOND);
+            assert_eq!(script.read_first_snapshot(Some(C)), Ok(()));
             script.request_snapshot_deletion("first");
         }
         script.write_block(2);

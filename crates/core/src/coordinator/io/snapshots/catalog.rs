@@ -213,7 +213,10 @@ impl Catalog {
                     is_unconfirmed,
                 });
                 self.snapshots.push(Snapshot { id, name, size_bytes, created_millis, epoch });
-                self.has_copy = true;
+                // A directory with snapshots and without a copy must imply format 2.
+                if !std::mem::replace(&mut self.has_copy, true) {
+                    blocks.reverse();
+                }
                 blocks.insert(0, area.get_header_block(slot));
                 // This is the last time at which all of them are known to be unused.
                 blocks.splice(..0, self.stale_blocks.iter().copied());
