@@ -16,7 +16,7 @@ A model that tested this fix found that 128 waiting writes blocked all later one
 Keeping the checksum with a lost entry would keep the write available. It needs a new map format, and helps only if a member still has that checksum.
 
 **Tests.** `overwrite_of_a_lost_block_waits_for_the_replica_with_its_last_copy`, `deletion_of_the_snapshot_ends_the_wait_for_an_absent_replica`. Scenarios that required the
-immediate overwrite now require the wait, or remove the absent node first. The simulator's operator deletes the named snapshot if faults explain that no replica in sync can read a block that clients overwrite, or its page;
+immediate overwrite now require the wait, or remove the absent node first. The simulator's operator deletes the named snapshot if faults explain that no replica in sync can read a block of a waiting write, or its page;
 without that, 9 of the first 2,000 seeds with snapshots end in this wait.
 
 **Cost.** Such a write fails with EIO while a node stays down. A lost map page affects the writes to 4 MiB.

@@ -275,6 +275,15 @@ impl Oracle {
                 && (self.may_be_lost(copy) || !self.snapshots.written_blocks.contains(&copy))
     }
 
+    pub fn has_pending_write(&self, block: u64) -> bool {
+        let sectors = block * BLOCK_SECTORS..(block + 1) * BLOCK_SECTORS;
+        self.requests.values().map(|request| &request.operation).any(|operation| {
+            matches!(operation.kind, OperationKind::Write | OperationKind::WriteZeros { .. })
+                && operation.sectors.start < sectors.end
+                && sectors.start < operation.sectors.end
+        })
+    }
+
     fn may_have_lost_page(&self, block: u64) -> bool {
         let area = self.find_area();
         let mut slots = 0..area.slot_count;

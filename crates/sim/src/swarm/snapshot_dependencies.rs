@@ -8,7 +8,7 @@ use mirrorvol_core::{
     snapshot::{Snapshot, SnapshotRequest, request_deletion},
 };
 
-use super::{Run, profile::COLD_BLOCK};
+use super::Run;
 use crate::{
     naming::{VolumeIndex, get_node_index},
     oracle::{Operation, OperationKind},
@@ -173,19 +173,23 @@ impl Run {
             })
     }
 
-    /// Returns whether faults explain that no source can read a block that clients overwrite, or its
-    /// map page. A write to any other block can wait behind an overlapping write to that one.
+    /// Returns whether faults explain that no source can read the block of the service check or of
+    /// an unanswered write, or its map page.
     fn may_have_unreadable_dependency(&self, volume: VolumeIndex) -> bool {
         let cluster = &self.simulation.cluster;
         let descriptor = cluster.get_record(volume).volume;
         let Some(area) = descriptor.snapshot_area else { return false };
         let layout = cluster.get_oracle(volume).get_layout();
         let extents = layout.list_extents(descriptor.get_client_block_count());
-        iterate_blocks(&extents).filter(|&block| block != COLD_BLOCK).any(|block| {
-            let page_index = block * size_of::<u32>() as u64 / BLOCK_LENGTH;
-            let pages = (0..area.slot_count).map(|slot| area.get_map_block(slot, page_index));
-            pages.chain([block]).any(|block| self.may_be_unreadable_on_sources(volume, block))
-        })
+        iterate_blocks(&extents)
+            .filter(|&block| {
+                block == layout.get_block(0) || cluster.get_oracle(volume).has_pending_write(block)
+            })
+            .any(|block| {
+                let page_index = block * size_of::<u32>() as u64 / BLOCK_LENGTH;
+                let pages = (0..area.slot_count).map(|slot| area.get_map_block(slot, page_index));
+                pages.chain([block]).any(|block| self.may_be_unreadable_on_sources(volume, block))
+            })
     }
 
     /// Returns whether faults explain that the sources can read neither the directory nor its copy,
