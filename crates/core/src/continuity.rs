@@ -262,9 +262,11 @@ impl<'a> NodeSurvey<'a> {
             return None;
         }
         let intact_count = self.histories.values().filter(|it| **it == NodeHistory::Intact).count();
+        // A node that only a prepared child names may be unassigned because `record` is older than it.
+        let are_members = uncertain_nodes.is_subset(&self.iterate_members().collect());
         let is_sufficient = has_all_members
             || (intact_count >= 2 && uncertain_nodes.len() < record.min_write_replicas.min(2))
-            || uncertain_nodes.iter().all(|node| record.is_member_removed(node));
+            || (are_members && uncertain_nodes.iter().all(|node| record.is_member_removed(node)));
         is_sufficient.then_some(Confirmation::Sufficient)
     }
 }

@@ -3,7 +3,7 @@
 use mirrorvol_core::{lineage::WriteQuorum, message::OwnerRequest};
 use mirrorvol_sim::{cluster::Process, content::Stamp, naming::NodeIndex};
 
-use crate::script::{A, B, BLOCKS, C, SECOND, Script, get_owner_request};
+use crate::script::{A, B, BLOCKS, C, D, SECOND, Script, get_owner_request};
 
 /// Acknowledges a write on `members` by the commit that ejects the other nodes, which keep running.
 /// Then erases that commit. No replica knows of the acknowledgement. Returns the write's stamp.
@@ -170,4 +170,30 @@ fn removal_of_the_only_member_of_the_erased_generation_ends_the_wait() {
     script.attach_writer();
     script.run_for(20 * SECOND);
     assert!(script.read_block(BLOCKS[1]).is_some(), "the volume is unavailable after the removal");
+}
+
+/// A, B and C have only prepared the entry that adds D, which then continues alone. The restored
+/// record does not assign D, but no operator has removed it.
+#[test]
+fn members_do_not_serve_without_an_unassigned_member_of_their_prepared_entry() {
+    let mut script = Script::start_with(1, 1, 4);
+    script.write_block(BLOCKS[0]);
+    script.run_for(20 * SECOND);
+    let backup = script.simulation.cluster.read_record(0);
+    script.hold_messages(|channel, message| {
+        matches!(get_owner_request(channel, message, &[A, B, C]), Some(OwnerRequest::Activate(_)))
+    });
+    script.assign_node(D);
+    script.wait_until("the commit", |script| script.count_members() == 4);
+    script.run_for(SECOND / 100);
+    script.cut_off_host(script.host, &[A, B, C].map(Process::Node));
+    script.write_block(BLOCKS[0]);
+    assert_eq!(script.count_members(), 1);
+    script.abandon_writer();
+    script.cut_power(&[D]);
+
+    script.simulation.cluster.restore_record(0, backup);
+    script.attach_writer();
+    script.run_for(20 * SECOND);
+    script.assert_unavailable();
 }
