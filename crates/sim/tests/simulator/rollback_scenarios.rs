@@ -486,3 +486,14 @@ fn rolled_back_members_are_refused_while_the_disk_of_a_resync_target_is_not_moun
     script.replace_disk(C);
     script.wait_until_in_sync(&[A, B, C]);
 }
+
+/// The resync began while its owner was cut off from the metadata store.
+#[test]
+#[should_panic(expected = "rolled-back members were served")]
+fn rolled_back_members_are_refused_while_an_unrecorded_target_disk_is_not_mounted() {
+    let (mut script, _) = start_with_write_on_resync_target_only();
+    script.inject_fault(Fault::WipeDisk(C));
+    script.start_nodes(&[C]);
+    script.attach_writer();
+    assert_eq!(script.read_block(BLOCKS[0]), None, "rolled-back members were served");
+}
