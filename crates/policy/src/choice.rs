@@ -144,6 +144,7 @@ pub fn evaluate_choice(
     {
         warnings.push(INCOMPLETE_PROMOTION_WARNING.into());
     }
+    warnings.extend(describe_separate_histories(survey, &discarded));
     if needs_promotion {
         warnings.extend(list_promotion_risks(record, kept));
     }
@@ -185,6 +186,31 @@ pub fn evaluate_choice(
         token,
     };
     Ok(Choice { preview, discards, lossless_discards, is_current })
+}
+
+/// Names one replica of each discarded branch, unless a single export saves them all.
+fn describe_separate_histories(survey: &Survey, discarded: &[DiscardedHistory]) -> Option<String> {
+    let contains = |first: &ReplicaDetails, second: &ReplicaDetails| {
+        first.summary.resync_epoch.is_none()
+            && find_fork_sequence(&first.summary, &second.summary) >= Some(second.summary.sequence)
+    };
+    let mut branch_ends: Vec<&ReplicaDetails> = Vec::new();
+    for details in discarded.iter().filter_map(|it| survey.answers[&it.node].get_details()) {
+        if !branch_ends.iter().any(|end| contains(end, details)) {
+            branch_ends.retain(|end| !contains(details, end));
+            branch_ends.push(details);
+        }
+    }
+    let volume = &survey.record.name;
+    let commands = branch_ends.iter().map(|it| &it.member.node).map(|node| {
+        format!("`mirrorvol replica export {volume} --node {node} --output {volume}-{node}.img`")
+    });
+    (branch_ends.len() > 1).then(|| {
+        format!(
+            "The discarded replicas hold different histories. Save each first, with {}.",
+            Vec::from_iter(commands).join(" and ")
+        )
+    })
 }
 
 /// Returns the record and the head's ancestry as they would be after the promotion of `kept`.
@@ -453,6 +479,32 @@ mod tests {
         let discarded = evaluate_node(&divergence, "node-2-0").unwrap().preview.discarded;
         let counts: Vec<_> = discarded.iter().map(|it| (it.write_count, it.count_bound)).collect();
         assert_eq!(counts, [(Some(20), CountBound::AtMost), (None, CountBound::AtMost)]);
+    }
+
+    #[test]
+    fn preview_names_each_discarded_branch_but_no_ancestor() {
+        let mut divergence = Divergence::new();
+        let join_warnings =
+            |it: &Divergence| evaluate_node(it, "node-2-0").unwrap().preview.warnings.join(" ");
+        divergence.edit_details("node-0-0").summary.sequence = Sequence(20);
+        assert!(!join_warnings(&divergence).contains("different histories"));
+
+        let details = divergence.edit_details("node-1-0");
+        let (members, lineage) = (vec![details.member.clone()], &mut details.summary.lineage);
+        let child = Generation::new(
+            lineage.get_last(),
+            Sequence(15),
+            Epoch(2),
+            members,
+            ChangeReason::Forced,
+            0,
+        );
+        lineage.append_generation(child);
+        let warnings = join_warnings(&divergence);
+        assert!(
+            warnings.contains("--node node-0-0") && warnings.contains("--node node-1-0"),
+            "{warnings}"
+        );
     }
 
     #[test]

@@ -176,7 +176,7 @@ fn list_resolution_steps(assessment: &Assessment, quarantined_nodes: &[Name]) ->
     let quarantined = select_quarantined_replica(assessment, quarantined_nodes);
     let (mut preconditions, mut steps) = (Vec::new(), Vec::new());
     if let Ok(latest) = &quarantined {
-        preconditions.extend(list_other_branch_steps(assessment, quarantined_nodes, latest));
+        preconditions.extend(describe_other_branches(assessment, quarantined_nodes, latest));
     }
     for (side, kept, erased) in
         [("volume's", &member, &quarantined), ("quarantined", &quarantined, &member)]
@@ -208,24 +208,23 @@ fn list_resolution_steps(assessment: &Assessment, quarantined_nodes: &[Name]) ->
 }
 
 /// Replicas whose last generations differ may be on different branches, which the record does not show.
-fn list_other_branch_steps(assessment: &Assessment, nodes: &[Name], latest: &Name) -> Vec<String> {
-    let (record, volume) = (assessment.record, &assessment.record.name);
-    let mut groups: BTreeMap<_, Vec<_>> = BTreeMap::new();
-    for branch in record.quarantined.iter().filter(|branch| nodes.contains(&branch.node)) {
-        groups.entry(branch.position.generation).or_default().push(branch.node.clone());
-    }
-    let describe_group = |group: Vec<Name>| {
-        let (precondition, node) = match select_quarantined_replica(assessment, &group) {
-            Ok(node) => ("", node),
-            Err(mut nodes) => ("start its node, and ", nodes.swap_remove(0)),
-        };
+fn describe_other_branches(
+    assessment: &Assessment,
+    nodes: &[Name],
+    latest: &Name,
+) -> Option<String> {
+    let branches = &assessment.record.quarantined;
+    let generation = branches.iter().find(|it| it.node == *latest)?.position.generation;
+    let others = branches
+        .iter()
+        .filter(|it| nodes.contains(&it.node) && it.position.generation != generation);
+    let others = join_names(others.map(|it| &it.node));
+    (!others.is_empty()).then(|| {
         format!(
-            "{node} ended in another generation than {latest}, and may hold writes that all others \
-             lack. Unless you keep it, {precondition}save it first with `mirrorvol replica export \
-             {volume} --node {node} --output {volume}-{node}.img`."
+            "{others} ended in another generation than {latest}, and may hold writes that it lacks. \
+             Start their nodes. The preview of `volume resolve` then names each history to save."
         )
-    };
-    groups.into_values().filter(|group| !group.contains(latest)).map(describe_group).collect()
+    })
 }
 
 fn explain_unreadable_snapshots(assessment: &Assessment, status: &mut VolumeStatus) {
@@ -583,9 +582,10 @@ mod tests {
         }
         let options = join_options(&fleet);
         assert!(options.contains("--keep node-1-0"), "{options}");
-        for node in ["node-0-0", "node-1-0"] {
-            assert!(options.contains(&format!("export volume-0 --node {node}")), "{options}");
-        }
+        assert!(
+            options.contains("node-0-0 ended in another generation than node-1-0"),
+            "{options}"
+        );
     }
 
     #[test]
