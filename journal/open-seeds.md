@@ -224,8 +224,9 @@ The first three causes were also confirmed at 6563faf: with only that rule chang
 | 82002953 restores | simulator | It took a partial copy of a lost head for an intact replica | `partial_copy_of_a_lost_head_is_no_intact_replica` |
 | 82005034 S | simulator | It compared two snapshot lists across a restore, and inferred a deletion | `restore_of_a_list_without_a_snapshot_confirms_no_deletion` |
 | 82009183 `--attachments` | simulator, open | A gateway that was cut off closes a writer that was fenced and unfenced meanwhile. The check knows only the newest record | None |
-| 83005231 space | product | A node that only a prepared entry named [counted as removed](unassigned-successor-taken-for-removed.md) | `members_do_not_serve_without_an_unassigned_member_of_their_prepared_entry` |
-| 561 restores S | product | A promoted replica had the snapshot directory without its copy. After a loss of etcd, that counted as possible damage from format 2 | |
+| 83005231 space | product, open | With `min_write_replicas` 1, a replacement became the only member, and no former member had prepared that entry. After a restore it was down, and the others confirmed the old record before a witness counter arrived | The same [documented limit](../docs/promises.md#limits) as `write_on_an_absent_replacement_survives_a_restore_of_etcd_and_of_the_other_member` |
+| 561 restores S | product | A promoted replica had the snapshot directory without its copy. After a loss of etcd, that counted as [possible damage from format 2](format-2-damage-after-rebuild.md). Fixed | |
+| 502005 restores S | untraced, open | `WrongSnapshot`: an intact snapshot is damaged, after the promotion of a lagging replica and a fault in its directory | None |
 | 83004245 S, and with S 83002347 restores, 83003456 space, 83004896 disk-faults | simulator | A write waits for each blocking snapshot in turn. The status names one at a time, and four deletions outlast the deadline | None |
 | 84001900 | simulator, open | A hung disk delayed the former owner's probe read, and the check attributed its answer to the owner of the new fence | None |
 
