@@ -219,3 +219,26 @@ fn former_source_refuses_its_queued_reads_instead_of_deferring_them() {
     script.wait_until_in_sync(&[A, B, C, D]);
     assert_eq!(script.get_stored_stamp(D, BLOCKS[0]), stamp);
 }
+
+#[test]
+fn resync_that_ended_before_its_commit_is_not_copied_again() {
+    let mut script = Script::start(1);
+    script.inject_fault(Fault::ShutDownNode(C));
+    script.wait_until_in_sync(&[A, B]);
+    script.write_block(0);
+    script.release_writer();
+    script.attach_writer();
+    script.wait_until_in_sync(&[A, B]);
+    script.run_for(5 * SECOND);
+    script.hold_messages(|channel, message| {
+        let request = crate::script::get_owner_request(channel, message, &[A, B, C]);
+        matches!(request, Some(mirrorvol_core::message::OwnerRequest::Prepare(_)))
+    });
+    script.start_nodes(&[C]);
+    script.wait_until("the resync", |script| script.get_statistics(C).finished_resync_count == 1);
+    let expected_bytes = script.get_statistics(C).resync_copied_bytes;
+    script.abandon_writer();
+    script.attach_writer();
+    script.wait_until_in_sync(&[A, B, C]);
+    assert_eq!(script.get_statistics(C).resync_copied_bytes, expected_bytes);
+}

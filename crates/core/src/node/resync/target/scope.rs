@@ -78,6 +78,10 @@ impl Scope {
     /// include what an earlier attempt copied, and its writes past the common position.
     pub fn list_missed_blocks(&self) -> Option<BlockSet> {
         let [source, target] = self.get_valid_changes()?;
+        // The source's set may reach back before the common position, although no write was missed.
+        if self.common_sequence == Some(self.stream_start) {
+            return Some(BlockSet::default());
+        }
         let mut blocks = source.blocks.clone()?;
         blocks.remove_all(target.blocks.as_ref()?);
         Some(blocks)
