@@ -14,6 +14,7 @@ use crate::harness::{
     Disk, MIB, ReplicaState, TestCluster, Topology, VolumeState,
     etcd::EtcdProcess,
     get_replica,
+    rollback::NO_EJECTION,
     scenario::{NODE_A, NODE_B, NODE_C, VOLUME, VOLUME_BYTES, assert_contains, get_region},
     wait_until,
 };
@@ -206,12 +207,24 @@ fn stale_replica_that_matches_an_old_backup_is_not_served() {
     assert_refusal_until_current_replicas_return(&cluster);
 }
 
+fn wait_for_gateway_log(cluster: &TestCluster, expected: &str) {
+    wait_until(&format!("gateway-0 logs {expected:?}"), || {
+        let log = fs::read_to_string(&cluster.get_process("gateway-0").log_file).unwrap();
+        log.contains(expected).then_some(()).ok_or(())
+    });
+}
+
+/// A commit that is unsettled at the restore may end the ownership until the rebuild. With the
+/// default `eject_timeout`, a replica that lags for 20 ms starts one, even while etcd is down.
 #[test]
 fn attached_volume_loses_nothing_across_a_restore_and_a_loss_of_etcd() {
-    let cluster = TestCluster::start_with_volume(&[]);
+    let cluster = TestCluster::start_with_volume(&["--set", NO_EJECTION]);
     let backup = back_up_etcd(&cluster, "etcd-0");
     let load = cluster.start_load(&[VOLUME]);
     for backup in [Some(backup.as_str()), None] {
+        // etcd stores a generation before its owner receives the reply.
+        let generation = cluster.wait_for_state(VOLUME, VolumeState::Healthy).generation;
+        wait_for_gateway_log(&cluster, &format!("committed generation {generation} ("));
         replace_etcd(&cluster, backup);
         cluster.wait_for_metric("controller-0", "mirrorvol_metadata_outdated", 1);
         // Longer than the interval at which the owner writes its floor.
