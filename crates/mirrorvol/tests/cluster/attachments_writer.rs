@@ -160,3 +160,31 @@ fn running_process_that_closes_without_a_write_leaves_the_volume_to_the_next_one
     check_socket(&cluster.get_uri("gateway-0", "vm"));
     check_socket(&cluster.create_attachment("vm", "gateway-0", &[]).1);
 }
+
+/// Known issue: the test's process acts as a forwarder to the Unix socket, such as `ssh -L`. It closes
+/// before its guest's first write reaches the gateway, and forwards the resent write after a successor's.
+#[test]
+#[should_panic(expected = "Pattern verification failed")]
+fn forwarder_that_drops_the_first_write_of_its_guest_is_fenced_by_a_successor() {
+    let cluster = TestCluster::start_for_guests();
+    let wait_for_release =
+        || cluster.wait_for_status("vm", "is released", |status| status.owner.is_none());
+    let mut forwarder = RawClient::open_export(&cluster, "vm");
+    assert_eq!(forwarder.read_data(0, 4096), [0; 4096]);
+    drop(forwarder);
+    wait_for_release();
+    cluster.run(&["volume", "detach", "vm"]);
+    let successor = Guest::start(&cluster.get_uri("gateway-1", "vm"));
+    successor.write_block(3);
+    successor.disconnect();
+    wait_for_release();
+
+    match cluster.try_attach("gateway-0", "vm") {
+        Ok(forwarder) => {
+            forwarder.fill_range(0..4096, 2);
+            cluster.detach("vm", forwarder);
+        }
+        Err(error) => assert!(error.to_string().contains("this client is fenced"), "{error}"),
+    }
+    Guest::start_reader(&cluster.get_uri("gateway-0", "vm")).verify_block(3);
+}
