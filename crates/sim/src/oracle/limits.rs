@@ -362,8 +362,7 @@ impl Oracle {
         let blank_image = self.layout.create_image();
         let image = self.history.get_image(position).unwrap_or(&blank_image);
         let later_images = self.history.list_later_images(position, self.record.get_head_id());
-        let is_head_lost =
-            position.generation != self.record.get_head_id() || self.record.owner.is_none();
+        let is_head_lost = position.generation != self.record.get_head_id();
         for (index, &stamp) in image.iter().enumerate() {
             if !(self.registers[index].is_stale(stamp) && self.has_intact_copy(index, is_head_lost))
             {
