@@ -4,7 +4,7 @@
 
 | exemption | now |
 | --- | --- |
-| A reset gave up every write after the adopted position, also if an absent or unassigned replica held it | A sector keeps its acknowledged write while any undamaged replica or resync target holds it |
+| A reset gave up every write after the adopted position, also if an absent or unassigned replica held it | A sector keeps its acknowledged write while any undamaged replica holds it, or a resync target unless the head is lost |
 | A rebuild without an intact member reset to the start of its head | The same rule keeps the writes that the rebuilt head's replicas have |
 | The `Prepare` of a promotion counted as a proof, so one that never committed gave up writes | Only its commit does |
 | All later replies of a displaced owner were ignored | Only those to requests from before the reset |
