@@ -6,6 +6,8 @@ use std::{
         Arc,
         atomic::{AtomicU64, Ordering},
     },
+    thread,
+    time::Duration,
 };
 
 use mirrorvol_api::{NodeState, NodeStatus, RebuildReport, VolumeStatus};
@@ -236,6 +238,29 @@ fn attached_volume_loses_nothing_across_a_restore_and_a_loss_of_etcd() {
         cluster.start_processes(&[NODE_A]);
         cluster.wait_for_state(VOLUME, VolumeState::Healthy);
     }
+    load.finish();
+    cluster.assert_recovery();
+}
+
+/// With the default `eject_timeout`. The owner may close until the rebuild.
+#[test]
+fn restore_of_etcd_during_an_ejection_loses_no_write() {
+    const PAUSE_DURATION: Duration = Duration::from_millis(300);
+    let cluster = TestCluster::start_with_volume(&[]);
+    let backup = back_up_etcd(&cluster, "etcd-0");
+    let load = cluster.start_load(&[VOLUME]);
+    load.wait_for_progress();
+    let generation = cluster.wait_for_state(VOLUME, VolumeState::Healthy).generation;
+    wait_for_gateway_log(&cluster, &format!("committed generation {generation} ("));
+    cluster.kill(&["etcd-0"]);
+    cluster.pause(&[NODE_A]);
+    thread::sleep(PAUSE_DURATION);
+    cluster.resume(&[NODE_A]);
+    replace_etcd(&cluster, Some(&backup));
+    cluster.wait_for_metric("controller-0", "mirrorvol_metadata_outdated", 1);
+    wait_for_nodes(&cluster, 3);
+    cluster.run(&REBUILD);
+    load.wait_for_progress();
     load.finish();
     cluster.assert_recovery();
 }
