@@ -1,5 +1,7 @@
 //! A restored etcd serves no old data, also if no process has seen its revision decrease.
 
+use std::process::Command;
+
 use mirrorvol_api::{ClusterStatus, NodeState, NodeStatus};
 use mirrorvol_core::record::{Assignment, Availability, ReplicaState, SwapOutcome, VolumeRecord};
 use mirrorvol_metadata::{Client, Error, Event, EventLevel};
@@ -298,9 +300,13 @@ fn displaced_owner_neither_writes_nor_reads_after_a_restore() {
     cluster.start_processes(&[&spares[..], &["controller", "gateway-1", &c]].concat());
     wait_for_nodes(&cluster, 6);
     cluster.run(&[&REBUILD[..], &["--restored"]].concat());
-    let disk =
-        wait_until("gateway-1 serves the volume", || cluster.try_attach("gateway-1", VOLUME));
-    assert_same_content(&disk.read_range(get_region(0)), &[2; MIB as usize]);
+    // This process has lost two connections without NBD_CMD_DISC, so it may be fenced.
+    let uri = cluster.get_uri("gateway-1", VOLUME).to_string();
+    let content = wait_until("gateway-1 serves the volume to a new process", || {
+        let output = Command::new("nbdcopy").args([&uri, "-"]).output().unwrap();
+        output.status.success().then_some(output.stdout).ok_or(String::from_utf8(output.stderr))
+    });
+    assert_same_content(&content[..MIB as usize], &[2; MIB as usize]);
 }
 
 #[test]
