@@ -61,9 +61,9 @@ pub struct Config {
     /// gateway's user on a loopback address), required or disabled.
     #[serde(default)]
     pub nbd_tls: TlsMode,
-    /// Let several TCP connections write to one volume, if no TCP client reconnects and resends.
-    // It gains parallel connections for copy tools. It is off because a write delayed on a lost TCP
-    // connection could then overwrite a newer one. See `journal/nbd-reconnect.md`.
+    /// Advertise NBD_FLAG_CAN_MULTI_CONN for read-only TCP exports.
+    // It gives copy tools parallel connections. It is off because that gain was not measured. See
+    // `journal/multi-conn-old-write.md`.
     #[serde(default)]
     pub tcp_multi_conn: bool,
     /// A TCP client whose host answers nothing for this long is disconnected.

@@ -32,8 +32,12 @@ pub enum Transport {
 }
 
 impl Transport {
-    pub fn can_multi_conn(self) -> bool {
-        self != Self::Tcp { can_multi_conn: false }
+    /// A lost TCP connection can deliver a write after another connection has overwritten its blocks.
+    pub fn can_multi_conn(self, is_read_only: bool) -> bool {
+        match self {
+            Self::Unix => true,
+            Self::Tcp { can_multi_conn } => can_multi_conn && is_read_only,
+        }
     }
 }
 

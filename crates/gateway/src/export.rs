@@ -149,7 +149,7 @@ impl VolumeProvider {
                 });
                 WriterScope::Process(process?)
             }
-            _ if self.transport.can_multi_conn() => WriterScope::Attachment,
+            _ if self.transport == Transport::Unix => WriterScope::Attachment,
             _ => WriterScope::Connection,
         })
     }
@@ -188,7 +188,8 @@ impl VolumeProvider {
     }
 
     fn build_info(&self, size_bytes: u64, is_read_only: bool) -> ExportInfo {
-        ExportInfo { size_bytes, can_multi_conn: self.transport.can_multi_conn(), is_read_only }
+        let can_multi_conn = self.transport.can_multi_conn(is_read_only);
+        ExportInfo { size_bytes, can_multi_conn, is_read_only }
     }
 }
 

@@ -4,10 +4,9 @@ use std::{
     io::{Read, Write},
     net::{SocketAddr, TcpStream},
     process::Stdio,
-    time::Duration,
 };
 
-use mirrorvol_bench::client::{Client, NbdUri};
+use mirrorvol_bench::client::NbdUri;
 use mirrorvol_core::record::VolumeRecord;
 use mirrorvol_nbd::protocol::*;
 use rustix::process::{Pid, Signal, kill_process};
@@ -89,7 +88,6 @@ fn tcp_client_that_lost_its_connection_gets_a_writable_one_after_that_has_ended(
 }
 
 #[test]
-#[should_panic(expected = "Pattern verification failed")]
 fn lost_connection_delivers_no_old_write_if_multi_conn_is_advertised() {
     check_lost_connection(&["--set=gateway.tcp_timeout=20s", "--set=gateway.tcp_multi_conn=true"]);
 }
@@ -205,16 +203,18 @@ fn named_client_does_not_reach_its_successor_on_another_gateway() {
 }
 
 #[test]
-fn all_connections_of_a_tcp_client_write_if_multi_conn_is_advertised() {
+fn multi_conn_applies_only_to_read_only_exports() {
     let (_cluster, [uri, _]) = start_cluster(&["--set=gateway.tcp_multi_conn=true"]);
-    Disk::block_on(async {
-        let first = Client::connect(&uri, Duration::ZERO).await.unwrap();
-        let second = Client::connect(&uri, Duration::ZERO).await.unwrap();
-        for (byte, writer, reader) in [(1, &second, &first), (2, &first, &second)] {
-            writer.write(0, vec![byte; 512].into()).await.unwrap();
-            assert_eq!(reader.read(0, 512).await.unwrap(), vec![byte; 512]);
-        }
-    });
+    let anonymous_uri = NbdUri { export: "vm".into(), ..uri.clone() };
+    for (uri, expected) in [(&anonymous_uri, true), (&uri, false)] {
+        let output = run_program("nbdinfo", &["--json", "--no-content", &uri.to_string()]);
+        let export = &serde_json::from_str::<serde_json::Value>(&output).unwrap()["exports"][0];
+        assert_eq!(export["is_read_only"], expected);
+        assert_eq!(export["can_multi_conn"], expected);
+    }
+    let guest = Guest::start(&uri);
+    Guest::assert_read_only(&uri);
+    guest.write_block(1);
 }
 
 /// `volume delete`, `force-promote` and `resolve` share this check.
