@@ -6,4 +6,4 @@
 - **Fix:** At its start it adopts its entries in etcd.
 - **Test:** `gateway_without_its_files_adopts_the_stored_bindings`.
 - **Cost:** None.
-- **Open:** The binding is still lost if the gateway is down during the loss of etcd, and has no file.
+- **Later:** [The file outlasts the host](fence-lost-with-host-restart.md).

@@ -6,4 +6,4 @@
 - **Fix:** A gateway saves its clients in a file before it serves them. After a rebuild it adds them to the record, as fences unless no owner came between.
 - **Test:** `fence_survives_a_loss_of_etcd_while_the_former_gateway_is_down`.
 - **Cost:** One unsynced write of a file for each change of a volume's clients or generation.
-- **Open:** The file is in the runtime directory, so a TCP guest's fence is still lost if its gateway's host restarts too. That needs the fences on the replicas. `fence_survives_a_loss_of_etcd_and_of_the_former_gateways_files` is expected to fail.
+- **Later:** [A restart of the host removed that file](fence-lost-with-host-restart.md).

@@ -25,7 +25,6 @@ use crate::{
 const DIRECTORY_MODE: u32 = 0o711;
 /// An unprivileged gateway cannot give a file to another user, so it checks each peer's uid instead.
 const OWNED_SOCKET_MODE: u32 = 0o666;
-const CLIENT_FILE_SUFFIX: &str = ".clients";
 
 /// The one export of an attachment's socket.
 pub struct AttachedExport {
@@ -91,26 +90,8 @@ impl SocketDirectory {
         Ok((Self { path: path.transpose()?, listeners }, receiver))
     }
 
-    pub fn get_host_file(&self, file_name: &str) -> HostFile {
-        HostFile::new(self.path.as_deref(), file_name)
-    }
-
     pub fn get_writer_file(&self, volume: &Name) -> HostFile {
-        self.get_host_file(&format!("{volume}.writers"))
-    }
-
-    pub fn get_client_file(&self, volume: &Name) -> HostFile {
-        self.get_host_file(&format!("{volume}{CLIENT_FILE_SUFFIX}"))
-    }
-
-    /// Returns the volumes for which `get_client_file` exists.
-    pub fn list_saved_volumes(&self) -> Vec<Name> {
-        let entries = self.path.iter().flat_map(fs::read_dir).flatten().flatten();
-        entries
-            .filter_map(|it| {
-                it.file_name().to_str()?.strip_suffix(CLIENT_FILE_SUFFIX)?.parse().ok()
-            })
-            .collect()
+        HostFile::new(self.path.as_deref(), &format!("{volume}.writers"))
     }
 
     async fn start_listener(&self, export: AttachedExport) -> Result<BoundSocket, String> {

@@ -42,6 +42,9 @@ pub struct Config {
     pub etcd_endpoints: Vec<String>,
     /// The directory with the gateway's certificate and key.
     pub credentials_dir: PathBuf,
+    /// Where the gateway keeps its clients and fences, in case etcd loses them. It must survive a
+    /// restart of the host. Defaults to systemd's $STATE_DIRECTORY, or else to CREDENTIALS_DIR/state.
+    pub state_dir: Option<PathBuf>,
     /// Where to serve /metrics and /health.
     pub metrics_address: Option<SocketAddr>,
     /// The threads of the control plane and of TLS handshakes.
@@ -104,6 +107,12 @@ fn get_default_max_connections() -> usize {
 }
 
 impl Config {
+    pub(crate) fn resolve_state_dir(&self) -> PathBuf {
+        let from_systemd = || std::env::split_paths(&std::env::var_os("STATE_DIRECTORY")?).next();
+        (self.state_dir.clone().or_else(from_systemd))
+            .unwrap_or_else(|| self.credentials_dir.join("state"))
+    }
+
     /// Returns what is wrong with the configuration, if anything.
     pub(crate) fn find_problem(&self) -> Option<&'static str> {
         let valid_timeouts = Duration::from_millis(10)..=Duration::from_secs(7 * 24 * 3600);

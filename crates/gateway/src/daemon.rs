@@ -1,6 +1,6 @@
 //! Start, load reporting and shutdown of the gateway.
 
-use std::{io, net::SocketAddr, sync::Arc, time::Duration};
+use std::{io, net::SocketAddr, path::PathBuf, sync::Arc, time::Duration};
 
 use mirrorvol_core::{
     coordinator::CoordinatorConfig,
@@ -27,6 +27,7 @@ use crate::{
     snapshot_clients::{SnapshotBindings, maintain_bindings},
     snapshot_sockets::follow_snapshot_attachments,
     socket::{GROUP_SOCKET_MODE, SocketError, SocketFile},
+    state_directory::StateDirectory,
     volume::{Volumes, follow_index},
 };
 
@@ -45,6 +46,11 @@ pub enum Error {
     InvalidConfig(&'static str),
     #[error("cannot listen on nbd_address {address} ({cause}): choose a free local address")]
     Listen { address: SocketAddr, cause: io::Error },
+    #[error(
+        "cannot use state_dir {path:?} ({cause}): set it to a persistent, writable directory that no \
+         other gateway uses"
+    )]
+    StateDirectory { path: PathBuf, cause: io::Error },
     #[error(transparent)]
     Shard(#[from] ShardError),
     #[error(transparent)]
@@ -67,6 +73,7 @@ pub struct Gateway {
     pub shards: ShardSet<OwnerPool>,
     pub volumes: Volumes,
     pub socket_directory: SocketDirectory,
+    pub state_directory: StateDirectory,
     pub snapshot_bindings: SnapshotBindings,
     /// Closed and empty once the sockets of the attachments that existed at the start are listening.
     pub initial_reads: TaskTracker,
@@ -157,6 +164,9 @@ impl Gateway {
         shutdown: CancellationToken,
     ) -> Result<Self, Error> {
         let Config { name, io_timeout, eject_timeout, .. } = config.clone();
+        let path = config.resolve_state_dir();
+        let state_directory =
+            StateDirectory::open(&path).map_err(|cause| Error::StateDirectory { path, cause })?;
         let metadata = Client::new(&config.etcd_endpoints, credentials)?;
         metadata.register_metrics(registry.sub_registry_with_prefix("mirrorvol"));
         let incarnation = Incarnation(u64::from_le_bytes(generate_random_bytes()));
@@ -185,7 +195,8 @@ impl Gateway {
             owners,
             shards,
             volumes,
-            snapshot_bindings: SnapshotBindings::load_bindings(&socket_directory),
+            snapshot_bindings: SnapshotBindings::load_bindings(&state_directory, &tasks),
+            state_directory,
             socket_directory,
             initial_reads,
             tasks,

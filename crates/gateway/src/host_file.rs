@@ -1,4 +1,4 @@
-//! Keeps what a gateway knows about its clients across its own crash, in case etcd lacks it.
+//! Keeps what a gateway knows about the writers of its sockets across its own crash, in case etcd lacks it.
 //!
 //! No client of a Unix socket survives a restart of the host. So nothing is synced.
 
@@ -40,7 +40,7 @@ impl HostFile {
     }
 }
 
-fn replace_file(path: &Path, value: &impl Serialize) -> io::Result<()> {
+pub fn replace_file(path: &Path, value: &impl Serialize) -> io::Result<()> {
     let temporary_path = path.with_added_extension("new");
     let mut options = OpenOptions::new();
     options.write(true).create(true).truncate(true).mode(FILE_MODE);

@@ -16,6 +16,7 @@ mod snapshot_clients;
 mod snapshot_export;
 mod snapshot_sockets;
 mod socket;
+mod state_directory;
 mod volume;
 mod volume_list;
 

@@ -11,11 +11,13 @@ use mirrorvol_core::{
 use mirrorvol_metadata::{Client, Entry, Error, SnapshotClient, Stored, WriteOutcome};
 use mirrorvol_nbd::Refusal;
 use mirrorvol_wire::credentials::generate_random_bytes;
-use parking_lot::Mutex;
 use tokio::{sync::Notify, time::sleep};
+use tokio_util::task::TaskTracker;
 
 use crate::{
-    attachment_socket::SocketDirectory, daemon::Gateway, host_file::HostFile, process::list_exited,
+    daemon::Gateway,
+    process::list_exited,
+    state_directory::{StateDirectory, StateFile, StateValue, UNSAVED_CLIENT},
 };
 
 const RETRY_DELAY: Duration = Duration::from_secs(1);
@@ -24,36 +26,41 @@ const EXIT_POLL_INTERVAL: Duration = Duration::from_secs(2);
 /// By connection id: its entry without connections, and the last rebuild before etcd stored it.
 type KnownConnections = BTreeMap<u64, (SnapshotClient, u64)>;
 
+impl StateValue for KnownConnections {
+    fn has_tcp_client(&self) -> bool {
+        self.values().any(|(entry, _)| entry.client.is_tcp())
+    }
+}
+
 /// The open and the interrupted connections of this gateway.
 pub struct SnapshotBindings {
-    connections: Mutex<KnownConnections>,
-    file: HostFile,
+    connections: StateFile<KnownConnections>,
     /// Notified when a connection ends without `NBD_CMD_DISC`, and after a possible rebuild.
     changes: Notify,
 }
 
 impl SnapshotBindings {
-    pub fn load_bindings(directory: &SocketDirectory) -> Self {
-        let file = directory.get_host_file("snapshots.bindings");
-        Self { connections: Mutex::new(file.load_value()), file, changes: Notify::new() }
+    pub fn load_bindings(directory: &StateDirectory, tasks: &TaskTracker) -> Self {
+        Self {
+            connections: directory.load_file("snapshots.bindings", tasks),
+            changes: Notify::new(),
+        }
     }
 
     pub fn request_restoration(&self) {
-        if !self.connections.lock().is_empty() {
+        if !self.connections.get_value().is_empty() {
             self.changes.notify_one();
         }
     }
 
     fn edit_connections(&self, edit: impl FnOnce(&mut KnownConnections)) {
-        let mut connections = self.connections.lock();
-        edit(&mut connections);
-        self.file.save_value(&*connections);
+        self.connections.edit_value(edit);
     }
 
     /// Stores the connections that preceded the last rebuild, and returns that rebuild.
     async fn restore_connections(&self, metadata: &Client) -> Result<u64, Error> {
         let rebuilt_at_ms = metadata.read_last_rebuild().await?;
-        let mut lost = self.connections.lock().clone();
+        let mut lost = self.connections.get_value();
         lost.retain(|_, (_, stored_rebuild)| *stored_rebuild != rebuilt_at_ms);
         for (id, (entry, _)) in lost {
             // A binding to another snapshot refuses the client too, since a name never returns to one.
@@ -92,7 +99,7 @@ pub struct BoundConnection {
 impl BoundConnection {
     /// Refuses a client to which `name` means another snapshot than `snapshot`.
     pub async fn bind_client(
-        gateway: &Gateway,
+        gateway: &Arc<Gateway>,
         name: SnapshotName,
         snapshot: SnapshotId,
         client: ClientIdentity,
@@ -109,7 +116,16 @@ impl BoundConnection {
         let entry = SnapshotClient::new(name.clone(), client, gateway.name.clone(), binding);
         let reason =
             match gateway.snapshot_bindings.store_connection(&gateway.metadata, &entry, id).await {
-                Ok(Ok(())) => return Ok(Self { key: entry.get_name().clone(), id }),
+                Ok(Ok(())) => {
+                    let bound = Self { key: entry.get_name().clone(), id };
+                    let file = &gateway.snapshot_bindings.connections;
+                    let is_saved = file.wait_until_stored(|all| all.contains_key(&id)).await;
+                    if is_saved || !entry.client.is_tcp() {
+                        return Ok(bound);
+                    }
+                    bound.release_connection(gateway, true);
+                    UNSAVED_CLIENT.into()
+                }
                 Ok(Err(cause)) => format!("{cause}; {next_step}"),
                 Err(cause) => cause.to_string(),
             };
@@ -181,7 +197,7 @@ pub async fn maintain_bindings(gateway: Arc<Gateway>) {
     }
 }
 
-/// The file of bindings is missing after a restart of the host, and without `nbd_socket`.
+/// The file of bindings is missing after an upgrade, and after a loss of `state_dir`.
 async fn adopt_stored_bindings(gateway: &Gateway) -> Result<(), Error> {
     let rebuilt_at_ms = gateway.metadata.read_last_rebuild().await?;
     let entries = gateway.metadata.list_entries::<SnapshotClient>().await?;
@@ -201,7 +217,7 @@ async fn adopt_stored_bindings(gateway: &Gateway) -> Result<(), Error> {
 async fn delete_exited_clients(gateway: &Gateway) -> Result<usize, Error> {
     let Gateway { metadata, snapshot_bindings: bindings, .. } = gateway;
     let rebuilt_at_ms = bindings.restore_connections(metadata).await?;
-    let mut ended = bindings.connections.lock().clone();
+    let mut ended = bindings.connections.get_value();
     let mut entries = metadata.list_entries::<SnapshotClient>().await?;
     let stored: BTreeMap<_, _> =
         entries.iter().map(|it| (it.value.get_name(), &it.value)).collect();

@@ -259,6 +259,18 @@ impl Attachments {
         self.entries.iter().filter(move |entry| entry.gateway == *name)
     }
 
+    /// Returns the entries that `gateway` adds to a record that has lost them. They include the fences
+    /// of other gateways' TCP clients, which can connect anywhere while their own gateway is down.
+    pub(super) fn iter_restorable<'a>(
+        &'a self,
+        gateway: &'a Name,
+    ) -> impl Iterator<Item = &'a Attachment> {
+        self.entries.iter().filter(move |entry| match entry.gateway == *gateway {
+            true => !entry.is_explicit(),
+            false => entry.client.is_tcp() && entry.state == AttachmentState::Fenced,
+        })
+    }
+
     pub fn find_by_id(&self, id: AttachmentId) -> Option<&Attachment> {
         self.entries.iter().find(|entry| entry.id == id)
     }
@@ -352,7 +364,7 @@ impl Attachments {
         has_all_writes && epoch <= known_epoch.get_next() && known_epoch < self.last_rebuild_epoch
     }
 
-    /// Adds a fence for each client of `gateway` that only `known` has. Returns whether any exists.
+    /// Adds a fence for each of `iter_restorable` that only `known` has. Returns whether any exists.
     pub(super) fn fence_missing_clients(&mut self, known: &Self, gateway: &Name) -> bool {
         self.add_missing_clients(known, gateway, |_| AttachmentState::Fenced)
     }
@@ -364,8 +376,8 @@ impl Attachments {
         get_state: impl Fn(&Attachment) -> AttachmentState,
     ) -> bool {
         let previous_count = self.entries.len();
-        for entry in known.iter_on_gateway(gateway).filter(|entry| !entry.is_explicit()) {
-            if self.find_by_client(gateway, &entry.client).is_none() {
+        for entry in known.iter_restorable(gateway) {
+            if self.find_by_client(&entry.gateway, &entry.client).is_none() {
                 self.entries.push(Attachment { state: get_state(entry), ..entry.clone() });
             }
         }

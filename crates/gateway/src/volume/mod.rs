@@ -65,7 +65,7 @@ fn send_message(gateway: &Arc<Gateway>, name: Name, message: Message) -> Arc<Vol
 /// Starts the task of each volume that has an attachment or a fence on this gateway.
 pub async fn follow_index(gateway: Arc<Gateway>) {
     // etcd may have lost their keys.
-    for name in gateway.socket_directory.list_saved_volumes() {
+    for name in gateway.state_directory.list_saved_volumes() {
         gateway.volumes.lock().entry(name).or_insert_with_key(|it| VolumeTask::start(&gateway, it));
     }
     let mut watch = gateway.metadata.watch_gateway_volumes(&gateway.name);

@@ -10,8 +10,8 @@ use std::{
 
 use mirrorvol_core::{
     attachment::{
-        Action, AttachmentManager, ClientConnection, ConnectionId, MetadataFailure, Observation,
-        StoredVolume, WriterScope,
+        Action, AttachmentManager, ClientConnection, CloseCause, ConnectionId, MetadataFailure,
+        Observation, SavedClients, StoredVolume, WriterScope,
     },
     id::{AttachmentId, Name},
     record::{StoredRecord, SwapOutcome, VolumeRecord},
@@ -31,7 +31,8 @@ use crate::{
     connection::Connection,
     daemon::Gateway,
     process::list_exited,
-    refusal::explain_refusal,
+    refusal::{describe_refusal, explain_refusal},
+    state_directory::{StateFile, UNSAVED_CLIENT},
 };
 
 /// How soon the exit of a client without a connection ends its attachment or fence.
@@ -67,6 +68,7 @@ pub struct VolumeTask {
     handle: Arc<VolumeHandle>,
     messages: mpsc::UnboundedReceiver<Message>,
     manager: AttachmentManager,
+    client_file: StateFile<SavedClients>,
     /// The origin of the manager's time.
     start_time: Instant,
     /// Each has its reply channel until it is accepted.
@@ -102,13 +104,15 @@ impl VolumeTask {
             limiter: Default::default(),
         });
         let writer_changes = gateway.socket_directory.get_writer_file(name).load_value();
-        let saved_clients = gateway.socket_directory.get_client_file(name).load_value();
+        let client_file = gateway.state_directory.load_client_file(name, &gateway.tasks);
+        let saved_clients = client_file.get_value();
         let task = Self {
             gateway: gateway.clone(),
             name: name.clone(),
             handle: handle.clone(),
             messages,
             manager: AttachmentManager::new(gateway.name.clone(), writer_changes, saved_clients),
+            client_file,
             start_time: Instant::now(),
             connections: BTreeMap::new(),
             ownership: None,
@@ -129,7 +133,9 @@ impl VolumeTask {
             let is_finished = self.manager.is_finished()
                 && self.index_key.as_ref().is_none_or(|key| key.is_read_finished);
             let is_stopped = self.gateway.shutdown.is_cancelled() && self.manager.is_released();
-            if (is_finished || is_stopped) && self.remove_handle() {
+            // The volume's next task loads the file.
+            let is_awaiting_file = (is_finished || is_stopped) && self.client_file.is_writing();
+            if (is_finished || is_stopped) && !is_awaiting_file && self.remove_handle() {
                 if let Some(IndexKey { revision, .. }) = self.index_key.filter(|_| is_finished) {
                     // After a failure, the gateway's next start deletes the key.
                     let key = Stored { revision, value: self.name };
@@ -141,7 +147,7 @@ impl VolumeTask {
                 }
                 return;
             }
-            self.handle_next_input(deadline).await;
+            self.handle_next_input(deadline, is_awaiting_file).await;
         }
     }
 
@@ -155,9 +161,10 @@ impl VolumeTask {
         self.start_time.elapsed()
     }
 
-    async fn handle_next_input(&mut self, deadline: Option<Instant>) {
+    async fn handle_next_input(&mut self, deadline: Option<Instant>, is_awaiting_file: bool) {
         let has_unconnected = !self.manager.list_unconnected_processes().is_empty();
         let has_rivals = !self.manager.list_rivals().is_empty();
+        let can_stop = self.manager.is_released() && !is_awaiting_file;
         tokio::select! {
             biased;
             _ = wait_if_present(self.ownership.as_mut().map(|(_, status)| status.changed())) => {
@@ -175,7 +182,8 @@ impl VolumeTask {
             () = sleep_until(self.probe_time.into()), if has_rivals => self.probe_rivals().await,
             () = self.handle.waiting_requests.notified() => {}
             () = wait_if_present(deadline.map(|time| sleep_until(time.into()))) => {}
-            () = self.gateway.shutdown.cancelled(), if self.manager.is_released() => {}
+            () = self.gateway.shutdown.cancelled(), if can_stop => {}
+            () = self.client_file.wait_until_idle(), if is_awaiting_file => {}
         }
     }
 
@@ -340,6 +348,29 @@ impl VolumeTask {
         deadline.into_iter().chain(expiry_time).min()
     }
 
+    /// Refuses a TCP client that the file lacks, because a loss of etcd would leave it without a fence.
+    fn reply_after_save(
+        &self,
+        connection: Arc<Connection>,
+        reply: OpenReply,
+        opened: OpenedVolume,
+    ) {
+        let (file, name) = (self.client_file.clone(), self.name.clone());
+        let expected = file.get_value();
+        tokio::spawn(async move {
+            file.wait_until_stored(|stored| *stored == expected).await;
+            let client = &connection.client;
+            let is_saved = file.is_stored(|stored| stored.iter_clients().any(|it| it == client));
+            if is_saved || !client.is_tcp() {
+                reply.send(Ok(opened)).ok();
+            } else {
+                tracing::warn!(volume = %name, %client, "refused a client: {UNSAVED_CLIENT}");
+                connection.note_close_cause(CloseCause::Timeout);
+                reply.send(Err(describe_refusal(&name, UNSAVED_CLIENT))).ok();
+            }
+        });
+    }
+
     fn perform_action(&mut self, action: Action) {
         let (gateway, name, handle) = (&self.gateway, &self.name, &self.handle);
         let volume = self.ownership.as_ref().map(|(volume, _)| volume);
@@ -373,14 +404,13 @@ impl VolumeTask {
             Action::SaveWriterChanges(changes) => {
                 gateway.socket_directory.get_writer_file(name).save_value(&changes);
             }
-            Action::SaveClients(clients) => {
-                gateway.socket_directory.get_client_file(name).save_value(&*clients);
-            }
+            Action::SaveClients(clients) => self.client_file.edit_value(|it| *it = *clients),
             Action::Accept { connection: id, size_bytes, access } => {
                 let (connection, reply) = self.connections.get_mut(&id).expect("it is opening");
                 handle.clients.add_connection(id, connection.clone());
                 let PendingOpen { reply, .. } = reply.take().expect("it is opening");
-                reply.send(Ok(OpenedVolume { size_bytes, access })).ok();
+                let connection = connection.clone();
+                self.reply_after_save(connection, reply, OpenedVolume { size_bytes, access });
             }
             Action::Close { connection: id, refusal } => {
                 let (connection, reply) = self.connections.remove(&id).expect("it is open");

@@ -1,17 +1,19 @@
 //! Clients and their fences across a loss or a restore of etcd.
 
-use std::fs;
+use std::{fs, path::PathBuf};
 
+use mirrorvol_bench::client::NbdUri;
 use mirrorvol_core::record::VolumeRecord;
 
 use crate::{
     attachments_explicit::get_socket,
     harness::{
-        Disk, Guest, MIB, TestCluster, VolumeState,
+        Disk, Guest, MIB, TestCluster, Topology, VolumeState,
         scenario::{NODE_A, NODE_B, NODE_C, VOLUME, get_region},
         wait_until,
     },
     metadata_loss::{REBUILD, rebuild_metadata, replace_etcd, wait_for_live_nodes},
+    raw_nbd::LOOPBACK_TCP_OPTION,
 };
 
 const REBUILD_RESTORED: [&str; 4] = ["cluster", "rebuild", "--yes", "--restored"];
@@ -75,9 +77,107 @@ fn fence_survives_a_loss_of_etcd_while_the_former_gateway_is_down() {
 
 /// A TCP guest outlives the restart of its gateway's host, which removes that directory.
 #[test]
-#[should_panic(expected = "the displaced guest is not fenced after the rebuild")]
 fn fence_survives_a_loss_of_etcd_and_of_the_former_gateways_files() {
     check_displaced_guest(true);
+}
+
+fn start_tcp_cluster() -> TestCluster {
+    let topology = Topology { gateways: 2, ..Topology::default() };
+    let cluster = TestCluster::start_with_options(topology, &[LOOPBACK_TCP_OPTION]);
+    cluster.create_volume(VOLUME, 16 * MIB);
+    cluster
+}
+
+fn format_tcp_uri(cluster: &TestCluster, gateway: &str, export: &str) -> NbdUri {
+    format!("nbd://{}/{export}", cluster.get_tcp_address(gateway)).parse().unwrap()
+}
+
+/// Returns the default of `state_dir`.
+pub fn get_state_directory(cluster: &TestCluster, gateway: &str) -> PathBuf {
+    cluster.get_credentials_dir(&format!("gateway/{gateway}")).join("state")
+}
+
+/// Removes the files that a restart of the gateway's host removes.
+fn remove_runtime_files(cluster: &TestCluster, gateway: &str) {
+    let socket = cluster.get_process(gateway).nbd_socket.as_ref().unwrap();
+    fs::remove_dir_all(socket.with_added_extension("d")).unwrap();
+}
+
+/// Both hosts restart during the loss of etcd, and those of `blank_gateways` lose their disks.
+fn check_displaced_tcp_guest(blank_gateways: &[&str]) {
+    let cluster = start_tcp_cluster();
+    let former = Guest::start(&format_tcp_uri(&cluster, "gateway-0", "vm/former"));
+    former.write_block(1);
+    cluster.kill(&["gateway-0"]);
+    cluster.run(&["volume", "takeover", VOLUME, "--gateway", "gateway-1"]);
+    let successor = Guest::start(&format_tcp_uri(&cluster, "gateway-1", "vm/successor"));
+    successor.write_block(3);
+    successor.disconnect();
+    cluster.wait_for_status(VOLUME, "is released", |status| status.owner.is_none());
+    cluster.stop(&["gateway-1"]);
+    rebuild_metadata(&cluster, None);
+    for gateway in blank_gateways {
+        fs::remove_dir_all(get_state_directory(&cluster, gateway)).ok();
+    }
+    let mut gateways = ["gateway-0", "gateway-1"];
+    gateways.sort_by_key(|gateway| blank_gateways.contains(gateway));
+    for gateway in gateways {
+        remove_runtime_files(&cluster, gateway);
+        cluster.start_processes(&[gateway]);
+        let result = Guest::try_start(&format_tcp_uri(&cluster, gateway, "vm/former"), |it| it);
+        let output = result.err().expect("the displaced TCP guest got a writable export");
+        assert!(output.contains("this client is fenced"), "{output}");
+    }
+}
+
+#[test]
+fn tcp_fence_survives_a_loss_of_etcd_and_of_either_gateways_disk() {
+    check_displaced_tcp_guest(&["gateway-0"]);
+    check_displaced_tcp_guest(&["gateway-1"]);
+}
+
+#[test]
+#[should_panic(expected = "the displaced TCP guest got a writable export")]
+fn tcp_fence_survives_a_loss_of_etcd_and_of_both_gateways_disks() {
+    check_displaced_tcp_guest(&["gateway-0", "gateway-1"]);
+}
+
+#[test]
+fn snapshot_binding_survives_a_loss_of_etcd_and_a_restart_of_the_gateways_host() {
+    let cluster = start_tcp_cluster();
+    cluster.run(&["snapshot", "create", "vm@daily"]);
+    let format_uri = || format_tcp_uri(&cluster, "gateway-0", "vm@daily/backup");
+    let reader = Guest::start_reader(&format_uri());
+    reader.verify_block(0);
+    cluster.kill(&["gateway-0"]);
+    cluster.run(&["snapshot", "delete", "vm@daily", "--yes"]);
+    cluster.run(&["snapshot", "create", "vm@daily"]);
+    rebuild_metadata(&cluster, None);
+    remove_runtime_files(&cluster, "gateway-0");
+    cluster.start_processes(&["gateway-0"]);
+    // The rebuilt record lists the snapshot only once an owner has read the replicas' directory.
+    let other_uri = format_tcp_uri(&cluster, "gateway-0", "vm@daily/other");
+    wait_until("a new reader starts", || Guest::try_start(&other_uri, |it| it.arg("--read-only")));
+    Guest::assert_refused(&format_uri(), "has opened an earlier snapshot of that name");
+}
+
+#[test]
+fn only_a_new_tcp_client_is_refused_while_the_state_directory_fails() {
+    let cluster = start_tcp_cluster();
+    cluster.run(&["snapshot", "create", "vm@daily"]);
+    let format_uri = |export| format_tcp_uri(&cluster, "gateway-0", export);
+    Guest::start(&format_uri("vm/guest")).write_block(1);
+    let (directory, moved) =
+        (get_state_directory(&cluster, "gateway-0"), cluster.get_scratch_path("state"));
+    fs::rename(&directory, &moved).unwrap();
+    let guest = Guest::start(&format_uri("vm/guest"));
+    guest.write_block(2);
+    Guest::start_reader(&cluster.get_uri("gateway-0", VOLUME)).verify_block(2);
+    for export in ["vm/reader", "vm@daily/reader"] {
+        Guest::assert_refused(&format_uri(export), "cannot save this client in its state_dir");
+    }
+    fs::rename(&moved, &directory).unwrap();
+    Guest::start_reader(&format_uri("vm/reader")).verify_block(2);
 }
 
 #[test]

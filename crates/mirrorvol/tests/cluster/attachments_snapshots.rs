@@ -5,6 +5,7 @@ use std::{sync::atomic::Ordering, thread, time::Duration};
 use crate::{
     attachments::start_with_etcd_proxy,
     attachments_explicit::get_socket,
+    attachments_rebuild::get_state_directory,
     harness::{
         Disk, Guest, TestCluster, VolumeState,
         scenario::{NODE_A, VOLUME},
@@ -29,8 +30,7 @@ fn reader_does_not_reach_a_recreated_snapshot_if_etcd_was_lost_while_its_gateway
 fn gateway_without_its_files_adopts_the_stored_bindings() {
     check_recreated_snapshot(|cluster| {
         cluster.stop(&["gateway-0"]);
-        let socket = cluster.get_process("gateway-0").nbd_socket.as_ref().unwrap();
-        let path = socket.with_added_extension("d").join("snapshots.bindings");
+        let path = get_state_directory(cluster, "gateway-0").join("snapshots.bindings");
         std::fs::remove_file(&path).unwrap();
         cluster.start_processes(&["gateway-0"]);
         wait_until("the bindings are adopted", || path.exists().then_some(()).ok_or(&path));

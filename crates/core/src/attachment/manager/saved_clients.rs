@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::cache::RecordCache;
 use crate::{
-    attachment::{Attachment, AttachmentState, Attachments},
+    attachment::{Attachment, AttachmentState, Attachments, ClientIdentity},
     counter::Epoch,
     id::{Name, VolumeId},
     lineage::GenerationId,
@@ -27,13 +27,17 @@ pub struct SavedClients {
 impl SavedClients {
     /// Returns the default value if `gateway` has no client to save.
     pub(super) fn from_cache(cache: &RecordCache, gateway: &Name, rebuilt_at_ms: u64) -> Self {
-        let entries = cache.get_attachments().iter_on_gateway(gateway);
-        let attachments = Attachments::from_entries(entries.filter(|it| !it.is_explicit()));
+        let attachments =
+            Attachments::from_entries(cache.get_attachments().iter_restorable(gateway));
         if attachments.is_empty() {
             return Self::default();
         }
         let volume = cache.get_record().map(|it| (it.volume.id, it.epoch, it.get_head_id()));
         Self { rebuilt_at_ms, volume, attachments }
+    }
+
+    pub fn iter_clients(&self) -> impl Iterator<Item = &ClientIdentity> {
+        self.attachments.iter_all().map(|entry| &entry.client)
     }
 
     pub(super) fn get_volume_id(&self) -> Option<VolumeId> {
