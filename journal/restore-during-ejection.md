@@ -8,3 +8,4 @@
 - **Test:** Its assertions and workload are unchanged. A one-off run that paused a node for 300 ms while etcd was down produced the same gateway log, and lost no write after the rebuild.
 - **Check:** A model that did not write the change found the test right and the product short of its promise, so the stall is a known issue.
   `restore_of_etcd_during_an_ejection_loses_no_write` keeps the default timeout. An expected failure for the stall showed it in only 8 of 12 runs, and was not kept.
+- **Later:** The [stall is fixed](stall-after-restore.md), and the test has the default timeout again.

@@ -432,11 +432,14 @@ impl Coordinator {
                 self.volume.context.report_event(Event::GenerationCommitted(entry));
             }
             // No replica may have this owner's fence, so a rebuild may not exceed its epoch.
-            // And a commit can never succeed on that record, while writes wait for it.
+            // And a commit can never succeed on that record, while writes may wait for it. But a
+            // marked store admits no successor, so the members of both generations keep serving.
             RecordUpdate::RolledBack
                 if !self.takeover.is_adopted()
                     || (self.volume.record.may_precede_rebuild() && !self.volume.owns_head())
-                    || self.membership.get_unsettled_entry().is_some() =>
+                    || (self.membership.get_unsettled_entry().is_some()
+                        && (self.volume.record.get_continuity().is_some()
+                            || !self.volume.owns_head())) =>
             {
                 self.close(CloseReason::MetadataOutdated);
             }
@@ -471,15 +474,18 @@ impl Coordinator {
     }
 
     /// A commit that was sent before a gap may be part of a history that a restore has erased, so
-    /// neither the head nor the entry can be served. A new takeover asks the members of both.
+    /// neither the head nor the entry can be served alone. A new takeover asks the members of both.
+    /// None can follow a restore, so a serving owner first reads its record, which may show one.
     fn abort_change_after_gap(&mut self) {
+        let owns_head = self.volume.owns_head();
         let record = &mut self.volume.record;
         let Some(entry) = self.membership.get_proposal().filter(|it| !record.can_commit(it)) else {
             return;
         };
         if self.membership.get_unsettled_entry().is_none() && !entry.is_forced() {
             self.membership.abandon_change(&mut self.volume);
-        } else if record.get_continuity().is_some() {
+        } else if record.get_continuity().is_some() && (!owns_head || record.poll_read_after_gap())
+        {
             let floor = record.get_stored().floor;
             record.start_release(floor, OwnerReport::default(), CloseReason::MetadataRestarted);
         }

@@ -102,6 +102,8 @@ pub struct RecordAccess {
     /// `NodeSurvey::find_successor_sequence` at that confirmation.
     successor_sequence: Option<Sequence>,
     read: Option<RecordRead>,
+    /// `continuity` during the last read that found this owner's record.
+    read_continuity: Option<Continuity>,
     /// Reads and swaps are numbered from 1, in the order of their start.
     operation_count: u64,
     swap_operation_number: u64,
@@ -135,6 +137,7 @@ impl RecordAccess {
             confirmed_continuity: None,
             successor_sequence: None,
             read: None,
+            read_continuity: None,
             operation_count: 0,
             swap_operation_number: 0,
             verified_operation_number: 0,
@@ -354,6 +357,8 @@ impl RecordAccess {
             }
             SwapOutcome::Refused => {
                 self.refusal_end_time = context.get_time() + REFUSAL_RETRY_DELAY;
+                // The driver reports a refusal only after it has read the unchanged record.
+                self.read_continuity = self.continuity;
                 // A full store may apply a swap that it fails, and a restore may then erase it.
                 let is_continuous =
                     self.continuity.is_some() && self.continuity == self.swap_continuity;
@@ -385,6 +390,7 @@ impl RecordAccess {
             self.is_read_needed = true;
         } else if continuity == self.continuity {
             self.checked_rebuild_ms = self.get_rebuild_ms();
+            self.read_continuity = continuity;
             self.note_verification(operation_number);
             if self.is_confirmed() {
                 self.confirmed_round = round;
@@ -533,6 +539,14 @@ impl RecordAccess {
         let is_recent = self.last_answer.is_some_and(|time| now <= time + PROBE_VALIDITY);
         self.is_read_needed |= !is_recent && self.read.is_none();
         is_recent
+    }
+
+    /// Returns whether a read under the present continuity has found the record, and otherwise
+    /// requests one.
+    pub fn poll_read_after_gap(&mut self) -> bool {
+        let is_read = self.read_continuity == self.continuity;
+        self.is_read_needed |= !is_read && self.read.is_none();
+        is_read
     }
 
     /// Starts a linearizable read, if that can confirm the client reads up to `round`.

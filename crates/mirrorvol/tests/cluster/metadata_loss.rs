@@ -16,7 +16,6 @@ use crate::harness::{
     Disk, MIB, ReplicaState, TestCluster, Topology, VolumeState,
     etcd::EtcdProcess,
     get_replica,
-    rollback::NO_EJECTION,
     scenario::{NODE_A, NODE_B, NODE_C, VOLUME, VOLUME_BYTES, assert_contains, get_region},
     wait_until,
 };
@@ -220,7 +219,7 @@ fn wait_for_gateway_log(cluster: &TestCluster, expected: &str) {
 /// default `eject_timeout`, a replica that lags for 20 ms starts one, even while etcd is down.
 #[test]
 fn attached_volume_loses_nothing_across_a_restore_and_a_loss_of_etcd() {
-    let cluster = TestCluster::start_with_volume(&["--set", NO_EJECTION]);
+    let cluster = TestCluster::start_with_volume(&[]);
     let backup = back_up_etcd(&cluster, "etcd-0");
     let load = cluster.start_load(&[VOLUME]);
     for backup in [Some(backup.as_str()), None] {
@@ -242,7 +241,7 @@ fn attached_volume_loses_nothing_across_a_restore_and_a_loss_of_etcd() {
     cluster.assert_recovery();
 }
 
-/// With the default `eject_timeout`. The owner may close until the rebuild.
+/// The commit of the ejection never settles, and writes continue on the members of both generations.
 #[test]
 fn restore_of_etcd_during_an_ejection_loses_no_write() {
     const PAUSE_DURATION: Duration = Duration::from_millis(300);
@@ -259,6 +258,7 @@ fn restore_of_etcd_during_an_ejection_loses_no_write() {
     replace_etcd(&cluster, Some(&backup));
     cluster.wait_for_metric("controller-0", "mirrorvol_metadata_outdated", 1);
     wait_for_nodes(&cluster, 3);
+    (0..25).for_each(|_| load.wait_for_progress());
     cluster.run(&REBUILD);
     load.wait_for_progress();
     load.finish();
