@@ -3,6 +3,9 @@
 //! A request holds `Context::allocation_lock`, and its controller holds one entry in etcd. A
 //! background task releases that entry whenever no request needs it, which also covers cancelled
 //! requests, writes with an unknown outcome and a restored etcd.
+//!
+//! The lock only avoids conflicts. A holder can lose it with writes in transit, so those require the
+//! token of `Client::start_allocation`.
 
 use std::{
     sync::{Arc, LazyLock},
@@ -11,7 +14,7 @@ use std::{
 
 use mirrorvol_api::ErrorCode;
 use mirrorvol_core::id::{Incarnation, Name};
-use mirrorvol_metadata::{Entry, Error};
+use mirrorvol_metadata::{Client, Entry, Error};
 use serde::{Deserialize, Serialize};
 use tokio::{
     sync::MutexGuard,
@@ -50,18 +53,24 @@ fn get_controller_id(context: &Context) -> Option<ControllerId> {
     Some((context.name.clone(), context.incarnation))
 }
 
+pub struct AllocationGuard<'a> {
+    /// Every write that raises an allocation must use this client.
+    pub metadata: Client,
+    _guard: MutexGuard<'a, ()>,
+}
+
 /// Returns once the view shows the allocations of all earlier holders. Keep the guard until the
 /// caller's own are written.
-pub async fn lock_allocations(context: &Context) -> Result<MutexGuard<'_, ()>, Failure> {
+pub async fn lock_allocations(context: &Context) -> Result<AllocationGuard<'_>, Failure> {
     let guard = context.allocation_lock.lock().await;
     let deadline = Instant::now() + ACQUIRE_TIMEOUT;
     loop {
         let failure = match attempt_lock(context).await {
-            Ok(true) => match context.synchronize_view().await {
-                Ok(()) => return Ok(guard),
+            Ok(Some(metadata)) => match context.synchronize_view().await {
+                Ok(()) => return Ok(AllocationGuard { metadata, _guard: guard }),
                 Err(failure) => failure,
             },
-            Ok(false) => Failure::new(
+            Ok(None) => Failure::new(
                 ErrorCode::Unavailable,
                 format!(
                     "another controller has been creating or resizing volumes for \
@@ -78,8 +87,8 @@ pub async fn lock_allocations(context: &Context) -> Result<MutexGuard<'_, ()>, F
     }
 }
 
-/// Takes the lock if it is free, and otherwise registers as its waiter. Returns whether it is held.
-async fn attempt_lock(context: &Context) -> Result<bool, Error> {
+/// Takes the lock if it is free, and otherwise registers as its waiter and returns `None`.
+async fn attempt_lock(context: &Context) -> Result<Option<Client>, Error> {
     let own_id = get_controller_id(context);
     let is_other_live = |id: &Option<ControllerId>| {
         let controllers = &context.watcher.read_state().view.controllers;
@@ -97,7 +106,10 @@ async fn attempt_lock(context: &Context) -> Result<bool, Error> {
     let metadata = context.metadata.create_idempotent_client();
     loop {
         if let Some(stored) = metadata.update_entry(&LOCK_NAME, request_lock).await? {
-            return Ok(stored.value.holder == own_id);
+            if stored.value.holder != own_id {
+                return Ok(None);
+            }
+            return context.metadata.start_allocation().await.map(Some);
         }
         metadata.create_entry(&AllocationLock::default()).await?;
     }

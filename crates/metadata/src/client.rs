@@ -62,6 +62,8 @@ pub struct Client {
     write_options: OperationOptions,
     /// A conflict need not prove that no earlier attempt of the write was applied.
     is_idempotent: bool,
+    /// Conditional writes also require it. See `start_allocation`.
+    pub(crate) allocation_token: Option<u64>,
 }
 
 impl Client {
@@ -84,6 +86,7 @@ impl Client {
             priority,
             write_options: OperationOptions::default(),
             is_idempotent: false,
+            allocation_token: None,
         })
     }
 
@@ -102,6 +105,10 @@ impl Client {
     pub(crate) fn create_expedited_client(&self, is_expedited: bool) -> Self {
         let write_options = OperationOptions { is_expedited, ..self.write_options };
         Self { write_options, ..self.clone() }
+    }
+
+    pub(crate) fn create_allocation_client(&self, token: u64) -> Self {
+        Self { allocation_token: Some(token), ..self.clone() }
     }
 
     /// Returns a client for changes that may be applied twice. If the transport repeats a write, an
@@ -331,9 +338,10 @@ impl Client {
         key: &str,
         value: &T,
         lease: i64,
-        compare: Vec<Compare>,
+        mut compare: Vec<Compare>,
         mut success: Vec<RequestOp>,
     ) -> Result<WriteOutcome<T>, Error> {
+        compare.extend(self.build_allocation_conditions());
         let value = encode_value(value);
         success.push(RequestOp::new_put(key, value.clone(), lease));
         let txn = TxnRequest { compare, success, failure: vec![RequestOp::new_get(key)] };
@@ -358,7 +366,10 @@ impl Client {
             _ if is_repeated && !self.is_idempotent => {
                 Err(Error::Unavailable(format!("the outcome of a write to {key} is unknown")))
             }
-            current => Ok(WriteOutcome::Conflict(current.as_ref().map(decode_value).transpose()?)),
+            current => {
+                self.check_allocation_token().await?;
+                Ok(WriteOutcome::Conflict(current.as_ref().map(decode_value).transpose()?))
+            }
         }
     }
 

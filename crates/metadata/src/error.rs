@@ -39,6 +39,9 @@ pub enum Error {
          the release that the other machines run"
     )]
     LaterFormat(u8),
+    /// The write has not happened, and never will.
+    #[error("a later request has checked the overcommit limit before this one ended; try again")]
+    AllocationSuperseded,
     #[error("the etcd lease expired")]
     LeaseExpired,
     #[error("the requested etcd revision was compacted")]

@@ -4,6 +4,7 @@
 //! therefore be sent to several etcd members at once, and a delayed copy of it has no effect.
 
 mod addresses;
+mod allocation_token;
 mod attachments;
 mod certificates;
 mod client;

@@ -2,7 +2,11 @@
 //!
 //! A slow etcd only delays it. It ends when no volume has made progress for `STALL_TIMEOUT`.
 
-use std::{collections::HashSet, sync::Arc, time::Duration};
+use std::{
+    collections::{HashMap, HashSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use axum::{
     Json,
@@ -98,18 +102,13 @@ async fn create_volumes(
     }
     context.metadata.check_cluster().await?;
 
-    let allocation_guard = lock_allocations(&context).await?;
-    let records = place_volumes(&context, &names, size_bytes, min_write_replicas)?;
-    let ids = records.iter().map(|record| record.volume.id.to_string()).collect();
     let creation = Creation { context: &context, progress_time: Mutex::new(Instant::now()) };
-    let writes = stream::iter(records).map(|record| {
-        creation.write_record(VolumeRecord { limits, is_importing: is_import, ..record })
-    });
-    let written: Vec<_> = writes.buffer_unordered(MAX_CONCURRENT_WRITES).collect().await;
-    while context.synchronize_view().await.is_err() && !creation.is_stalled() {
-        sleep(RETRY_DELAY).await;
-    }
-    drop(allocation_guard);
+    let build_records = |names: &[Name]| {
+        let records = place_volumes(&context, names, size_bytes, min_write_replicas)?.into_iter();
+        Ok(records.map(|it| VolumeRecord { limits, is_importing: is_import, ..it }).collect())
+    };
+    let written = creation.write_records(&names, build_records).await?;
+    let ids = written.iter().flatten().map(|(it, _)| it.record.volume.id.to_string()).collect();
 
     let attempts = stream::iter(written).map(|result| async {
         let (stored, _claim) = result?;
@@ -191,13 +190,67 @@ impl Creation<'_> {
         self.progress_time.lock().elapsed() >= STALL_TIMEOUT
     }
 
+    /// Returns the results in the order of `names`. If this controller loses the allocation lock, it
+    /// places the unwritten volumes again.
+    async fn write_records(
+        &self,
+        names: &[Name],
+        build_records: impl Fn(&[Name]) -> Result<Vec<VolumeRecord>, Failure>,
+    ) -> Result<Vec<Result<(StoredRecord, Claim), Failure>>, Failure> {
+        let mut results = HashMap::new();
+        self.attempt_writes(names, &build_records, &mut results).await?;
+        while results.len() < names.len() {
+            let unwritten = names.iter().filter(|name| !results.contains_key(*name));
+            let unwritten = Vec::from_iter(unwritten.cloned());
+            let result = match self.is_stalled() {
+                true => Err(metadata::Error::AllocationSuperseded.into()),
+                false => self.attempt_writes(&unwritten, &build_records, &mut results).await,
+            };
+            if let Err(Failure(error)) = result {
+                results.extend(unwritten.into_iter().map(|it| (it, Err(Failure(error.clone())))));
+            }
+        }
+        Ok(names.iter().filter_map(|name| results.remove(name)).collect())
+    }
+
+    /// Adds nothing to `results` for a volume whose allocation is superseded.
+    async fn attempt_writes(
+        &self,
+        names: &[Name],
+        build_records: &impl Fn(&[Name]) -> Result<Vec<VolumeRecord>, Failure>,
+        results: &mut HashMap<Name, Result<(StoredRecord, Claim), Failure>>,
+    ) -> Result<(), Failure> {
+        let wait_start = Instant::now();
+        let guard = lock_allocations(self.context).await?;
+        // The wait for other requests does not count toward `STALL_TIMEOUT`.
+        *self.progress_time.lock() += wait_start.elapsed();
+        let writes = stream::iter(build_records(names)?).map(|record| async {
+            let name = record.name.clone();
+            self.write_record(&guard.metadata, record).await.transpose().map(|it| (name, it))
+        });
+        let written: Vec<_> = writes.buffer_unordered(MAX_CONCURRENT_WRITES).collect().await;
+        results.extend(written.into_iter().flatten());
+        while self.context.synchronize_view().await.is_err() && !self.is_stalled() {
+            sleep(RETRY_DELAY).await;
+        }
+        Ok(())
+    }
+
+    /// Returns `None` if the allocation of `client` was superseded before the write.
     async fn write_record(
         &self,
+        client: &metadata::Client,
         mut record: VolumeRecord,
-    ) -> Result<(StoredRecord, Claim), Failure> {
+    ) -> Result<Option<(StoredRecord, Claim)>, Failure> {
         while !self.is_stalled() {
             let claim = Claim::new(self.context, record.volume.id);
-            let stored = match self.context.metadata.create_record(&mut record).await {
+            let outcome = match client.create_record(&mut record).await {
+                Err(metadata::Error::AllocationSuperseded) => {
+                    client.get_entry(&record.name).await.map(WriteOutcome::Conflict)
+                }
+                outcome => outcome,
+            };
+            let stored = match outcome {
                 Ok(WriteOutcome::Written { revision }) => StoredRecord { revision, record },
                 // An earlier attempt succeeded without an answer. The key is random.
                 Ok(WriteOutcome::Conflict(Some(stored)))
@@ -205,7 +258,8 @@ impl Creation<'_> {
                 {
                     stored.into()
                 }
-                Ok(WriteOutcome::Conflict(_)) => return Err(reject_taken_name(&record.name)),
+                Ok(WriteOutcome::Conflict(Some(_))) => return Err(reject_taken_name(&record.name)),
+                Ok(WriteOutcome::Conflict(None)) => return Ok(None),
                 Err(metadata::Error::Unavailable(_) | metadata::Error::Overloaded(_)) => {
                     // The volume may have been created and deleted, and its id must not return.
                     record.volume.id = generate_volume_id();
@@ -215,7 +269,7 @@ impl Creation<'_> {
                 Err(error) => return Err(error.into()),
             };
             self.record_progress();
-            return Ok((stored, claim));
+            return Ok(Some((stored, claim)));
         }
         Err(metadata::Error::Unavailable(format!("no write within {STALL_TIMEOUT:?}")).into())
     }

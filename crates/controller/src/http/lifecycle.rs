@@ -111,7 +111,7 @@ async fn resize_volume(
             None => Ok(()),
         }
     };
-    let stored = context.update_volume(&name, grow).await?;
+    let stored = context.update_volume_with(&allocation_guard.metadata, &name, grow).await?;
     drop(allocation_guard);
     context.publish_volume_event(&name, format!("resized to {size_bytes} bytes"));
     if let Some(gateway) = &stored.record.attachments.unconfirmed_size_gateway {

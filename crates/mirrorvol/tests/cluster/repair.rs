@@ -142,7 +142,6 @@ fn start_with_two_controllers() -> (TestCluster, [(&'static str, String); 2]) {
 }
 
 #[test]
-#[should_panic(expected = "a delayed creation passed the overcommit limit")]
 fn creation_that_outlasts_the_lease_of_its_controller_respects_the_overcommit_limit() {
     const LIMIT_BYTES: u64 = 2048 * MIB;
     let (cluster, [_, (controller, path)]) = start_with_two_controllers();
