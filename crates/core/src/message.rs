@@ -389,6 +389,8 @@ pub enum AdminRequest {
         extents: Vec<Extent>,
         is_table_read: bool,
     },
+    /// Lists every node that this one has seen in the metadata store, also before a loss of that.
+    ListKnownNodes,
 }
 
 #[derive(Clone, Debug, PartialEq, Hash, Serialize, Deserialize)]
@@ -418,6 +420,7 @@ pub enum AdminReply {
     },
     /// The read waits for the node's scheduler, and another reply follows.
     Deferred,
+    KnownNodes(Vec<Name>),
 }
 
 #[derive(Clone, Debug, PartialEq, Hash, Serialize, Deserialize)]

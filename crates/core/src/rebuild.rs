@@ -85,7 +85,7 @@ pub struct RebuildInput<'a> {
     pub replicas: &'a [ReplicaDetails],
     /// The nodes that listed and described all their replicas.
     pub answered_nodes: &'a BTreeSet<Name>,
-    /// The other nodes of the cluster, as far as the metadata store knows them.
+    /// The other nodes of the cluster, as far as the metadata store or an answering node knows them.
     pub absent_nodes: &'a BTreeSet<Name>,
     /// The nodes whose former data the operator has given up.
     pub lost_nodes: &'a BTreeSet<Name>,
@@ -296,8 +296,9 @@ fn list_involved_nodes(input: &RebuildInput, head: Candidate) -> BTreeSet<Name> 
 fn check_absent_nodes(input: &RebuildInput, head: Candidate) -> Result<(), RebuildRefusal> {
     let RebuildInput { record, replicas, answered_nodes, absent_nodes, lost_nodes, .. } = *input;
     let (involved, recent_members) = (list_involved_nodes(input, head), head.list_recent_members());
-    let head = head.entry;
-    let absent = &(&involved - answered_nodes) - lost_nodes;
+    // Any former member may have kept its replica, and been promoted while the others were down.
+    let absent = &(&(&involved | &head.list_former_members()) - answered_nodes) - lost_nodes;
+    let (has_unknown_members, head) = (head.is_history_truncated(), head.entry);
     if !absent.is_empty() {
         return Err(RebuildRefusal::AbsentNodes(absent));
     }
@@ -315,7 +316,7 @@ fn check_absent_nodes(input: &RebuildInput, head: Candidate) -> Result<(), Rebui
         (fence.epoch > known_epoch && fence.owner_id != OwnerId::NONE)
             || (summary.is_quarantined && summary.lineage.contains(head))
     });
-    if (possible_member_count >= min_write_replicas || may_be_promoted)
+    if (possible_member_count >= min_write_replicas || has_unknown_members || may_be_promoted)
         && !absent_nodes.is_subset(lost_nodes)
     {
         return Err(RebuildRefusal::AbsentNodes(absent_nodes - lost_nodes));

@@ -19,6 +19,7 @@ mod events;
 mod load_reports;
 mod maintenance;
 mod maintenance_queue;
+mod node_names;
 mod registration;
 mod schema;
 mod snapshot_attachments;

@@ -120,7 +120,7 @@ impl Client {
             Ok::<(), Error>(())
         };
         while self.update_entry(&registration.name, change).await?.is_none() {
-            self.create_entry(&NodeRecord::new(registration.clone())).await?;
+            self.create_node_record(&NodeRecord::new(registration.clone())).await?;
         }
         Ok(())
     }

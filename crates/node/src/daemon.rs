@@ -34,6 +34,7 @@ use crate::{
     driver::Driver,
     file_size_limit::measure_max_file_bytes,
     handover::NodeCell,
+    known_nodes::start_known_nodes,
     metrics::build_registry,
     requests::RequestSource,
     revocation_file::start_revocation_file,
@@ -98,6 +99,7 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
     let (engine, disk) = recover_engine(&config, &credentials, disk).await?;
     record_cluster_format(data_dir.as_ref());
     let _revocation_file = start_revocation_file(&credentials, data_dir.clone());
+    let (known_nodes, _known_nodes_task) = start_known_nodes(&client, data_dir.clone());
     let max_file_bytes = measure_max_file_bytes(data_dir.as_ref()).map_err(wrap_error)?;
     let listener = Listener::bind(config.listen_address, &credentials)?;
     let bound_address = listener.get_address().to_string();
@@ -145,6 +147,7 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
             batch_sender.clone(),
             engine.create_stager(),
             witness.clone(),
+            known_nodes.clone(),
             data_dir.clone(),
             resync_received_bytes.clone(),
         );

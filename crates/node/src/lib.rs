@@ -7,6 +7,7 @@ mod discarded_writes;
 mod driver;
 mod file_size_limit;
 mod handover;
+mod known_nodes;
 mod metrics;
 mod requests;
 mod revocation_file;

@@ -22,7 +22,7 @@ use prometheus_client::metrics::counter::Counter;
 use tokio::sync::mpsc;
 use tokio_util::sync::PollSender;
 
-use crate::discarded_writes::list_saved_files;
+use crate::{discarded_writes::list_saved_files, known_nodes::KnownNodes};
 
 /// A batch ends with the event that reaches either limit.
 const MAX_BATCH_INPUT_COUNT: usize = 64;
@@ -45,6 +45,7 @@ pub(crate) struct RequestSource {
     stager: BlockStager,
     verifier: WriteVerifier,
     witness: Arc<Witness>,
+    known_nodes: KnownNodes,
     data_dir: PinnedDirectory,
     /// The results of the requests that wait for etcd or for the file system.
     pending_inputs: FuturesOrdered<BoxFuture<'static, Input>>,
@@ -57,6 +58,7 @@ impl RequestSource {
         batches: mpsc::Sender<Vec<Input>>,
         stager: BlockStager,
         witness: Arc<Witness>,
+        known_nodes: KnownNodes,
         data_dir: PinnedDirectory,
         resync_received_bytes: Counter,
     ) -> Self {
@@ -69,6 +71,7 @@ impl RequestSource {
             stager,
             verifier,
             witness,
+            known_nodes,
             data_dir,
             pending_inputs,
             resync_received_bytes,
@@ -125,6 +128,11 @@ impl RequestSource {
                         Request::Admin { id, body: AdminRequest::ListSavedFiles } => {
                             self.start_file_listing(connection, id);
                             None
+                        }
+                        Request::Admin { id, body: AdminRequest::ListKnownNodes } => {
+                            let names = self.known_nodes.borrow().iter().cloned().collect();
+                            let result = Ok(AdminReply::KnownNodes(names));
+                            Some(Input::Reply(connection, Reply::Admin { id, result }.into()))
                         }
                         request => Some(self.prepare_request(connection, request)),
                     }));

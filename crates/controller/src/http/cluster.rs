@@ -14,7 +14,7 @@ use mirrorvol_api::{
 use mirrorvol_core::{
     counter::Epoch,
     id::Name,
-    message::ReplicaDetails,
+    message::{AdminReply, AdminRequest, ReplicaDetails},
     record::{StoredRecord, VolumeRecord},
 };
 use mirrorvol_metadata::{NodeRecord, Version, WriteOutcome};
@@ -168,15 +168,17 @@ async fn survey_fleet(context: &Context, lost_nodes: Vec<Name>) -> Result<FleetS
         survey.records.iter().map(|stored| stored.record.volume.id).collect();
     let queries = stream::iter(nodes).map(|node| async move {
         let name = node.value.last_registration.name;
-        let replicas = query_all_replicas(context, &name).await;
-        (name, replicas)
+        let answer = query_node(context, &name).await;
+        (name, answer)
     });
-    for (node, replicas) in queries.buffered(MAX_CONCURRENT_NODES).collect::<Vec<_>>().await {
-        let Some(replicas) = replicas else {
+    let mut known_nodes = BTreeSet::new();
+    for (node, answer) in queries.buffered(MAX_CONCURRENT_NODES).collect::<Vec<_>>().await {
+        let Some((replicas, node_names)) = answer else {
             survey.absent_nodes.insert(node);
             continue;
         };
         survey.answered_nodes.insert(node);
+        known_nodes.extend(node_names);
         for details in replicas {
             let id = details.volume.id;
             if recorded_ids.contains(&id) || !deleted_keys.contains(&Tombstone::format_key(id)) {
@@ -184,10 +186,12 @@ async fn survey_fleet(context: &Context, lost_nodes: Vec<Name>) -> Result<FleetS
             }
         }
     }
+    survey.absent_nodes.extend(&known_nodes - &survey.answered_nodes);
     Ok(survey)
 }
 
-async fn query_all_replicas(context: &Context, node: &Name) -> Option<Vec<ReplicaDetails>> {
+/// Returns the replicas on `node`, and the names of the nodes that it knows.
+async fn query_node(context: &Context, node: &Name) -> Option<(Vec<ReplicaDetails>, Vec<Name>)> {
     context.watcher.read_state().view.find_live_process(node)?;
     let mut replicas = Vec::new();
     for id in list_replicas(context, node).await.ok()? {
@@ -197,7 +201,10 @@ async fn query_all_replicas(context: &Context, node: &Name) -> Option<Vec<Replic
             Answer::Unreachable(_) => return None,
         }
     }
-    Some(replicas)
+    match call_node(context, node, AdminRequest::ListKnownNodes).await {
+        Ok(AdminReply::KnownNodes(names)) => Some((replicas, names)),
+        _ => None,
+    }
 }
 
 /// Returns false if the volume needs another survey.

@@ -53,9 +53,9 @@ impl<S: Store> Node<S> {
                     replicas.map(|replica| (replica.volume.id, replica.summary.instance)).collect(),
                 )
             }
-            AdminRequest::ListSavedFiles => {
-                let reason = "ListSavedFiles is answered by the daemon, which owns the files";
-                return Err(NodeError::InvalidRequest(reason.into()));
+            AdminRequest::ListSavedFiles | AdminRequest::ListKnownNodes => {
+                let reason = format!("{request:?} is answered by the daemon, which owns the files");
+                return Err(NodeError::InvalidRequest(reason));
             }
             AdminRequest::QueryHeartbeat { volume } => AdminReply::Heartbeat(
                 self.sessions.find_heard_owner(volume, self.context.get_time()),

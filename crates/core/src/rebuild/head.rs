@@ -85,6 +85,17 @@ impl<'a> Candidate<'a> {
         list_recent_members(self.entry, self.history)
     }
 
+    /// Returns the nodes that were members of any generation in the retained history.
+    pub fn list_former_members(&self) -> BTreeSet<Name> {
+        let entries = self.history.into_iter().flat_map(Lineage::iter);
+        let nodes = BTreeSet::from_iter(entries.flat_map(|it| &it.members).map(|it| &it.node));
+        nodes.into_iter().cloned().collect()
+    }
+
+    pub fn is_history_truncated(&self) -> bool {
+        self.history.and_then(Lineage::get_first).is_some_and(|first| first.number > 1)
+    }
+
     /// Returns whether only the record names the entry, and the operator has given up its members.
     fn is_erased(&self, input: &RebuildInput<'a>) -> bool {
         self.iterate_holders(input).next().is_none()

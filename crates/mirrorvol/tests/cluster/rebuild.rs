@@ -326,3 +326,44 @@ fn rebuilt_epoch_exceeds_that_of_a_rebuild_which_no_remaining_replica_has_seen()
     let second_epoch = rebuild_from(&[NODE_A], &["--lost-node", NODE_B, "--lost-node", NODE_C]);
     assert!(second_epoch > first_epoch + 100, "{second_epoch} follows {first_epoch}");
 }
+
+/// The old nodes return with copies from before the drains, so no replica names the new nodes.
+#[test]
+fn rebuild_waits_for_absent_nodes_that_only_the_lost_etcd_had_registered() {
+    let cluster = TestCluster::start(Topology { nodes_per_rack: 2, ..Topology::default() });
+    cluster.create_volume(VOLUME, VOLUME_BYTES);
+    cluster.fill_regions(&[(0, 1)]);
+    let list_nodes = || {
+        let replicas = cluster.wait_for_state(VOLUME, VolumeState::Healthy).replicas;
+        let mut nodes = [0, 1, 2].map(|index| replicas[index].node.to_string());
+        nodes.sort();
+        nodes
+    };
+    let old_nodes = list_nodes();
+    let old_nodes = old_nodes.each_ref().map(String::as_str);
+    let path = cluster.get_process(old_nodes[0]).get_data_dir().join("known-nodes");
+    wait_until("a node has saved all names", || {
+        let text = fs::read_to_string(&path).unwrap_or_default();
+        if text.lines().count() == 6 { Ok(()) } else { Err(text) }
+    });
+    let backups = old_nodes.map(|node| cluster.snapshot_data_dir(node));
+    for node in old_nodes {
+        cluster.run(&["node", "drain", node, "--wait"]);
+    }
+    cluster.fill_regions(&[(0, 2)]);
+    let new_nodes = list_nodes();
+    cluster.kill(&DAEMONS);
+    replace_etcd(&cluster, None);
+    for (node, backup) in old_nodes.iter().zip(&backups) {
+        cluster.restore_data_dir(node, backup);
+    }
+    cluster.start_processes(&[&old_nodes[..], &["controller"]].concat());
+    wait_for_live_nodes(&cluster, &old_nodes);
+    cluster.assert_refused(&REBUILD, "refused 1 volume");
+
+    cluster.start_processes(&new_nodes.each_ref().map(String::as_str));
+    wait_for_nodes(&cluster, 6);
+    cluster.run(&REBUILD);
+    cluster.start_processes(&["gateway"]);
+    assert_eq!(probe_first_byte(&cluster), Some(2));
+}

@@ -263,9 +263,8 @@ fn hole_that_two_members_reported_is_checked_again_with_the_third() {
     assert_eq!(script.get_record().lost_blocks.extents, []);
 }
 
-/// A known issue: A, B and D hold no trace of C's promotion, and an empty etcd does not know C.
+/// A, B and D hold no trace of C's promotion, and an empty etcd does not know C.
 #[test]
-#[should_panic(expected = "the rebuild reverts the promotion")]
 fn rebuild_waits_for_a_promoted_replica_that_had_left_the_volume() {
     let mut script = Script::start_with(1, 1, 4);
     script.cut_power(&[C]);
@@ -281,5 +280,38 @@ fn rebuild_waits_for_a_promoted_replica_that_had_left_the_volume() {
     script.start_nodes(&[A, B, D]);
 
     let result = derive_lost_record(&script, [A, B, D]);
-    assert!(result.is_err(), "the rebuild reverts the promotion");
+    let expected = RebuildRefusal::AbsentNodes([get_node_name(C)].into());
+    assert_eq!(result.err(), Some(expected), "the rebuild reverts the promotion");
+}
+
+/// A lag of C starts an ejection while the metadata store is down. The restore has also erased the
+/// owner's acquisition, so that commit never settles.
+#[test]
+fn owner_with_an_unsettled_commit_serves_until_the_rebuild() {
+    let mut script = Script::start(1);
+    let backup = script.simulation.cluster.read_record(0);
+    script.attach_writer();
+    script.write_block(BLOCKS[0]);
+    script.run_for(SECOND);
+    script.cut_off_host(script.host, &[Process::Metadata, Process::Node(C)]);
+    let id = script.submit_write(BLOCKS[0]);
+    script.wait_until("the prepared ejection", |script| script.get_summary(A).prepared.is_some());
+    script.run_for(SECOND / 20);
+    script.reconnect_host(script.host, &[Process::Node(C)]);
+    assert!(script.wait_for_acknowledgement(id));
+    script.simulation.cluster.restore_record(0, backup);
+
+    // The watch shows the gap first. The driver marks the store once it reads the older record.
+    script.hold_messages(|channel, _| matches!(channel, Channel::MetadataRequest(_)));
+    script.reconnect_host(script.host, &[Process::Metadata]);
+    script.run_for(SECOND / 100);
+    script.simulation.cluster.is_marked_outdated = true;
+    script.release_messages();
+    script.run_for(20 * SECOND);
+
+    let has_owner = script.simulation.cluster.get_coordinator(script.host).is_some();
+    assert!(has_owner, "the owner has ended, and no other can start before the rebuild");
+    let stamp = script.write_block(BLOCKS[1]);
+    assert_eq!(script.read_block(BLOCKS[1]), Some(stamp));
+    assert_eq!([A, B, C].map(|node| script.get_stored_stamp(node, BLOCKS[1])), [stamp; 3]);
 }

@@ -1,0 +1,64 @@
+//! Keeps the names of the cluster's nodes in the data directory.
+//!
+//! An etcd that was lost or restored does not know the nodes that are down, and any of those may hold
+//! a volume's newest generation. So `cluster rebuild` asks the running nodes for these names.
+
+use std::{collections::BTreeSet, fs, io, path::Path, time::Duration};
+
+use mirrorvol_core::id::Name;
+use mirrorvol_metadata::Client;
+use mirrorvol_storage::PinnedDirectory;
+use mirrorvol_wire::durable_file::replace_file;
+use tokio::{sync::watch, task::spawn_blocking, time::sleep};
+use tokio_util::task::AbortOnDropHandle;
+
+/// It has one name on each line.
+const FILE_NAME: &str = "known-nodes";
+const RETRY_DELAY: Duration = Duration::from_secs(60);
+
+/// No name is ever removed.
+pub(crate) type KnownNodes = watch::Receiver<BTreeSet<Name>>;
+
+/// Loads the saved names, and adds and saves those in etcd until the task is dropped.
+pub(crate) fn start_known_nodes(
+    client: &Client,
+    data_dir: PinnedDirectory,
+) -> (KnownNodes, AbortOnDropHandle<()>) {
+    let (sender, known_nodes) = watch::channel(load_names(&data_dir.as_ref().join(FILE_NAME)));
+    let (client, changes) = (client.clone(), known_nodes.clone());
+    let task = tokio::spawn(async move {
+        let add_names = |names| {
+            sender.send_if_modified(|known_names| {
+                let previous_count = known_names.len();
+                known_names.extend::<BTreeSet<Name>>(names);
+                known_names.len() > previous_count
+            });
+        };
+        tokio::join!(client.follow_node_names(add_names), save_changes(changes, data_dir));
+    });
+    (known_nodes, AbortOnDropHandle::new(task))
+}
+
+async fn save_changes(mut changes: KnownNodes, data_dir: PinnedDirectory) {
+    while changes.changed().await.is_ok() {
+        let text: String = changes.borrow_and_update().iter().map(|it| format!("{it}\n")).collect();
+        let data_dir = data_dir.clone();
+        let save_names = move || replace_file(&data_dir.as_ref().join(FILE_NAME), text.as_bytes());
+        if let Ok(Err(error)) = spawn_blocking(save_names).await {
+            tracing::warn!(%error, "cannot write {FILE_NAME} in data_dir");
+            sleep(RETRY_DELAY).await;
+            changes.mark_changed();
+        }
+    }
+}
+
+/// An unreadable file does not stop the node, because etcd and every other node have the names.
+fn load_names(path: &Path) -> BTreeSet<Name> {
+    let text = fs::read_to_string(path).unwrap_or_else(|error| {
+        if error.kind() != io::ErrorKind::NotFound {
+            tracing::warn!(%error, "ignoring {FILE_NAME} in data_dir");
+        }
+        String::new()
+    });
+    text.lines().filter_map(|line| line.parse().ok()).collect()
+}
