@@ -18,7 +18,7 @@ const MAX_GUEST_COUNT: usize = 4;
 const REUSED_CLIENT_NAME: &str = "guest";
 
 #[derive(Clone, Copy, Debug)]
-enum Disruption {
+pub(super) enum Disruption {
     StartGuest,
     AttachGuest,
     JoinSocket,
@@ -98,6 +98,10 @@ impl Run {
         };
         let (disruption, _) = WEIGHTS.into_iter().find(is_selected).expect("the sum is reached");
         let gateway_index = rng.usize(..GATEWAY_COUNT);
+        self.run_disruption(disruption, gateway_index);
+    }
+
+    pub(super) fn run_disruption(&mut self, disruption: Disruption, gateway_index: usize) {
         self.world.record_line(format_args!("{disruption:?}, gateway{gateway_index}"));
         self.apply_disruption(disruption, gateway_index);
         let world = &mut self.world;
@@ -203,7 +207,6 @@ impl Run {
             }
             Disruption::ControllerTakeover => controller.fence_owner(world),
             Disruption::Takeover => {
-                world.has_had_takeover = true;
                 let incarnation = world.metadata.registrations.get(&name).copied();
                 self.run_command(|record| {
                     let owner = record.owner.as_ref();

@@ -13,7 +13,7 @@ use mirrorvol_core::{
         SocketState, StoredVolume, WriterChange, list_competitors,
     },
     coordinator::IoReply,
-    id::{Incarnation, Name, OwnerId},
+    id::{Incarnation, Name, OwnerId, VolumeId},
     record::{Owner, OwnerKind, SwapOutcome, VolumeRecord},
 };
 
@@ -349,6 +349,7 @@ impl GatewayProcess {
                 }
                 socket.access.set(Some(access));
                 socket.was_opened_while_shared.set(self.is_cached_record_shared());
+                socket.admitting_record.set(self.get_cached_version());
                 if socket.is_duplicate {
                     // With a writable export it took the guest's role, which the gateway cannot notice.
                     let is_second = access == Access::ReadOnly
@@ -391,6 +392,10 @@ impl GatewayProcess {
         self.manager.get_record().is_some_and(|record| record.attachments.is_shared())
     }
 
+    fn get_cached_version(&self) -> Option<(VolumeId, u64)> {
+        self.manager.get_record().map(|record| (record.volume.id, record.version))
+    }
+
     /// No fault of the metadata store or the controller may close an attached client's connection.
     fn check_closure(&self, socket: &Socket, refusal: &Refusal, world: &mut World) -> CheckResult {
         let (name, client) = (&self.name, &socket.client);
@@ -398,22 +403,36 @@ impl GatewayProcess {
         if *refusal == Refusal::Fenced {
             world.coverage.count_state("guest: fenced");
         }
-        let is_attached = is_attached(world.metadata.get_attachments(), name, client, socket.guest);
+        let is_attached_in = |attachments| is_attached(attachments, name, client, socket.guest);
         let is_accepted = socket.access.get().is_some();
-        let was_suspended = world.has_had_takeover && *refusal == Refusal::Fenced;
-        // The gateway fences a second writer of a socket itself if the record did not name it yet.
+        // A refusal closes the read-only connections of a writing process too.
+        let mut writable_sockets = (self.sockets.values())
+            .filter(|it| it.guest == socket.guest && it.access.get() == Some(Access::ReadWrite));
         let entry = world.metadata.get_attachments().find_by_client(name, client);
-        let is_unrecorded_writer = socket.access.get() == Some(Access::ReadWrite)
-            && entry.is_some_and(|entry| {
-                entry.is_explicit() && entry.iter_processes().all(|it| it.pid != socket.guest)
-            });
-        let has_lost_sharing = socket.was_opened_while_shared.get()
-            && !self.is_cached_record_shared()
-            && is_unrecorded_writer
-            && world.oracle.has_other_writer(socket.guest, name)
-            && *refusal == Refusal::Fenced;
+        let is_unrecorded = entry.is_some_and(|entry| {
+            entry.is_explicit() && entry.iter_processes().all(|it| it.pid != socket.guest)
+        });
+        // The gateway may see a fence after its end, or only that `volume unfence` removed a writer.
+        let was_revoked = socket.admitting_record.get().is_some_and(|first| {
+            let mut records = world.metadata.attachment_history.range(first..=(first.0, u64::MAX));
+            records.any(|(_, attachments)| !is_attached_in(attachments))
+        });
+        let is_explained = match refusal {
+            // The gateway fences a second writer of a socket itself if the record did not name it yet.
+            Refusal::Fenced => {
+                was_revoked
+                    || is_unrecorded
+                        && !self.is_cached_record_shared()
+                        && writable_sockets.any(|it| it.was_opened_while_shared.get())
+                        && world.oracle.has_other_writer(socket.guest, name)
+            }
+            Refusal::Detached => {
+                was_revoked && is_unrecorded && socket.access.get() == Some(Access::ReadWrite)
+            }
+            _ => false,
+        };
         ensure!(
-            !(is_accepted && is_attached) || was_suspended || has_lost_sharing,
+            !(is_accepted && is_attached_in(world.metadata.get_attachments())) || is_explained,
             Unavailable,
             "{name} closed {client}: {refusal}"
         );

@@ -13,6 +13,7 @@ use mirrorvol_core::{
         Access, ClientConnection, ClientIdentity, CloseCause, ProcessIdentity, WriterScope,
     },
     coordinator::{IoError, IoReply, IoRequest},
+    id::VolumeId,
 };
 
 use super::{
@@ -36,6 +37,8 @@ pub struct Socket {
     pub is_abandoned: Cell<bool>,
     /// The gateway knew the volume as shared when it accepted the connection.
     pub was_opened_while_shared: Cell<bool>,
+    /// The volume and version of the gateway's cached record at that time.
+    pub admitting_record: Cell<Option<(VolumeId, u64)>>,
     /// A second TCP client with the identity of a guest. It disconnects once it has an export.
     pub is_duplicate: bool,
 }
@@ -56,6 +59,7 @@ impl Socket {
             close_cause,
             is_abandoned,
             was_opened_while_shared: Cell::new(false),
+            admitting_record: Cell::new(None),
             is_duplicate,
         }
     }

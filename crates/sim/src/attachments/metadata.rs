@@ -20,13 +20,23 @@ pub struct Metadata {
     pub notified_gateways: BTreeSet<Name>,
     /// Swaps whose callers have timed out or crashed, with their expected revisions.
     pub delayed_swaps: Vec<(i64, VolumeRecord)>,
+    /// The attachments of each stored record, by its volume and version.
+    pub attachment_history: BTreeMap<(VolumeId, u64), Attachments>,
 }
 
 impl Default for Metadata {
     fn default() -> Self {
-        let (revision, registrations, notified_gateways, delayed_swaps) = Default::default();
+        let (revision, registrations, notified_gateways, delayed_swaps, attachment_history) =
+            Default::default();
         let volume = StoredVolume::Missing(Attachments::default());
-        Self { volume, revision, registrations, notified_gateways, delayed_swaps }
+        Self {
+            volume,
+            revision,
+            registrations,
+            notified_gateways,
+            delayed_swaps,
+            attachment_history,
+        }
     }
 }
 
@@ -52,6 +62,8 @@ impl Metadata {
             }
         }
         self.revision += 1;
+        self.attachment_history
+            .insert((record.volume.id, record.version), record.attachments.clone());
         self.volume =
             StoredVolume::Present(StoredRecord { revision: self.revision, record }.into());
         SwapOutcome::Written { revision: self.revision }

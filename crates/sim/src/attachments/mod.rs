@@ -11,6 +11,8 @@ mod guest;
 mod metadata;
 mod oracle;
 mod owner;
+#[cfg(test)]
+mod tests;
 
 use std::time::Duration;
 
@@ -47,8 +49,6 @@ struct World {
     coverage: Coverage,
     metadata: Metadata,
     oracle: Oracle,
-    /// A gateway may then see an attachment as suspended that is active again.
-    has_had_takeover: bool,
     has_had_migration: bool,
     /// From `volume share` until its revocation has taken effect.
     is_sharing_in_effect: bool,
@@ -81,26 +81,7 @@ struct Run {
 
 /// Runs `seed`, writing to `trace`. The result depends on nothing else.
 pub fn run_attachment_seed(seed: u64, trace: Trace) -> (Outcome, Coverage) {
-    let world = World {
-        rng: Rng::with_seed(seed).fork(),
-        now: Duration::ZERO,
-        trace,
-        coverage: Coverage::default(),
-        metadata: Metadata::default(),
-        oracle: Oracle::default(),
-        has_had_takeover: false,
-        has_had_migration: false,
-        is_sharing_in_effect: false,
-        last_id: 0,
-    };
-    let gateways = (0..GATEWAY_COUNT).map(Gateway::new).collect();
-    let mut run = Run {
-        world,
-        controller: Controller::default(),
-        gateways,
-        guests: Vec::new(),
-        last_detach: None,
-    };
+    let mut run = Run::new(seed, trace);
     let result = catch_panic(|| {
         run.run_with_disruptions()?;
         run.check_recovery()
@@ -109,6 +90,28 @@ pub fn run_attachment_seed(seed: u64, trace: Trace) -> (Outcome, Coverage) {
 }
 
 impl Run {
+    fn new(seed: u64, trace: Trace) -> Self {
+        let world = World {
+            rng: Rng::with_seed(seed).fork(),
+            now: Duration::ZERO,
+            trace,
+            coverage: Coverage::default(),
+            metadata: Metadata::default(),
+            oracle: Oracle::default(),
+            has_had_migration: false,
+            is_sharing_in_effect: false,
+            last_id: 0,
+        };
+        let gateways = (0..GATEWAY_COUNT).map(Gateway::new).collect();
+        Self {
+            world,
+            controller: Controller::default(),
+            gateways,
+            guests: Vec::new(),
+            last_detach: None,
+        }
+    }
+
     fn run_with_disruptions(&mut self) -> CheckResult {
         self.heal_faults();
         let disruption_interval = self.world.rng.u32(5..80);

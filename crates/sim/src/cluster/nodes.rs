@@ -200,17 +200,17 @@ impl<S: Store> Cluster<S> {
         if let Reply::Owner { volume, body, .. } = reply {
             self.get_oracle_mut(volume.0 as usize).check_space_reply(node, body)?;
         }
-        let (volume, is_client_read) = match reply {
+        let (volume, reading_owner) = match reply {
             // The restoration of a snapshot reads a replica that is intact, but not current.
-            Reply::Owner { volume, body: OwnerReply::Read { id, .. }, .. } => {
-                (volume, *id < MIN_BATCH_REQUEST_ID)
+            Reply::Owner { volume, session, body: OwnerReply::Read { id, .. } } => {
+                (volume, (*id < MIN_BATCH_REQUEST_ID).then_some(session.owner_id))
             }
             Reply::Peer { volume, body, .. } if !matches!(body, PeerReply::Refused(_)) => {
-                (volume, false)
+                (volume, None)
             }
             _ => return Ok(()),
         };
-        self.get_oracle(volume.0 as usize).check_source(node, is_client_read)
+        self.get_oracle(volume.0 as usize).check_source(node, reading_owner)
     }
 
     fn check_store(&mut self, index: NodeIndex) -> CheckResult {

@@ -4,7 +4,7 @@
 
 use std::{collections::BTreeSet, ops::Range};
 
-use mirrorvol_core::{counter::Epoch, message::OwnerReply};
+use mirrorvol_core::{counter::Epoch, lineage::GenerationId, message::OwnerReply};
 
 use super::{Oracle, register::Instant};
 use crate::{
@@ -27,6 +27,8 @@ pub(super) struct NodeFaults {
     /// Oldest first. The first one is a fault.
     block_events: Vec<BlockEvent>,
     has_read_errors: bool,
+    /// The last head in which an owner has continued without the node.
+    ejection_head: Option<GenerationId>,
     /// Another program has taken space, and the node has not found it free again.
     lacks_space: bool,
     has_lacked_space: bool,
@@ -78,15 +80,40 @@ impl Oracle {
         self.nodes[node].faults.may_be_unreadable(block, Instant::MAX)
     }
 
-    /// Returns whether the faults explain the loss of every copy of `block`. One faulty node cannot.
+    /// Returns whether, at one time, `block` may have been unreadable on every intact member.
     pub fn may_be_lost(&self, block: u64) -> bool {
-        let nodes = || self.nodes.iter();
-        let faulty_count =
-            nodes().filter(|it| it.lost_incarnation > 0 || it.faults.has_affected(block)).count();
-        let has_single_copies =
-            self.record.min_write_replicas == 1 || self.record.last_forced_epoch > Epoch::ZERO;
-        nodes().any(|node| node.faults.has_affected(block))
-            && (has_single_copies || faulty_count > 1)
+        self.possibly_lost_ranges.iter().any(|&(start, end)| (start..end).contains(&block))
+    }
+
+    /// An owner that has enough other members continues without `node`. It stays in the head until
+    /// the next commit, which the quorum `majority` does not need.
+    pub(super) fn record_ejection(&mut self, node: NodeIndex) {
+        if self.iterate_members().count() > self.record.min_write_replicas {
+            self.nodes[node].faults.ejection_head = Some(self.record.get_head_id());
+            self.record_possible_losses();
+        }
+    }
+
+    /// Must follow each event that adds a fault, undoes a repair or changes the intact members.
+    pub(super) fn record_possible_losses(&mut self) {
+        let get_faults = |node: NodeIndex| &self.nodes[node].faults;
+        let members = Vec::from_iter(self.iterate_intact_members().map(get_faults));
+        let is_ejected =
+            |faults: &NodeFaults| faults.ejection_head == Some(self.record.get_head_id());
+        if members.iter().any(|faults| faults.block_events.is_empty() && !is_ejected(faults)) {
+            return;
+        }
+        let events = self.nodes.iter().flat_map(|node| &node.faults.block_events);
+        let bounds = BTreeSet::from_iter(events.flat_map(|it| [it.blocks.start, it.blocks.end]));
+        let is_lost = |&(block, _): &(u64, u64)| {
+            let mut holders =
+                members.iter().filter(|it| !it.may_be_unreadable(block, Instant::MAX));
+            // A second ejection stops the writes, so it leaves no other member outdated.
+            holders.next().is_none_or(|first| is_ejected(first) && holders.next().is_none())
+                && self.nodes.iter().any(|node| node.faults.has_affected(block))
+        };
+        let ranges = bounds.iter().copied().zip(bounds.iter().copied().skip(1));
+        self.possibly_lost_ranges.extend(ranges.filter(is_lost));
     }
 
     /// A fault may have made `blocks` unreadable on `node`. Reads rebuild a damaged digest or table
@@ -98,6 +125,7 @@ impl Oracle {
             .filter(|earlier| earlier.start < blocks.end && blocks.start < earlier.end)
             .fold(blocks.clone(), |all, it| all.start.min(it.start)..all.end.max(it.end));
         events.push(BlockEvent { time: self.clock, blocks, is_repair: false });
+        self.record_possible_losses();
     }
 
     pub fn record_corruption(&mut self, node: NodeIndex, block: u64) {

@@ -239,11 +239,16 @@ impl Oracle {
         })
     }
 
-    pub fn record_event(&self, knowledge: &mut OwnerKnowledge, event: &Event) {
+    pub fn record_event(&mut self, knowledge: &mut OwnerKnowledge, event: &Event) {
+        if let Event::Ejected { node, .. } = event {
+            self.record_ejection(get_node_index(node));
+        }
         if let Event::GenerationCommitted(entry) = event {
             let members = entry.members.iter().map(|member| get_node_index(&member.node));
-            let followers = members.filter(|node| knowledge.proposed_nodes.contains(node));
-            knowledge.followers = (followers.collect(), Stamp(self.request_count));
+            let (followers, others): (BTreeSet<_>, _) =
+                members.partition(|node| knowledge.proposed_nodes.contains(node));
+            knowledge.followers = (followers, Stamp(self.request_count));
+            others.into_iter().for_each(|node| self.record_ejection(node));
         }
     }
 
@@ -375,25 +380,28 @@ impl Oracle {
     /// Returns whether the answers can lack a write that a quorum of the head has stored.
     ///
     /// An intact member must be consulted, and a sole survivor needs the removal of the others.
-    /// Under a majority, every assigned member must answer with the head.
+    /// Under a majority, every retained member must answer with the head, and without damage.
     fn is_rollback_untraceable(&self, knowledge: &OwnerKnowledge) -> bool {
-        let is_majority = self.record.has_majority_head();
         let (answered, absent): (Vec<_>, Vec<_>) =
             self.iterate_intact_members().partition(|&node| knowledge.has_answer(node));
         let rollback_count =
             self.iterate_rolled_back_members().filter(|&node| knowledge.has_answer(node)).count();
         let holds_head = |member: &Member| {
             let answer = (get_node_index(&member.node), self.record.get_head_id());
-            self.record.is_member_removed(&member.node)
-                || knowledge.answers.iter().any(|it| (it.0, it.1.generation) == answer)
+            knowledge.history_nodes.contains(&answer.0)
+                && knowledge.answers.iter().any(|it| (it.0, it.1.generation) == answer)
         };
-        let retained_count =
-            self.iterate_members().filter(|it| !self.record.is_member_removed(&it.node)).count();
-        rollback_count > 0
-            && (!is_majority || self.iterate_members().all(holds_head))
-            && answered.len() <= usize::from(is_majority)
-            && absent.is_empty()
-            && (is_majority || rollback_count + answered.len() >= retained_count.min(2))
+        let mut retained =
+            self.iterate_members().filter(|it| !self.record.is_member_removed(&it.node));
+        let have_enough_answered = match self.record.has_majority_head() {
+            true => {
+                answered.len() <= 1
+                    && retained.all(holds_head)
+                    && self.iterate_members().filter(|it| holds_head(it)).count() >= 2
+            }
+            false => answered.is_empty() && rollback_count >= retained.count().min(2),
+        };
+        rollback_count > 0 && absent.is_empty() && have_enough_answered
     }
 
     /// Returns whether an assigned resync target knows of a write after `position`, and has not answered.

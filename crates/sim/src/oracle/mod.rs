@@ -82,6 +82,8 @@ pub struct Oracle {
     write_log: WriteLog,
     snapshots: SnapshotModel,
     nodes: Vec<NodeModel>,
+    /// The start and end of each range of blocks that `may_be_lost` covers.
+    possibly_lost_ranges: BTreeSet<(u64, u64)>,
     /// The histories that the operator has chosen to discard.
     discards: Vec<Branch>,
 
@@ -128,6 +130,7 @@ impl Oracle {
             write_log: WriteLog::default(),
             snapshots: SnapshotModel::default(),
             nodes: vec![NodeModel::default(); node_count],
+            possibly_lost_ranges: BTreeSet::new(),
             discards: Vec::new(),
 
             resets: Vec::new(),
@@ -241,6 +244,7 @@ impl Oracle {
         if loss == DataLoss::Rollback {
             model.rolled_back_incarnation = model.incarnation;
         }
+        self.record_possible_losses();
     }
 
     /// Checks a successful write to the metadata store.
@@ -256,6 +260,7 @@ impl Oracle {
         self.record_detectable_blocks(&previous);
         if let Some(head) = record.head.as_ref().filter(|head| head.id != previous.get_head_id()) {
             self.committed_generations.insert(head.id);
+            self.record_possible_losses();
             let abandoned = previous.head.as_ref().filter(|parent| {
                 parent.members.iter().all(|member| head.find_member(&member.node).is_none())
             });

@@ -9,6 +9,7 @@ use std::{
 use mirrorvol_core::{
     block::{Extent, iterate_blocks},
     counter::Sequence,
+    id::OwnerId,
     lineage::{Generation, GenerationId, Member, Position},
     record::Branch,
     replica::{Content, Replica, ReplicaRecord, Write},
@@ -169,7 +170,8 @@ impl Oracle {
         model.replica.faulty_image_blocks.clear();
         model.replica.has_unmarked_damage &= !is_damaged;
         model.replica.durable = recovered.map(Arc::new);
-        let Some(snapshot) = model.replica.durable.clone() else { return Ok(()) };
+        self.record_possible_losses();
+        let Some(snapshot) = self.nodes[node].replica.durable.clone() else { return Ok(()) };
 
         for block in iterate_blocks(&self.layout.list_extents(u64::MAX)) {
             let stamps = self.layout.get_block_stamps(&snapshot.image, block);
@@ -513,8 +515,9 @@ impl Oracle {
         Ok(())
     }
 
-    /// P3: checks the replica on `node` when it answers a read or a resync target.
-    pub fn check_source(&self, node: NodeIndex, is_client_read: bool) -> CheckResult {
+    /// P3: checks the replica on `node` when it answers a read or a resync target. `reading_owner`
+    /// has sent a client's read. A reply that waits for a commit can follow the fence of its successor.
+    pub fn check_source(&self, node: NodeIndex, reading_owner: Option<OwnerId>) -> CheckResult {
         let Some(snapshot) = self.nodes[node].replica.get_latest() else { return Ok(()) };
         let Replica { summary, fence, .. } = &snapshot.replica;
         let is_unmarked = summary.resync_epoch.is_none() && !summary.is_quarantined;
@@ -528,8 +531,7 @@ impl Oracle {
         let is_excluded = self.record.head.as_ref().is_some_and(|head| {
             head.epoch == fence.epoch && head.find_member(&get_node_name(node)).is_none()
         });
-        if is_client_read
-            && self.record.owner.as_ref().is_some_and(|owner| owner.id == fence.owner_id)
+        if self.record.owner.as_ref().is_some_and(|owner| Some(owner.id) == reading_owner)
             && !is_excluded
             && let Some(reason) = self.explain_not_current(node)
         {

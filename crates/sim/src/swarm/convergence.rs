@@ -1,8 +1,8 @@
 //! The end of a run: once the faults stop, every volume must recover and serve all requests.
 //!
 //! The operator acts only where the design needs one: to rebuild outdated metadata, to discard
-//! quarantined histories, to give up lost members after a restart of all others, and to promote a
-//! replica when no member of the head is intact. A volume without any history is deleted.
+//! quarantined histories, to give up former disks after a restart of all members, and to promote a
+//! replica when the members can prove none current. A volume without any history is deleted.
 
 use std::{collections::BTreeSet, time::Duration};
 
@@ -287,8 +287,14 @@ impl Run {
                 operator_time = now + OPERATOR_DELAY;
                 self.run_for(POLL_INTERVAL)?;
             } else if now > operator_time {
-                if let Availability::Unavailable { .. } = record.report.availability {
-                    self.remove_lost_members(volume)?;
+                if let Availability::Unavailable { .. } = record.report.availability
+                    && !self.remove_former_disks(volume)?
+                    && let Some(node) = self.find_unproven_survivor(volume)
+                {
+                    self.simulation.coverage.count_state("operator: sole survivor promoted");
+                    self.force_promote(volume, node)?;
+                    operator_time = now + OPERATOR_DELAY;
+                    self.run_for(POLL_INTERVAL)?;
                 }
                 self.delete_blocking_snapshots(volume)?;
             }
@@ -446,10 +452,14 @@ impl Run {
         let is_blocked_by_quarantine =
             usable_count < required_count && oracle.iterate_intact_members().any(is_quarantined);
         // The oracle's members are those of the newest head, which a restored record may lack.
+        let floor_sequence = record.get_head_floor().map(|floor| floor.position.sequence);
         let has_history = |member: &&Member| {
             let replica = cluster.get_replica(get_node_index(&member.node), volume);
-            replica
-                .is_some_and(|it| it.summary.is_intact() && it.summary.lineage.get_last().is_some())
+            replica.is_some_and(|it| {
+                it.summary.is_intact()
+                    && it.summary.lineage.get_last().is_some()
+                    && Some(it.summary.sequence) >= floor_sequence
+            })
         };
         let is_restored_head_unprovable = record.head.as_ref().is_some_and(|head| {
             oracle.get_record().get_head_id() != head.id

@@ -161,7 +161,7 @@ impl Run {
         let has_proof = if record.has_majority_head() {
             running_count >= 2
         } else {
-            let have_all_answered = self.list_members_to_remove(volume).is_empty()
+            let have_all_answered = !self.awaits_lost_member(volume)
                 && record.iterate_evidence_nodes().all(|node| is_working(&get_node_index(node)));
             let is_floor_exact = record.is_sealed()
                 || (self.find_live_gateway(volume).is_some()

@@ -1,8 +1,7 @@
 //! The operator's commands.
 
 use mirrorvol_core::{
-    bitmap::REGION_BLOCKS, block::BLOCK_BYTES, id::Name, lineage::Member, record::Assignment,
-    store::Store,
+    bitmap::REGION_BLOCKS, block::BLOCK_BYTES, id::Name, lineage::Member, store::Store,
 };
 
 use super::{Run, Timer, profile::MAX_REGION_COUNT};
@@ -25,63 +24,71 @@ impl Run {
         self.schedule_return("remove", node);
     }
 
-    /// Returns the head's members that have lost it and that only an operator can give up: those on
-    /// another disk, and all of them if a single restarted member is left. Also the wiped resync targets.
-    pub(super) fn list_members_to_remove(&self, volume: VolumeIndex) -> Vec<Name> {
+    /// Returns the nodes of the retained members that still hold the head, and whether they or the
+    /// record give an exact proof.
+    fn list_head_holders(&self, volume: VolumeIndex) -> (Vec<NodeIndex>, bool) {
         let cluster = &self.simulation.cluster;
         let record = cluster.get_record(volume);
-        let Some(head) = &record.head else { return Vec::new() };
-        let get_details = |member: &Member| {
-            cluster.get_node(get_node_index(&member.node))?.describe_replica(record.volume.id).ok()
-        };
-        let has_other_disk = |member: &Member| {
-            get_details(member).is_some_and(|it| it.member.disk_id != member.disk_id)
-        };
+        let Some(head) = &record.head else { return (Vec::new(), true) };
         let has_position = |member: &&Member| {
-            get_details(member).is_none_or(|it| {
+            let node = cluster.get_node(get_node_index(&member.node));
+            node.and_then(|node| node.describe_replica(record.volume.id).ok()).is_none_or(|it| {
+                let mut entries =
+                    it.summary.lineage.get_last().into_iter().chain(&it.summary.prepared);
                 (it.member.disk_id, it.member.instance) == (member.disk_id, member.instance)
                     && !it.summary.is_damaged
                     && !it.summary.is_quarantined
-                    && it
-                        .summary
-                        .lineage
-                        .get_last()
-                        .into_iter()
-                        .chain(&it.summary.prepared)
-                        .any(|entry| entry == head)
+                    && entries.any(|entry| entry == head)
             })
         };
         let members = head.members.iter().filter(|member| !record.is_member_removed(&member.node));
-        let (holders, mut lost): (Vec<&Member>, Vec<_>) = members.partition(has_position);
+        let holders = Vec::from_iter(members.filter(has_position));
         let running_count = holders.iter().filter(|it| cluster.is_member_running(it)).count();
         let is_exact = record.is_sealed() || running_count >= head.count_takeover_quorum();
-        let is_confirmed = cluster.continuity.covers_record(record);
-        lost.retain(|member| match has_other_disk(member) {
-            true => !is_exact || !is_confirmed,
-            false => !is_exact && holders.len() == 1,
-        });
-        let is_wiped_target = |assignment: &&Assignment| {
-            let node = cluster.get_node(get_node_index(&assignment.node));
-            let disk_ids =
-                assignment.target_disk_id.zip(node.map(|it| it.get_store().get_disk_id()));
-            (!is_exact || !is_confirmed)
-                && !record.is_member_removed(&assignment.node)
-                && disk_ids.is_some_and(|(former, present)| former != present)
-        };
-        let targets = record.assignments.iter().filter(is_wiped_target).map(|it| &it.node);
-        lost.into_iter().map(|member| &member.node).chain(targets).cloned().collect()
+        (holders.iter().map(|member| get_node_index(&member.node)).collect(), is_exact)
     }
 
-    /// Leaves the record as after `node remove` and the return of each node. The nodes' other volumes
-    /// are not affected, so that their checks stay in force.
-    pub(super) fn remove_lost_members(&mut self, volume: VolumeIndex) -> CheckResult {
-        let nodes = self.list_members_to_remove(volume);
+    /// Returns the nodes whose former disk a proof or a confirmation waits for.
+    fn list_awaited_former_disks(&self, volume: VolumeIndex) -> Vec<Name> {
+        let cluster = &self.simulation.cluster;
+        let record = cluster.get_record(volume);
+        let (_, is_exact) = self.list_head_holders(volume);
+        if record.head.is_none() || is_exact && cluster.continuity.covers_record(record) {
+            return Vec::new();
+        }
+        let is_awaited = |name: &Name| {
+            let node = cluster.get_node(get_node_index(name));
+            node.is_some_and(|it| record.awaits_former_disk(name, it.get_store().get_disk_id()))
+        };
+        record.assignments.iter().map(|it| it.node.clone()).filter(is_awaited).collect()
+    }
+
+    /// Returns the only member that holds the head, if nothing shows that it was not rolled back.
+    pub(super) fn find_unproven_survivor(&self, volume: VolumeIndex) -> Option<NodeIndex> {
+        let record = self.simulation.cluster.get_record(volume);
+        let members = record.head.iter().flat_map(|head| &head.members);
+        let retained_count = members.filter(|it| !record.is_member_removed(&it.node)).count();
+        let (holders, is_exact) = self.list_head_holders(volume);
+        (!is_exact && holders.len() == 1 && retained_count > 1).then(|| holders[0])
+    }
+
+    /// Returns whether a proof waits for a lost disk or replica that only an operator can give up.
+    pub(super) fn awaits_lost_member(&self, volume: VolumeIndex) -> bool {
+        !self.list_awaited_former_disks(volume).is_empty()
+            || self.find_unproven_survivor(volume).is_some()
+    }
+
+    /// Runs `node remove --former-disk` for each awaited disk, and returns whether there was one.
+    /// The nodes' other volumes are not affected, so that their checks stay in force.
+    pub(super) fn remove_former_disks(&mut self, volume: VolumeIndex) -> CheckResult<bool> {
+        let nodes = self.list_awaited_former_disks(volume);
         if nodes.is_empty() {
-            return Ok(());
+            return Ok(false);
         }
         self.simulation.coverage.count_state("operator: removal needed to converge");
         self.simulation
-            .update_record(volume, "remove", |record| record.removed_members.extend(nodes))
+            .update_record(volume, "remove", |record| record.removed_members.extend(nodes))?;
+        Ok(true)
     }
 
     pub(super) fn drain_node(&mut self, node: NodeIndex) {

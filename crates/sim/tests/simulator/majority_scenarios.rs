@@ -165,3 +165,19 @@ fn member_without_an_acknowledged_write_is_not_in_sync_after_the_others_fail() {
     script.release_messages();
     script.wait_until("C to catch up", |script| script.list_nodes(ReplicaState::InSync) == [C]);
 }
+
+/// The fault in the watermark of C is harmless, so C is a second position for the proof.
+#[test]
+fn write_on_a_removed_and_a_rolled_back_member_is_given_up() {
+    let (mut script, _) = start_with_lagging_member();
+    script.inject_fault(Fault::BackUpDisk(C));
+    script.inject_fault(Fault::RestoreFiles(C, vec![mirrorvol_storage::FileId::Watermark]));
+    script.start_nodes(&[C]);
+    script.restart_from_backup(A);
+    script.cut_power(&[B]);
+    script.attach_writer();
+    script.assert_awaited(&[B]);
+    script.remove_node(B);
+    script.wait_until_in_sync(&[A, C]);
+    assert!(script.simulation.cluster.get_oracle(0).has_reached_limit());
+}

@@ -7,6 +7,7 @@ use mirrorvol_core::{
     coordinator::{IoError, IoReply, RequestId},
 };
 use mirrorvol_sim::{
+    cluster::Process,
     content::Stamp,
     oracle::{Operation, OperationKind, OwnerKnowledge, ReplicaSnapshot},
     simulation::{Corruption, Fault},
@@ -177,4 +178,65 @@ fn confirmation_may_omit_only_nodes_assigned_after_the_last_gap() {
         let result = OwnerKnowledge::default().check_confirmation(&previous, &record);
         assert_eq!(result.err().map(|it| it.check), expected, "gap_raft_term={gap_raft_term}");
     }
+}
+
+#[test]
+fn lost_block_needs_unrepaired_faults_on_all_members_at_once() {
+    let (mut script, block) = (Script::start(1), BLOCKS[0]);
+    let corrupt_block =
+        |node| Fault::CorruptBlock { node, volume: 0, block, corruption: Corruption::DataBit };
+    let forge_error = |script: &Script| {
+        forge_reply(script, OperationKind::Read, block, Err(IoError::Corrupt { block }))
+    };
+    for node in [A, B, C] {
+        script.inject_fault(corrupt_block(node));
+        script.write_block(block);
+    }
+    for node in [A, B, C] {
+        assert_eq!(forge_error(&script), Some(Check::UnexpectedError), "node={node}");
+        script.inject_fault(corrupt_block(node));
+    }
+    assert_eq!(forge_error(&script), None);
+}
+
+/// Commits the generation that adds C, and acknowledges `write_count` writes before its activation.
+/// Then B is lost, A is rolled back to before its `Prepare`, and etcd is restored and rebuilt.
+fn rebuild_after_lost_prepare(write_count: usize) -> (Script, Stamp) {
+    let mut script = Script::start(1);
+    script.cut_power(&[C]);
+    script.write_block(BLOCKS[0]);
+    script.run_for(SECOND);
+    script.inject_fault(Fault::BackUpDisk(A));
+    let backup = script.simulation.cluster.read_record(0);
+    script.start_nodes(&[C]);
+    script.wait_until("the commit", |script| script.count_members() == 3);
+    script.hold_messages(|channel, _| channel.get_ends().0 == Process::Metadata);
+    let stamps = Vec::from_iter((0..write_count).map(|_| script.write_block(BLOCKS[0])));
+    script.abandon_writer();
+    script.restart_from_backup(A);
+    script.inject_fault(Fault::WipeDisk(B));
+    script.start_nodes(&[B]);
+    let epoch = script.get_record().epoch.get_next();
+    script.simulation.cluster.restore_record(0, backup);
+    script.simulation.cluster.send_fences(0, epoch);
+    script.run_for(SECOND);
+    script.simulation.cluster.finish_rebuild();
+    let rebuilt = script.simulation.cluster.derive_record(&[B]).unwrap();
+    script.update_record(|record| *record = rebuilt);
+    script.attach_writer();
+    (script, stamps[write_count - 1])
+}
+
+#[test]
+fn rebuilt_head_whose_last_member_is_below_the_floor_needs_a_promotion() {
+    let (mut script, stamp) = rebuild_after_lost_prepare(2);
+    script.assert_awaited(&[]);
+    script.force_promote(C);
+    script.assert_converged(&[(BLOCKS[0], stamp)]);
+}
+
+#[test]
+fn joined_replica_supplies_the_last_write_of_a_rebuilt_head() {
+    let (mut script, stamp) = rebuild_after_lost_prepare(1);
+    assert_eq!(script.read_block(BLOCKS[0]), Some(stamp));
 }

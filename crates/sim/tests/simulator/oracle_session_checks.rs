@@ -8,9 +8,10 @@ use mirrorvol_core::{
     replica::VolumeLabel,
 };
 use mirrorvol_sim::{
+    cluster::Process,
     naming::get_node_name,
     oracle::{Operation, OperationKind, OwnerKnowledge},
-    simulation::Corruption,
+    simulation::{Corruption, Fault},
     violation::Check,
 };
 
@@ -80,4 +81,24 @@ fn member_whose_session_ended_during_the_commit_need_not_supply_a_block() {
         let violation = oracle.check_reply(&knowledge, id, &result).err();
         assert_eq!(violation.map(|it| it.check), expected, "is_closed={is_closed}");
     }
+}
+
+/// A reply that names a corrupt block waits for a commit, and a successor can fence the node meanwhile.
+#[test]
+fn late_read_reply_belongs_to_the_owner_of_its_session() {
+    let mut script = Script::start(1);
+    script.write_block(0);
+    script.corrupt_copies(&[(A, 0), (B, 0), (C, 0)], Corruption::DataBit);
+    script.attach_writer();
+    script.wait_until_in_sync(&[A, B, C]);
+    let read_bytes = script.get_statistics(C).read_bytes;
+    script.submit_operation(script.host, Operation::from_block(OperationKind::Read, 0));
+    script.wait_until("the read on C", |script| script.get_statistics(C).read_bytes > read_bytes);
+    script.inject_fault(Fault::SetDiskHung(C, true));
+    script.inject_fault(Fault::SetPaused(Process::Host(script.host), true));
+    script.attach_writer();
+    script.write_block(1);
+    assert_eq!(script.count_members(), 2);
+    script.inject_fault(Fault::SetDiskHung(C, false));
+    script.wait_until_in_sync(&[A, B, C]);
 }
