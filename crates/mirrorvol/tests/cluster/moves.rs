@@ -1,8 +1,11 @@
 //! Drains, rebalancing and maintenance never lower redundancy, whichever controller finishes them.
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicBool, Ordering},
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+    time::Duration,
 };
 
 use mirrorvol_api::NodeStatus;
@@ -219,6 +222,15 @@ fn drain_of_a_rack_empties_all_its_nodes() {
 
 #[test]
 fn drain_finishes_although_a_client_keeps_reconnecting() {
+    drain_under_reconnecting_client(Duration::from_secs(3));
+}
+
+#[test]
+fn drain_finishes_although_a_client_reconnects_every_second() {
+    drain_under_reconnecting_client(Duration::from_secs(1));
+}
+
+fn drain_under_reconnecting_client(connection_duration: Duration) {
     let cluster = TestCluster::start_with_settings(TWO_PER_RACK, &[SLOW_RESYNC]);
     let drained_node = &cluster.create_filled_volume(8 * MIB)[0];
     cluster.run(&["node", "drain", drained_node]);
@@ -227,7 +239,7 @@ fn drain_finishes_although_a_client_keeps_reconnecting() {
     wait_until("the drained replica is unassigned", || {
         let disk = cluster.attach(VOLUME);
         disk.write(0..4096);
-        std::thread::sleep(std::time::Duration::from_secs(3));
+        std::thread::sleep(connection_duration);
         cluster.detach(VOLUME, disk);
         let nodes = list_nodes(&cluster.get_status(VOLUME));
         (!nodes.contains(drained_node)).then_some(()).ok_or(nodes)

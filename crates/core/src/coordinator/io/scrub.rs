@@ -69,6 +69,11 @@ impl Scrub {
         }
     }
 
+    /// A checkpoint waits for every running inspection, so their limit doubles with its interval.
+    fn get_max_inspection_count(&self) -> usize {
+        (self.checkpoint_interval.as_millis() / MIN_CHECKPOINT_INTERVAL.as_millis()) as usize
+    }
+
     /// Requires that no verification and no repair is running.
     fn create_checkpoint(&mut self, record: &VolumeRecord, now: Duration) -> ScrubProgress {
         self.checkpoint_time = now;
@@ -203,7 +208,10 @@ impl Scrubber {
             self.checkpoint = Some(scrub.create_checkpoint(io.volume.get_record(), now));
             io.volume.get_context().request_control();
         }
-        while scrub.next_block < block_count && has_capacity(io, inspections) {
+        while scrub.next_block < block_count
+            && inspections.count_running() < scrub.get_max_inspection_count()
+            && has_capacity(io, inspections)
+        {
             let end = (scrub.next_block + MAX_MESSAGE_BLOCKS).min(block_count);
             inspections.start_verification(io, Extent::from_range(scrub.next_block..end));
             scrub.next_block = end;
