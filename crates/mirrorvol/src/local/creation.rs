@@ -134,7 +134,8 @@ fn create_cluster(directory: &Path, options: &Options) -> Result<Manifest> {
         let mode = if name == "run" { SEARCHABLE_MODE } else { PRIVATE_MODE };
         create_directory(&directory.join(name), mode)?;
     }
-    let manifest = plan_cluster(directory, topology)?;
+    let mut manifest = plan_cluster(directory, topology)?;
+    let mut controller_scheme = "http";
     for process in &manifest.processes {
         let Some(config_file) = &process.config_file else { continue };
         let mut config = build_config(&manifest, process, node_count)?;
@@ -144,7 +145,14 @@ fn create_cluster(directory: &Path, options: &Options) -> Result<Manifest> {
             &mut config,
             overrides.map(|it| (&*it.key, &*it.value)),
         )?;
+        if config.get("loopback_https") == Some(&true.into()) {
+            controller_scheme = "https";
+        }
         replace_file(config_file, config.to_string().as_bytes())?;
+    }
+    for process in manifest.processes.iter_mut().filter(|it| it.role == Role::Controller) {
+        process.url = process.address.as_ref().map(|it| format!("{controller_scheme}://{it}"));
+        manifest.controller_urls.extend(process.url.clone());
     }
     let subjects = manifest.processes.iter().map(|process| {
         let hosts = vec!["127.0.0.1".into(), "localhost".into()];
@@ -192,7 +200,7 @@ fn plan_cluster(directory: &Path, topology: Topology) -> Result<Manifest> {
                 .then(|| choose_socket_path(directory, &name, ports[0]))
                 .transpose()?,
             peer_url: (role == Role::Etcd).then(|| format!("https://{peer_address}")),
-            url: (role == Role::Controller).then(|| format!("http://{address}")),
+            url: None,
             address: (!is_gateway).then_some(address),
             metrics_url: format!("http://{metrics_address}/metrics"),
             name: name.parse()?,
@@ -203,7 +211,7 @@ fn plan_cluster(directory: &Path, topology: Topology) -> Result<Manifest> {
         format_version: manifest::FORMAT_VERSION,
         directory: directory.into(),
         topology,
-        controller_urls: processes.iter().filter_map(|process| process.url.clone()).collect(),
+        controller_urls: Vec::new(),
         credentials_dir: CredentialsTree::get_directory(
             &credentials_tree,
             Role::Operator,

@@ -1,4 +1,4 @@
-//! `local up` does not take another process on one of its ports for its own.
+//! The addresses and URLs that `local up` records belong to its own listeners.
 
 use std::{
     io::{Read, Write},
@@ -29,4 +29,12 @@ fn up_fails_while_another_process_reports_health_on_the_port_of_a_node() {
     cluster.control_processes("kill", &[NODES[0]]).unwrap();
     drop(server.join().unwrap());
     cluster.run(&arguments);
+}
+
+#[test]
+fn commands_reach_a_controller_that_was_created_with_loopback_https() {
+    let settings = ["controller.loopback_https=true"];
+    let cluster = TestCluster::start_with_settings(Topology::default(), &settings);
+    assert_contains(&cluster.read_manifest_field("controller-0", "url"), "https://");
+    assert_contains(&cluster.run(&["node", "list"]), NODES[0]);
 }
