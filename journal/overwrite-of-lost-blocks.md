@@ -19,4 +19,5 @@ Keeping the checksum with a lost entry would keep the write available. It needs 
 immediate overwrite now require the wait, or remove the absent node first. The simulator's operator deletes the named snapshot if faults explain that no replica in sync can read a block of a waiting write, or its page;
 without that, 9 of the first 2,000 seeds with snapshots end in this wait.
 
-**Cost.** Such a write fails with EIO while a node stays down. A lost map page affects the writes to 4 MiB.
+**Cost.** Such a write fails with EIO while a node stays down. A lost map page affects the writes to 4 MiB. `overwrite_of_a_lost_block_needs_no_absent_replica` shows the wait as an expected failure.
+It stays: without the block's checksum, nothing could later prove the copy of a replica that left before the snapshot, so the write would give up a last copy without an operator.

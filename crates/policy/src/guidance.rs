@@ -243,17 +243,22 @@ fn explain_unreadable_snapshots(assessment: &Assessment, status: &mut VolumeStat
 
 fn explain_waiting_writes(assessment: &Assessment, status: &mut VolumeStatus) {
     let list = &assessment.record.snapshots;
-    let snapshot = list.published.iter().find(|it| Some(it.id) == list.blocking_snapshot);
+    let snapshots = list.published.iter().filter(|it| list.blocking_snapshots.contains(&it.id));
+    let commands = Vec::from_iter(
+        snapshots.map(|it| format!("`mirrorvol snapshot delete {}@{}`", status.name, it.name)),
+    );
     let nodes = join_names(&list_nodes(assessment, |_, state| {
         !matches!(state, ReplicaState::InSync | ReplicaState::Quarantined)
     }));
-    let Some(snapshot) = snapshot.filter(|_| !nodes.is_empty()) else { return };
+    if commands.is_empty() || nodes.is_empty() {
+        return;
+    }
     let reason = status.reason.take().unwrap_or_default();
     status.reason = Some(format!("{reason}; writes to a snapshot's lost blocks wait for {nodes}"));
     status.options.push(format!(
         "Those writes would replace what may be the last copy. They continue once each replica on \
-         {nodes} is in sync or removed, or after `mirrorvol snapshot delete {}@{}`.",
-        status.name, snapshot.name
+         {nodes} is in sync or removed, or after {}.",
+        commands.join(" and ")
     ));
 }
 
@@ -603,11 +608,14 @@ mod tests {
     fn snapshot_for_which_writes_wait_is_named_with_the_absent_node() {
         let mut fleet = Fleet::with_one_volume(3, 1);
         fleet.stop_node("node-2-0");
-        let (id, name, epoch) = (SnapshotId(1), "monday".parse().unwrap(), Epoch(1));
         let list = &mut fleet.edit_record().snapshots;
-        list.published.push(Snapshot { id, name, size_bytes: 8192, created_millis: 0, epoch });
-        list.blocking_snapshot = Some(id);
+        for (id, name) in [(1, "sunday"), (2, "monday"), (3, "tuesday")] {
+            let (id, name, epoch) = (SnapshotId(id), name.parse().unwrap(), Epoch(1));
+            list.published.push(Snapshot { id, name, size_bytes: 8192, created_millis: 0, epoch });
+        }
+        list.blocking_snapshots = vec![SnapshotId(2), SnapshotId(3)];
         let options = join_options(&fleet);
+        assert!(options.contains("@tuesday`") && !options.contains("@sunday"), "{options}");
         assert!(options.contains("on node-2-0 is") && options.contains("@monday`"), "{options}");
     }
 

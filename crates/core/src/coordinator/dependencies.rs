@@ -14,6 +14,8 @@ pub enum Dependencies {
     OnlyCopy(SnapshotId),
     /// It holds this snapshot, which the members' directory has lost.
     OnlyDirectory(SnapshotId),
+    /// It holds this snapshot, and an absent replica may have a write that gives up blocks of it.
+    UnsettledLoss(SnapshotId),
     Readable,
 }
 
@@ -22,7 +24,10 @@ impl Dependencies {
     pub fn permits_overwrite(self, record: &VolumeRecord, summary: &ReplicaSummary) -> bool {
         match self {
             Self::Unchecked => !may_hold_snapshots(record, summary),
-            Self::Checking | Self::OnlyCopy(_) | Self::OnlyDirectory(_) => false,
+            Self::Checking
+            | Self::OnlyCopy(_)
+            | Self::OnlyDirectory(_)
+            | Self::UnsettledLoss(_) => false,
             Self::Readable => true,
         }
     }
@@ -40,6 +45,12 @@ impl Dependencies {
                 "it has the only intact copy of a snapshot ({}), because the other replicas have \
                  lost the snapshot directory; its resync waits for `mirrorvol snapshot delete`, \
                  or for a promotion of this replica",
+                format_name(id)
+            )),
+            Self::UnsettledLoss(id) => Some(format!(
+                "it may have the only copy of a snapshot's blocks ({}), which the last owner was \
+                 about to overwrite; its resync waits until the absent replicas return or are \
+                 removed with `mirrorvol node remove`, or until that snapshot is deleted",
                 format_name(id)
             )),
             Self::OnlyCopy(id) => Some(format!(

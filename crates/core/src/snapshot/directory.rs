@@ -16,6 +16,7 @@ const ENTRY_BYTES: usize = 11;
 const DELETED_FLAG: u8 = 1;
 const DAMAGED_FLAG: u8 = 2;
 const UNCONFIRMED_FLAG: u8 = 4;
+const LOSS_INTENT_FLAG: u8 = 8;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct DirectoryEntry {
@@ -27,6 +28,9 @@ pub struct DirectoryEntry {
     pub is_damaged: bool,
     /// Its `Creation` is open. The flag outlasts a loss of the record.
     pub is_unconfirmed: bool,
+    /// A later write may give up an unreadable block or page. Every member has the flag before any
+    /// has that write, so a successor knows of it even while the member with that write is absent.
+    pub has_loss_intent: bool,
 }
 
 /// The oldest entry comes first.
@@ -51,9 +55,11 @@ impl Directory {
     pub fn from_block(area: &SnapshotArea, data: &[u8]) -> Self {
         let decode_entry = |mut entry: &[u8]| {
             let (id, slot, flags) = (entry.get_u64_le(), entry.get_u16_le(), entry.get_u8());
-            let [is_deleted, is_damaged, is_unconfirmed] =
-                [DELETED_FLAG, DAMAGED_FLAG, UNCONFIRMED_FLAG].map(|it| flags & it != 0);
-            DirectoryEntry { id: SnapshotId(id), slot, is_deleted, is_damaged, is_unconfirmed }
+            let [is_deleted, is_damaged, is_unconfirmed, has_loss_intent] =
+                [DELETED_FLAG, DAMAGED_FLAG, UNCONFIRMED_FLAG, LOSS_INTENT_FLAG]
+                    .map(|it| flags & it != 0);
+            let id = SnapshotId(id);
+            DirectoryEntry { id, slot, is_deleted, is_damaged, is_unconfirmed, has_loss_intent }
         };
         let entries = data.chunks_exact(ENTRY_BYTES).take(area.slot_count.into()).map(decode_entry);
         Self(entries.take_while(|entry| entry.id.0 != 0 && entry.slot < area.slot_count).collect())
@@ -77,7 +83,8 @@ impl Directory {
             let deleted_flag = if entry.is_deleted { DELETED_FLAG } else { 0 };
             let damaged_flag = if entry.is_damaged { DAMAGED_FLAG } else { 0 };
             let unconfirmed_flag = if entry.is_unconfirmed { UNCONFIRMED_FLAG } else { 0 };
-            data.put_u8(deleted_flag | damaged_flag | unconfirmed_flag);
+            let intent_flag = if entry.has_loss_intent { LOSS_INTENT_FLAG } else { 0 };
+            data.put_u8(deleted_flag | damaged_flag | unconfirmed_flag | intent_flag);
         }
         pad_block(data)
     }

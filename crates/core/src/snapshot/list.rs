@@ -58,10 +58,10 @@ pub struct SnapshotList {
     /// Ascending extents that cover the unreadable blocks of the others, and maybe intact ones.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub lost_ranges: BTreeMap<SnapshotId, Vec<Extent>>,
-    /// Writes wait to save a block for this snapshot, because no member can read that block or its
+    /// Writes wait to save a block for these snapshots, because no member can read that block or its
     /// map page, and another assigned replica may.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub blocking_snapshot: Option<SnapshotId>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub blocking_snapshots: Vec<SnapshotId>,
     /// An owner has yet to update `lost_ranges`.
     #[serde(default)]
     pub is_loss_scan_pending: bool,

@@ -113,7 +113,13 @@ impl Run {
     /// Returns whether it requested a deletion.
     pub(super) fn delete_named_snapshots(&mut self, volume: VolumeIndex) -> CheckResult<bool> {
         self.delete_snapshots_if(volume, |run, it| {
-            if run.simulation.cluster.get_record(volume).snapshots.blocking_snapshot == Some(it.id)
+            if run
+                .simulation
+                .cluster
+                .get_record(volume)
+                .snapshots
+                .blocking_snapshots
+                .contains(&it.id)
             {
                 return run.may_have_unreadable_dependency(volume);
             }

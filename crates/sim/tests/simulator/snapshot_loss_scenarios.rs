@@ -216,6 +216,26 @@ fn snapshot_stays_intact_in_a_rebuild_past_the_retained_generations() {
     assert_eq!(script.list_readable_blocks(0), [true; 3]);
 }
 
+/// Seed 502005 of `restores`. C has no snapshot, so the copy of its directory is zero.
+#[test]
+fn corrupt_directory_of_a_promoted_replica_revives_no_snapshot_of_the_replaced_history() {
+    let mut script = Script::start_with_snapshot();
+    script.request_snapshot_deletion("first");
+    script.wait_for_snapshot_count(0);
+    script.run_for(60 * SECOND);
+    let (block, corruption) = (script.get_area().get_directory_block(), Corruption::DataBit);
+    script.inject_fault(Fault::CorruptBlock { node: C, volume: 0, block, corruption });
+    script.inject_fault(Fault::ShutDownNode(C));
+    script.wait_until_in_sync(&[A, B]);
+    script.request_snapshot("second");
+    script.wait_for_snapshot_count(1);
+    script.cut_power(&[A, B]);
+    script.abandon_writer();
+    script.start_nodes(&[C]);
+    script.force_promote(C);
+    assert_eq!(script.list_damage(), [false; 0]);
+}
+
 #[test]
 fn damage_leaves_with_the_discarded_history() {
     let mut script = Script::start_with_partial_replica();

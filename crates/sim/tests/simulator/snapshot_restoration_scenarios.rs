@@ -43,6 +43,12 @@ impl Script {
         self.assign_node(C);
     }
 
+    /// Returns whether C's resync has begun, or waits only for the writes of an absent member.
+    fn has_checked_c(&self) -> bool {
+        let mut reasons = self.get_record().report.replicas.iter().flat_map(|it| &it.reason);
+        !self.get_summary(C).is_intact() || reasons.any(|it| it.contains("about to overwrite"))
+    }
+
     fn hold_peer_requests(&mut self) {
         self.hold_messages(|_, message| matches!(message, Message::Request(Request::Peer { .. })));
     }
@@ -225,10 +231,11 @@ fn start_with_lost_entry_on_absent_member(is_page_changed: bool) -> Script {
     script.wait_until("the takeover", |it| it.get_record().owner.is_some());
     script.run_for(SECOND);
     let sequence = script.get_summary(A).sequence;
-    script.hold_writes([(A, sequence)]);
+    // The first two writes put the loss intent into the directory and its copy.
+    script.hold_writes([(A, sequence + 2)]);
     script.unassign_c();
     script.submit_write(1);
-    script.wait_until("the overwrite on B", |it| it.get_summary(B).sequence >= sequence + 2);
+    script.wait_until("the overwrite on B", |it| it.get_summary(B).sequence >= sequence + 4);
     script.run_for(SECOND / 100);
     script.abandon_writer();
     script.cut_power(&[B]);
@@ -262,9 +269,8 @@ fn start_member_during_check(script: &mut Script, held_index: usize) -> bool {
     script.start_nodes(&[C]);
     script.attach_writer();
     let is_held = || request_ids.borrow().len() > held_index;
-    script.wait_until("a held request or the resync", |it| {
-        is_held() || !it.get_summary(C).is_intact()
-    });
+    script
+        .wait_until("a held request or the end of the check", |it| is_held() || it.has_checked_c());
     if !is_held() {
         return false;
     }
@@ -288,15 +294,14 @@ fn lost_entry_from_a_late_member_is_restored() {
     }
 }
 
-/// Known issue: B's writes reach C in the stream of a resync whose check has already ended.
+/// B's writes would reach C in the stream of a resync whose check has already ended.
 #[test]
-#[should_panic(expected = "the snapshot has lost a block")]
 fn lost_entry_from_a_member_that_answers_during_the_resync_is_restored() {
     let mut script = start_with_lost_entry_on_absent_member(false);
     script.hold_peer_requests();
     script.start_nodes(&[C]);
     script.attach_writer();
-    script.wait_until("the resync", |script| !script.get_summary(C).is_intact());
+    script.wait_until("the end of the check", Script::has_checked_c);
     let sequence = script.get_summary(A).sequence;
     script.start_nodes(&[B]);
     script.wait_until("B's writes", |script| script.get_summary(A).sequence > sequence);
@@ -304,6 +309,58 @@ fn lost_entry_from_a_member_that_answers_during_the_resync_is_restored() {
     script.wait_until_in_sync(&[A, B, C]);
     script.run_for(5 * SECOND);
     assert!(script.get_record().snapshots.lost_ranges.is_empty(), "the snapshot has lost a block");
+    script.assert_snapshots_are_whole();
+}
+
+#[test]
+fn lost_entry_from_a_member_that_answers_a_later_owner_is_restored() {
+    for is_page_changed in [false, true] {
+        let mut script = start_with_lost_entry_on_absent_member(is_page_changed);
+        script.hold_peer_requests();
+        script.start_nodes(&[C]);
+        script.attach_writer();
+        script.wait_until("the end of the check", Script::has_checked_c);
+        script.abandon_writer();
+        script.start_nodes(&[B]);
+        script.attach_writer();
+        script.assert_snapshots_are_whole();
+    }
+}
+
+#[test]
+fn removal_or_deletion_ends_the_wait_for_an_unsettled_loss() {
+    for is_removal in [false, true] {
+        let mut script = start_with_lost_entry_on_absent_member(false);
+        script.start_nodes(&[C]);
+        script.attach_writer();
+        script.wait_until("the end of the check", Script::has_checked_c);
+        script.run_for(20 * SECOND);
+        assert!(!script.are_in_sync(&[A, C]));
+        if is_removal {
+            script.update_record(|it| it.assignments.retain(|it| it.node != get_node_name(B)));
+        } else {
+            script.request_snapshot_deletion("first");
+        }
+        script.write_block(2);
+        if is_removal {
+            assert_eq!(script.read_first_snapshot(Some(C)), Ok(()));
+        }
+    }
+}
+
+#[test]
+fn release_directly_after_a_lost_entry_leaves_no_loss_intent() {
+    let mut script = Script::start_with_snapshot();
+    script.corrupt_copies(&[(A, 1), (B, 1), (C, 1)], Corruption::DataBit);
+    script.attach_writer();
+    script.wait_until_in_sync(&[A, B, C]);
+    script.inject_fault(Fault::ShutDownNode(C));
+    script.write_after_removal_of_c(1);
+    script.release_writer();
+    script.inject_fault(Fault::ShutDownNode(B));
+    script.start_nodes(&[C]);
+    script.attach_writer();
+    script.write_block(2);
 }
 
 #[test]
@@ -756,9 +813,46 @@ fn deletion_of_the_snapshot_ends_the_wait_for_an_absent_replica() {
     script.attach_writer();
     let id = script.submit_write(1);
     assert!(!script.wait_for_acknowledgement(id));
-    assert_eq!(script.get_record().snapshots.blocking_snapshot, Some(script.get_snapshot(0).id));
+    assert_eq!(script.get_record().snapshots.blocking_snapshots, [script.get_snapshot(0).id]);
     script.request_snapshot_deletion("first");
     assert!(script.wait_for_acknowledgement(id));
+}
+
+#[test]
+fn status_names_all_snapshots_that_block_a_write_and_no_other() {
+    let mut script = Script::start_with_snapshot();
+    script.write_block(1);
+    for (name, count) in [("second", 2), ("third", 3)] {
+        script.request_snapshot(name);
+        script.wait_for_snapshot_count(count);
+    }
+    script.inject_fault(Fault::ShutDownNode(C));
+    script.lose_blocks_without_c(&[1]);
+    script.start_nodes(&[A, B]);
+    script.attach_writer();
+    let id = script.submit_write(1);
+    script.wait_until("the report", |it| !it.get_record().snapshots.blocking_snapshots.is_empty());
+    let actual = BTreeSet::from_iter(script.get_record().snapshots.blocking_snapshots.clone());
+    assert_eq!(actual, [1, 2].map(|index| script.get_snapshot(index).id).into());
+    ["second", "third"].into_iter().for_each(|name| script.request_snapshot_deletion(name));
+    assert!(script.wait_for_acknowledgement(id));
+    script.start_nodes(&[C]);
+    script.assert_snapshots_are_whole();
+}
+
+/// Known issue: the write would replace the snapshot's last copy of the block, which C has.
+#[test]
+#[should_panic(expected = "the write waits for the absent replica")]
+fn overwrite_of_a_lost_block_needs_no_absent_replica() {
+    let mut script = Script::start_with_snapshot();
+    script.inject_fault(Fault::ShutDownNode(C));
+    script.lose_blocks_without_c(&[1]);
+    script.start_nodes(&[A, B]);
+    script.attach_writer();
+    let id = script.submit_write(1);
+    assert!(script.wait_for_acknowledgement(id), "the write waits for the absent replica");
+    script.start_nodes(&[C]);
+    script.assert_snapshots_are_whole();
 }
 
 #[test]

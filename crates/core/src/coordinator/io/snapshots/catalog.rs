@@ -57,6 +57,7 @@ pub enum Change {
     RewriteDirectory,
     RewriteStaleBlocks,
     AddCopy,
+    SetLossIntent(bool),
 }
 
 impl Catalog {
@@ -121,6 +122,11 @@ impl Catalog {
             && self.directory.find_newest_layers().is_some()
     }
 
+    /// Returns whether some entry's `has_loss_intent` differs from `expected`.
+    pub fn needs_intent_change(&self, expected: bool) -> bool {
+        self.directory.0.iter().any(|entry| entry.has_loss_intent != expected)
+    }
+
     /// A damaged map may name free pool blocks, which its deletion would trim under a new snapshot.
     /// So a creation is refused until all damaged snapshots are deleted and the area is swept.
     fn is_answered(&self, request: &SnapshotRequest) -> bool {
@@ -166,12 +172,16 @@ impl Catalog {
         list: &SnapshotList,
         reached_goal: Option<Goal>,
         has_client_writes: bool,
+        has_loss_intent: bool,
     ) -> Option<Change> {
         let entries = &self.directory.0;
         let mut requests = list.requests.iter().filter(|it| !self.is_answered(it)).peekable();
         if !self.is_directory_stored() {
             let is_needed = self.needs_repair() || has_client_writes || requests.peek().is_some();
             return is_needed.then_some(Change::RewriteDirectory);
+        }
+        if self.needs_intent_change(has_loss_intent) {
+            return Some(Change::SetLossIntent(has_loss_intent));
         }
         if let Some(Goal::Merge { slot, .. }) = reached_goal {
             return Some(Change::FreeSlot(slot));
@@ -211,6 +221,7 @@ impl Catalog {
                     is_deleted: false,
                     is_damaged: false,
                     is_unconfirmed,
+                    has_loss_intent: false,
                 });
                 self.snapshots.push(Snapshot { id, name, size_bytes, created_millis, epoch });
                 // A directory with snapshots and without a copy must imply format 2.
@@ -236,6 +247,9 @@ impl Catalog {
                     .iter_mut()
                     .filter(|it| it.id == id)
                     .for_each(|it| it.is_unconfirmed = false);
+            }
+            Change::SetLossIntent(value) => {
+                entries.iter_mut().for_each(|it| it.has_loss_intent = value)
             }
             Change::FreeSlot(slot) => entries.retain(|entry| entry.slot != slot),
             Change::AddCopy => (self.has_copy, blocks) = (true, blocks.split_off(1)),

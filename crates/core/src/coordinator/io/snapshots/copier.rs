@@ -2,8 +2,13 @@
 //!
 //! Invariant: the saved block, its map entry and the client's write are sequenced in that order.
 //! Every replica holds a prefix of the order, so they need no commit between them.
+//! An unreadable block or page is given up only under an acknowledged `DirectoryEntry::has_loss_intent`.
 
-use std::{collections::BTreeMap, ops::Range, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+    time::Duration,
+};
 
 use bytes::Bytes;
 
@@ -17,6 +22,7 @@ use crate::{
     bitmap::BlockSet,
     block::{Extent, ZERO_BLOCK},
     coordinator::{interface::IoError, window::Serial},
+    id::SnapshotId,
     snapshot::{DirectoryEntry, LayerPages, MAP_PAGE_ENTRIES, MapPage, SavedBlock},
 };
 
@@ -40,8 +46,9 @@ type Claims = Vec<(Serial, Range<u64>)>;
 #[derive(Clone, Hash)]
 enum Stage {
     /// It reads the page of each layer, and then the claimed blocks. `is_partial` is
-    /// `SnapshotIo::has_unread_replica` as of its start.
-    Reading { read: BlockRead, is_partial: bool },
+    /// `SnapshotIo::has_unread_replica` as of its start. For a retried write, the pages of
+    /// `earlier_layers` come first. They show which other snapshots need its blocks.
+    Reading { read: BlockRead, is_partial: bool, earlier_layers: Option<Vec<DirectoryEntry>> },
     /// It reads `map_blocks`, which are the pages of a snapshot that has `contents`.
     Restoring { read: BlockRead, map_blocks: Vec<u64>, contents: BTreeMap<u64, Bytes> },
     /// The content of a lost block is `None`.
@@ -139,24 +146,27 @@ fn plan_restoration(
 }
 
 /// Removes the claims that would make a loss permanent, and their blocks in `contents`. Those writes
-/// are retried. `contents` starts with `page_count` pages.
+/// are retried. `contents` starts with `page_count` pages. Returns each such block with its write.
 fn defer_losses(
     io: &SnapshotIo,
     held: &mut HeldWrites,
     page_count: usize,
     claims: &mut Claims,
     contents: &mut Contents,
-) {
+) -> Vec<(Serial, u64)> {
+    let mut losses = Vec::new();
     let mut claimed_contents = contents.split_off(page_count).into_iter();
     let pages = Vec::from_iter(contents.iter().flatten().map(|data| MapPage::from_block(data)));
     claims.retain(|(serial, blocks)| {
         let own = Vec::from_iter(claimed_contents.by_ref().take(blocks.clone().count()));
-        let has_loss = blocks.clone().zip(&own).any(|(block, content)| {
+        let lost_blocks = blocks.clone().zip(&own).filter(|&(block, content)| {
             !pages.iter().any(|page| page.get_entry(block).is_some())
                 && (content.is_none() || pages.len() < page_count)
         });
-        match held.find_write(*serial).filter(|_| has_loss) {
+        let lost_blocks = Vec::from_iter(lost_blocks.map(|(block, _)| (*serial, block)));
+        match held.find_write(*serial).filter(|_| !lost_blocks.is_empty()) {
             Some(write) => {
+                losses.extend(lost_blocks);
                 (write.is_claimed, write.retry_time) = (false, io.volume.get_time() + RETRY_DELAY);
                 false
             }
@@ -166,6 +176,19 @@ fn defer_losses(
             }
         }
     });
+    losses
+}
+
+/// Yields the snapshots of `layers` that have not saved `block`. `pages` has the page of each layer.
+fn list_dependent_snapshots(
+    layers: &[DirectoryEntry],
+    pages: &[Option<MapPage>],
+    block: u64,
+) -> impl Iterator<Item = SnapshotId> {
+    (layers.iter().zip(pages).rev())
+        .take_while(move |(_, page)| page.as_ref().is_none_or(|it| it.get_entry(block).is_none()))
+        .filter(|(layer, _)| !layer.is_deleted && !layer.is_damaged)
+        .map(|(layer, _)| layer.id)
 }
 
 /// The `layers` of its methods start with the newest snapshot. They change only while it is idle.
@@ -181,8 +204,10 @@ pub struct Copier {
     saved_count: u64,
     /// A `SavedBlock::Lost` was written or restored since the last `poll_changed_losses`.
     has_changed_losses: bool,
-    /// A write has waited for a replica, and some replica has been unread ever since.
-    has_deferred_write: bool,
+    /// A write has waited for a replica on their account, and some replica has been unread ever since.
+    blocking_snapshots: BTreeSet<SnapshotId>,
+    /// The held writes that need `DirectoryEntry::has_loss_intent`.
+    losing_writes: BTreeSet<Serial>,
     /// The map blocks that were written since the last `take_written_pages`, or may have been.
     written_pages: Vec<u64>,
     pool: Pool,
@@ -202,13 +227,19 @@ impl Copier {
         stages.any(|stage| matches!(stage, Stage::Writing { serial, .. } if *serial == request))
     }
 
-    pub fn has_deferred_write(&self) -> bool {
-        self.has_deferred_write
+    pub fn list_blocking_snapshots(&self) -> Vec<SnapshotId> {
+        self.blocking_snapshots.iter().copied().collect()
+    }
+
+    /// Returns whether a held write is about to give up a block or a page.
+    pub fn poll_loss_intent(&mut self, held: &mut HeldWrites) -> bool {
+        self.losing_writes.retain(|&serial| held.find_write(serial).is_some());
+        !self.losing_writes.is_empty()
     }
 
     /// Forgets what it has learned about the former layers.
     pub fn reset_layers(&mut self) {
-        self.has_deferred_write = false;
+        self.blocking_snapshots.clear();
         self.forget_saved_blocks();
     }
 
@@ -242,8 +273,8 @@ impl Copier {
         held: &mut HeldWrites,
     ) {
         self.pool.finish_query(io);
-        if self.has_deferred_write && !io.has_unread_replica() {
-            self.has_deferred_write = false;
+        if !self.blocking_snapshots.is_empty() && !io.has_unread_replica() {
+            self.blocking_snapshots.clear();
             io.volume.get_context().request_control();
         }
         let mut has_long_write_advanced = self.finish_queries(io, held);
@@ -302,20 +333,31 @@ impl Copier {
     ) -> Option<Result<(), IoError>> {
         loop {
             *stage = match stage {
-                Stage::Reading { read, is_partial } => match read.poll_contents(io)? {
-                    Ok(mut contents) => {
-                        if *is_partial || io.has_unread_replica() {
-                            let claim_count = claims.len();
-                            defer_losses(io, held, layers.len(), claims, &mut contents);
-                            if claims.len() < claim_count && !self.has_deferred_write {
-                                self.has_deferred_write = true;
-                                io.volume.get_context().request_control();
-                            }
+                Stage::Reading { read, is_partial, earlier_layers } => {
+                    let mut earlier_pages = match read.poll_contents(io)? {
+                        Ok(contents) => contents,
+                        Err(error) => return Some(Err(error)),
+                    };
+                    let mut contents =
+                        earlier_pages.split_off(earlier_layers.as_ref().map_or(0, Vec::len));
+                    if *is_partial || io.has_unread_replica() {
+                        let losses = defer_losses(io, held, layers.len(), claims, &mut contents);
+                        losses.iter().for_each(|(serial, _)| _ = self.losing_writes.remove(serial));
+                        if let Some(earlier_layers) = earlier_layers {
+                            self.add_blocking_snapshots(
+                                io,
+                                layers[0].id,
+                                earlier_layers,
+                                &earlier_pages,
+                                &losses,
+                            );
                         }
-                        self.plan_copy(io, layers, held, page_index, claims, contents)
+                    } else if !layers[0].has_loss_intent {
+                        let losses = defer_losses(io, held, layers.len(), claims, &mut contents);
+                        self.losing_writes.extend(losses.into_iter().map(|(serial, _)| serial));
                     }
-                    Err(error) => return Some(Err(error)),
-                },
+                    self.plan_copy(io, layers, held, page_index, claims, contents)
+                }
                 Stage::Restoring { read, map_blocks, contents } => match read.poll_contents(io)? {
                     Ok(pages) => {
                         plan_restoration(io, map_blocks, LayerPages::from_blocks(&pages), contents)
@@ -356,6 +398,25 @@ impl Copier {
                 }
                 Stage::Reverting { serial, error } => {
                     return io.poll_writes(*serial).map(|_| Err(error.clone()));
+                }
+            }
+        }
+    }
+
+    fn add_blocking_snapshots(
+        &mut self,
+        io: &mut SnapshotIo,
+        newest_id: SnapshotId,
+        earlier_layers: &[DirectoryEntry],
+        earlier_pages: &Contents,
+        losses: &[(Serial, u64)],
+    ) {
+        let pages =
+            Vec::from_iter(earlier_pages.iter().map(|it| it.as_deref().map(MapPage::from_block)));
+        for &(_, block) in losses {
+            for id in list_dependent_snapshots(earlier_layers, &pages, block).chain([newest_id]) {
+                if self.blocking_snapshots.insert(id) {
+                    io.volume.get_context().request_control();
                 }
             }
         }
@@ -429,10 +490,12 @@ impl Copier {
         self.copies.insert(page_index, PageCopy { claims: Claims::new(), stage });
     }
 
-    /// Starts one copy for the held writes of each map page, except `merged_page`.
+    /// Starts one copy for the held writes of each map page, except `merged_page`. The directory
+    /// consists of `earlier_layers` and `layers`.
     pub fn start_copies(
         &mut self,
         io: &mut SnapshotIo,
+        earlier_layers: &[DirectoryEntry],
         layers: &[DirectoryEntry],
         held: &mut HeldWrites,
         merged_page: Option<u64>,
@@ -462,10 +525,17 @@ impl Copier {
             }
         }
         for (page_index, claims) in new_claims {
-            let pages = io.area.list_map_blocks(layers, page_index);
+            let is_retry = claims.iter().any(|(serial, _)| {
+                held.find_write(*serial).is_some_and(|write| write.retry_time > Duration::ZERO)
+            });
+            let earlier_layers = (is_retry || earlier_layers.is_empty()).then_some(earlier_layers);
+            let pages = [earlier_layers.unwrap_or_default(), layers].concat();
+            let pages = io.area.list_map_blocks(&pages, page_index);
             let blocks = claims.iter().flat_map(|(_, blocks)| blocks.clone());
             let read = BlockRead::start(io, pages.chain(blocks));
-            let stage = Stage::Reading { read, is_partial: io.has_unread_replica() };
+            let earlier_layers = earlier_layers.map(Vec::from);
+            let stage =
+                Stage::Reading { read, is_partial: io.has_unread_replica(), earlier_layers };
             self.copies.insert(page_index, PageCopy { claims, stage });
         }
     }

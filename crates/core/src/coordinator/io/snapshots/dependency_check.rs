@@ -9,7 +9,7 @@ use std::{ops::Range, time::Duration};
 use super::{
     directory_check::DirectoryCheck,
     operations::SnapshotIo,
-    restorer::{Restorer, WriteAccess},
+    restorer::{Restorer, WriteAccess, is_kept},
 };
 use crate::{
     bitmap::BlockSet,
@@ -18,6 +18,7 @@ use crate::{
         dependencies::Dependencies,
         io::session_batch::{SessionBatch, SessionEnded},
     },
+    id::SnapshotId,
     message::{OwnerReply, OwnerRequest, SessionId},
 };
 
@@ -44,6 +45,9 @@ pub struct DependencyCheck {
     is_directory_changed: bool,
     /// The index, within its map, of each verified page that is not known to be empty.
     page_indexes: BlockSet,
+    /// An absent replica may have lost entries for these snapshots of the target. The stream would
+    /// apply them, and the overwrites of their blocks, without a check.
+    endangered_snapshots: Vec<SnapshotId>,
 }
 
 /// A source's answer for one extent.
@@ -75,6 +79,7 @@ impl DependencyCheck {
             unverified_blocks: None,
             is_directory_changed: false,
             page_indexes: BlockSet::default(),
+            endangered_snapshots: Vec::new(),
         }
     }
 
@@ -109,7 +114,9 @@ impl DependencyCheck {
                 snapshot.map_or(Dependencies::Checking, Dependencies::OnlyDirectory)
             }
             Stage::Restoring(restorer) => match restorer.poll_permission(io, index, access) {
-                Some(()) => Dependencies::Readable,
+                Some(()) => (self.endangered_snapshots.iter().copied())
+                    .find(|&id| io.may_inherit_writes() && is_kept(io, id))
+                    .map_or(Dependencies::Readable, Dependencies::UnsettledLoss),
                 None => {
                     let snapshot = restorer.get_blocking_snapshot();
                     snapshot.map_or(Dependencies::Checking, Dependencies::OnlyCopy)
@@ -143,6 +150,7 @@ impl DependencyCheck {
             }
             Stage::CheckingDirectory(check) => {
                 check.poll_permission(io, target_index)?;
+                self.endangered_snapshots = check.take_endangered_snapshots();
                 let has_loss = may_have_lost_entries
                     || io.losses.has_suspect_block(io.area.first_block..io.area.end_block);
                 let page_indexes = if has_loss {

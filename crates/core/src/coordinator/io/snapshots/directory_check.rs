@@ -34,6 +34,8 @@ enum Step {
 pub struct DirectoryCheck {
     /// A snapshot that only the replica holds, according to the last result.
     blocking_snapshot: Option<SnapshotId>,
+    /// The replica's snapshots, if the source's directory has a loss intent.
+    endangered_snapshots: Vec<SnapshotId>,
     step: Step,
 }
 
@@ -56,6 +58,12 @@ fn may_lose_snapshot(
     })
 }
 
+/// Yields the readable snapshots of a directory that has a loss intent.
+fn list_loss_intents(directory: Option<&Directory>) -> impl Iterator<Item = SnapshotId> {
+    let entries = directory.into_iter().flat_map(|directory| &directory.0);
+    entries.filter(|it| it.has_loss_intent && !it.is_deleted && !it.is_damaged).map(|it| it.id)
+}
+
 /// Returns a snapshot that is intact in the replica's `directory`, and that its resync would damage.
 fn find_blocking_snapshot(
     io: &SnapshotIo,
@@ -73,11 +81,19 @@ fn find_blocking_snapshot(
 
 impl DirectoryCheck {
     pub fn new() -> Self {
-        Self { blocking_snapshot: None, step: Step::Paused { resume_time: Duration::ZERO } }
+        Self {
+            blocking_snapshot: None,
+            endangered_snapshots: Vec::new(),
+            step: Step::Paused { resume_time: Duration::ZERO },
+        }
     }
 
     pub fn get_blocking_snapshot(&self) -> Option<SnapshotId> {
         self.blocking_snapshot
+    }
+
+    pub fn take_endangered_snapshots(&mut self) -> Vec<SnapshotId> {
+        std::mem::take(&mut self.endangered_snapshots)
     }
 
     pub fn handle_reply(&mut self, session: SessionId, id: u64, reply: &OwnerReply) {
@@ -105,7 +121,9 @@ impl DirectoryCheck {
                 Step::ReadingSource(read) => match read.poll_contents(io)? {
                     Ok(contents) => {
                         let directory = Directory::from_copies(&area, &contents);
-                        if !may_lose_snapshot(directory.as_ref(), |_| true) {
+                        if !may_lose_snapshot(directory.as_ref(), |_| true)
+                            && list_loss_intents(directory.as_ref()).next().is_none()
+                        {
                             return Some(());
                         }
                         let batch = SessionBatch::start_read(io.volume, index, &blocks);
@@ -119,6 +137,9 @@ impl DirectoryCheck {
                         continue;
                     };
                     let directory = Directory::from_copies(&area, &contents).unwrap_or_default();
+                    self.endangered_snapshots = list_loss_intents(source_directory.as_ref())
+                        .filter(|&id| directory.find_layers(id).is_some())
+                        .collect();
                     self.blocking_snapshot =
                         find_blocking_snapshot(io, &directory, source_directory.as_ref());
                     match (self.blocking_snapshot, source_directory) {

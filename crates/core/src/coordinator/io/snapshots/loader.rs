@@ -79,7 +79,7 @@ impl Loader {
         let has_copy = blocks[1].as_ref().is_none_or(|it| it[..] != ZERO_BLOCK);
         let (directory, snapshots) = match stored {
             Some(directory) => join_headers(record, directory, &contents, has_copy),
-            None => list_damaged_snapshots(&record.snapshots, &contents),
+            None => list_damaged_snapshots(&record.snapshots, &contents, is_lost),
         };
         let source = if is_lost && !snapshots.is_empty() { Source::Lost } else { Source::Stored };
         let mut catalog = Catalog::new(area, directory, snapshots, source, has_copy);
@@ -130,10 +130,21 @@ fn name_snapshot(record: &VolumeRecord, id: SnapshotId) -> Snapshot {
 }
 
 /// Builds a directory of damaged entries, so that the operator learns which snapshots are gone.
-/// `headers` has one item for each slot.
-fn list_damaged_snapshots(list: &SnapshotList, headers: &Contents) -> (Directory, Vec<Snapshot>) {
+/// `headers` has one item for each slot. With `is_consistent`, all blocks are of one position.
+fn list_damaged_snapshots(
+    list: &SnapshotList,
+    headers: &Contents,
+    is_consistent: bool,
+) -> (Directory, Vec<Snapshot>) {
+    let are_headers_complete = is_consistent && !headers.contains(&None);
     let headers = Vec::from_iter(headers.iter().map(|it| it.as_deref().and_then(decode_header)));
     let mut snapshots = list.published.clone();
+    // An unconfirmed list may belong to a replaced history. A header precedes its directory entry
+    // and outlasts it, so a snapshot without one does not exist in this history.
+    if list.is_unconfirmed && are_headers_complete {
+        let has_header = |id| headers.iter().flatten().any(|header| header.id == id);
+        snapshots.retain(|it| has_header(it.id) || list.is_damaged(it));
+    }
     // Format 2 left the header of a deleted snapshot in place, so a confirmed list is preferred.
     for header in headers.iter().flatten().filter(|_| list.is_unconfirmed) {
         if snapshots.len() < headers.len() && snapshots.iter().all(|it| it.name != header.name) {
@@ -151,6 +162,7 @@ fn list_damaged_snapshots(list: &SnapshotList, headers: &Contents) -> (Directory
             is_deleted: false,
             is_damaged: true,
             is_unconfirmed: false,
+            has_loss_intent: false,
         })
     });
     (Directory(entries.collect()), snapshots)

@@ -134,6 +134,7 @@ impl Snapshots {
                 list.has_work()
                     || catalog.needs_repair()
                     || catalog.needs_copy()
+                    || catalog.needs_intent_change(false)
                     || self.loss_scan.is_pending()
             }
             (IoState::Writable, _) => true,
@@ -154,11 +155,7 @@ impl Snapshots {
                 catalog.remove_answered_requests(list);
                 list.is_reclaiming = catalog.directory.0.iter().any(|entry| entry.is_deleted)
                     || self.reclaimer.as_ref().is_some_and(|it| !it.is_finished());
-                list.blocking_snapshot = list
-                    .published
-                    .last()
-                    .map(|it| it.id)
-                    .filter(|_| self.copier.has_deferred_write());
+                list.blocking_snapshots = self.copier.list_blocking_snapshots();
                 let has_creation = list.list_requested_names().next().is_some();
                 list.reclaim_progress = (self.reclaimer.as_ref().map(Reclaimer::get_progress))
                     .filter(|&progress| progress > 0 && has_creation && list.is_reclaiming);
@@ -266,10 +263,11 @@ impl Snapshots {
         // The stream would replace the directory of a resync target, which may be the only valid one.
         let is_target = |it: ReplicaView| it.is_resyncing() && it.get_last_epoch().is_some();
         let has_writes = !held.is_empty() && !io.volume.list_replicas().any(is_target);
-        if let Some(change) = catalog.choose_change(&record.snapshots, reached_goal, has_writes)
+        let has_loss_intent = copier.poll_loss_intent(held);
+        if let Some(change) = catalog.choose_change(&record.snapshots, reached_goal, has_writes, has_loss_intent)
             // A snapshot is read from one replica, so the record must list every conflict first.
             && (record.are_members_compared || !matches!(change, Change::Create { .. }))
-            && (may_start || (is_writable && !is_stored))
+            && (may_start || (is_writable && (!is_stored || matches!(change, Change::SetLossIntent(_)))))
             && io.volume.get_context().poll_deadline(self.next_change_time)
         {
             if copier.is_idle() && reclaimer.as_ref().is_none_or(Reclaimer::is_idle) {
@@ -288,7 +286,9 @@ impl Snapshots {
         }
         if let Some(layers) = layers.filter(|_| is_writable && is_stored) {
             let merged_page = reclaimer.as_ref().and_then(Reclaimer::get_merged_page);
-            copier.start_copies(io, layers, held, merged_page);
+            let entries = &catalog.directory.0;
+            let earlier_layers = &entries[..entries.len() - layers.len()];
+            copier.start_copies(io, earlier_layers, layers, held, merged_page);
         }
     }
 

@@ -130,6 +130,16 @@ impl SnapshotIo<'_, '_> {
         })
     }
 
+    /// Returns whether a replica may still supply writes of an earlier owner.
+    pub fn may_inherit_writes(&self) -> bool {
+        let record = self.volume.get_record();
+        record.head.as_ref().is_some_and(|head| head.epoch != record.epoch)
+            && self.volume.list_replicas().any(|replica| {
+                !(replica.is_follower() || replica.is_waiting_for_resync())
+                    && record.quarantined.iter().all(|branch| branch.node != *replica.get_node())
+            })
+    }
+
     /// Returns a number that no other call returns, in this owner or another. It is never 0.
     pub fn generate_number(&mut self) -> u64 {
         let (epoch, context) = (self.volume.get_record().epoch, self.volume.get_context());
