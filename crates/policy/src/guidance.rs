@@ -8,7 +8,7 @@ use mirrorvol_core::{
     counter::Sequence,
     id::{Name, join_names},
     lineage::{Generation, GenerationId},
-    record::{Branch, REPLICA_COUNT, VolumeRecord},
+    record::{Branch, REPLICA_COUNT, ReplicaState as ReportedState, VolumeRecord},
     store::space::SpaceThreshold,
 };
 
@@ -162,10 +162,23 @@ fn select_quarantined_replica(assessment: &Assessment, nodes: &[Name]) -> Result
 /// Returns a replica that has all of the volume's history, or the nodes that must start first.
 fn select_current_replica(assessment: &Assessment) -> Result<Name, Vec<Name>> {
     let record = assessment.record;
-    let current = list_nodes(assessment, |_, state| state == ReplicaState::InSync);
-    current.into_iter().next().ok_or_else(|| {
-        list_nodes(assessment, |node, _| {
-            is_head_member(record, node) && !is_quarantined(record, node)
+    // A read-only volume commits no generation, so a restarted member follows the owner as `Behind`.
+    let is_restarted_follower = |node: &Name| {
+        assessment.state == VolumeState::ReadOnly
+            && is_head_member(record, node)
+            && find_report(record, node).is_some_and(|report| {
+                report.state == ReportedState::Behind && report.last_sequence.is_none()
+            })
+    };
+    let in_sync = list_nodes(assessment, |_, state| state == ReplicaState::InSync);
+    let restarted = list_nodes(assessment, |node, state| {
+        state == ReplicaState::Behind && is_restarted_follower(node)
+    });
+    in_sync.into_iter().chain(restarted).next().ok_or_else(|| {
+        list_nodes(assessment, |node, state| {
+            state == ReplicaState::Offline
+                && is_head_member(record, node)
+                && !is_quarantined(record, node)
         })
     })
 }

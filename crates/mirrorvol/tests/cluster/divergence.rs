@@ -175,3 +175,32 @@ fn resolve_succeeds_while_the_returning_side_is_being_quarantined() {
     }
     cluster.assert_images_converge(&[VOLUME]);
 }
+
+#[test]
+fn status_offers_both_histories_after_a_restart_of_the_promoted_node() {
+    let cluster = TestCluster::start(Topology::default());
+    cluster.create_volume(VOLUME, VOLUME_BYTES);
+    cluster.fill_regions(&[(0, 1)]);
+    cluster.stop(&[NODE_C]);
+    cluster.fill_regions(&[(1, 2)]);
+    cluster.stop(&[NODE_A, NODE_B]);
+    cluster.start_processes(&[NODE_C]);
+    cluster.assert_unavailable();
+    cluster.run(&["volume", "force-promote", VOLUME, "--node", NODE_C, "--accept-data-loss"]);
+    cluster.start_processes(&[NODE_A, NODE_B]);
+    cluster.wait_for_quarantine(&[NODE_A, NODE_B]);
+
+    cluster.stop(&[NODE_C]);
+    cluster.start_processes(&[NODE_C]);
+    let status = cluster.wait_for_status(VOLUME, "has proven the restarted replica", |status| {
+        let mut reasons = status.replicas.iter().filter_map(|replica| replica.reason.as_ref());
+        reasons.any(|reason| reason.contains("it is current"))
+    });
+    let options = status.options.join("\n");
+    assert!(!options.contains("without a copy") && !options.contains("reconnect"), "{options}");
+    for node in [NODE_C, NODE_A] {
+        assert_contains(&options, &format!("`mirrorvol volume resolve {VOLUME} --keep {node}`"));
+        assert_contains(&options, &format!("`mirrorvol replica export {VOLUME} --node {node}"));
+    }
+    assert_same_content(&cluster.export_replica(NODE_C), &build_content(&[(0, 1)]));
+}
