@@ -35,7 +35,7 @@ impl Script {
         self.wait_until_in_sync(&[A, B, C]);
     }
 
-    fn scrub_volume(&mut self) {
+    pub fn scrub_volume(&mut self) {
         self.update_record(|record| record.scrub_request += 1);
         self.wait_until("the scrub", |script| {
             script.get_record().last_scrub.request == script.get_record().scrub_request

@@ -396,6 +396,37 @@ fn writes_do_not_wait_for_a_corrupt_saved_block_of_the_only_source() {
     script.assert_snapshots_are_whole();
 }
 
+/// C cannot read block 2. Only its page shows that the first snapshot has the members' block.
+#[test]
+fn restoration_keeps_the_last_copy_of_an_unchanged_page() {
+    for has_load in [false, true] {
+        let mut script = Script::start_with_snapshot();
+        script.write_block(0);
+        script.corrupt_copies(&[(C, 2)], Corruption::DataBit);
+        script.inject_fault(Fault::ShutDownNode(C));
+        script.attach_writer();
+        script.request_snapshot("second");
+        script.wait_for_snapshot_count(2);
+        script.write_block(0);
+        script.lose_blocks_without_c(&[script.list_dependencies()[1]]);
+        script.start_nodes(&[A, B]);
+        script.attach_writer();
+        script.write_block(0);
+        script.scrub_volume();
+        script.start_nodes(&[C]);
+        let deadline = script.simulation.get_time() + 2 * SECOND;
+        while has_load && script.get_summary(C).is_intact() {
+            assert!(script.simulation.get_time() < deadline, "the resync has not started");
+            script.submit_write(0);
+            script.run_for(SECOND / 2000);
+        }
+        script.wait_until_in_sync(&[A, B, C]);
+        assert_eq!(script.read_first_snapshot(None), Ok(()));
+        script.scrub_volume();
+        script.assert_snapshots_are_whole();
+    }
+}
+
 #[test]
 fn writes_do_not_wait_for_a_corrupt_page_that_the_replica_has_too() {
     let (mut script, saved_block) = Script::start_with_unchanged_page();

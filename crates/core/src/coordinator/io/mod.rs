@@ -387,6 +387,7 @@ impl Io {
         self.writes.update_blocks(&write, &mut self.reads);
         self.inspections.note_write(write.extent);
         self.comparison.note_write(write.extent);
+        self.snapshots.note_write(write.extent);
         if origin.is_none() {
             self.snapshots.restart_dependency_checks(volume);
         }

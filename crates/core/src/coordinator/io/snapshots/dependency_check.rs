@@ -94,6 +94,14 @@ impl DependencyCheck {
         }
     }
 
+    pub fn note_write(&mut self, extent: Extent) {
+        match &mut self.stage {
+            Stage::Paused { .. } | Stage::ListingChanges(_) | Stage::Verifying(_) => {}
+            Stage::CheckingDirectory(check) => check.note_write(extent),
+            Stage::Restoring(restorer) => restorer.note_write(extent),
+        }
+    }
+
     /// Returns false once it has no more work. `may_have_lost_entries` is about `SavedBlock::Lost`.
     pub fn advance_check(
         &mut self,

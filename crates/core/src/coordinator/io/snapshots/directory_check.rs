@@ -10,6 +10,7 @@ use super::{
     source_repair::SourceRepair,
 };
 use crate::{
+    block::Extent,
     coordinator::{io::session_batch::SessionBatch, volume_access::VolumeAccess},
     id::SnapshotId,
     message::{OwnerReply, SessionId},
@@ -102,6 +103,12 @@ impl DirectoryCheck {
             Step::ReadingSource(read) => read.handle_reply(session, id, reply),
             Step::ReadingReplica(_, batch) => batch.handle_reply(session, id, reply),
             Step::RepairingSource(repair) => repair.handle_reply(session, id, reply),
+        }
+    }
+
+    pub fn note_write(&mut self, extent: Extent) {
+        if let Step::RepairingSource(repair) = &mut self.step {
+            repair.note_write(extent);
         }
     }
 

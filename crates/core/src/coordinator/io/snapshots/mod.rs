@@ -172,6 +172,10 @@ impl Snapshots {
         self.dependency_checks.iter_mut().for_each(|check| check.handle_reply(session, id, reply));
     }
 
+    pub fn note_write(&mut self, extent: Extent) {
+        self.dependency_checks.iter_mut().for_each(|check| check.note_write(extent));
+    }
+
     /// Discards each check and each result. An inherited write may be a lost entry or the overwrite
     /// of its block, and the checks have listed and read the sources' pages without it.
     pub fn restart_dependency_checks(&mut self, volume: &mut VolumeAccess) {

@@ -8,6 +8,9 @@
 //! 2. A `SourceRepair`. It needs the block's checksum on the source, and the same content.
 //! 3. Another outdated replica has the blocks too, and its own check then keeps it.
 //!
+//! Ordinary writes replace a corrupt page, and the entries that they do not restore become lost. So
+//! the `SourceRepair` of such a page comes first.
+//!
 //! If none works, it repeats them, and the replica's resync waits.
 
 use std::{collections::BTreeMap, time::Duration};
@@ -22,6 +25,7 @@ use super::{
 };
 use crate::{
     bitmap::BlockSet,
+    block::Extent,
     coordinator::io::session_batch::SessionBatch,
     id::SnapshotId,
     message::{OwnerReply, SessionId},
@@ -34,6 +38,8 @@ const STEP_PAUSE: Duration = Duration::from_millis(20);
 const MAX_RETRY_PAUSE: Duration = Duration::from_secs(2);
 /// Ordinary writes count as failing once they have left the same blocks lost this many times.
 const MAX_WRITE_ATTEMPT_COUNT: u32 = 3;
+/// Bounds the repairs of one page on a disk that cannot read it afterwards either.
+const MAX_PAGE_REPAIR_COUNT: u32 = 3;
 
 /// What a restoration needs from the other parts of `Snapshots` in order to write.
 pub struct WriteAccess<'a> {
@@ -67,6 +73,7 @@ enum Step {
     ReadingSourceDirectory(SourceRead),
     /// It reads the present page of each entry of the sources' directory.
     ReadingSourcePages(Directory, SourceRead),
+    RepairingPages(Plan, SourceRepair),
     /// A block stays suspect after a repair or a transient error, until three members verify it.
     ReadingSourcePool(Plan, SourceRead),
     ReadingReplica(Plan, ReplicaRead),
@@ -93,6 +100,8 @@ pub struct Restorer {
     other_holders: Vec<SessionId>,
     /// The last plan that reached `Step::Writing`, and how often it did so in sequence.
     last_attempt: Option<(Plan, u32)>,
+    /// The completed repairs at the present page index.
+    page_repair_count: u32,
     /// No method could store the last plan's blocks of this snapshot.
     blocking_snapshot: Option<SnapshotId>,
     step: Step,
@@ -108,6 +117,11 @@ fn start_source_read(
     build_step: impl FnOnce(SourceRead) -> Step,
 ) -> Step {
     SourceRead::start(io, Vec::from_iter(blocks)).map_or_else(|| start_pause(io), build_step)
+}
+
+fn start_pool_read(io: &mut SnapshotIo, plan: Plan) -> Step {
+    let addresses = Vec::from_iter(plan.blocks.values().flatten().copied());
+    start_source_read(io, addresses, |read| Step::ReadingSourcePool(plan, read))
 }
 
 /// Returns whether no operator has requested the deletion of `snapshot`.
@@ -130,6 +144,7 @@ impl Restorer {
             skipped_blocks: BTreeMap::new(),
             other_holders: Vec::new(),
             last_attempt: None,
+            page_repair_count: 0,
             blocking_snapshot: None,
             step: RESUME,
         }
@@ -149,7 +164,15 @@ impl Restorer {
             Step::ReadingReplica(_, read) | Step::ReadingOtherReplica(_, read) => {
                 read.handle_reply(session, id, reply)
             }
-            Step::RepairingSource(_, repair) => repair.handle_reply(session, id, reply),
+            Step::RepairingPages(_, repair) | Step::RepairingSource(_, repair) => {
+                repair.handle_reply(session, id, reply)
+            }
+        }
+    }
+
+    pub fn note_write(&mut self, extent: Extent) {
+        if let Step::RepairingPages(_, repair) | Step::RepairingSource(_, repair) = &mut self.step {
+            repair.note_write(extent);
         }
     }
 
@@ -218,12 +241,26 @@ impl Restorer {
                 else {
                     self.first_page_index = page_index + 1;
                     self.skipped_blocks.clear();
+                    self.page_repair_count = 0;
                     (self.last_attempt, self.blocking_snapshot) = (None, None);
                     return Some(RESUME);
                 };
-                let addresses = Vec::from_iter(plan.blocks.values().flatten().copied());
-                start_source_read(io, addresses, |read| Step::ReadingSourcePool(plan, read))
+                if plan.corrupt_pages.is_empty() || self.page_repair_count == MAX_PAGE_REPAIR_COUNT
+                {
+                    return Some(start_pool_read(io, plan));
+                }
+                let repair =
+                    SourceRepair::start(io, index, plan.corrupt_pages.clone(), BlockMap::new());
+                Step::RepairingPages(plan, repair)
             }
+            Step::RepairingPages(plan, repair) => match repair.poll_result(io)? {
+                Ok(true) => {
+                    self.page_repair_count += 1;
+                    RESUME
+                }
+                Ok(false) => start_pool_read(io, plan.clone()),
+                Err(_) => pause,
+            },
             Step::ReadingSourcePool(plan, read) => {
                 let Ok(contents) = read.poll_contents(io)? else { return Some(pause) };
                 let (plan, conflicts) = (plan.clone(), io.losses.get_conflicting_blocks());
@@ -275,7 +312,7 @@ impl Restorer {
             }
             Step::RepairingSource(plan, repair) => {
                 // A disk that keeps failing to read a rewritten block needs the last method too.
-                let is_repaired = repair.poll_result(io)?;
+                let is_repaired = repair.poll_result(io)?.unwrap_or(false);
                 let plan = plan.clone();
                 match is_repaired && self.last_attempt.as_ref().is_some_and(|it| it.1 == 1) {
                     true => RESUME,

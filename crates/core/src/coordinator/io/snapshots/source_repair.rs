@@ -6,8 +6,7 @@
 use super::{operations::SnapshotIo, replica_read::BlockMap};
 use crate::{
     block::{BlockHasher, Checksum, Extent},
-    coordinator::{io::session_batch::SessionBatch, volume_access::VolumeAccess},
-    counter::Sequence,
+    coordinator::io::session_batch::{SessionBatch, SessionEnded},
     message::{OwnerReply, OwnerRequest, SessionId},
 };
 
@@ -16,9 +15,7 @@ use crate::{
 enum Stage {
     /// The replica's copies of these blocks are the source's, unless they have changed since.
     ReadingReplica(Vec<u64>),
-    ReadingChecksums {
-        sent_sequence: Sequence,
-    },
+    ReadingChecksums,
     Rewriting,
 }
 
@@ -28,11 +25,6 @@ pub struct SourceRepair {
     candidates: BlockMap,
     stage: Stage,
     batch: SessionBatch,
-}
-
-fn get_sent_sequence(volume: &VolumeAccess, index: usize) -> Option<Sequence> {
-    let replica = volume.get_replica(index);
-    replica.get_progress().filter(|_| replica.is_follower()).map(|it| it.sent_sequence)
 }
 
 impl SourceRepair {
@@ -51,47 +43,45 @@ impl SourceRepair {
         self.batch.handle_reply(session, id, reply);
     }
 
+    /// A write that follows the inspections may change the checksums.
+    pub fn note_write(&mut self, extent: Extent) {
+        self.candidates.retain(|block, _| !extent.to_range().contains(block));
+    }
+
     /// Returns whether the source has durably rewritten any block.
-    pub fn poll_result(&mut self, io: &mut SnapshotIo) -> Option<bool> {
+    pub fn poll_result(&mut self, io: &mut SnapshotIo) -> Option<Result<bool, SessionEnded>> {
         let volume = &mut *io.volume;
         loop {
             (self.stage, self.batch) = match &self.stage {
                 Stage::ReadingReplica(blocks) => {
                     let Ok(contents) = self.batch.poll_contents(volume)? else {
-                        return Some(false);
+                        return Some(Err(SessionEnded));
                     };
                     let pairs = blocks.iter().zip(contents);
                     self.candidates.extend(pairs.filter_map(|(&block, data)| Some((block, data?))));
-                    let index = volume.find_fastest_source();
-                    let sequence = index.and_then(|it| get_sent_sequence(volume, it));
-                    let Some((index, sent_sequence)) = index.zip(sequence) else {
-                        return Some(false);
+                    let Some(index) = volume.find_fastest_source() else {
+                        return Some(Err(SessionEnded));
                     };
                     let extents = self.candidates.keys().copied().map(Extent::from_block);
                     let build_request =
                         |id, extent| OwnerRequest::Inspect { id, extent, verify: None };
                     let batch = SessionBatch::start(volume, index, extents, build_request);
-                    (Stage::ReadingChecksums { sent_sequence }, batch)
+                    (Stage::ReadingChecksums, batch)
                 }
-                &Stage::ReadingChecksums { sent_sequence } => {
+                Stage::ReadingChecksums => {
                     let find_match = |hasher: &BlockHasher, extent: Extent, reply| {
                         let OwnerReply::Inspected { checksums, .. } = reply else { return None };
                         let block = extent.first_block;
-                        let checksum = hasher.compute_checksum(block, &self.candidates[&block]);
+                        let Some(data) = self.candidates.get(&block) else { return Some(None) };
+                        let checksum = hasher.compute_checksum(block, data);
                         let stored_checksum = checksums.iter().next().unwrap_or(Checksum::ZERO);
                         Some((stored_checksum == checksum).then_some(extent))
                     };
                     let Ok(matches) = self.batch.poll_replies(volume, find_match)? else {
-                        return Some(false);
+                        return Some(Err(SessionEnded));
                     };
-                    // A write that followed the inspections may have changed the checksums.
-                    let index =
-                        volume.find_replica(self.batch.get_session()).map(|it| it.get_index());
-                    let Some(index) =
-                        index.filter(|&it| get_sent_sequence(volume, it) == Some(sent_sequence))
-                    else {
-                        return Some(false);
-                    };
+                    let source = volume.find_replica(self.batch.get_session());
+                    let index = source.expect("the source has answered").get_index();
                     let build_request =
                         |id, Extent { first_block: block, .. }| OwnerRequest::RewriteBlock {
                             id,
@@ -107,7 +97,7 @@ impl SourceRepair {
                         _ => None,
                     };
                     let results = self.batch.poll_replies(volume, parse_reply)?;
-                    return Some(results.is_ok_and(|it| it.contains(&true)));
+                    return Some(results.map(|it| it.contains(&true)));
                 }
             };
         }
