@@ -198,13 +198,14 @@ pub fn classify_replica(
             ancestry.get_first().is_some_and(|first| last.number + 1 < first.number);
         match ancestry.find_child(last) {
             Some(child) => {
-                let fork_sequence = child.start_sequence;
-                if summary.sequence > fork_sequence
+                common_sequence = Some(summary.sequence.min(child.start_sequence));
+                if let Some(child) = ancestry.find_takeover(last)
+                    && let fork_sequence = child.start_sequence
+                    && summary.sequence > fork_sequence
                     && (child.is_forced() || summary.acked_sequence > fork_sequence)
                 {
                     return Verdict::Diverged(Divergence::WritesPastFork { fork_sequence });
                 }
-                common_sequence = Some(summary.sequence.min(fork_sequence));
             }
             None if !is_before_history => return Verdict::Diverged(Divergence::NotAnAncestor),
             // The owner of its unfinished resync has classified its earlier history.

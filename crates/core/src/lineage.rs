@@ -270,6 +270,13 @@ impl Lineage {
             .filter(|child| child.parent_id == parent.id)
     }
 
+    /// Returns the first descendant of `ancestor` that another owner committed. An owner withdraws no
+    /// write, so only that generation can start below a write that was sent in `ancestor`.
+    pub fn find_takeover(&self, ancestor: &Generation) -> Option<&Generation> {
+        let mut descendants = self.iter_from(self.find_child(ancestor)?.number).map(Arc::as_ref);
+        descendants.find(|entry| entry.epoch != ancestor.epoch || entry.is_forced())
+    }
+
     /// Returns whether `entry` is authentic and is the child of the last generation.
     pub fn can_append(&self, entry: &Generation) -> bool {
         entry.parent_id == self.get_last_id()

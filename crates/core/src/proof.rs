@@ -165,8 +165,9 @@ pub fn find_unproven_fork(ancestry: &Lineage, summary: &ReplicaSummary) -> Optio
 
 fn find_position_fork(ancestry: &Lineage, summary: &ReplicaSummary) -> Option<Sequence> {
     let last = summary.lineage.get_last()?;
-    let child = ancestry.find_child(last)?;
-    let is_fork_exact = is_fork_exact(last, child.members.iter());
+    let child = ancestry.find_takeover(last)?;
+    let parent = ancestry.iter().rfind(|entry| entry.id == child.parent_id).unwrap_or(last);
+    let is_fork_exact = is_fork_exact(parent, child.members.iter());
     (summary.sequence > child.start_sequence && !is_fork_exact).then_some(child.start_sequence)
 }
 

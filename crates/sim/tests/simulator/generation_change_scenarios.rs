@@ -431,9 +431,8 @@ fn uncommitted_promotion_keeps_the_prepared_parent_of_the_head() {
     script.assert_converged(&expected);
 }
 
-/// Known issue: without another replica, the promoting owner cannot know that the entry was committed.
+/// Without another replica, the promoting owner cannot know that the entry was committed, and replaces it.
 #[test]
-#[should_panic(expected = "FalseQuarantine")]
 fn uncommitted_promotion_keeps_an_older_prepared_ancestor_of_the_head() {
     let (mut script, expected) = abandon_promotion_over_a_prepared_entry(2);
     script.assert_converged(&expected);
