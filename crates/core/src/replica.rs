@@ -22,6 +22,9 @@ use crate::{
 pub const MAX_WINDOW_WRITES: usize = 1024;
 /// The most data in those writes. It bounds what a bulk writer queues ahead of other volumes.
 pub const MAX_WINDOW_BYTES: usize = 2 << 20;
+/// The most writes that an owner has sent to a member without its confirmation: a full backlog, and the
+/// window that filled it.
+const MAX_MEMBER_LAG_WRITES: usize = 3 * MAX_WINDOW_WRITES;
 /// The size of the bitmap's changed blocks is checked once in this many writes.
 const SIZE_CHECK_WRITES: u64 = 4096;
 
@@ -269,6 +272,9 @@ pub struct Replica {
     /// Consecutive writes, ending at `stream_sequence`, that may be unacknowledged. The next owner
     /// replays them to the other members.
     pub retained_writes: VecDeque<Arc<Write>>,
+    /// The extents of the consecutive writes before `retained_writes`, if a majority has acknowledged
+    /// them and the third member may lack them.
+    pub majority_writes: VecDeque<Extent>,
 }
 
 impl Replica {
@@ -281,6 +287,7 @@ impl Replica {
             bitmap: IntentBitmap::default(),
             stream_sequence: Sequence::ZERO,
             retained_writes: VecDeque::new(),
+            majority_writes: VecDeque::new(),
         }
     }
 
@@ -335,12 +342,13 @@ impl Replica {
                 if summary.resync_epoch.is_none() {
                     // Writes before a generation's start are never replayed.
                     self.stream_sequence = summary.sequence;
-                    self.retained_writes.retain(|write| write.sequence > last_dropped);
+                    self.release_writes(last_dropped);
                 }
             }
             ReplicaRecord::Advance { acked_sequence, base_limit } => {
                 if let (Some(limit), None) = (*base_limit, summary.resync_epoch) {
                     self.bitmap.advance_base(limit, summary.sequence);
+                    self.record_member_lag(limit);
                 }
                 self.store_acked_sequence(*acked_sequence);
             }
@@ -357,7 +365,7 @@ impl Replica {
                 summary.stream_acked_sequence = *stream_start;
                 summary.stream_generation = *generation;
                 self.stream_sequence = *stream_start;
-                self.retained_writes.clear();
+                self.release_writes(Sequence::MAX);
             }
             ReplicaRecord::FinishResync {
                 lineage,
@@ -387,7 +395,7 @@ impl Replica {
                 *summary = ReplicaSummary { instance, is_damaged, ..ReplicaSummary::default() };
                 self.bitmap = IntentBitmap::default();
                 self.stream_sequence = Sequence::ZERO;
-                self.retained_writes.clear();
+                self.release_writes(Sequence::MAX);
             }
             ReplicaRecord::MarkDamaged => {
                 summary.is_damaged = true;
@@ -397,18 +405,23 @@ impl Replica {
     }
 
     /// Returns the bitmap for the resync of `target`. Its request can overtake the `Activate` of the
-    /// entry that removes it, and the result then includes the departures of that entry.
+    /// entry that removes it, and the result then includes the departures of that entry. A member of
+    /// a majority can need a resync without such an entry.
     pub fn get_source_bitmap(&self, target: &Name) -> Cow<'_, IntentBitmap> {
         let ReplicaSummary { prepared, lineage, .. } = &self.summary;
         let is_departing =
             prepared.as_ref().zip(lineage.get_last()).is_some_and(|(entry, last)| {
                 !entry.is_forced() && entry.list_removed_nodes(last).any(|node| node == *target)
             });
-        if !is_departing {
+        let is_member = lineage.get_last().is_some_and(|last| last.find_member(target).is_some());
+        if !(is_departing || (is_member && self.is_majority_source())) {
             return Cow::Borrowed(&self.bitmap);
         }
         let mut replica = self.clone();
-        replica.record_departures();
+        match is_departing {
+            true => replica.record_departures(),
+            false => replica.add_departure(Some(target.clone())),
+        }
         Cow::Owned(replica.bitmap)
     }
 
@@ -420,16 +433,34 @@ impl Replica {
             return self.bitmap.departures.clear();
         }
         self.bitmap.departures.retain(|departure| {
-            departure.node.as_ref().is_some_and(|node| entry.find_member(node).is_none())
+            departure.node.as_ref().is_none_or(|node| entry.find_member(node).is_none())
         });
         let parent = self.summary.lineage.get_last();
         let nodes = parent.into_iter().flat_map(|parent| entry.list_removed_nodes(parent));
         Vec::from_iter(nodes).into_iter().for_each(|node| self.add_departure(Some(node)));
     }
 
+    fn is_majority_source(&self) -> bool {
+        self.summary.resync_epoch.is_none()
+            && self.summary.lineage.get_last().is_some_and(Generation::has_majority_quorum)
+    }
+
+    /// Every member has reached `base_limit`. If this is the last such `Advance`, a member's session has
+    /// ended, and a majority can acknowledge any number of writes before a generation removes it.
+    fn record_member_lag(&mut self, base_limit: Sequence) {
+        let lag_count = self.summary.sequence.count_writes_since(base_limit) as usize;
+        let known_count = self.majority_writes.len() + self.retained_writes.len();
+        let Some(excess_count) = known_count.checked_sub(lag_count) else { return };
+        self.majority_writes.drain(..excess_count.min(self.majority_writes.len()));
+        if lag_count > 0 && self.is_majority_source() {
+            self.add_departure(None);
+        }
+    }
+
     /// Requires that the replica is not resyncing, so that its retained writes end at its position.
     fn add_departure(&mut self, node: Option<Name>) {
-        let last_writes = self.retained_writes.iter().map(|write| write.extent).collect();
+        let retained_extents = self.retained_writes.iter().map(|write| write.extent);
+        let last_writes = self.majority_writes.iter().copied().chain(retained_extents).collect();
         self.bitmap.add_departure(node, last_writes, self.summary.sequence);
     }
 
@@ -442,8 +473,16 @@ impl Replica {
         } else {
             summary.stream_acked_sequence = summary.stream_acked_sequence.max(acked_sequence);
         }
-        while self.retained_writes.pop_front_if(|write| write.sequence <= acked_sequence).is_some()
+        self.release_writes(acked_sequence);
+    }
+
+    /// Drops the retained writes up to `last_sequence`.
+    fn release_writes(&mut self, last_sequence: Sequence) {
+        while let Some(write) = self.retained_writes.pop_front_if(|it| it.sequence <= last_sequence)
         {
+            self.majority_writes.push_back(write.extent);
         }
+        let max_count = if self.is_majority_source() { MAX_MEMBER_LAG_WRITES } else { 0 };
+        self.majority_writes.drain(..self.majority_writes.len().saturating_sub(max_count));
     }
 }

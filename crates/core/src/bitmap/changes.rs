@@ -58,10 +58,11 @@ impl Changes {
 }
 
 /// The changes since a replica left the generation. Its position is not known: it may have stored
-/// any prefix of the writes that were unacknowledged then.
+/// any prefix of the writes that not every member had confirmed then.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Departure {
-    /// `None` for the replica that holds the bitmap, from the start of its own resync.
+    /// `None` for the replica that holds the bitmap, from the start of its own resync. Outside a resync,
+    /// `None` stands for the member of a majority that lagged at the last `Advance`.
     pub node: Option<Name>,
     /// The extents of those writes, in order. The last one has the sequence `changes.base`.
     pub last_writes: Vec<Extent>,

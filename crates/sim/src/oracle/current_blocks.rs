@@ -103,7 +103,6 @@ impl Oracle {
         let Some(generation) = summary.lineage.get_last() else { return false };
         let head_end = Position { generation: self.record.get_head_id(), sequence: Sequence::MAX };
         let has_left_intact = generation.find_member(&get_node_name(node)).is_some()
-            && !generation.has_majority_quorum()
             && self.nodes[node].rolled_back_incarnation == 0
             && !summary.is_damaged
             && self.history.is_ancestor(summary.get_position(), head_end)

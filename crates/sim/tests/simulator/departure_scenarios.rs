@@ -6,6 +6,7 @@ use std::{cell::RefCell, rc::Rc};
 use mirrorvol_core::{
     message::{OwnerRequest, PeerReply, Reply},
     record::ReplicaState,
+    replica::MAX_WINDOW_WRITES,
 };
 use mirrorvol_sim::{
     cluster::{Message, Process},
@@ -257,10 +258,8 @@ fn replica_that_was_unassigned_serves_no_unproven_block() {
     assert_eq!([UNCHANGED_BLOCK, MISSED_BLOCK].map(|block| script.read_block(block)), [None; 2]);
 }
 
-/// Known issue: B lacks an acknowledged write when it leaves, so its departure does not reach back to it.
-#[test]
-#[should_panic(expected = "a block that no write has changed is unreadable")]
-fn replica_that_left_under_a_majority_keeps_its_unchanged_blocks() {
+/// A majority acknowledges a write to `MISSED_BLOCK` without B. Returns the stamp of `UNCHANGED_BLOCK`.
+fn start_with_lagging_member() -> (Script, Stamp) {
     let mut script = Script::start(1);
     script.update_record(switch_quorum);
     script.run_for(SECOND);
@@ -269,12 +268,42 @@ fn replica_that_left_under_a_majority_keeps_its_unchanged_blocks() {
     script.hold_writes([(B, script.get_summary(B).sequence)]);
     script.write_block(MISSED_BLOCK);
     script.run_for(SECOND / 10);
+    (script, unchanged)
+}
+
+#[test]
+fn replica_that_left_under_a_majority_keeps_its_unchanged_blocks() {
+    let (mut script, unchanged) = start_with_lagging_member();
     script.abandon_writer();
     script.cut_power(&[B]);
     script.attach_writer();
     script.wait_until_in_sync(&[A, C]);
     script.cut_power(&[A]);
-    resync_from_unreadable_source(&mut script, C);
-    let actual = script.read_block(UNCHANGED_BLOCK);
-    assert_eq!(actual, Some(unchanged), "a block that no write has changed is unreadable");
+    assert_exact_return(&mut script, C, unchanged);
+}
+
+/// More writes follow the end of its session than a replica keeps extents for.
+#[test]
+fn replica_that_a_majority_removes_late_keeps_its_unchanged_blocks() {
+    let (mut script, unchanged) = start_with_lagging_member();
+    script.cut_off_host(script.host, &[Process::Metadata]);
+    script.cut_power(&[B]);
+    script.release_messages();
+    for _ in 0..4 * MAX_WINDOW_WRITES {
+        script.write_block(MISSED_BLOCK);
+    }
+    assert_eq!(script.count_members(), 3);
+    script.reconnect_host(script.host, &[Process::Metadata]);
+    script.wait_until_in_sync(&[A, C]);
+    script.cut_power(&[A]);
+    assert_exact_return(&mut script, C, unchanged);
+}
+
+/// No generation removes B, and C restarts from a checkpoint.
+#[test]
+fn lagging_member_of_a_majority_keeps_its_unchanged_blocks() {
+    let (mut script, unchanged) = start_with_lagging_member();
+    script.cut_power(&[A, B]);
+    script.release_messages();
+    assert_exact_return(&mut script, C, unchanged);
 }

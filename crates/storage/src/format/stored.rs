@@ -72,6 +72,8 @@ define_stored_struct!(StoredState for Replica {
     bitmap: StoredBitmap,
     stream_sequence: u64,
     retained_writes: Vec<Pointee<StoredWrite>>,
+    #[serde(default)]
+    majority_writes: Vec<StoredExtent>,
 });
 
 define_stored_struct!(StoredDescriptor for VolumeDescriptor {
