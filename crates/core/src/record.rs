@@ -30,7 +30,8 @@ pub struct Assignment {
     /// The first term after a gap, if the node was assigned before a confirmation followed that gap.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub gap_term: Option<Term>,
-    /// The disk to which an owner has sent writes while the replica was no member. The owner sets it.
+    /// The disk to which an owner may have sent writes while the replica was no member. The controller
+    /// sets it with the assignment, and the owner when the member leaves or another disk is resynced.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub target_disk_id: Option<DiskId>,
 }
@@ -440,10 +441,26 @@ impl VolumeRecord {
     /// `disk_id`, which is not given up. That disk may be intact and not mounted, so the node's answer
     /// does not count for it.
     pub fn awaits_former_disk(&self, node: &Name, disk_id: DiskId) -> bool {
+        self.find_expected_disk(node).is_some_and(|id| id != disk_id)
+    }
+
+    /// Returns the disk of `node` that may hold writes of the head, and that no operator has given up.
+    pub fn find_expected_disk(&self, node: &Name) -> Option<DiskId> {
         let member = self.head.as_ref().and_then(|head| head.find_member(node));
-        let target_disk_id = self.find_assignment(node).and_then(|it| it.target_disk_id);
-        member.map(|member| member.disk_id).or(target_disk_id).is_some_and(|id| id != disk_id)
-            && !self.is_member_removed(node)
+        let member = member.filter(|_| !self.is_member_removed(node));
+        member.map(|member| member.disk_id).or(self.find_assignment(node)?.target_disk_id)
+    }
+
+    /// Gives up the disk that `node` had before `disk_id`, if the volume `awaits_former_disk`.
+    pub fn remove_former_disk(&mut self, node: &Name, disk_id: DiskId) {
+        if !self.awaits_former_disk(node, disk_id) {
+            return;
+        }
+        let member = self.head.as_ref().and_then(|head| head.find_member(node));
+        self.removed_members.extend(member.map(|member| member.node.clone()));
+        for assignment in self.assignments.iter_mut().filter(|it| it.node == *node) {
+            assignment.target_disk_id = Some(disk_id);
+        }
     }
 
     /// Yields the nodes that may know of a later write in the head. Any replica may have been a resync

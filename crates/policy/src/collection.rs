@@ -119,7 +119,10 @@ impl SurplusReplica {
             Disposal::Reassign => "it returned with data that the volume may need",
         };
         let is_retiring = disposal == Disposal::Quarantine;
-        record.assignments.push(Assignment { is_retiring, ..Assignment::new(node.clone()) });
+        let target_disk_id = Some(self.details.member.disk_id);
+        let assignment =
+            Assignment { is_retiring, target_disk_id, ..Assignment::new(node.clone()) };
+        record.assignments.push(assignment);
         record.surplus_scrub = None;
         build_update(revision, record, format!("assigned {node}: {reason}"))
     }

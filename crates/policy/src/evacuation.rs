@@ -69,7 +69,7 @@ pub fn plan_evacuations<'a>(
         });
         let Some((record, size, target)) = found else { continue };
         let reason = format!("{source} is nearly full");
-        let plan = start_move(record, size, source, &target, &reason, placer);
+        let plan = start_move(view, record, size, source, &target, &reason, placer);
         moved_volumes.insert(record.volume.id);
         busy_nodes.extend([source.clone(), target]);
         moves.push((record, plan));

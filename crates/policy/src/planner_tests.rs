@@ -488,3 +488,13 @@ fn unconfirmed_record_without_a_proof_gets_no_replacement() {
         assert_eq!(plan.is_some(), is_replaced, "{plan:?}");
     }
 }
+
+#[test]
+fn replacement_is_assigned_with_the_disk_of_its_node() {
+    let mut scenario = Scenario::new(4, 1, 1);
+    scenario.stop_first_node();
+    assert_eq!(scenario.advance_time(HOUR), 1);
+    let (view, record) = (&scenario.fleet.view, scenario.fleet.get_record());
+    let node = &record.assignments[3].node;
+    assert_eq!(record.find_expected_disk(node), Some(view.find_live_process(node).unwrap().disk_id));
+}

@@ -66,7 +66,7 @@ pub fn plan_moves<'a>(
         });
         let Some((record, target)) = found else { continue };
         let size = ReplicaSize::from_record(view, record);
-        let plan = start_move(record, size, &source, &target, "rebalancing", placer);
+        let plan = start_move(view, record, size, &source, &target, "rebalancing", placer);
         busy_nodes.extend([source, target]);
         moves.push((record, plan));
     }
@@ -88,6 +88,7 @@ pub fn find_move_target<'a>(
 }
 
 pub fn start_move(
+    view: &View,
     record: &VolumeRecord,
     size: ReplicaSize,
     source: &Name,
@@ -100,7 +101,7 @@ pub fn start_move(
     }
     placer.add_replica(target, size);
     let mut plan = Reassignment::new(record);
-    plan.assign_node(target.clone(), reason);
+    plan.assign_node(view, target.clone(), reason);
     plan.retire_node(source, reason);
     plan
 }

@@ -53,9 +53,10 @@ impl Reassignment {
         }
     }
 
-    pub fn assign_node(&mut self, node: Name, reason: &str) {
+    pub fn assign_node(&mut self, view: &View, node: Name, reason: &str) {
         self.reasons.push(format!("assigned {node}: {reason}"));
-        self.assignments.push(Assignment::new(node));
+        let target_disk_id = view.find_live_process(&node).map(|process| process.disk_id);
+        self.assignments.push(Assignment { target_disk_id, ..Assignment::new(node) });
     }
 
     pub fn retire_node(&mut self, node: &Name, reason: &str) {
@@ -229,7 +230,7 @@ fn add_replicas(
             return false;
         };
         placer.add_replica(&node, ReplicaSize::from_record(view, record));
-        plan.assign_node(node, reason);
+        plan.assign_node(view, node, reason);
     };
     let is_writable = |entry: &Assignment| get_outage(&entry.node) == Outage::None;
     fill_racks(record.min_write_replicas, "the volume is below min_write_replicas", &is_writable);

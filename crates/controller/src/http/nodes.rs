@@ -169,9 +169,7 @@ async fn remove_former_disk(
     };
     for volume in &volumes {
         let remove = |record: &mut VolumeRecord| {
-            if record.awaits_former_disk(&name, disk_id) {
-                record.removed_members.insert(name.clone());
-            }
+            record.remove_former_disk(&name, disk_id);
             Ok(())
         };
         context.update_volume(volume, remove).await?;

@@ -14,8 +14,8 @@ use crate::{
     message::NodeError,
     proof::{compute_floor, is_fork_exact},
     record::{
-        Availability, Branch, Floor, OwnerReport, ReplicaReport, ReplicaState, ScrubProgress,
-        VolumeRecord,
+        Assignment, Availability, Branch, Floor, OwnerReport, ReplicaReport, ReplicaState,
+        ScrubProgress, VolumeRecord,
     },
     replica::ReplicaSummary,
 };
@@ -318,18 +318,23 @@ impl Reporter<'_> {
         format!("it holds the head generation up to write {}, but {obstacle}", summary.sequence)
     }
 
-    /// A resync does not wait for this, since it must also work without the metadata store.
+    /// A resync must also work without the metadata store, so each disk is recorded before it needs
+    /// one. The disk of a running resync replaces it, in a swap that also publishes the floor.
     fn record_target_disks(&self, record: &mut VolumeRecord) {
-        let Some(head) = &record.head else { return };
-        for assignment in &mut record.assignments {
-            let session = self.volume.sessions.iter().find(|it| it.node == assignment.node);
-            if head.find_member(&assignment.node).is_some() {
-                assignment.target_disk_id = None;
-            } else if let Some(open) =
-                session.and_then(Session::get_open).filter(|it| !it.is_idle())
-            {
-                assignment.target_disk_id = Some(open.member.disk_id);
-            }
+        let (Some(head), stored) = (&record.head, self.volume.record.get_stored()) else { return };
+        for Assignment { node, target_disk_id, .. } in &mut record.assignments {
+            let session = self.volume.sessions.iter().find(|it| it.node == *node);
+            let open = session.and_then(Session::get_open);
+            let known_disk_id = stored.find_expected_disk(node);
+            *target_disk_id = match open {
+                _ if head.find_member(node).is_some() && !record.removed_members.contains(node) => {
+                    None
+                }
+                Some(open) if !open.is_idle() || known_disk_id.is_none() => {
+                    Some(open.member.disk_id)
+                }
+                _ => known_disk_id,
+            };
         }
     }
 

@@ -2,12 +2,14 @@
 
 use std::time::Duration;
 
-use mirrorvol_core::{counter::Sequence, message::OwnerRequest, record::ReplicaState};
+use mirrorvol_core::{
+    counter::Sequence, message::OwnerRequest, record::ReplicaState, store::Store,
+};
 use mirrorvol_sim::{
     cluster::Process,
     cluster::{Channel, Message},
     content::Stamp,
-    naming::NodeIndex,
+    naming::{NodeIndex, get_node_name},
     simulation::Fault,
 };
 use mirrorvol_storage::FileId;
@@ -489,11 +491,32 @@ fn rolled_back_members_are_refused_while_the_disk_of_a_resync_target_is_not_moun
 
 /// The resync began while its owner was cut off from the metadata store.
 #[test]
-#[should_panic(expected = "rolled-back members were served")]
 fn rolled_back_members_are_refused_while_an_unrecorded_target_disk_is_not_mounted() {
     let (mut script, _) = start_with_write_on_resync_target_only();
     script.inject_fault(Fault::WipeDisk(C));
     script.start_nodes(&[C]);
     script.attach_writer();
     assert_eq!(script.read_block(BLOCKS[0]), None, "rolled-back members were served");
+}
+
+/// No commit follows the removal, so it must not also cover the disk that replaced the removed one.
+#[test]
+fn removal_of_a_former_target_disk_does_not_give_up_the_present_one() {
+    let mut script = Script::start(1);
+    script.inject_fault(Fault::WipeDisk(C));
+    script.wait_until_in_sync(&[A, B]);
+    script.cut_off_host(script.host, &[Process::Metadata]);
+    [A, B].into_iter().for_each(|node| script.inject_fault(Fault::BackUpDisk(node)));
+    script.write_block(BLOCKS[0]);
+    script.hold_messages(|_, message| is_copy_report(message));
+    script.start_nodes(&[C]);
+    script.run_for(SECOND);
+    let disk_id = script.simulation.cluster.get_node(C).unwrap().get_store().get_disk_id();
+    script.update_record(|record| record.remove_former_disk(&get_node_name(C), disk_id));
+    script.abandon_writer();
+    [A, B].into_iter().for_each(|node| script.restart_from_backup(node));
+    script.inject_fault(Fault::WipeDisk(C));
+    script.start_nodes(&[C]);
+    script.attach_writer();
+    script.assert_awaited(&[]);
 }
