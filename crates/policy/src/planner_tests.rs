@@ -496,5 +496,8 @@ fn replacement_is_assigned_with_the_disk_of_its_node() {
     assert_eq!(scenario.advance_time(HOUR), 1);
     let (view, record) = (&scenario.fleet.view, scenario.fleet.get_record());
     let node = &record.assignments[3].node;
-    assert_eq!(record.find_expected_disk(node), Some(view.find_live_process(node).unwrap().disk_id));
+    assert_eq!(
+        record.find_expected_disk(node),
+        Some(view.find_live_process(node).unwrap().disk_id)
+    );
 }

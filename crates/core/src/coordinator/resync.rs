@@ -136,10 +136,14 @@ pub fn get_common_sequence(volume: &OwnedVolume, open: &Replica) -> Option<Seque
 fn has_unique_writes(volume: &OwnedVolume, target: &Replica) -> bool {
     let last_write = target.find_last_head_write(volume.record.get_stored());
     let sequence = last_write.min(Some(volume.window.get_issued_sequence()));
-    let mut followers = volume.sessions.iter().filter_map(Session::get_writable_follower);
+    let followers = || volume.sessions.iter().filter_map(Session::get_follower);
+    let lacks_writes = |follower: &Replica| Some(follower.durable_sequence) < sequence;
+    // A full follower stores nothing, so it is awaited only for writes that may have been acknowledged.
+    let may_be_acknowledged = !volume.owns_head() && !has_exact_followers(volume);
     target.is_saving_writes()
         || volume.unreported_files.get_files().iter().any(|file| file.node == target.member.node)
-        || followers.any(|follower| Some(follower.durable_sequence) < sequence)
+        || followers().any(|follower| !follower.is_full && lacks_writes(follower))
+        || (may_be_acknowledged && followers().all(lacks_writes))
 }
 
 /// Has the node of `session` save its retained writes past `fork_sequence` before its next resync.
@@ -155,10 +159,15 @@ pub fn request_save(context: &mut Context, session: &mut Session, fork_sequence:
 fn find_uncommitted_fork(volume: &OwnedVolume, target: &Session) -> Option<Sequence> {
     let record = volume.record.get_stored();
     let (head, resync_epoch) = (record.head.as_ref()?, target.get_open()?.summary.resync_epoch?);
-    let followers = volume.sessions.iter().filter_map(Session::get_follower);
-    let is_exact = is_fork_exact(head, followers.map(|open| &open.member));
-    ((head.epoch..record.epoch).contains(&resync_epoch) && !is_exact)
+    ((head.epoch..record.epoch).contains(&resync_epoch) && !has_exact_followers(volume))
         .then(|| volume.window.get_issued_sequence())
+}
+
+/// Returns whether a write in the head that no follower has is known to be unacknowledged.
+fn has_exact_followers(volume: &OwnedVolume) -> bool {
+    let followers = volume.sessions.iter().filter_map(Session::get_follower);
+    let head = volume.record.get_stored().head.as_ref();
+    head.is_some_and(|head| is_fork_exact(head, followers.map(|open| &open.member)))
 }
 
 /// Returns whether the only source may have old blocks of disk format 1 that an absent member would

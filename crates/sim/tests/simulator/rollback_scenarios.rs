@@ -520,3 +520,20 @@ fn removal_of_a_former_target_disk_does_not_give_up_the_present_one() {
     script.attach_writer();
     script.assert_awaited(&[]);
 }
+
+/// A and B are rolled back and full, so they cannot store the write that only the resync target has.
+#[test]
+fn resync_from_full_members_waits_until_they_store_the_writes_of_the_target() {
+    let (mut script, stamp) = start_with_streamed_write_on_target_only(false);
+    [A, B].into_iter().for_each(|node| script.inject_fault(Fault::SetDiskFull(node, true)));
+    script.run_for(15 * SECOND);
+    script.hold_messages(|_, message| is_copy_report(message));
+    script.start_nodes(&[C]);
+    script.attach_writer();
+    script.run_for(3 * SECOND);
+    assert_eq!(script.get_stored_stamp(A, BLOCKS[0]), Stamp::ZERO);
+    script.abandon_writer();
+    [A, B].into_iter().for_each(|node| script.inject_fault(Fault::SetDiskFull(node, false)));
+    script.attach_writer();
+    script.assert_converged(&[(BLOCKS[0], stamp)]);
+}
