@@ -143,13 +143,16 @@ pub fn list_stream_successors<'a>(
 fn find_stream_divergence(
     record: &VolumeRecord,
     ancestry: &Lineage,
+    member: &Member,
     summary: &ReplicaSummary,
 ) -> Option<Divergence> {
     if summary.resync_epoch? < record.last_forced_epoch {
         return Some(Divergence::ResyncBeforeForce);
     }
     let Some(successors) = list_stream_successors(ancestry, summary) else {
-        return Some(Divergence::ResyncFromOtherHistory);
+        let origin = record.find_assignment(&member.node).and_then(|it| it.stream_origin);
+        let is_recorded = origin == summary.stream_generation.zip(summary.resync_epoch);
+        return (!is_recorded).then_some(Divergence::ResyncFromOtherHistory);
     };
     let mut successors = successors.peekable();
     let fork_sequence = successors.peek()?.start_sequence;
@@ -218,7 +221,7 @@ pub fn classify_replica(
             },
         }
     }
-    if let Some(divergence) = find_stream_divergence(record, ancestry, summary) {
+    if let Some(divergence) = find_stream_divergence(record, ancestry, member, summary) {
         return Verdict::Diverged(divergence);
     }
     let mut successors = last.into_iter().flat_map(|last| ancestry.iter_from(last.number + 1));

@@ -34,11 +34,15 @@ pub struct Assignment {
     /// sets it with the assignment, and the owner when the member leaves or another disk is resynced.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub target_disk_id: Option<DiskId>,
+    /// The head and the epoch in which the replica's unfinished resync began, if no acknowledged write
+    /// was dropped since. It classifies a resync that is older than the retained history.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub stream_origin: Option<(GenerationId, Epoch)>,
 }
 
 impl Assignment {
     pub fn new(node: Name) -> Self {
-        Self { node, is_retiring: false, gap_term: None, target_disk_id: None }
+        Self { node, is_retiring: false, gap_term: None, target_disk_id: None, stream_origin: None }
     }
 }
 

@@ -66,6 +66,7 @@ impl Reporter<'_> {
                 return record;
             }
             self.record_target_disks(&mut record);
+            self.record_stream_origins(&mut record);
             if access.is_floor_due(context.get_time()) {
                 record.floor = self.compute_floor(false);
             }
@@ -338,6 +339,15 @@ impl Reporter<'_> {
         }
     }
 
+    fn record_stream_origins(&self, record: &mut VolumeRecord) {
+        for assignment in &mut record.assignments {
+            let session = self.volume.sessions.iter().find(|it| it.node == assignment.node);
+            if let Some(Role::Resyncing(stream)) = session.and_then(Session::get_role) {
+                assignment.stream_origin = Some((stream.generation, record.epoch));
+            }
+        }
+    }
+
     fn record_quarantines(&self, record: &mut VolumeRecord) {
         let is_assigned = |branch: &Branch| {
             self.volume.record.get_stored().find_assignment(&branch.node).is_some()
@@ -365,8 +375,16 @@ impl Reporter<'_> {
     }
 }
 
-/// Updates `record.forks` for the commit of `entry`, which is not the head of `record` yet.
+/// Updates `record.forks` and each `stream_origin` for the commit of `entry`, which is not the head yet.
 fn record_forks(record: &mut VolumeRecord, entry: &Generation) {
+    let inexact_head = record.head.as_ref().filter(|it| !is_fork_exact(it, entry.members.iter()));
+    for Assignment { node, stream_origin, .. } in &mut record.assignments {
+        stream_origin.take_if(|(_, epoch)| {
+            entry.is_forced()
+                || entry.find_member(node).is_some()
+                || inexact_head.is_some_and(|head| (head.epoch..entry.epoch).contains(epoch))
+        });
+    }
     if entry.is_forced() {
         return record.forks.clear();
     }

@@ -216,7 +216,7 @@ fn begin_resync(volume: &mut OwnedVolume, index: usize) {
         is_source_space_low: list_sources(volume).any(|source| source.is_space_low),
         conflicts,
     };
-    let stream = Stream::new(plan.sources.clone(), plan.priority, volume.context.get_time());
+    let stream = Stream::new(&plan, volume.context.get_time());
     let session = &mut volume.sessions[index];
     let event =
         Event::ResyncStarted { node: session.node.clone(), sources: stream.describe_sources() };

@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use crate::{
     id::join_names,
-    message::{Priority, ResyncSource},
+    lineage::GenerationId,
+    message::{Priority, ResyncPlan, ResyncSource},
     record::ResyncProgress,
 };
 
@@ -12,6 +13,8 @@ use crate::{
 #[derive(Clone, Hash)]
 pub struct Stream {
     pub sources: Vec<ResyncSource>,
+    /// The head when the resync began.
+    pub generation: GenerationId,
     /// What the target was last told.
     pub priority: Priority,
     pub progress: Option<ResyncProgress>,
@@ -22,10 +25,11 @@ pub struct Stream {
 }
 
 impl Stream {
-    pub fn new(sources: Vec<ResyncSource>, priority: Priority, now: Duration) -> Self {
+    pub fn new(plan: &ResyncPlan, now: Duration) -> Self {
         Self {
-            sources,
-            priority,
+            sources: plan.sources.clone(),
+            generation: plan.generation,
+            priority: plan.priority,
             progress: None,
             last_report: now,
             last_advance: now,

@@ -5,6 +5,7 @@ use std::time::Duration;
 use mirrorvol_core::{
     bitmap::REGION_BLOCKS,
     block::{BLOCK_BYTES, Extent, MAX_MESSAGE_BLOCKS},
+    lineage::RETAINED_GENERATION_COUNT,
     message::{AdminRequest, Request},
     node::Pacing,
 };
@@ -241,4 +242,20 @@ fn resync_that_ended_before_its_commit_is_not_copied_again() {
     script.attach_writer();
     script.wait_until_in_sync(&[A, B, C]);
     assert_eq!(script.get_statistics(C).resync_copied_bytes, expected_bytes);
+}
+
+#[test]
+fn target_that_is_absent_for_longer_than_the_retained_history_is_resynced() {
+    let mut script = Script::start(1);
+    let stamp = script.start_partial_copy();
+    script.cut_power(&[C]);
+    script.release_messages();
+    for _ in 0..RETAINED_GENERATION_COUNT + 2 {
+        let head_id = script.get_record().get_head_id();
+        script.crash_writer();
+        script.simulation.start_owner(script.host, None).unwrap();
+        script.wait_until("the commit", |script| script.get_record().get_head_id() != head_id);
+    }
+    script.start_nodes(&[C]);
+    script.assert_converged(&[(0, stamp), (LONG_RUN_BLOCKS - 1, stamp)]);
 }
