@@ -1,7 +1,11 @@
 //! The operator's commands.
 
 use mirrorvol_core::{
-    bitmap::REGION_BLOCKS, block::BLOCK_BYTES, id::Name, lineage::Member, store::Store,
+    bitmap::REGION_BLOCKS,
+    block::BLOCK_BYTES,
+    id::{DiskId, Name},
+    lineage::Member,
+    store::Store,
 };
 
 use super::{Run, Timer, profile::MAX_REGION_COUNT};
@@ -48,19 +52,19 @@ impl Run {
         (holders.iter().map(|member| get_node_index(&member.node)).collect(), is_exact)
     }
 
-    /// Returns the nodes whose former disk a proof or a confirmation waits for.
-    fn list_awaited_former_disks(&self, volume: VolumeIndex) -> Vec<Name> {
+    /// Returns the nodes whose former disk a proof or a confirmation waits for, with their present disks.
+    fn list_awaited_former_disks(&self, volume: VolumeIndex) -> Vec<(Name, DiskId)> {
         let cluster = &self.simulation.cluster;
         let record = cluster.get_record(volume);
         let (_, is_exact) = self.list_head_holders(volume);
         if record.head.is_none() || is_exact && cluster.continuity.covers_record(record) {
             return Vec::new();
         }
-        let is_awaited = |name: &Name| {
-            let node = cluster.get_node(get_node_index(name));
-            node.is_some_and(|it| record.awaits_former_disk(name, it.get_store().get_disk_id()))
-        };
-        record.assignments.iter().map(|it| it.node.clone()).filter(is_awaited).collect()
+        let disks = record.assignments.iter().filter_map(|it| {
+            let node = cluster.get_node(get_node_index(&it.node))?;
+            Some((it.node.clone(), node.get_store().get_disk_id()))
+        });
+        disks.filter(|(node, disk_id)| record.awaits_former_disk(node, *disk_id)).collect()
     }
 
     /// Returns the only member that holds the head, if nothing shows that it was not rolled back.
@@ -86,8 +90,9 @@ impl Run {
             return Ok(false);
         }
         self.simulation.coverage.count_state("operator: removal needed to converge");
-        self.simulation
-            .update_record(volume, "remove", |record| record.removed_members.extend(nodes))?;
+        self.simulation.update_record(volume, "remove", |record| {
+            nodes.iter().for_each(|(node, disk_id)| record.remove_former_disk(node, *disk_id))
+        })?;
         Ok(true)
     }
 
