@@ -450,8 +450,8 @@ impl VolumeRecord {
 
     /// Returns the disk of `node` that may hold writes of the head, and that no operator has given up.
     pub fn find_expected_disk(&self, node: &Name) -> Option<DiskId> {
-        let member = self.head.as_ref().and_then(|head| head.find_member(node));
-        let member = member.filter(|_| !self.is_member_removed(node));
+        let member =
+            self.head.as_ref()?.find_member(node).filter(|_| !self.is_member_removed(node));
         member.map(|member| member.disk_id).or(self.find_assignment(node)?.target_disk_id)
     }
 

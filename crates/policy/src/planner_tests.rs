@@ -491,7 +491,7 @@ fn unconfirmed_record_without_a_proof_gets_no_replacement() {
 
 #[test]
 fn replacement_is_assigned_with_the_disk_of_its_node() {
-    let mut scenario = Scenario::new(4, 1, 1);
+    let mut scenario = Scenario::new(3, 3, 1);
     scenario.stop_first_node();
     assert_eq!(scenario.advance_time(HOUR), 1);
     let (view, record) = (&scenario.fleet.view, scenario.fleet.get_record());
