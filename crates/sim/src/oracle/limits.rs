@@ -240,7 +240,7 @@ impl Oracle {
     }
 
     pub fn record_event(&mut self, knowledge: &mut OwnerKnowledge, event: &Event) {
-        if let Event::Ejected { node, .. } = event {
+        if let Event::Ejected { node, .. } | Event::ResyncStarted { node, .. } = event {
             self.record_ejection(get_node_index(node));
         }
         if let Event::GenerationCommitted(entry) = event {

@@ -1,11 +1,16 @@
 //! A volume that acknowledges each write on two of its three members.
 
-use mirrorvol_core::{counter::Sequence, record::ReplicaState};
+use mirrorvol_core::{
+    coordinator::IoError, counter::Sequence, message::Request, record::ReplicaState,
+};
 use mirrorvol_sim::{
-    cluster::Process,
+    cluster::{Message, Process},
     content::Stamp,
-    oracle::OperationKind::{Read, Write},
-    simulation::{Fault, NodeDelay, switch_quorum},
+    oracle::{
+        Operation,
+        OperationKind::{Read, Write},
+    },
+    simulation::{Corruption, Fault, NodeDelay, switch_quorum},
 };
 
 use crate::{
@@ -180,4 +185,22 @@ fn write_on_a_removed_and_a_rolled_back_member_is_given_up() {
     script.remove_node(B);
     script.wait_until_in_sync(&[A, C]);
     assert!(script.simulation.cluster.get_oracle(0).has_reached_limit());
+}
+
+#[test]
+fn lagging_member_is_no_copy_of_a_block_that_the_others_have_lost() {
+    let mut script = start_with_majority();
+    script.inject_fault(Fault::BackUpDisk(A));
+    script.hold_writes([(C, Sequence::ZERO)]);
+    BLOCKS.into_iter().for_each(|block| _ = script.write_block(block));
+    script.abandon_writer();
+    script.run_for(60 * SECOND);
+    script.restart_from_backup(A);
+    let (block, corruption) = (BLOCKS[0], Corruption::DataBit);
+    script.inject_fault(Fault::CorruptBlock { node: B, volume: 0, block, corruption });
+    script.hold_messages(|_, message| matches!(message, Message::Request(Request::Peer { .. })));
+    script.attach_writer();
+    let id = script.submit_operation(script.host, Operation::from_block(Read, block));
+    let result = expect_no_violation(script.simulation.wait_for_reply(id));
+    assert_eq!(result, Some(Err(IoError::Corrupt { block })));
 }
