@@ -52,10 +52,15 @@ fn check_recreated_snapshot(prepare_gateway: impl FnOnce(&TestCluster)) {
     cluster.fill_regions(&[(0, 2)]);
     cluster.run(&["snapshot", "create", SNAPSHOT]);
     cluster.restart_gateway("gateway-0");
+    Guest::start_reader(&cluster.get_uri("gateway-0", SNAPSHOT)).verify_block(2);
+    // The second refusal shows that the first one did not remove the binding.
+    let count_refusals = || cluster.read_logs().matches("has opened an earlier snapshot").count();
+    let expected_count = count_refusals() + 2;
     reader.start_read(2);
-    wait_until("the reader is refused", || {
+    wait_until("the reader is refused twice", || {
+        let refusal_count = count_refusals();
         reader.assert_request_waits();
-        cluster.read_logs().contains("has opened an earlier snapshot").then_some(()).ok_or(())
+        (refusal_count >= expected_count).then_some(()).ok_or(refusal_count)
     });
 }
 

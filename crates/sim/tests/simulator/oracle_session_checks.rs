@@ -15,7 +15,7 @@ use mirrorvol_sim::{
     violation::Check,
 };
 
-use crate::script::{A, B, C, Script};
+use crate::script::{A, B, C, SECOND, Script, get_owner_request};
 
 fn create_session(number: u64) -> SessionId {
     SessionId { number, ..SessionId::default() }
@@ -91,14 +91,19 @@ fn late_read_reply_belongs_to_the_owner_of_its_session() {
     script.corrupt_copies(&[(A, 0), (B, 0), (C, 0)], Corruption::DataBit);
     script.attach_writer();
     script.wait_until_in_sync(&[A, B, C]);
-    let read_bytes = script.get_statistics(C).read_bytes;
+    let (epoch, read_bytes) = (script.get_record().epoch, script.get_statistics(C).read_bytes);
     script.submit_operation(script.host, Operation::from_block(OperationKind::Read, 0));
     script.wait_until("the read on C", |script| script.get_statistics(C).read_bytes > read_bytes);
     script.inject_fault(Fault::SetDiskHung(C, true));
-    script.inject_fault(Fault::SetPaused(Process::Host(script.host), true));
-    script.attach_writer();
+    script.cut_off_host(script.host, &[Process::Node(C)]);
     script.write_block(1);
-    assert_eq!(script.count_members(), 2);
+    script.hold_messages(|channel, message| {
+        matches!(get_owner_request(channel, message, &[A, B]), Some(OwnerRequest::Prepare(_)))
+    });
+    script.attach_writer();
+    script.wait_until("the fence on C", |script| script.get_replica(C).fence.epoch > epoch);
     script.inject_fault(Fault::SetDiskHung(C, false));
+    script.run_for(SECOND / 100);
+    script.release_messages();
     script.wait_until_in_sync(&[A, B, C]);
 }
