@@ -3,13 +3,14 @@
 use std::ops::Range;
 
 use super::{
-    ConnectionId, Context, Sessions, require,
+    ConnectionId, Context, DurableAction, Sessions, require,
     resync::encode_differing_regions,
     scheduler::{DIGEST_COST, compute_cost},
 };
 use crate::{
     block::{
-        BLOCK_BYTES, CHECKSUM_BYTES, Checksums, Extent, MAX_CHECKSUM_BLOCKS, MAX_MESSAGE_BLOCKS,
+        BLOCK_BYTES, CHECKSUM_BYTES, Checksum, Checksums, Extent, MAX_CHECKSUM_BLOCKS,
+        MAX_MESSAGE_BLOCKS,
     },
     counter::{Epoch, Sequence},
     digest::{DigestLevel, MAX_DIGEST_COUNT},
@@ -223,6 +224,11 @@ pub fn answer_job(
     if matches!(job.requester, Requester::OwnerRead { .. }) && !is_intact {
         return;
     }
+    let has_unreadable_blocks = match &result {
+        ReadResult::Blocks { corrupt_blocks, .. } => !corrupt_blocks.is_empty(),
+        ReadResult::Checksums(checksums) => checksums.iter().any(|it| it == Checksum::LOST),
+        ReadResult::NextData(_) => false,
+    };
     let build_owner_reply =
         |body| Reply::Owner { volume, session: job.session.expect("an owner has a session"), body };
     let mut compare_checksums = |id, extents: &[Extent], digests: &_, checksums: &_| {
@@ -234,18 +240,7 @@ pub fn answer_job(
     let reply = match (job.requester, result) {
         (Requester::OwnerRead { id }, ReadResult::Blocks { blocks, corrupt_blocks }) => {
             context.statistics.read_bytes += job.extents[0].block_count * BLOCK_BYTES as u64;
-            let has_corrupt_blocks = !corrupt_blocks.is_empty();
-            let body = OwnerReply::Read { id, blocks, corrupt_blocks };
-            // The owner may overwrite such a block as lost. A disk that fails every operation may
-            // return with all its data, so the reply follows a commit.
-            if let Some(owner) =
-                owner.filter(|_| has_corrupt_blocks && context.store.has_log_space())
-                && let Some(fence) = context.store.get_replica(volume).map(|it| it.fence)
-            {
-                context.store.append_record(volume, ReplicaRecord::Fence(fence));
-                return context.reply_when_durable(owner, body);
-            }
-            build_owner_reply(body)
+            build_owner_reply(OwnerReply::Read { id, blocks, corrupt_blocks })
         }
         (Requester::Inspection { id, .. }, result) => {
             let (checksums, corrupt_blocks, hole_block_count) = match result {
@@ -287,5 +282,15 @@ pub fn answer_job(
         }
         (_, result) => unreachable!("the store returned the wrong kind of result: {result:?}"),
     };
+    // An owner or a resync target may take such blocks for lost. A disk that fails every operation
+    // may return with all its data, so the reply follows a commit.
+    if has_unreadable_blocks
+        && owner.is_some()
+        && context.store.has_log_space()
+        && let Some(fence) = context.store.get_replica(volume).map(|it| it.fence)
+    {
+        context.store.append_record(volume, ReplicaRecord::Fence(fence));
+        return context.await_durability(DurableAction::SendReply(job.connection, reply.into()));
+    }
     context.send_reply(job.connection, reply);
 }

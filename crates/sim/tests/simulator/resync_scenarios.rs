@@ -6,7 +6,7 @@ use mirrorvol_core::{
     bitmap::REGION_BLOCKS,
     block::{BLOCK_BYTES, Extent, MAX_MESSAGE_BLOCKS},
     lineage::RETAINED_GENERATION_COUNT,
-    message::{AdminRequest, Request},
+    message::{AdminRequest, PeerRequest, Request},
     node::Pacing,
 };
 use mirrorvol_sim::{
@@ -258,4 +258,28 @@ fn target_that_is_absent_for_longer_than_the_retained_history_is_resynced() {
     }
     script.start_nodes(&[C]);
     script.assert_converged(&[(0, stamp), (LONG_RUN_BLOCKS - 1, stamp)]);
+}
+
+/// No write reaches A, the only source, so nothing else shows that its disk has failed.
+#[test]
+fn source_whose_disk_fails_every_operation_reports_no_lost_block() {
+    let mut script = Script::start(1);
+    script.cut_power(&[C]);
+    let expected = BLOCKS.map(|block| (block, script.write_block(block)));
+    script.inject_fault(Fault::WipeDisk(B));
+    script.inject_fault(Fault::ShutDownNode(A));
+    script.hold_messages(|_, message| {
+        matches!(message, Message::Request(Request::Peer { body: PeerRequest::Pull { .. }, .. }))
+    });
+    script.start_nodes(&[A, B, C]);
+    script.run_for(SECOND);
+    script.inject_fault(Fault::SetReadErrorPercent(A, 100));
+    script.inject_fault(Fault::FailNextWrite(A));
+    script.release_messages();
+    script.run_for(5 * SECOND);
+    assert!([B, C].iter().all(|&node| !script.get_summary(node).is_intact()), "a copy has ended");
+    assert!(script.get_record().lost_blocks.extents.is_empty());
+    script.inject_fault(Fault::SetReadErrorPercent(A, 0));
+    script.start_nodes(&[A]);
+    script.assert_converged(&expected);
 }
