@@ -1,6 +1,7 @@
 //! The verdicts of `Health` on whole fleets. Times are simulated, and so are exact.
 
 mod fleet;
+mod verdicts;
 
 use std::{f64::consts::TAU, ops::Range, time::Duration};
 

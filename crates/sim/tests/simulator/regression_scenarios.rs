@@ -552,9 +552,10 @@ fn proof_survives_an_owner_change_during_the_resync_of_its_witness() {
     script.cut_power(&[A, B]);
     script.restart_from_backup(C);
     script.start_nodes(&[A]);
-    script.remove_node(B);
     script.hold_messages(|_, message| matches!(message, Message::Reply(Reply::Peer { .. })));
     script.attach_writer();
+    script.assert_awaited(&[B]);
+    script.remove_node(B);
     script.wait_until("the resync", |script| script.get_summary(C).resync_epoch.is_some());
     script.abandon_writer();
     script.attach_writer();
