@@ -1,6 +1,8 @@
 //! The creation of many volumes outlasts faults, or can be repeated.
 
-use std::thread;
+use std::{collections::HashMap, thread};
+
+use mirrorvol_api::{CreatedVolumes, VolumeStatus};
 
 use crate::harness::{MIB, TestCluster, Topology, scenario::assert_contains};
 
@@ -23,15 +25,22 @@ fn creation_finishes_after_the_writes_of_its_records_time_out() {
     let cluster = TestCluster::start(Topology::default());
     let names = list_names(LARGE_COUNT);
     let put_count = cluster.read_metric("etcd-0", PUT_METRIC);
-    thread::scope(|scope| {
-        let creation = scope.spawn(|| cluster.run(&build_arguments(&names, &["--size", "1MiB"])));
+    let created: CreatedVolumes = thread::scope(|scope| {
+        let creation =
+            scope.spawn(|| cluster.query_json(&build_arguments(&names, &["--size", "1MiB"])));
         cluster.wait_for_metric("etcd-0", PUT_METRIC, put_count + 20);
         cluster.pause(&["etcd"]);
         cluster.wait_for_metric("controller-0", "mirrorvol_etcd_failed_calls_total", 4);
         cluster.resume(&["etcd"]);
-        creation.join().unwrap();
+        creation.join().unwrap().unwrap()
     });
     cluster.wait_for_cluster("is healthy", |status| status.volumes.healthy == LARGE_COUNT);
+    let volumes: Vec<VolumeStatus> = cluster.query_json(&["volume", "list"]).unwrap();
+    let returned_ids: HashMap<_, _> = names.iter().map(String::as_str).zip(created.ids).collect();
+    assert_eq!(volumes.len(), LARGE_COUNT);
+    for VolumeStatus { name, id, .. } in volumes {
+        assert_eq!(returned_ids[name.as_str()], id, "the returned id of {name}");
+    }
 }
 
 /// The killed nodes stay registered for some seconds, so the volumes are placed on them.

@@ -1,0 +1,8 @@
+# A creation returned an id that it had not stored
+
+- **Found by:** A model that tested the operator's tools.
+- **Symptom:** After an outage of etcd, `volume import` failed and said that its volume no longer existed, although it did.
+- **Cause:** The reply had the ids of the first attempt, and each repeated write gets a new id.
+- **Fix:** The reply takes them from the stored records.
+- **Test:** `creation_finishes_after_the_writes_of_its_records_time_out`.
+- **Cost:** None.
