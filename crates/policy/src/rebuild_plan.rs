@@ -97,7 +97,7 @@ fn derive_record(
     record: Option<&VolumeRecord>,
     replicas: &[ReplicaDetails],
 ) -> Result<VolumeRecord, RebuildRefusal> {
-    let rebuilt = rebuild_record(&RebuildInput {
+    let mut rebuilt = rebuild_record(&RebuildInput {
         record,
         replicas,
         answered_nodes: &survey.answered_nodes,
@@ -106,6 +106,7 @@ fn derive_record(
         term: survey.term,
         min_epoch: survey.min_epoch,
     })?;
+    rebuilt.remove_revocable_access();
     // No replica shows a change to `all` that no generation has followed.
     Ok(VolumeRecord { write_quorum: WriteQuorum::All, ..rebuilt })
 }
@@ -125,6 +126,7 @@ fn plan_recorded(survey: &FleetSurvey, stored: &StoredRecord) -> Option<RebuildS
     if !is_marked
         && record.owner.is_none()
         && record.write_quorum == WriteQuorum::All
+        && !record.has_revocable_access()
         && result.as_ref().is_ok_and(|rebuilt| {
             rebuilt.head == record.head && !rebuilt.attachments.has_given_up_writes()
         })
@@ -187,6 +189,10 @@ fn describe_rebuild(previous: &VolumeRecord, rebuilt: &VolumeRecord) -> String {
             "; its write quorum is `all` until `mirrorvol volume quorum {} majority`",
             rebuilt.name
         );
+    }
+    if previous.has_revocable_access() {
+        description += "; its sockets, sharing and migration permit end, unless a running gateway \
+                        has them";
     }
     description
 }

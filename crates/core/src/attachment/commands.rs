@@ -123,6 +123,24 @@ impl VolumeRecord {
         Ok(())
     }
 
+    /// Returns whether the record has a socket, or permits several writers. No replica shows that a
+    /// command has revoked those.
+    pub fn has_revocable_access(&self) -> bool {
+        self.attachments.is_shared
+            || !self.migration_gateways.is_empty()
+            || self.attachments.iter_all().any(Attachment::is_explicit)
+    }
+
+    /// `cluster rebuild`: ends what `has_revocable_access` finds. Running gateways restore their own.
+    pub fn remove_revocable_access(&mut self) {
+        self.migration_gateways.clear();
+        self.attachments.is_shared = false;
+        self.attachments.remove_entries(Attachment::is_explicit);
+        let has_several_gateways = self.find_unpermitted_gateways(&[]).is_some();
+        self.attachments.fence_entries(|_| has_several_gateways);
+        self.attachments.fence_surplus_writers();
+    }
+
     /// Returns the gateways with active attachments, unless they can coexist under `permit`.
     pub fn find_unpermitted_gateways(&self, permit: &[Name]) -> Option<BTreeSet<Name>> {
         let attached: BTreeSet<_> =
