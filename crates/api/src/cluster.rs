@@ -119,6 +119,8 @@ pub struct RebuildCluster {
     pub is_dry_run: bool,
     /// etcd was restored from a backup. No record is trusted, even if no process has noticed that.
     pub is_restored: bool,
+    /// etcd has only restarted. Volumes stop waiting for the absent nodes that hold none of their replicas.
+    pub is_not_restored: bool,
     /// Nodes whose former data is lost for good. The rebuild does not wait for them, and any
     /// writes that only they held are given up.
     #[schema(value_type = Vec<String>)]

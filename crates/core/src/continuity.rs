@@ -17,7 +17,7 @@ use crate::{
     classification::settle_prepared,
     counter::Sequence,
     id::{DiskId, Name},
-    lineage::{ChangeReason, Generation},
+    lineage::{ChangeReason, Generation, Member},
     record::{REPLICA_COUNT, VolumeRecord},
     replica::ReplicaSummary,
 };
@@ -82,6 +82,9 @@ pub struct Continuity {
     pub terms: TermRange,
     /// Identifies the last gap. Two restores of one backup start the same term.
     pub gap_id: u64,
+    /// Some node that is not removed has yet to check its witness counter after the last gap. It may
+    /// hold the only trace of a generation that a restore has erased.
+    pub has_unchecked_nodes: bool,
 }
 
 impl Continuity {
@@ -269,6 +272,24 @@ impl<'a> NodeSurvey<'a> {
             || (are_members && uncertain_nodes.iter().all(|node| record.is_member_removed(node)));
         is_sufficient.then_some(Confirmation::Sufficient)
     }
+}
+
+/// Returns whether only nodes that `record` does not assign may have a trace of a later generation.
+///
+/// Such a node has a replica from an earlier generation, or has copied one from a source that then
+/// recorded it. A member that has restarted may have been rolled back to before that.
+pub fn may_have_unassigned_successor<'a>(
+    record: &VolumeRecord,
+    mut answers: impl Iterator<Item = (&'a Member, &'a ReplicaSummary)> + Clone,
+) -> bool {
+    let Some(head) = &record.head else { return true };
+    let is_running = |member| answers.clone().any(|answer| answer.0 == member);
+    let names_unassigned_node = |(_, summary): (_, &ReplicaSummary)| {
+        let members = summary.lineage.iter().flat_map(|entry| &entry.members).map(|it| &it.node);
+        let mut nodes = members.chain(summary.copy_targets.iter().map(|target| &target.node));
+        nodes.any(|node| record.find_assignment(node).is_none())
+    };
+    !head.members.iter().all(is_running) || answers.any(names_unassigned_node)
 }
 
 /// Returns whether `generation` may leave behind two members of an earlier head. Those would confirm

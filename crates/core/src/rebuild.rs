@@ -35,7 +35,7 @@ pub enum RebuildRefusal {
     #[error(
         "{} have no intact copy of the newest known generation and may have shared later writes \
          with a replacement; start every node and rebuild again, or name each with --lost-node to \
-         continue from the remaining replicas", join_names(.0)
+         continue from the remaining replicas, or delete the volume if it was deleted before", join_names(.0)
     )]
     BlankMembers(BTreeSet<Name>),
     #[error(

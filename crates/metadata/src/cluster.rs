@@ -6,6 +6,7 @@
 //! which a restore could have happened without evidence.
 
 mod monitor;
+mod node_checks;
 mod record;
 
 use mirrorvol_core::{
@@ -47,6 +48,7 @@ impl Client {
     /// reading the entries on which a takeover, a repair or a deletion of a replica is based.
     pub async fn check_cluster(&self) -> Result<Continuity, Error> {
         let stored = require_trusted(self.update_cluster_record(|_| {}).await?)?;
+        let stored = self.update_node_checks(stored).await?;
         Ok(stored.value.get_continuity().expect("an updated, unmarked record has a history"))
     }
 
@@ -183,7 +185,14 @@ impl Client {
                 value.history =
                     Some(EtcdHistory::new(start, TermRange { first: term, last: term }));
             }
+            let get_first_term = |it: &ClusterRecord| Some(it.get_continuity()?.terms.first);
+            let first_term = get_first_term(&value);
             monitor.apply_observations(&mut value);
+            if get_first_term(&value) > first_term
+                && let Some(history) = &mut value.history
+            {
+                history.unchecked_gap_revision = Some(self.get_revision().await?);
+            }
             change(&mut value);
             if value != stored.value {
                 let revision = match self.swap_value(CLUSTER_KEY, stored.revision, &value).await {

@@ -25,7 +25,7 @@ impl Client {
         self.attempt_creation(record, Vec::new(), vec![addition]).await.map(drop)
     }
 
-    async fn list_node_names(&self) -> Result<BTreeSet<Name>, Error> {
+    pub(crate) async fn list_node_names(&self) -> Result<BTreeSet<Name>, Error> {
         let prefix = format_entry_prefix::<NodeRecord>();
         let (pairs, _) = self.list_prefix(&prefix, true).await?;
         Ok(pairs.iter().filter_map(|pair| pair.key[prefix.len()..].parse().ok()).collect())

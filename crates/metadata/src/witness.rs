@@ -25,7 +25,7 @@ use crate::{
     },
 };
 
-const TABLE: &str = "witnesses";
+pub(crate) const TABLE: &str = "witnesses";
 const FILE_NAME: &str = "etcd-witness.json";
 /// Every node advances its counter when this key changes.
 const REQUEST_KEY: &str = "/mirrorvol/witness-request";
@@ -166,16 +166,17 @@ impl SharedState {
         }
     }
 
-    /// Checks the counter after each gap, without the pause between advances: an owner that lacks
-    /// some node's answer waits only a few seconds for a mark.
+    /// Advances the counter after each gap, without the pause between advances: new owners wait for that.
     async fn follow_gaps(&self) {
         let mut continuity = self.client.cluster_monitor.continuity.subscribe();
-        let mut first_term = None;
+        let mut gap_id = None;
         loop {
-            let latest = continuity.borrow_and_update().map(|it| it.terms.first);
-            if latest.is_some_and(|term| first_term.replace(term).is_some_and(|it| it != term))
-                && self.verify_counter(&self.state.lock().await.file).await.is_err()
-            {
+            let latest = *continuity.borrow_and_update();
+            let is_due = latest.is_some_and(|latest| match gap_id.replace(latest.gap_id) {
+                Some(previous_id) => previous_id != latest.gap_id,
+                None => latest.has_unchecked_nodes,
+            });
+            if is_due && self.advance_counter().await.is_err() {
                 self.advance_request.notify_one();
             }
             if continuity.changed().await.is_err() {

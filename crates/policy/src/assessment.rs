@@ -159,7 +159,9 @@ impl<'a> Assessment<'a> {
                 true
             }
             _ => {
-                can_confirm_record(view, record) && (in_sync_count > 0 || has_witness(view, record))
+                can_confirm_record(view, record)
+                    && !awaits_absent_node(view, record)
+                    && (in_sync_count > 0 || has_witness(view, record))
             }
         };
         match usable_count {
@@ -268,8 +270,28 @@ fn assess_replica(
     }
 }
 
-/// Returns whether the next owner can expect to show that the record is not from a restored etcd.
-fn can_confirm_record(view: &View, record: &VolumeRecord) -> bool {
+/// Returns whether a member has restarted, and a node that is down may have to check its witness counter.
+fn awaits_absent_node(view: &View, record: &VolumeRecord) -> bool {
+    let has_restarted = |member: &Member| {
+        view.find_live_process(&member.node).is_none_or(|it| it.incarnation != member.incarnation)
+    };
+    may_await_node_checks(view, record)
+        && record.head.as_ref().is_none_or(|head| head.members.iter().any(has_restarted))
+        && iter_absent_nodes(view).next().is_some()
+}
+
+pub fn may_await_node_checks(view: &View, record: &VolumeRecord) -> bool {
+    view.continuity.has_unchecked_nodes && !view.continuity.covers_record(record)
+}
+
+/// Yields the nodes that are neither registered nor removed.
+pub fn iter_absent_nodes(view: &View) -> impl Iterator<Item = &Name> {
+    let absent = view.nodes.iter().filter(|(_, node)| node.process.is_none() && !node.is_removed);
+    absent.map(|(name, _)| name)
+}
+
+/// Returns whether the volume's own nodes can show that the record is not from a restored etcd.
+pub fn can_confirm_record(view: &View, record: &VolumeRecord) -> bool {
     if view.continuity.covers_record(record) {
         return true;
     }

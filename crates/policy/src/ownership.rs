@@ -195,7 +195,7 @@ fn hash_inputs(view: &View, record: &VolumeRecord) -> u64 {
     let mut hasher = DefaultHasher::new();
     (&record.assignments, &record.discards, record.scrub_request, record.volume).hash(&mut hasher);
     (&record.snapshots.requests, &record.removed_members).hash(&mut hasher);
-    view.continuity.terms.first.hash(&mut hasher);
+    (view.continuity.terms.first, view.continuity.has_unchecked_nodes).hash(&mut hasher);
     for assignment in &record.assignments {
         view.find_live_process(&assignment.node).hash(&mut hasher);
     }

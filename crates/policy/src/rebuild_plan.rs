@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use mirrorvol_core::{
     continuity::Term,
     counter::Epoch,
-    id::{MAX_NAME_LENGTH, Name, VolumeId},
+    id::{DiskId, MAX_NAME_LENGTH, Name, VolumeId},
     lineage::WriteQuorum,
     message::{AdminRequest, ReplicaDetails},
     rebuild::{RebuildInput, RebuildRefusal, rebuild_record},
@@ -24,6 +24,8 @@ pub struct FleetSurvey {
     /// Without the replicas of deleted volumes. No list is empty.
     pub replicas: BTreeMap<VolumeId, Vec<ReplicaDetails>>,
     pub answered_nodes: BTreeSet<Name>,
+    /// The disks on which `answered_nodes` run.
+    pub answered_disks: BTreeSet<(Name, DiskId)>,
     /// Includes the removed nodes: a restored etcd may have missed their return with a new disk.
     pub absent_nodes: BTreeSet<Name>,
     /// The nodes that the operator has named for this rebuild.
@@ -52,8 +54,8 @@ pub fn plan_rebuild(survey: &FleetSurvey) -> (Vec<RebuildStep>, usize) {
 
     let recorded_ids: BTreeSet<_> =
         survey.records.iter().map(|stored| stored.record.volume.id).collect();
-    let names: HashMap<_, _> =
-        survey.records.iter().map(|it| (&it.record.name, it.record.volume.id)).collect();
+    let names: BTreeSet<_> = survey.records.iter().map(|it| &it.record.name).collect();
+    let step_indexes: HashMap<_, _> = steps.iter().map(|it| it.volume.clone()).zip(0..).collect();
     let orphans = survey.replicas.iter().filter(|(id, replicas)| {
         !recorded_ids.contains(id)
             && replicas.iter().any(|it| it.summary.lineage.get_last().is_some())
@@ -63,19 +65,30 @@ pub fn plan_rebuild(survey: &FleetSurvey) -> (Vec<RebuildStep>, usize) {
         orphans_by_name.entry(&replicas[0].label.name).or_default().push(replicas);
     }
     for (name, volumes) in orphans_by_name {
-        let holder = names.get(name);
+        let is_recorded = names.contains(name);
+        let mut refusal =
+            step_indexes.get(name).and_then(|&index: &usize| steps[index].result.as_mut().err());
+        if let Some(cause) = &mut refusal {
+            **cause = format!(
+                "another volume has its name; if this one was deleted after the backup, delete it \
+                 again with --force and rebuild again. Otherwise, {cause}"
+            );
+        }
+        let is_record_refused = refusal.is_some();
+        let whole_count = volumes.iter().filter(|it| !is_partly_deleted(survey, it)).count();
         for replicas in &volumes {
-            steps.push(if holder.is_some_and(|id| !survey.replicas.contains_key(id)) {
-                let cause = "its name belongs to another volume's record, of which no replica was \
-                             found; if that one was deleted, delete it again with --force and \
-                             rebuild again";
+            let keeps_name =
+                volumes.len() == 1 || (whole_count == 1 && !is_partly_deleted(survey, replicas));
+            steps.push(if is_record_refused {
+                let cause = "its name belongs to another volume's record, which is refused; if that \
+                             one was deleted, delete it again with --force and rebuild again";
                 RebuildStep {
                     volume: name.clone(),
                     write: None,
                     fences: Vec::new(),
                     result: Err(cause.into()),
                 }
-            } else if holder.is_some() || volumes.len() > 1 {
+            } else if is_recorded || !keeps_name {
                 plan_orphan(survey, append_id(name, replicas[0].volume.id), replicas)
             } else {
                 plan_orphan(survey, name.clone(), replicas)
@@ -83,6 +96,15 @@ pub fn plan_rebuild(survey: &FleetSurvey) -> (Vec<RebuildStep>, usize) {
         }
     }
     (steps, unchanged_count)
+}
+
+/// Returns whether a member of the newest generation in `replicas` has its disk, but no replica.
+fn is_partly_deleted(survey: &FleetSurvey, replicas: &[ReplicaDetails]) -> bool {
+    let entries = replicas.iter().filter_map(|details| details.summary.lineage.get_last());
+    entries.max_by_key(|entry| entry.number).iter().flat_map(|entry| &entry.members).any(|member| {
+        survey.answered_disks.contains(&(member.node.clone(), member.disk_id))
+            && replicas.iter().all(|details| details.member.node != member.node)
+    })
 }
 
 /// Nothing shows which of several volumes had a name last, so each gets a distinct one.
@@ -171,6 +193,7 @@ fn build_step(
             let availability = Availability::MetadataOutdated { node };
             (fallback.owner, fallback.report) =
                 (None, OwnerReport { availability, replicas: Vec::new() });
+            fallback.remove_revocable_access();
             (Some(fallback), Err(cause))
         }
     };
@@ -212,11 +235,14 @@ mod tests {
             fleet.build_answer(node.as_str(), record.head.as_slice(), Sequence::ZERO).1
         });
         let replicas = answers.map(|answer| answer.get_details().unwrap().clone()).collect();
+        let members = record.head.iter().flat_map(|head| &head.members);
+        let answered_disks = members.map(|it| (it.node.clone(), it.disk_id)).collect();
         FleetSurvey {
             is_outdated: true,
             replicas: BTreeMap::from([(record.volume.id, replicas)]),
             records: vec![StoredRecord { revision: 1, record }],
             answered_nodes: fleet.view.nodes.keys().cloned().collect(),
+            answered_disks,
             absent_nodes: BTreeSet::new(),
             lost_nodes: BTreeSet::new(),
             min_epoch: Epoch::ZERO,
@@ -295,5 +321,35 @@ mod tests {
         let names: Vec<_> =
             plan_rebuild(&survey).0.iter().map(|step| step.volume.to_string()).collect();
         assert_eq!(names, ["volume-0.0000000000000000", "volume-0.0000000000000abc"]);
+    }
+
+    /// The recorded volume has one replica left, and a later volume of its name has three.
+    fn build_survey_with_deleted_predecessor() -> FleetSurvey {
+        let mut survey = build_survey();
+        let mut replicas = edit_replicas(&mut survey).clone();
+        replicas.iter_mut().for_each(|details| details.volume.id = VolumeId(0xabc));
+        edit_replicas(&mut survey).truncate(1);
+        survey.replicas.insert(VolumeId(0xabc), replicas);
+        survey
+    }
+
+    #[test]
+    fn refused_record_of_a_deleted_volume_does_not_rename_its_successor() {
+        let steps = plan_rebuild(&build_survey_with_deleted_predecessor()).0;
+        assert!(steps[1].write.is_none(), "the successor is written as {}", steps[1].volume);
+        assert!(steps.iter().all(|it| it.result.as_ref().unwrap_err().contains("delete it again")));
+    }
+
+    #[test]
+    fn remaining_replica_of_a_deleted_volume_does_not_rename_its_successor() {
+        let mut survey = build_survey_with_deleted_predecessor();
+        survey.records.clear();
+        let list_names = |survey: &FleetSurvey| {
+            Vec::from_iter(plan_rebuild(survey).0.iter().map(|step| step.volume.to_string()))
+        };
+        assert_eq!(list_names(&survey), ["volume-0.0000000000000000", "volume-0"]);
+        // A replica that is missing from a new disk shows no deletion.
+        survey.answered_disks.clear();
+        assert_eq!(list_names(&survey)[1], "volume-0.0000000000000abc");
     }
 }

@@ -7,16 +7,17 @@ use mirrorvol_api::{
 use mirrorvol_core::{
     attachment::{Access, Attachment, AttachmentState, SocketState},
     block::BLOCK_BYTES,
-    id::Name,
-    record::{self, Assignment},
+    id::{Name, join_names},
+    record::{self, Assignment, VolumeRecord},
 };
 use mirrorvol_storage::get_image_path;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 
 use super::{
     assessment::{
-        Assessment, find_current_report, find_report, find_unanswered_report, has_changed_disk,
-        is_discarded, is_metadata_outdated, is_quarantined, is_scrub_pending,
+        Assessment, can_confirm_record, find_current_report, find_report, find_unanswered_report,
+        has_changed_disk, is_discarded, is_metadata_outdated, is_quarantined, is_scrub_pending,
+        iter_absent_nodes, may_await_node_checks,
     },
     guidance::explain_state,
     lineage::MIXED_IMAGE_DESCRIPTION,
@@ -50,6 +51,26 @@ pub fn list_volumes(view: &View, query: &VolumeQuery) -> (Vec<VolumeStatus>, usi
     }
     let page = assessments.iter().take(query.limit.unwrap_or(usize::MAX));
     (page.map(|assessment| describe_volume(view, assessment)).collect(), assessments.len())
+}
+
+/// Puts the wait for the other nodes first, and omits the options that lose data if no other wait remains.
+fn explain_node_checks(view: &View, record: &VolumeRecord, status: &mut VolumeStatus) {
+    let unassigned = iter_absent_nodes(view).filter(|node| record.find_assignment(node).is_none());
+    let mut nodes = Vec::from_iter(unassigned.cloned());
+    nodes.sort();
+    let names = if nodes.is_empty() { "every node".into() } else { join_names(&nodes) };
+    if can_confirm_record(view, record) {
+        status.reason = Some(format!("all of etcd has restarted; waiting for {names}"));
+        (status.waiting_for, status.options) = (nodes, Vec::new());
+    } else if nodes.is_empty() {
+        return;
+    }
+    let option = format!(
+        "Start {names}. Any node may hold later writes if etcd was restored from a copy. If you know \
+         that etcd has only restarted, run `mirrorvol cluster rebuild --not-restored --yes`, once for \
+         all volumes."
+    );
+    status.options.insert(0, option);
 }
 
 pub fn describe_volume(view: &View, assessment: &Assessment) -> VolumeStatus {
@@ -113,6 +134,9 @@ pub fn describe_volume(view: &View, assessment: &Assessment) -> VolumeStatus {
         status.options.push("Start all nodes, then run `mirrorvol cluster rebuild`.".into());
     } else if assessment.needs_attention(view) {
         explain_state(view, assessment, &mut status);
+        if status.state == VolumeState::Unavailable && may_await_node_checks(view, record) {
+            explain_node_checks(view, record, &mut status);
+        }
     }
     if record.is_importing {
         explain_import(&mut status);

@@ -76,7 +76,15 @@ async fn rebuild_cluster(
     State(context): State<Arc<Context>>,
     Json(request): Json<RebuildCluster>,
 ) -> Reply<RebuildReport> {
+    if request.is_restored && request.is_not_restored {
+        let message = "is_restored and is_not_restored are both true: set at most one";
+        return Err(Failure::new(ErrorCode::InvalidRequest, message));
+    }
     let _allocation_guard = context.allocation_lock.lock().await;
+    if request.is_not_restored && !request.is_dry_run {
+        context.metadata.skip_node_checks().await?;
+        context.publish_event(None, None, "an operator stated that etcd was not restored".into());
+    }
     if request.is_restored && !request.is_dry_run {
         context.metadata.mark_outdated("an operator reported a restore".into()).await?;
     }
@@ -158,6 +166,7 @@ async fn survey_fleet(context: &Context, lost_nodes: Vec<Name>) -> Result<FleetS
         records: records.into_iter().map(StoredRecord::from).collect(),
         replicas: BTreeMap::new(),
         answered_nodes: BTreeSet::new(),
+        answered_disks: BTreeSet::new(),
         absent_nodes: BTreeSet::new(),
         lost_nodes: lost_nodes.into_iter().collect(),
         min_epoch: Epoch(rebuild_ms.saturating_mul(EPOCHS_PER_MILLISECOND)),
@@ -169,14 +178,16 @@ async fn survey_fleet(context: &Context, lost_nodes: Vec<Name>) -> Result<FleetS
     let queries = stream::iter(nodes).map(|node| async move {
         let name = node.value.last_registration.name;
         let answer = query_node(context, &name).await;
-        (name, answer)
+        (name, node.value.last_registration.disk_id, answer)
     });
     let mut known_nodes = BTreeSet::new();
-    for (node, answer) in queries.buffered(MAX_CONCURRENT_NODES).collect::<Vec<_>>().await {
+    for (node, disk_id, answer) in queries.buffered(MAX_CONCURRENT_NODES).collect::<Vec<_>>().await
+    {
         let Some((replicas, node_names)) = answer else {
             survey.absent_nodes.insert(node);
             continue;
         };
+        survey.answered_disks.insert((node.clone(), disk_id));
         survey.answered_nodes.insert(node);
         known_nodes.extend(node_names);
         for details in replicas {

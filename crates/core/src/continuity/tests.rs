@@ -71,7 +71,8 @@ fn build_summary(record: &VolumeRecord) -> ReplicaSummary {
 
 #[test]
 fn record_is_covered_only_without_a_gap() {
-    let is_covered = |terms| Continuity { terms, gap_id: 0 }.covers_record(&build_record(2, 3));
+    let is_covered =
+        |terms| Continuity { terms, ..Continuity::default() }.covers_record(&build_record(2, 3));
     assert!(is_covered(build_range(3, 9)));
     assert!(!is_covered(build_range(4, 9)));
 }

@@ -11,9 +11,12 @@ use super::{
     volume::OwnedVolume,
 };
 use crate::{
-    continuity::{Confirmation, NodeHistory, NodeSurvey, Term},
+    continuity::{Confirmation, NodeHistory, NodeSurvey, Term, may_have_unassigned_successor},
     message::{OwnerRequest, SessionId},
 };
+
+/// Only an answer of the metadata store updates `Continuity::has_unchecked_nodes`.
+const NODE_CHECK_POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Hash)]
 struct FenceCheck {
@@ -33,6 +36,9 @@ struct Attempt {
     verdict_time: Duration,
     is_sufficient: bool,
     is_refused: bool,
+    /// When the owner began to wait for the nodes that the record does not assign.
+    node_check_start: Option<Duration>,
+    next_poll_time: Duration,
 }
 
 #[derive(Clone, Default, Hash)]
@@ -72,6 +78,8 @@ impl RecordConfirmation {
             verdict_time: now,
             is_sufficient: false,
             is_refused: false,
+            node_check_start: None,
+            next_poll_time: now,
         });
         attempt.send_checks(volume);
 
@@ -89,6 +97,7 @@ impl RecordConfirmation {
         if attempt.is_sufficient != confirmation.is_some() {
             (attempt.is_sufficient, attempt.verdict_time) = (confirmation.is_some(), now);
         }
+        let awaits_node_checks = confirmation.is_some() && !has_fence && needs_node_checks(volume);
         let context = &mut volume.context;
         let has_waited =
             context.poll_deadline(attempt.verdict_time + context.config.get_absent_node_timeout());
@@ -96,6 +105,12 @@ impl RecordConfirmation {
         attempt.is_refused =
             confirmation.is_none() && unanswered.all(|check| context.poll_deadline(check.deadline));
         match confirmation {
+            _ if awaits_node_checks => {
+                attempt.poll_node_checks(volume);
+                if attempt.is_refused && has_position && !has_member_quorum(volume, |_| true) {
+                    return Err(CloseReason::MetadataRestarted);
+                }
+            }
             Some(Confirmation::Complete) => volume.record.note_confirmation(successor_sequence),
             Some(Confirmation::Sufficient) if has_waited => {
                 volume.record.note_confirmation(successor_sequence)
@@ -107,6 +122,14 @@ impl RecordConfirmation {
         }
         Ok(())
     }
+}
+
+/// Returns whether a node that has not checked its witness counter may hold a later generation.
+fn needs_node_checks(volume: &OwnedVolume) -> bool {
+    let open_sessions = volume.sessions.iter().filter_map(Session::get_open);
+    let answers = open_sessions.map(|open| (&open.member, &open.summary));
+    volume.record.get_continuity().is_some_and(|continuity| continuity.has_unchecked_nodes)
+        && may_have_unassigned_successor(volume.record.get_stored(), answers)
 }
 
 /// Returns whether `is_counted` holds for enough of the head's member processes to serve requests.
@@ -139,6 +162,20 @@ impl Attempt {
                 });
             }
         }
+    }
+
+    /// Running nodes check within seconds, so the volume is reported as unavailable only after those.
+    fn poll_node_checks(&mut self, volume: &mut OwnedVolume) {
+        let OwnedVolume { context, record, .. } = volume;
+        let now = context.get_time();
+        let start_time = *self.node_check_start.get_or_insert(now);
+        self.is_refused =
+            context.poll_deadline(start_time + context.config.get_absent_node_timeout());
+        if now >= self.next_poll_time {
+            self.next_poll_time = now + NODE_CHECK_POLL_INTERVAL;
+            record.probe_store(now);
+        }
+        context.schedule_control(self.next_poll_time);
     }
 
     fn is_checked(&self, session: &Session) -> bool {

@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use mirrorvol_core::continuity::Continuity;
+use mirrorvol_core::{continuity::Continuity, id::Name};
 use parking_lot::Mutex;
 use tokio::{sync::watch, time::timeout};
 
@@ -25,6 +25,8 @@ pub struct ClusterMonitor {
     survey_lock: tokio::sync::Mutex<()>,
     /// From the last read of the record.
     pub continuity: watch::Sender<Option<Continuity>>,
+    /// A node that had not checked its witness counter at the last listing.
+    pub unchecked_node: tokio::sync::Mutex<Option<Name>>,
 }
 
 struct MonitorState {
@@ -48,7 +50,13 @@ impl ClusterMonitor {
             surveyed_count: None,
             checked_count: None,
         });
-        Self { transport, state, survey_lock: Default::default(), continuity: Default::default() }
+        Self {
+            transport,
+            state,
+            survey_lock: Default::default(),
+            continuity: Default::default(),
+            unchecked_node: Default::default(),
+        }
     }
 
     /// Surveys the members unless no connection or term has changed. Returns the change count.

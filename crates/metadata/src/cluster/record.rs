@@ -34,6 +34,9 @@ pub struct EtcdHistory {
     /// A random number, which changes with the start of the latest range in `terms`.
     #[serde(default)]
     gap_id: u64,
+    /// `Some` from a gap until every node has advanced its witness counter after this revision.
+    #[serde(default)]
+    pub unchecked_gap_revision: Option<i64>,
     #[serde(default)]
     attestation: Attestation,
 }
@@ -68,6 +71,7 @@ impl EtcdHistory {
             start,
             terms: TermHistory::new(terms),
             gap_id: 0,
+            unchecked_gap_revision: None,
             attestation: Attestation::default(),
         }
     }
@@ -81,7 +85,11 @@ impl ClusterRecord {
     /// Returns `None` if the metadata is outdated.
     pub fn get_continuity(&self) -> Option<Continuity> {
         let history = self.history.as_ref().filter(|_| self.rollback.is_none())?;
-        Some(Continuity { terms: history.terms.get_latest(), gap_id: history.gap_id })
+        Some(Continuity {
+            terms: history.terms.get_latest(),
+            gap_id: history.gap_id,
+            has_unchecked_nodes: history.unchecked_gap_revision.is_some(),
+        })
     }
 
     /// Extends the history by the member's terms, or marks the record if its log was replaced.

@@ -45,6 +45,9 @@ pub enum ClusterCommand {
         /// Check every record, even if no process has noticed that etcd was restored from a backup
         #[arg(long)]
         restored: bool,
+        /// State that etcd has only restarted, so that volumes wait only for their own nodes
+        #[arg(long, conflicts_with = "restored")]
+        not_restored: bool,
         /// Give up the data that this node held, and any write that only it had. May be repeated
         #[arg(long = "lost-node", value_name = "NODE")]
         lost_nodes: Vec<Name>,
@@ -65,8 +68,13 @@ pub async fn run_command(context: &Context, command: ClusterCommand) -> Result<(
                 .await?;
             context.print_result(&events, |events| render_events(events))
         }
-        ClusterCommand::Rebuild { yes, restored, lost_nodes } => {
-            let request = RebuildCluster { is_dry_run: !yes, is_restored: restored, lost_nodes };
+        ClusterCommand::Rebuild { yes, restored, not_restored, lost_nodes } => {
+            let request = RebuildCluster {
+                is_dry_run: !yes,
+                is_restored: restored,
+                is_not_restored: not_restored,
+                lost_nodes,
+            };
             let report = context.api.call_route(routes::REBUILD_CLUSTER, &[], &request).await?;
             context.print_result(&report, |report| render_rebuild(report, yes))?;
             ensure!(yes, "nothing was changed: add --yes to write these records");

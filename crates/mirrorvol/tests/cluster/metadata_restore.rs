@@ -113,7 +113,10 @@ fn writes_on_absent_nodes_that_no_lineage_names_block_the_rebuild() {
         };
         if !nodes.is_empty() && nodes.iter().all(is_expected) { Ok(()) } else { Err(nodes) }
     });
-    // No running process has a trace of the new nodes, so the old ones start a branch of their own.
+    cluster.wait_for_status_text("cluster rebuild --not-restored");
+    assert_not_served(&cluster);
+    // After this false statement, the old nodes start a branch of their own.
+    cluster.run(&[&REBUILD[..], &["--not-restored"]].concat());
     cluster.wait_for_state(VOLUME, VolumeState::Healthy);
     for options in [&["--restored"][..], &["--lost-node", new_nodes[0]]] {
         cluster.assert_refused(&[&REBUILD[..], options].concat(), "refused 1 volume");
@@ -437,5 +440,43 @@ fn stale_pair_is_not_served_after_a_restore() {
     wait_for_detection(&cluster, 4);
     cluster.run(&REBUILD);
     cluster.run(&["volume", "unfence", VOLUME, "--yes"]);
+    cluster.attach(VOLUME).verify_writes();
+}
+
+/// Restarts all processes but one node without a replica. Returns once the volume waits for that node.
+fn restart_without_spare_node() -> (TestCluster, String) {
+    let (cluster, members, _) = start_with_backup();
+    let mut nodes = cluster.select_processes("node").into_iter().map(|node| node.name.to_string());
+    let spare_node = nodes.find(|node| !members.contains(node)).unwrap();
+    cluster.kill(&DAEMONS);
+    cluster.kill(&["etcd-0"]);
+    cluster.start_processes(&["etcd-0"]);
+    start_daemons_except(&cluster, &[&spare_node]);
+    cluster.wait_for_status_text("cluster rebuild --not-restored");
+    assert_not_served(&cluster);
+    (cluster, spare_node)
+}
+
+#[test]
+fn start_of_the_last_node_ends_the_wait_after_an_etcd_restart() {
+    let (cluster, spare_node) = restart_without_spare_node();
+    cluster.start_processes(&[&spare_node]);
+    cluster.wait_for_state(VOLUME, VolumeState::Healthy);
+    cluster.attach(VOLUME).verify_writes();
+}
+
+#[test]
+fn removal_of_the_last_node_ends_the_wait_after_an_etcd_restart() {
+    let (cluster, spare_node) = restart_without_spare_node();
+    cluster.run(&["node", "remove", &spare_node, "--yes"]);
+    cluster.wait_for_state(VOLUME, VolumeState::Healthy);
+    cluster.attach(VOLUME).verify_writes();
+}
+
+#[test]
+fn statement_that_etcd_was_not_restored_ends_the_wait_for_other_nodes() {
+    let (cluster, _) = restart_without_spare_node();
+    cluster.run(&[&REBUILD[..], &["--not-restored"]].concat());
+    cluster.wait_for_state(VOLUME, VolumeState::Healthy);
     cluster.attach(VOLUME).verify_writes();
 }

@@ -37,7 +37,8 @@ impl<S: Store> Cluster<S> {
 
     /// A rebuild has checked or marked every record, so no earlier gap matters.
     pub fn finish_rebuild(&mut self) {
-        self.is_marked_outdated = false;
+        (self.is_marked_outdated, self.has_later_witness) = (false, false);
+        self.continuity.has_unchecked_nodes = false;
         self.continuity.terms.last.rebuilt_at_ms += 1;
         self.continuity.terms.first = Term::default();
         self.volumes.iter_mut().for_each(|volume| volume.oracle.record_rebuild());
@@ -48,7 +49,20 @@ impl<S: Store> Cluster<S> {
         let last = self.continuity.terms.last;
         let term = Term { raft_term: last.raft_term + 1, ..last };
         let gap_id = self.continuity.gap_id + 1;
-        self.continuity = Continuity { terms: TermRange { first: term, last: term }, gap_id };
+        self.continuity = Continuity {
+            terms: TermRange { first: term, last: term },
+            gap_id,
+            has_unchecked_nodes: true,
+        };
+        self.unchecked_nodes = (0..self.get_node_count()).collect();
+    }
+
+    /// Lets each running node check its witness counter.
+    fn update_node_checks(&mut self) {
+        let nodes = std::mem::take(&mut self.unchecked_nodes).into_iter();
+        self.unchecked_nodes = nodes.filter(|&node| self.get_node(node).is_none()).collect();
+        self.continuity.has_unchecked_nodes &=
+            self.has_later_witness || !self.unchecked_nodes.is_empty();
     }
 
     /// A real watch repeats its record after a gap, which makes an idle owner confirm that record.
@@ -145,6 +159,7 @@ impl<S: Store> Cluster<S> {
     /// A call takes effect even if its caller has timed out or crashed. A swap compares values,
     /// because a restored store reuses revisions.
     pub(super) fn execute_call(&mut self, call: Call, message: Message) -> CheckResult {
+        self.update_node_checks();
         let volume = self.get_host_volume(call.host);
         let reply = match message {
             Message::SwapRecord { expected, record }

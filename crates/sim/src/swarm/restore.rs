@@ -88,6 +88,7 @@ impl Run {
         let rng = &mut self.simulation.rng;
         let (bumps_revision, are_hosts_running) = (rng.bool(), rng.bool() || backup.splits_owners);
         self.has_witnessed_restore = self.has_later_witness(&backup);
+        self.simulation.cluster.has_later_witness = self.has_witnessed_restore;
         // A running daemon sees the revision decrease, and the witness counters may show any restore.
         let is_detected = (are_hosts_running
             && (!bumps_revision || self.has_owner_seen_later_record(&backup)))
@@ -318,6 +319,7 @@ impl Run {
         let view = self.registry.read_view(&self.simulation);
         let cluster = &self.simulation.cluster;
         let (mut answered_nodes, mut absent_nodes) = (BTreeSet::new(), BTreeSet::new());
+        let mut answered_disks = BTreeSet::new();
         let mut replicas: BTreeMap<_, Vec<_>> = BTreeMap::new();
         for index in 0..cluster.get_node_count() {
             let name = get_node_name(index);
@@ -331,7 +333,8 @@ impl Run {
                     replicas.entry(id).or_default().push(details);
                 }
             }
-            if node.is_some() {
+            if let Some(node) = node {
+                answered_disks.insert((name.clone(), node.get_store().get_disk_id()));
                 answered_nodes.insert(name);
             } else if view.nodes[&name].is_removed {
                 // The operator repeats each removal that still applies with `--lost-node`.
@@ -345,6 +348,7 @@ impl Run {
             records: view.volumes.values().map(|stored| StoredRecord::clone(stored)).collect(),
             replicas,
             answered_nodes,
+            answered_disks,
             absent_nodes,
             lost_nodes,
             min_epoch: Default::default(),

@@ -559,7 +559,7 @@ fn resync_from_a_restored_head_discards_none_of_its_writes() {
     script.crash_writer();
     script.inject_fault(Fault::WipeDisk(C));
     // With B absent, no generation can be committed before the resync of D.
-    script.start_nodes(&[A, D]);
+    script.start_nodes(&[A, C, D]);
     backup.record.assignments.retain(|assignment| assignment.node != get_node_name(C));
     script.simulation.cluster.restore_record(0, backup);
     script.attach_writer();

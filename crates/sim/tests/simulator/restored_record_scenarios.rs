@@ -1,6 +1,6 @@
 //! Restored records that lack a resize or a promotion, or whose replacement was assigned after a gap.
 
-use mirrorvol_core::{id::Incarnation, record::Assignment};
+use mirrorvol_core::{id::Incarnation, message::OwnerRequest, record::Assignment};
 use mirrorvol_policy::assessment::is_marked_outdated;
 use mirrorvol_sim::{
     cluster::{Channel, Process},
@@ -11,7 +11,7 @@ use mirrorvol_sim::{
     violation::Check,
 };
 
-use crate::script::{A, B, BLOCKS, C, D, SECOND, Script, expect_no_violation};
+use crate::script::{A, B, BLOCKS, C, D, SECOND, Script, expect_no_violation, get_owner_request};
 
 /// Restarts the metadata store, and assigns D as the controller does before a confirmation.
 fn assign_replacement_after_gap(script: &mut Script) {
@@ -237,10 +237,9 @@ fn confirmation_after_one_restore_does_not_cover_a_second_with_the_same_term() {
     assert_eq!(script.get_record().head, head);
 }
 
-/// Known issue: only D, which the restored record does not name, has a trace of the later generation.
+/// Only D, which the restored record does not name, has a trace of the later generation.
 /// It is down, so its witness counter cannot show the restore.
 #[test]
-#[should_panic(expected = "LostWrite")]
 fn write_on_an_absent_replacement_survives_a_restore_of_etcd_and_of_the_other_member() {
     let mut script = Script::start_with(1, 2, 4);
     script.write_block(BLOCKS[0]);
@@ -288,4 +287,54 @@ fn partial_copy_of_a_lost_head_is_no_intact_replica() {
     script.attach_writer();
     script.wait_until_quarantined(&[C]);
     assert_eq!(script.read_block(BLOCKS[0]), Some(stamp));
+}
+
+#[test]
+fn only_restarted_members_wait_for_an_unassigned_node_after_a_gap() {
+    for is_restarted in [false, true] {
+        let mut script = Script::start_with(1, 2, 4);
+        let stamp = script.write_block(BLOCKS[0]);
+        script.crash_writer();
+        script.cut_power(&[D]);
+        script.simulation.cluster.restart_metadata();
+        if is_restarted {
+            script.cut_power(&[A]);
+            script.start_nodes(&[A]);
+        }
+        script.attach_writer();
+        if is_restarted {
+            script.run_for(20 * SECOND);
+            script.assert_unavailable();
+            script.start_nodes(&[D]);
+        }
+        script.assert_converged(&[(BLOCKS[0], stamp)]);
+    }
+}
+
+/// No member has restarted or has prepared the generation of D, but its source has recorded the copy.
+#[test]
+fn running_members_wait_for_an_absent_copy_target_after_a_gap() {
+    let mut script = Script::start_with(1, 1, 4);
+    script.write_block(BLOCKS[0]);
+    script.run_for(20 * SECOND);
+    let backup = script.simulation.cluster.read_record(0);
+    script.hold_messages(|channel, message| {
+        matches!(get_owner_request(channel, message, &[A, B, C]), Some(OwnerRequest::Prepare(_)))
+    });
+    script.assign_node(D);
+    script.wait_until("the copy", |script| {
+        let replica = script.simulation.cluster.get_replica(D, 0);
+        replica.is_some_and(|it| it.summary.lineage.get_last().is_some())
+    });
+    script.cut_off_host(script.host, &[A, B, C].map(Process::Node));
+    [A, B, C].into_iter().for_each(|node| script.break_connection(script.host, node));
+    script.wait_until_in_sync(&[D]);
+    script.write_block(BLOCKS[0]);
+    script.abandon_writer();
+    script.cut_power(&[D]);
+
+    script.simulation.cluster.restore_record(0, backup);
+    script.attach_writer();
+    script.run_for(20 * SECOND);
+    script.assert_unavailable();
 }
