@@ -11,4 +11,4 @@ A resync's plan also took the record's conflicts, although its owner had overwri
 
 **Tests.** `overwrite_of_a_conflict_is_acknowledged_once_the_record_lacks_that_conflict`, `resync_copies_an_overwritten_conflict_that_the_record_still_lists`.
 
-**Cost.** The overwrite of a conflicting block needs etcd. A restore of etcd to before that write brings the conflict back; if a blank replica joins before three members verify the block, it stays unreadable until its next write.
+**Cost.** The overwrite of a conflicting block needs etcd. A restore of etcd to before that write brings the conflict back, which [fingerprints now detect](restored-conflict.md).

@@ -3,7 +3,11 @@
 //! Invariant: while it has extents, no automatic action excludes, unassigns or deletes a replica,
 //! because any replica may hold the last valid copy of such a block.
 
-use std::{cmp::Reverse, ops::Range};
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+};
 
 use serde::{Deserialize, Serialize};
 
@@ -31,6 +35,10 @@ pub struct LostBlocks {
     /// They cover the other such blocks, and maybe intact ones. Format 3 had only these.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub conflicting_extents: Vec<Extent>,
+    /// For at most `MAX_EXACT_CONFLICT_COUNT` conflicting blocks, the low bits of each copy's checksum.
+    /// They show a later write of the block if a restore brings this record back.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub conflict_fingerprints: BTreeMap<u64, BTreeSet<u32>>,
     /// An owner has yet to verify `extents` on the present members.
     pub is_check_pending: bool,
 }

@@ -283,6 +283,25 @@ fn resync_copies_an_overwritten_conflict_that_the_record_still_lists() {
     assert_eq!(script.get_stored_stamp(A, BLOCK), Stamp::from_request(id));
 }
 
+/// The restored record lists the conflict again, so the resync makes the block unreadable on A.
+#[test]
+fn overwritten_conflict_is_readable_after_a_restore_and_a_new_disk() {
+    let (mut script, _) = start_with_reported_conflict(false);
+    let backup = script.simulation.cluster.read_record(0);
+    let stamp = script.write_block(BLOCK);
+    script.run_for(SECOND);
+    script.crash_writer();
+    script.inject_fault(Fault::WipeDisk(A));
+    script.simulation.cluster.restore_record(0, backup);
+    script.replace_disk(A);
+    script.start_nodes(&[A]);
+    script.attach_writer();
+    script.wait_until_in_sync(&[A, B, C]);
+    script.run_for(5 * SECOND);
+    assert_eq!(script.get_record().lost_blocks.extents, [], "the overwritten block is lost");
+    script.assert_converged(&[(BLOCK, stamp)]);
+}
+
 fn hold_comparisons(script: &mut Script, node: NodeIndex) {
     script.hold_messages(move |channel, message| {
         let request = get_owner_request(channel, message, &[node]);

@@ -81,11 +81,15 @@ impl ChunkComparison {
         });
     }
 
-    fn list_differences(&self) -> impl Iterator<Item = u64> {
+    fn list_valid_checksums(&self, block: u64) -> impl Iterator<Item = Checksum> {
         let Request { extent, answers, .. } = &self.request;
-        extent.to_range().filter(move |&block| {
-            let copies = answers.iter().map(|it| it[(block - extent.first_block) as usize]);
-            let mut checksums = copies.filter(|&checksum| checksum != Checksum::LOST);
+        let copies = answers.iter().map(move |it| it[(block - extent.first_block) as usize]);
+        copies.filter(|&checksum| checksum != Checksum::LOST)
+    }
+
+    fn list_differences(&self) -> impl Iterator<Item = u64> {
+        self.request.extent.to_range().filter(move |&block| {
+            let mut checksums = self.list_valid_checksums(block);
             checksums.next().is_some_and(|first| checksums.any(|other| other != first))
                 && !self.written.iter().any(|write| write.to_range().contains(&block))
         })
@@ -292,10 +296,12 @@ impl Comparison {
             |_: &u64, it: &mut ChunkComparison| it.request.answers.len() == self.readers.len();
         for (chunk, mut comparison) in Vec::from_iter(self.running.extract_if(.., is_complete)) {
             let differences: Vec<_> = comparison.list_differences().collect();
+            for &block in differences.iter().filter(|_| comparison.differing_blocks.is_some()) {
+                losses.mark_conflicting(block, comparison.list_valid_checksums(block));
+            }
             let blocks = match &mut comparison.differing_blocks {
                 None => comparison.differing_blocks.insert(differences),
                 Some(blocks) => {
-                    differences.into_iter().for_each(|block| losses.mark_conflicting(block));
                     volume.get_context().request_control();
                     blocks.retain(|&block| block >= comparison.request.extent.get_end());
                     blocks

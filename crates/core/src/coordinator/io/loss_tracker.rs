@@ -3,11 +3,15 @@
 //! A suspect block may lack a valid copy on some member. It stops being suspect only when a write
 //! to it is acknowledged, or when it is verified on `REPLICA_COUNT` members.
 
-use std::{ops::Range, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+    time::Duration,
+};
 
 use crate::{
     bitmap::BlockSet,
-    block::{Extent, MAX_MESSAGE_BLOCKS},
+    block::{Checksum, Extent, MAX_MESSAGE_BLOCKS},
     lineage::GenerationId,
     lost_blocks::{Conflicts, LostBlocks, MAX_EXACT_CONFLICT_COUNT, cover_runs},
     record::{REPLICA_COUNT, VolumeRecord},
@@ -24,6 +28,8 @@ pub struct LossTracker {
     lost_blocks: BlockSet,
     /// A subset of `suspect_blocks`.
     conflicts: Conflicts,
+    /// See `LostBlocks::conflict_fingerprints`. Its blocks are in `conflicts`.
+    fingerprints: BTreeMap<u64, BTreeSet<u32>>,
     /// The suspect blocks that the present check has yet to read.
     unchecked_blocks: BlockSet,
     /// The head of the present or last check. `None` until the record's extents are loaded.
@@ -41,6 +47,7 @@ impl LossTracker {
         if self.checked_head.is_none() {
             record.lost_blocks.extents.iter().for_each(|&extent| self.mark_suspect(extent));
             self.conflicts = record.lost_blocks.collect_conflicts();
+            self.fingerprints.clone_from(&record.lost_blocks.conflict_fingerprints);
             self.suspect_blocks.insert_all(&self.conflicts.possible);
             self.inherited_count = record.lost_blocks.block_count;
         }
@@ -67,6 +74,7 @@ impl LossTracker {
             extents: cover_blocks(&self.suspect_blocks),
             exact_conflicts,
             conflicting_extents: cover_blocks(&other_conflicts),
+            conflict_fingerprints: self.fingerprints.clone(),
             is_check_pending: self.is_check_pending || is_check_due,
         })
     }
@@ -109,10 +117,28 @@ impl LossTracker {
         self.lost_blocks.insert_range(extent.to_range());
     }
 
-    pub fn mark_conflicting(&mut self, block: u64) {
+    /// `checksums` are those of the valid copies.
+    pub fn mark_conflicting(&mut self, block: u64, checksums: impl Iterator<Item = Checksum>) {
+        // A known conflict without fingerprints may have had further copies.
+        let is_new = !self.conflicts.possible.contains(block);
+        if self.fingerprints.contains_key(&block)
+            || (is_new && self.fingerprints.len() < MAX_EXACT_CONFLICT_COUNT)
+        {
+            self.fingerprints.entry(block).or_default().extend(checksums.map(|it| it.0 as u32));
+        }
         self.mark_lost(Extent::from_block(block));
         self.conflicts.exact.insert_range(block..block + 1);
         self.conflicts.possible.insert_range(block..block + 1);
+    }
+
+    /// Notes that at least two members have a valid copy of `block`, and all those have `checksum`.
+    /// If no conflicting copy had it, a write has ended the conflict. The block stays suspect.
+    pub fn note_agreement(&mut self, block: u64, checksum: Checksum) {
+        if self.fingerprints.get(&block).is_some_and(|it| !it.contains(&(checksum.0 as u32))) {
+            self.fingerprints.remove(&block);
+            self.conflicts.exact.remove_range(block..block + 1);
+            self.conflicts.possible.remove_range(block..block + 1);
+        }
     }
 
     /// Notes that all of `member_count` members have the same valid copy of `block`.
@@ -143,6 +169,7 @@ impl LossTracker {
     pub fn clear_extent(&mut self, extent: Extent) -> bool {
         let is_suspect = self.has_suspect_block(extent.to_range());
         if is_suspect {
+            self.fingerprints.retain(|block, _| !extent.to_range().contains(block));
             let Self { suspect_blocks, lost_blocks, conflicts, unchecked_blocks, .. } = self;
             let Conflicts { exact, possible } = conflicts;
             for blocks in [suspect_blocks, lost_blocks, exact, possible, unchecked_blocks] {
@@ -197,7 +224,7 @@ mod tests {
     fn summarize_conflicts(blocks: impl Iterator<Item = u64>) -> Conflicts {
         let mut tracker =
             LossTracker { checked_head: Some(GenerationId::NONE), ..LossTracker::default() };
-        blocks.for_each(|block| tracker.mark_conflicting(block));
+        blocks.for_each(|block| tracker.mark_conflicting(block, [2, 3].map(Checksum).into_iter()));
         tracker.build_summary(GenerationId::NONE).unwrap().collect_conflicts()
     }
 
@@ -213,5 +240,18 @@ mod tests {
         let conflicts = summarize_conflicts(blocks.clone());
         assert_eq!(conflicts.exact.get_count(), MAX_EXACT_CONFLICT_COUNT as u64);
         assert!(blocks.all(|block| conflicts.possible.contains(block)));
+    }
+
+    /// Known issue: the record has a size limit, so a new owner must also refuse the blocks in between.
+    #[test]
+    #[should_panic(expected = "the conflicts cover intact blocks")]
+    fn conflicts_beyond_the_limit_cover_no_intact_block() {
+        let block_count = 2 * MAX_EXACT_CONFLICT_COUNT as u64;
+        let conflicts = summarize_conflicts((0..block_count).map(|index| index * 2));
+        assert_eq!(
+            conflicts.possible.get_count(),
+            block_count,
+            "the conflicts cover intact blocks"
+        );
     }
 }

@@ -249,9 +249,14 @@ fn is_idle(io: &InspectionIo, inspections: &Inspections) -> bool {
 
 fn compare_copies(io: &mut InspectionIo, inspection: &Inspection, block: u64) {
     let copies = || inspection.list_copies(block);
-    let mut valid = copies().filter(|(_, copy)| copy.is_valid).map(|(_, copy)| copy.checksum);
-    let valid_checksum = valid.next();
-    let is_conflicting = valid.any(|checksum| Some(checksum) != valid_checksum);
+    let list_valid = || copies().filter(|(_, copy)| copy.is_valid).map(|(_, copy)| copy.checksum);
+    let valid_checksum = list_valid().next();
+    let is_conflicting = list_valid().any(|checksum| Some(checksum) != valid_checksum);
+    if let Some(checksum) =
+        list_valid().nth(1).filter(|_| !is_conflicting && inspection.is_complete())
+    {
+        io.losses.note_agreement(block, checksum);
+    }
     let suspect_copies = copies().filter(|(_, copy)| is_conflicting || !copy.is_valid);
     let suspect_nodes: Vec<_> = suspect_copies.map(|(node, _)| node.clone()).collect();
     if suspect_nodes.is_empty() {
@@ -268,7 +273,7 @@ fn compare_copies(io: &mut InspectionIo, inspection: &Inspection, block: u64) {
     let has_checksum = |(_, copy): (_, StoredCopy)| copy.checksum != Checksum::LOST;
     let may_combine = copies().any(has_checksum) && !copies().all(has_checksum);
     if is_conflicting {
-        io.losses.mark_conflicting(block);
+        io.losses.mark_conflicting(block, list_valid());
     } else if valid_checksum.is_some() {
         io.writes.start_repair(io.volume, io.reads, block, suspect_nodes);
     } else if !was_lost || may_combine {

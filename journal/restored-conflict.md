@@ -1,0 +1,11 @@
+# A restore of etcd made an overwritten block unreadable
+
+- **Found by:** The model that fixed the [overwritten conflict](overwritten-conflict.md).
+- **Symptom:** A guest overwrote a conflicting block. After a restore of etcd and the replacement of a disk, reads of it failed until its next write.
+- **Cause:** The record listed the conflict again, so the blank replica marked its copy unreadable. The two equal copies could both have been old, and so ended no conflict.
+- **Fix:** The record keeps 32 bits of each conflicting copy's checksum. If all valid copies, at least two, have another one, a write has ended the conflict.
+  Dropping a restored record's conflicts was rejected, because the current copy may have been lost since.
+- **Test:** `overwritten_conflict_is_readable_after_a_restore_and_a_new_disk`.
+- **Cost:** Up to 40 kB in the record.
+- **Not fixed:** Only 2,048 blocks get fingerprints, and conflicts from an earlier release have none. Over 2,048 runs still cover intact blocks, since an exact list has no bound:
+  `conflicts_beyond_the_limit_cover_no_intact_block`. Both cases fail reads, and return no wrong data.
