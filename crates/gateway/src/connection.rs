@@ -132,9 +132,8 @@ impl Connection {
         self.has_disconnect_command.set(true).ok();
     }
 
-    /// Over TCP, a proxy may have dropped the client's writes.
     pub fn note_end_without_writes(&self) {
-        self.has_ended_without_writes.store(self.transport == Transport::Unix, Ordering::SeqCst);
+        self.has_ended_without_writes.store(true, Ordering::SeqCst);
     }
 
     /// A hangup is visible before the `NBD_CMD_DISC` that precedes it has been read. That command
@@ -169,11 +168,19 @@ impl Connection {
             // Any program on its host shares the attachment of an earlier release's anonymous writer.
             let is_ambiguous =
                 self.client.is_anonymous() && !self.has_written.load(Ordering::Relaxed);
-            return if is_ambiguous { CloseCause::Hangup } else { CloseCause::Client };
+            return match self.has_ended_without_writes.load(Ordering::SeqCst) {
+                _ if is_ambiguous => CloseCause::Hangup,
+                true => CloseCause::ClientWithoutWrites,
+                false => CloseCause::Client,
+            };
         }
         self.poll_hangup();
         match *self.close_cause.get_or_init(|| CloseCause::Gateway) {
-            CloseCause::Hangup if self.has_ended_without_writes.load(Ordering::SeqCst) => {
+            // Preemption ends with the exit of a process, which TCP does not show.
+            CloseCause::Hangup
+                if self.transport == Transport::Unix
+                    && self.has_ended_without_writes.load(Ordering::SeqCst) =>
+            {
                 CloseCause::HangupWithoutWrites
             }
             cause => cause,

@@ -86,6 +86,7 @@ pub trait Export: Send {
     /// Called when the server has read `NBD_CMD_DISC`. Earlier requests may be outstanding.
     fn note_disconnect_command(&self) {}
 
-    /// Called when the stream has ended between two commands, and no command could change data.
+    /// Called when the stream has ended between two commands or with `NBD_CMD_DISC`, and no command
+    /// could change data.
     fn note_end_without_writes(&self) {}
 }

@@ -130,6 +130,9 @@ impl<E: Export> CommandReader<'_, E> {
                 Err(error) => self.answer_command(&header, Some(error)).await?,
             }
         }
+        if !has_writes {
+            self.export.note_end_without_writes();
+        }
         self.export.note_disconnect_command();
         self.wait_for(self.window.wait_until_empty()).await;
         Ok(())

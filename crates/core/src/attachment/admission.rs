@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use super::table::{Access, Attachment, AttachmentState, ClientIdentity, MAX_ATTACHMENT_COUNT};
+use super::table::{
+    Access, Attachment, AttachmentState, ClientIdentity, MAX_ATTACHMENT_COUNT, Preemption,
+};
 use crate::{
     coordinator::CloseReason,
     counter::Epoch,
@@ -135,6 +137,12 @@ pub(super) fn admit_client(
     let reserved = record.reserved_gateway.clone().filter(|other| other != gateway);
     let existing = record.attachments.find_by_client(gateway, client);
     let id = existing.map_or(new_id, |entry| entry.id);
+    // A writer that `volume takeover` has suspended stays fenced.
+    let suspended_ids: Vec<_> = (record.attachments.iter_suspended_writers())
+        .filter(|entry| record.reserved_gateway.as_ref().is_none_or(|it| *it == entry.gateway))
+        .map(|entry| entry.id)
+        .collect();
+    let is_preempted = record.attachments.has_preemption(client, Preemption::Preempted);
     match (existing.map(|entry| entry.state), reserved) {
         (Some(AttachmentState::Fenced), _) => return Err(Refusal::Fenced),
         (Some(AttachmentState::Active), _) => {}
@@ -157,9 +165,11 @@ pub(super) fn admit_client(
         }
     }
     // A reader that returns from the same outage must not displace the writer.
-    let is_awaiting_writer = id != new_id && record.attachments.has_suspended_writer();
+    let is_awaiting_writer = id != new_id
+        && record.attachments.iter_suspended_writers().any(|entry| entry.preemption.is_disabled());
     let can_become_writer = !is_explicit
         && !is_awaiting_writer
+        && !is_preempted
         && !client.is_anonymous()
         && !record.attachments.is_fenced(client, boot_id);
     let is_writer =
@@ -167,11 +177,25 @@ pub(super) fn admit_client(
     let entry = record.attachments.edit_entry(id).expect("the client is attached");
     if is_writer {
         entry.access = Access::ReadWrite;
+    } else if is_preempted && id == new_id {
+        entry.preemption = Preemption::Preempted;
     }
     if matches!(client, ClientIdentity::Network { address, .. } if address.is_loopback()) {
         entry.loopback_boot_id = Some(boot_id.to_owned());
     }
-    record.attachments.fence_displaced_entries();
+    let VolumeRecord { attachments, migration_gateways: permit, .. } = record;
+    attachments.fence_entries(|entry| {
+        entry.state == AttachmentState::Suspended && !can_coexist(permit, &entry.gateway, gateway)
+    });
+    attachments.fence_displaced_entries();
+    for suspended_id in suspended_ids.into_iter().filter(|_| id == new_id) {
+        if let Some(entry) = attachments.edit_entry(suspended_id)
+            && (entry.state == AttachmentState::Fenced || entry.preemption == Preemption::Preempted)
+            && !entry.is_superseded
+        {
+            entry.displaced_by = Some(id);
+        }
+    }
     Ok(())
 }
 

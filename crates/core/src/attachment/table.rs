@@ -23,12 +23,45 @@ pub struct ProcessIdentity {
     pub start_ticks: u64,
 }
 
+/// Applies to a process that closed its writable Unix socket without `NBD_CMD_DISC`, and has never sent
+/// a write. It may have read the size for a child process, as fio does, so it must block no writer. Or
+/// it may be a proxy that has dropped a write, so it must not write after another client.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Preemption {
+    #[default]
+    Disabled,
+    /// The process has no writable connection, and the next exclusive writer preempts it.
+    Enabled,
+    /// The process only reads until it exits. That outlasts `NBD_CMD_DISC`, which QEMU sends between
+    /// its attempts to get a writable export.
+    Preempted,
+}
+
+impl Preemption {
+    pub fn is_disabled(&self) -> bool {
+        *self == Self::Disabled
+    }
+}
+
 /// A process that got a writable export from the socket of an explicit attachment.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct SocketWriter {
     pub process: ProcessIdentity,
     /// It lost the volume when `volume share` was revoked.
     pub is_fenced: bool,
+    #[serde(default, skip_serializing_if = "Preemption::is_disabled")]
+    pub preemption: Preemption,
+}
+
+impl SocketWriter {
+    /// Returns whether it keeps other processes from writing, unless the volume is shared.
+    pub fn is_active(&self) -> bool {
+        !self.is_fenced && self.preemption.is_disabled()
+    }
+
+    pub(super) fn has_lost_write_access(&self) -> bool {
+        self.is_fenced || self.preemption == Preemption::Preempted
+    }
 }
 
 /// What a gateway recognizes when a client reconnects.
@@ -131,6 +164,12 @@ pub struct Attachment {
     /// The client's name has moved to another address, so this fence covers only the entry's own.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_superseded: bool,
+    #[serde(default, skip_serializing_if = "Preemption::is_disabled")]
+    pub preemption: Preemption,
+    /// This writer was suspended until that attachment fenced or preempted it, and no other client
+    /// could write since. It is suspended again if that attachment ends without a write.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub displaced_by: Option<AttachmentId>,
 }
 
 impl Attachment {
@@ -147,6 +186,8 @@ impl Attachment {
             writers,
             loopback_boot_id,
             is_superseded,
+            preemption: Preemption::Disabled,
+            displaced_by: None,
         }
     }
 
@@ -157,7 +198,7 @@ impl Attachment {
 
     /// Describes the client, and the processes that write through its socket.
     pub fn describe_client(&self) -> String {
-        let writers = self.writers.iter().filter(|writer| !writer.is_fenced);
+        let writers = self.writers.iter().filter(|writer| writer.is_active());
         let suffixes = writers.map(|writer| format!(", process {}", writer.process.pid));
         format!("{}{}", self.client, suffixes.collect::<String>())
     }
@@ -246,7 +287,7 @@ impl Attachments {
     /// Returns each fenced writer of a socket as an entry with the id of the socket's attachment.
     pub fn iter_fenced_writers(&self) -> impl Iterator<Item = Attachment> {
         self.entries.iter().flat_map(|entry| {
-            entry.writers.iter().filter(|writer| writer.is_fenced).map(|writer| {
+            entry.writers.iter().filter(|writer| writer.has_lost_write_access()).map(|writer| {
                 let client = ClientIdentity::Process(writer.process.clone());
                 let attachment =
                     Attachment::new(entry.id, entry.gateway.clone(), client, entry.access);
@@ -302,8 +343,13 @@ impl Attachments {
         self.is_shared
     }
 
-    pub(super) fn has_suspended_writer(&self) -> bool {
-        self.iter_unfenced().any(|entry| !entry.is_active() && entry.access == Access::ReadWrite)
+    pub(super) fn iter_suspended_writers(&self) -> impl Iterator<Item = &Attachment> {
+        self.iter_unfenced().filter(|entry| !entry.is_active() && entry.access == Access::ReadWrite)
+    }
+
+    /// Includes the entries of `client` on every gateway.
+    pub(super) fn has_preemption(&self, client: &ClientIdentity, expected: Preemption) -> bool {
+        self.iter_all().any(|entry| entry.client == *client && entry.preemption == expected)
     }
 
     /// Returns the attachment that keeps any further client of `gateway` from writing.
@@ -337,6 +383,7 @@ impl Attachments {
     /// `found_epoch` is that of the last owner, and `epoch` is the new one.
     pub fn note_rebuild(&mut self, found_epoch: Epoch, epoch: Epoch) {
         (self.rebuild_epoch, self.last_rebuild_epoch) = (Some(found_epoch.get_next()), epoch);
+        self.entries.iter_mut().for_each(|entry| entry.displaced_by = None);
     }
 
     /// Follows `note_rebuild`. With `has_given_up_writes` it fences the clients, which may have seen
@@ -403,7 +450,10 @@ impl Attachments {
     pub(super) fn remove_fences(&mut self) {
         self.remove_entries(|entry| entry.state == AttachmentState::Fenced);
         for entry in &mut self.entries {
-            entry.writers.retain(|writer| !writer.is_fenced);
+            entry.writers.retain(|writer| !writer.has_lost_write_access());
+            if entry.preemption == Preemption::Preempted {
+                (entry.preemption, entry.displaced_by) = (Preemption::Disabled, None);
+            }
         }
     }
 
@@ -437,15 +487,52 @@ impl Attachments {
     }
 
     /// Fences each suspended client once another gateway has an active one. A suspended writer is
-    /// also fenced by any active writer, whose data its resent writes could replace.
+    /// also fenced by any active writer, whose data its resent writes could replace. With `Preemption`
+    /// it is fenced only by an admission, which considers the migration permit.
     pub(super) fn fence_displaced_entries(&mut self) {
         let has_writer = self.entries.iter().any(Attachment::is_active_writer);
         let gateways: BTreeSet<_> = self.iter_active().map(|entry| entry.gateway.clone()).collect();
         self.fence_entries(|entry| {
             let has_rival_writer = has_writer && entry.access == Access::ReadWrite;
             entry.state == AttachmentState::Suspended
+                && entry.preemption.is_disabled()
                 && (has_rival_writer || gateways.iter().any(|gateway| *gateway != entry.gateway))
         });
+        self.preempt_entries();
+        let writers = self.entries.iter().filter(|entry| entry.is_active_writer());
+        let writer_ids: Vec<_> = writers.map(|entry| entry.id).collect();
+        let unfenced_ids: Vec<_> = self.iter_unfenced().map(|entry| entry.id).collect();
+        for entry in &mut self.entries {
+            entry.displaced_by.take_if(|id| {
+                !unfenced_ids.contains(id) || writer_ids.iter().any(|other| other != id)
+            });
+        }
+    }
+
+    fn preempt_entries(&mut self) {
+        for index in 0..self.entries.len() {
+            let has_rival = self.find_exclusive_writer(&self.entries[index].gateway).is_some();
+            let entry = &mut self.entries[index];
+            if has_rival
+                && (entry.state, entry.preemption)
+                    == (AttachmentState::Suspended, Preemption::Enabled)
+            {
+                (entry.access, entry.preemption) = (Access::ReadOnly, Preemption::Preempted);
+            }
+        }
+    }
+
+    /// Requires that attachment `id` is removed, and that its client has sent no write. The caller
+    /// then applies `fence_displaced_entries`.
+    pub(super) fn revert_displacement(&mut self, id: AttachmentId) {
+        for entry in self.entries.iter_mut().filter(|entry| entry.displaced_by == Some(id)) {
+            if !entry.is_active() {
+                (entry.state, entry.access) = (AttachmentState::Suspended, Access::ReadWrite);
+                if entry.preemption == Preemption::Preempted {
+                    entry.preemption = Preemption::Enabled;
+                }
+            }
+        }
     }
 
     /// Two kinds of entries are removed instead. An explicit attachment needs no fence, because its
@@ -459,7 +546,11 @@ impl Attachments {
             .map(|entry| entry.client.clone())
             .collect();
         self.entries.retain_mut(|entry| {
-            if entry.state == AttachmentState::Fenced || !is_selected(entry) {
+            if !is_selected(entry) {
+                return true;
+            }
+            entry.displaced_by = None;
+            if entry.state == AttachmentState::Fenced {
                 return true;
             }
             entry.state = AttachmentState::Fenced;
@@ -474,13 +565,18 @@ impl Attachments {
             .filter(|entry| {
                 entry.state != AttachmentState::Fenced && entry.access == Access::ReadWrite
             })
-            .filter(|entry| !gateways.insert(&entry.gateway))
+            .filter(|entry| entry.preemption.is_disabled() && !gateways.insert(&entry.gateway))
             .map(|entry| entry.id)
             .collect();
         self.fence_entries(|entry| surplus_ids.contains(&entry.id));
+        self.preempt_entries();
         for entry in &mut self.entries {
-            let writers = entry.writers.iter_mut().filter(|writer| !writer.is_fenced);
+            let writers = entry.writers.iter_mut().filter(|writer| writer.is_active());
             writers.skip(1).for_each(|writer| writer.is_fenced = true);
+            if entry.writers.iter().any(SocketWriter::is_active) {
+                let others = entry.writers.iter_mut().filter(|it| !it.preemption.is_disabled());
+                others.for_each(|writer| writer.preemption = Preemption::Preempted);
+            }
         }
     }
 
@@ -497,6 +593,9 @@ impl Attachments {
         let is_suspended = |entry: &Attachment| entry.state == AttachmentState::Suspended;
         for entry in self.entries.iter_mut().filter(|it| is_suspended(it) && is_selected(it)) {
             entry.state = AttachmentState::Active;
+            if entry.preemption == Preemption::Enabled {
+                entry.preemption = Preemption::Disabled;
+            }
         }
         self.fence_displaced_entries();
     }

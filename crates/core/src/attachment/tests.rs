@@ -303,6 +303,7 @@ fn unfence_includes_the_writers_of_a_socket() {
     attachment.writers.extend([1, 2].map(|pid| table::SocketWriter {
         process: ProcessIdentity { boot_id: "b".into(), pid, start_ticks: 1 },
         is_fenced: pid == 2,
+        preemption: Default::default(),
     }));
     record.add_explicit_attachment(attachment.clone()).unwrap();
     record.remove_client_fences();

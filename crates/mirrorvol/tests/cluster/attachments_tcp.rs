@@ -287,3 +287,61 @@ fn killed_read_job_leaves_no_entry() {
         status.attachments.len() == 1 && status.fenced_clients.is_empty()
     });
 }
+
+#[test]
+fn suspended_writer_resumes_after_clients_that_sent_no_write() {
+    let (cluster, uris) = start_cluster(&[]);
+    let wait_for_release =
+        || cluster.wait_for_status("vm", "is released", |status| status.owner.is_none());
+    let tool_uris = [
+        cluster.get_uri("gateway-0", "vm"),
+        cluster.get_uri("gateway-1", "vm"),
+        set_client_name(&uris[0], "tool"),
+        NbdUri { export: "vm".into(), ..uris[1].clone() },
+    ];
+    Guest::start(&uris[0]).write_block(1);
+    for tool_uri in &tool_uris {
+        wait_for_release();
+        run_program("qemu-img", &["info", &tool_uri.to_string()]);
+        wait_for_release();
+        Guest::start(&uris[0]).write_block(2);
+    }
+}
+
+#[test]
+fn suspended_writer_stays_fenced_after_a_write_or_a_detach() {
+    let (cluster, [uri, _]) = start_cluster(&[]);
+    let wait_for_release =
+        || cluster.wait_for_status("vm", "is released", |status| status.owner.is_none());
+    let tool_uri = set_client_name(&uri, "tool");
+    let check_fence = |client_name, interfere: &dyn Fn(Guest, &str) -> Guest| {
+        let writer_uri = set_client_name(&uri, client_name);
+        Guest::start(&writer_uri).write_block(1);
+        let suspended = wait_for_release().fenced_clients.into_iter().find(|it| it.is_suspended);
+        interfere(Guest::start(&tool_uri), &suspended.unwrap().id).disconnect();
+        wait_for_release();
+        Guest::assert_refused(&writer_uri, "this client is fenced");
+    };
+    check_fence("before-hangup", &|tool, _| {
+        tool.write_block(2);
+        drop(tool);
+        Guest::start(&tool_uri)
+    });
+    check_fence("before-restart", &|tool, _| {
+        tool.write_block(2);
+        cluster.restart_tcp_gateway("gateway-0");
+        tool.verify_block(2);
+        tool
+    });
+    check_fence("before-detach", &|tool, id| {
+        cluster.run(&["volume", "detach", "vm", "--attachment", id]);
+        tool
+    });
+    check_fence("before-sharing", &|tool, _| {
+        cluster.run(&["volume", "share", "vm"]);
+        let other = Guest::start(&set_client_name(&uri, "other"));
+        other.write_block(2);
+        other.disconnect();
+        tool
+    });
+}

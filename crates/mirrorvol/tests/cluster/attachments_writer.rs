@@ -11,7 +11,7 @@ use mirrorvol_nbd::protocol::CMD_WRITE_ZEROES;
 
 use crate::{
     attachments_explicit::get_socket,
-    harness::{Disk, Guest, TestCluster, wait_until},
+    harness::{Disk, Guest, TestCluster, run_program, wait_until},
     raw_nbd::RawClient,
 };
 
@@ -137,20 +137,22 @@ fn running_process_that_closes_without_a_disconnect_command_is_fenced_by_a_succe
     assert!(error.to_string().contains("this client is fenced"), "{error}");
 }
 
+/// Reads through a connection of the test's process, and closes it without `NBD_CMD_DISC`.
+fn probe_volume(cluster: &TestCluster, uri: &NbdUri) {
+    let client = Disk::block_on(Client::connect(uri, Duration::ZERO)).unwrap();
+    Disk::block_on(client.read(0, 512)).unwrap();
+    client.abort_connection();
+    Disk::block_on(client.read(0, 512)).unwrap_err();
+    cluster.wait_for_status("vm", "is released", |status| status.owner.is_none());
+}
+
 /// fio's parent process reads the size in this way, and its job then connects.
 #[test]
 fn running_process_that_closes_without_a_write_leaves_the_volume_to_the_next_one() {
     let cluster = TestCluster::start_for_guests();
-    let probe_volume = |uri: &NbdUri| {
-        let client = Disk::block_on(Client::connect(uri, Duration::ZERO)).unwrap();
-        Disk::block_on(client.read(0, 512)).unwrap();
-        client.abort_connection();
-        Disk::block_on(client.read(0, 512)).unwrap_err();
-        cluster.wait_for_status("vm", "is released", |status| status.owner.is_none());
-    };
     let check_socket = |uri: &NbdUri| {
         for byte in [1, 2] {
-            probe_volume(uri);
+            probe_volume(&cluster, uri);
             let guest = Guest::start(uri);
             guest.write_block(byte);
             guest.disconnect();
@@ -161,10 +163,9 @@ fn running_process_that_closes_without_a_write_leaves_the_volume_to_the_next_one
     check_socket(&cluster.create_attachment("vm", "gateway-0", &[]).1);
 }
 
-/// Known issue: the test's process acts as a forwarder to the Unix socket, such as `ssh -L`. It closes
+/// The test's process acts as a forwarder to the Unix socket, such as `ssh -L`. It closes
 /// before its guest's first write reaches the gateway, and forwards the resent write after a successor's.
 #[test]
-#[should_panic(expected = "Pattern verification failed")]
 fn forwarder_that_drops_the_first_write_of_its_guest_is_fenced_by_a_successor() {
     let cluster = TestCluster::start_for_guests();
     let wait_for_release =
@@ -187,4 +188,59 @@ fn forwarder_that_drops_the_first_write_of_its_guest_is_fenced_by_a_successor() 
         Err(error) => assert!(error.to_string().contains("this client is fenced"), "{error}"),
     }
     Guest::start_reader(&cluster.get_uri("gateway-0", "vm")).verify_block(3);
+}
+
+/// Runs `check` on the shared socket, and then on the socket of an attachment.
+fn check_each_socket(check: impl Fn(&TestCluster, &NbdUri)) {
+    let cluster = TestCluster::start_for_guests();
+    check(&cluster, &cluster.get_uri("gateway-0", "vm"));
+    cluster.wait_for_status("vm", "is released", |status| status.owner.is_none());
+    check(&cluster, &cluster.create_attachment("vm", "gateway-0", &[]).1);
+}
+
+/// Returns whether the test's process can write. Its connection ends with `NBD_CMD_DISC`.
+fn try_write(cluster: &TestCluster, uri: &NbdUri, byte: u8) -> bool {
+    let is_written = Disk::block_on(async {
+        let client = Client::connect(uri, Duration::ZERO).await.unwrap();
+        client.write(0, vec![byte; 4096].into()).await.is_ok()
+    });
+    cluster.wait_for_status("vm", "is released", |status| status.owner.is_none());
+    is_written
+}
+
+#[test]
+fn forwarder_only_reads_after_a_successor_on_its_own_socket() {
+    check_each_socket(|cluster, uri| {
+        probe_volume(cluster, uri);
+        let successor = Guest::start(uri);
+        successor.write_block(3);
+        successor.disconnect();
+        for _ in 0..2 {
+            assert!(!try_write(cluster, uri, 2), "the resent write replaced the successor's");
+        }
+        cluster.run(&["volume", "unfence", "vm", "--yes"]);
+        assert!(try_write(cluster, uri, 2));
+    });
+}
+
+#[test]
+fn forwarder_writes_after_a_client_that_has_only_read() {
+    check_each_socket(|cluster, uri| {
+        probe_volume(cluster, uri);
+        run_program("qemu-img", &["info", &uri.to_string()]);
+        cluster.wait_for_status("vm", "is released", |status| status.owner.is_none());
+        assert!(try_write(cluster, uri, 2));
+    });
+}
+
+#[test]
+fn consecutive_fio_jobs_write_as_processes_and_as_threads() {
+    check_each_socket(|_, uri| {
+        let uri = format!("--uri={uri}");
+        let common = ["--ioengine=nbd", &uri, "--rw=write", "--size=64k"];
+        let jobs = ["--name=first", "--name=second", "--stonewall", "--loops=2"];
+        for mode in [&[][..], &["--thread"]] {
+            run_program("fio", &[&common[..], mode, &jobs].concat());
+        }
+    });
 }

@@ -180,14 +180,19 @@ impl GatewayProcess {
             if world.rng.u8(..if is_abandoned { 40 } else { 2 }) > 0 {
                 continue;
             }
-            let batch = socket.unread_requests.take();
+            let batch = socket.take_requests();
             if !batch.is_empty() {
                 self.edit_requests(|table, sink| {
                     table.submit_batch(id, batch.into_iter(), sink, world.now)
                 });
             } else if let Some(cause) =
-                socket.close_cause.get().or(is_abandoned.then_some(CloseCause::Timeout))
+                socket.get_close_cause().or(is_abandoned.then_some(CloseCause::Timeout))
             {
+                if (cause, socket.access.get())
+                    == (CloseCause::HangupWithoutWrites, Some(Access::ReadWrite))
+                {
+                    world.oracle.guests_with_hangup.insert(socket.guest);
+                }
                 self.manager.close_connection(id, cause, world.now);
                 self.remove_socket(id);
             }
@@ -410,7 +415,11 @@ impl GatewayProcess {
             .filter(|it| it.guest == socket.guest && it.access.get() == Some(Access::ReadWrite));
         let entry = world.metadata.get_attachments().find_by_client(name, client);
         let is_unrecorded = entry.is_some_and(|entry| {
-            entry.is_explicit() && entry.iter_processes().all(|it| it.pid != socket.guest)
+            entry.is_explicit()
+                && entry
+                    .writers
+                    .iter()
+                    .all(|it| it.process.pid != socket.guest || !it.preemption.is_disabled())
         });
         // The gateway may see a fence after its end, or only that `volume unfence` removed a writer.
         let was_revoked = socket.admitting_record.get().is_some_and(|first| {

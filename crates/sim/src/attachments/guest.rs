@@ -35,6 +35,7 @@ pub struct Socket {
     pub access: Cell<Option<Access>>,
     pub close_cause: Cell<Option<CloseCause>>,
     pub is_abandoned: Cell<bool>,
+    has_delivered_write: Cell<bool>,
     /// The gateway knew the volume as shared when it accepted the connection.
     pub was_opened_while_shared: Cell<bool>,
     /// The volume and version of the gateway's cached record at that time.
@@ -58,6 +59,7 @@ impl Socket {
             access,
             close_cause,
             is_abandoned,
+            has_delivered_write: Cell::new(false),
             was_opened_while_shared: Cell::new(false),
             admitting_record: Cell::new(None),
             is_duplicate,
@@ -79,6 +81,23 @@ impl Socket {
 
     pub fn is_held(&self) -> bool {
         !self.is_disconnected() && !self.is_abandoned.get()
+    }
+
+    pub fn take_requests(&self) -> VecDeque<(u64, IoRequest)> {
+        let requests = self.unread_requests.take();
+        let has_write = requests.iter().any(|(_, it)| matches!(it, IoRequest::Write { .. }));
+        self.has_delivered_write.set(self.has_delivered_write.get() || has_write);
+        requests
+    }
+
+    /// Returns the cause that the gateway sees after it has read all requests.
+    pub fn get_close_cause(&self) -> Option<CloseCause> {
+        Some(match self.close_cause.get()? {
+            cause if self.has_delivered_write.get() => cause,
+            CloseCause::Client => CloseCause::ClientWithoutWrites,
+            CloseCause::Hangup => CloseCause::HangupWithoutWrites,
+            cause => cause,
+        })
     }
 
     pub fn close_socket(&self, cause: CloseCause) {
@@ -171,6 +190,10 @@ impl Guest {
         if let Some(socket) = self.remove_first_socket()
             && !self.can_lose_connection
         {
+            // Half of the guests connect through a proxy, which drops the requests in transit.
+            if self.id % 2 == 1 {
+                socket.unread_requests.take();
+            }
             socket.close_socket(CloseCause::Hangup);
         }
     }

@@ -34,6 +34,12 @@ pub struct Oracle {
     writers: BTreeSet<GuestId>,
     /// The gateways from which each guest has had a writable export.
     writable_exports: BTreeSet<(GuestId, Name)>,
+    /// In the order of their first writable exports.
+    admitted_writers: Vec<GuestId>,
+    /// Guests that have closed a writable Unix socket without `NBD_CMD_DISC`.
+    pub guests_with_hangup: BTreeSet<GuestId>,
+    /// Those of `admitted_writers` after whom a later one has written without a permit.
+    overwritten_guests: BTreeSet<GuestId>,
     /// Guests after whom another has written without a permit, or whom the operator has detached.
     displaced_guests: BTreeSet<GuestId>,
     /// Guests for which the operator has run `volume unfence`, and so waived the checks.
@@ -78,8 +84,11 @@ impl Oracle {
     /// `gateway` gives `guest` an export.
     pub fn check_export(&mut self, guest: GuestId, gateway: &Name, access: Access) -> CheckResult {
         if access == Access::ReadOnly {
+            let is_preemptible = self.guests_with_hangup.contains(&guest)
+                && self.last_write_numbers.keys().all(|(writer, _)| *writer != guest);
             ensure!(
                 !self.writable_exports.contains(&(guest, gateway.clone()))
+                    || is_preemptible
                     || self.unfenced_guests.contains(&guest)
                     || self.exited_guests.contains(&guest),
                 Unavailable,
@@ -88,6 +97,9 @@ impl Oracle {
             return Ok(());
         }
         self.writable_exports.insert((guest, gateway.clone()));
+        if !self.admitted_writers.contains(&guest) {
+            self.admitted_writers.push(guest);
+        }
         Ok(())
     }
 
@@ -145,6 +157,13 @@ impl Oracle {
             |&&other: &&GuestId| other != guest && !self.permitted_pairs.contains(&(guest, other));
         self.displaced_guests.extend(self.writers.iter().filter(is_exclusive));
         self.writers.insert(guest);
+        let earlier = self.admitted_writers.iter().take_while(|&&other| other != guest);
+        self.overwritten_guests.extend(earlier.filter(is_exclusive));
+        ensure!(
+            !self.overwritten_guests.contains(&guest) || self.unfenced_guests.contains(&guest),
+            ForeignAccess,
+            "guest {guest} wrote after its successor"
+        );
         Ok(())
     }
 }

@@ -1,6 +1,9 @@
 //! A volume's connections on one gateway, and the attachments that have lost their last one.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use super::{
     CloseCause, ConnectionId, WriterScope,
@@ -9,7 +12,7 @@ use super::{
 use crate::{
     attachment::{
         Access, Attachment, AttachmentState, Attachments, ClientIdentity, ProcessIdentity, Refusal,
-        table::MAX_ATTACHMENT_COUNT,
+        table::{MAX_ATTACHMENT_COUNT, Preemption},
     },
     id::{AttachmentId, Name, VolumeId},
 };
@@ -43,6 +46,8 @@ pub struct Opening {
     pub expected_volume: Option<VolumeId>,
     /// The client has had an entry on another gateway or address, which that of `new_id` may replace.
     pub is_moving: bool,
+    /// The client had an entry with `Preemption::Enabled`.
+    pub is_preemptible: bool,
     pub stage: Stage,
     /// From this time on, the cached record may stand in for a read.
     pub refresh_deadline: Duration,
@@ -67,6 +72,7 @@ impl Opening {
             new_id,
             expected_volume,
             is_moving: false,
+            is_preemptible: false,
             stage: Stage::Arrived,
             refresh_deadline: now + REFRESH_TIMEOUT,
             deadline: now + OPEN_TIMEOUT,
@@ -108,8 +114,10 @@ struct AcceptedConnection {
     scope: WriterScope,
     access: Access,
     client: ClientIdentity,
-    /// The client has no write of an earlier connection to resend.
+    /// No earlier connection of the client has delivered a write that it may resend.
     is_new_client: bool,
+    /// The writers of its socket that it has preempted, until another connection can write.
+    preempted_processes: Vec<ProcessIdentity>,
     /// The latest time at which the client's host is known to have held the connection.
     answer_time: Duration,
 }
@@ -121,9 +129,16 @@ pub struct Connections {
     accepted: BTreeMap<ConnectionId, AcceptedConnection>,
     /// How the attachments without a connection lost it. The record ends or suspends some of them.
     departures: BTreeMap<AttachmentId, CloseCause>,
+    /// The attachments that this manager has created, and whose ended connections carried no write.
+    ids_without_writes: BTreeSet<AttachmentId>,
 }
 
 impl Connections {
+    pub fn add_opening(&mut self, connection: ConnectionId, opening: Opening) {
+        self.ids_without_writes.insert(opening.new_id);
+        self.openings.insert(connection, opening);
+    }
+
     pub fn is_empty(&self) -> bool {
         self.openings.is_empty() && self.accepted.is_empty()
     }
@@ -202,7 +217,9 @@ impl Connections {
         let writers = self.writer_changes.list_writers(entry, is_shared);
         match writers.iter().find(|writer| writer.process == *process) {
             Some(writer) if writer.is_fenced => Err(Refusal::Fenced),
-            None if !is_shared && writers.iter().any(|it| !it.is_fenced) => Ok(Access::ReadOnly),
+            Some(writer) if writer.is_active() => Ok(entry.access),
+            Some(writer) if writer.has_lost_write_access() => Ok(Access::ReadOnly),
+            _ if !is_shared && writers.iter().any(|it| it.is_active()) => Ok(Access::ReadOnly),
             None if writers.len() >= MAX_ATTACHMENT_COUNT => Err(Refusal::TooManyAttachments),
             _ => Ok(entry.access),
         }
@@ -214,31 +231,53 @@ impl Connections {
         connection: ConnectionId,
         entry: &Attachment,
         access: Access,
+        is_shared: bool,
     ) -> bool {
-        let Opening { client, scope, new_id, is_moving, .. } =
+        let Opening { client, scope, new_id, is_moving, is_preemptible, .. } =
             self.openings.remove(&connection).expect("it is opening");
-        let has_left = self.departures.get(&entry.id) == Some(&CloseCause::Client);
+        let has_left =
+            self.departures.get(&entry.id).is_some_and(|it| *it <= CloseCause::HangupWithoutWrites);
         if access == entry.access {
             self.departures.remove(&entry.id);
         }
-        let mut is_new_writer = false;
+        if access == Access::ReadWrite {
+            self.accepted.values_mut().for_each(|other| other.preempted_processes.clear());
+        }
+        let (mut is_new_writer, mut preempted_processes) = (false, Vec::new());
         if let (WriterScope::Process(process), Access::ReadWrite) = (&scope, access) {
             let writers = self.writer_changes.list_writers(entry, true);
-            is_new_writer = writers.iter().all(|writer| writer.process != *process);
+            is_new_writer =
+                writers.iter().all(|writer| writer.process != *process || !writer.is_active());
             if is_new_writer {
                 self.writer_changes.add_change(entry.id, process.clone(), WriterEvent::Admitted);
             }
+            for other in writers.into_iter().filter(|it| !is_shared && it.process != *process) {
+                if other.preemption == Preemption::Enabled {
+                    preempted_processes.push(other.process.clone());
+                    self.writer_changes.add_change(entry.id, other.process, WriterEvent::Preempted);
+                }
+            }
         }
+        let has_changed_writers = is_new_writer || !preempted_processes.is_empty();
+        preempted_processes.retain(|_| is_new_writer);
         let (attachment_id, answer_time) = (entry.id, Duration::ZERO);
         let has_new_entry =
             (entry.id == new_id && !is_moving) || (has_left && !entry.is_explicit());
         let is_new_client = is_new_writer
             || has_new_entry
+            || is_preemptible
             || self.iter_siblings(entry.id, &scope).any(|other| other.is_new_client);
-        let accepted =
-            AcceptedConnection { attachment_id, scope, access, client, is_new_client, answer_time };
+        let accepted = AcceptedConnection {
+            attachment_id,
+            scope,
+            access,
+            client,
+            is_new_client,
+            preempted_processes,
+            answer_time,
+        };
         self.accepted.insert(connection, accepted);
-        is_new_writer
+        has_changed_writers
     }
 
     /// Returns whether the record may need a change.
@@ -259,14 +298,24 @@ impl Connections {
             access,
             client,
             is_new_client,
+            preempted_processes,
             ..
         }) = self.accepted.remove(&connection)
         else {
             return false;
         };
+        if matches!(cause, CloseCause::ClientWithoutWrites | CloseCause::HangupWithoutWrites) {
+            for process in preempted_processes {
+                self.writer_changes.add_change(id, process, WriterEvent::PreemptionReverted);
+            }
+        } else if access == Access::ReadWrite {
+            self.ids_without_writes.remove(&id);
+        }
         let cause = match cause {
-            CloseCause::HangupWithoutWrites if is_new_client => CloseCause::Client,
-            CloseCause::HangupWithoutWrites => CloseCause::Hangup,
+            CloseCause::ClientWithoutWrites => CloseCause::Client,
+            CloseCause::HangupWithoutWrites if !is_new_client || access == Access::ReadOnly => {
+                CloseCause::Hangup
+            }
             cause => cause,
         };
         if cause != CloseCause::Client {
@@ -285,10 +334,15 @@ impl Connections {
                 *noted = cause.max(*noted);
             }
             WriterScope::Process(process)
-                if (access, cause) == (Access::ReadWrite, CloseCause::Client)
+                if access == Access::ReadWrite
+                    && cause <= CloseCause::HangupWithoutWrites
                     && !self.has_writable_connection(id, &scope) =>
             {
-                self.writer_changes.add_change(id, process.clone(), WriterEvent::Disconnected);
+                let event = match cause {
+                    CloseCause::Client => WriterEvent::Disconnected,
+                    _ => WriterEvent::Suspended,
+                };
+                self.writer_changes.add_change(id, process.clone(), event);
                 return true;
             }
             _ => {}
@@ -341,7 +395,11 @@ impl Connections {
             };
             let writers = self.writer_changes.list_writers(entry, attachments.is_shared());
             let writer = writers.iter().find(|writer| writer.process == *process);
-            if !entry.is_active() || writer.is_some_and(|writer| writer.is_fenced) {
+            let is_fenced = writer.is_some_and(|writer| match accepted.access {
+                Access::ReadOnly => writer.is_fenced,
+                Access::ReadWrite => writer.has_lost_write_access(),
+            });
+            if !entry.is_active() || is_fenced {
                 Some(Refusal::Fenced)
             } else {
                 // `volume attach --id` has created the attachment again.
@@ -361,6 +419,9 @@ impl Connections {
     /// Requires that no swap can still change `attachments`.
     pub fn forget_recorded_changes(&mut self, attachments: &Attachments) {
         self.departures.retain(|&id, _| attachments.find_by_id(id).is_some());
+        self.ids_without_writes.retain(|&id| {
+            attachments.find_by_id(id).is_some() || self.openings.values().any(|it| it.new_id == id)
+        });
         self.writer_changes.forget_recorded(attachments);
     }
 
@@ -378,10 +439,27 @@ impl Connections {
         let has_left = |entry: &Attachment, cause| {
             entry.state != AttachmentState::Fenced && self.departures.get(&entry.id) == Some(&cause)
         };
-        attachments.remove_entries(|entry| {
+        let idle_entries: Vec<_> =
+            attachments.iter_all().filter(|it| is_idle(it)).cloned().collect();
+        for entry in idle_entries {
+            if entry.has_exited(exited_processes)
+                || (has_left(&entry, CloseCause::Client) && entry.preemption.is_disabled())
+            {
+                attachments.remove_entries(|other| other.id == entry.id);
+                if entry.state != AttachmentState::Fenced
+                    && self.ids_without_writes.contains(&entry.id)
+                {
+                    attachments.revert_displacement(entry.id);
+                }
+            } else if entry.is_active_writer() && has_left(&entry, CloseCause::HangupWithoutWrites)
+            {
+                let entry = attachments.edit_entry(entry.id).expect("it was not removed");
+                entry.preemption = Preemption::Enabled;
+            }
+        }
+        attachments.suspend_entries(|entry| {
             is_idle(entry)
-                && (entry.has_exited(exited_processes) || has_left(entry, CloseCause::Client))
+                && self.departures.get(&entry.id).is_some_and(|it| *it < CloseCause::Gateway)
         });
-        attachments.suspend_entries(|entry| is_idle(entry) && has_left(entry, CloseCause::Timeout));
     }
 }

@@ -27,10 +27,12 @@ pub enum WriterScope {
 /// keeps more of the client's rights.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum CloseCause {
+    /// Like `Client`, on a connection that has carried no write.
+    ClientWithoutWrites,
     /// The client is finished with the volume, and its attachment ends.
     Client,
-    /// Like `Hangup`, on a connection that has carried no write. It counts as `Client` if no other
-    /// connection of the client can have left one to resend.
+    /// Like `Hangup`, on a connection that has carried no write. It enables `Preemption` if no other
+    /// connection of the client has left one to resend.
     HangupWithoutWrites,
     /// The peer closed the socket without `NBD_CMD_DISC`. A proxy or a firewall may have done that,
     /// or a client that will reconnect. So it counts as `Timeout`, except for a TCP reader, whose

@@ -115,7 +115,7 @@ impl AttachmentManager {
         now: Duration,
     ) {
         let opening = Opening::new(client, scope, new_id, expected_volume, now);
-        self.connections.openings.insert(connection, opening);
+        self.connections.add_opening(connection, opening);
         self.schedule_read(now);
     }
 
@@ -369,7 +369,8 @@ impl AttachmentManager {
                     let record = self.cache.get_record().expect("the attachment is in a record");
                     let entry = record.attachments.find_by_id(id).expect("it was just found");
                     let size_bytes = record.volume.size_bytes;
-                    if self.connections.accept_connection(connection, entry, access) {
+                    let is_shared = record.attachments.is_shared();
+                    if self.connections.accept_connection(connection, entry, access, is_shared) {
                         self.schedule_read(now);
                     }
                     self.actions.push_back(Action::Accept { connection, size_bytes, access });

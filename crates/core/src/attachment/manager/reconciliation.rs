@@ -10,6 +10,7 @@ use crate::{
     attachment::{
         Attachments, Refusal,
         admission::{Applicant, TakeoverDecision, admit_client, check_selection, decide_takeover},
+        table::Preemption,
     },
     coordinator::CloseReason,
     counter::Epoch,
@@ -307,6 +308,8 @@ impl AttachmentManager {
                 continue;
             }
             opening.is_moving |= is_new && record.attachments.has_former_entry(&opening.client);
+            opening.is_preemptible |=
+                record.attachments.has_preemption(&opening.client, Preemption::Enabled);
             let applicant = Applicant {
                 gateway: &self.gateway,
                 boot_id: &observation.boot_id,

@@ -48,14 +48,18 @@ impl SavedClients {
     pub(super) fn merge_into(&self, record: &VolumeRecord, gateway: &Name) -> Option<Attachments> {
         let (_, epoch, head) = self.volume.filter(|(id, ..)| *id == record.volume.id)?;
         let mut merged = record.attachments.clone();
-        let is_fence = |entry: &Attachment| entry.state == AttachmentState::Fenced;
+        let is_rebuilt = merged.last_rebuild_epoch > epoch;
+        // An intact record shows whether a displacement was reverted.
+        let is_fence = |entry: &Attachment| {
+            entry.state == AttachmentState::Fenced && (is_rebuilt || entry.displaced_by.is_none())
+        };
         merged.fence_entries(|entry| self.attachments.find_by_id(entry.id).is_some_and(is_fence));
         if record.can_restore_clients(epoch, head) && merged.iter_unfenced().next().is_none() {
             merged.add_missing_clients(&self.attachments, gateway, |entry| entry.state);
             if !merged.is_shared() {
                 merged.fence_surplus_writers();
             }
-        } else if merged.last_rebuild_epoch > epoch {
+        } else if is_rebuilt {
             merged.fence_missing_clients(&self.attachments, gateway);
         }
         (merged != record.attachments).then_some(merged)

@@ -6,7 +6,10 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    attachment::{Attachment, Attachments, ProcessIdentity, table::SocketWriter},
+    attachment::{
+        Attachment, Attachments, ProcessIdentity,
+        table::{Preemption, SocketWriter},
+    },
     id::AttachmentId,
 };
 
@@ -16,6 +19,11 @@ pub enum WriterEvent {
     /// The process has closed its last connection. A fence outlasts that.
     Disconnected,
     Exited,
+    /// The process has closed its last connection with `CloseCause::HangupWithoutWrites`.
+    Suspended,
+    Preempted,
+    /// The process that preempted it has left without a write.
+    PreemptionReverted,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -29,16 +37,31 @@ impl WriterChange {
     fn apply_to(&self, writers: &mut Vec<SocketWriter>, is_shared: bool) {
         let index = writers.iter().position(|writer| writer.process == self.process);
         match (self.event, index) {
-            (WriterEvent::Admitted, None) => {
-                let is_fenced = !is_shared && writers.iter().any(|writer| !writer.is_fenced);
-                writers.push(SocketWriter { process: self.process.clone(), is_fenced });
+            (WriterEvent::Exited, Some(index)) => _ = writers.remove(index),
+            (WriterEvent::PreemptionReverted, Some(index)) if !writers[index].is_fenced => {
+                writers[index].preemption = Preemption::Enabled;
             }
-            (WriterEvent::Disconnected, Some(index)) if writers[index].is_fenced => {}
-            (WriterEvent::Disconnected | WriterEvent::Exited, Some(index)) => {
-                writers.remove(index);
+            (_, Some(index)) if writers[index].has_lost_write_access() => {}
+            (WriterEvent::Disconnected, Some(index)) => _ = writers.remove(index),
+            (WriterEvent::Disconnected | WriterEvent::Exited, None) => {}
+            (WriterEvent::Admitted, Some(index)) if writers[index].is_active() => {}
+            (WriterEvent::Admitted, _) => {
+                let is_fenced = !is_shared && writers.iter().any(SocketWriter::is_active);
+                writers.retain(|writer| writer.process != self.process);
+                writers.push(SocketWriter { is_fenced, ..self.build_writer() });
             }
-            _ => {}
+            (_, Some(index)) => writers[index] = self.build_writer(),
+            (_, None) => writers.push(self.build_writer()),
         }
+    }
+
+    fn build_writer(&self) -> SocketWriter {
+        let preemption = match self.event {
+            WriterEvent::Suspended | WriterEvent::PreemptionReverted => Preemption::Enabled,
+            WriterEvent::Preempted => Preemption::Preempted,
+            _ => Preemption::Disabled,
+        };
+        SocketWriter { process: self.process.clone(), is_fenced: false, preemption }
     }
 }
 
@@ -70,8 +93,11 @@ impl WriterChanges {
     }
 
     pub fn iter_admitted(&self) -> impl Iterator<Item = &ProcessIdentity> {
-        let admissions = self.changes.iter().filter(|change| change.event == WriterEvent::Admitted);
-        admissions.map(|change| &change.process)
+        let is_removal = |event| matches!(event, WriterEvent::Disconnected | WriterEvent::Exited);
+        self.changes
+            .iter()
+            .filter(move |change| !is_removal(change.event))
+            .map(|change| &change.process)
     }
 
     /// Returns the writers of `entry` with the changes. Removals come first, since they make room.
