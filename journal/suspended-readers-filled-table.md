@@ -6,3 +6,4 @@
 - **Fix:** A TCP reader's close ends its attachment again. Only a timeout suspends it.
 - **Test:** `killed_read_job_leaves_no_entry`.
 - **Cost:** A reader whose proxy resets its connection is not fenced by a later deletion.
+- **Later:** [That cost was wrong data](reset-reader-lost-its-entry.md), so a separate bound replaced this fix.

@@ -35,6 +35,10 @@ pub fn explain_refusal(
         ),
         Fenced => format!("{refusal}; restart it, or see `mirrorvol volume unfence {name}`"),
         InUse(_) => format!("{refusal}; detach its clients, or {takeover}"),
+        ClientNameInUse(_) => format!("{refusal}; a migration's destination needs its own name"),
+        TooManyInactiveClients => {
+            format!("{refusal}; stop them, and run `mirrorvol volume unfence {name}`")
+        }
         EarlierConnection => format!("{refusal}; try again after the gateway's tcp_timeout"),
         Reserved(_) => format!("{refusal}; connect there, or {takeover}"),
         Detached | Importing | TooManyAttachments => format!("{refusal}; {status}"),

@@ -27,7 +27,7 @@ use utoipa_axum::routes;
 use super::{
     ApiRouter, Reply,
     lifecycle::{DETACH_TIMEOUT, check_record_current},
-    revocations::enforce_revocations,
+    revocations::{end_idle_epoch, enforce_revocations},
     volumes::read_status,
 };
 use crate::{context::Context, failure::Failure, http::volume_pin::check_pinned_id};
@@ -106,8 +106,19 @@ async fn detach_volume(
     Query(request): Query<DetachVolume>,
 ) -> Reply<VolumeStatus> {
     let id = parse_id(&name, request.attachment)?;
-    change_clients(&context, &name, |record| record.detach_clients(id)).await?;
+    let mut fence_epoch = None;
+    let detach = |record: &mut VolumeRecord| {
+        let is_fenced_now = |it: &Attachment| !it.is_explicit() && id.is_none_or(|id| it.id == id);
+        if record.attachments.iter_unfenced().any(is_fenced_now) {
+            fence_epoch = Some(record.epoch);
+        }
+        record.detach_clients(id)
+    };
+    change_clients(&context, &name, detach).await?;
     enforce_revocations(&context, &name, id).await??;
+    if let Some(epoch) = fence_epoch {
+        end_idle_epoch(&context, &name, epoch).await?;
+    }
     let subject = id.map_or("all attachments".into(), |id| format!("attachment {id}"));
     report_change(&context, &name, format!("an operator ended {subject}")).await
 }

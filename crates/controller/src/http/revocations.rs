@@ -6,6 +6,7 @@ use mirrorvol_api::ErrorCode;
 use mirrorvol_core::{
     attachment::{Enforcement, Revocation},
     coordinator::CloseReason,
+    counter::Epoch,
     id::{AttachmentId, Name, join_names},
     message::AdminRequest,
     record::{Availability, StoredRecord, VolumeRecord},
@@ -60,6 +61,20 @@ pub async fn enforce_revocations(
     }
     let pending = stored.record.iter_pending_revocations(id).next();
     Ok(pending.map_or(Ok(()), |revocation| Err(explain_pending_revocation(name, revocation))))
+}
+
+/// Takes the volume over if it has no owner and still has `epoch`. After a loss of etcd, only a later
+/// epoch on the replicas keeps a stopped gateway from restoring its saved clients.
+pub async fn end_idle_epoch(
+    context: &Arc<Context>,
+    name: &Name,
+    epoch: Epoch,
+) -> Result<(), Failure> {
+    let stored = context.read_volume(name).await?;
+    if stored.record.owner.is_none() && stored.record.epoch == epoch {
+        fence_owner(context, stored).await?;
+    }
+    Ok(())
 }
 
 /// Fences, at the replicas, an owner that a rebuilt or refused record does not name. Returns whether

@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use super::table::{
-    Access, Attachment, AttachmentState, ClientIdentity, MAX_ATTACHMENT_COUNT, Preemption,
+    Access, Attachment, AttachmentState, ClientIdentity, MAX_ATTACHMENT_COUNT,
+    MAX_INACTIVE_TCP_CLIENT_COUNT, Preemption,
 };
 use crate::{
     coordinator::CloseReason,
@@ -41,6 +42,12 @@ pub enum Refusal {
     HandoverPending,
     #[error("it has {MAX_ATTACHMENT_COUNT} attachments and fenced clients, which is the limit")]
     TooManyAttachments,
+    #[error(
+        "it has {MAX_INACTIVE_TCP_CLIENT_COUNT} suspended and fenced TCP clients, which is the limit"
+    )]
+    TooManyInactiveClients,
+    #[error("this client name is in use through gateway {0}")]
+    ClientNameInUse(Name),
     #[error("this gateway is not registered in etcd")]
     NotRegistered,
     #[error("the takeover did not finish within {0:?}; check etcd and the nodes")]
@@ -116,7 +123,10 @@ fn list_former_entries(record: &VolumeRecord, applicant: &Applicant) -> Vec<Atta
     let is_vacated = |entry: &Attachment| match entry.gateway == *applicant.gateway {
         _ if !entry.is_active() => true,
         true => entry.access == Access::ReadWrite && !applicant.has_connected_rival,
-        false => !can_coexist(&record.migration_gateways, &entry.gateway, applicant.gateway),
+        false => {
+            !can_coexist(&record.migration_gateways, &entry.gateway, applicant.gateway)
+                || entry.may_belong_to(applicant.client, applicant.boot_id)
+        }
     };
     let client = applicant.client;
     (record.attachments.iter_unfenced())
@@ -156,6 +166,13 @@ pub(super) fn admit_client(
             return Err(Refusal::Reserved(other));
         }
         (None, _) if record.attachments.is_full() => return Err(Refusal::TooManyAttachments),
+        (None, _)
+            if client.is_tcp()
+                && record.attachments.count_inactive_tcp_clients()
+                    >= MAX_INACTIVE_TCP_CLIENT_COUNT =>
+        {
+            return Err(Refusal::TooManyInactiveClients);
+        }
         (None, _) => {
             check_displacement(record, applicant, live_gateways)?;
             let former_ids = list_former_entries(record, applicant);
@@ -184,10 +201,7 @@ pub(super) fn admit_client(
         entry.loopback_boot_id = Some(boot_id.to_owned());
     }
     let VolumeRecord { attachments, migration_gateways: permit, .. } = record;
-    attachments.fence_entries(|entry| {
-        entry.state == AttachmentState::Suspended && !can_coexist(permit, &entry.gateway, gateway)
-    });
-    attachments.fence_displaced_entries();
+    attachments.fence_displaced_entries(permit);
     for suspended_id in suspended_ids.into_iter().filter(|_| id == new_id) {
         if let Some(entry) = attachments.edit_entry(suspended_id)
             && (entry.state == AttachmentState::Fenced || entry.preemption == Preemption::Preempted)
@@ -205,9 +219,15 @@ fn check_displacement(
     applicant: &Applicant,
     live_gateways: &LiveGateways,
 ) -> Result<(), Refusal> {
-    for Attachment { gateway, client, .. } in record.attachments.iter_active() {
+    for entry @ Attachment { gateway, client, .. } in record.attachments.iter_active() {
+        let is_permitted = can_coexist(&record.migration_gateways, gateway, applicant.gateway);
         match client {
-            _ if can_coexist(&record.migration_gateways, gateway, applicant.gateway) => {}
+            _ if gateway == applicant.gateway => {}
+            _ if is_permitted && !entry.may_belong_to(applicant.client, applicant.boot_id) => {}
+            // A connection that the applicant has lost could still deliver an old write there.
+            _ if is_permitted && is_live(live_gateways, gateway) => {
+                return Err(Refusal::ClientNameInUse(gateway.clone()));
+            }
             ClientIdentity::Process(_) if client == applicant.client => {}
             ClientIdentity::Explicit { .. } => return Err(Refusal::InUse(gateway.clone())),
             _ if is_live(live_gateways, gateway) => return Err(Refusal::InUse(gateway.clone())),

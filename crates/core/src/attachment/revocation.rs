@@ -42,7 +42,10 @@ impl VolumeRecord {
     /// Applies `change`, and adds a revocation for each attachment that it ends.
     pub(super) fn revoke_attachments(&mut self, change: impl FnOnce(&mut Attachments)) {
         let previous = self.attachments.clone();
+        // The change may end the attachment that displaces a suspended one, or add it.
+        self.attachments.fence_displaced_entries(&self.migration_gateways);
         change(&mut self.attachments);
+        self.attachments.fence_displaced_entries(&self.migration_gateways);
         let present = &self.attachments;
         // The socket's gateway may have admitted writers that the record does not name yet.
         let has_lost_sharing = |entry: &Attachment| {

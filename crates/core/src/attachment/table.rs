@@ -4,15 +4,17 @@ use std::{collections::BTreeSet, fmt, net::IpAddr};
 
 use serde::{Deserialize, Serialize};
 
-use super::revocation::Revocation;
+use super::{admission::can_coexist, revocation::Revocation};
 use crate::{
     counter::Epoch,
     id::{AttachmentId, Name},
     lineage::GenerationId,
 };
 
-/// Bounds the size of a volume's record. Fences count too.
+/// Bounds the size of a volume's record. Fences of processes count too.
 pub const MAX_ATTACHMENT_COUNT: usize = 128;
+/// Suspended and fenced TCP clients have their own bound, because their exits cannot be observed.
+pub const MAX_INACTIVE_TCP_CLIENT_COUNT: usize = 1024;
 
 /// No two processes ever have the same identity, on any machine.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -194,6 +196,13 @@ impl Attachment {
     /// A loopback address means a different client on each host. `boot_id` identifies that of `client`.
     fn has_identity(&self, client: &ClientIdentity, boot_id: &str) -> bool {
         self.client == *client && self.loopback_boot_id.as_ref().is_none_or(|it| it == boot_id)
+    }
+
+    /// Returns whether this may be an earlier attachment of the named TCP `client`.
+    pub(super) fn may_belong_to(&self, client: &ClientIdentity, boot_id: &str) -> bool {
+        let is_on_other_host = self.loopback_boot_id.as_ref().is_some_and(|it| it != boot_id)
+            && matches!(client, ClientIdentity::Network { address, .. } if address.is_loopback());
+        self.client.has_same_client_name(client) && !is_on_other_host
     }
 
     /// Describes the client, and the processes that write through its socket.
@@ -448,7 +457,11 @@ impl Attachments {
     }
 
     pub(super) fn remove_fences(&mut self) {
-        self.remove_entries(|entry| entry.state == AttachmentState::Fenced);
+        self.remove_entries(|entry| match entry.state {
+            AttachmentState::Active => false,
+            AttachmentState::Suspended => entry.client.is_tcp() && entry.access == Access::ReadOnly,
+            AttachmentState::Fenced => true,
+        });
         for entry in &mut self.entries {
             entry.writers.retain(|writer| !writer.has_lost_write_access());
             if entry.preemption == Preemption::Preempted {
@@ -462,13 +475,16 @@ impl Attachments {
     }
 
     pub(super) fn is_full(&self) -> bool {
-        self.entries.len() >= MAX_ATTACHMENT_COUNT
+        self.entries.len() - self.count_inactive_tcp_clients() >= MAX_ATTACHMENT_COUNT
+    }
+
+    pub(super) fn count_inactive_tcp_clients(&self) -> usize {
+        self.iter_all().filter(|entry| entry.client.is_tcp() && !entry.is_active()).count()
     }
 
     pub(super) fn insert_entry(&mut self, attachment: Attachment) {
         assert!(self.find_by_client(&attachment.gateway, &attachment.client).is_none());
         self.entries.push(attachment);
-        self.fence_displaced_entries();
         self.rebuild_epoch = None;
     }
 
@@ -486,19 +502,19 @@ impl Attachments {
         }
     }
 
-    /// Fences each suspended client once another gateway has an active one. A suspended writer is
-    /// also fenced by any active writer, whose data its resent writes could replace. With `Preemption`
-    /// it is fenced only by an admission, which considers the migration permit.
-    pub(super) fn fence_displaced_entries(&mut self) {
-        let has_writer = self.entries.iter().any(Attachment::is_active_writer);
-        let gateways: BTreeSet<_> = self.iter_active().map(|entry| entry.gateway.clone()).collect();
-        self.fence_entries(|entry| {
-            let has_rival_writer = has_writer && entry.access == Access::ReadWrite;
-            entry.state == AttachmentState::Suspended
-                && entry.preemption.is_disabled()
-                && (has_rival_writer || gateways.iter().any(|gateway| *gateway != entry.gateway))
-        });
+    /// Fences each suspended client that could not be active beside the active ones: they are on a
+    /// gateway that `permit` excludes, or its resent writes could replace an exclusive writer's data.
+    pub(super) fn fence_displaced_entries(&mut self, permit: &[Name]) {
         self.preempt_entries();
+        let gateways: BTreeSet<_> = self.iter_active().map(|entry| &entry.gateway).collect();
+        let is_displaced = |entry: &&Attachment| {
+            let has_rival_writer = entry.access == Access::ReadWrite
+                && self.find_exclusive_writer(&entry.gateway).is_some();
+            let is_foreign = |gateway: &&Name| !can_coexist(permit, gateway, &entry.gateway);
+            !entry.is_active() && (has_rival_writer || gateways.iter().any(is_foreign))
+        };
+        let ids: Vec<_> = self.iter_unfenced().filter(is_displaced).map(|entry| entry.id).collect();
+        self.fence_entries(|entry| ids.contains(&entry.id));
         let writers = self.entries.iter().filter(|entry| entry.is_active_writer());
         let writer_ids: Vec<_> = writers.map(|entry| entry.id).collect();
         let unfenced_ids: Vec<_> = self.iter_unfenced().map(|entry| entry.id).collect();
@@ -511,12 +527,11 @@ impl Attachments {
 
     fn preempt_entries(&mut self) {
         for index in 0..self.entries.len() {
-            let has_rival = self.find_exclusive_writer(&self.entries[index].gateway).is_some();
-            let entry = &mut self.entries[index];
-            if has_rival
-                && (entry.state, entry.preemption)
-                    == (AttachmentState::Suspended, Preemption::Enabled)
+            let Attachment { gateway, state, preemption, .. } = &self.entries[index];
+            if (*state, *preemption) == (AttachmentState::Suspended, Preemption::Enabled)
+                && self.find_exclusive_writer(gateway).is_some()
             {
+                let entry = &mut self.entries[index];
                 (entry.access, entry.preemption) = (Access::ReadOnly, Preemption::Preempted);
             }
         }
@@ -558,13 +573,11 @@ impl Attachments {
         });
     }
 
-    /// Fences all writers but the oldest, on each gateway and on each socket.
+    /// Fences all writers but the oldest, on each gateway and on each socket. Active ones come first.
     pub(super) fn fence_surplus_writers(&mut self) {
         let mut gateways = BTreeSet::new();
-        let surplus_ids: Vec<_> = (self.entries.iter())
-            .filter(|entry| {
-                entry.state != AttachmentState::Fenced && entry.access == Access::ReadWrite
-            })
+        let surplus_ids: Vec<_> = (self.entries.iter().filter(|entry| entry.is_active_writer()))
+            .chain(self.iter_suspended_writers())
             .filter(|entry| entry.preemption.is_disabled() && !gateways.insert(&entry.gateway))
             .map(|entry| entry.id)
             .collect();
@@ -580,15 +593,14 @@ impl Attachments {
         }
     }
 
-    /// Fences the selected attachments instead if another client can write meanwhile.
+    /// The caller then applies `fence_displaced_entries`.
     pub(super) fn suspend_entries(&mut self, is_selected: impl Fn(&Attachment) -> bool) {
         for entry in self.entries.iter_mut().filter(|it| it.is_active() && is_selected(it)) {
             entry.state = AttachmentState::Suspended;
         }
-        self.fence_displaced_entries();
     }
 
-    /// Reactivates the selected suspended attachments, and fences those that they displace.
+    /// Reactivates the selected suspended attachments. The caller then applies `fence_displaced_entries`.
     pub(super) fn resume_entries(&mut self, is_selected: impl Fn(&Attachment) -> bool) {
         let is_suspended = |entry: &Attachment| entry.state == AttachmentState::Suspended;
         for entry in self.entries.iter_mut().filter(|it| is_suspended(it) && is_selected(it)) {
@@ -597,6 +609,5 @@ impl Attachments {
                 entry.preemption = Preemption::Disabled;
             }
         }
-        self.fence_displaced_entries();
     }
 }

@@ -408,3 +408,20 @@ fn gateway_with_an_unseen_owner_needs_an_equal_head() {
         );
     }
 }
+
+#[test]
+fn inactive_tcp_clients_refuse_only_new_tcp_clients_until_an_unfence() {
+    let mut record = build_record(None);
+    admit_process(&mut record, "local", 1).unwrap();
+    for index in 0..table::MAX_INACTIVE_TCP_CLIENT_COUNT {
+        admit_tcp_client(&mut record, 1, Some(&format!("job-{index}"))).unwrap();
+        record.attachments.suspend_entries(|entry| entry.client.is_tcp());
+    }
+    assert_eq!(
+        admit_tcp_client(&mut record, 1, Some("next")),
+        Err(Refusal::TooManyInactiveClients)
+    );
+    assert_eq!(admit_process(&mut record, "local", 2), Ok(Access::ReadOnly));
+    record.remove_client_fences();
+    assert_eq!(admit_tcp_client(&mut record, 1, Some("next")), Ok(Access::ReadOnly));
+}

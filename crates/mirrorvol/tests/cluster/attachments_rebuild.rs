@@ -192,6 +192,19 @@ fn guest_of_a_stopped_gateway_is_attached_again_if_no_owner_came_between() {
 }
 
 #[test]
+fn rebuild_does_not_revert_the_detach_of_a_stopped_gateways_guest() {
+    let (cluster, _guest) = start_cluster();
+    cluster.stop(&["gateway-0"]);
+    cluster.run(&["volume", "detach", VOLUME]);
+    rebuild_metadata(&cluster, None);
+    cluster.start_processes(&["gateway-0"]);
+    let status = cluster.wait_for_status(VOLUME, "lists the guest", |status| {
+        status.attachments.len() + status.fenced_clients.len() > 0
+    });
+    assert_eq!(status.attachments, []);
+}
+
+#[test]
 fn rebuilt_volume_inherits_the_restored_fences_of_its_name() {
     let (cluster, guest) = start_cluster();
     cluster.kill(&["gateway-0"]);

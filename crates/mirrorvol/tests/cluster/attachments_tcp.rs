@@ -279,13 +279,69 @@ fn interrupted_export_over_tcp_leaves_no_client() {
 }
 
 #[test]
-fn killed_read_job_leaves_no_entry() {
+fn named_reader_that_was_reset_neither_fences_the_writer_nor_reaches_a_later_volume() {
     let (cluster, [uri, _]) = start_cluster(&[]);
-    let _guest = Guest::start(&uri);
-    Guest::start_reader(&set_client_name(&uri, "job")).verify_block(0);
-    cluster.wait_for_status("vm", "lists only the guest", |status| {
-        status.attachments.len() == 1 && status.fenced_clients.is_empty()
-    });
+    let wait_for_release =
+        || cluster.wait_for_status("vm", "is released", |status| status.owner.is_none());
+    let job_uri = set_client_name(&uri, "job");
+    drop((Guest::start(&uri), Guest::start_reader(&job_uri)));
+    wait_for_release();
+    let job = Guest::start_reader(&job_uri);
+    Guest::start(&uri).write_block(1);
+    drop(job);
+    wait_for_release();
+    cluster.run(&["volume", "delete", "vm", "--yes", "--force"]);
+    cluster.create_volume("vm", 16 * MIB);
+    Guest::assert_refused(&job_uri, "this client is fenced");
+}
+
+#[test]
+#[should_panic(expected = "the anonymous reader reached a later volume")]
+fn anonymous_reader_that_was_reset_does_not_reach_a_later_volume() {
+    let (cluster, [uri, _]) = start_cluster(&[]);
+    let uri = NbdUri { export: "vm".into(), ..uri };
+    Guest::start_reader(&uri).verify_block(0);
+    cluster.wait_for_status("vm", "is released", |status| status.owner.is_none());
+    cluster.run(&["volume", "delete", "vm", "--yes", "--force"]);
+    cluster.create_volume("vm", 16 * MIB);
+    let reader = Guest::try_start(&uri, |command| command.arg("--read-only"));
+    assert!(reader.is_err(), "the anonymous reader reached a later volume");
+}
+
+#[test]
+fn migration_permit_gives_one_client_name_no_second_writable_connection() {
+    let (cluster, uris) = start_cluster(&[]);
+    let source = Guest::start(&uris[0]);
+    cluster.run(&["volume", "migration", "vm", "--gateway", "gateway-1"]);
+    Guest::assert_refused(&uris[1], "this client name is in use through gateway gateway-0");
+    source.write_block(1);
+    Guest::start(&set_client_name(&uris[1], "destination")).write_block(2);
+}
+
+#[test]
+fn writer_resumes_beside_a_permitted_writer_until_that_permit_ends() {
+    let (cluster, uris) = start_cluster(&[]);
+    let migration = ["volume", "migration", "vm", "--gateway", "gateway-1"];
+    for (command, other_uri) in [(&migration[..], &uris[1]), (&["volume", "share", "vm"], &uris[0])]
+    {
+        let uri = set_client_name(&uris[0], command[1]);
+        let mut guest = Guest::start(&uri);
+        cluster.run(command);
+        let other = Guest::start(&set_client_name(other_uri, "other"));
+        let suspend_guest = |guest| {
+            drop(guest);
+            cluster.wait_for_status("vm", "has one attachment", |it| it.attachments.len() == 1);
+        };
+        suspend_guest(guest);
+        guest = Guest::start(&uri);
+        guest.write_block(1);
+        suspend_guest(guest);
+        cluster.run(&["volume", command[1], "vm", "--revoke"]);
+        other.write_block(2);
+        other.disconnect();
+        cluster.wait_for_status("vm", "is released", |status| status.owner.is_none());
+        Guest::assert_refused(&uri, "this client is fenced");
+    }
 }
 
 #[test]

@@ -11,6 +11,7 @@ use std::{
 
 use mirrorvol_core::counter::Epoch;
 use mirrorvol_metadata::{Error, Event, EventLevel};
+use mirrorvol_nbd::protocol::CMD_WRITE;
 use rustix::process::Signal;
 
 use crate::harness::{
@@ -20,6 +21,7 @@ use crate::harness::{
     scenario::{NODE_A, NODE_C, VOLUME, assert_contains, get_region},
     wait_until,
 };
+use crate::raw_nbd::RawClient;
 
 const EXPIRY_METRIC: &str = "mirrorvol_etcd_expired_leases_total";
 
@@ -262,6 +264,25 @@ fn full_etcd_is_reported_and_stops_no_io() {
     cluster.start_processes(&[NODE_C]);
     cluster.wait_for_state(VOLUME, VolumeState::Healthy);
     assert_undisturbed(&cluster, &disk, epoch);
+}
+
+#[test]
+fn guest_reconnects_after_a_hangup_while_etcd_is_full() {
+    const METRIC: &str = r#"mirrorvol_etcd_requests_total{method="Txn"}"#;
+    let cluster = TestCluster::start_with_volume(&[]);
+    let mut guest = RawClient::open_export(&cluster, VOLUME);
+    assert_eq!(guest.call_command(CMD_WRITE, 0, 0, 4096), 0);
+    let client = cluster.connect_etcd();
+    let event = Event::new(EventLevel::Info, "test".parse().unwrap(), "x".repeat(256 << 10));
+    (0..16).for_each(|_| Disk::block_on(client.store_event(&event)).unwrap());
+    let _etcd = cluster.restart_etcd_with_option("etcd-0", "--quota-backend-bytes=2000000");
+    fill_etcd(&cluster);
+    let request_count = cluster.read_metric("gateway-0", METRIC);
+    drop(guest);
+    // The gateway repeats the swap that suspends the guest.
+    cluster.wait_for_metric("gateway-0", METRIC, request_count + 20);
+    let mut guest = RawClient::open_export(&cluster, VOLUME);
+    assert_eq!(guest.call_command(CMD_WRITE, 0, 0, 4096), 0);
 }
 
 #[test]

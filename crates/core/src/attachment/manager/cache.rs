@@ -14,6 +14,8 @@ pub struct RecordCache {
     /// `Some` from the start of a swap until a later version of the record is known. It holds the
     /// active attachments that such swaps end.
     unsettled_endings: Option<BTreeSet<AttachmentId>>,
+    /// `unsettled_endings` before the last swap.
+    earlier_endings: Option<BTreeSet<AttachmentId>>,
 }
 
 fn get_age_key(record: &VolumeRecord) -> (Epoch, u64) {
@@ -58,7 +60,13 @@ impl RecordCache {
         let active_ids = self.get_attachments().iter_active().map(|entry| entry.id);
         let ended_ids: Vec<_> =
             active_ids.filter(|&id| !written.iter_active().any(|entry| entry.id == id)).collect();
+        self.earlier_endings = self.unsettled_endings.clone();
         self.unsettled_endings.get_or_insert_default().extend(ended_ids);
+    }
+
+    /// Requires that the last swap has not happened, and never will.
+    pub fn forget_last_swap(&mut self) {
+        self.unsettled_endings = self.earlier_endings.take();
     }
 
     pub fn is_filled(&self) -> bool {

@@ -97,7 +97,7 @@ impl Opening {
             | Err(Refusal::NotRegistered | Refusal::HandoverPending | Refusal::EarlierConnection) => {
                 OPEN_TIMEOUT
             }
-            Err(Refusal::InUse(_)) => RELEASE_GRACE_PERIOD,
+            Err(Refusal::InUse(_) | Refusal::ClientNameInUse(_)) => RELEASE_GRACE_PERIOD,
             Err(_) => Duration::ZERO,
         };
         self.deadline = self.start_time + timeout;
@@ -306,7 +306,7 @@ impl Connections {
         };
         if matches!(cause, CloseCause::ClientWithoutWrites | CloseCause::HangupWithoutWrites) {
             for process in preempted_processes {
-                self.writer_changes.add_change(id, process, WriterEvent::PreemptionReverted);
+                self.writer_changes.add_change(id, process, WriterEvent::Suspended);
             }
         } else if access == Access::ReadWrite {
             self.ids_without_writes.remove(&id);
@@ -321,9 +321,9 @@ impl Connections {
         if cause != CloseCause::Client {
             self.iter_siblings(id, &scope).for_each(|other| other.is_new_client = false);
         }
-        let is_tcp_reader = client.is_tcp() && access == Access::ReadOnly;
+        let is_anonymous_reader = client.is_anonymous() && access == Access::ReadOnly;
         let cause = match cause {
-            CloseCause::Hangup if !is_tcp_reader => CloseCause::Timeout,
+            CloseCause::Hangup if !is_anonymous_reader => CloseCause::Timeout,
             CloseCause::Hangup => CloseCause::Client,
             cause => cause,
         };
@@ -395,11 +395,7 @@ impl Connections {
             };
             let writers = self.writer_changes.list_writers(entry, attachments.is_shared());
             let writer = writers.iter().find(|writer| writer.process == *process);
-            let is_fenced = writer.is_some_and(|writer| match accepted.access {
-                Access::ReadOnly => writer.is_fenced,
-                Access::ReadWrite => writer.has_lost_write_access(),
-            });
-            if !entry.is_active() || is_fenced {
+            if !entry.is_active() || writer.is_some_and(|writer| writer.is_fenced) {
                 Some(Refusal::Fenced)
             } else {
                 // `volume attach --id` has created the attachment again.

@@ -35,8 +35,8 @@ pub enum CloseCause {
     /// connection of the client has left one to resend.
     HangupWithoutWrites,
     /// The peer closed the socket without `NBD_CMD_DISC`. A proxy or a firewall may have done that,
-    /// or a client that will reconnect. So it counts as `Timeout`, except for a TCP reader, whose
-    /// exit cannot be observed: each finished job would keep an entry.
+    /// or a client that will reconnect. So it counts as `Timeout`, except for an anonymous TCP
+    /// reader, whose fence would refuse every anonymous program of its host.
     Hangup,
     /// The connection was interrupted, and its attachment is suspended.
     Timeout,

@@ -156,7 +156,11 @@ impl AttachmentManager {
                 self.reconcile_record(stored, observation, now);
             }
             SwapOutcome::Conflict(_) => self.schedule_read(now),
-            SwapOutcome::Unknown | SwapOutcome::Refused => self.schedule_read(now + POLL_INTERVAL),
+            SwapOutcome::Unknown => self.schedule_read(now + POLL_INTERVAL),
+            SwapOutcome::Refused => {
+                self.cache.forget_last_swap();
+                self.schedule_read(now + POLL_INTERVAL);
+            }
         }
     }
 
@@ -242,6 +246,7 @@ impl AttachmentManager {
             let attachments = &mut record.attachments;
             let exited_processes = &observation.exited_processes;
             self.connections.apply_departures(attachments, &self.gateway, exited_processes);
+            attachments.fence_displaced_entries(&record.migration_gateways);
             self.connections.note_writer_exits(attachments, &self.gateway, exited_processes);
             if self.cache.is_settled() {
                 self.connections.forget_recorded_changes(&stored.record.attachments);

@@ -19,11 +19,10 @@ pub enum WriterEvent {
     /// The process has closed its last connection. A fence outlasts that.
     Disconnected,
     Exited,
-    /// The process has closed its last connection with `CloseCause::HangupWithoutWrites`.
+    /// The process has closed its last connection with `CloseCause::HangupWithoutWrites`, or the
+    /// process that preempted it has left without a write.
     Suspended,
     Preempted,
-    /// The process that preempted it has left without a write.
-    PreemptionReverted,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -38,10 +37,7 @@ impl WriterChange {
         let index = writers.iter().position(|writer| writer.process == self.process);
         match (self.event, index) {
             (WriterEvent::Exited, Some(index)) => _ = writers.remove(index),
-            (WriterEvent::PreemptionReverted, Some(index)) if !writers[index].is_fenced => {
-                writers[index].preemption = Preemption::Enabled;
-            }
-            (_, Some(index)) if writers[index].has_lost_write_access() => {}
+            (_, Some(index)) if writers[index].is_fenced => {}
             (WriterEvent::Disconnected, Some(index)) => _ = writers.remove(index),
             (WriterEvent::Disconnected | WriterEvent::Exited, None) => {}
             (WriterEvent::Admitted, Some(index)) if writers[index].is_active() => {}
@@ -57,7 +53,7 @@ impl WriterChange {
 
     fn build_writer(&self) -> SocketWriter {
         let preemption = match self.event {
-            WriterEvent::Suspended | WriterEvent::PreemptionReverted => Preemption::Enabled,
+            WriterEvent::Suspended => Preemption::Enabled,
             WriterEvent::Preempted => Preemption::Preempted,
             _ => Preemption::Disabled,
         };
