@@ -154,3 +154,32 @@ fn restore_of_a_list_without_a_snapshot_confirms_no_deletion() {
     script.wait_until("the list", |script| !script.get_record().snapshots.published.is_empty());
     assert_eq!(script.simulation.cluster.get_oracle(0).check_snapshot_list(), Ok(()));
 }
+
+/// The copy of an empty directory is zero, as that of format 2 is.
+#[test]
+fn partial_creation_after_the_last_deletion_is_not_taken_for_format_2() {
+    let mut script = Script::start_with_snapshot();
+    script.request_snapshot_deletion("first");
+    script.wait_for_snapshot_count(0);
+    script.run_for(SECOND);
+    // The header, and one of the two directory blocks.
+    let sequence = script.get_summary(A).sequence + 2;
+    script.hold_writes([A, B, C].map(|node| (node, sequence)));
+    script.request_snapshot("second");
+    script.run_for(SECOND / 100);
+    assert_eq!(script.get_summary(C).sequence, sequence);
+    script.abandon_writer();
+    let backup = script.simulation.cluster.read_record(0);
+    script.cut_power(&[A, B]);
+    script.force_promote(C);
+    script.run_for(SECOND);
+    script.abandon_writer();
+    script.start_nodes(&[A, B]);
+    script.simulation.cluster.restore_record(0, backup);
+    script.simulation.cluster.finish_rebuild();
+    let rebuilt = script.simulation.cluster.derive_record(&[]).unwrap();
+    script.update_record(|record| *record = rebuilt);
+    script.attach_writer();
+    script.wait_until("the list", |script| !script.get_record().snapshots.has_work());
+    assert!(script.get_record().snapshots.damaged.is_empty());
+}

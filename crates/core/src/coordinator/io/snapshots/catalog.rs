@@ -224,8 +224,9 @@ impl Catalog {
                     has_loss_intent: false,
                 });
                 self.snapshots.push(Snapshot { id, name, size_bytes, created_millis, epoch });
-                // A directory with snapshots and without a copy must imply format 2.
-                if !std::mem::replace(&mut self.has_copy, true) {
+                // A directory with snapshots and without a copy must imply format 2. The copy of an
+                // empty directory is zero, which looks like none.
+                if !std::mem::replace(&mut self.has_copy, true) || entries.len() == 1 {
                     blocks.reverse();
                 }
                 blocks.insert(0, area.get_header_block(slot));
