@@ -97,3 +97,16 @@ fn target_that_is_ahead_of_its_full_sources_passes_the_audit() {
     script.set_available_bytes(&[A, B], DISK_BYTES);
     script.assert_converged(&[(BLOCKS[1], stamp)]);
 }
+
+/// Released formats do not record whether a promoted replica was partly resynced.
+#[test]
+fn replica_from_before_a_promotion_is_compared_in_all_regions() {
+    let mut script = Script::start(1);
+    script.cut_power(&[C]);
+    let stamp = script.write_block(BLOCKS[0]);
+    script.release_writer();
+    script.force_promote(A);
+    script.start_nodes(&[C]);
+    script.assert_converged(&[(BLOCKS[0], stamp)]);
+    assert_eq!(script.get_count("resync: by bitmap, audited"), 0);
+}

@@ -9,6 +9,7 @@ mod disk_fault_scenarios;
 mod erased_commit_scenarios;
 mod exhaustive_search;
 mod field_scenarios;
+mod floor_scenarios;
 mod full_metadata_scenarios;
 mod generation_change_scenarios;
 mod lifecycle_scenarios;

@@ -73,6 +73,19 @@ fn member_that_lags_at_a_release_after_a_gap_is_not_reported_in_sync() {
     assert_eq!(script.list_nodes(ReplicaState::Behind), [C]);
 }
 
+/// A and B may have stored the write, and the next owner then adopts it.
+#[test]
+fn member_without_an_unanswered_write_at_a_release_after_a_gap_is_not_reported_in_sync() {
+    let mut script = start_with_quorum(true);
+    script.hold_writes([(C, Sequence::ZERO)]);
+    script.submit_write(BLOCKS[0]);
+    script.wait_until("the write on A", |script| script.get_summary(A).sequence > Sequence::ZERO);
+    script.cut_power(&[A, B]);
+    script.simulation.cluster.restart_metadata();
+    script.wait_until("the release", |script| script.get_record().owner.is_none());
+    assert_eq!(script.list_nodes(ReplicaState::Behind), [C]);
+}
+
 /// A third member that keeps returning would otherwise restart the hung one's timeout for ever.
 #[test]
 fn member_that_does_not_answer_an_abandoned_proposal_is_ejected() {

@@ -483,6 +483,26 @@ fn deletion_merges_a_page_that_a_write_replaces_after_the_search() {
 #[test]
 fn deletion_from_a_late_member_damages_no_snapshot() {
     let mut script = Script::start_with(1, 3, 3);
+    load_catalog_during_late_deletion(&mut script);
+    // A later owner could drop the deletion until B has it.
+    script.run_for(SECOND);
+    assert!(script.get_record().snapshots.is_unconfirmed);
+    script.start_nodes(&[B]);
+    assert_eq!(script.list_damage(), [false; 0]);
+}
+
+/// All members of the head store the deletion, so the owner publishes its list without a commit.
+#[test]
+fn deletion_from_a_late_member_damages_no_snapshot_of_a_read_only_volume() {
+    let mut script = Script::start(1);
+    script.cut_power(&[B]);
+    load_catalog_during_late_deletion(&mut script);
+    script.wait_until("the list", |script| !script.get_record().snapshots.is_unconfirmed);
+    assert_eq!(script.get_record().snapshots.published, []);
+}
+
+/// Only C has stored a deletion, and it answers after the next owner has read the directory from A.
+fn load_catalog_during_late_deletion(script: &mut Script) {
     script.write_block(0);
     script.request_snapshot("first");
     script.wait_for_snapshot_count(1);
@@ -504,7 +524,9 @@ fn deletion_from_a_late_member_damages_no_snapshot() {
         }
         get_owner_request(channel, message, &[C]).is_some()
     });
-    script.update_record(|record| record.snapshots.is_unconfirmed = true);
+    script.update_record(|record| {
+        (record.snapshots.is_unconfirmed, record.min_write_replicas) = (true, 3)
+    });
     script.attach_writer();
     script.wait_until("the read of the directory", |_| is_read_sent.get());
     // The read completes only when etcd has confirmed the owner.
@@ -512,11 +534,6 @@ fn deletion_from_a_late_member_damages_no_snapshot() {
     script.run_for(SECOND / 100);
     assert!(script.get_record().snapshots.is_unconfirmed);
     script.release_messages();
-    // A later owner could drop the deletion until B has it.
-    script.run_for(SECOND);
-    assert!(script.get_record().snapshots.is_unconfirmed);
-    script.start_nodes(&[B]);
-    assert_eq!(script.list_damage(), [false; 0]);
 }
 
 #[test]

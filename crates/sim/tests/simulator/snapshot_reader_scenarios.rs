@@ -343,3 +343,23 @@ fn rebuild_cancels_a_deletion_that_no_owner_has_executed() {
     script.wait_for_snapshot_count(1);
     script.simulation.cluster.get_oracle(0).check_snapshot_list().unwrap();
 }
+
+#[test]
+fn list_of_a_read_only_owner_confirms_no_creation() {
+    let mut script = Script::start_with_snapshot();
+    script.hold_messages(|channel, _| {
+        channel.get_ends().1 == mirrorvol_sim::cluster::Process::Metadata
+    });
+    let creation = script.submit_creation(1);
+    script.run_for(SECOND);
+    script.update_record(|record| record.snapshots.note_rebuild());
+    script.abandon_writer();
+    script.cut_power(&[B, C]);
+    script.attach_writer();
+    script.wait_until("the list", |script| script.get_record().snapshots.published.len() == 2);
+    assert_eq!(creation.find_snapshot(&script.get_record().snapshots), None);
+    script.start_nodes(&[B]);
+    script.wait_until("the creation", |it| {
+        creation.find_snapshot(&it.get_record().snapshots).is_some()
+    });
+}

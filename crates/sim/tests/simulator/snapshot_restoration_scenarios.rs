@@ -709,6 +709,31 @@ fn saved_block_survives_a_crash_of_the_owner_during_the_resync_that_writes_need(
 
 /// The members' disks hang when the first restored block reaches them, and then lose power.
 #[test]
+fn resync_waits_for_the_last_write_of_a_restoration_on_slow_disks() {
+    let mut script = Script::start_with_lost_entry();
+    script.request_snapshot("second");
+    script.wait_for_snapshot_count(2);
+    script.write_block(2);
+    for node in [A, B] {
+        let delay =
+            mirrorvol_sim::simulation::NodeDelay { disk: SECOND / 100, ..Default::default() };
+        script.inject_fault(Fault::SetNodeDelay(node, delay));
+    }
+    script.start_nodes(&[C]);
+    script.wait_until("the resync", |script| !script.get_summary(C).is_intact());
+    let expected = [A, B].map(|node| script.get_summary(node).sequence);
+    script.abandon_writer();
+    script.cut_power(&[A, B]);
+    script.start_nodes(&[A, B]);
+    assert_eq!(
+        [A, B].map(|node| script.get_summary(node).sequence).iter().max(),
+        expected.iter().max()
+    );
+    script.attach_writer();
+    script.assert_snapshots_are_whole();
+}
+
+#[test]
 fn restored_entry_is_durable_before_the_resync() {
     let mut script = Script::start_with_lost_entry();
     // The members then read the directory and both pages from memory.
