@@ -73,8 +73,9 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
     let incarnation = Incarnation(u64::from_le_bytes(generate_random_bytes()));
     let identity = OwnerIdentity { kind: OwnerKind::Controller, name: name.clone(), incarnation };
     let coordinator_config = CoordinatorConfig::default();
-    let owners = OwnerProcess::new(identity, coordinator_config, metadata.clone(), &mut registry)
-        .create_pool(&credentials);
+    let owners =
+        OwnerProcess::new(identity, coordinator_config, metadata.clone(), None, &mut registry)
+            .create_pool(&credentials);
     let own_registry = registry.sub_registry_with_prefix("mirrorvol");
     metadata.register_metrics(own_registry);
     let url = server.get_url();

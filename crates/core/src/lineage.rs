@@ -277,6 +277,11 @@ impl Lineage {
         descendants.find(|entry| entry.epoch != ancestor.epoch || entry.is_forced())
     }
 
+    /// Returns whether the lineage has the generation `id`, and no forced one after it.
+    pub fn continues_without_promotion(&self, id: GenerationId) -> bool {
+        self.iter().rfind(|it| it.id == id || it.is_forced()).is_some_and(|it| it.id == id)
+    }
+
     /// Returns whether `entry` is authentic and is the child of the last generation.
     pub fn can_append(&self, entry: &Generation) -> bool {
         entry.parent_id == self.get_last_id()

@@ -90,6 +90,10 @@ impl SocketDirectory {
         Ok((Self { path: path.transpose()?, listeners }, receiver))
     }
 
+    pub fn get_path(&self) -> Option<&Path> {
+        self.path.as_deref()
+    }
+
     pub fn get_writer_file(&self, volume: &Name) -> HostFile {
         HostFile::new(self.path.as_deref(), &format!("{volume}.writers"))
     }

@@ -8,7 +8,7 @@ use mirrorvol_core::{
     record::OwnerKind,
 };
 use mirrorvol_metadata::{Client, GatewayLoad, GatewayRegistration, Registration};
-use mirrorvol_owner::{OwnerIdentity, OwnerPool, OwnerProcess};
+use mirrorvol_owner::{OwnerIdentity, OwnerPool, OwnerProcess, SavedFloors};
 use mirrorvol_telemetry::{Endpoint, EndpointError, Health, notify_ready};
 use mirrorvol_wire::{
     Credentials, CredentialsError, Role, ShardError, ShardSet, count_cores,
@@ -70,6 +70,7 @@ pub struct Gateway {
     pub metadata: Client,
     pub registration: Registration<GatewayRegistration>,
     pub owners: Arc<OwnerProcess>,
+    saved_floors: Arc<SavedFloors>,
     pub shards: ShardSet<OwnerPool>,
     pub volumes: Volumes,
     pub socket_directory: SocketDirectory,
@@ -112,6 +113,7 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
     let scope = ExportScope::AllVolumes(Arc::default());
     let mut services = JoinSet::new();
     services.spawn(gateway.owners.report_volume_loads(&mut registry));
+    services.spawn(gateway.saved_floors.clone().copy_periodically());
     services.spawn(gateway.owners.clone().release_ended_owners());
     services.spawn(follow_snapshot_attachments(gateway.clone(), gateway.initial_reads.token()));
     services.spawn(maintain_bindings(gateway.clone()));
@@ -167,6 +169,8 @@ impl Gateway {
         let path = config.resolve_state_dir();
         let state_directory =
             StateDirectory::open(&path).map_err(|cause| Error::StateDirectory { path, cause })?;
+        let saved_floors =
+            Arc::new(SavedFloors::open(socket_directory.get_path(), &config.resolve_state_dir()));
         let metadata = Client::new(&config.etcd_endpoints, credentials)?;
         metadata.register_metrics(registry.sub_registry_with_prefix("mirrorvol"));
         let incarnation = Incarnation(u64::from_le_bytes(generate_random_bytes()));
@@ -174,6 +178,7 @@ impl Gateway {
             OwnerIdentity { kind: OwnerKind::Gateway, name: name.clone(), incarnation },
             CoordinatorConfig { io_timeout, eject_timeout, ..CoordinatorConfig::default() },
             metadata.clone(),
+            Some(saved_floors.clone()),
             registry,
         );
         let create_pool = || Ok(owners.create_pool(credentials));
@@ -193,6 +198,7 @@ impl Gateway {
             metadata,
             registration,
             owners,
+            saved_floors,
             shards,
             volumes,
             snapshot_bindings: SnapshotBindings::load_bindings(&state_directory, &tasks),

@@ -16,6 +16,7 @@ use mirrorvol_core::{
     continuity::{is_record_rolled_back, needs_continuity},
     coordinator::{Action, CloseReason, Coordinator},
     id::{Name, OwnerId},
+    lineage::Position,
     record::{Availability, OwnerKind, StoredRecord, SwapOutcome, VolumeRecord},
 };
 use mirrorvol_metadata::Error as MetadataError;
@@ -31,6 +32,7 @@ use crate::{
     client::Requests,
     metrics::RequestSample,
     pool::PoolState,
+    saved_floors::SavedFloors,
     volume_load::{VolumeMeter, VolumeSample},
 };
 
@@ -59,6 +61,8 @@ pub struct DriverState {
     pub requests: Requests,
     owner_kind: OwnerKind,
     close_reason: Option<CloseReason>,
+    /// The last position that this owner has given to `SavedFloors`.
+    saved_floor: Option<Position>,
     /// Any task can make it earlier without waking the task that waits for it.
     timer: Pin<Box<Sleep>>,
     /// When `timer` fires.
@@ -71,11 +75,15 @@ pub struct DriverState {
 impl Driver {
     pub fn new(pool: Arc<PoolState>, mut coordinator: Coordinator) -> Self {
         coordinator.set_continuity(pool.process.metadata.get_continuity());
+        if let Some(floors) = &pool.process.saved_floors {
+            coordinator.set_saved_floor(floors.find_floor(coordinator.get_record().volume.id));
+        }
         let state = DriverState {
             coordinator,
             requests: Requests::default(),
             owner_kind: pool.process.identity.kind,
             close_reason: None,
+            saved_floor: None,
             timer: Box::pin(sleep(Duration::ZERO)),
             timer_deadline: Duration::ZERO,
             samples: Vec::new(),
@@ -148,11 +156,12 @@ impl Driver {
             state.coordinator.handle_tick(now);
         }
 
-        let mut events = Vec::new();
+        let (mut events, floors) = (Vec::new(), self.pool.process.saved_floors.as_deref());
         while let Some(action) = state.coordinator.poll_action() {
             match action {
                 Action::Send { node, request } => self.pool.links.send(&node, request),
                 Action::Complete { id, result } => {
+                    floors.inspect(|floors| state.save_floor(floors));
                     let finished = state.requests.complete_request(id, result);
                     state.samples.push(RequestSample::new(finished, now));
                 }
@@ -167,6 +176,11 @@ impl Driver {
                 Action::ReadRecord => _ = tokio::spawn(self.clone().read_record()),
                 Action::Report(event) => events.push(event),
                 Action::Close(reason) => {
+                    if matches!(reason, CloseReason::Released | CloseReason::Deleted)
+                        && let Some((floors, position)) = floors.zip(state.saved_floor)
+                    {
+                        floors.remove_floor(state.coordinator.get_record().volume.id, position);
+                    }
                     state.requests.stop_forwarding();
                     state.close_reason = Some(reason);
                     break;
@@ -332,6 +346,14 @@ async fn delay_if_outdated(error: &MetadataError) {
 }
 
 impl DriverState {
+    fn save_floor(&mut self, floors: &SavedFloors) {
+        if let Some(position) = self.coordinator.get_acked_position()
+            && self.saved_floor.replace(position) != Some(position)
+        {
+            floors.save_floor(self.coordinator.get_record().volume.id, position);
+        }
+    }
+
     fn is_settled(&self) -> bool {
         self.owner_kind == OwnerKind::Controller && self.coordinator.is_settled()
     }

@@ -19,6 +19,7 @@ use crate::{
     ended_owners::EndedOwners,
     events::EventReporter,
     metrics::Metrics,
+    saved_floors::SavedFloors,
     slow_nodes::SlowNodes,
     volume_load::{RecentSamples, SAMPLE_INTERVAL},
 };
@@ -41,6 +42,8 @@ pub struct OwnerProcess {
     pub(crate) metrics: Metrics,
     pub(crate) events: EventReporter,
     pub(crate) slow_nodes: SlowNodes,
+    /// `None` for a controller, which acknowledges no client's write.
+    pub(crate) saved_floors: Option<Arc<SavedFloors>>,
     /// The origin of the coordinators' time.
     pub(crate) start_time: Instant,
 }
@@ -51,6 +54,7 @@ impl OwnerProcess {
         identity: OwnerIdentity,
         config: CoordinatorConfig,
         metadata: Client,
+        saved_floors: Option<Arc<SavedFloors>>,
         registry: &mut Registry,
     ) -> Arc<Self> {
         let registry = registry.sub_registry_with_prefix("mirrorvol");
@@ -63,6 +67,7 @@ impl OwnerProcess {
             drivers: Mutex::default(),
             ended_owners: Mutex::default(),
             metadata,
+            saved_floors,
             start_time: Instant::now(),
         })
     }

@@ -61,6 +61,7 @@ use crate::{
     continuity::Continuity,
     health::Health,
     id::Name,
+    lineage::Position,
     message::{MIN_BATCH_REQUEST_ID, NodeError, OwnerReply, OwnerRequest, SessionId},
     record::{Availability, Owner, OwnerReport, StoredRecord, SwapOutcome, VolumeRecord},
 };
@@ -118,6 +119,19 @@ impl Coordinator {
     pub fn with_record_change(mut self, record: Box<VolumeRecord>) -> Self {
         self.volume.record.set_changed_record(record);
         self
+    }
+
+    /// Makes the takeover require `position`, which `get_acked_position` returned to an earlier owner,
+    /// unless the head does not descend from it or a promotion has followed it.
+    pub fn set_saved_floor(&mut self, position: Option<Position>) {
+        self.takeover.set_saved_floor(position);
+    }
+
+    /// Returns a position that includes every write that this owner has acknowledged, if it can have.
+    pub fn get_acked_position(&self) -> Option<Position> {
+        let sequence = self.volume.window.get_acked_sequence();
+        (self.volume.owns_head() && self.takeover.is_adopted())
+            .then(|| Position { generation: self.get_record().get_head_id(), sequence })
     }
 
     pub fn get_record(&self) -> &VolumeRecord {

@@ -48,6 +48,8 @@ pub struct Takeover {
     state: State,
     /// The highest acknowledged position seen so far. It outlives the session that reported it.
     floor: Position,
+    /// What an earlier owner on this host had acknowledged, until a replica supplies the head's ancestry.
+    saved_floor: Option<Position>,
     confirmation: RecordConfirmation,
 }
 
@@ -56,8 +58,13 @@ impl Takeover {
         Self {
             state: State::Acquiring { promotion },
             floor: Position::default(),
+            saved_floor: None,
             confirmation: RecordConfirmation::default(),
         }
+    }
+
+    pub fn set_saved_floor(&mut self, position: Option<Position>) {
+        self.saved_floor = position;
     }
 
     pub fn handle_fence_checked(&mut self, volume: &mut OwnedVolume, session: SessionId, id: u64) {
@@ -177,7 +184,13 @@ impl Takeover {
         let has_position =
             matches!(self.state, State::Adopted | State::Loading { was_adopted: true, .. });
         for open in volume.sessions.iter().filter_map(Session::get_open) {
-            let sequence = compute_floor(record, &[open.get_answer()]);
+            let lineage = &open.summary.lineage;
+            // Sequences continue across generations, and only a forced one gives up acknowledged writes.
+            let saved_sequence = (self.saved_floor)
+                .take_if(|_| lineage.get_last_id() == record.get_head_id())
+                .filter(|floor| lineage.continues_without_promotion(floor.generation))
+                .map_or(Sequence::ZERO, |floor| floor.sequence);
+            let sequence = compute_floor(record, &[open.get_answer()]).max(saved_sequence);
             if sequence > self.get_floor_sequence(record) {
                 self.floor = Position { generation: record.get_head_id(), sequence };
                 if has_position && sequence > volume.window.get_issued_sequence() {

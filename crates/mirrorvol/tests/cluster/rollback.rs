@@ -59,6 +59,37 @@ fn rolled_back_members_are_refused_until_the_survivor_starts() {
     cluster.assert_images_converge(&[VOLUME]);
 }
 
+#[test]
+fn restarted_gateway_refuses_the_rollback_of_every_disk() {
+    for has_host_restarted in [false, true] {
+        let (cluster, nodes) = (TestCluster::start_without_ejections(), [NODE_A, NODE_B, NODE_C]);
+        let disk = cluster.attach(VOLUME);
+        disk.fill_range(get_region(0), 1);
+        cluster.wait_for_state(VOLUME, VolumeState::Healthy);
+        let backups = nodes.map(|node| cluster.snapshot_data_dir(node));
+        // Without etcd, the owner cannot publish a floor that includes the next write.
+        cluster.kill(&["etcd"]);
+        disk.fill_range(get_region(0), 2);
+        let [runtime_path, durable_path] = cluster.list_floor_files("gateway-0");
+        wait_until("the durable file is current", || {
+            let contents = [&runtime_path, &durable_path].map(|path| fs::read(path).ok());
+            (!has_host_restarted || contents[0] == contents[1]).then_some(()).ok_or(contents)
+        });
+        cluster.kill(&["gateway", "controller", "node"]);
+        if has_host_restarted {
+            fs::remove_file(runtime_path).unwrap();
+        }
+        nodes.iter().zip(&backups).for_each(|(node, it)| cluster.restore_data_dir(node, it));
+        cluster.start_processes(&["etcd", "controller", "node", "gateway"]);
+        cluster.assert_unavailable();
+        cluster.wait_for_status_text("its disk was rolled back");
+
+        cluster.forget_clients(VOLUME);
+        cluster.run(&["volume", "force-promote", VOLUME, "--node", NODE_A, "--accept-data-loss"]);
+        cluster.assert_volume_content(&build_content(&[(0, 1)]));
+    }
+}
+
 /// Starts the stopped `node` on an empty disk, gives up its former one, and commits a generation without
 /// it. The node is then stopped, and has its former disk again.
 fn continue_without_disk(cluster: &TestCluster, node: &str, expected: &[u8]) {

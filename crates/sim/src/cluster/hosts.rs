@@ -12,6 +12,7 @@ use mirrorvol_core::{
     deferred_requests::DeferredRequests,
     health::Health,
     id::{Incarnation, OwnerId},
+    lineage::Position,
     message::{OwnerRequest, Reply, Request},
     record::{Availability, Owner, OwnerKind, SwapOutcome},
     store::Store,
@@ -71,11 +72,21 @@ pub(super) struct Host {
     owner_count: u64,
     call_count: u32,
     owner: Option<ActiveOwner>,
+    /// The acknowledged position at the last reply to a client. It survives a crash of the process.
+    saved_floor: Option<Position>,
 }
 
 impl Host {
     pub fn new(kind: OwnerKind, volume: VolumeIndex) -> Self {
-        Self { kind, volume, incarnation: 1, owner_count: 0, call_count: 0, owner: None }
+        Self {
+            kind,
+            volume,
+            incarnation: 1,
+            owner_count: 0,
+            call_count: 0,
+            owner: None,
+            saved_floor: None,
+        }
     }
 }
 
@@ -133,6 +144,7 @@ impl<S: Store> Cluster<S> {
             None => Coordinator::new(config, owner, stored, self.now),
         };
         coordinator.set_continuity(continuity);
+        coordinator.set_saved_floor(state.saved_floor);
         state.owner = Some(ActiveOwner {
             coordinator,
             id,
@@ -320,7 +332,7 @@ impl<S: Store> Cluster<S> {
     }
 
     fn perform_action(&mut self, host: HostIndex, action: Action) -> CheckResult {
-        let Host { volume, owner, .. } = &mut self.hosts[host];
+        let Host { volume, owner, saved_floor, .. } = &mut self.hosts[host];
         let owner = owner.as_mut().expect("the action came from this coordinator");
         let Volume { oracle, is_deleted, outdated_record, .. } = &mut self.volumes[*volume];
         let availability = owner.coordinator.get_availability();
@@ -356,6 +368,7 @@ impl<S: Store> Cluster<S> {
             Action::ReadRecord => self.start_call(host, CallKind::Read, Message::ReadRecord),
             Action::Complete { id, .. } if owner.departed_clients.contains(&id.client) => {}
             Action::Complete { id, result } => {
+                *saved_floor = owner.coordinator.get_acked_position().or(*saved_floor);
                 owner.requests.remove(&id);
                 oracle.check_reply(&owner.knowledge, id, &result)?;
                 self.notifications.push((host, Notification::Completed { id, result }));

@@ -464,7 +464,36 @@ fn rolled_back_member_is_refused_beside_damaged_ones() {
     script.assert_awaited(&[]);
 }
 
-/// See `journal/rollback-of-every-copy.md`.
+/// Another owner, such as the controller, may first commit a generation on the rolled-back members.
+#[test]
+fn gateway_that_acknowledged_a_write_refuses_the_rollback_of_every_disk() {
+    for has_other_owner in [false, true] {
+        let (mut script, _) = start_with_rollback(&[A, B, C], Duration::ZERO);
+        let gateway = script.host;
+        let restart_gateway = |script: &mut Script| {
+            script.host = gateway - 1;
+            script.attach_writer();
+        };
+        if has_other_owner {
+            script.attach_writer();
+            script.wait_until_in_sync(&[A, B, C]);
+            script.release_writer();
+        }
+        restart_gateway(&mut script);
+        script.assert_awaited(&[]);
+        script.release_writer();
+        script.attach_writer();
+        script.assert_awaited(&[]);
+
+        script.force_promote(A);
+        script.wait_until_in_sync(&[A, B, C]);
+        script.release_writer();
+        restart_gateway(&mut script);
+        script.assert_converged(&[(BLOCKS[0], Stamp::ZERO)]);
+    }
+}
+
+/// The client moves to another gateway. See `journal/rollback-of-every-copy.md`.
 #[test]
 #[should_panic(expected = "a read returned the data from before an acknowledged write")]
 fn rollback_of_every_disk_that_stored_a_write_is_detected() {

@@ -229,6 +229,10 @@ impl TestCluster {
     #[track_caller]
     pub fn crash_cluster(&self) {
         self.kill(&["gateway", "controller", "node", "etcd"]);
+        // Only the replicas and etcd then show what was acknowledged.
+        for gateway in self.select_processes("gateway") {
+            self.list_floor_files(&gateway.name).iter().for_each(|it| _ = fs::remove_file(it));
+        }
         self.start_processes(&["etcd", "controller", "gateway"]);
     }
 

@@ -1,5 +1,7 @@
 //! Steps for tests that restore a node to an earlier state of the head generation.
 
+use std::{fmt::Display, path::PathBuf};
+
 use super::TestCluster;
 
 /// A `--set` option that keeps a member in the head however long it stalls.
@@ -12,6 +14,13 @@ impl TestCluster {
         let mut cluster = Self::start_with_volume(&["--set", NO_EJECTION]);
         cluster.has_damaged_files = true;
         cluster
+    }
+
+    /// Returns the runtime file and the durable file with the positions that `gateway` has acknowledged.
+    pub fn list_floor_files(&self, gateway: impl Display) -> [PathBuf; 2] {
+        let socket = self.get_process(&gateway.to_string()).nbd_socket.as_ref().unwrap();
+        let state_dir = self.get_credentials_dir(&format!("gateway/{gateway}")).join("state");
+        [socket.with_added_extension("d"), state_dir].map(|directory| directory.join("floors"))
     }
 
     /// Copies the files of a running node as of one instant, and returns the path of the copy.
