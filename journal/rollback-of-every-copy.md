@@ -1,4 +1,4 @@
-# A rollback of every copy of a write cannot be detected
+# A rollback of every copy of a write was not detected
 
 **Found by:** a model that recorded and checked histories on real processes. Another model checked this argument and added to it; both are model-labelled.
 
@@ -11,17 +11,23 @@
 | 1 | Everything loses power before any disk has stored the write |
 | 2 | A quorum stores it, the owner acknowledges it, everything loses power, and those disks revert |
 
-Afterwards every disk and etcd hold the same bytes in both runs, and no process is left. Only the client knows the difference, and NBD gives it no way to say so. So any protocol does the same in both. Run 1 is a plain power loss, from which the volume must recover by itself, with the old data. Then run 2 returns the old data too.
+Afterwards every node's disk and etcd hold the same bytes in both runs, and no process is left. Only the client knows the difference, and NBD gives it no way to say so. So any protocol does the same in both. Run 1 is a plain power loss, from which the volume must recover by itself, with the old data. Then run 2 returns the old data too.
 
 Only a changed premise escapes this:
 
 | option | result |
 | --- | --- |
 | Store each acknowledged position in etcd first | Detects it, unless etcd reverts too. I/O then stops without etcd's quorum, which breaks another promise |
-| Store it on the gateway's disk | One more disk has to revert, at the cost of another sync before each acknowledgement. Not built |
-| Under `majority`, make flushes wait for every member | Three disks have to revert instead of two, as under `all`. Flushes then lose the mode's lower latency. Not built |
+| Store it on the gateway's host | Built; see below |
+| Sync that file before each acknowledgement | It would also cover the last second before a power loss of the host, if that disk is honest. But a slow or hung system disk would stop every volume of the host. Not kept |
+| Make a proof wait for the former gateway | It would cover a client that moves. But gateways accept no connections from other daemons, and a volume whose host died in a power loss would need an operator. Not built |
+| Under `majority`, make flushes wait for every member | Three disks have to revert instead of two. A guest that flushes then has the quorum `all`, which it can already choose, and nothing changes for `all`. Not built |
 | Refuse I/O after every power loss | The operator has no evidence either, and would confirm both runs |
 
-**What limits it:** A rollback below the floor in etcd is refused. Owners publish it every 10 s while they reach etcd. The argument covers only the last instant: a shorter interval would narrow the rest of that window. One member that stored the write and is intact prevents the loss, also if it is absent.
+**Fix, for the same gateway:** Before each reply, a gateway writes the acknowledged position to a table beside its socket, without a sync. It copies the table to its `state_dir` once a second. Its next takeover uses that position as a floor, if the head descends from that generation without a promotion, and publishes it. This also works after the controller has committed a generation on the rolled-back members, since sequences continue across generations. Until a client opens the volume there, its status is `healthy`. Only `volume force-promote` ends the refusal.
 
-**Test:** `rollback_of_every_disk_that_stored_a_write_is_detected`, an expected failure.
+**What remains:** The client moves to another gateway; or the host restarts, or has no `nbd_socket`, and the write is from about the last second; or other writes pass the lost sequence first. A rollback below the floor in etcd, which owners publish every 10 s, is refused in those cases too.
+
+**Test:** `gateway_that_acknowledged_a_write_refuses_the_rollback_of_every_disk` in the simulator, and `restarted_gateway_refuses_the_rollback_of_every_disk` on real processes. `rollback_of_every_disk_that_stored_a_write_is_detected` uses another gateway, and stays an expected failure. The tests' `crash_cluster` now deletes the gateways' floors, so that its callers still depend on the replicas' evidence alone.
+
+**Cost:** One `pwrite` of 64 bytes, under a lock that all shards share, for each batch of acknowledged writes, and one synced file a second on a busy gateway.
