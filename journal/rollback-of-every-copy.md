@@ -24,7 +24,7 @@ Only a changed premise escapes this:
 | Under `majority`, make flushes wait for every member | Three disks have to revert instead of two. A guest that flushes then has the quorum `all`, which it can already choose, and nothing changes for `all`. Not built |
 | Refuse I/O after every power loss | The operator has no evidence either, and would confirm both runs |
 
-**Fix, for the same gateway:** Before each reply, a gateway writes the acknowledged position to a table beside its socket, without a sync. It copies the table to its `state_dir` once a second. Its next takeover uses that position as a floor, if the head descends from that generation without a promotion, and publishes it. This also works after the controller has committed a generation on the rolled-back members, since sequences continue across generations. Until a client opens the volume there, its status is `healthy`. Only `volume force-promote` ends the refusal.
+**Fix, for the same gateway:** Before each reply, a gateway writes the acknowledged position to a table beside its socket, without a sync. It copies the table to its `state_dir` once a second. Its next takeover uses that position as a floor, if the head descends from that generation without a promotion or a rebuild, and publishes it. The first version kept it across a rebuild, and a seed then refused a volume whose writes `--lost-node` had given up. This also works after the controller has committed a generation on the rolled-back members, since sequences continue across generations. Until a client opens the volume there, its status is `healthy`. Only `volume force-promote` ends the refusal.
 
 **What remains:** The client moves to another gateway; or the host restarts, or has no `nbd_socket`, and the write is from about the last second; or other writes pass the lost sequence first. A rollback below the floor in etcd, which owners publish every 10 s, is refused in those cases too.
 

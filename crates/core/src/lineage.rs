@@ -277,9 +277,9 @@ impl Lineage {
         descendants.find(|entry| entry.epoch != ancestor.epoch || entry.is_forced())
     }
 
-    /// Returns whether the lineage has the generation `id`, and no forced one after it.
-    pub fn continues_without_promotion(&self, id: GenerationId) -> bool {
-        self.iter().rfind(|it| it.id == id || it.is_forced()).is_some_and(|it| it.id == id)
+    /// Returns the generation `id`, unless a forced one follows it.
+    pub fn find_since_promotion(&self, id: GenerationId) -> Option<&Generation> {
+        self.iter().rfind(|it| it.id == id || it.is_forced()).filter(|it| it.id == id)
     }
 
     /// Returns whether `entry` is authentic and is the child of the last generation.

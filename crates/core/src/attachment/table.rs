@@ -256,7 +256,7 @@ pub struct Attachments {
     pub(super) rebuild_epoch: Option<Epoch>,
     /// The epoch of the last rebuild, or 0. Any entry of a lower epoch may have been lost.
     #[serde(default)]
-    pub(super) last_rebuild_epoch: Epoch,
+    pub(crate) last_rebuild_epoch: Epoch,
     /// The newest generations of which the last rebuild kept every acknowledged write.
     #[serde(default, skip_serializing_if = "<[_]>::is_empty")]
     complete_heads: Box<[GenerationId]>,

@@ -185,10 +185,13 @@ impl Takeover {
             matches!(self.state, State::Adopted | State::Loading { was_adopted: true, .. });
         for open in volume.sessions.iter().filter_map(Session::get_open) {
             let lineage = &open.summary.lineage;
-            // Sequences continue across generations, and only a forced one gives up acknowledged writes.
+            // Sequences continue across generations. Only a promotion or a rebuild gives up writes.
             let saved_sequence = (self.saved_floor)
                 .take_if(|_| lineage.get_last_id() == record.get_head_id())
-                .filter(|floor| lineage.continues_without_promotion(floor.generation))
+                .filter(|floor| {
+                    let entry = lineage.find_since_promotion(floor.generation);
+                    entry.is_some_and(|it| it.epoch >= record.attachments.last_rebuild_epoch)
+                })
                 .map_or(Sequence::ZERO, |floor| floor.sequence);
             let sequence = compute_floor(record, &[open.get_answer()]).max(saved_sequence);
             if sequence > self.get_floor_sequence(record) {
