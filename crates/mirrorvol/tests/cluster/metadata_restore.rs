@@ -310,6 +310,15 @@ fn displaced_owner_neither_writes_nor_reads_after_a_restore() {
         output.status.success().then_some(output.stdout).ok_or(String::from_utf8(output.stderr))
     });
     assert_same_content(&content[..MIB as usize], &[2; MIB as usize]);
+    let disk = wait_until("gateway-1 serves the volume to this process", || {
+        cluster.try_attach("gateway-1", VOLUME).inspect_err(|error| {
+            if error.to_string().contains("this client is fenced") {
+                // The command fails until the gateway has stored its fence in the record.
+                cluster.run_command(&["volume", "unfence", VOLUME, "--yes"]).ok();
+            }
+        })
+    });
+    assert_same_content(&disk.read_range(get_region(0)), &[2; MIB as usize]);
 }
 
 #[test]

@@ -40,8 +40,9 @@ fn start_with_empty_and_damaged_members(idle_time: Duration) -> (Script, Stamp) 
     script.inject_fault(Fault::WipeDisk(B));
     script.inject_fault(Fault::RemoveFile(C, FileId::Watermark));
     script.start_nodes(&[B, C]);
-    script.replace_disk(B);
     script.attach_writer();
+    script.assert_awaited(&[]);
+    script.replace_disk(B);
     (script, stamp)
 }
 
@@ -60,6 +61,15 @@ fn retained_writes_of_a_damaged_member_are_replayed() {
     script.inject_fault(Fault::RemoveFile(C, FileId::Watermark));
     script.start_nodes(&[C]);
     script.attach_writer();
+    script.assert_converged(&[(BLOCKS[0], stamp)]);
+}
+
+#[test]
+fn retained_writes_of_a_damaged_member_survive_beside_a_sole_rolled_back_one() {
+    let (mut script, stamp) = start_with_empty_and_damaged_members(Duration::ZERO);
+    script.assert_awaited(&[]);
+    script.force_promote(C);
+    script.discard_quarantined(&[A]);
     script.assert_converged(&[(BLOCKS[0], stamp)]);
 }
 
@@ -129,8 +139,9 @@ fn late_damaged_member_supplies_its_writes_before_its_resync_after_a_gap() {
     script.cut_power(&[A, B]);
     script.start_nodes(&[A, B, C]);
     // Its damage leaves B as the sole survivor.
-    script.replace_disk(A);
     script.attach_writer();
+    script.assert_awaited(&[]);
+    script.replace_disk(A);
     script.assert_converged(&[(BLOCKS[0], Stamp::from_request(id))]);
 }
 
@@ -159,6 +170,7 @@ fn count_saves_of_unacknowledged_write(mut script: Script, stopped_nodes: &[Node
 fn saved_writes_are_discarded_only_after_the_record_reports_them() {
     let (mut script, stamp) = start_with_rollback(&[A, B], Duration::ZERO);
     script.attach_writer();
+    script.assert_awaited(&[C]);
     script.remove_node(C);
     script.wait_until_in_sync(&[A, B]);
     script.assign_node(C);
@@ -311,8 +323,9 @@ fn streamed_write_is_served_if_the_resync_precedes_the_first_generation() {
     let (mut script, stamp) = start_with_streamed_write_on_target_only(false);
     script.inject_fault(Fault::WipeDisk(B));
     script.start_nodes(&[B, C]);
-    script.replace_disk(B);
     script.attach_writer();
+    script.assert_awaited(&[]);
+    script.replace_disk(B);
     script.assert_converged(&[(BLOCKS[0], stamp)]);
 }
 
@@ -435,6 +448,7 @@ fn write_that_a_read_only_owner_returned_is_never_dropped() {
     script.cut_power(&[C]);
     script.start_nodes(&[A, B]);
     script.attach_writer();
+    script.assert_awaited(&[C]);
     script.remove_node(C);
     script.wait_until_in_sync(&[A, B]);
     let reads = [first_read, script.read_block(BLOCKS[0])];

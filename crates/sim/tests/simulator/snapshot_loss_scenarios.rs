@@ -627,6 +627,7 @@ fn overwrite_of_a_lost_block_waits_for_a_paused_replica_only_until_its_removal()
     assert!(!script.wait_for_acknowledgement(id));
     let start_time = script.simulation.get_time();
     script.write_after_removal_of_c(1);
+    assert!(script.wait_for_acknowledgement(id));
     assert!(script.simulation.get_time() - start_time < 2 * SECOND);
     assert_eq!(script.list_lost_extents(), [[Extent::from_block(1)]]);
 }

@@ -519,6 +519,40 @@ fn check_reads_only_the_blocks_that_were_saved_during_the_absence() {
 }
 
 #[test]
+fn only_copy_is_kept_while_the_pool_has_conflicts() {
+    let mut script = Script::start_with_lost_entry();
+    script.release_writer();
+    let pool = Extent::from_range(script.get_area().get_pool());
+    script.update_record(|record| record.lost_blocks.conflicting_extents = vec![pool]);
+    script.attach_writer();
+    script.start_nodes(&[C]);
+    script.assert_only_copy_is_kept();
+    script.write_block(2);
+    script.request_snapshot_deletion("first");
+    script.wait_until_in_sync(&[A, B, C]);
+}
+
+#[test]
+fn release_does_not_wait_for_a_stalled_resync_and_keeps_its_saved_block() {
+    for is_target_killed in [false, true] {
+        let mut script = Script::start_with_outdated_replica();
+        script.lose_blocks_without_c(&[script.get_first_saved_block()]);
+        script.hold_peer_requests();
+        script.start_nodes(&[A, C]);
+        script.attach_writer();
+        script.wait_until("the resync", |script| !script.get_summary(C).is_intact());
+        if is_target_killed {
+            script.inject_fault(Fault::KillNode(C));
+        }
+        script.release_writer();
+        script.release_messages();
+        script.start_nodes(&[B, C]);
+        script.attach_writer();
+        script.assert_snapshots_are_whole();
+    }
+}
+
+#[test]
 fn restoration_without_space_backs_off_and_keeps_the_replica() {
     let mut script = Script::start_with_lost_entry();
     script.set_available_bytes(&[A, B], 0);
@@ -546,6 +580,7 @@ fn only_copy_is_kept_until_a_full_member_has_space() {
     script.assert_only_copy_is_kept();
     script.set_available_bytes(&[B], DISK_BYTES);
     script.assert_snapshots_are_whole();
+    script.write_block(2);
 }
 
 #[test]
