@@ -14,7 +14,7 @@ use mirrorvol_api::{ReplicaState, VolumeState};
 use mirrorvol_core::{
     counter::Epoch,
     id::{Incarnation, VolumeId},
-    record::{Availability, OwnerKind, REPLICA_COUNT, StoredRecord, VolumeRecord},
+    record::{Assignment, Availability, OwnerKind, REPLICA_COUNT, StoredRecord, VolumeRecord},
 };
 
 use super::assessment::{
@@ -193,10 +193,12 @@ fn is_retry_ineffective(view: &View, assessment: &Assessment) -> bool {
 /// Hashes everything that can give an owner new work.
 fn hash_inputs(view: &View, record: &VolumeRecord) -> u64 {
     let mut hasher = DefaultHasher::new();
-    (&record.assignments, &record.discards, record.scrub_request, record.volume).hash(&mut hasher);
+    (&record.discards, record.scrub_request, record.volume).hash(&mut hasher);
     (&record.snapshots.requests, &record.removed_members).hash(&mut hasher);
     (view.continuity.terms.first, view.continuity.has_unchecked_nodes).hash(&mut hasher);
     for assignment in &record.assignments {
+        // Each owner that starts a resync changes `stream_origin`.
+        Assignment { stream_origin: None, ..assignment.clone() }.hash(&mut hasher);
         view.find_live_process(&assignment.node).hash(&mut hasher);
     }
     hasher.finish()
@@ -264,6 +266,20 @@ mod tests {
         let mut scheduler = OwnershipScheduler::new(Incarnation(1));
         // At 0, 1, 3, 7, ..., 511 s, and then every 300 s.
         assert_eq!(count_attempts(&mut fleet, &mut scheduler, 1200), 12);
+    }
+
+    #[test]
+    fn recorded_start_of_a_resync_does_not_reset_the_backoff() {
+        let mut fleet = Fleet::with_one_volume(3, 1);
+        fleet.start_node("node-0-0");
+        let mut scheduler = OwnershipScheduler::new(Incarnation(1));
+        let mut attempt_count = 0;
+        for _ in 0..1200 {
+            attempt_count += count_attempts(&mut fleet, &mut scheduler, 1);
+            let record = fleet.edit_record();
+            record.assignments[0].stream_origin = Some((record.get_head_id(), record.epoch));
+        }
+        assert_eq!(attempt_count, 12);
     }
 
     /// A gateway won the epoch of the controller's attempt, and left while it was `Starting`.

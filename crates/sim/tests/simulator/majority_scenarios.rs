@@ -12,6 +12,7 @@ use mirrorvol_sim::{
     },
     simulation::{Corruption, Fault, NodeDelay, switch_quorum},
 };
+use mirrorvol_storage::FileId;
 
 use crate::{
     open_loop::MILLISECOND,
@@ -88,6 +89,21 @@ fn rolled_back_member_and_lagging_member_are_refused_beside_a_blank_one() {
     script.attach_writer();
     script.run_for(10 * SECOND);
     script.assert_unavailable();
+}
+
+/// B answers from its own disk, but its damage hides whether it had the write.
+#[test]
+fn rolled_back_member_and_lagging_member_are_refused_beside_a_damaged_one() {
+    let mut script = start_with_majority();
+    [A, B].into_iter().for_each(|node| script.inject_fault(Fault::BackUpDisk(node)));
+    script.hold_writes([(C, Sequence::ZERO)]);
+    script.write_block(BLOCKS[0]);
+    script.abandon_writer();
+    [A, B].into_iter().for_each(|node| script.inject_fault(Fault::RestoreDisk(node)));
+    script.inject_fault(Fault::RemoveFile(B, FileId::Log));
+    script.start_nodes(&[A, B]);
+    script.attach_writer();
+    script.assert_awaited(&[]);
 }
 
 #[test]
@@ -176,7 +192,7 @@ fn member_without_an_acknowledged_write_is_not_in_sync_after_the_others_fail() {
 fn write_on_a_removed_and_a_rolled_back_member_is_given_up() {
     let (mut script, _) = start_with_lagging_member();
     script.inject_fault(Fault::BackUpDisk(C));
-    script.inject_fault(Fault::RestoreFiles(C, vec![mirrorvol_storage::FileId::Watermark]));
+    script.inject_fault(Fault::RestoreFiles(C, vec![FileId::Watermark]));
     script.start_nodes(&[C]);
     script.restart_from_backup(A);
     script.cut_power(&[B]);
