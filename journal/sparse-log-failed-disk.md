@@ -5,4 +5,4 @@
 - **Cause.** Recovery checked only the log's length, so commits allocated.
 - **Fix.** Recovery writes zeros to the log's holes. Without the space for that, the node does not start.
 - **Test.** `backends::recovery_allocates_the_holes_of_a_sparsely_copied_log`.
-- **Cost.** The first start after such a copy writes up to `log_bytes`. The `NO_HOLE` ranges of a sparsely copied image are not allocated again.
+- **Cost.** The first start after such a copy writes up to `log_bytes`.

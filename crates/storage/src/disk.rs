@@ -130,6 +130,11 @@ pub enum Operation {
         range: Range<u64>,
         keep_allocated: bool,
     },
+    /// Allocates the holes in `range`. The content and the length stay the same.
+    Allocate {
+        file: FileId,
+        range: Range<u64>,
+    },
     /// Writes zeros to the holes of a file whose length is a multiple of a page, and syncs them.
     FillHoles(FileId),
     /// Creates the file if it is missing. `discard` first drops all of its content.
@@ -171,6 +176,7 @@ impl Operation {
             | Self::FindNonZeroPages { file, .. }
             | Self::Write { file, .. }
             | Self::Zero { file, .. }
+            | Self::Allocate { file, .. }
             | Self::SetLength { file, .. }
             | Self::FillHoles(file)
             | Self::Sync(file)
@@ -200,7 +206,9 @@ impl fmt::Display for Operation {
             Self::SetLength { file, length, .. } => {
                 write!(formatter, "resize of {file} to {length} bytes")
             }
-            Self::FillHoles(file) => write!(formatter, "allocation of the holes in {file}"),
+            Self::FillHoles(file) | Self::Allocate { file, .. } => {
+                write!(formatter, "allocation of the holes in {file}")
+            }
             Self::Sync(file) => write!(formatter, "sync of {file}"),
             Self::SyncDirectory => write!(formatter, "sync of the data directory"),
             Self::Probe => write!(formatter, "probe of the data directory"),

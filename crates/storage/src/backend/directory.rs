@@ -161,6 +161,13 @@ impl Directory {
                     keep_allocated,
                 )?;
             }
+            Operation::Allocate { file, range: Range { start, end } } => {
+                let (handle, flags) =
+                    (self.files.open_file(file, false)?, FallocateFlags::KEEP_SIZE);
+                rustix::io::retry_on_intr(|| {
+                    rustix::fs::fallocate(&**handle, flags, start, end - start)
+                })?;
+            }
             Operation::FillHoles(file) => fill_holes(&*self.files.open_file(file, false)?)?,
             Operation::SetLength { file, length, discard } => {
                 let handle = self.files.open_file(file, true)?;

@@ -19,7 +19,9 @@
 
 mod direct;
 mod headers;
+mod preallocation;
 mod replay;
+mod short_log;
 mod stamps;
 mod tables;
 
@@ -35,7 +37,7 @@ use mirrorvol_core::{
 use self::headers::{Headers, LoadedCheckpoint};
 use crate::{
     buffer::{PAGE_BYTES, copy_to_pages},
-    config::{ConfigError, StorageConfig},
+    config::{ConfigError, MIN_LOG_BYTES, StorageConfig},
     disk::{Disk, DiskError, FileId, Operation},
     engine::{Engine, Space},
     format::{
@@ -97,6 +99,10 @@ pub enum Fault {
         "{0} belongs to no known replica and was renamed to {0}.orphaned; delete it to free its space"
     )]
     OrphanedFile(FileId),
+    #[error(
+        "the log was replaced on a full file system, and has {MIN_LOG_BYTES} bytes instead of {log_bytes}, which slows writes; restart the node when twice that size is free"
+    )]
+    ShortLog { log_bytes: u64 },
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -232,10 +238,7 @@ impl<D: Disk> Recovery<'_, D> {
     }
 
     fn create_log(&mut self, label: &DiskLabel) -> Result<(), OpenError> {
-        let mut chunk =
-            BatchHeader::encode_unused_marker(&BlockHasher::new(label.digest_key)).to_vec();
-        chunk.resize(LOG_CHUNK_BYTES as usize, 0);
-        self.preallocate_file(FileId::Log, label.log_bytes, &chunk)
+        self.preallocate_file(FileId::Log, label.log_bytes, &build_unused_chunk(label))
     }
 
     fn create_watermark(&mut self, label: &DiskLabel, stamp: Stamp) -> Result<(), OpenError> {
@@ -317,10 +320,11 @@ impl<D: Disk> Recovery<'_, D> {
         watermark: Option<Stamp>,
     ) -> Result<RecoveredState, OpenError> {
         let CheckpointHeader { label, stamp: start, .. } = header;
-        let config = config.validate_for_log(label.log_bytes)?;
+        let config = config.validate_for_log(self.read_log_size(&label)?)?;
         let hasher = BlockHasher::new(label.digest_key);
         let mut replicas = ReplicaMap::new(replicas, &config);
-        let replay = self.replay_log(&hasher, &config, start.cursor, &mut replicas)?;
+        let is_short = config.log_bytes != label.log_bytes;
+        let replay = self.replay_log(&hasher, &config, is_short, start.cursor, &mut replicas)?;
         let mut survey = self.check_stamps(&hasher, &replay, &mut replicas)?;
         self.open_tables(&config, &mut replicas, &mut survey)?;
         self.load_direct_writes(&mut replicas, &mut survey)?;
@@ -372,7 +376,7 @@ impl<D: Disk> Recovery<'_, D> {
         } else {
             if replay.has_torn_batch {
                 // An owner resends the same writes, whose blocks could complete the rejected batch.
-                self.erase_header(FileId::Log, end_position % state.label.log_bytes)?;
+                self.erase_header(FileId::Log, end_position % state.config.log_bytes)?;
             }
             // The image of a damaged replica may hold the last copy of writes that its log lost.
             for (volume, replica) in &mut state.replicas.states {
@@ -387,9 +391,16 @@ impl<D: Disk> Recovery<'_, D> {
             self.report.damaged_volumes.clone_from(&state.damaged_volumes);
         }
         self.remove_unknown_files(&state.replicas, node_fault.is_some())?;
+        self.extend_short_log(&mut state)?;
         // In a sparse copy of the log, a commit would allocate, and fail on a full file system.
         self.run_operation(Operation::FillHoles(FileId::Log))?;
+        self.restore_preallocations(&mut state)?;
         Ok(state)
+    }
+
+    fn measure_space(&mut self, volumes: Vec<VolumeId>) -> Result<SpaceMeasurement, OpenError> {
+        let operation = Operation::ResizeReserve { length: None, volumes };
+        self.run_operation(operation).map(SpaceMeasurement::from_bytes)
     }
 
     fn erase_header(&mut self, file: FileId, offset: u64) -> Result<(), OpenError> {
@@ -418,12 +429,21 @@ impl<D: Disk> Recovery<'_, D> {
         last_position: u64,
     ) -> Result<(), OpenError> {
         let log_bytes = state.label.log_bytes;
-        state.head = LogCursor { position: last_position + 2 * log_bytes, digest: 0 };
+        let is_lost = self.lengths.get(&FileId::Log) != Some(&log_bytes);
+        // From the middle of the file on, `extend_short_log` can copy the batches.
+        let position = match last_position + 2 * log_bytes {
+            position if is_lost => {
+                position.next_multiple_of(log_bytes)
+                    + (log_bytes / 2).next_multiple_of(PAGE_BYTES as u64)
+            }
+            position => position,
+        };
+        state.head = LogCursor { position, digest: 0 };
         let stamp = Stamp { number: state.next_checkpoint_number, cursor: state.head };
         state.next_checkpoint_number += 1;
         self.create_watermark(&state.label, stamp)?;
-        if self.lengths.get(&FileId::Log) != Some(&log_bytes) {
-            self.create_log(&state.label)?;
+        if is_lost {
+            self.replace_log(state)?;
             self.run_operation(Operation::SyncDirectory)?;
         }
         state.damaged_volumes.clear();
@@ -436,6 +456,12 @@ impl<D: Disk> Recovery<'_, D> {
         }
         Ok(())
     }
+}
+
+fn build_unused_chunk(label: &DiskLabel) -> Vec<u8> {
+    let mut chunk = BatchHeader::encode_unused_marker(&BlockHasher::new(label.digest_key)).to_vec();
+    chunk.resize(LOG_CHUNK_BYTES as usize, 0);
+    chunk
 }
 
 /// Returns `None` for an invalid frame, and an error for one from another release.

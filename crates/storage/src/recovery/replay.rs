@@ -120,11 +120,12 @@ impl<D: Disk> Recovery<'_, D> {
         &mut self,
         hasher: &BlockHasher,
         config: &StorageConfig,
+        is_short: bool,
         start: LogCursor,
         replicas: &mut ReplicaMap,
     ) -> Result<Replay, OpenError> {
         let log_bytes = config.log_bytes;
-        let is_readable = self.lengths.get(&FileId::Log) == Some(&log_bytes);
+        let is_readable = is_short || self.lengths.get(&FileId::Log) == Some(&log_bytes);
         let mut reader = LogReader {
             recovery: self,
             log_bytes,

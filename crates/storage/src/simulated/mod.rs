@@ -382,6 +382,10 @@ impl Disk for SimulatedDisk {
                     self.get_file_mut(file)?.set_preallocated(range, true);
                 }
             }
+            Operation::Allocate { file, range } => {
+                self.check_space(file, range.clone())?;
+                self.get_file_mut(file)?.set_preallocated(range, true);
+            }
             Operation::SetLength { file, length, discard } => {
                 self.set_length(file, length, discard)?
             }

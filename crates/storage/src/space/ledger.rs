@@ -94,7 +94,7 @@ pub struct Ledger {
     release_bytes: Option<u64>,
 }
 
-fn compute_margin_bytes(measurement: &SpaceMeasurement, max_margin_bytes: u64) -> u64 {
+pub fn compute_margin_bytes(measurement: &SpaceMeasurement, max_margin_bytes: u64) -> u64 {
     (measurement.size_bytes / 100 * MARGIN_PERCENT).min(max_margin_bytes)
 }
 

@@ -22,6 +22,10 @@ impl PreallocatedBlocks {
         self.0.contains(&block)
     }
 
+    pub fn iterate_ranges(&self) -> impl Iterator<Item = &Range<u64>> {
+        self.0.iter()
+    }
+
     pub fn apply_record(&mut self, record: &ReplicaRecord) {
         let (extents, blocks) = match record {
             ReplicaRecord::Write { write, .. } => {

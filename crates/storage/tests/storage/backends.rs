@@ -186,7 +186,6 @@ fn replace_with_sparse_copy(path: &Path) -> (fs::File, Vec<u8>) {
 }
 
 #[test]
-#[should_panic(expected = "the preallocation must be restored")]
 fn recovery_allocates_the_preallocated_blocks_of_a_sparsely_copied_image() {
     run_with_each_backend(|path, open_disk| {
         let mut store = TestStore::open(open_disk(), build_default_config(8 << 20), 1);

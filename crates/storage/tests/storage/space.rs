@@ -9,7 +9,7 @@ use mirrorvol_core::{
     replica::{Content, MAX_WINDOW_BYTES, ReplicaRecord, Write},
     store::{Store, StoreHealth, space::ReservationPurpose},
 };
-use mirrorvol_storage::{Engine, FileId, SimulatedDisk, StorageConfig};
+use mirrorvol_storage::{Disk, Engine, Fault, FileId, Operation, SimulatedDisk, StorageConfig};
 
 use crate::model::{TestStore, build_default_config, build_identity};
 
@@ -372,7 +372,6 @@ fn blocks_of_a_missing_image_need_space_although_their_checksums_remain() {
 }
 
 #[test]
-#[should_panic(expected = "the node must start")]
 fn node_without_its_log_starts_on_a_full_file_system() {
     let mut store = TestStore::open(SimulatedDisk::new(1), build_default_config(64 << 20), 1);
     store.create_replica(VOLUME, 8);
@@ -380,6 +379,68 @@ fn node_without_its_log_starts_on_a_full_file_system() {
     store.disk.remove_file(FileId::Log);
     store.disk.set_available_bytes(0);
     Engine::open(&mut store.disk, store.config, &build_identity(), 2).expect("the node must start");
+}
+
+#[test]
+fn short_log_keeps_its_writes_through_crashes_and_an_interrupted_extension() {
+    const LOG_BYTES: u64 = 9 << 20;
+    let mut store = TestStore::open(SimulatedDisk::new(1), build_default_config(LOG_BYTES), 1);
+    store.disk.remove_file(FileId::Log);
+    store.disk.set_available_bytes(0);
+    let mut store = TestStore::open(store.disk, store.config, 2);
+    store.disk.set_available_bytes(LOG_BYTES);
+    store.run_checkpoint();
+    store.create_replica(VOLUME, 64);
+    // These writes wrap the short log, and end at an offset from which it can be extended.
+    for _ in 0..40 {
+        store.run_until(Engine::has_capacity);
+        store.write_blocks(VOLUME, 0..64);
+    }
+    store.run_checkpoint();
+    store.write_blocks(VOLUME, 3..9);
+    store.complete_operations();
+    assert_eq!(store.recover_copy().report.faults, [Fault::ShortLog { log_bytes: LOG_BYTES }]);
+
+    store.disk.set_available_bytes(4 * LOG_BYTES);
+    for operation_count in 0.. {
+        let mut disk = store.crash_copy();
+        disk.faults.remaining_operation_count = Some(operation_count);
+        let result = Engine::open(&mut disk, store.config.clone(), &build_identity(), 3);
+        disk.faults = Default::default();
+        disk.cut_power();
+        let mut extended =
+            TestStore::recover(disk, store.config.clone(), 4, store.get_candidates());
+        assert_eq!(extended.report.faults, [], "operation_count={operation_count}");
+        assert_eq!(extended.disk.get_allocated_bytes(FileId::Log), LOG_BYTES);
+        extended.write_blocks(VOLUME, 0..4);
+        extended.complete_operations();
+        extended.recover_copy();
+        if result.is_ok() {
+            break;
+        }
+    }
+}
+
+#[test]
+fn full_node_drops_only_the_preallocation_that_a_sparse_copy_has_lost() {
+    for hole_block_count in [0, 1, 64] {
+        let mut store = build_store(1);
+        store.write_zeros(0..64, true);
+        store.run_checkpoint();
+        let (file, range) = (FileId::Image(VOLUME), 0..hole_block_count * BLOCK_BYTES as u64);
+        if !range.is_empty() {
+            store
+                .disk
+                .execute_operation(Operation::Zero { file, range, keep_allocated: false })
+                .unwrap();
+            store.disk.execute_operation(Operation::Sync(file)).unwrap();
+        }
+        store.disk.set_available_bytes(DISK_BYTES / 40);
+        let mut store = TestStore::open(store.disk, store.config, 2);
+        let is_allocated = store.disk.get_allocated_bytes(file) >= 64 * BLOCK_BYTES as u64;
+        assert_eq!(is_allocated, hole_block_count < 64);
+        assert_eq!(store.reserve_blocks(0..8), is_allocated);
+    }
 }
 
 #[test]
