@@ -12,3 +12,6 @@ The first version also counted the restart of a sweep, so a creation without spa
 **Tests.** `creation_waits_for_the_slot_of_a_deleted_snapshot`.
 
 **Cost.** One write to etcd for each 32 steps, only while a creation waits.
+
+**The wait stays**, as the expected failure `creation_at_the_maximum_count_does_not_wait_for_the_merge_of_a_deleted_snapshot`. An area with 16 spare slots passed that scenario, and was undone:
+it moves the documented offsets of the maps and the pool, and helps no existing volume. Keeping at most 255 snapshots leaves a spare slot too.

@@ -8,7 +8,7 @@
 
 **Fix.** It refuses the creation, and names the nodes, if fewer than `min_write_replicas` assigned nodes are not full.
 
-A first creation that fails for another reason still leaves the area. Removing it would move the trailer of every image, and absent replicas would keep theirs.
+A first creation that fails for another reason has [its own entry](failed-snapshot-limited-size.md).
 
 **Tests.** `first_snapshot_on_full_nodes_is_refused_and_limits_no_size`.
 

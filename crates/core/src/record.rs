@@ -34,6 +34,10 @@ pub struct Assignment {
     /// sets it with the assignment, and the owner when the member leaves or another disk is resynced.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub target_disk_id: Option<DiskId>,
+    /// The disk that the node had before its replica was copied to another one. It may have the blocks
+    /// that no source could supply, so the owner keeps it until no block is lost.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub replaced_disk_id: Option<DiskId>,
     /// The head and the epoch in which the replica's unfinished resync began, if no acknowledged write
     /// was dropped since. It classifies a resync that is older than the retained history.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -42,7 +46,14 @@ pub struct Assignment {
 
 impl Assignment {
     pub fn new(node: Name) -> Self {
-        Self { node, is_retiring: false, gap_term: None, target_disk_id: None, stream_origin: None }
+        Self {
+            node,
+            is_retiring: false,
+            gap_term: None,
+            target_disk_id: None,
+            replaced_disk_id: None,
+            stream_origin: None,
+        }
     }
 }
 
@@ -455,8 +466,17 @@ impl VolumeRecord {
         member.map(|member| member.disk_id).or(self.find_assignment(node)?.target_disk_id)
     }
 
-    /// Gives up the disk that `node` had before `disk_id`, if the volume `awaits_former_disk`.
+    /// Like `awaits_former_disk`, and includes a disk that may have only lost blocks.
+    pub fn has_former_disk(&self, node: &Name, disk_id: DiskId) -> bool {
+        let replaced_disk_id = self.find_assignment(node).and_then(|it| it.replaced_disk_id);
+        self.awaits_former_disk(node, disk_id) || replaced_disk_id.is_some_and(|id| id != disk_id)
+    }
+
+    /// Gives up the disk that `node` had before `disk_id`, if the volume `has_former_disk`.
     pub fn remove_former_disk(&mut self, node: &Name, disk_id: DiskId) {
+        for assignment in self.assignments.iter_mut().filter(|it| it.node == *node) {
+            assignment.replaced_disk_id = None;
+        }
         if !self.awaits_former_disk(node, disk_id) {
             return;
         }

@@ -260,8 +260,12 @@ fn explain_waiting_writes(assessment: &Assessment, status: &mut VolumeStatus) {
     let commands = Vec::from_iter(
         snapshots.map(|it| format!("`mirrorvol snapshot delete {}@{}`", status.name, it.name)),
     );
-    let nodes = join_names(&list_nodes(assessment, |_, state| {
-        !matches!(state, ReplicaState::InSync | ReplicaState::Quarantined)
+    let has_replaced_disk = |node: &Name, _| {
+        assessment.record.find_assignment(node).is_some_and(|it| it.replaced_disk_id.is_some())
+    };
+    let nodes = join_names(&list_nodes(assessment, |node, state| {
+        has_replaced_disk(node, state)
+            || !matches!(state, ReplicaState::InSync | ReplicaState::Quarantined)
     }));
     if commands.is_empty() || nodes.is_empty() {
         return;
@@ -273,6 +277,12 @@ fn explain_waiting_writes(assessment: &Assessment, status: &mut VolumeStatus) {
          {nodes} is in sync or removed, or after {}.",
         commands.join(" and ")
     ));
+    status.options.extend(list_nodes(assessment, has_replaced_disk).iter().map(|node| {
+        format!(
+            "For {node}, that means the replica on its former disk. Restart the node on that disk, \
+             or give it up with `mirrorvol node remove {node} --former-disk`."
+        )
+    }));
 }
 
 fn needs_space(view: &View, assessment: &Assessment, node: &Name) -> bool {
@@ -630,6 +640,10 @@ mod tests {
         let options = join_options(&fleet);
         assert!(options.contains("@tuesday`") && !options.contains("@sunday"), "{options}");
         assert!(options.contains("on node-2-0 is") && options.contains("@monday`"), "{options}");
+
+        fleet.edit_record().assignments[0].replaced_disk_id = Some(mirrorvol_core::id::DiskId(99));
+        let options = join_options(&fleet);
+        assert!(options.contains("--former-disk`"), "{options}");
     }
 
     #[test]

@@ -164,7 +164,7 @@ async fn remove_former_disk(
             return Err(Failure::new(ErrorCode::Conflict, message));
         };
         let records = view.volumes.values().map(|stored| &stored.record);
-        let affected = records.filter(|record| record.awaits_former_disk(&name, disk_id));
+        let affected = records.filter(|record| record.has_former_disk(&name, disk_id));
         (disk_id, Vec::from_iter(affected.map(|record| record.name.clone())))
     };
     for volume in &volumes {

@@ -22,7 +22,9 @@ use mirrorvol_core::{
 };
 use mirrorvol_metadata::{SnapshotAttachment, get_unix_time_ms};
 use mirrorvol_owner::SnapshotReader;
-use mirrorvol_policy::{space::is_node_full, status::describe_attachment};
+use mirrorvol_policy::{
+    placement::check_file_size_limits, space::is_node_full, status::describe_attachment,
+};
 use tokio::time::{Instant, sleep};
 use utoipa_axum::routes;
 
@@ -149,8 +151,7 @@ async fn create_snapshot(
     Ok(Json(describe_snapshot(&list, snapshot, &[])))
 }
 
-/// With a snapshot, the first overwrite or trim of each block needs space. A first creation that
-/// fails would also leave the volume with a snapshot area, and so with its size limit.
+/// With a snapshot, the first overwrite or trim of each block needs space.
 fn check_space(context: &Context, record: &VolumeRecord) -> Result<(), Failure> {
     let state = context.watcher.read_state();
     let nodes = record.assignments.iter().map(|assignment| &assignment.node);
@@ -168,6 +169,13 @@ fn check_space(context: &Context, record: &VolumeRecord) -> Result<(), Failure> 
     Err(Failure::new(ErrorCode::Conflict, message))
 }
 
+fn check_requested_area(context: &Context, record: &VolumeRecord) -> Result<(), Failure> {
+    let Some(area) = record.snapshots.requested_area else { return Ok(()) };
+    let mut extended = record.clone();
+    extended.volume.snapshot_area = Some(area);
+    Ok(check_file_size_limits(&context.watcher.read_state().view, &extended)?)
+}
+
 async fn execute_creation(
     context: &Arc<Context>,
     volume: &Name,
@@ -178,7 +186,9 @@ async fn execute_creation(
         let (submitted, shared_context) = (creation.clone(), context.clone());
         let add_request = move |record: &mut VolumeRecord| {
             check_space(&shared_context, record)?;
-            Ok(submitted.submit_request(record, SnapshotArea::DEFAULT)?)
+            let request = submitted.submit_request(record, SnapshotArea::DEFAULT)?;
+            check_requested_area(&shared_context, record)?;
+            Ok(request)
         };
         let list = execute_request(context, volume, deadline, add_request).await?;
         if creation.find_snapshot(&list).is_some() {

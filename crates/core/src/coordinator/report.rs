@@ -18,6 +18,7 @@ use crate::{
         ScrubProgress, VolumeRecord,
     },
     replica::ReplicaSummary,
+    snapshot::answer_area_request,
 };
 
 /// A takeover that cannot succeed without a silent node waits this many more `takeover_timeout`s.
@@ -97,10 +98,14 @@ impl Reporter<'_> {
                 && result.epoch >= self.volume.min_scrub_epoch
         });
         record.snapshots.withdraw_blocked_creations(&self.get_availability());
+        if access.is_serving() && self.get_availability() == Availability::Writable {
+            answer_area_request(&mut record, self.has_ample_space());
+        }
         self.io.publish_snapshots(&mut record.snapshots);
         if let Some(lost_blocks) = self.io.summarize_lost_blocks(record.get_head_id()) {
             record.lost_blocks = lost_blocks;
         }
+        self.record_replaced_disks(&mut record);
         record.are_members_compared |= self.io.has_compared_members();
         for file in self.volume.unreported_files.get_files() {
             record.discarded_writes.add_file(file.clone());
@@ -337,6 +342,28 @@ impl Reporter<'_> {
                 _ => known_disk_id,
             };
         }
+    }
+
+    fn record_replaced_disks(&self, record: &mut VolumeRecord) {
+        let (Some(head), stored) = (&record.head, self.volume.record.get_stored()) else { return };
+        for Assignment { node, replaced_disk_id, .. } in &mut record.assignments {
+            let session = self.volume.sessions.iter().find(|it| it.node == *node);
+            if let Some(open) = session.and_then(Session::get_open).filter(|it| !it.is_idle()) {
+                let disk_ids =
+                    replaced_disk_id.iter().copied().chain(stored.find_expected_disk(node));
+                *replaced_disk_id = { disk_ids }.find(|&id| id != open.member.disk_id);
+            }
+            if head.find_member(node).is_some() && record.lost_blocks.extents.is_empty() {
+                *replaced_disk_id = None;
+            }
+        }
+    }
+
+    fn has_ample_space(&self) -> bool {
+        let followers =
+            self.volume.sessions.iter().filter(|it| it.get_writable_follower().is_some());
+        followers.filter(|it| !it.is_space_low).count()
+            >= self.volume.record.get_stored().min_write_replicas
     }
 
     fn record_stream_origins(&self, record: &mut VolumeRecord) {

@@ -64,6 +64,25 @@ impl Creation {
     }
 }
 
+/// The part of a first creation that a writable owner does in the record. An area limits the volume's
+/// size for good, so the volume gets it only when the snapshot can be written at once.
+pub fn answer_area_request(record: &mut VolumeRecord, has_ample_space: bool) {
+    let VolumeRecord { volume, snapshots: list, .. } = record;
+    let Some(area) = list.requested_area.take().filter(|_| volume.snapshot_area.is_none()) else {
+        return;
+    };
+    if volume.size_bytes > area.get_max_volume_bytes() {
+        list.withdraw_creations();
+    }
+    if list.list_requested_names().next().is_none() {
+        list.remove_ended_creations();
+    } else if has_ample_space {
+        volume.snapshot_area = Some(area);
+    } else {
+        list.requested_area = Some(area);
+    }
+}
+
 impl SnapshotList {
     /// Yields the name and the request's time of each open creation that has no snapshot.
     pub fn iterate_pending(&self) -> impl Iterator<Item = (&Name, &u64)> {
@@ -79,8 +98,12 @@ impl SnapshotList {
     /// Otherwise a dead requester's snapshot would be taken whenever the replicas return.
     pub fn withdraw_blocked_creations(&mut self, availability: &Availability) {
         if matches!(availability, Availability::ReadOnly | Availability::Unavailable { .. }) {
-            self.requests.retain(|request| !matches!(request, SnapshotRequest::Create { .. }));
+            self.withdraw_creations();
         }
+    }
+
+    fn withdraw_creations(&mut self) {
+        self.requests.retain(|request| !matches!(request, SnapshotRequest::Create { .. }));
     }
 
     /// Requires that `published` is the directory of a writable owner which is not changing it.

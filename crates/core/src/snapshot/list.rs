@@ -42,6 +42,9 @@ pub enum SnapshotRequest {
 pub struct SnapshotList {
     /// The owner removes a request in the swap that publishes its result.
     pub requests: Vec<SnapshotRequest>,
+    /// The area for the first snapshot, until `answer_area_request` gives it to the volume.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub requested_area: Option<SnapshotArea>,
     /// The time of the latest request for each name whose `Creation` is open.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub open_creations: BTreeMap<Name, u64>,
@@ -211,7 +214,7 @@ impl SnapshotList {
     }
 }
 
-/// Adds the request to `record`, and gives the volume `new_area` unless it has an area.
+/// Adds the request to `record`, and requests `new_area` unless the volume has an area.
 pub fn request_creation(
     record: &mut VolumeRecord,
     name: Name,
@@ -233,7 +236,7 @@ pub fn request_creation(
     if let Some(damaged) = list.published.iter().find(|snapshot| list.is_damaged(snapshot)) {
         return Err(SnapshotError::Damaged(damaged.name.clone()));
     }
-    record.volume.snapshot_area = Some(area);
+    record.snapshots.requested_area = record.volume.snapshot_area.is_none().then_some(area);
     record.snapshots.requests.push(SnapshotRequest::Create { name, created_millis });
     Ok(())
 }

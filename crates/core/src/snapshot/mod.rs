@@ -22,7 +22,7 @@ mod tests;
 pub use self::{
     area::SnapshotArea,
     binding::{NameReused, SnapshotBinding},
-    creation::Creation,
+    creation::{Creation, answer_area_request},
     directory::{DAMAGE_MARKER, decode_header, list_header_blocks},
     list::{
         Snapshot, SnapshotError, SnapshotList, SnapshotName, SnapshotRequest, request_creation,

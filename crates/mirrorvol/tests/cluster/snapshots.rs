@@ -286,9 +286,7 @@ fn creation_waits_for_the_slot_of_a_deleted_snapshot() {
     assert_eq!(list_names(&cluster).len(), 256);
 }
 
-/// Known issue: the request adds the snapshot area, which nothing removes.
 #[test]
-#[should_panic(expected = "has had a snapshot")]
 fn failed_first_snapshot_limits_no_size() {
     let settings = ["controller.policy.overcommit_ratio=1000000"];
     let cluster = TestCluster::start_with_settings(Topology::default(), &settings);

@@ -509,7 +509,14 @@ impl Run {
         });
         let write = Operation::from_block(OperationKind::Write, extents[0].first_block);
         for operation in reads.chain([write]) {
-            let result = self.simulation.execute_operation(host, operation.clone())?;
+            let mut result = self.simulation.execute_operation(host, operation.clone())?;
+            if matches!(
+                (&operation.kind, &result),
+                (OperationKind::Write, Some(Err(IoError::Timeout)))
+            ) && self.remove_blocking_disks(volume)?
+            {
+                result = self.simulation.execute_operation(host, operation.clone())?;
+            }
             let is_served = matches!(result, Some(Ok(_) | Err(IoError::Corrupt { .. })));
             ensure!(is_served, NoConvergence, "{operation:?} ended with {result:?}");
         }

@@ -132,6 +132,27 @@ impl Run {
         })
     }
 
+    /// Gives up the former disks for which a write waits according to the status, if faults explain
+    /// that no member can read its block. Returns whether there was such a disk.
+    pub(super) fn remove_blocking_disks(&mut self, volume: VolumeIndex) -> CheckResult<bool> {
+        let record = self.simulation.cluster.get_record(volume);
+        let members = record.head.iter().flat_map(|head| &head.members);
+        let members = Vec::from_iter(
+            members.filter(|it| record.has_former_disk(&it.node, it.disk_id)).cloned(),
+        );
+        if members.is_empty()
+            || record.snapshots.blocking_snapshots.is_empty()
+            || !self.may_have_unreadable_dependency(volume)
+        {
+            return Ok(false);
+        }
+        self.simulation.coverage.count_state("snapshot: former disk removed for a write");
+        self.simulation.update_record(volume, "remove", |record| {
+            members.iter().for_each(|it| record.remove_former_disk(&it.node, it.disk_id))
+        })?;
+        Ok(true)
+    }
+
     fn has_replica_reason(&self, volume: VolumeIndex, text: &str) -> bool {
         let replicas = &self.simulation.cluster.get_record(volume).report.replicas;
         replicas.iter().flat_map(|it| &it.reason).any(|it| it.contains(text))

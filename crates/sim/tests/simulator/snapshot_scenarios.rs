@@ -17,8 +17,9 @@ use mirrorvol_core::{
 use mirrorvol_sim::{
     cluster::{Channel, Message},
     content::{BLOCK_SECTORS, Layout},
+    naming::get_node_name,
     oracle::{Operation, OperationKind},
-    simulation::{DISK_BYTES, Fault, NodeDelay, Query},
+    simulation::{Corruption, DISK_BYTES, Fault, NodeDelay, Query},
     swarm::{run_seeds, run_snapshot_seed},
 };
 
@@ -277,4 +278,83 @@ fn creation_without_space_reports_no_progress() {
         assert_eq!(script.get_record().snapshots.reclaim_progress, None);
     }
     assert_eq!(script.get_record().snapshots.published, []);
+}
+
+#[test]
+fn first_creation_without_replicas_or_space_adds_no_area() {
+    for is_full in [false, true] {
+        let mut script = Script::start(1);
+        script.write_block(0);
+        if is_full {
+            for node in [A, B, C] {
+                script.inject_fault(Fault::SetAvailableBytes(node, 0));
+            }
+        } else {
+            script.cut_power(&[B, C]);
+        }
+        script.run_for(5 * SECOND);
+        script.request_snapshot("first");
+        script.run_for(15 * SECOND);
+        assert_eq!(script.get_record().volume.snapshot_area, None, "is_full={is_full}");
+    }
+}
+
+/// Known issue: a deleted snapshot keeps its slot until its map is merged, and there is no spare one.
+#[test]
+#[should_panic(expected = "the creation waits for the merge")]
+fn creation_at_the_maximum_count_does_not_wait_for_the_merge_of_a_deleted_snapshot() {
+    let mut script = Script::start(1);
+    let first_block = script.get_record().volume.get_block_count();
+    let area = SnapshotArea { first_block, end_block: 4 * first_block, ..SnapshotArea::DEFAULT };
+    let create_snapshot = |script: &mut Script, index: usize| {
+        let name = format!("s{index}").parse().unwrap();
+        script.update_record(|record| request_creation(record, name, 0, area).unwrap());
+        script.wait_until("the creation", |it| it.get_record().snapshots.requests.is_empty());
+    };
+    create_snapshot(&mut script, 0);
+    script.write_block(0);
+    (1..256).for_each(|index| create_snapshot(&mut script, index));
+    // The merge of this page waits for C.
+    let page = area.get_map_block(0, 0);
+    script.corrupt_copies(&[(A, page), (B, page)], Corruption::DataBit);
+    script.inject_fault(Fault::ShutDownNode(C));
+    script.attach_writer();
+    script.request_snapshot_deletion("s0");
+    script.wait_until("the deletion", |it| it.get_record().snapshots.requests.is_empty());
+    script.request_snapshot("s256");
+    script.run_for(15 * SECOND);
+    let list = &script.get_record().snapshots;
+    assert!(list.is_reclaiming);
+    assert_eq!(list.published.len(), 256, "the creation waits for the merge");
+}
+
+#[test]
+fn overwrite_of_a_lost_block_waits_for_an_unmounted_disk_until_its_return_or_removal() {
+    for is_removed in [false, true] {
+        let mut script = Script::start(1);
+        (0..3).for_each(|block| _ = script.write_block(block));
+        script.corrupt_copies(&[(A, 1), (B, 1)], Corruption::DataBit);
+        script.inject_fault(Fault::ShutDownNode(C));
+        script.inject_fault(Fault::BackUpDisk(C));
+        script.inject_fault(Fault::WipeDisk(C));
+        script.start_nodes(&[C]);
+        script.attach_writer();
+        script.request_snapshot("first");
+        script.wait_for_snapshot_count(1);
+        script.wait_until_in_sync(&[A, B, C]);
+        let id = script.submit_write(1);
+        script.run_for(2 * SECOND);
+        let expected = [script.get_snapshot(0).id];
+        assert_eq!(script.get_record().snapshots.blocking_snapshots, expected);
+        if is_removed {
+            let (node, head) = (get_node_name(C), script.get_record().head.clone().unwrap());
+            let disk_id = head.find_member(&node).unwrap().disk_id;
+            script.update_record(|record| record.remove_former_disk(&node, disk_id));
+        } else {
+            script.inject_fault(Fault::RestoreDisk(C));
+            script.start_nodes(&[C]);
+        }
+        assert!(script.wait_for_acknowledgement(id));
+        assert_eq!(script.read_first_snapshot(None).is_ok(), !is_removed);
+    }
 }

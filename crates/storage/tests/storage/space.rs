@@ -426,7 +426,7 @@ fn full_node_drops_only_the_preallocation_that_a_sparse_copy_has_lost() {
     for hole_block_count in [0, 1, 64] {
         let mut store = build_store(1);
         store.write_zeros(0..64, true);
-        store.run_checkpoint();
+        store.assert_log_is_applied();
         let (file, range) = (FileId::Image(VOLUME), 0..hole_block_count * BLOCK_BYTES as u64);
         if !range.is_empty() {
             store

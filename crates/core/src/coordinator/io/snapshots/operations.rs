@@ -122,11 +122,13 @@ impl SnapshotIo<'_, '_> {
     /// Returns whether a replica that reads do not reach may have a block which they find lost. Its
     /// resync would replace that copy by any write to the block. A quarantined replica gets none.
     pub fn has_unread_replica(&self) -> bool {
-        let quarantined = &self.volume.get_record().quarantined;
+        let record = self.volume.get_record();
         self.volume.list_replicas().any(|replica| {
             let is_blank = replica.is_open() && replica.get_last_epoch().is_none();
-            !(replica.is_reader() || replica.is_fallback_reader() || is_blank)
-                && quarantined.iter().all(|branch| branch.node != *replica.get_node())
+            let has_former_disk =
+                replica.get_member().is_some_and(|it| record.has_former_disk(&it.node, it.disk_id));
+            (has_former_disk || !(replica.is_reader() || replica.is_fallback_reader() || is_blank))
+                && record.quarantined.iter().all(|branch| branch.node != *replica.get_node())
         })
     }
 
