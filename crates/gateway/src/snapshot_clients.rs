@@ -8,10 +8,15 @@ use mirrorvol_core::{
     id::{Name, SnapshotId},
     snapshot::{NameReused, SnapshotBinding, SnapshotName},
 };
-use mirrorvol_metadata::{Client, Entry, Error, SnapshotClient, Stored, WriteOutcome};
+use mirrorvol_metadata::{
+    Change, Client, Entry, Error, SnapshotClient, StoreUpdate, Stored, WriteOutcome,
+};
 use mirrorvol_nbd::Refusal;
 use mirrorvol_wire::credentials::generate_random_bytes;
-use tokio::{sync::Notify, time::sleep};
+use tokio::{
+    sync::{Notify, mpsc},
+    time::sleep,
+};
 use tokio_util::task::TaskTracker;
 
 use crate::{
@@ -22,6 +27,7 @@ use crate::{
 
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 const EXIT_POLL_INTERVAL: Duration = Duration::from_secs(2);
+const MIN_LISTING_INTERVAL: Duration = Duration::from_millis(50);
 
 /// By connection id: its entry without connections, and the last rebuild before etcd stored it.
 type KnownConnections = BTreeMap<u64, (SnapshotClient, u64)>;
@@ -55,6 +61,22 @@ impl SnapshotBindings {
 
     fn edit_connections(&self, edit: impl FnOnce(&mut KnownConnections)) {
         self.connections.edit_value(edit);
+    }
+
+    /// Returns once the entry of a known connection may be deleted, or `None` if `watch` ends.
+    async fn wait_for_deletion(&self, mut watch: mpsc::Receiver<StoreUpdate>) -> Option<()> {
+        loop {
+            let update = watch.recv().await?;
+            let is_known_deletion = |change| {
+                let Change::<SnapshotClient>::Delete(key) = change else { return false };
+                self.connections.get_value().values().any(|(entry, _)| *entry.get_name() == key)
+            };
+            if update.is_snapshot
+                || update.changes.iter().filter_map(|it| it.decode_as()).any(is_known_deletion)
+            {
+                return Some(());
+            }
+        }
     }
 
     /// Stores the connections that preceded the last rebuild, and returns that rebuild.
@@ -190,10 +212,20 @@ pub async fn maintain_bindings(gateway: Arc<Gateway>) {
         sleep(RETRY_DELAY).await;
     }
     loop {
-        if let Ok(0) = delete_exited_clients(&gateway).await {
-            gateway.snapshot_bindings.changes.notified().await;
+        let Gateway { metadata, snapshot_bindings: bindings, .. } = &*gateway;
+        // The watch shows `snapshot unfence`. Its first update precedes the listing below.
+        let mut watch = None;
+        if !bindings.connections.get_value().is_empty() {
+            watch.insert(metadata.watch_entries::<SnapshotClient>()).recv().await;
         }
-        sleep(EXIT_POLL_INTERVAL).await;
+        let needs_poll = !matches!(delete_exited_clients(&gateway).await, Ok(0));
+        let min_interval = sleep(MIN_LISTING_INTERVAL);
+        tokio::select! {
+            () = bindings.changes.notified() => {}
+            () = sleep(EXIT_POLL_INTERVAL), if needs_poll => {}
+            Some(()) = async { bindings.wait_for_deletion(watch?).await } => {}
+        }
+        min_interval.await;
     }
 }
 

@@ -119,6 +119,7 @@ impl VolumeRecord {
         if !gateways.is_empty() {
             self.end_reservation();
         }
+        self.attachments.fence_displaced_entries(&gateways);
         self.migration_gateways = gateways;
         Ok(())
     }
@@ -139,6 +140,7 @@ impl VolumeRecord {
         let has_several_gateways = self.find_unpermitted_gateways(&[]).is_some();
         self.attachments.fence_entries(|_| has_several_gateways);
         self.attachments.fence_surplus_writers();
+        self.attachments.fence_displaced_entries(&[]);
     }
 
     /// Returns the gateways with active attachments, unless they can coexist under `permit`.

@@ -425,3 +425,14 @@ fn inactive_tcp_clients_refuse_only_new_tcp_clients_until_an_unfence() {
     record.remove_client_fences();
     assert_eq!(admit_tcp_client(&mut record, 1, Some("next")), Ok(Access::ReadOnly));
 }
+
+#[test]
+fn end_of_a_migration_fences_the_suspended_writer() {
+    let mut record = build_record(None);
+    record.set_migration_permit(["local", "other"].map(parse_name).into()).unwrap();
+    admit_process(&mut record, "local", 1).unwrap();
+    record.attachments.suspend_entries(|_| true);
+    admit_process(&mut record, "other", 2).unwrap();
+    record.set_migration_permit(Vec::new()).unwrap();
+    assert_eq!(admit_process(&mut record, "local", 1), Err(Refusal::Fenced));
+}

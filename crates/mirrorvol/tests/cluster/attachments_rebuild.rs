@@ -162,6 +162,31 @@ fn snapshot_binding_survives_a_loss_of_etcd_and_a_restart_of_the_gateways_host()
 }
 
 #[test]
+fn rebuild_does_not_revert_the_unfence_of_a_snapshot() {
+    let cluster = start_tcp_cluster();
+    let names = ["vm@daily", "vm@weekly", "vm@monthly"];
+    let format_uri = |name| format_tcp_uri(&cluster, "gateway-0", name);
+    for name in names {
+        cluster.run(&["snapshot", "create", name]);
+        Guest::start_reader(&format_uri(name)).verify_block(0);
+        cluster.run(&["snapshot", "delete", name, "--yes"]);
+        cluster.run(&["snapshot", "create", name]);
+    }
+    // A listing that follows a reader's hangup can show only the first unfence.
+    let path = get_state_directory(&cluster, "gateway-0").join("snapshots.bindings");
+    for name in names {
+        let is_saved = || fs::read_to_string(&path).is_ok_and(|text| text.contains(&name[3..]));
+        assert!(is_saved());
+        cluster.run(&["snapshot", "unfence", name, "--yes"]);
+        wait_until("the gateway forgets the binding", || (!is_saved()).then_some(()).ok_or(name));
+    }
+    rebuild_metadata(&cluster, None);
+    for uri in names.map(format_uri) {
+        wait_until("the reader starts", || Guest::try_start(&uri, |it| it.arg("--read-only")));
+    }
+}
+
+#[test]
 fn only_a_new_tcp_client_is_refused_while_the_state_directory_fails() {
     let cluster = start_tcp_cluster();
     cluster.run(&["snapshot", "create", "vm@daily"]);

@@ -1,6 +1,6 @@
 //! One process writes through the socket of `volume attach`, whether or not it is connected.
 
-use std::{fs, time::Duration};
+use std::{fs, sync::atomic::Ordering, time::Duration};
 
 use mirrorvol_bench::client::{Client, NbdUri};
 use mirrorvol_core::{
@@ -10,8 +10,10 @@ use mirrorvol_core::{
 use mirrorvol_nbd::protocol::CMD_WRITE_ZEROES;
 
 use crate::{
+    attachments::start_with_etcd_proxy,
     attachments_explicit::get_socket,
     harness::{Disk, Guest, TestCluster, run_program, wait_until},
+    metadata_loss::read_first_byte,
     raw_nbd::RawClient,
 };
 
@@ -243,4 +245,17 @@ fn consecutive_fio_jobs_write_as_processes_and_as_threads() {
             run_program("fio", &[&common[..], mode, &jobs].concat());
         }
     });
+}
+
+#[test]
+#[should_panic(expected = "the detached client is still served")]
+fn client_of_an_isolated_gateway_is_not_served_after_a_failed_detach() {
+    let (cluster, is_reachable) = start_with_etcd_proxy();
+    let guest = Guest::start(&cluster.create_attachment("vm", "gateway-0", &[]).1);
+    guest.write_block(1);
+    let reader = cluster.attach("vm");
+    let id = cluster.get_status("vm").attachments[1].id.clone();
+    is_reachable.store(false, Ordering::SeqCst);
+    cluster.assert_refused(&["volume", "detach", "vm", "--attachment", &id], "may still use");
+    assert_eq!(read_first_byte(&reader), None, "the detached client is still served");
 }

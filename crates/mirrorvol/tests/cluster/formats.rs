@@ -23,6 +23,7 @@ use crate::{
         wait_until,
     },
     inspection::list_tree,
+    raw_nbd::LOOPBACK_TCP_OPTION,
 };
 
 const PATTERN_BYTES: usize = 64 << 10;
@@ -78,6 +79,18 @@ fn state_of_version_0_1_0_is_recovered_read_and_resynced() {
         (actual == PATTERN_BYTES as u64).then_some(()).ok_or(actual)
     });
     cluster.assert_images_converge(&["vm"]);
+}
+
+#[test]
+#[should_panic(expected = "Could not open image: Permission denied")]
+fn tcp_guest_of_version_0_1_0_writes_after_the_upgrade() {
+    let cluster = TestCluster::start_with_options(Topology::default(), &[LOOPBACK_TCP_OPTION]);
+    replace_cluster_state(&cluster, "0.1.0.tar.gz");
+    cluster.start_processes(&["node"]);
+    cluster.start_processes(&["gateway", "controller"]);
+    cluster.wait_for_state("vm", VolumeState::Healthy);
+    let uri = format!("nbd://{}/vm", cluster.get_tcp_address("gateway-0"));
+    Guest::start(&uri.parse().unwrap()).write_block(3);
 }
 
 #[test]
