@@ -7,8 +7,12 @@ A model that read the manual's limits listed both as possible losses.
 It is real: `snapshot_survives_the_loss_of_all_sources_during_a_resync` shows it as an expected failure. If every source is destroyed during a resync, the target has blocks of two
 positions, and its promotion damages each snapshot that it held whole before. It needs the loss of every current replica.
 
-Copying the snapshot area first does not help. Streamed writes change blocks from the first moment, and their map pages name pool blocks that are not copied yet. The fix is an undo
-file or a reflink of the target, with its own space accounting, recovery and deletion. That was not built.
+| option | result |
+| --- | --- |
+| Pull the pool, the maps and the volume in that order, and omit the damage marker | Built and undone. The snapshot of an idle volume survived. With one guest write before the pulls, it returned that write: the sources had already saved the block, so the stream carried no map page |
+| Also withhold the stream until the area is copied | Not built. Writes would wait for the copy. And if a deleted snapshot's slot was reused during the absence, copied and uncopied pages need different directories |
+| Mark only the changed blocks as lost at the promotion | Not built. It keeps only blocks that the promoted volume has anyway, or whose page is unchanged |
+| An undo file or a reflink of the target | Not built, and the only complete fix. It needs a read before each overwrite, its own space accounting, recovery and deletion, and free space for a resync that needs none today |
 
 ## A returning block that may be current stays unreadable
 

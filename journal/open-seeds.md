@@ -190,7 +190,7 @@ That refusal is a [documented limit](../docs/promises.md#limits), which the live
 | --- | --- |
 | Old data after two restores | Reproduced and [fixed](old-data-after-two-restores.md) |
 | `snapshot delete` reports success while the snapshot remains | [Fixed](deletion-after-rebuild.md) |
-| A snapshot loses a block that only an outdated replica holds | The guest's overwrite [now waits](overwrite-of-lost-blocks.md). Open if the replica was unassigned during that write, and the write's only member answers after the resync began: `lost_entry_from_a_member_that_answers_during_the_resync_is_restored` |
+| A snapshot loses a block that only an outdated replica holds | The guest's overwrite [now waits](overwrite-of-lost-blocks.md). If the replica was unassigned during that write, [its resync waits](lost-entry-during-resync.md) |
 | The dependency check's common sequence is not limited to the stream's start | Not reproduced. By reading it is harmless: the stream repeats every write after its start |
 | Under `majority`, a departure may not reach back to its replica | Open: `replica_that_left_under_a_majority_keeps_its_unchanged_blocks` |
 | A prepared entry two generations before the head, a rollback and an uncommitted promotion cause a needless quarantine | Open: `uncommitted_promotion_keeps_an_older_prepared_ancestor_of_the_head` |
@@ -226,8 +226,8 @@ The first three causes were also confirmed at 6563faf: with only that rule chang
 | 82009183 `--attachments` | simulator, open | A gateway that was cut off closes a writer that was fenced and unfenced meanwhile. The check knows only the newest record | None |
 | 83005231 space | product, open | With `min_write_replicas` 1, a replacement became the only member, and no former member had prepared that entry. After a restore it was down, and the others confirmed the old record before a witness counter arrived | The same [documented limit](../docs/promises.md#limits) as `write_on_an_absent_replacement_survives_a_restore_of_etcd_and_of_the_other_member` |
 | 561 restores S | product | A promoted replica had the snapshot directory without its copy. After a loss of etcd, that counted as [possible damage from format 2](format-2-damage-after-rebuild.md). Fixed | |
-| 502005 restores S | untraced, open | `WrongSnapshot`: an intact snapshot is damaged, after the promotion of a lagging replica and a fault in its directory | None |
-| 83004245 S, and with S 83002347 restores, 83003456 space, 83004896 disk-faults | simulator | A write waits for each blocking snapshot in turn. The status names one at a time, and four deletions outlast the deadline | None |
+| 502005 restores S | product | A lost directory [listed a snapshot of the replaced history](snapshot-of-replaced-history-listed.md) | `corrupt_directory_of_a_promoted_replica_revives_no_snapshot_of_the_replaced_history` |
+| 83004245 S, and with S 83002347 restores, 83003456 space, 83004896 disk-faults | product | The status [named one blocking snapshot at a time](blocking-snapshots-named-singly.md), and four deletions outlasted the deadline | `status_names_all_snapshots_that_block_a_write_and_no_other` |
 | 84001900 | simulator, open | A hung disk delayed the former owner's probe read, and the check attributed its answer to the owner of the new fence | None |
 
 Seeds from 83,000,000 on ran at b1edb37: 5 of 180,000 failed, in all eleven modes.
