@@ -186,16 +186,16 @@ impl<'a> NodeSurvey<'a> {
         self.add_history(node, NodeHistory::from_summary(self.record, node, &settled));
     }
 
-    /// Returns the last write that a prepared child of the head may have acknowledged. A member of
+    /// Returns each replica's last write that a prepared child of the head may have acknowledged. A member of
     /// the head can lack it and still have a proof, since it may not be a member of that child.
     /// A member without its history may have been the last one with that entry, so any replica may then
     /// have been in the child.
-    pub fn find_successor_sequence(&self) -> Option<Sequence> {
+    pub fn list_successor_sequences(&self) -> BTreeMap<Name, Sequence> {
         let may_lack_entry = !self.list_uncertain_members().is_empty();
         let sequences = self.sequences.iter();
         let possible =
             sequences.filter(|(node, _)| may_lack_entry || self.successors.contains(*node));
-        possible.map(|(_, &sequence)| sequence).max()
+        possible.map(|(&node, &sequence)| (node.clone(), sequence)).collect()
     }
 
     pub fn add_history(&mut self, node: &'a Name, history: NodeHistory) {

@@ -309,6 +309,10 @@ pub struct VolumeRecord {
     /// may have acknowledged writes up to here if a restore erased its commit. A commit clears it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub min_takeover_position: Option<Position>,
+    /// The sequence of each replica that `min_takeover_position` is the highest of, so that a node's
+    /// removal lowers it. It is empty for a position of format 3.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub successor_sequences: BTreeMap<Name, Sequence>,
     /// Where each assigned replica left the head's ancestry, if no later write in that generation was
     /// acknowledged. It classifies a replica that is older than the retained history.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
@@ -373,6 +377,7 @@ impl VolumeRecord {
             floor: Floor::default(),
             confirmed_term: Term::default(),
             min_takeover_position: None,
+            successor_sequences: BTreeMap::new(),
             forks: BTreeMap::new(),
             quarantined: Vec::new(),
             report: OwnerReport::default(),
@@ -395,10 +400,30 @@ impl VolumeRecord {
         Some(self.floor).filter(|floor| floor.position.generation == self.get_head_id())
     }
 
-    /// Returns the sequence of `min_takeover_position` if that belongs to the head.
+    /// Returns the sequence of `min_takeover_position` if that belongs to the head, without the writes
+    /// that only removed replicas had.
     pub fn get_min_takeover_sequence(&self) -> Option<Sequence> {
         let position = self.min_takeover_position.filter(|it| it.generation == self.get_head_id());
-        position.map(|position| position.sequence)
+        let (sequence, sequences) = (position?.sequence, &self.successor_sequences);
+        let retained = sequences.iter().filter(|(node, _)| !self.is_member_removed(node));
+        if sequences.is_empty() { Some(sequence) } else { retained.map(|entry| *entry.1).max() }
+    }
+
+    /// Adds the result of `NodeSurvey::list_successor_sequences`.
+    pub fn raise_min_takeover_position(&mut self, sequences: &BTreeMap<Name, Sequence>) {
+        let generation = self.get_head_id();
+        let known = self.min_takeover_position.filter(|it| it.generation == generation);
+        let mut merged = known.map(|_| self.successor_sequences.clone()).unwrap_or_default();
+        for (node, &sequence) in sequences {
+            let entry = merged.entry(node.clone()).or_default();
+            *entry = sequence.max(*entry);
+        }
+        let max_sequence = merged.values().copied().max();
+        if max_sequence >= known.map(|position| position.sequence) {
+            self.min_takeover_position =
+                max_sequence.map(|sequence| Position { generation, sequence });
+            self.successor_sequences = merged;
+        }
     }
 
     /// A majority suffices only if any two members are in two racks, and no replica is being moved.
@@ -482,6 +507,7 @@ impl VolumeRecord {
         }
         let member = self.head.as_ref().and_then(|head| head.find_member(node));
         self.removed_members.extend(member.map(|member| member.node.clone()));
+        self.successor_sequences.entry(node.clone()).and_modify(|it| *it = Sequence::ZERO);
         for assignment in self.assignments.iter_mut().filter(|it| it.node == *node) {
             assignment.target_disk_id = Some(disk_id);
         }

@@ -93,7 +93,10 @@ impl RecordConfirmation {
         let confirmation =
             survey.confirm_record(first_term).or(has_fence.then_some(Confirmation::Sufficient));
         // The owner of the head knows which of its entries were committed.
-        let successor_sequence = survey.find_successor_sequence().filter(|_| !volume.owns_head());
+        let successor_sequences = match volume.owns_head() {
+            true => Default::default(),
+            false => survey.list_successor_sequences(),
+        };
         if attempt.is_sufficient != confirmation.is_some() {
             (attempt.is_sufficient, attempt.verdict_time) = (confirmation.is_some(), now);
         }
@@ -111,9 +114,9 @@ impl RecordConfirmation {
                     return Err(CloseReason::MetadataRestarted);
                 }
             }
-            Some(Confirmation::Complete) => volume.record.note_confirmation(successor_sequence),
+            Some(Confirmation::Complete) => volume.record.note_confirmation(successor_sequences),
             Some(Confirmation::Sufficient) if has_waited => {
-                volume.record.note_confirmation(successor_sequence)
+                volume.record.note_confirmation(successor_sequences)
             }
             None if has_waited && has_position && !has_member_quorum(volume, |_| true) => {
                 return Err(CloseReason::MetadataRestarted);

@@ -8,7 +8,7 @@
 //! An owner that cannot reach the store sees no gap, so a confirmation is only as recent as the last
 //! operation that has **verified** it: a read or a swap that found the confirmed record.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use super::{
     context::Context,
@@ -18,7 +18,7 @@ use crate::{
     continuity::{Continuity, Term},
     counter::Sequence,
     id::Name,
-    lineage::{Generation, Position},
+    lineage::Generation,
     record::{
         Availability, Floor, OwnerKind, OwnerReport, StoredRecord, SwapOutcome, VolumeRecord,
     },
@@ -99,8 +99,8 @@ pub struct RecordAccess {
     acquired_term: Option<Term>,
     /// `continuity` when the nodes last confirmed the record to this owner.
     confirmed_continuity: Option<Continuity>,
-    /// `NodeSurvey::find_successor_sequence` at that confirmation.
-    successor_sequence: Option<Sequence>,
+    /// `NodeSurvey::list_successor_sequences` at that confirmation.
+    successor_sequences: BTreeMap<Name, Sequence>,
     read: Option<RecordRead>,
     /// `continuity` during the last read that found this owner's record.
     read_continuity: Option<Continuity>,
@@ -135,7 +135,7 @@ impl RecordAccess {
             checked_rebuild_ms: None,
             acquired_term: None,
             confirmed_continuity: None,
-            successor_sequence: None,
+            successor_sequences: BTreeMap::new(),
             read: None,
             read_continuity: None,
             operation_count: 0,
@@ -231,8 +231,8 @@ impl RecordAccess {
     }
 
     /// Makes the next swap record that the nodes have confirmed the record.
-    pub fn note_confirmation(&mut self, successor_sequence: Option<Sequence>) {
-        self.successor_sequence = successor_sequence;
+    pub fn note_confirmation(&mut self, successor_sequences: BTreeMap<Name, Sequence>) {
+        self.successor_sequences = successor_sequences;
         self.confirmed_continuity = self.continuity;
     }
 
@@ -261,10 +261,8 @@ impl RecordAccess {
             && !self.may_precede_rebuild()
         {
             record.confirmed_term = term;
-            if !is_promotion && self.successor_sequence > record.get_min_takeover_sequence() {
-                let generation = record.get_head_id();
-                record.min_takeover_position =
-                    self.successor_sequence.map(|sequence| Position { generation, sequence });
+            if !is_promotion {
+                record.raise_min_takeover_position(&self.successor_sequences);
             }
         }
     }

@@ -61,6 +61,7 @@ impl Reporter<'_> {
                 record_forks(&mut record, entry);
                 record.head = Some(entry.clone());
                 record.min_takeover_position = None;
+                record.successor_sequences.clear();
                 record.removed_members.clear();
             } else if self.membership.is_changing() {
                 // Keep the record free for the commit, which writes are waiting for.

@@ -156,10 +156,22 @@ fn ejected_member_does_not_serve_alone_after_two_restores() {
     assert_nodes_are_required(&mut script, &[A, B], Stamp::from_request(id));
 }
 
-/// Known issue: `min_takeover_position` outlasts the removal of the only replica that had reached it,
-/// so the volume also needs a promotion.
 #[test]
-#[should_panic(expected = "the volume is unavailable after the removal")]
+fn removal_of_one_member_of_the_erased_generation_leaves_the_other_required() {
+    let mut script = Script::start(1);
+    let stamp = erase_ejection(&mut script, &[A, B]);
+    confirm_record(&mut script);
+    script.abandon_writer();
+    script.cut_power(&[A, B]);
+    script.remove_node(A);
+    script.attach_writer();
+    script.assert_awaited(&[B]);
+    script.start_nodes(&[B]);
+    script.wait_until_in_sync(&[B, C]);
+    assert_eq!(script.read_block(BLOCKS[0]), Some(stamp));
+}
+
+#[test]
 fn removal_of_the_only_member_of_the_erased_generation_ends_the_wait() {
     let mut script = Script::start_with(1, 1, 3);
     erase_ejection(&mut script, &[A]);
