@@ -21,6 +21,8 @@ use crate::{
 
 /// The number of replicas that a healthy volume has.
 pub const REPLICA_COUNT: usize = 3;
+/// The `ReplicaReport::reason` of a node that `VolumeRecord::has_absent_quarantine`.
+pub const ABSENT_QUARANTINE_REASON: &str = "its node's present disk lacks the quarantined replica";
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Assignment {
@@ -497,6 +499,13 @@ impl VolumeRecord {
         self.awaits_former_disk(node, disk_id) || replaced_disk_id.is_some_and(|id| id != disk_id)
     }
 
+    /// Returns whether `node` has another replica than `instance`, whose quarantine no operator has
+    /// ended. Its disk may be intact and not mounted.
+    pub fn has_absent_quarantine(&self, node: &Name, instance: InstanceId) -> bool {
+        (self.quarantined.iter())
+            .any(|it| it.node == *node && it.instance != instance && !self.discards.contains(it))
+    }
+
     /// Gives up the disk that `node` had before `disk_id`, if the volume `has_former_disk`.
     pub fn remove_former_disk(&mut self, node: &Name, disk_id: DiskId) {
         for assignment in self.assignments.iter_mut().filter(|it| it.node == *node) {
@@ -507,6 +516,7 @@ impl VolumeRecord {
         }
         let member = self.head.as_ref().and_then(|head| head.find_member(node));
         self.removed_members.extend(member.map(|member| member.node.clone()));
+        self.quarantined.retain(|branch| branch.node != *node);
         self.successor_sequences.entry(node.clone()).and_modify(|it| *it = Sequence::ZERO);
         for assignment in self.assignments.iter_mut().filter(|it| it.node == *node) {
             assignment.target_disk_id = Some(disk_id);

@@ -101,7 +101,19 @@ pub fn evaluate_choice(
             write_count: None,
             count_bound,
         };
-        if let Answer::Replica(details) = answer {
+        // An owner replaces the recorded branch by another diverged replica of that node.
+        let is_absent = |branch: &&Branch| {
+            answer.get_details().is_none_or(|details| {
+                details.summary.instance != branch.instance
+                    && !matches!(survey.classify_details(details), Verdict::Diverged(_))
+            })
+        };
+        if let Some(branch) =
+            record.quarantined.iter().find(|it| it.node == *other).filter(is_absent)
+        {
+            discarded.push(unknown);
+            discards.push(branch.clone());
+        } else if let Answer::Replica(details) = answer {
             let summary = &details.summary;
             let classify = |summary| {
                 classify_replica(&future_record, ancestry.as_ref(), &details.member, summary)
@@ -123,17 +135,12 @@ pub fn evaluate_choice(
                 });
                 discards.push(Branch::from_summary(other.clone(), summary));
             }
-        } else if let Answer::Unreachable(_) = answer {
-            if let Some(branch) = record.quarantined.iter().find(|branch| branch.node == *other) {
-                discarded.push(unknown);
-                discards.push(branch.clone());
-            } else if needs_promotion {
-                discarded.extend(is_head_member(record, other).then_some(unknown));
-                warnings.push(format!(
-                    "{other} did not answer. If it holds writes that {node} lacks, it is \
-                     quarantined when it returns."
-                ));
-            }
+        } else if matches!(answer, Answer::Unreachable(_)) && needs_promotion {
+            discarded.extend(is_head_member(record, other).then_some(unknown));
+            warnings.push(format!(
+                "{other} did not answer. If it holds writes that {node} lacks, it is \
+                 quarantined when it returns."
+            ));
         }
     }
     if survey.has_snapshot_writes() && discarded.iter().any(|it| it.write_count.is_some()) {
@@ -317,6 +324,7 @@ mod tests {
     use mirrorvol_core::{
         block::Extent,
         counter::{Epoch, Sequence},
+        id::InstanceId,
         lineage::ChangeReason,
         snapshot::{Snapshot, SnapshotArea},
     };
@@ -505,6 +513,16 @@ mod tests {
             warnings.contains("--node node-0-0") && warnings.contains("--node node-1-0"),
             "{warnings}"
         );
+    }
+
+    #[test]
+    fn quarantined_replica_on_an_unmounted_disk_is_discarded_as_unknown() {
+        let mut divergence = Divergence::new();
+        divergence.edit_details("node-0-0").summary =
+            ReplicaSummary { instance: InstanceId(99), ..ReplicaSummary::default() };
+        let choice = evaluate_node(&divergence, "node-2-0").unwrap();
+        assert_eq!(list_losses(&choice)[0], ("node-0-0", None, None));
+        assert_eq!(choice.discards, divergence.fleet.get_record().quarantined);
     }
 
     #[test]

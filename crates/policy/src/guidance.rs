@@ -8,7 +8,10 @@ use mirrorvol_core::{
     counter::Sequence,
     id::{Name, join_names},
     lineage::{Generation, GenerationId},
-    record::{Branch, REPLICA_COUNT, ReplicaState as ReportedState, VolumeRecord},
+    record::{
+        ABSENT_QUARANTINE_REASON, Branch, REPLICA_COUNT, ReplicaState as ReportedState,
+        VolumeRecord,
+    },
     store::space::SpaceThreshold,
 };
 
@@ -113,6 +116,12 @@ fn list_quarantine_options(assessment: &Assessment) -> Vec<String> {
             join_names(&undecided),
             describe_client_precondition(record)
         ));
+        for node in undecided.iter().filter(|node| lacks_quarantined_replica(record, node)) {
+            options.push(format!(
+                "The present disk of {node} lacks its quarantined replica. Mount the former disk, and \
+                 restart the node. If that disk is lost for good, keep the volume's history."
+            ));
+        }
         options.extend(list_resolution_steps(assessment, &undecided));
     }
     if !discarded.is_empty() {
@@ -125,13 +134,21 @@ fn list_quarantine_options(assessment: &Assessment) -> Vec<String> {
     options
 }
 
+fn lacks_quarantined_replica(record: &VolumeRecord, node: &Name) -> bool {
+    find_report(record, node)
+        .is_some_and(|it| it.reason.as_deref() == Some(ABSENT_QUARANTINE_REASON))
+}
+
 /// Returns the quarantined replica with the latest position, or the nodes that must start before it
 /// can be determined and read. Sequences order only the replicas of one generation.
 fn select_quarantined_replica(assessment: &Assessment, nodes: &[Name]) -> Result<Name, Vec<Name>> {
     let record = assessment.record;
     let find_branch = |node: &Name| record.quarantined.iter().find(|it| it.node == *node);
     let branches: Vec<_> = nodes.iter().filter_map(find_branch).collect();
-    let is_online = |node: &Name| assessment.get_replica_state(node) != Some(ReplicaState::Offline);
+    let is_online = |node: &Name| {
+        assessment.get_replica_state(node) != Some(ReplicaState::Offline)
+            && !lacks_quarantined_replica(record, node)
+    };
     let find_generation_number = |branch: &Branch| {
         let peers =
             branches.iter().filter(|it| it.position.generation == branch.position.generation);

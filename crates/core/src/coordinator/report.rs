@@ -14,8 +14,8 @@ use crate::{
     message::NodeError,
     proof::{compute_floor, is_fork_exact},
     record::{
-        Assignment, Availability, Branch, Floor, OwnerReport, ReplicaReport, ReplicaState,
-        ScrubProgress, VolumeRecord,
+        ABSENT_QUARANTINE_REASON, Assignment, Availability, Branch, Floor, OwnerReport,
+        ReplicaReport, ReplicaState, ScrubProgress, VolumeRecord,
     },
     replica::ReplicaSummary,
     snapshot::answer_area_request,
@@ -260,6 +260,9 @@ impl Reporter<'_> {
                 (ReplicaState::Behind, format!("{verdict}; its quarantine waits for etcd"))
             }
             (Role::Idle, Verdict::Diverged(_)) => (ReplicaState::Quarantined, verdict.to_string()),
+            _ if self.volume.is_replacing_quarantine(open) => {
+                (ReplicaState::Quarantined, ABSENT_QUARANTINE_REASON.into())
+            }
             _ if open.is_full => (ReplicaState::Offline, NodeError::DiskFull.to_string()),
             (Role::Following, _)
                 if is_member && has_stored_position && !self.is_left_behind(session) =>
@@ -387,6 +390,7 @@ impl Reporter<'_> {
             let is_other = |branch: &Branch| branch.node != session.node;
             match open.verdict {
                 Verdict::Pending => {}
+                _ if self.volume.is_replacing_quarantine(open) => {}
                 Verdict::Diverged(_) if open.is_idle() => {
                     let branch = Branch::from_summary(session.node.clone(), &open.summary);
                     if !record.quarantined.contains(&branch) {

@@ -186,10 +186,20 @@ impl OwnedVolume {
         }
     }
 
+    /// Returns whether the replica's resync would end the quarantine of another one of its node.
+    pub fn is_replacing_quarantine(&self, open: &Replica) -> bool {
+        open.is_idle()
+            && matches!(open.verdict, Verdict::Blank | Verdict::Behind { .. })
+            && self
+                .record
+                .get_stored()
+                .has_absent_quarantine(&open.member.node, open.member.instance)
+    }
+
     /// Returns whether the replica can become current only through a resync.
     pub fn is_outdated(&self, open: &Replica) -> bool {
         match open.verdict {
-            _ if open.is_following() => false,
+            _ if open.is_following() || self.is_replacing_quarantine(open) => false,
             Verdict::Blank | Verdict::Behind { .. } => true,
             Verdict::HoldsHead => open.summary.sequence < self.window.get_acked_sequence(),
             _ => false,

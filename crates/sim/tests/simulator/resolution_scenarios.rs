@@ -1,6 +1,6 @@
 //! What `volume resolve` waits for before it lists the histories to erase.
 
-use mirrorvol_core::record::Branch;
+use mirrorvol_core::{record::Branch, store::Store};
 use mirrorvol_policy::choice::is_finding_recorded;
 use mirrorvol_sim::{naming::get_node_name, simulation::Fault};
 use mirrorvol_storage::FileId;
@@ -65,4 +65,27 @@ fn recovery_marks_a_damaged_replica_again_after_its_history_is_discarded() {
     script.start_nodes(&[B]);
     assert!(script.get_summary(B).resync_epoch.is_some());
     script.wait_until_in_sync(&[A, B, C]);
+}
+
+#[test]
+fn quarantine_of_an_unmounted_disk_ends_only_by_a_command() {
+    for is_disk_removed in [false, true] {
+        let mut script = start_with_unrecorded_quarantines();
+        script.attach_writer();
+        script.wait_until("the quarantines", |it| it.get_record().quarantined.len() == 2);
+        let expected = script.get_record().quarantined.clone();
+        script.inject_fault(Fault::WipeDisk(C));
+        script.start_nodes(&[C]);
+        script.run_for(10 * SECOND);
+        assert_eq!(script.get_record().quarantined, expected);
+
+        let disk_id = script.simulation.cluster.get_node(C).unwrap().get_store().get_disk_id();
+        if is_disk_removed {
+            script.update_record(|record| record.remove_former_disk(&get_node_name(C), disk_id));
+            script.wait_until_in_sync(&[A, C]);
+        }
+        script.update_record(|record| record.discards = record.quarantined.clone());
+        script.wait_until_in_sync(&[A, B, C]);
+        assert_eq!(script.get_record().quarantined, []);
+    }
 }
