@@ -1,11 +1,12 @@
 //! The growth and deletion of volumes.
 
-use std::{sync::Arc, time::Duration};
+use std::{future::ready, sync::Arc, time::Duration};
 
 use axum::{
     Json,
     extract::{Path, Query, State},
 };
+use futures_util::{StreamExt, stream::FuturesUnordered};
 use mirrorvol_api::{
     DeleteVolume, Empty, ErrorCode, ResizeVolume, VolumeStatus,
     routes::{DELETE_VOLUME, RESIZE_VOLUME},
@@ -21,7 +22,7 @@ use mirrorvol_policy::{
     assessment::{is_marked_outdated, is_metadata_outdated},
     placement::find_overcommitted_node,
 };
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, sleep_until};
 use utoipa_axum::routes;
 
 use super::{
@@ -37,14 +38,16 @@ use crate::{
     failure::Failure,
     inventory::Tombstone,
     ownership::{OwnerLiveness, Ownership, read_owner_liveness},
+    replicas::query_replica,
 };
 
 const SECTOR_BYTES: u64 = 512;
 /// A gateway releases a volume shortly after its last client has exited.
 pub const DETACH_TIMEOUT: Duration = Duration::from_secs(2);
 const DETACH_POLL_INTERVAL: Duration = Duration::from_millis(50);
-/// How long the owner's gateway gets to confirm a new size.
+/// How long the gateways, and then the replicas, get to confirm a new size.
 const RESIZE_TIMEOUT: Duration = Duration::from_secs(10);
+const MIN_RESIZE_RETRY_DELAY: Duration = Duration::from_millis(20);
 
 pub fn build_routes() -> ApiRouter {
     ApiRouter::new().routes(routes!(resize_volume)).routes(routes!(delete_volume))
@@ -88,9 +91,9 @@ async fn resize_volume(
             );
             return Err(Failure::new(ErrorCode::Conflict, message));
         }
-        if let Some(owner) = record.owner.as_ref().filter(|it| it.kind == OwnerKind::Gateway) {
-            record.attachments.unconfirmed_size_gateway = Some(owner.name.clone());
-        }
+        // A partitioned former owner also accepts connections from its cached record.
+        record.attachments.unconfirmed_size_gateways =
+            record.attachments.iter_unfenced().map(|entry| entry.gateway.clone()).collect();
         if reconnect {
             record.min_connection_bytes = size_bytes;
         }
@@ -114,30 +117,67 @@ async fn resize_volume(
     let stored = context.update_volume_with(&allocation_guard.metadata, &name, grow).await?;
     drop(allocation_guard);
     context.publish_volume_event(&name, format!("resized to {size_bytes} bytes"));
-    if let Some(gateway) = &stored.record.attachments.unconfirmed_size_gateway {
+    for gateway in &stored.record.attachments.unconfirmed_size_gateways {
         let is_confirmed = |VolumeRecord { attachments, .. }: &VolumeRecord| {
-            attachments.unconfirmed_size_gateway.as_ref() != Some(gateway)
+            !attachments.unconfirmed_size_gateways.contains(gateway)
                 || attachments.iter_unfenced().all(|entry| entry.gateway != *gateway)
         };
         let confirmation = |record: &VolumeRecord| is_confirmed(record).then_some(());
         wait_for_record(&context, &name, RESIZE_TIMEOUT, confirmation).await.ok_or_else(|| {
             let message = format!(
                 "volume {name} has grown, but gateway {gateway} has not confirmed that within \
-                 {RESIZE_TIMEOUT:?}, so its clients may still get the former size. See `mirrorvol \
-                 cluster status`, and repeat this command"
+                 {RESIZE_TIMEOUT:?}, so its clients may still get the former size. Start or reconnect \
+                 that gateway, or end its attachments with `mirrorvol volume detach`, and repeat \
+                 this command"
             );
             Failure::new(ErrorCode::Unavailable, message)
         })?;
     }
-    // Each owner brings the replicas to the recorded size.
-    if stored.record.owner.is_none() {
-        let ownership = Ownership::acquire(&context, stored);
-        let _ = ownership
-            .wait_for_step("the resize", |status| status.availability != Availability::Starting)
-            .await?;
-        ownership.release().await;
-    }
+    wait_for_stored_size(&context, &name, size_bytes).await?;
     read_status(&context, &name).await
+}
+
+/// Waits until as many replicas have stored `size_bytes` as a write needs. A rebuild takes the size
+/// from them.
+async fn wait_for_stored_size(
+    context: &Arc<Context>,
+    name: &Name,
+    size_bytes: u64,
+) -> Result<(), Failure> {
+    let (deadline, mut retry_delay) = (Instant::now() + RESIZE_TIMEOUT, MIN_RESIZE_RETRY_DELAY);
+    loop {
+        let stored = context.read_volume(name).await?;
+        // Each owner brings the replicas to the recorded size.
+        if stored.record.owner.is_none() {
+            let ownership = Ownership::acquire(context, stored.clone());
+            let _ = ownership
+                .wait_for_step("the resize", |status| status.availability != Availability::Starting)
+                .await?;
+            ownership.release().await;
+        }
+        let record = &stored.record;
+        let required_count = record.min_write_replicas;
+        let queries = record.assignments.iter().map(|assignment| async {
+            let answer = query_replica(context, &assignment.node, record.volume.id).await;
+            answer.get_details().is_some_and(|details| details.volume.size_bytes >= size_bytes)
+        });
+        let confirmations =
+            FuturesUnordered::from_iter(queries).filter(|&is_stored| ready(is_stored));
+        let stored_count = confirmations.take(required_count).count().await;
+        if stored_count == required_count {
+            return Ok(());
+        }
+        if Instant::now() >= deadline {
+            let message = format!(
+                "volume {name} has grown, but only {stored_count} of the required {required_count} \
+                 replicas have stored its size, so a loss of etcd could revert it. See `mirrorvol \
+                 volume status {name}`, start its nodes, and repeat this command"
+            );
+            return Err(Failure::new(ErrorCode::Unavailable, message));
+        }
+        sleep_until(deadline.min(Instant::now() + retry_delay)).await;
+        retry_delay *= 2;
+    }
 }
 
 /// Deletes a volume. Its space is freed in the background.

@@ -161,13 +161,13 @@ impl Attachments {
     /// The end of its clients' right to the former size counts too.
     pub(super) fn has_revocation_for(&self, gateway: &Name) -> bool {
         self.revocations.iter().any(|revocation| revocation.gateway == *gateway)
-            || self.unconfirmed_size_gateway.as_ref() == Some(gateway)
+            || self.unconfirmed_size_gateways.contains(gateway)
     }
 
     /// Requires that `gateway` has closed the connections that these attachments do not permit.
     pub(super) fn confirm_revocations(&mut self, gateway: &Name) {
         self.revocations.retain(|revocation| revocation.gateway != *gateway);
-        self.unconfirmed_size_gateway.take_if(|other| other == gateway);
+        self.unconfirmed_size_gateways.remove(gateway);
     }
 
     /// Requires `has_fenced_former_owners` for the owner of `epoch`.

@@ -269,9 +269,9 @@ pub struct Attachments {
     /// revocation was confirmed can so be repeated, while a mistyped id is refused.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub(super) detached_ids: Vec<AttachmentId>,
-    /// This gateway owned the volume at its last growth, and may still give clients the former size.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub unconfirmed_size_gateway: Option<Name>,
+    /// These gateways had clients at the last growth, and may still give them the former size.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub unconfirmed_size_gateways: BTreeSet<Name>,
 }
 
 impl Attachments {

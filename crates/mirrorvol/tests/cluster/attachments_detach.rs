@@ -1,14 +1,17 @@
 //! `volume detach` succeeds only once its clients have stopped, and disturbs no other client.
 
 use std::{
-    sync::atomic::{AtomicBool, Ordering},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicUsize, Ordering},
+    },
     thread,
 };
 
 use crate::{
     attachments::start_with_etcd_proxy,
     attachments_explicit::get_socket,
-    harness::{Guest, TestCluster, wait_until},
+    harness::{Guest, NODES, TestCluster, wait_until},
 };
 
 const UNCONFIRMED: &str = "may still use";
@@ -158,6 +161,35 @@ fn resize_fails_until_the_owners_gateway_confirms_it() {
     is_reachable.store(true, Ordering::SeqCst);
     wait_until("the resize succeeds", || cluster.run_command(&resize));
     assert_eq!(cluster.attach("vm").volume.client.get_size_bytes(), 64 << 20);
+}
+
+#[test]
+fn resize_fails_while_a_partitioned_former_owner_can_accept_connections() {
+    let (cluster, is_reachable) = start_with_etcd_proxy();
+    let partition_count = Arc::<AtomicUsize>::default();
+    NODES.iter().for_each(|node| cluster.start_node_proxy(node, partition_count.clone()));
+    cluster.run(&["volume", "migration", "vm", "--gateway=gateway-0", "--gateway=gateway-1"]);
+    let source = cluster.attach("vm");
+    source.write(0..4096);
+    cluster.stop(&["controller", "gateway-1"]);
+    is_reachable.store(false, Ordering::SeqCst);
+    partition_count.fetch_add(1, Ordering::SeqCst);
+    cluster.start_processes(&["controller", "gateway-1"]);
+    let target = wait_until("the target attaches", || cluster.try_attach("gateway-1", "vm"));
+    target.write(0..4096);
+
+    let resize = ["volume", "resize", "vm", "--size", "64MiB"];
+    let result = cluster.run_command(&resize);
+    let disk = cluster.try_attach("gateway-0", "vm");
+    let size_bytes = disk.map(|disk| disk.volume.client.get_size_bytes());
+    assert!(
+        result.is_err_and(|error| error.to_string().contains("gateway-0 has not confirmed")),
+        "a connection after the resize got {size_bytes:?}"
+    );
+    cluster.kill(&["gateway-0"]);
+    is_reachable.store(true, Ordering::SeqCst);
+    cluster.start_processes(&["gateway-0"]);
+    wait_until("the resize succeeds", || cluster.run_command(&resize));
 }
 
 #[test]

@@ -12,8 +12,9 @@ use mirrorvol_bench::{client::Extent, images::find_first_difference};
 use mirrorvol_core::block::MAX_VOLUME_BYTES;
 use rustix::fs::{FallocateFlags, fallocate};
 
-use crate::harness::{
-    Disk, MIB, NODES, ReplicaState, TestCluster, Topology, VolumeState, wait_until,
+use crate::{
+    harness::{Disk, MIB, NODES, ReplicaState, TestCluster, Topology, VolumeState, wait_until},
+    metadata_loss::{REBUILD, replace_etcd, wait_for_detection, wait_for_nodes},
 };
 
 /// The last block is incomplete, so growth also exposes the rest of that block.
@@ -100,13 +101,39 @@ fn growth_survives_a_crash_before_and_after_the_replicas_learn_of_it() {
         disk.write(size_bytes - MIB..size_bytes);
         cluster.pause(&NODES[..paused_count]);
         size_bytes += 5 * MIB + 512;
-        resize_volume(&cluster, size_bytes);
         if paused_count < 3 {
+            resize_volume(&cluster, size_bytes);
             cluster.attach("vm").write(size_bytes - 3 * MIB..size_bytes);
+        } else {
+            assert_size_not_stored(&cluster, size_bytes);
         }
         restart_after_crash(&cluster);
     }
     assert_grown(&cluster, size_bytes);
+}
+
+fn assert_size_not_stored(cluster: &TestCluster, size_bytes: u64) {
+    let resize = ["volume", "resize", "vm", "--size", &size_bytes.to_string()];
+    cluster.assert_refused(&resize, "a loss of etcd could revert");
+}
+
+#[test]
+fn growth_succeeds_only_once_it_survives_a_loss_of_etcd() {
+    let cluster = TestCluster::start(Topology::default());
+    cluster.create_volume("vm", OLD_BYTES);
+    cluster.write_detached(0..MIB);
+    cluster.stop(&NODES);
+    assert_size_not_stored(&cluster, NEW_BYTES);
+    cluster.start_processes(&NODES);
+    wait_for_nodes(&cluster, 3);
+    resize_volume(&cluster, NEW_BYTES);
+
+    cluster.kill(&["node", "gateway", "controller"]);
+    replace_etcd(&cluster, None);
+    cluster.start_processes(&["controller", "node", "gateway"]);
+    wait_for_detection(&cluster, 3);
+    cluster.run(&REBUILD);
+    assert_eq!(cluster.get_status("vm").size_bytes, NEW_BYTES);
 }
 
 #[test]

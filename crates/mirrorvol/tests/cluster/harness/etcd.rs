@@ -4,7 +4,10 @@ use std::{
     io::{self, Read, Write},
     net::{Shutdown, TcpListener, TcpStream},
     process::{Child, Command, Output, Stdio},
-    sync::{Arc, Mutex},
+    sync::{
+        Arc, Mutex,
+        atomic::{AtomicUsize, Ordering},
+    },
     thread,
 };
 
@@ -123,7 +126,7 @@ impl TestCluster {
         &self,
         should_forward: impl Fn() -> bool + Send + Sync + 'static,
     ) -> String {
-        self.start_proxy(move |client, server| {
+        self.start_proxy("etcd-0", move |client, server| {
             thread::scope(|scope| {
                 scope.spawn(|| forward_bytes(client, server, &|| true));
                 forward_bytes(server, client, &should_forward).ok();
@@ -133,7 +136,7 @@ impl TestCluster {
 
     /// Returns the endpoint of a proxy for `etcd-0`, which `capture` controls.
     pub fn start_capturing_proxy(&self, capture: Arc<RequestCapture>) -> String {
-        self.start_proxy(move |client, server| {
+        self.start_proxy("etcd-0", move |client, server| {
             thread::scope(|scope| {
                 scope.spawn(|| capture.forward_requests(client, server));
                 forward_bytes(server, client, &|| true).ok();
@@ -141,13 +144,36 @@ impl TestCluster {
         })
     }
 
+    /// Restarts `node` behind a proxy. A connection stalls for good once `partition_count` changes.
+    pub fn start_node_proxy(&self, node: &str, partition_count: Arc<AtomicUsize>) {
+        let endpoint = self.start_proxy(node, move |client, server| {
+            let initial_count = partition_count.load(Ordering::SeqCst);
+            let should_forward = || {
+                while partition_count.load(Ordering::SeqCst) != initial_count {
+                    thread::park();
+                }
+                true
+            };
+            thread::scope(|scope| {
+                scope.spawn(|| forward_bytes(client, server, &should_forward));
+                forward_bytes(server, client, &should_forward).ok();
+            })
+        });
+        self.stop(&[node]);
+        self.edit_config(node, |config| {
+            config.insert("advertised_address".into(), endpoint.replace("https://", "").into());
+        });
+        self.start_processes(&[node]);
+    }
+
     fn start_proxy(
         &self,
+        process: &str,
         serve: impl Fn(&TcpStream, &TcpStream) + Send + Sync + 'static,
     ) -> String {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let endpoint = format!("https://{}", listener.local_addr().unwrap());
-        let (address, serve) = (self.read_manifest_field("etcd-0", "address"), Arc::new(serve));
+        let (address, serve) = (self.read_manifest_field(process, "address"), Arc::new(serve));
         thread::spawn(move || {
             for client in listener.incoming().flatten() {
                 let Ok(server) = TcpStream::connect(&address) else { continue };
