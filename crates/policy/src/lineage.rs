@@ -99,10 +99,21 @@ pub fn is_survey_consistent(before: &VolumeRecord, after: &VolumeRecord) -> bool
 
 /// Returns whether the replica has seen more than `record`, which was read after it answered.
 pub fn is_newer_than_record(record: &VolumeRecord, details: &ReplicaDetails) -> bool {
-    details.fence.epoch > record.epoch
-        || details.volume.size_bytes > record.volume.size_bytes
-        || classify_replica(record, None, &details.member, &details.summary)
-            == Verdict::MetadataOutdated
+    explain_outdated_record(record, details).is_some()
+}
+
+fn explain_outdated_record(record: &VolumeRecord, details: &ReplicaDetails) -> Option<String> {
+    let verdict = classify_replica(record, None, &details.member, &details.summary);
+    let (epoch, size_bytes) = (details.fence.epoch, details.volume.size_bytes);
+    if verdict == Verdict::MetadataOutdated {
+        Some(verdict.to_string())
+    } else if epoch > record.epoch {
+        Some(format!("metadata outdated: it has seen epoch {epoch}, later than the recorded one"))
+    } else if size_bytes > record.volume.size_bytes {
+        Some(format!("metadata outdated: it has {size_bytes} bytes, more than the recorded size"))
+    } else {
+        None
+    }
 }
 
 pub fn describe_position(summary: &ReplicaSummary) -> Option<ReplicaPosition> {
@@ -321,8 +332,10 @@ fn explain_answer(
         classify_replica(survey.record, survey.ancestry.as_ref(), &details.member, &summary);
     let verdict = match unmarked {
         Verdict::Diverged(_) => unmarked,
-        _ if is_newer_than_record(survey.record, details) => Verdict::MetadataOutdated,
-        _ => survey.classify_details(details),
+        _ => match explain_outdated_record(survey.record, details) {
+            Some(reason) => return (api::Verdict::MetadataOutdated, reason),
+            None => survey.classify_details(details),
+        },
     };
     let category = match verdict {
         Verdict::HoldsHead if state == ReplicaState::InSync => api::Verdict::Current,
@@ -369,6 +382,23 @@ mod tests {
             [api::Verdict::Diverged, api::Verdict::Diverged, api::Verdict::Current]
         );
         assert!(lineage.replicas[0].reason.contains("not in the head's ancestry"));
+    }
+
+    #[test]
+    fn blank_replica_that_is_newer_than_the_record_holds_no_descendant() {
+        let mut divergence = Divergence::new();
+        let nodes: Vec<_> = divergence.answers.keys().map(Name::to_string).collect();
+        for node in &nodes {
+            let summary = &mut divergence.edit_details(node).summary;
+            (summary.lineage, summary.is_quarantined) = (Lineage::default(), false);
+        }
+        divergence.edit_details(&nodes[0]).fence.epoch = Epoch(99);
+        divergence.edit_details(&nodes[1]).volume.size_bytes += 512;
+        let replicas = build_graph(&divergence).replicas;
+        for (replica, expected) in replicas.iter().zip(["has seen epoch 99", "bytes"]) {
+            assert_eq!(replica.verdict, api::Verdict::MetadataOutdated);
+            assert!(replica.reason.contains(expected), "{}", replica.reason);
+        }
     }
 
     fn stop_nodes(divergence: &mut Divergence, nodes: &[&str]) {
