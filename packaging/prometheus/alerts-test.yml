@@ -152,6 +152,13 @@ tests:
           - exp_labels: { severity: critical, job: mirrorvol-gateway, instance: g1 }
             exp_annotations:
               summary: "g1 cannot reach etcd. Its volumes cannot attach or fail over."
+  # An outage of 90 s.
+  - interval: 15s
+    input_series:
+      - series: mirrorvol_etcd_failed_calls_total{job="mirrorvol-gateway", instance="g1"}
+        values: 0x39 3+3x5 18x40
+    alert_rule_test:
+      - { alertname: MirrorvolGatewayWithoutEtcd, eval_time: 13m }
   - interval: 1m
     input_series:
       - series: mirrorvol_controller_elected{instance="c1"}

@@ -64,7 +64,10 @@ groups:
         annotations:
           summary: "No controller reaches etcd. No volume can attach or fail over."
       - alert: MirrorvolGatewayWithoutEtcd
-        expr: increase(mirrorvol_etcd_failed_calls_total{job="mirrorvol-gateway"}[2m]) > 0
+        # A call fails every 6 s. `irate` covers a scrape interval above 15 s.
+        expr: >
+          increase(mirrorvol_etcd_failed_calls_total{job="mirrorvol-gateway"}[30s]) > 0
+          or irate(mirrorvol_etcd_failed_calls_total{job="mirrorvol-gateway"}[2m]) > 0
         for: 3m
         labels: { severity: critical }
         annotations:
