@@ -5,4 +5,4 @@
 - **Cause.** A request stores its events when its handler returns, and the controller did not wait for that.
 - **Fix.** A stopping controller interrupts the running changes, and waits up to 3 s for their events.
 - **Test.** `rotation::change_leaves_an_event_although_its_controller_stops`.
-- **Cost.** A stop takes up to 3 s longer while etcd is down. A crash still loses the event.
+- **Cost.** A stop takes up to 3 s longer while etcd is down. For a crash, see [crash-dropped-event](crash-dropped-event.md).

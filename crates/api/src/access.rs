@@ -22,6 +22,9 @@ pub struct SetRevocations {
     /// Accept the list even if it revokes the certificate of a running daemon.
     #[serde(default)]
     pub is_forced: bool,
+    /// Unless `is_forced`, also refuse the list if it revokes the certificate of an open NBD connection.
+    #[serde(default)]
+    pub is_rotation: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, IntoParams)]

@@ -10,6 +10,8 @@ use tokio_util::sync::CancellationToken;
 pub struct Effects {
     /// The caller of `run_as_actor` stores them.
     pub events: Vec<Event>,
+    /// It was sent to etcd before the change, and `events` replace it.
+    pub provisional_event: Option<Event>,
     /// A write of a volume's record was sent. Its outcome may be unknown.
     pub has_record_write: bool,
 }

@@ -21,6 +21,7 @@ use tokio_util::{sync::CancellationToken, task::TaskTracker};
 use crate::{
     Config,
     attachment_socket::SocketDirectory,
+    client_certificates::CertificateCounts,
     connection::Transport,
     export::ExportScope,
     listener::{Acceptor, TlsPolicy},
@@ -69,6 +70,7 @@ pub struct Gateway {
 
     pub metadata: Client,
     pub registration: Registration<GatewayRegistration>,
+    pub certificate_counts: CertificateCounts,
     pub owners: Arc<OwnerProcess>,
     saved_floors: Arc<SavedFloors>,
     pub shards: ShardSet<OwnerPool>,
@@ -191,12 +193,14 @@ impl Gateway {
             name: name.clone(),
             incarnation,
             load,
+            client_certificates: Vec::new(),
         });
         let (volumes, initial_reads, tasks) = Default::default();
         Ok(Self {
             name,
             metadata,
             registration,
+            certificate_counts: CertificateCounts::default(),
             owners,
             saved_floors,
             shards,

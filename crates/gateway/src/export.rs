@@ -24,6 +24,7 @@ use tokio::{
 
 use crate::{
     attachment_socket::AttachedExport,
+    client_certificates::CertificateGuard,
     connection::{Connection, Transport},
     daemon::Gateway,
     process::{identify_peer, identify_process},
@@ -55,7 +56,8 @@ pub struct VolumeProvider {
     pub scope: ExportScope,
     /// The name in the client's certificate.
     pub certificate: OnceLock<Name>,
-    pub certificate_serial: SetOnce<Serial>,
+    /// With the `ROLE/NAME` in that certificate.
+    pub certificate_serial: SetOnce<(Serial, String)>,
     /// Outlives the export, so that the volume's task learns why the connection ended.
     pub opened: OnceLock<Arc<VolumeConnection>>,
     /// One for each snapshot that the negotiation has opened by name.
@@ -194,9 +196,11 @@ impl VolumeProvider {
 }
 
 impl VolumeProvider {
-    /// Ends the connection once its client's certificate is revoked. It never returns.
+    /// Publishes the client's certificate, and ends the connection once that is revoked. It never
+    /// returns.
     pub async fn close_on_revocation<T>(&self) -> T {
-        let serial = self.certificate_serial.wait().await.clone();
+        let (serial, subject) = self.certificate_serial.wait().await.clone();
+        let _guard = CertificateGuard::new(&self.gateway, serial.clone(), subject);
         self.gateway.metadata.get_credentials().get_revocations().wait_for_revocation(serial).await;
         tracing::warn!(peer = ?self.peer, "closed an NBD connection: its certificate was revoked");
         let _ = rustix::net::shutdown(&self.socket, rustix::net::Shutdown::Both);
@@ -212,9 +216,9 @@ impl ExportProvider for VolumeProvider {
         if self.gateway.metadata.get_credentials().get_revocations().is_revoked(&serial) {
             return Err(Refusal::Denied(format!("the certificate {serial} was revoked")));
         }
-        let _ = self.certificate_serial.set(serial);
         match Identity::from_peer(connection) {
-            Some(Identity { role: Role::NbdClient | Role::Operator, name, .. }) => {
+            Some(Identity { role: role @ (Role::NbdClient | Role::Operator), name, .. }) => {
+                let _ = self.certificate_serial.set((serial, format!("{role}/{name}")));
                 self.certificate.get_or_init(|| name);
                 Ok(())
             }

@@ -1,6 +1,7 @@
 //! The gateway daemon: it exports every volume over NBD, and owns one while a client uses it.
 
 mod attachment_socket;
+mod client_certificates;
 mod config;
 mod connection;
 mod daemon;

@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use bytes::Bytes;
 use mirrorvol_core::id::Name;
 use mirrorvol_wire::{
     Role,
@@ -12,8 +11,7 @@ use serde::Deserialize;
 use tokio::time::sleep;
 
 use crate::{
-    Client, ControllerRegistration, Error, GatewayRegistration, NodeRegistration, Stored,
-    WriteOutcome,
+    Client, ControllerRegistration, Error, GatewayRegistration, NodeRegistration,
     client::{MAX_UPDATE_ATTEMPTS, create_contention_error},
     entry::{decode_value, format_entry_prefix},
 };
@@ -59,20 +57,16 @@ impl Client {
     /// a revocation of etcd's list or of this process's.
     pub async fn replace_revocations(&self, list: RevocationList) -> Result<bool, Error> {
         let revocations = self.credentials.get_revocations();
-        let der = Bytes::copy_from_slice(list.get_der());
         for _ in 0..MAX_UPDATE_ATTEMPTS {
-            let stored = self.read_value(REVOCATIONS_KEY).await?;
-            self.adopt_revocations(stored.as_ref());
+            let stored = self.read_revocation_list().await?;
+            self.adopt_revocations(&stored.der);
             if !list.get_serials().is_superset(revocations.get_list().get_serials()) {
                 return Ok(false);
             }
-            if stored.as_ref().is_some_and(|stored| stored.value == der) {
+            if stored.der == list.get_der() {
                 return Ok(true);
             }
-            let revision = stored.map_or(0, |stored| stored.revision);
-            if let WriteOutcome::Written { .. } =
-                self.swap_value(REVOCATIONS_KEY, revision, &der).await?
-            {
+            if self.swap_revocation_list(stored, list.get_der()).await? {
                 revocations.extend_list(list);
                 return Ok(true);
             }
@@ -80,9 +74,8 @@ impl Client {
         Err(create_contention_error(REVOCATIONS_KEY))
     }
 
-    /// Returns false if `stored` is a proper subset of this process's list.
-    fn adopt_revocations(&self, stored: Option<&Stored<Bytes>>) -> bool {
-        let der = stored.map_or(&[][..], |stored| &stored.value);
+    /// Returns false if `der` is a proper subset of this process's list.
+    fn adopt_revocations(&self, der: &[u8]) -> bool {
         let revocations = self.credentials.get_revocations();
         revocations.is_current_list(der)
             || revocations.extend_list(
@@ -92,13 +85,13 @@ impl Client {
 
     /// Enforces every revocation that etcd held when this was called.
     pub async fn load_revocations(&self) -> Result<(), Error> {
-        self.adopt_revocations(self.read_value(REVOCATIONS_KEY).await?.as_ref());
+        self.adopt_revocations(&self.read_revocation_list().await?.der);
         Ok(())
     }
 
     /// Like `load_revocations`. It also writes this process's list to an etcd that has lost it.
     pub(crate) async fn synchronize_revocations(&self) -> Result<(), Error> {
-        while !self.adopt_revocations(self.read_value(REVOCATIONS_KEY).await?.as_ref()) {
+        while !self.adopt_revocations(&self.read_revocation_list().await?.der) {
             self.replace_revocations(self.credentials.get_revocations().get_list()).await?;
         }
         Ok(())
@@ -108,9 +101,9 @@ impl Client {
     pub(crate) async fn follow_revocations(&self) {
         let mut lists = self.watch_value(REVOCATIONS_KEY.into());
         while let Some(stored) = lists.recv().await {
-            while !self.adopt_revocations(stored.as_ref())
-                && self.synchronize_revocations().await.is_err()
-            {
+            let list = self.assemble_revocation_list(stored).await;
+            let is_adopted = list.is_ok_and(|list| self.adopt_revocations(&list.der));
+            while !is_adopted && self.synchronize_revocations().await.is_err() {
                 self.wait_for_renewal().await;
             }
         }

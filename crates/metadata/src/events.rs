@@ -86,10 +86,13 @@ impl Event {
         BuildHasherDefault::<DefaultHasher>::new().hash_one(fields) as u32
     }
 
-    fn build_put(&self) -> RequestOp {
+    fn format_key(&self) -> String {
         let (subject, time_ms, hash) = (self.format_subject(), self.time_ms, self.compute_hash());
-        let key = format_key(TABLE, format_args!("{subject}/{time_ms:015}-{hash:08x}"));
-        RequestOp::new_put(&key, encode_value(self), 0)
+        format_key(TABLE, format_args!("{subject}/{time_ms:015}-{hash:08x}"))
+    }
+
+    fn build_put(&self) -> RequestOp {
+        RequestOp::new_put(&self.format_key(), encode_value(self), 0)
     }
 }
 
@@ -140,13 +143,16 @@ impl Client {
         let _ = self.events.try_send(event);
     }
 
-    /// Returns once etcd has `events`. After a failed write, the rest is stored in the background.
-    pub async fn store_or_queue_events(&self, events: Vec<Event>) {
+    /// Returns once etcd has `events` in place of `replaced_event`. After a failed write, that event
+    /// remains, and the rest is stored in the background.
+    pub async fn store_or_queue_events(&self, events: Vec<Event>, replaced_event: Option<Event>) {
         let writes =
             stream::iter(events.iter().map(|event| Ok(event.build_put())).collect::<Vec<_>>());
         let write = |put| self.write_unconditionally(put);
         if writes.try_for_each_concurrent(MAX_CONCURRENT_OPERATIONS, write).await.is_err() {
             events.into_iter().for_each(|event| self.publish_event(event));
+        } else if let Some(event) = replaced_event {
+            let _ = self.write_unconditionally(RequestOp::new_delete(&event.format_key())).await;
         }
     }
 

@@ -21,6 +21,7 @@ mod maintenance;
 mod maintenance_queue;
 mod node_names;
 mod registration;
+mod revocation_parts;
 mod schema;
 mod snapshot_attachments;
 mod snapshot_clients;

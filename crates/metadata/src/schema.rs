@@ -10,6 +10,7 @@ use mirrorvol_core::{
     record::VolumeRecord,
     store::space::SpaceReport,
 };
+use mirrorvol_wire::credentials::Serial;
 use serde::{Deserialize, Serialize};
 
 use crate::{Entry, Registered};
@@ -76,6 +77,9 @@ pub struct GatewayRegistration {
     pub name: Name,
     pub incarnation: Incarnation,
     pub load: GatewayLoad,
+    /// The certificates of open NBD connections, each with its `ROLE/NAME`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub client_certificates: Vec<(Serial, String)>,
 }
 
 /// Present while the controller process is running.

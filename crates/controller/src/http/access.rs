@@ -1,6 +1,6 @@
 //! Authentication, the audit trail, and the revocation of credentials.
 
-use std::{sync::Arc, time::SystemTime};
+use std::{collections::BTreeSet, sync::Arc, time::SystemTime};
 
 use axum::{
     Extension, Json,
@@ -18,7 +18,7 @@ use mirrorvol_api::{
     routes::{EXPORT_REPLICA, GET_REVOCATIONS, LIST_CLUSTER_EVENTS, SET_REVOCATIONS},
 };
 use mirrorvol_core::id::Name;
-use mirrorvol_metadata::Event;
+use mirrorvol_metadata::{Event, EventLevel, GatewayRegistration};
 use mirrorvol_wire::{
     Role,
     credentials::{Serial, TokenVerifier},
@@ -68,7 +68,7 @@ pub async fn authorize_request(
     Extension(changes): Extension<RunningChanges>,
     route: MatchedPath,
     parameters: Result<RawPathParams, RawPathParamsRejection>,
-    request: Request,
+    mut request: Request,
     next: Next,
 ) -> Result<Response, Failure> {
     let (role, actor, _) = verify_bearer_token(&verifier, &request)?;
@@ -85,6 +85,12 @@ pub async fn authorize_request(
     }
     let volume = parameters.iter().flatten().find(|(key, _)| *key == "volume");
     let volume = volume.and_then(|(_, value)| value.parse::<Name>().ok());
+    let message = format!("{description} has started, and may have taken effect");
+    request.extensions_mut().insert(ProvisionalEvent(Event {
+        volume: volume.clone(),
+        actor: Some(actor.clone()),
+        ..Event::new(EventLevel::Info, context.name.clone(), message)
+    }));
     // A closed connection cancels this future, but not the task.
     let client_exit = CancellationToken::new();
     let _client_guard = client_exit.clone().drop_guard();
@@ -92,6 +98,7 @@ pub async fn authorize_request(
         let (response, mut effects) =
             run_as_actor(actor.clone(), client_exit.clone(), changes.run_handler(next, request))
                 .await;
+        let provisional_event = effects.provisional_event.take();
         let is_success = response.status().is_success();
         if effects.events.is_empty() && (is_success || effects.has_record_write) {
             let suffix = if is_success { "" } else { " failed, but may have taken effect" };
@@ -99,10 +106,30 @@ pub async fn authorize_request(
                 async { context.publish_event(volume.as_ref(), None, description + suffix) };
             effects = run_as_actor(actor, client_exit, publish).await.1;
         }
-        context.metadata.store_or_queue_events(effects.events).await;
+        context.metadata.store_or_queue_events(effects.events, provisional_event).await;
         response
     });
     task.await.map_err(|error| Failure::new(ErrorCode::Unavailable, error.to_string()))
+}
+
+/// Stands for a change until its own events are stored, and remains if the controller crashes.
+#[derive(Clone)]
+struct ProvisionalEvent(Event);
+
+pub async fn store_provisional_event(
+    State(context): State<Arc<Context>>,
+    mut request: Request,
+    next: Next,
+) -> Result<Response, Failure> {
+    if let Some(ProvisionalEvent(event)) = request.extensions_mut().remove() {
+        edit_effects(|effects| effects.provisional_event = Some(event.clone()));
+        match context.metadata.store_event(&event).await {
+            // A full etcd must not prevent an export or a deletion.
+            Ok(()) | Err(mirrorvol_metadata::Error::NoSpace) => {}
+            Err(error) => return Err(error.into()),
+        }
+    }
+    Ok(next.run(request).await)
 }
 
 /// Checks the token again with etcd's present revocation list, which a controller lacks after its
@@ -185,6 +212,9 @@ async fn set_revocations(
         );
         return Err(Failure::new(ErrorCode::Conflict, message));
     }
+    if request.is_rotation && !request.is_forced {
+        check_client_certificates(&context, &added_serials).await?;
+    }
     if !context.metadata.replace_revocations(list).await? {
         let message = "the list lacks an earlier revocation; repeat the command";
         return Err(Failure::new(ErrorCode::Conflict, message));
@@ -195,4 +225,26 @@ async fn set_revocations(
         format!("revoked {} certificates and their tokens", added_serials.len()),
     );
     Ok(Json(Empty {}))
+}
+
+/// Fails if an open NBD connection uses one of `serials`. QEMU does not load a renewed certificate
+/// when it reconnects.
+async fn check_client_certificates(
+    context: &Context,
+    serials: &BTreeSet<Serial>,
+) -> Result<(), Failure> {
+    for stored in context.metadata.list_entries::<GatewayRegistration>().await? {
+        let GatewayRegistration { name, client_certificates, .. } = stored.value;
+        if let Some((_, subject)) =
+            client_certificates.iter().find(|(serial, _)| serials.contains(serial))
+        {
+            let message = format!(
+                "{subject} is connected to {name} with a certificate that this would revoke; install \
+                 its renewed credentials and restart or migrate its guests, or add --force to \
+                 disconnect them"
+            );
+            return Err(Failure::new(ErrorCode::Conflict, message));
+        }
+    }
+    Ok(())
 }

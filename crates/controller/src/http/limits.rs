@@ -20,8 +20,8 @@ use crate::failure::Failure;
 
 pub const MAX_CONNECTIONS: usize = 512;
 const MAX_CONCURRENT_REQUESTS: usize = 256;
-/// Holds the longest revocation list that etcd accepts, as an array of JSON numbers.
-const MAX_REVOCATION_BODY_BYTES: usize = 8 << 20;
+/// Holds a revocation list of 450,000 entries of 36 bytes, as an array of JSON numbers.
+const MAX_REVOCATION_BODY_BYTES: usize = 64 << 20;
 const BODY_TIMEOUT: Duration = Duration::from_secs(10);
 /// A longer response counts against `MAX_UNSENT_BYTES` until its client has read it.
 const MAX_SMALL_RESPONSE_BYTES: u64 = 1 << 20;

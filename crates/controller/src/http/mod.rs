@@ -110,6 +110,10 @@ fn build_router(context: Arc<Context>, verifier: TokenVerifier) -> Router {
     // A request passes the last layer first.
     api.route_layer(middleware::from_fn(volume_pin::pin_volume))
         .route_layer(middleware::from_fn_with_state(
+            context.clone(),
+            access::store_provisional_event,
+        ))
+        .route_layer(middleware::from_fn_with_state(
             access_state.clone(),
             access::enforce_revocations,
         ))

@@ -31,7 +31,8 @@ pub struct RevokeOptions {
     /// Revoke the API token that version 0.1.0 gave to all operators
     #[arg(long)]
     shared_token: bool,
-    /// Also revoke certificates that running daemons use, which disconnects those daemons
+    /// Also revoke certificates that running daemons use, or with --replaced, NBD clients. That
+    /// disconnects them
     #[arg(long)]
     force: bool,
     /// Confirm. A revocation cannot be undone
@@ -66,12 +67,17 @@ pub async fn revoke_credentials(
         serials.extend(tree.get_authority().verify_revocation_list(der)?.get_serials().clone());
     }
     let list = tree.get_authority().sign_revocation_list(&serials)?;
-    let request = SetRevocations { crl: list.get_der().into(), is_forced: options.force };
+    let request = SetRevocations {
+        crl: list.get_der().into(),
+        is_forced: options.force,
+        is_rotation: options.replaced,
+    };
     api.call_route(routes::SET_REVOCATIONS, &[], &request).await?;
     let directories = tree.save_revocation_list(&list)?;
     print_line(&format!(
         "Revoked {amount}. etcd reads the list from a file: copy etcd/NAME/{REVOCATION_FILE} to each \
-         member, and restart one member at a time to close its open connections."
+         member, and restart one member at a time to close its open connections. After revoking a \
+         controller or a gateway, also give each operator and viewer ROLE/NAME/{REVOCATION_FILE}."
     ))?;
     Ok(directories)
 }

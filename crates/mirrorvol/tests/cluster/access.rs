@@ -21,7 +21,7 @@ use serde_json::Value;
 
 use crate::{
     clients::write_random_image,
-    harness::{BINARY, Disk, MIB, NODES, TIMEOUT, TestCluster, Topology, run_program},
+    harness::{BINARY, Disk, MIB, NODES, TIMEOUT, TestCluster, Topology, run_program, wait_until},
     inspection::list_tree,
 };
 
@@ -263,7 +263,6 @@ fn client_certificate_does_not_open_every_volume() {
 }
 
 #[test]
-#[should_panic(expected = "a client sent its request to a revoked controller")]
 fn client_refuses_a_revoked_controller() {
     let cluster = start_cluster(&[]);
     cluster
@@ -275,9 +274,14 @@ fn client_refuses_a_revoked_controller() {
     });
     cluster.start_processes(&["controller"]);
     let config = load_tls_config(&cluster.get_credentials_dir("operator/admin"));
-    let response =
-        exchange_bytes(&cluster, "controller-0", Some(config), b"GET / HTTP/1.0\r\n\r\n");
-    assert!(response.is_empty(), "a client sent its request to a revoked controller");
+    let send_request = || {
+        exchange_bytes(&cluster, "controller-0", Some(config.clone()), b"GET / HTTP/1.0\r\n\r\n")
+    };
+    assert!(send_request().is_empty(), "a client sent its request to a revoked controller");
+    cluster.run_credentials_command(&["renew", "controller/controller-0"]).unwrap();
+    wait_until("the client accepts the renewed certificate", || {
+        send_request().starts_with("HTTP/").then_some(()).ok_or(())
+    });
 }
 
 #[test]

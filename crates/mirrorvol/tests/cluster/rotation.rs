@@ -10,7 +10,7 @@ use std::{
 };
 
 use mirrorvol_api::ClusterEvent;
-use mirrorvol_bench::client::Client;
+use mirrorvol_bench::client::{Client, NbdUri};
 use mirrorvol_wire::credentials::{CredentialsTree, Serial};
 
 use crate::{
@@ -81,8 +81,8 @@ fn rotation_of_all_credentials_under_load_ends_only_the_old_ones() {
     cluster.assert_recovery();
 }
 
-#[test]
-fn revocation_closes_the_connections_of_a_client_and_a_node() {
+/// Also returns the volume's URI for the client `nbd-client/backup`.
+fn start_with_nbd_tls() -> (TestCluster, NbdUri) {
     let cluster = TestCluster::start_with_volume(&[
         "--set=gateway.nbd_address=127.0.0.1:0",
         "--set=gateway.nbd_tls=required",
@@ -93,6 +93,30 @@ fn revocation_closes_the_connections_of_a_client_and_a_node() {
     let uri = format!("nbds://{address}/{VOLUME}?tls-certificates={}", directory.display())
         .parse()
         .unwrap();
+    (cluster, uri)
+}
+
+#[test]
+fn rotation_is_refused_while_an_nbd_client_uses_a_replaced_certificate() {
+    let (cluster, uri) = start_with_nbd_tls();
+    let connect_client = || Disk::block_on(Client::connect(&uri, Duration::ZERO)).unwrap();
+    let old_client = connect_client();
+    drop(connect_client());
+    cluster.run_credentials_command(&["renew", "nbd-client/backup"]).unwrap();
+    let revoke = ["revoke", "nbd-client/backup", "--replaced", "--yes"];
+    let message = cluster.run_credentials_command(&revoke).unwrap_err();
+    assert_contains(&message, "nbd-client/backup is connected to gateway-0");
+    Disk::block_on(old_client.read(0, 4096)).unwrap();
+
+    let new_client = connect_client();
+    drop(old_client);
+    wait_until("the rotation succeeds", || cluster.run_credentials_command(&revoke));
+    Disk::block_on(new_client.read(0, 4096)).unwrap();
+}
+
+#[test]
+fn revocation_closes_the_connections_of_a_client_and_a_node() {
+    let (cluster, uri) = start_with_nbd_tls();
     let client = Disk::block_on(Client::connect(&uri, Duration::ZERO)).unwrap();
 
     let revoke_node = ["revoke", &format!("node/{NODE_C}"), "--yes", "--force"];
@@ -147,18 +171,22 @@ fn revocation_survives_a_loss_of_etcd_and_of_every_process() {
     assert_eq!(cluster.call_with_token(&token, "GET /v1/nodes"), 401);
 }
 
-/// Revokes `serial_count` generated serial numbers, and then an operator.
-fn revoke_with_long_list(serial_count: u128) {
+/// Revokes `serial_count` generated serial numbers, and then two operators.
+fn revoke_with_long_list(serial_count: u128) -> TestCluster {
     let cluster = TestCluster::start(Topology::default());
     let tree = CredentialsTree::open(&cluster.get_credentials_dir("")).unwrap();
     let serials = (0..serial_count).map(|index| format!("7{index:031x}"));
     let serials = serials.map(|text| Serial::from_hex(&text).unwrap()).collect();
     let list = tree.get_authority().sign_revocation_list(&serials).unwrap();
     tree.save_revocation_list(&list).unwrap();
-    cluster.run_credentials_command(&["issue", "--operator", "alice"]).unwrap();
-    let result = cluster.run_credentials_command(&["revoke", "operator/alice", "--yes"]);
-    let status = cluster.call_with_token(&cluster.read_token("operator/alice"), "GET /v1/nodes");
-    assert_eq!(status, 401, "the operator is not revoked: {result:?}");
+    for name in ["alice", "bob"] {
+        let subject = format!("operator/{name}");
+        cluster.run_credentials_command(&["issue", "--operator", name]).unwrap();
+        let result = cluster.run_credentials_command(&["revoke", &subject, "--yes"]);
+        let status = cluster.call_with_token(&cluster.read_token(&subject), "GET /v1/nodes");
+        assert_eq!(status, 401, "the operator is not revoked: {result:?}");
+    }
+    cluster
 }
 
 #[test]
@@ -167,9 +195,20 @@ fn revocation_succeeds_after_40_000_others() {
 }
 
 #[test]
-#[should_panic(expected = "the operator is not revoked")]
 fn revocation_succeeds_after_50_000_others() {
-    revoke_with_long_list(50_000);
+    let cluster = revoke_with_long_list(50_000);
+    let expected = fs::read(cluster.get_credentials_dir("authority/revoked.crl")).unwrap();
+    let saved_list = cluster.get_process(NODE_A).get_data_dir().join("revoked.crl");
+    wait_until("a node has saved the list", || {
+        fs::read(&saved_list).is_ok_and(|actual| actual == expected).then_some(()).ok_or(())
+    });
+    let arguments = ["get", "--prefix", "--keys-only", "/mirrorvol/revocation-parts/"];
+    assert_eq!(cluster.run_etcdctl("etcd-0", &arguments).split_whitespace().count(), 2);
+
+    cluster.kill(&["gateway", "controller", "node"]);
+    cluster.start_processes(&["controller"]);
+    wait_until("the controller answers", || cluster.run_command(&["node", "list"]));
+    assert_eq!(cluster.call_with_token(&cluster.read_token("operator/bob"), "GET /v1/nodes"), 401);
 }
 
 #[test]
@@ -312,7 +351,6 @@ fn change_leaves_an_event_although_its_controller_stops() {
 }
 
 #[test]
-#[should_panic(expected = "the change has no event")]
 fn change_leaves_an_event_although_its_controller_crashes() {
     check_event_of_interrupted_change(|cluster, _| {
         cluster.kill(&["controller"]);

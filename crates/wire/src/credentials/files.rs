@@ -22,6 +22,14 @@ pub(super) fn read_file(directory: &Path, name: &str) -> Result<String, Credenti
     std::fs::read_to_string(&path).map_err(|cause| CredentialsError::Read { path, cause })
 }
 
+pub(super) fn read_optional_file(path: &Path) -> Result<Option<Vec<u8>>, CredentialsError> {
+    match std::fs::read(path) {
+        Ok(bytes) => Ok(Some(bytes)),
+        Err(cause) if cause.kind() == io::ErrorKind::NotFound => Ok(None),
+        Err(cause) => Err(CredentialsError::Read { path: path.into(), cause }),
+    }
+}
+
 /// Reads a file and parses it with `parse`, naming the file in either error.
 pub(super) fn parse_file<T, E: ToString>(
     directory: &Path,

@@ -21,15 +21,15 @@ use std::{
 pub use authority::{Authority, DEFAULT_VALIDITY};
 use certificate::AuthorityKey;
 pub use certificate::{CertificateSummary, Serial};
-use files::parse_file;
 pub use files::{CA_CERTIFICATE_FILE, CERTIFICATE_FILE, KEY_FILE, REVOCATION_FILE, TOKEN_FILE};
+use files::{parse_file, read_optional_file};
 pub use identity::{Identity, METADATA_CLIENT_HOST_NAME, Role};
 use mirrorvol_core::id::{ClusterId, Name};
 use own_key::{KeyResolver, OwnKey};
 pub use revocation::{RevocationList, Revocations};
 use rustls::{
     ClientConfig, RootCertStore, ServerConfig,
-    client::Resumption,
+    client::{Resumption, WebPkiServerVerifier},
     crypto::{CryptoProvider, ring},
     pki_types::{CertificateDer, pem::PemObject},
     server::{WebPkiClientVerifier, danger::ClientCertVerifier},
@@ -75,6 +75,7 @@ pub struct Credentials {
     identity: Identity,
     provider: Arc<CryptoProvider>,
     roots: Arc<RootCertStore>,
+    server_verifier: Arc<WebPkiServerVerifier>,
     authority_key: AuthorityKey,
     key: Arc<KeyResolver>,
     revocations: Arc<Revocations>,
@@ -93,6 +94,7 @@ impl Credentials {
         Ok(Self {
             directory: directory.into(),
             identity: key.identity.clone(),
+            server_verifier: load_server_verifier(directory, &roots, &provider)?,
             provider,
             roots,
             authority_key: AuthorityKey::load(directory)?,
@@ -158,7 +160,7 @@ impl Credentials {
         let mut config = ClientConfig::builder_with_provider(self.provider.clone())
             .with_safe_default_protocol_versions()
             .expect("the provider supports the default versions")
-            .with_root_certificates(self.roots.clone())
+            .with_webpki_verifier(self.server_verifier.clone())
             .with_client_cert_resolver(self.key.clone());
         // All servers of a role share one server name, so their tickets would be confused.
         config.resumption = Resumption::disabled();
@@ -187,6 +189,19 @@ impl Credentials {
         config.send_tls13_tickets = 0;
         config
     }
+}
+
+/// The verifier refuses the servers in the `REVOCATION_FILE` of `directory`, if that exists.
+fn load_server_verifier(
+    directory: &Path,
+    roots: &Arc<RootCertStore>,
+    provider: &Arc<CryptoProvider>,
+) -> Result<Arc<WebPkiServerVerifier>, CredentialsError> {
+    let path = directory.join(REVOCATION_FILE);
+    WebPkiServerVerifier::builder_with_provider(roots.clone(), provider.clone())
+        .with_crls(read_optional_file(&path)?.map(Into::into))
+        .build()
+        .map_err(|cause| CredentialsError::Invalid { path, reason: cause.to_string() })
 }
 
 /// Puts AES-128-GCM first, the fastest suite on processors with AES instructions.

@@ -2,8 +2,8 @@
 
 use std::{
     collections::BTreeSet,
-    fs::{self, File},
-    io::{ErrorKind, Write},
+    fs::File,
+    io::Write,
     os::unix::fs::OpenOptionsExt,
     path::{Path, PathBuf},
     time::Duration,
@@ -14,12 +14,14 @@ use mirrorvol_core::id::Name;
 use super::{
     Authority, CredentialsError, REVOCATION_FILE, RevocationList, Role, Serial,
     certificate::read_certificate,
-    files::{create_files, replace_files},
+    files::{create_files, read_optional_file, replace_files},
 };
 
 const AUTHORITY_DIRECTORY: &str = "authority";
 /// Has one line `ROLE/NAME SERIAL` per issue, so that replaced or deleted credentials can be revoked.
 const ISSUE_LOG_FILE: &str = "issued.txt";
+/// These read the revocation list from their directories. The daemons get it from etcd.
+const REVOCATION_FILE_ROLES: [Role; 3] = [Role::Etcd, Role::Operator, Role::Viewer];
 
 pub struct CredentialsTree {
     root: PathBuf,
@@ -89,11 +91,12 @@ impl CredentialsTree {
         directory: PathBuf,
     ) -> Result<PathBuf, CredentialsError> {
         self.log_issue(role, name, &read_certificate(&directory)?.0)?;
-        if role == Role::Etcd {
-            replace_files(
-                &directory,
-                &[(REVOCATION_FILE, self.read_revocation_list()?.get_der())],
-            )?;
+        let list = self.read_revocation_list()?;
+        // etcd needs the file even if nothing is revoked.
+        if role == Role::Etcd
+            || (REVOCATION_FILE_ROLES.contains(&role) && !list.get_serials().is_empty())
+        {
+            replace_files(&directory, &[(REVOCATION_FILE, list.get_der())])?;
         }
         Ok(directory)
     }
@@ -142,26 +145,24 @@ impl CredentialsTree {
         }
     }
 
-    /// Writes `list` to the authority's and each etcd member's directory, and returns those.
+    /// Writes `list` to the directories of the authority and of `REVOCATION_FILE_ROLES`, and returns those.
     pub fn save_revocation_list(
         &self,
         list: &RevocationList,
     ) -> Result<Vec<PathBuf>, CredentialsError> {
-        let members = self.list_subjects().into_iter().filter(|(role, _)| *role == Role::Etcd);
-        let members =
-            members.map(|(role, name)| Self::get_directory(&self.root, role, name.as_str()));
+        let subjects = self
+            .list_subjects()
+            .into_iter()
+            .filter(|(role, _)| REVOCATION_FILE_ROLES.contains(role));
+        let directories =
+            subjects.map(|(role, name)| Self::get_directory(&self.root, role, name.as_str()));
         let save_list = |directory: PathBuf| {
             replace_files(&directory, &[(REVOCATION_FILE, list.get_der())]).map(|()| directory)
         };
-        members.chain([self.get_authority_directory()]).map(save_list).collect()
+        directories.chain([self.get_authority_directory()]).map(save_list).collect()
     }
 
     fn read_authority_file(&self, name: &str) -> Result<Option<Vec<u8>>, CredentialsError> {
-        let path = self.get_authority_directory().join(name);
-        match fs::read(&path) {
-            Ok(bytes) => Ok(Some(bytes)),
-            Err(cause) if cause.kind() == ErrorKind::NotFound => Ok(None),
-            Err(cause) => Err(CredentialsError::Read { path, cause }),
-        }
+        read_optional_file(&self.get_authority_directory().join(name))
     }
 }
