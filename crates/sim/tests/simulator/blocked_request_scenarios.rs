@@ -151,3 +151,19 @@ fn preallocation_that_a_paused_replica_cannot_store_leaves_its_margin_free() {
     assert!(script.simulation.get_available_bytes(C) >= MARGIN_BYTES);
     script.write_block(0);
 }
+
+#[test]
+fn partial_write_reads_a_member_again_whose_read_errors_have_ended() {
+    let mut script = Script::start(1);
+    script.write_block(0);
+    script.corrupt_copies(&[(B, 0), (C, 0)], Corruption::DataBit);
+    script.attach_writer();
+    script.wait_until_in_sync(&[A, B, C]);
+    script.inject_fault(Fault::SetReadErrorPercent(A, 100));
+    let read_bytes = script.get_statistics(A).read_bytes;
+    let id = script
+        .submit_operation(script.host, Operation { kind: OperationKind::Write, sectors: 1..2 });
+    script.wait_until("the read on A", |script| script.get_statistics(A).read_bytes > read_bytes);
+    script.inject_fault(Fault::SetReadErrorPercent(A, 0));
+    assert!(script.wait_for_acknowledgement(id));
+}

@@ -300,9 +300,11 @@ impl Reads {
             return None;
         }
         let block = read.assembly.get_missing_block().unwrap_or(read.extent.first_block);
-        // A repair or a write may have replaced the block since the first member answered.
-        if let Purpose::Client { .. } = read.purpose {
-            let is_repair_ready = is_repair_ready(block);
+        // A repair or a write may have replaced the block since the first member answered, and a
+        // member's read errors may have ended. A fetch awaits no repair, since a repair needs it.
+        let is_client_read = matches!(read.purpose, Purpose::Client { .. });
+        if is_client_read || delays_writes {
+            let is_repair_ready = is_client_read && is_repair_ready(block);
             let read = self.pending.get_mut(&id).expect("the read is pending");
             if is_repair_ready || !read.is_last_pass {
                 read.is_last_pass = !is_repair_ready;
