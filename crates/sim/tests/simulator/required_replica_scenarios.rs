@@ -1,7 +1,7 @@
 //! A member that the volume needs for writes, and that holds the last valid copy of a block.
 
 use mirrorvol_core::{block::Extent, message::OwnerRequest, record::ReplicaState};
-use mirrorvol_sim::simulation::{Corruption, Fault, Query};
+use mirrorvol_sim::simulation::{Corruption, Fault, NodeDelay, Query};
 
 use crate::script::{A, B, C, SECOND, Script, get_owner_request};
 
@@ -35,4 +35,17 @@ fn member_whose_disk_hangs_twice_keeps_the_last_copy_of_a_snapshot_block() {
     assert!(script.get_record().snapshots.lost_ranges.is_empty());
     let query = Query::Read(script.get_snapshot(0), Extent::from_block(1));
     assert_eq!(script.run_query(query, None), Ok(()));
+}
+
+#[test]
+fn read_timeout_doubles_until_a_slow_required_member_answers() {
+    let mut script = Script::start_with_snapshot();
+    script.corrupt_copies(&[(A, 1)], Corruption::DataBit);
+    script.attach_writer();
+    script.wait_until_in_sync(&[A, B, C]);
+    script.inject_fault(Fault::WipeDisk(C));
+    script.wait_until_in_sync(&[A, B]);
+    let id = script.submit_write(1);
+    script.inject_fault(Fault::SetNodeDelay(B, NodeDelay::from_disk(SECOND * 13 / 10)));
+    assert!((0..4).any(|_| script.wait_for_acknowledgement(id)));
 }
