@@ -1,6 +1,6 @@
 # Check of the changed tests and oracle verdicts
 
-A model that wrote none of the changes read every change to an existing test or oracle check from 6563faf to **48366b5**, the deleted planted bugs, and
+A model that wrote none of the changes read every change to an existing test or oracle check from 6563faf to **685e48f**, the deleted planted bugs, and
 those changed since d84a2d7. The verdicts are model-labelled. It ran the tests that it restored, but neither the seeds nor the planted bugs.
 Changes that are not listed are as strict, or stricter.
 
